@@ -1,0 +1,97 @@
+//! One error type for the whole product. It crosses the wire unchanged.
+
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Kinds are split by what the caller should do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// A node is down, silent, overloaded or catching up. Try again, or try another.
+    Unavailable,
+    /// The ledger has closed this writer. Open a new one and check every reference again.
+    Fenced,
+    /// The request was planned against a state that has since changed. Plan again.
+    Stale,
+    /// The thing named doesn't exist.
+    NotFound,
+    /// Bytes failed their checks. Use another copy, or repair.
+    Corrupt,
+    /// A disk has no room.
+    Full,
+    /// The credential doesn't allow this.
+    Denied,
+    /// The request or setting is wrong. Fix the input.
+    Invalid,
+    /// A local system call failed.
+    Io,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+}
+
+impl Error {
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        Self { kind, message: message.into() }
+    }
+
+    pub fn is(&self, kind: ErrorKind) -> bool {
+        self.kind == kind
+    }
+}
+
+/// Builds an [`Error`]: `error!(Corrupt, "pack {id} is cut short")`.
+#[macro_export]
+macro_rules! error {
+    ($kind:ident, $($message:tt)+) => {
+        $crate::Error::new($crate::ErrorKind::$kind, format!($($message)+))
+    };
+}
+
+/// Returns an [`Error`] unless the condition holds.
+#[macro_export]
+macro_rules! ensure {
+    ($condition:expr, $kind:ident, $($message:tt)+) => {
+        if !$condition {
+            return Err($crate::error!($kind, $($message)+));
+        }
+    };
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        let kind = match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorKind::Full,
+            io::ErrorKind::NotFound => ErrorKind::NotFound,
+            _ => ErrorKind::Io,
+        };
+        Self::new(kind, error.to_string())
+    }
+}
+
+/// Says what was being done when an error arose, and keeps its kind.
+pub trait Context<T> {
+    fn context<D: fmt::Display>(self, doing: impl FnOnce() -> D) -> Result<T>;
+}
+
+impl<T, E: Into<Error>> Context<T> for Result<T, E> {
+    fn context<D: fmt::Display>(self, doing: impl FnOnce() -> D) -> Result<T> {
+        self.map_err(|error| {
+            let error = error.into();
+            Error::new(error.kind, format!("{}: {}", doing(), error.message))
+        })
+    }
+}

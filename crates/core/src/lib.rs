@@ -1,0 +1,17 @@
+//! Cairn's vocabulary. Everything here is a plain value: no I/O, no keys, no policy.
+
+pub mod envelope;
+mod error;
+mod ids;
+mod placement;
+mod principal;
+mod time;
+
+pub use error::{Context, Error, ErrorKind, Result};
+pub use ids::{
+    ChunkId, Epoch, GroupId, HostId, IdRange, LedgerId, NodeId, ObjectId, Position, SnapshotId, SourceId,
+    WriterId,
+};
+pub use placement::{Code, Entry, ObjectKind, ObjectRef, Place, SegmentRef};
+pub use principal::{Principal, check_name};
+pub use time::Timestamp;

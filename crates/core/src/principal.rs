@@ -1,0 +1,46 @@
+//! Who is at the other end of a connection.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{HostId, NodeId, Result, ensure};
+
+/// What a peer's certificate proves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Principal {
+    Admin,
+    Node(NodeId),
+    /// `credential` counts the host's enrolments. Only the newest is honoured.
+    Host {
+        id: HostId,
+        credential: u32,
+    },
+    /// A peer without a certificate. It may only ask to join.
+    Stranger,
+}
+
+impl Principal {
+    /// Whether this is the admin or a node.
+    pub fn is_trusted(self) -> bool {
+        matches!(self, Self::Admin | Self::Node(_))
+    }
+
+    /// The host that this principal backs up as.
+    pub fn host(self) -> HostId {
+        match self {
+            Self::Host { id, .. } => id,
+            _ => HostId(0),
+        }
+    }
+}
+
+/// Checks the name of a host, node or failure domain. These reach terminals, logs, metrics and file names.
+pub fn check_name(name: &str) -> Result<()> {
+    let plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+    ensure!(
+        name.len() <= 253 && name.starts_with(|c: char| c.is_ascii_alphanumeric()) && name.chars().all(plain),
+        Invalid,
+        "{name:?} is not a valid name; use up to 253 letters, digits, '-', '_' and '.', starting with a \
+         letter or digit"
+    );
+    Ok(())
+}

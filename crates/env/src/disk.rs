@@ -1,0 +1,63 @@
+//! A folder of files. Every call may block, so make it inside [`crate::Env::blocking`].
+//!
+//! The fault model: a crash may drop, or keep any part of, whatever was written since the last
+//! [`File::sync`], and may undo any create, rename or removal since the last [`Disk::sync_dir`].
+
+use std::{io, sync::Arc};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+pub trait Disk: Send + Sync {
+    /// Opens a file for reading and writing.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens a file, creating it empty if it isn't there.
+    fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// The names of the files, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+    fn sync_dir(&self) -> io::Result<()>;
+    /// A folder inside this one, created durably if it isn't there.
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>>;
+    fn space(&self) -> io::Result<Space>;
+
+    /// The whole of a file, or `None` if it isn't there.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            opened => opened?,
+        };
+        let mut bytes = vec![0; file.size()? as usize];
+        file.read_at(&mut bytes, 0)?;
+        Ok(Some(bytes))
+    }
+
+    /// Replaces a file durably. A crash leaves the old bytes or the new.
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{name}.new");
+        let file = self.open_or_create(&draft)?;
+        file.set_size(0)?;
+        file.write_at(bytes, 0)?;
+        file.sync()?;
+        self.rename(&draft, name)?;
+        self.sync_dir()
+    }
+}
+
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or fails.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Writes all of `bytes`, or fails.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    fn set_size(&self, size: u64) -> io::Result<()>;
+    /// Frees a stretch of the file, which then reads as zeros. The size stays.
+    fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()>;
+    /// Makes the contents and size durable. After a failure, nothing unsynced may be trusted, even if a later
+    /// call succeeds: Linux marks the pages clean.
+    fn sync(&self) -> io::Result<()>;
+}

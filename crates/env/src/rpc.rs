@@ -1,0 +1,149 @@
+//! Typed requests, and their dispatch. Each crate declares its own messages.
+
+use std::{collections::BTreeMap, future::Future, sync::Arc};
+
+use bytes::Bytes;
+use cairn_core::{NodeId, Principal, Result, envelope, error};
+use futures::{FutureExt, future::BoxFuture};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// Who may make a call. A handler may narrow this further.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Also a peer without a certificate.
+    Anyone,
+    /// Hosts, the admin and nodes.
+    Members,
+    /// The admin and nodes.
+    Trusted,
+    Nodes,
+    Admin,
+}
+
+impl Access {
+    pub fn admits(self, peer: Principal) -> bool {
+        match self {
+            Self::Anyone => true,
+            Self::Members => peer != Principal::Stranger,
+            Self::Trusted => peer.is_trusted(),
+            Self::Nodes => matches!(peer, Principal::Node(_)),
+            Self::Admin => peer == Principal::Admin,
+        }
+    }
+}
+
+/// A request. The network may lose, delay or repeat it, so its handler must bear that.
+pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Such as `"store.put"`. A change of layout takes a new name.
+    const METHOD: &'static str;
+    const ACCESS: Access;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Declares a request: `rpc!(Put, "store.put", Members, ());`.
+#[macro_export]
+macro_rules! rpc {
+    ($request:ty, $method:literal, $access:ident, $reply:ty) => {
+        impl $crate::Rpc for $request {
+            const METHOD: &'static str = $method;
+            const ACCESS: $crate::Access = $crate::Access::$access;
+            type Reply = $reply;
+        }
+    };
+}
+
+/// Where to call.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Endpoint {
+    /// `host:port`.
+    pub address: Arc<str>,
+    /// The node that must answer. `None` accepts any node of the cluster.
+    pub node: Option<NodeId>,
+}
+
+/// A request or reply on its way: an encoded message, and bulk bytes beside it.
+#[derive(Clone, Debug, Default)]
+pub struct Payload {
+    pub head: Bytes,
+    pub bulk: Bytes,
+}
+
+impl Payload {
+    /// The most that the two parts may hold together. Larger things travel in pages.
+    pub const MAX_BYTES: usize = 64 << 20;
+}
+
+pub trait Network: Send + Sync {
+    /// Sends one request. It fails as `Unavailable` at once if the peer is dead, and within about a second
+    /// and a half if it is frozen or cut off. It waits for as long as a live peer works on the request.
+    /// Dropping the future abandons the reply, but the request may still be carried out.
+    fn call(
+        &self,
+        to: &Endpoint,
+        method: &'static str,
+        request: Payload,
+    ) -> BoxFuture<'static, Result<Payload>>;
+}
+
+/// The serving side of a [`Network`].
+pub trait Handler: Send + Sync {
+    fn handle(&self, peer: Principal, method: &str, request: Payload) -> BoxFuture<'static, Result<Payload>>;
+}
+
+type Route = Box<dyn Fn(Principal, Payload) -> BoxFuture<'static, Result<Payload>> + Send + Sync>;
+
+/// Dispatches requests by method, after checking [`Rpc::ACCESS`].
+#[derive(Default)]
+pub struct Router {
+    routes: BTreeMap<&'static str, (Access, Route)>,
+}
+
+impl Router {
+    /// Serves `R` with a method of `service`: `router.on(&store, Store::list)`.
+    pub fn on<S, R, F>(
+        &mut self,
+        service: &Arc<S>,
+        serve: impl Fn(Arc<S>, Principal, R) -> F + Send + Sync + 'static,
+    ) where
+        S: Send + Sync + 'static,
+        R: Rpc,
+        F: Future<Output = Result<R::Reply>> + Send + 'static,
+    {
+        self.on_bulk(service, move |service, peer, request: R, _| {
+            serve(service, peer, request).map(|reply| Ok((reply?, Bytes::new())))
+        });
+    }
+
+    /// Like [`Router::on`], with bulk bytes both ways.
+    pub fn on_bulk<S, R, F>(
+        &mut self,
+        service: &Arc<S>,
+        serve: impl Fn(Arc<S>, Principal, R, Bytes) -> F + Send + Sync + 'static,
+    ) where
+        S: Send + Sync + 'static,
+        R: Rpc,
+        F: Future<Output = Result<(R::Reply, Bytes)>> + Send + 'static,
+    {
+        let service = service.clone();
+        let route: Route = Box::new(move |peer, Payload { head, bulk }| {
+            let serving =
+                envelope::decode(&head, R::METHOD).map(|request| serve(service.clone(), peer, request, bulk));
+            Box::pin(async move {
+                let (reply, bulk) = serving?.await?;
+                Ok(Payload { head: envelope::encode(&reply).into(), bulk })
+            })
+        });
+        assert!(self.routes.insert(R::METHOD, (R::ACCESS, route)).is_none(), "{} is served twice", R::METHOD);
+    }
+}
+
+impl Handler for Router {
+    fn handle(&self, peer: Principal, method: &str, request: Payload) -> BoxFuture<'static, Result<Payload>> {
+        let refusal = match self.routes.get(method) {
+            Some((access, route)) if access.admits(peer) => return route(peer, request),
+            Some(_) => error!(Denied, "this credential may not call {method}"),
+            None => error!(Invalid, "this node doesn't know the request {method:?}; upgrade the node"),
+        };
+        Box::pin(std::future::ready(Err(refusal)))
+    }
+}

@@ -1,0 +1,299 @@
+//! Chunks: how they are named, compressed and encrypted.
+//!
+//! ```text
+//! data:  flags                                           [nonce] encrypt(content)            tag
+//! tree:  flags key_hash[32] count:u32 (kind id[32])*count [nonce] encrypt(key[32]*count body) tag
+//! ```
+//!
+//! All that precedes the ciphertext is in the clear and authenticated. A tree's id covers its list of
+//! children, so a node can trust that list without a key, and no host can pass off a childless tree as
+//! another's to get its chunks collected.
+
+use std::cell::RefCell;
+
+use aws_lc_rs::aead::{Aad, NONCE_LEN, Nonce};
+use bytes::Bytes;
+use cairn_core::{ChunkId, Error, Result, ensure, error};
+use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::keys::{HostKeys, Key};
+
+/// The most that a chunk's content may hold. It caps what damaged bytes can make us allocate.
+pub const MAX_CONTENT_BYTES: usize = 4 << 20;
+/// The most children that one tree chunk may list.
+pub const MAX_CHILDREN: usize = 1 << 15;
+
+const FLAG_TREE: u8 = 1;
+const FLAG_COMPRESSED: u8 = 2;
+const TAG_BYTES: usize = 16;
+const CHILD_BYTES: usize = 33;
+const ZSTD_LEVEL: i32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ChunkKind {
+    Data,
+    Tree,
+}
+
+/// All that is needed to find, read and verify a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChunkRef {
+    pub kind: ChunkKind,
+    pub id: ChunkId,
+    pub key: Key,
+}
+
+/// A chunk in the clear, with its name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    pub reference: ChunkRef,
+    /// Empty for a data chunk.
+    pub children: Vec<ChunkRef>,
+    pub content: Bytes,
+}
+
+thread_local! {
+    static ZSTD: RefCell<(Compressor<'static>, Decompressor<'static>)> = RefCell::new((
+        Compressor::new(ZSTD_LEVEL).expect("zstd has this level"),
+        Decompressor::new().expect("zstd needs no settings to decompress"),
+    ));
+}
+
+impl Chunk {
+    pub fn data(keys: &HostKeys, content: Bytes) -> Self {
+        assert!(content.len() <= MAX_CONTENT_BYTES);
+        let key = Key(blake3::keyed_hash(&keys.fleet.0, &content).into());
+        let id = ChunkId(key.derive("data id", &[]).0);
+        Self { reference: ChunkRef { kind: ChunkKind::Data, id, key }, children: Vec::new(), content }
+    }
+
+    pub fn tree(keys: &HostKeys, children: Vec<ChunkRef>, content: Bytes) -> Self {
+        assert!(content.len() <= MAX_CONTENT_BYTES && children.len() <= MAX_CHILDREN);
+        let mut hasher = blake3::Hasher::new_keyed(&keys.host.derive("tree", &[]).0);
+        hasher.update(&(children.len() as u32).to_le_bytes());
+        hasher.update(&children.iter().flat_map(|child| child.key.0).collect::<Vec<u8>>());
+        let key = Key(hasher.update(&content).finalize().into());
+        let id = tree_id(&listing(&key, &children));
+        Self { reference: ChunkRef { kind: ChunkKind::Tree, id, key }, children, content }
+    }
+
+    pub fn id(&self) -> ChunkId {
+        self.reference.id
+    }
+
+    /// Appends the stored form to `out`. Equal chunks give equal bytes.
+    pub fn seal_into(&self, out: &mut Vec<u8>) -> Result<()> {
+        let compressed = ZSTD.with_borrow_mut(|(zstd, _)| zstd.compress(&self.content))?;
+        let worthwhile = compressed.len() + NONCE_LEN < self.content.len();
+        self.seal_as(worthwhile.then_some(&compressed), out)
+    }
+
+    fn seal_as(&self, compressed: Option<&[u8]>, out: &mut Vec<u8>) -> Result<()> {
+        let ChunkRef { kind, id, key } = self.reference;
+        if let Some(compressed) = compressed {
+            // Compressors and faulty RAM have both damaged backups unnoticed, and the whole fleet would
+            // reuse this copy.
+            ensure!(
+                decompress(compressed).is_ok_and(|again| again == self.content),
+                Corrupt,
+                "chunk {id} changed while it was compressed; test this machine's memory"
+            );
+        }
+        let start = out.len();
+        out.push(if compressed.is_some() { FLAG_COMPRESSED } else { 0 });
+        if kind == ChunkKind::Tree {
+            out[start] |= FLAG_TREE;
+            out.extend(listing(&key, &self.children));
+        }
+        // The key fixes the content, so a constant nonce is safe, but not its compressed form, which may
+        // differ between versions of zstd.
+        let mut nonce = [0; NONCE_LEN];
+        if let Some(compressed) = compressed {
+            nonce.copy_from_slice(&key.derive("nonce", blake3::hash(compressed).as_bytes()).0[..NONCE_LEN]);
+            out.extend(nonce);
+        }
+        let clear_len = out.len() - start;
+        out.extend(self.children.iter().flat_map(|child| child.key.0));
+        out.extend_from_slice(compressed.unwrap_or(&self.content));
+        let (clear, secret) = out[start..].split_at_mut(clear_len);
+        let tag = key
+            .cipher()
+            .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(&*clear), secret)
+            .expect("a chunk is far below GCM's limit");
+        out.extend_from_slice(tag.as_ref());
+        Ok(())
+    }
+
+    /// Decrypts a stored chunk and verifies its content against its name. Anyone who knows a data chunk's
+    /// key could have encrypted other bytes under it, so decrypting alone proves too little.
+    pub fn open(keys: &HostKeys, reference: &ChunkRef, stored: &[u8]) -> Result<Self> {
+        let id = reference.id;
+        let parts = Parts::of(stored).ok_or_else(|| malformed(id))?;
+        let mut plain = vec![0; parts.secret.len()];
+        let nonce = Nonce::assume_unique_for_key(parts.nonce.unwrap_or_default());
+        let cipher = reference.key.cipher();
+        cipher
+            .open_separate_gather(nonce, Aad::from(parts.clear), parts.secret, parts.tag, &mut plain)
+            .map_err(|_| error!(Corrupt, "chunk {id} doesn't decrypt"))?;
+        let listed = parts.children().ok_or_else(|| malformed(id))?;
+        ensure!(plain.len() >= listed.len() * 32, Corrupt, "chunk {id} is cut short");
+        let mut child_keys = Bytes::from(plain);
+        let mut content = child_keys.split_off(listed.len() * 32);
+        if parts.nonce.is_some() {
+            content = decompress(&content).map_err(|_| malformed(id))?.into();
+        }
+        ensure!(content.len() <= MAX_CONTENT_BYTES, Corrupt, "chunk {id} is too large");
+        let chunk = match parts.listing {
+            None => Self::data(keys, content),
+            Some(_) => {
+                let children = listed.into_iter().zip(child_keys.as_chunks().0);
+                let children = children.map(|((kind, id), &key)| ChunkRef { kind, id, key: Key(key) });
+                Self::tree(keys, children.collect(), content)
+            }
+        };
+        ensure!(chunk.reference == *reference, Corrupt, "chunk {id} holds other bytes than its id names");
+        Ok(chunk)
+    }
+}
+
+/// The children of the stored tree chunk `id`, verified against that id. This takes no key.
+pub fn children_of(id: &ChunkId, stored: &[u8]) -> Result<Vec<(ChunkKind, ChunkId)>> {
+    let parts = Parts::of(stored).ok_or_else(|| malformed(*id))?;
+    ensure!(
+        parts.listing.is_some_and(|listing| tree_id(listing) == *id),
+        Corrupt,
+        "chunk {id} is not the tree that its id names"
+    );
+    parts.children().ok_or_else(|| malformed(*id))
+}
+
+fn malformed(id: ChunkId) -> Error {
+    error!(Corrupt, "chunk {id} is malformed")
+}
+
+fn decompress(compressed: &[u8]) -> Result<Vec<u8>> {
+    let declared = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten();
+    let len = declared.filter(|&len| len <= MAX_CONTENT_BYTES as u64);
+    let len = len.ok_or_else(|| error!(Corrupt, "the compressed size is missing or too large"))?;
+    Ok(ZSTD.with_borrow_mut(|(_, zstd)| zstd.decompress(compressed, len as usize))?)
+}
+
+/// The clear part of a tree chunk.
+fn listing(key: &Key, children: &[ChunkRef]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(36 + children.len() * CHILD_BYTES);
+    bytes.extend(key.derive("tree key hash", &[]).0);
+    bytes.extend((children.len() as u32).to_le_bytes());
+    for child in children {
+        bytes.push(child.kind as u8);
+        bytes.extend(child.id.0);
+    }
+    bytes
+}
+
+fn tree_id(listing: &[u8]) -> ChunkId {
+    ChunkId(blake3::keyed_hash(b"cairn format 1: the id of a tree", listing).into())
+}
+
+/// A stored chunk, cut into its fields.
+struct Parts<'a> {
+    clear: &'a [u8],
+    listing: Option<&'a [u8]>,
+    /// Present if the content is compressed.
+    nonce: Option<[u8; NONCE_LEN]>,
+    secret: &'a [u8],
+    tag: &'a [u8],
+}
+
+impl<'a> Parts<'a> {
+    fn of(stored: &'a [u8]) -> Option<Self> {
+        let (&flags, mut rest) = stored.split_first()?;
+        if flags & !(FLAG_TREE | FLAG_COMPRESSED) != 0 {
+            return None;
+        }
+        let mut listing = None;
+        if flags & FLAG_TREE != 0 {
+            let count = u32::from_le_bytes(*rest.get(32..)?.first_chunk()?) as usize;
+            listing = Some(rest.split_off(..36 + (count <= MAX_CHILDREN).then_some(count)? * CHILD_BYTES)?);
+        }
+        let mut nonce = None;
+        if flags & FLAG_COMPRESSED != 0 {
+            nonce = Some(*rest.split_off(..NONCE_LEN)?.first_chunk()?);
+        }
+        let (secret, tag) = rest.split_at(rest.len().checked_sub(TAG_BYTES)?);
+        Some(Self { clear: &stored[..stored.len() - rest.len()], listing, nonce, secret, tag })
+    }
+
+    fn children(&self) -> Option<Vec<(ChunkKind, ChunkId)>> {
+        let records = self.listing.map_or(&[][..], |listing| &listing[36..]).as_chunks::<CHILD_BYTES>().0;
+        let child = |[kind, id @ ..]: &[u8; CHILD_BYTES]| {
+            Some((*[ChunkKind::Data, ChunkKind::Tree].get(usize::from(*kind))?, ChunkId(*id)))
+        };
+        records.iter().map(child).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{proptest, sample::Index};
+
+    use super::*;
+
+    fn keys(host: &str) -> HostKeys {
+        HostKeys::derive(&Key([7; 32]), host)
+    }
+
+    fn sealed(chunk: &Chunk) -> Vec<u8> {
+        let mut stored = Vec::new();
+        chunk.seal_into(&mut stored).unwrap();
+        stored
+    }
+
+    proptest! {
+        #[test]
+        fn chunks_round_trip_and_refuse_damage(seed: Vec<u8>, repeat in 1usize..9, at: Index, flip in 1u8..) {
+            let data = Chunk::data(&keys("a"), seed.repeat(repeat).into());
+            let tree = Chunk::tree(&keys("a"), vec![data.reference; repeat], data.content.clone());
+            for chunk in [data, tree] {
+                let mut stored = sealed(&chunk);
+                assert_eq!(Chunk::open(&keys("a"), &chunk.reference, &stored).unwrap(), chunk);
+                let at = at.index(stored.len());
+                assert!(Chunk::open(&keys("a"), &chunk.reference, &stored[..at]).is_err());
+                stored[at] ^= flip;
+                assert!(Chunk::open(&keys("a"), &chunk.reference, &stored).is_err());
+            }
+        }
+    }
+
+    #[test]
+    fn hosts_share_data_chunks_but_not_trees() {
+        let data = |host| Chunk::data(&keys(host), Bytes::from_static(b"same"));
+        let tree = |host| Chunk::tree(&keys(host), vec![], Bytes::from_static(b"same"));
+        assert_eq!(sealed(&data("a")), sealed(&data("b")));
+        assert_ne!(tree("a").id(), tree("b").id());
+    }
+
+    #[test]
+    fn other_bytes_under_a_known_key_are_refused() {
+        let honest = Chunk::data(&keys("a"), Bytes::from_static(b"the real content"));
+        let forged = Chunk { content: Bytes::from_static(b"something else"), ..honest.clone() };
+        assert!(Chunk::open(&keys("a"), &honest.reference, &sealed(&forged)).is_err());
+    }
+
+    #[test]
+    fn a_node_notices_a_tree_that_hides_its_children() {
+        let child = Chunk::data(&keys("a"), Bytes::new()).reference;
+        let honest = Chunk::tree(&keys("a"), vec![child], Bytes::new());
+        assert_eq!(children_of(&honest.id(), &sealed(&honest)).unwrap(), [(ChunkKind::Data, child.id)]);
+        let forged = Chunk { children: vec![], ..honest.clone() };
+        assert!(children_of(&honest.id(), &sealed(&forged)).is_err());
+    }
+
+    /// restic 4523 and 4677.
+    #[test]
+    fn a_compressor_that_damages_data_is_caught_before_upload() {
+        let chunk = Chunk::data(&keys("a"), vec![1; 1000].into());
+        let wrong = zstd::bulk::compress(&[2; 1000], ZSTD_LEVEL).unwrap();
+        assert!(chunk.seal_as(Some(&wrong), &mut Vec::new()).is_err());
+    }
+}

@@ -1,0 +1,6 @@
+//! Keys and stored formats, as `docs/formats.md` describes them. Nothing here does I/O.
+
+pub mod chunk;
+pub mod keys;
+pub mod pack;
+pub mod snapshot;

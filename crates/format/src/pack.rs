@@ -1,0 +1,138 @@
+//! Packs: stored chunks, back to back, and then a header that lists them.
+//!
+//! ```text
+//! chunk* envelope(pack_id:u64 (id[32] len:u32 origin:u32)*) header_len:u32
+//! ```
+//!
+//! The header comes last so that a second attempt to write, which takes a new id, redoes only the header.
+
+use bytes::Bytes;
+use cairn_core::{
+    ChunkId, Entry, HostId, ObjectId, ObjectRef, Place, Result, ensure, envelope::Envelope, error,
+};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32};
+
+const HEADER: Envelope = Envelope { name: "pack header", magic: *b"CRNP", version: 1 };
+
+/// A pack is closed once it holds this much.
+pub const TARGET_BYTES: usize = 8 << 20;
+/// The length of the field at a pack's end that [`header_len`] reads.
+pub const FOOTER_BYTES: usize = 4;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Record {
+    id: [u8; 32],
+    len: U32<LE>,
+    origin: U32<LE>,
+}
+
+/// One chunk of a pack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub entry: Entry,
+    /// The host that first uploaded these bytes, noted by the node that copied them forward. In a pack that a
+    /// host wrote it means nothing: the ledger knows that writer's host.
+    pub origin: HostId,
+}
+
+#[derive(Clone, Default)]
+pub struct PackBuilder {
+    body: Vec<u8>,
+    records: Vec<Record>,
+}
+
+impl PackBuilder {
+    pub fn push(&mut self, id: ChunkId, stored: &[u8], origin: HostId) {
+        self.body.extend_from_slice(stored);
+        self.records.push(Record { id: id.0, len: (stored.len() as u32).into(), origin: origin.0.into() });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    /// The length of the finished pack.
+    pub fn len(&self) -> usize {
+        self.body.len() + self.records.as_bytes().len() + 8 + Envelope::OVERHEAD + FOOTER_BYTES
+    }
+
+    pub fn finish(self) -> Pack {
+        Pack { body: self.body.into(), records: self.records }
+    }
+}
+
+/// A full pack that has no id yet.
+#[derive(Clone)]
+pub struct Pack {
+    body: Bytes,
+    records: Vec<Record>,
+}
+
+impl Pack {
+    /// The pack's bytes under the name `id`, in two parts.
+    pub fn encode(&self, id: ObjectId) -> Vec<Bytes> {
+        let mut header = HEADER.wrap(&[&id.0.to_le_bytes(), self.records.as_bytes()].concat());
+        header.extend((header.len() as u32).to_le_bytes());
+        vec![self.body.clone(), header.into()]
+    }
+
+    /// The index entries for this pack, once it is stored as `pack`.
+    pub fn entries(&self, pack: ObjectRef) -> impl Iterator<Item = Entry> {
+        list(pack, &self.records).map(|listed| listed.entry)
+    }
+}
+
+fn list(pack: ObjectRef, records: &[Record]) -> impl Iterator<Item = Listed> {
+    records.iter().scan(0, move |offset, record| {
+        let place = Place { pack, offset: *offset, len: record.len.get() };
+        *offset += place.len;
+        Some(Listed {
+            entry: Entry { chunk: ChunkId(record.id), place },
+            origin: HostId(record.origin.get()),
+        })
+    })
+}
+
+/// How much of a pack's end [`decode_header`] needs, given at least its last [`FOOTER_BYTES`].
+pub fn header_len(pack: ObjectRef, tail: &[u8]) -> Result<u32> {
+    tail.last_chunk()
+        .and_then(|&footer| u32::from_le_bytes(footer).checked_add(FOOTER_BYTES as u32))
+        .filter(|&len| len <= pack.len)
+        .ok_or_else(|| error!(Corrupt, "pack {} is cut short", pack.id))
+}
+
+/// Lists a pack's chunks, given its end or all of it.
+pub fn decode_header(pack: ObjectRef, tail: &[u8]) -> Result<Vec<Listed>> {
+    let len = header_len(pack, tail)?;
+    ensure!(tail.len() >= len as usize, Corrupt, "the header of pack {} is cut short", pack.id);
+    let header = HEADER.open(&tail[tail.len() - len as usize..tail.len() - FOOTER_BYTES])?;
+    let records = header
+        .strip_prefix(&pack.id.0.to_le_bytes())
+        .and_then(|records| <[Record]>::ref_from_bytes(records).ok())
+        .filter(|records| {
+            records.iter().map(|r| u64::from(r.len.get())).sum::<u64>() == u64::from(pack.len - len)
+        })
+        .ok_or_else(|| error!(Corrupt, "the header of pack {} describes another pack", pack.id))?;
+    Ok(list(pack, records).collect())
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn headers_round_trip_and_refuse_damage(chunks: Vec<Vec<u8>>, at: proptest::sample::Index, flip in 1u8..) {
+        let mut builder = PackBuilder::default();
+        for chunk in &chunks {
+            builder.push(ChunkId(blake3::hash(chunk).into()), chunk, HostId(3));
+        }
+        let pack = ObjectRef { id: ObjectId(77), group: cairn_core::GroupId(1), len: builder.len() as u32 };
+        let mut bytes = builder.finish().encode(pack.id).concat();
+        let place_of = |listed: &Listed| listed.entry.place.offset as usize..listed.entry.place.range().end as usize;
+        let found: Vec<_> = decode_header(pack, &bytes).unwrap().iter().map(|l| bytes[place_of(l)].to_vec()).collect();
+        assert_eq!(found, chunks);
+        assert!(decode_header(ObjectRef { id: ObjectId(78), ..pack }, &bytes).is_err());
+        let at = bytes.len() - 1 - at.index(header_len(pack, &bytes).unwrap() as usize);
+        bytes[at] ^= flip;
+        assert!(decode_header(pack, &bytes).is_err());
+    }
+}
