@@ -1,0 +1,3 @@
+//! Jobs that run inside the cluster and need no keys.
+
+pub mod sorter;
