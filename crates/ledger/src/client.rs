@@ -1,0 +1,205 @@
+//! Talking to the ledger's leader, wherever it is.
+
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use cairn_core::{ErrorKind, Position, Result, SnapshotId, error};
+use cairn_env::{Endpoint, Env};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    ClusterMap, Command, Outcome, Snapshot, Wholeness,
+    messages::{LeaderRpc, Routed, Submit, ToLeader, WhoLeads},
+    queries::{GetMap, ListSnapshots},
+};
+
+/// How long to try when no node has ever answered. The addresses are then most likely wrong.
+const FIRST_CONTACT_PATIENCE: Duration = Duration::from_secs(10);
+/// How long to try once the cluster is known to exist: long enough for all its machines to reboot.
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(300);
+/// How long a request may go unanswered before we ask around whether the leader has changed.
+const FIRST_DOUBT: Duration = Duration::from_millis(250);
+/// The longest pause between attempts. It bounds what a change of leader costs beyond the election.
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+
+/// Finds the leader, retries through elections and outages, and keeps the newest map seen. Cheap to clone.
+#[derive(Clone)]
+pub struct LedgerClient {
+    env: Env,
+    known: Arc<Mutex<Known>>,
+}
+
+struct Known {
+    seeds: Vec<Endpoint>,
+    leader: Option<Endpoint>,
+    map: Option<Arc<ClusterMap>>,
+    position: Position,
+    has_answered: bool,
+    turn: usize,
+}
+
+impl Known {
+    /// The next node to ask: each seed in turn, then each node that is up.
+    fn next_contact(&mut self) -> Endpoint {
+        let members = self.map.iter().flat_map(|map| map.members().filter(|node| node.up));
+        let mut contacts: Vec<_> =
+            self.seeds.iter().cloned().chain(members.map(|node| node.endpoint())).collect();
+        self.turn += 1;
+        contacts.swap_remove((self.turn - 1) % contacts.len())
+    }
+}
+
+impl LedgerClient {
+    /// Makes no call yet. There must be at least one seed.
+    pub fn new(env: Env, seeds: Vec<Endpoint>) -> Self {
+        assert!(!seeds.is_empty(), "a client needs the address of a node");
+        let known =
+            Known { seeds, leader: None, map: None, position: Position(0), has_answered: false, turn: 0 };
+        Self { env, known: Arc::new(Mutex::new(known)) }
+    }
+
+    pub fn env(&self) -> &Env {
+        &self.env
+    }
+
+    /// Commits a command. After `Unavailable` it may or may not have been committed.
+    pub async fn submit(&self, command: Command) -> Result<Outcome> {
+        let map_version = self.known_map().map_or(0, |map| map.version);
+        let submitted = self.ask(Submit { command, map_version }).await?;
+        if let Some(map) = submitted.map {
+            self.learn_map(map);
+        }
+        self.learn_position(submitted.position);
+        submitted.outcome
+    }
+
+    /// A position at or after every command that this client has committed.
+    pub fn position(&self) -> Position {
+        self.known.lock().position
+    }
+
+    pub fn learn_position(&self, position: Position) {
+        let mut known = self.known.lock();
+        known.position = known.position.max(position);
+    }
+
+    /// The newest map seen, fetched if there is none.
+    pub async fn map(&self) -> Result<Arc<ClusterMap>> {
+        match self.known_map() {
+            Some(map) => Ok(map),
+            None => self.refresh_map().await,
+        }
+    }
+
+    pub fn known_map(&self) -> Option<Arc<ClusterMap>> {
+        self.known.lock().map.clone()
+    }
+
+    pub async fn refresh_map(&self) -> Result<Arc<ClusterMap>> {
+        Ok(self.learn_map(self.ask(GetMap).await?))
+    }
+
+    /// Keeps the map if it is the newest seen, and returns the newest.
+    pub fn learn_map(&self, map: ClusterMap) -> Arc<ClusterMap> {
+        let newest = &mut self.known.lock().map;
+        newest.take_if(|known| known.version < map.version);
+        newest.get_or_insert_with(|| Arc::new(map)).clone()
+    }
+
+    /// The snapshots that this credential may see, of one host or all, oldest first.
+    pub async fn snapshots(
+        &self,
+        host: Option<String>,
+        mut ids: RangeInclusive<SnapshotId>,
+    ) -> Result<Vec<(Snapshot, Wholeness)>> {
+        let mut snapshots = Vec::new();
+        loop {
+            let page = self.ask(ListSnapshots { host: host.clone(), ids: ids.clone() }).await?;
+            snapshots.extend(page.snapshots);
+            let Some(next) = page.next else { break };
+            ids = next..=*ids.end();
+        }
+        snapshots.sort_by_key(|(snapshot, _)| snapshot.committed);
+        Ok(snapshots)
+    }
+
+    /// Sends a request to the leader, again and again until one serves or refuses it.
+    pub async fn ask<R: LeaderRpc>(&self, request: R) -> Result<R::Reply> {
+        let request = ToLeader { ledger: self.known_map().map(|map| map.ledger), request };
+        let (mut waited, mut failures) = (Duration::ZERO, 0);
+        loop {
+            let began = Instant::now();
+            let target = {
+                let mut known = self.known.lock();
+                known.leader.clone().unwrap_or_else(|| known.next_contact())
+            };
+            let reply = tokio::select! {
+                biased;
+                reply = self.env.call(&target, &request) => reply,
+                leader = self.hear_of_leader_other_than(&target) => Ok(Routed::Redirect(Some(leader))),
+            };
+            let (leader, cause) = match reply {
+                Ok(Routed::Served(reply)) => {
+                    self.note_answer(Some(target));
+                    return Ok(reply);
+                }
+                Ok(Routed::Redirect(leader)) => {
+                    self.note_answer(leader.clone());
+                    (leader, "it has no leader, so too few of its voters are up".to_owned())
+                }
+                Err(error) if error.is(ErrorKind::Unavailable) => {
+                    self.known.lock().leader.take_if(|leader| *leader == target);
+                    (None, error.message)
+                }
+                Err(error) => return Err(error),
+            };
+            // The first redirect is the usual way to the leader. Later ones may go round in circles.
+            if leader.is_none() || failures > 0 {
+                sleep((Duration::from_millis(5) * (1 << failures.min(6))).min(LONGEST_PAUSE)).await;
+            }
+            failures += 1;
+            // Capped, so that time in which this process was frozen doesn't count as the cluster's outage.
+            waited += began.elapsed().min(Duration::from_secs(5));
+            let patience =
+                if self.known.lock().has_answered { OUTAGE_PATIENCE } else { FIRST_CONTACT_PATIENCE };
+            if waited >= patience {
+                return Err(error!(
+                    Unavailable,
+                    "can't reach the cluster: {cause}; check that its nodes are running and that the addresses \
+                     in the credential file are right"
+                ));
+            }
+        }
+    }
+
+    fn note_answer(&self, leader: Option<Endpoint>) {
+        let mut known = self.known.lock();
+        (known.leader, known.has_answered) = (leader, true);
+    }
+
+    /// Asks other nodes, ever less often, until one names another leader. A frozen node then costs a moment,
+    /// not the time that the network takes to give up on it.
+    async fn hear_of_leader_other_than(&self, target: &Endpoint) -> Endpoint {
+        let mut asked = FuturesUnordered::new();
+        let mut doubt = FIRST_DOUBT;
+        let mut timer = std::pin::pin!(sleep(doubt));
+        loop {
+            tokio::select! {
+                biased;
+                Some(answer) = asked.next() => match answer {
+                    Ok(Some(Endpoint { address, node })) if address != target.address => return Endpoint { address, node },
+                    _ => {}
+                },
+                () = &mut timer => {
+                    let contact = self.known.lock().next_contact();
+                    if contact.address != target.address {
+                        asked.push(async move { self.env.call(&contact, &WhoLeads).await });
+                    }
+                    doubt = (doubt + doubt / 4).min(Duration::from_secs(5));
+                    timer.as_mut().reset(Instant::now() + doubt);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! An open writer, kept open by heartbeats.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use cairn_core::{Epoch, Error, ErrorKind, NodeId, Result, WriterId, error};
+use cairn_env::Task;
+use tokio::{sync::watch, time::sleep};
+
+use crate::{Command, Grant, LedgerClient, Opened, Outcome, Role, Settings, View, messages::Heartbeat};
+
+impl Settings {
+    /// How often a writer renews its lease. This is also how soon it hears of a new epoch.
+    pub fn heartbeat_interval(&self) -> Duration {
+        (self.lease / 4).min(Duration::from_secs(1))
+    }
+}
+
+/// Cheap to clone. Dropping the last clone closes the writer, if the process lives long enough.
+#[derive(Clone)]
+pub struct Lease(Arc<Shared>);
+
+struct Shared {
+    ledger: LedgerClient,
+    opened: Opened,
+    /// The newest epoch heard of, or why the writer is no longer open.
+    news: watch::Receiver<Result<Epoch>>,
+    ended: AtomicBool,
+    _heartbeats: Task<()>,
+}
+
+impl Lease {
+    pub async fn open(ledger: &LedgerClient, role: Role) -> Result<Self> {
+        let Outcome::Opened(opened) =
+            ledger.submit(Command::Open { nonce: ledger.env().random(), role }).await?
+        else {
+            return Err(unexpected());
+        };
+        let interval = ledger.map().await?.settings.heartbeat_interval();
+        let (tell, news) = watch::channel(Ok(opened.epoch));
+        let heartbeats = ledger.env().spawn(beat(ledger.clone(), opened.writer, interval, tell));
+        let shared = Shared {
+            ledger: ledger.clone(),
+            opened: *opened,
+            news,
+            ended: false.into(),
+            _heartbeats: heartbeats,
+        };
+        Ok(Self(Arc::new(shared)))
+    }
+
+    pub fn writer(&self) -> WriterId {
+        self.0.opened.writer
+    }
+
+    pub fn opened(&self) -> &Opened {
+        &self.0.opened
+    }
+
+    pub fn ledger(&self) -> &LedgerClient {
+        &self.0.ledger
+    }
+
+    /// The newest epoch heard of. It fails once the writer is known to be closed.
+    pub fn epoch(&self) -> Result<Epoch> {
+        self.0.news.borrow().clone()
+    }
+
+    /// Waits to hear of a later epoch, or that the writer is closed.
+    pub async fn epoch_after(&self, epoch: Epoch) -> Result<Epoch> {
+        let mut news = self.0.news.clone();
+        let _ = news.wait_for(|news| !matches!(news, Ok(heard) if *heard <= epoch)).await;
+        self.epoch()
+    }
+
+    /// Waits to hear that the writer is closed.
+    pub async fn lost(&self) -> Error {
+        self.epoch_after(Epoch(u64::MAX)).await.expect_err("no epoch follows the last")
+    }
+
+    /// Groups that leave out the nodes in `avoid`.
+    pub async fn grant(&self, avoid: Vec<NodeId>) -> Result<Grant> {
+        match self.ledger().submit(Command::Grant { writer: self.writer(), avoid }).await? {
+            Outcome::Granted(grant) => Ok(grant),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// See [`Command::Pin`].
+    pub async fn pin(&self, snapshots: bool) -> Result<View> {
+        match self.ledger().submit(Command::Pin { writer: self.writer(), snapshots }).await? {
+            Outcome::View(view) => Ok(*view),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn close(&self) -> Result<()> {
+        self.note_ended();
+        self.ledger().submit(Command::Close(self.writer())).await.map(drop)
+    }
+
+    /// Notes that a command has ended the writer, so that it needs no closing.
+    pub fn note_ended(&self) {
+        self.0.ended.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        if !*self.ended.get_mut() {
+            let (ledger, writer) = (self.ledger.clone(), self.opened.writer);
+            self.ledger.env().spawn(async move { ledger.submit(Command::Close(writer)).await }).detach();
+        }
+    }
+}
+
+async fn beat(
+    ledger: LedgerClient,
+    writer: WriterId,
+    interval: Duration,
+    tell: watch::Sender<Result<Epoch>>,
+) {
+    loop {
+        sleep(interval).await;
+        match ledger.ask(Heartbeat(writer)).await {
+            Ok(pulse) => {
+                if tell.borrow().as_ref().is_ok_and(|&epoch| epoch < pulse.epoch) {
+                    tell.send_modify(|news| *news = Ok(pulse.epoch));
+                }
+                if ledger.known_map().is_some_and(|map| map.version < pulse.map_version) {
+                    // The next heartbeat tries again.
+                    let _ = ledger.refresh_map().await;
+                }
+            }
+            Err(error) if error.is(ErrorKind::Unavailable) => {}
+            Err(error) => {
+                tell.send_modify(|news| *news = Err(error));
+                return;
+            }
+        }
+    }
+}
+
+fn unexpected() -> Error {
+    error!(Corrupt, "the ledger's answer doesn't fit the request; run the same version of Cairn everywhere")
+}

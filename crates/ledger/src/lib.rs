@@ -1,0 +1,16 @@
+//! The ledger: all that needs one order. Read [`Ledger`] and [`Command`] first.
+//!
+//! [`Ledger`] is a pure state machine. Each node keeps a [`Replica`] of it. Everyone changes it through a
+//! [`LedgerClient`], most often on behalf of a writer that a [`Lease`] keeps open.
+
+mod client;
+mod lease;
+pub mod messages;
+pub mod queries;
+mod replica;
+mod state;
+
+pub use client::LedgerClient;
+pub use lease::Lease;
+pub use replica::Replica;
+pub use state::*;

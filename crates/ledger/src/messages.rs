@@ -1,0 +1,138 @@
+//! Requests to the ledger. [`crate::queries`] has those that only read its state.
+
+use std::collections::BTreeMap;
+
+use cairn_core::{Epoch, LedgerId, NodeId, Position, Result, WriterId};
+use cairn_env::{Access, Endpoint, Rpc, rpc};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{ClusterMap, Command, Outcome, queries::Summary};
+
+/// A request that only the leader serves. It travels inside a [`ToLeader`].
+pub trait LeaderRpc: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: &'static str;
+    const ACCESS: Access;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Declares a request to the leader, as [`cairn_env::rpc`] does for any node.
+#[macro_export]
+macro_rules! leader_rpc {
+    ($request:ty, $method:literal, $access:ident, $reply:ty) => {
+        impl $crate::messages::LeaderRpc for $request {
+            const METHOD: &'static str = $method;
+            const ACCESS: cairn_env::Access = cairn_env::Access::$access;
+            type Reply = $reply;
+        }
+    };
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ToLeader<R> {
+    /// The ledger that the caller has been talking to. Any other refuses the request.
+    pub ledger: Option<LedgerId>,
+    pub request: R,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Routed<T> {
+    Served(T),
+    /// This node doesn't lead. It names the one that does, if it knows.
+    Redirect(Option<Endpoint>),
+}
+
+impl<R: LeaderRpc> Rpc for ToLeader<R> {
+    const METHOD: &'static str = R::METHOD;
+    const ACCESS: Access = R::ACCESS;
+    type Reply = Routed<R::Reply>;
+}
+
+/// Asks any node who leads.
+#[derive(Serialize, Deserialize)]
+pub struct WhoLeads;
+rpc!(WhoLeads, "ledger.who_leads", Members, Option<Endpoint>);
+
+/// Commits a command.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Submit {
+    pub command: Command,
+    /// The version of the caller's map, or zero.
+    pub map_version: u64,
+}
+leader_rpc!(Submit, "ledger.submit", Members, Submitted);
+
+#[derive(Serialize, Deserialize)]
+pub struct Submitted {
+    /// The ledger's verdict. It is final, unlike an error of the request itself.
+    pub outcome: Result<Outcome>,
+    /// At or after the command's own position.
+    pub position: Position,
+    /// Present if the caller's is older.
+    pub map: Option<ClusterMap>,
+}
+
+/// Renews a writer's lease, outside the log. It fails as `Fenced` once the writer is closed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Heartbeat(pub WriterId);
+leader_rpc!(Heartbeat, "ledger.heartbeat", Members, Pulse);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Pulse {
+    pub epoch: Epoch,
+    pub map_version: u64,
+}
+
+/// Says that the caller has started again, and that these writers of its own have probably crashed. The
+/// leader evicts each that misses its next two heartbeats, without waiting out the lease, and answers once
+/// those are settled or a few seconds have passed, with its position.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Supersede(pub Vec<WriterId>);
+leader_rpc!(Supersede, "ledger.supersede", Members, Position);
+
+/// A node's sign of life, outside the log.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report(pub NodeReport);
+leader_rpc!(Report, "ledger.report", Nodes, ());
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub position: Position,
+    /// Whether it has caught up with the ledger and, if it is a voter, may vote (rule 20).
+    pub caught_up: bool,
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    /// Only its reserve is left.
+    pub full: bool,
+    /// How many shards it should hold and doesn't. `None` until it has looked.
+    pub missing_shards: Option<u64>,
+    /// Whether it has loaded its ranges of the index.
+    pub index_loaded: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetStatus;
+leader_rpc!(GetStatus, "ledger.status", Members, Status);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub summary: Summary,
+    pub map: ClusterMap,
+    pub leader: NodeId,
+    pub voters: Vec<NodeId>,
+    /// The latest report of each node that the leader has heard from lately.
+    pub reports: BTreeMap<NodeId, NodeReport>,
+}
+
+impl Status {
+    /// Whether all nodes are up and caught up, and every object has its full redundancy.
+    pub fn is_healthy(&self) -> bool {
+        let is_sound =
+            |report: &NodeReport| report.caught_up && report.index_loaded && report.missing_shards == Some(0);
+        let parity = self.map.settings.code.parity;
+        let slots = || self.map.groups.iter().flat_map(|group| &group.slots);
+        self.map.members().all(|node| node.up && self.reports.get(&node.id).is_some_and(is_sound))
+            && self.map.groups.iter().all(|group| group.code().parity >= parity)
+            && slots().all(|slot| slot.filling.is_none())
+            && self.summary.lost_packs == 0
+    }
+}

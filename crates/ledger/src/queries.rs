@@ -1,0 +1,177 @@
+//! Questions about the ledger's state. The leader answers each as of a position that includes every commit
+//! made before it was asked.
+
+use cairn_core::{
+    Epoch, HostId, ObjectId, Position, Principal, Result, SnapshotId, Timestamp, ensure, error,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterMap, Host, Hosts, Ledger, PackSet, Snapshot, Wholeness, leader_rpc, messages::LeaderRpc};
+
+pub trait Query: LeaderRpc {
+    fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetMap;
+leader_rpc!(GetMap, "ledger.map", Members, ClusterMap);
+
+impl Query for GetMap {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<ClusterMap> {
+        Ok(ledger.map().clone())
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListHosts;
+leader_rpc!(ListHosts, "ledger.hosts", Trusted, Vec<Host>);
+
+impl Query for ListHosts {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Vec<Host>> {
+        Ok(ledger.hosts().iter().cloned().collect())
+    }
+}
+
+/// One page of the snapshots that the caller may see, by id.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListSnapshots {
+    pub host: Option<String>,
+    pub ids: std::ops::RangeInclusive<SnapshotId>,
+}
+leader_rpc!(ListSnapshots, "ledger.snapshots", Members, SnapshotPage);
+
+#[derive(Serialize, Deserialize)]
+pub struct SnapshotPage {
+    pub snapshots: Vec<(Snapshot, Wholeness)>,
+    /// Where the next page starts.
+    pub next: Option<SnapshotId>,
+}
+
+/// Keeps a page well inside one message, and the time that it holds up commits short.
+const PAGE_BYTES: usize = 4 << 20;
+
+impl Query for ListSnapshots {
+    fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<SnapshotPage> {
+        let host = match self.host.as_deref() {
+            Some(name) if !peer.is_trusted() => {
+                let own = ledger.hosts().name_of(peer.host());
+                ensure!(name == own, Denied, "host {own} may list only its own snapshots");
+                Some(peer.host())
+            }
+            Some(Hosts::ADMIN) => Some(HostId(0)),
+            Some(name) => {
+                let host = ledger.hosts().named(name);
+                Some(
+                    host.ok_or_else(|| {
+                        error!(NotFound, "no host is called {name:?}; see `cairn host list`")
+                    })?
+                    .id,
+                )
+            }
+            None => (!peer.is_trusted()).then(|| peer.host()),
+        };
+        let snapshots = ledger.snapshots();
+        let mut matching: Box<dyn Iterator<Item = &Snapshot>> = match host {
+            Some(host) => {
+                let mut own: Vec<_> = snapshots.of_host(host).filter(|s| self.ids.contains(&s.id)).collect();
+                own.sort_by_key(|snapshot| snapshot.id);
+                Box::new(own.into_iter())
+            }
+            None => Box::new(snapshots.from(*self.ids.start()).take_while(|s| s.id <= *self.ids.end())),
+        };
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        while bytes < PAGE_BYTES
+            && let Some(snapshot) = matching.next()
+        {
+            bytes += size_of::<Snapshot>() + snapshot.record.sealed.len();
+            page.push((snapshot.clone(), snapshots.wholeness(snapshot)));
+        }
+        Ok(SnapshotPage { snapshots: page, next: matching.next().map(|snapshot| snapshot.id) })
+    }
+}
+
+/// Which of these packs are offered for reuse (rule 8).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct WhichOffered(pub Vec<ObjectId>);
+leader_rpc!(WhichOffered, "ledger.offered", Members, PackSet);
+
+impl Query for WhichOffered {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<PackSet> {
+        Ok(self.0.iter().copied().filter(|&pack| ledger.packs().is_offered(pack)).collect())
+    }
+}
+
+/// What a backup needs to tell whether a loss concerns it (rule 18).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetLosses {
+    pub parent: Option<SnapshotId>,
+}
+leader_rpc!(GetLosses, "ledger.losses", Members, Losses);
+
+#[derive(Serialize, Deserialize)]
+pub struct Losses {
+    pub last_loss: Epoch,
+    pub packs: PackSet,
+    pub parent: Wholeness,
+}
+
+impl Query for GetLosses {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Losses> {
+        let snapshots = ledger.snapshots();
+        let wholeness =
+            |id| snapshots.get_kept(id).map_or(Wholeness::Damaged, |parent| snapshots.wholeness(parent));
+        let parent = self.parent.map_or(Wholeness::Whole, wholeness);
+        Ok(Losses { last_loss: snapshots.last_loss(), packs: ledger.packs().lost().clone(), parent })
+    }
+}
+
+/// The ledger in figures.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub position: Position,
+    pub epoch: Epoch,
+    pub hosts: u64,
+    pub snapshots: u64,
+    pub damaged_snapshots: u64,
+    /// The size of all snapshots' files, before deduplication.
+    pub snapshot_bytes: u64,
+    pub segments: u64,
+    /// Segments that no consolidation has touched yet.
+    pub deltas: u64,
+    /// Counts duplicates, and entries of retired packs that await consolidation.
+    pub index_entries: u64,
+    pub packs: u64,
+    pub lost_packs: u64,
+    pub open_backups: u64,
+    pub awaiting_salvage: u64,
+    pub collecting: bool,
+    pub last_collected: Option<Timestamp>,
+}
+
+impl Summary {
+    pub fn of(ledger: &Ledger) -> Self {
+        let backups = |closed| {
+            ledger.writers().filter(|w| w.is_backup() && w.closed.is_some() == closed).count() as u64
+        };
+        let (snapshots, segments) = (ledger.snapshots(), ledger.segments());
+        Self {
+            position: ledger.position(),
+            epoch: ledger.epoch(),
+            hosts: ledger.hosts().iter().filter(|host| !host.revoked).count() as u64,
+            snapshots: snapshots.count() as u64,
+            damaged_snapshots: snapshots.damaged().len() as u64,
+            snapshot_bytes: snapshots
+                .from(SnapshotId(0))
+                .fold(0, |sum, snapshot| sum.saturating_add(snapshot.bytes)),
+            segments: segments.count() as u64,
+            deltas: segments.iter().filter(|segment| segment.level == 0).count() as u64,
+            index_entries: segments.iter().map(|segment| u64::from(segment.entries)).sum(),
+            packs: ledger.packs().count(),
+            lost_packs: ledger.packs().lost().len() as u64,
+            open_backups: backups(false),
+            awaiting_salvage: backups(true),
+            collecting: ledger.collection().is_some(),
+            last_collected: ledger.last_collected(),
+        }
+    }
+}

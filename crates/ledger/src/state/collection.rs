@@ -1,0 +1,113 @@
+//! The fence of collection: condemn, drain, mark, retire (rules 12-15), and loss (rule 18).
+
+use cairn_core::{Epoch, ObjectId, Principal, Result, Timestamp, WriterId, ensure, error};
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, PackSet, View, Writer};
+
+/// The round under way. Its victims are the condemned packs. It ends when its collector's writer does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Collection {
+    pub collector: WriterId,
+    /// The epoch that condemning began.
+    pub epoch: Epoch,
+    marked: Option<Marked>,
+}
+
+/// What held at the position of the second mark.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Marked {
+    spared: PackSet,
+    last_loss: Epoch,
+}
+
+impl Ledger {
+    pub fn collection(&self) -> Option<&Collection> {
+        self.collection.as_ref()
+    }
+
+    /// When a round last ended, by the cluster's clock.
+    pub fn last_collected(&self) -> Option<Timestamp> {
+        self.last_collected
+    }
+
+    /// The open backups that haven't acknowledged `epoch` (rule 13).
+    pub fn undrained(&self, epoch: Epoch) -> impl Iterator<Item = &Writer> {
+        self.writers()
+            .filter(move |writer| writer.is_backup() && writer.closed.is_none() && writer.epoch < epoch)
+    }
+
+    pub(super) fn condemn(
+        &mut self,
+        by: Principal,
+        collector: WriterId,
+        mut victims: PackSet,
+    ) -> Result<Epoch> {
+        self.open_writer(by, collector)?;
+        // A writer that isn't settled refers to its own packs without pinning them.
+        victims.retain(|&pack| self.packs.is_live(pack) && self.is_settled(pack.writer()));
+        if let Some(round) = &self.collection
+            && round.collector == collector
+            && *self.packs.condemned() == victims
+        {
+            return Ok(round.epoch);
+        }
+        self.epoch.0 += 1;
+        self.packs.condemn(victims);
+        self.collection = Some(Collection { collector, epoch: self.epoch, marked: None });
+        Ok(self.epoch)
+    }
+
+    fn round_of(&mut self, by: Principal, collector: WriterId, epoch: Epoch) -> Result<&mut Collection> {
+        self.open_writer(by, collector)?;
+        let round =
+            self.collection.as_mut().filter(|round| round.collector == collector && round.epoch == epoch);
+        round.ok_or_else(|| error!(Stale, "the collection of epoch {epoch} has ended or been taken over"))
+    }
+
+    pub(super) fn mark(&mut self, by: Principal, collector: WriterId, epoch: Epoch) -> Result<View> {
+        self.round_of(by, collector, epoch)?;
+        ensure!(self.undrained(epoch).next().is_none(), Stale, "a backup hasn't acknowledged epoch {epoch}");
+        // Pins and roots are read at one position. A backup that finishes later is in neither list.
+        let pins = self.writers().flat_map(|writer| writer.pins.intersection(self.packs.condemned()));
+        let pinned: PackSet = pins.copied().collect();
+        let view = self.pin(by, collector, false)?;
+        // The collector may act on the answer to either of two repeats, so both must hold at retirement.
+        let marked = &mut self.round_of(by, collector, epoch)?.marked;
+        let marked = marked.get_or_insert(Marked { spared: PackSet::new(), last_loss: view.last_loss });
+        marked.spared.extend(pinned);
+        Ok(View { spared: marked.spared.clone(), ..view })
+    }
+
+    pub(super) fn retire(
+        &mut self,
+        by: Principal,
+        time: Timestamp,
+        collector: WriterId,
+        epoch: Epoch,
+    ) -> Result<PackSet> {
+        let marked = self.round_of(by, collector, epoch)?.marked.clone();
+        let marked =
+            marked.ok_or_else(|| error!(Invalid, "the collection of epoch {epoch} hasn't marked"))?;
+        ensure!(
+            marked.last_loss == self.snapshots.last_loss(),
+            Stale,
+            "a pack was lost since the mark, and may have held the only copy outside the victims"
+        );
+        let retired = &self.packs.condemn(PackSet::new()) - &marked.spared;
+        for &pack in &retired {
+            self.packs.retire(pack);
+        }
+        self.collection = None;
+        self.last_collected = Some(time);
+        (self.last_retirement, self.last_removal) = (self.position, self.position);
+        Ok(retired)
+    }
+
+    pub(super) fn mark_lost(&mut self, packs: &[ObjectId]) {
+        if packs.iter().filter(|&&pack| self.packs.mark_lost(pack)).count() > 0 {
+            self.epoch.0 += 1;
+            self.snapshots.note_loss(self.epoch);
+        }
+    }
+}

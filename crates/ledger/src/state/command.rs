@@ -1,0 +1,230 @@
+//! What can be asked of the ledger, and what it answers. Every command is safe to repeat.
+//!
+//! Commands are stored in the log by their order here, so new ones go at the end.
+
+use cairn_core::{
+    ChunkId, Epoch, HostId, LedgerId, NodeId, ObjectId, ObjectRef, Position, Principal, SegmentRef,
+    SnapshotId, SourceId, Timestamp, WriterId,
+};
+use cairn_env::Access;
+use cairn_format::snapshot::SnapshotRecord;
+use serde::{Deserialize, Serialize};
+
+use super::{Group, NodeSpec, PackSet, Packs, Policy, Settings, Snapshot, Wholeness};
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub by: Principal,
+    /// The leader's wall clock.
+    pub time: Timestamp,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Forms the cluster. Its nodes are numbered from 1, in order. Only the first `Init` counts.
+    Init {
+        id: LedgerId,
+        settings: Settings,
+        nodes: Vec<NodeSpec>,
+    },
+    SetPolicy(Policy),
+    /// Adds a node, or updates the one of that name.
+    AddNode(NodeSpec),
+    /// New groups leave out a node that is down or full.
+    SetNodeHealth {
+        node: NodeId,
+        up: bool,
+        full: bool,
+    },
+    /// Moves a node's slots to others, and removes it once they are filled.
+    Drain(NodeId),
+    /// Moves those of a node's slots that have somewhere to go. The node stays a member.
+    Evacuate(NodeId),
+    /// The node holds its shard of every object that was kept at `as_of` (rule 19).
+    Filled {
+        node: NodeId,
+        as_of: Position,
+    },
+    /// Has index servers split the id space into `2^bits` ranges. The number never falls.
+    SplitRanges {
+        bits: u8,
+    },
+    /// Enrols hosts. A name that is known keeps its id.
+    AddHosts(Vec<String>),
+    RevokeHost(String),
+
+    /// Opens a writer. `nonce` is random, and tells a repeat from a new request.
+    Open {
+        nonce: u64,
+        role: Role,
+    },
+    /// Gives the writer groups without the nodes in `avoid`.
+    Grant {
+        writer: WriterId,
+        avoid: Vec<NodeId>,
+    },
+    Checkpoint {
+        writer: WriterId,
+        batch: Batch,
+        acknowledge: Option<Acknowledgement>,
+    },
+    /// Commits a backup's last batch and its snapshot, and settles its writer, in one step.
+    Finish {
+        batch: Batch,
+        snapshot: SnapshotRecord,
+        record: ObjectRef,
+        checked_loss: Epoch,
+        bytes: u64,
+    },
+    /// Ends or evicts a writer. A backup then awaits salvage; any other writer is settled at once.
+    Close(WriterId),
+    /// Ends the salvage of `writer`. The batch's packs are that writer's, or the salvager's copies.
+    Settle {
+        salvager: WriterId,
+        writer: WriterId,
+        batch: Batch,
+    },
+    /// Pins the present list of segments, and with `snapshots` that of snapshots, until the writer ends.
+    Pin {
+        writer: WriterId,
+        snapshots: bool,
+    },
+    /// Replaces listed segments (rule 17). Refused as `Stale` unless all the inputs are listed.
+    Swap {
+        writer: WriterId,
+        inputs: Vec<ObjectId>,
+        outputs: Vec<SegmentRef>,
+    },
+    /// Ids that aren't listed are passed over.
+    Forget(Vec<SnapshotId>),
+
+    /// Rule 12. It takes over from any other collector.
+    Condemn {
+        collector: WriterId,
+        victims: PackSet,
+    },
+    /// Rule 14: fixes the position of the second mark. Refused as `Stale` until the drain is over.
+    Mark {
+        collector: WriterId,
+        epoch: Epoch,
+    },
+    /// Rule 15. The rescue is committed before this, with `Checkpoint`.
+    Retire {
+        collector: WriterId,
+        epoch: Epoch,
+    },
+    /// Rule 18.
+    MarkLost(Vec<ObjectId>),
+    MarkFound(Vec<ObjectId>),
+    /// Names every snapshot that lacks a chunk, as of a position at which `loss` was the last loss.
+    Assess {
+        loss: Epoch,
+        damaged: Vec<SnapshotId>,
+    },
+}
+
+impl Command {
+    pub fn access(&self) -> Access {
+        match self {
+            Self::Open { role: Role::Maintenance, .. } => Access::Trusted,
+            Self::Open { .. }
+            | Self::Grant { .. }
+            | Self::Checkpoint { .. }
+            | Self::Finish { .. }
+            | Self::Close(_)
+            | Self::Pin { .. } => Access::Members,
+            _ => Access::Trusted,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Role {
+    /// Pins the host's newest snapshot of this source as its parent.
+    Backup { source: SourceId },
+    /// Writes nothing. A restore names the snapshot to pin.
+    Reader { snapshot: Option<SnapshotId> },
+    /// Writes only copies of what is stored already, so it needs neither salvage nor draining.
+    Maintenance,
+}
+
+/// Durable packs, and the durable segments that list all their chunks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub packs: Vec<ObjectRef>,
+    pub segments: Vec<SegmentRef>,
+}
+
+/// Rule 10: from now on the writer reuses only packs offered as of `epoch`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    pub epoch: Epoch,
+    /// The packs that it has reused, and not pinned before.
+    pub pins: PackSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Node(NodeId),
+    /// Each host's id and credential number, in the order asked.
+    Hosts(Vec<(HostId, u32)>),
+    Opened(Box<Opened>),
+    Granted(Grant),
+    View(Box<View>),
+    Epoch(Epoch),
+    Retired(PackSet),
+}
+
+impl Outcome {
+    pub(super) fn view(view: View) -> Self {
+        Self::View(Box::new(view))
+    }
+}
+
+/// The groups that a writer may write to.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grant {
+    pub wide: Group,
+    /// For small objects: one data shard, so every shard is a copy.
+    pub copies: Group,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opened {
+    pub writer: WriterId,
+    /// The name of the host, or empty.
+    pub host: String,
+    pub position: Position,
+    pub time: Timestamp,
+    pub epoch: Epoch,
+    pub last_loss: Epoch,
+    /// Absent for a reader, and while too few nodes are up.
+    pub grant: Option<Grant>,
+    /// The snapshot that the writer pins.
+    pub parent: Option<Parent>,
+    /// Earlier backups of the same host and source that aren't settled. They may have crashed.
+    pub predecessors: Vec<WriterId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parent {
+    pub snapshot: Snapshot,
+    pub wholeness: Wholeness,
+}
+
+/// The ledger at one position. Its segments stay readable while the writer that asked stays open.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub position: Position,
+    pub epoch: Epoch,
+    pub last_loss: Epoch,
+    pub segments: Vec<SegmentRef>,
+    pub packs: Packs,
+    /// The listed and pinned snapshots that the caller may see.
+    pub roots: Vec<(SnapshotId, ChunkId)>,
+    /// After `Mark`: the victims that are pinned, and so won't be retired this round.
+    pub spared: PackSet,
+}

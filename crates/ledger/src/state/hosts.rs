@@ -1,0 +1,93 @@
+//! Enrolled hosts.
+
+use std::collections::BTreeMap;
+
+use cairn_core::{HostId, Result, Timestamp, check_name, ensure, error};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    pub id: HostId,
+    pub name: String,
+    /// The number that the host's certificate must carry. Revoking raises it.
+    pub credential: u32,
+    pub revoked: bool,
+    pub last_success: Option<Timestamp>,
+    /// When a backup ended without a snapshot, unless one has succeeded since.
+    pub last_failure: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Hosts {
+    /// Host `n` is at index `n - 1`.
+    hosts: Vec<Host>,
+    by_name: BTreeMap<String, HostId>,
+}
+
+impl Hosts {
+    /// The host name that the admin's own backups go under.
+    pub const ADMIN: &str = "admin";
+
+    pub fn get(&self, id: HostId) -> Option<&Host> {
+        self.hosts.get((id.0 as usize).checked_sub(1)?)
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Host> {
+        self.get(*self.by_name.get(name)?)
+    }
+
+    pub fn name_of(&self, id: HostId) -> &str {
+        self.get(id).map_or(Self::ADMIN, |host| &host.name)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Host> {
+        self.hosts.iter()
+    }
+
+    pub(super) fn get_mut(&mut self, id: HostId) -> Option<&mut Host> {
+        self.hosts.get_mut((id.0 as usize).checked_sub(1)?)
+    }
+
+    /// A host or credential that is newer than this state is let in: its certificate proves that the admin
+    /// enrolled it, and a replica may lag.
+    pub(super) fn admit(&self, id: HostId, credential: u32) -> Result<()> {
+        let revoked = self.get(id).is_some_and(|host| credential < host.credential);
+        ensure!(!revoked, Denied, "this credential was revoked; ask the admin to run `cairn host add` again");
+        Ok(())
+    }
+
+    pub(super) fn add(&mut self, names: Vec<String>) -> Result<Vec<(HostId, u32)>> {
+        for name in &names {
+            check_name(name)?;
+            ensure!(name != Self::ADMIN, Invalid, "the host name {name:?} is reserved; choose another");
+        }
+        Ok(names.into_iter().map(|name| self.enrol(name)).collect())
+    }
+
+    fn enrol(&mut self, name: String) -> (HostId, u32) {
+        let id = *self.by_name.entry(name.clone()).or_insert_with(|| {
+            let id = HostId(self.hosts.len() as u32 + 1);
+            self.hosts.push(Host {
+                id,
+                name,
+                credential: 0,
+                revoked: false,
+                last_success: None,
+                last_failure: None,
+            });
+            id
+        });
+        let host = self.get_mut(id).expect("every name has its host");
+        host.revoked = false;
+        (id, host.credential)
+    }
+
+    pub(super) fn revoke(&mut self, name: &str) -> Result<()> {
+        let host = self.by_name.get(name).copied().and_then(|id| self.get_mut(id));
+        let host =
+            host.ok_or_else(|| error!(NotFound, "no host is called {name:?}; see `cairn host list`"))?;
+        host.credential += u32::from(!host.revoked);
+        host.revoked = true;
+        Ok(())
+    }
+}

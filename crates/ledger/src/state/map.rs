@@ -1,0 +1,191 @@
+//! Nodes and groups: what a client needs to find anything.
+
+use std::sync::Arc;
+
+use cairn_core::{Code, GroupId, IdRange, LedgerId, NodeId, Position, Result, check_name, ensure, error};
+use cairn_env::Endpoint;
+use serde::{Deserialize, Serialize};
+
+use super::Settings;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub ledger: LedgerId,
+    /// Rises with every change.
+    pub version: u64,
+    pub settings: Settings,
+    /// Node `n` is at index `n - 1`. Removed nodes stay, so that ids never recur.
+    pub nodes: Vec<Node>,
+    /// Group `n` is at index `n`.
+    pub groups: Vec<Group>,
+    /// Index servers split the id space into `2^range_bits` ranges.
+    pub range_bits: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSpec {
+    pub name: String,
+    pub address: Arc<str>,
+    /// Nodes that may fail together share a domain.
+    pub domain: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeState {
+    Active,
+    Draining,
+    Removed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub spec: NodeSpec,
+    pub state: NodeState,
+    pub up: bool,
+    pub full: bool,
+}
+
+impl Node {
+    pub fn endpoint(&self) -> Endpoint {
+        Endpoint { address: self.spec.address.clone(), node: Some(self.id) }
+    }
+}
+
+/// Shard `i` of each of the group's objects lies in slot `i`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Group {
+    pub id: GroupId,
+    pub data_shards: u8,
+    /// Only a group of copies ever gains slots.
+    pub slots: Vec<Slot>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Slot {
+    pub node: NodeId,
+    /// Set while `node` may lack shards: it counts once it is filled as of this position.
+    pub filling: Option<Position>,
+    /// Nodes that held the slot before. They keep and serve its shards until it is filled.
+    pub previous: Vec<NodeId>,
+}
+
+impl Slot {
+    /// The nodes that may have this slot's shard, likeliest first.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
+        std::iter::once(self.node).chain(self.previous.iter().copied())
+    }
+}
+
+impl Group {
+    pub fn code(&self) -> Code {
+        Code { data: self.data_shards, parity: self.slots.len() as u8 - self.data_shards }
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.slots.iter().map(|slot| slot.node)
+    }
+
+    /// The slot whose shards the node must keep, as its present or previous holder.
+    pub fn slot_of(&self, node: NodeId) -> Option<usize> {
+        self.slots.iter().position(|slot| slot.holders().any(|holder| holder == node))
+    }
+}
+
+impl ClusterMap {
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.nodes.get((id.0 as usize).checked_sub(1)?)
+    }
+
+    pub fn group(&self, id: GroupId) -> Option<&Group> {
+        self.groups.get(id.0 as usize)
+    }
+
+    /// The nodes that haven't been removed.
+    pub fn members(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.state != NodeState::Removed)
+    }
+
+    /// The nodes that serve a range of the index, in the order to ask them.
+    ///
+    /// Two are chosen whether they are up or not, so that losing one makes nobody reload. A third stands in
+    /// only while both are down. The choice hangs on the range's first id, so half of a split range stays put.
+    pub fn index_servers(&self, range: IdRange) -> Vec<&Node> {
+        let mut ranked: Vec<&Node> =
+            self.nodes.iter().filter(|node| node.state == NodeState::Active).collect();
+        let start = *range.prefixes().start();
+        ranked.sort_by_cached_key(|node| scramble(start ^ u64::from(node.id.0)));
+        let others = ranked.split_off(ranked.len().min(2));
+        if !ranked.iter().any(|node| node.up) {
+            ranked.extend(others.into_iter().find(|node| node.up));
+        }
+        ranked.sort_by_key(|node| !node.up);
+        ranked
+    }
+
+    pub(super) fn node_mut(&mut self, id: NodeId) -> Result<&mut Node> {
+        self.node(id).ok_or_else(|| error!(NotFound, "the cluster has no node {id}"))?;
+        self.version += 1;
+        Ok(&mut self.nodes[id.0 as usize - 1])
+    }
+
+    pub(super) fn init(
+        &mut self,
+        ledger: LedgerId,
+        settings: Settings,
+        nodes: Vec<NodeSpec>,
+        at: Position,
+    ) -> Result<()> {
+        if self.ledger == LedgerId(0) {
+            settings.check()?;
+            let mut map = Self { ledger, settings, ..Self::default() };
+            for node in nodes {
+                map.add_node(node, at)?;
+            }
+            *self = map;
+        }
+        Ok(())
+    }
+
+    pub(super) fn change_settings(&mut self, change: impl FnOnce(&mut Settings)) {
+        change(&mut self.settings);
+        self.version += 1;
+    }
+
+    pub(super) fn add_node(&mut self, spec: NodeSpec, at: Position) -> Result<NodeId> {
+        check_name(&spec.name)?;
+        check_name(&spec.domain)?;
+        let known = self.members().find(|node| node.spec.name == spec.name).map(|node| node.id);
+        let id = known.unwrap_or(NodeId(self.nodes.len() as u32 + 1));
+        match known {
+            Some(id) => self.node_mut(id)?.spec = spec,
+            None => {
+                self.nodes.push(Node { id, spec, state: NodeState::Active, up: true, full: false });
+                self.version += 1;
+                self.widen(at);
+            }
+        }
+        Ok(id)
+    }
+
+    pub(super) fn set_health(&mut self, id: NodeId, up: bool, full: bool, at: Position) -> Result<()> {
+        let node = self.node_mut(id)?;
+        (node.up, node.full) = (up, full);
+        self.widen(at);
+        Ok(())
+    }
+
+    pub(super) fn split_ranges(&mut self, bits: u8) -> Result<()> {
+        ensure!(bits <= IdRange::MAX_BITS, Invalid, "the index can't have 2^{bits} ranges");
+        self.range_bits = self.range_bits.max(bits);
+        self.version += 1;
+        Ok(())
+    }
+}
+
+/// SplitMix64's finaliser. Every node must rank alike, so this can't be a library's unspecified hash.
+fn scramble(mut x: u64) -> u64 {
+    x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ x >> 31
+}

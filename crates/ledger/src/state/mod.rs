@@ -1,0 +1,206 @@
+//! The ledger's state machine. It does no I/O and reads no clock, so a model checker can drive it.
+//!
+//! A command that is refused changes nothing but the position.
+
+mod collection;
+mod command;
+mod hosts;
+mod map;
+mod packs;
+mod placement;
+mod segments;
+mod settings;
+mod snapshots;
+mod writers;
+
+use std::collections::BTreeMap;
+
+use cairn_core::{
+    Epoch, LedgerId, ObjectId, ObjectKind, Position, Principal, Result, Timestamp, WriterId, ensure,
+    envelope::Envelope,
+};
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    collection::Collection,
+    command::{Acknowledgement, Batch, Command, Grant, Opened, Outcome, Parent, Proposal, Role, View},
+    hosts::{Host, Hosts},
+    map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
+    packs::{PackSet, Packs, WriterPacks},
+    segments::Segments,
+    settings::{Policy, Settings},
+    snapshots::{Snapshot, Snapshots, Wholeness},
+    writers::Writer,
+};
+
+const STATE: Envelope = Envelope { name: "ledger state", magic: *b"CRNL", version: 1 };
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    position: Position,
+    epoch: Epoch,
+    map: ClusterMap,
+    hosts: Hosts,
+    /// The highest writer number issued.
+    last_writer: WriterId,
+    /// The writers that are open or closed. An issued number that isn't here is settled.
+    writers: BTreeMap<WriterId, Writer>,
+    packs: Packs,
+    segments: Segments,
+    snapshots: Snapshots,
+    collection: Option<Collection>,
+    last_collected: Option<Timestamp>,
+    last_retirement: Position,
+    last_removal: Position,
+}
+
+impl Ledger {
+    /// Applies the proposal that was committed at `position`. Positions rise, and may skip.
+    pub fn apply(&mut self, position: Position, proposal: Proposal) -> Result<Outcome> {
+        assert!(position > self.position, "the ledger went back from {} to {position}", self.position);
+        self.position = position;
+        let Proposal { by, time, command } = proposal;
+        self.admit(by)?;
+        ensure!(command.access().admits(by), Denied, "this credential may not do that; use the admin's");
+        ensure!(
+            self.is_initialised() || matches!(command, Command::Init { .. }),
+            Unavailable,
+            "the cluster is still being formed"
+        );
+        match command {
+            Command::Init { id, settings, nodes } => self.map.init(id, settings, nodes, position)?,
+            Command::SetPolicy(policy) => self.map.change_settings(|settings| settings.policy = policy),
+            Command::AddNode(node) => return self.map.add_node(node, position).map(Outcome::Node),
+            Command::SetNodeHealth { node, up, full } => self.map.set_health(node, up, full, position)?,
+            Command::Drain(node) => self.drain(node)?,
+            Command::Evacuate(node) => self.map.evacuate(node, position)?,
+            Command::Filled { node, as_of } => self.note_filled(node, as_of),
+            Command::SplitRanges { bits } => self.map.split_ranges(bits)?,
+            Command::AddHosts(names) => return self.hosts.add(names).map(Outcome::Hosts),
+            Command::RevokeHost(name) => self.hosts.revoke(&name)?,
+            Command::Open { nonce, role } => return self.open(by, time, nonce, role),
+            Command::Grant { writer, avoid } => return self.grant(by, writer, &avoid).map(Outcome::Granted),
+            Command::Checkpoint { writer, batch, acknowledge } => {
+                self.checkpoint(by, writer, batch, acknowledge)?
+            }
+            Command::Finish { batch, snapshot, record, checked_loss, bytes } => {
+                self.finish(by, time, batch, Snapshot::new(snapshot, record, checked_loss, bytes))?;
+            }
+            Command::Close(writer) => self.close(by, time, writer)?,
+            Command::Settle { salvager, writer, batch } => self.settle(by, time, salvager, writer, batch)?,
+            Command::Pin { writer, snapshots } => return self.pin(by, writer, snapshots).map(Outcome::view),
+            Command::Swap { writer, inputs, outputs } => self.swap(by, writer, &inputs, outputs)?,
+            Command::Forget(snapshots) => self.forget(&snapshots),
+            Command::Condemn { collector, victims } => {
+                return self.condemn(by, collector, victims).map(Outcome::Epoch);
+            }
+            Command::Mark { collector, epoch } => return self.mark(by, collector, epoch).map(Outcome::view),
+            Command::Retire { collector, epoch } => {
+                return self.retire(by, time, collector, epoch).map(Outcome::Retired);
+            }
+            Command::MarkLost(packs) => self.mark_lost(&packs),
+            Command::MarkFound(packs) => self.packs.mark_found(&packs),
+            Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// Moves past a log entry that holds no proposal.
+    pub fn skip_to(&mut self, position: Position) {
+        self.position = self.position.max(position);
+    }
+
+    /// Refuses a revoked host and a removed node.
+    pub fn admit(&self, peer: Principal) -> Result<()> {
+        match peer {
+            Principal::Host { id, credential } => self.hosts.admit(id, credential),
+            Principal::Node(id) => {
+                let removed = self.map.node(id).is_some_and(|node| node.state == NodeState::Removed);
+                ensure!(!removed, Denied, "node {id} was removed from the cluster; join it as a new node");
+                Ok(())
+            }
+            Principal::Admin | Principal::Stranger => Ok(()),
+        }
+    }
+
+    /// Rule 16: whether a node may remove its shard of this object. Once true, it stays true.
+    pub fn is_garbage(&self, kind: ObjectKind, id: ObjectId) -> bool {
+        self.is_settled(id.writer()) && !self.is_kept(kind, id)
+    }
+
+    /// Whether the object is live, listed or pinned.
+    pub fn is_kept(&self, kind: ObjectKind, id: ObjectId) -> bool {
+        match kind {
+            ObjectKind::Pack => self.packs.is_live(id),
+            ObjectKind::Segment => self.segments.is_kept(id),
+            ObjectKind::SnapshotRecord => self.snapshots.keeps_record(id),
+        }
+    }
+
+    /// Every object that nodes must keep, with its group.
+    pub fn kept_objects(&self) -> impl Iterator<Item = (ObjectKind, ObjectId, cairn_core::GroupId)> {
+        let packs = self.packs.iter().map(|(id, group)| (ObjectKind::Pack, id, group));
+        let segments = self.segments.kept().map(|s| (ObjectKind::Segment, s.object.id, s.object.group));
+        let records =
+            self.snapshots.kept().map(|s| (ObjectKind::SnapshotRecord, s.object.id, s.object.group));
+        packs.chain(segments).chain(records)
+    }
+
+    pub fn is_initialised(&self) -> bool {
+        self.id() != LedgerId(0)
+    }
+
+    pub fn id(&self) -> LedgerId {
+        self.map.ledger
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.map.settings
+    }
+
+    pub fn hosts(&self) -> &Hosts {
+        &self.hosts
+    }
+
+    pub fn packs(&self) -> &Packs {
+        &self.packs
+    }
+
+    pub fn segments(&self) -> &Segments {
+        &self.segments
+    }
+
+    pub fn snapshots(&self) -> &Snapshots {
+        &self.snapshots
+    }
+
+    /// The last position at which a pack was retired.
+    pub fn last_retirement(&self) -> Position {
+        self.last_retirement
+    }
+
+    /// The last position at which an object stopped being kept. A writer's settling can make garbage too.
+    pub fn last_removal(&self) -> Position {
+        self.last_removal
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        STATE.encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        STATE.decode(bytes)
+    }
+}

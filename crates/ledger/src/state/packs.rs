@@ -1,0 +1,115 @@
+//! Which packs are live, condemned and lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cairn_core::{GroupId, HostId, ObjectId, ObjectRef, Timestamp, WriterId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+pub type PackSet = BTreeSet<ObjectId>;
+
+/// The live packs of one writer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WriterPacks {
+    /// `None` if a node wrote them: their headers then say which host each chunk came from.
+    pub host: Option<HostId>,
+    /// Set if they are what a crashed backup left. The grace period counts from here.
+    pub salvaged: Option<Timestamp>,
+    sequences: Vec<(GroupId, RoaringBitmap)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Packs {
+    live: BTreeMap<WriterId, WriterPacks>,
+    condemned: PackSet,
+    lost: PackSet,
+}
+
+impl Packs {
+    /// The group of a live pack.
+    pub fn group_of(&self, pack: ObjectId) -> Option<GroupId> {
+        let sequences = &self.live.get(&pack.writer())?.sequences;
+        sequences.iter().find(|(_, live)| live.contains(pack.sequence())).map(|(group, _)| *group)
+    }
+
+    pub fn is_live(&self, pack: ObjectId) -> bool {
+        self.group_of(pack).is_some()
+    }
+
+    /// Whether a backup may be told that this pack's chunks are present.
+    pub fn is_offered(&self, pack: ObjectId) -> bool {
+        self.is_live(pack) && !self.condemned.contains(&pack) && !self.lost.contains(&pack)
+    }
+
+    pub fn condemned(&self) -> &PackSet {
+        &self.condemned
+    }
+
+    pub fn lost(&self) -> &PackSet {
+        &self.lost
+    }
+
+    pub fn of_writer(&self, writer: WriterId) -> Option<&WriterPacks> {
+        self.live.get(&writer)
+    }
+
+    /// Every live pack, with its group.
+    pub fn iter(&self) -> impl Iterator<Item = (ObjectId, GroupId)> {
+        self.live.keys().flat_map(|&writer| self.written_by(writer))
+    }
+
+    pub fn written_by(&self, writer: WriterId) -> impl Iterator<Item = (ObjectId, GroupId)> {
+        let sequences = self.live.get(&writer).into_iter().flat_map(|packs| &packs.sequences);
+        sequences.flat_map(move |(group, live)| live.iter().map(move |n| (ObjectId::new(writer, n), *group)))
+    }
+
+    pub fn count(&self) -> u64 {
+        self.live.values().flat_map(|packs| &packs.sequences).map(|(_, live)| live.len()).sum()
+    }
+
+    pub(super) fn commit(&mut self, pack: ObjectRef, host: Option<HostId>) {
+        if self.is_live(pack.id) {
+            return;
+        }
+        let packs =
+            self.live.entry(pack.id.writer()).or_insert_with(|| WriterPacks { host, ..Default::default() });
+        match packs.sequences.iter_mut().find(|(group, _)| *group == pack.group) {
+            Some((_, live)) => drop(live.insert(pack.id.sequence())),
+            None => packs.sequences.push((pack.group, [pack.id.sequence()].into())),
+        }
+    }
+
+    pub(super) fn note_salvage(&mut self, writer: WriterId, time: Timestamp) {
+        if let Some(packs) = self.live.get_mut(&writer) {
+            packs.salvaged = Some(time);
+        }
+    }
+
+    /// Replaces the set of condemned packs.
+    pub(super) fn condemn(&mut self, victims: PackSet) -> PackSet {
+        std::mem::replace(&mut self.condemned, victims)
+    }
+
+    pub(super) fn retire(&mut self, pack: ObjectId) {
+        self.lost.remove(&pack);
+        let Some(packs) = self.live.get_mut(&pack.writer()) else { return };
+        packs.sequences.retain_mut(|(_, live)| {
+            live.remove(pack.sequence());
+            !live.is_empty()
+        });
+        if packs.sequences.is_empty() {
+            self.live.remove(&pack.writer());
+        }
+    }
+
+    /// Whether this is news.
+    pub(super) fn mark_lost(&mut self, pack: ObjectId) -> bool {
+        self.is_live(pack) && self.lost.insert(pack)
+    }
+
+    pub(super) fn mark_found(&mut self, packs: &[ObjectId]) {
+        for pack in packs {
+            self.lost.remove(pack);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! What the admin chooses for a whole cluster.
+
+use std::time::Duration;
+
+use cairn_core::{Code, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub code: Code,
+    /// How long a writer may be silent before it is evicted.
+    pub lease: Duration,
+    /// The mean size of a chunk. It never changes, since other cuts would share nothing with what is stored.
+    pub chunk_bytes: u32,
+    pub policy: Policy,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            code: Code { data: 1, parity: 0 },
+            lease: Duration::from_secs(60),
+            chunk_bytes: 64 << 10,
+            policy: Policy::default(),
+        }
+    }
+}
+
+impl Settings {
+    pub fn check(&self) -> Result<()> {
+        ensure!(
+            self.chunk_bytes.is_power_of_two() && (128..=1 << 20).contains(&self.chunk_bytes),
+            Invalid,
+            "the chunk size must be a power of two from 128 bytes to 1 MiB, not {}",
+            self.chunk_bytes
+        );
+        ensure!(self.lease >= Duration::from_millis(100), Invalid, "the lease must be at least 100ms");
+        ensure!(
+            self.code.data > 0 && self.code.width() <= Code::MAX_WIDTH,
+            Invalid,
+            "{} is not a code",
+            self.code
+        );
+        Ok(())
+    }
+}
+
+/// What the cluster expires and collects by itself. The default does neither.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    pub keep_last: u32,
+    pub keep_daily: u32,
+    pub keep_weekly: u32,
+    pub keep_monthly: u32,
+    pub collect_every: Option<Duration>,
+    /// `None` is the default grace period.
+    pub grace: Option<Duration>,
+}

@@ -1,0 +1,226 @@
+//! The list of snapshots, and what is known of damage to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cairn_core::{
+    Epoch, HostId, ObjectId, ObjectRef, Position, Principal, Result, SnapshotId, SourceId, Timestamp, ensure,
+};
+use cairn_format::snapshot::SnapshotRecord;
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, Ledger, Role};
+
+/// A record holds a backup's paths and tags. Every node keeps all records in memory.
+const MAX_RECORD_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: SnapshotId,
+    pub host: HostId,
+    pub record: SnapshotRecord,
+    /// The copy of the record on the nodes.
+    pub object: ObjectRef,
+    /// Orders snapshots whatever the clocks said.
+    pub committed: Position,
+    /// The last loss that its references were checked against (rule 18).
+    pub checked_loss: Epoch,
+    /// The size of its files, as the host reported it.
+    pub bytes: u64,
+}
+
+impl Snapshot {
+    pub(super) fn new(record: SnapshotRecord, object: ObjectRef, checked_loss: Epoch, bytes: u64) -> Self {
+        Self { id: record.id(), host: HostId(0), record, object, committed: Position(0), checked_loss, bytes }
+    }
+
+    pub fn is_visible_to(&self, peer: Principal) -> bool {
+        peer.is_trusted() || self.host == peer.host()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Wholeness {
+    Whole,
+    /// A pack was lost, and nobody has yet worked out which snapshots that hit.
+    Unassessed,
+    Damaged,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Snapshots {
+    listed: BTreeMap<SnapshotId, Snapshot>,
+    by_source: BTreeMap<(HostId, SourceId, Position), SnapshotId>,
+    /// Forgotten but pinned, each with the position that forgot it.
+    pinned: BTreeMap<SnapshotId, (Snapshot, Position)>,
+    records: BTreeSet<ObjectId>,
+    last_loss: Epoch,
+    assessed_loss: Epoch,
+    damaged: BTreeSet<SnapshotId>,
+}
+
+impl Snapshots {
+    pub fn count(&self) -> usize {
+        self.listed.len()
+    }
+
+    /// A listed snapshot.
+    pub fn get(&self, id: SnapshotId) -> Option<&Snapshot> {
+        self.listed.get(&id)
+    }
+
+    /// A listed or pinned snapshot.
+    pub fn get_kept(&self, id: SnapshotId) -> Option<&Snapshot> {
+        self.get(id).or_else(|| self.pinned.get(&id).map(|(snapshot, _)| snapshot))
+    }
+
+    /// The listed snapshots, by id, from `first` on.
+    pub fn from(&self, first: SnapshotId) -> impl Iterator<Item = &Snapshot> {
+        self.listed.range(first..).map(|(_, snapshot)| snapshot)
+    }
+
+    /// The listed snapshots, by host, then source, then age, oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &Snapshot> {
+        self.by_source.values().map(|id| &self.listed[id])
+    }
+
+    pub fn of_host(&self, host: HostId) -> impl Iterator<Item = &Snapshot> {
+        let range = (host, SourceId(0), Position(0))..=(host, SourceId(u64::MAX), Position(u64::MAX));
+        self.by_source.range(range).map(|(_, id)| &self.listed[id])
+    }
+
+    pub fn newest(&self, host: HostId, source: SourceId) -> Option<&Snapshot> {
+        let range = (host, source, Position(0))..=(host, source, Position(u64::MAX));
+        self.by_source.range(range).next_back().map(|(_, id)| &self.listed[id])
+    }
+
+    /// The roots of collection: the listed snapshots and the pinned ones.
+    pub fn kept(&self) -> impl Iterator<Item = &Snapshot> {
+        self.listed.values().chain(self.pinned.values().map(|(snapshot, _)| snapshot))
+    }
+
+    /// The epoch that the last loss of a pack began.
+    pub fn last_loss(&self) -> Epoch {
+        self.last_loss
+    }
+
+    pub fn assessed_loss(&self) -> Epoch {
+        self.assessed_loss
+    }
+
+    pub fn damaged(&self) -> &BTreeSet<SnapshotId> {
+        &self.damaged
+    }
+
+    pub fn wholeness(&self, snapshot: &Snapshot) -> Wholeness {
+        if self.damaged.contains(&snapshot.id) {
+            Wholeness::Damaged
+        } else if snapshot.checked_loss.max(self.assessed_loss) < self.last_loss {
+            Wholeness::Unassessed
+        } else {
+            Wholeness::Whole
+        }
+    }
+
+    pub(super) fn keeps_record(&self, id: ObjectId) -> bool {
+        self.records.contains(&id)
+    }
+
+    pub(super) fn list(&mut self, snapshot: Snapshot) {
+        self.by_source.insert((snapshot.host, snapshot.record.source, snapshot.committed), snapshot.id);
+        self.records.insert(snapshot.object.id);
+        self.listed.insert(snapshot.id, snapshot);
+    }
+
+    pub(super) fn note_loss(&mut self, epoch: Epoch) {
+        self.last_loss = epoch;
+    }
+
+    pub(super) fn assess(&mut self, loss: Epoch, damaged: Vec<SnapshotId>) -> Result<()> {
+        ensure!(loss == self.last_loss, Stale, "another pack was lost during the assessment");
+        self.damaged = damaged.into_iter().filter(|&id| self.get_kept(id).is_some()).collect();
+        self.assessed_loss = loss;
+        Ok(())
+    }
+}
+
+impl Ledger {
+    pub(super) fn finish(
+        &mut self,
+        by: Principal,
+        time: Timestamp,
+        batch: Batch,
+        mut snapshot: Snapshot,
+    ) -> Result<()> {
+        if let Some(listed) = self.snapshots.get_kept(snapshot.id) {
+            ensure!(listed.record == snapshot.record, Stale, "snapshot id {} is taken", snapshot.id);
+            return Ok(());
+        }
+        let (record, id) = (&snapshot.record, snapshot.record.writer);
+        let writer = self.open_writer(by, id)?;
+        writer.check(&batch)?;
+        writer.check_object(&snapshot.object)?;
+        ensure!(
+            writer.role == Role::Backup { source: record.source }
+                && record.host == self.hosts.name_of(by.host())
+                && record.time == writer.opened_time,
+            Denied,
+            "the snapshot's host, paths or time aren't those of writer {id}"
+        );
+        ensure!(
+            record.sealed.len() <= MAX_RECORD_BYTES,
+            Invalid,
+            "too many paths or tags; back up a parent folder"
+        );
+        ensure!(
+            snapshot.checked_loss == self.snapshots.last_loss,
+            Stale,
+            "a pack was lost during this backup, so its references must be checked again"
+        );
+        (snapshot.host, snapshot.committed) = (by.host(), self.position);
+        self.commit(id, batch);
+        self.snapshots.list(snapshot);
+        if let Some(host) = self.hosts.get_mut(by.host()) {
+            (host.last_success, host.last_failure) = (Some(time), None);
+        }
+        self.settle_writer(id);
+        Ok(())
+    }
+
+    pub(super) fn forget(&mut self, ids: &[SnapshotId]) {
+        for id in ids {
+            if let Some(snapshot) = self.snapshots.listed.remove(id) {
+                self.snapshots.by_source.remove(&(snapshot.host, snapshot.record.source, snapshot.committed));
+                self.snapshots.pinned.insert(*id, (snapshot, self.position));
+            }
+        }
+        self.release_snapshots();
+    }
+
+    /// Lets go of the forgotten snapshots that no writer pins.
+    pub(super) fn release_snapshots(&mut self) {
+        let Snapshots { pinned, records, damaged, .. } = &mut self.snapshots;
+        if pinned.is_empty() {
+            return;
+        }
+        let parents: BTreeSet<SnapshotId> =
+            self.writers.values().filter_map(|writer| writer.parent).collect();
+        let readers: Vec<_> = self
+            .writers
+            .values()
+            .flat_map(|w| w.snapshots_pinned.iter().map(|&pin| (w.owner, pin)))
+            .collect();
+        pinned.retain(|id, (snapshot, forgotten)| {
+            let listed = snapshot.committed..*forgotten;
+            let held = parents.contains(id)
+                || readers
+                    .iter()
+                    .any(|(reader, pin)| snapshot.is_visible_to(*reader) && listed.contains(pin));
+            if !held {
+                records.remove(&snapshot.object.id);
+                damaged.remove(id);
+                self.last_removal = self.position;
+            }
+            held
+        });
+    }
+}

@@ -1,0 +1,321 @@
+//! A writer's life: open, then closed, then settled.
+
+use cairn_core::{
+    Epoch, NodeId, ObjectRef, Position, Principal, Result, SegmentRef, SnapshotId, Timestamp, WriterId,
+    ensure, error,
+};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::{Acknowledgement, Batch, Grant, Group, Ledger, Opened, Outcome, PackSet, Parent, Role, View};
+
+/// Keeps one faulty host from filling the ledger with writers.
+const MAX_WRITERS_PER_HOST: usize = 1024;
+/// A writer needs new groups only when nodes fail, so this is far more than a week-long backup sees.
+const MAX_GROUPS_PER_WRITER: usize = 4096;
+
+/// A job pins one or two. Each keeps old segments on the nodes until its writer ends.
+const MAX_VIEWS_PER_WRITER: usize = 64;
+
+/// A writer that isn't settled.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Writer {
+    pub id: WriterId,
+    pub owner: Principal,
+    pub role: Role,
+    pub opened: Position,
+    pub opened_time: Timestamp,
+    /// Once set, the ledger refuses its commits and nodes refuse its shards.
+    pub closed: Option<Position>,
+    /// Every group that it was given, as it was then. Its shards can be on no other node.
+    pub groups: Vec<Group>,
+    /// The newest epoch that it has acknowledged.
+    pub epoch: Epoch,
+    pub pins: PackSet,
+    pub parent: Option<SnapshotId>,
+    pub(super) segments_pinned: Vec<Position>,
+    pub(super) snapshots_pinned: Vec<Position>,
+    nonce: u64,
+    /// The sequence numbers of its committed segments. A late repeat mustn't list one again after it was
+    /// swapped out.
+    committed: RoaringBitmap,
+}
+
+impl Writer {
+    pub fn is_backup(&self) -> bool {
+        matches!(self.role, Role::Backup { .. })
+    }
+
+    pub(super) fn has_committed(&self, segment: &SegmentRef) -> bool {
+        segment.object.id.writer() == self.id && self.committed.contains(segment.object.id.sequence())
+    }
+
+    pub(super) fn check_object(&self, object: &ObjectRef) -> Result<()> {
+        ensure!(
+            object.id.writer() == self.id && self.groups.iter().any(|group| group.id == object.group),
+            Denied,
+            "writer {} can't have written object {} to group {}",
+            self.id,
+            object.id,
+            object.group
+        );
+        Ok(())
+    }
+
+    pub(super) fn check(&self, batch: &Batch) -> Result<()> {
+        batch.packs.iter().try_for_each(|pack| self.check_object(pack))?;
+        self.check_segments(batch)
+    }
+
+    fn check_segments(&self, batch: &Batch) -> Result<()> {
+        ensure!(
+            batch.packs.is_empty() || !batch.segments.is_empty(),
+            Invalid,
+            "packs need a segment that lists them"
+        );
+        batch.segments.iter().try_for_each(|segment| {
+            ensure!(segment.range.is_valid(), Invalid, "segment {} has no valid range", segment.object.id);
+            ensure!(segment.level == 0 || self.owner.is_trusted(), Denied, "a host may commit only deltas");
+            self.check_object(&segment.object)
+        })
+    }
+}
+
+impl Ledger {
+    /// A writer that is open or closed.
+    pub fn writer(&self, id: WriterId) -> Option<&Writer> {
+        self.writers.get(&id)
+    }
+
+    /// The writers that are open or closed.
+    pub fn writers(&self) -> impl Iterator<Item = &Writer> {
+        self.writers.values()
+    }
+
+    pub fn has_issued(&self, id: WriterId) -> bool {
+        id <= self.last_writer
+    }
+
+    pub fn is_settled(&self, id: WriterId) -> bool {
+        self.has_issued(id) && !self.writers.contains_key(&id)
+    }
+
+    /// The fence (rule 4): the writer, if it is open and `by` owns it.
+    pub fn open_writer(&self, by: Principal, id: WriterId) -> Result<&Writer> {
+        let writer = self.writers.get(&id).filter(|writer| writer.closed.is_none());
+        let writer = writer
+            .ok_or_else(|| error!(Fenced, "writer {id} was closed, most likely after a long silence"))?;
+        ensure!(writer.owner == by, Denied, "writer {id} belongs to someone else");
+        Ok(writer)
+    }
+
+    fn writer_mut(&mut self, id: WriterId) -> &mut Writer {
+        self.writers.get_mut(&id).expect("the caller has checked this writer")
+    }
+
+    pub(super) fn open(&mut self, by: Principal, time: Timestamp, nonce: u64, role: Role) -> Result<Outcome> {
+        let siblings: Vec<&Writer> = self.writers.values().filter(|writer| writer.owner == by).collect();
+        let id = match siblings.iter().find(|writer| writer.nonce == nonce && writer.closed.is_none()) {
+            Some(writer) => writer.id,
+            None => {
+                ensure!(
+                    by.is_trusted() || siblings.len() < MAX_WRITERS_PER_HOST,
+                    Invalid,
+                    "this host already has {MAX_WRITERS_PER_HOST} backups and restores under way; let some end"
+                );
+                self.issue(by, time, nonce, role)?
+            }
+        };
+        let grant = self.grant(by, id, &[]).ok();
+        let writer = &self.writers[&id];
+        let parent = writer.parent.and_then(|parent| self.snapshots.get_kept(parent));
+        let is_predecessor =
+            |other: &&Writer| other.id < id && other.owner == by && other.is_backup() && other.role == role;
+        Ok(Outcome::Opened(Box::new(Opened {
+            writer: id,
+            host: self.hosts.name_of(by.host()).to_owned(),
+            position: self.position,
+            time: writer.opened_time,
+            epoch: self.epoch,
+            last_loss: self.snapshots.last_loss(),
+            grant,
+            parent: parent.map(|snapshot| Parent {
+                snapshot: snapshot.clone(),
+                wholeness: self.snapshots.wholeness(snapshot),
+            }),
+            predecessors: self.writers.values().filter(is_predecessor).map(|other| other.id).collect(),
+        })))
+    }
+
+    fn issue(&mut self, owner: Principal, time: Timestamp, nonce: u64, role: Role) -> Result<WriterId> {
+        // Rule 7: only a listed snapshot can be pinned. One that is merely pinned may be half collected.
+        let parent = match role {
+            Role::Backup { source } => {
+                self.snapshots.newest(owner.host(), source).map(|snapshot| snapshot.id)
+            }
+            Role::Reader { snapshot: Some(id) } => {
+                let visible = self.snapshots.get(id).is_some_and(|snapshot| snapshot.is_visible_to(owner));
+                ensure!(visible, NotFound, "there is no snapshot {id}; see `cairn snapshots`");
+                Some(id)
+            }
+            Role::Reader { snapshot: None } | Role::Maintenance => None,
+        };
+        self.last_writer.0 += 1;
+        let id = self.last_writer;
+        let writer = Writer {
+            id,
+            owner,
+            role,
+            opened: self.position,
+            opened_time: time,
+            closed: None,
+            groups: Vec::new(),
+            epoch: self.epoch,
+            pins: PackSet::new(),
+            parent,
+            segments_pinned: Vec::new(),
+            snapshots_pinned: Vec::new(),
+            nonce,
+            committed: RoaringBitmap::new(),
+        };
+        self.writers.insert(id, writer);
+        Ok(id)
+    }
+
+    pub(super) fn grant(&mut self, by: Principal, id: WriterId, avoid: &[NodeId]) -> Result<Grant> {
+        let writer = self.open_writer(by, id)?;
+        ensure!(!matches!(writer.role, Role::Reader { .. }), Denied, "a reader can't write");
+        ensure!(writer.groups.len() < MAX_GROUPS_PER_WRITER, Fenced, "writer {id} has tried too many groups");
+        let grant = self.map.place(id.0, avoid, writer.role == Role::Maintenance)?;
+        let groups = &mut self.writer_mut(id).groups;
+        for group in [&grant.wide, &grant.copies] {
+            if !groups.contains(group) {
+                groups.push(group.clone());
+            }
+        }
+        Ok(grant)
+    }
+
+    pub(super) fn checkpoint(
+        &mut self,
+        by: Principal,
+        id: WriterId,
+        batch: Batch,
+        acknowledge: Option<Acknowledgement>,
+    ) -> Result<()> {
+        self.open_writer(by, id)?.check(&batch)?;
+        if let Some(Acknowledgement { epoch, mut pins }) = acknowledge {
+            ensure!(epoch <= self.epoch, Invalid, "epoch {epoch} hasn't begun");
+            pins.retain(|&pack| self.packs.is_live(pack));
+            let writer = self.writer_mut(id);
+            writer.epoch = writer.epoch.max(epoch);
+            writer.pins.extend(pins);
+        }
+        self.commit(id, batch);
+        Ok(())
+    }
+
+    /// Commits a batch that has been checked. Its segments are those of writer `id`.
+    pub(super) fn commit(&mut self, id: WriterId, batch: Batch) {
+        for pack in batch.packs {
+            let writer = &self.writers[&pack.id.writer()];
+            self.packs.commit(pack, writer.is_backup().then(|| writer.owner.host()));
+        }
+        for segment in batch.segments {
+            if self.writer_mut(id).committed.insert(segment.object.id.sequence()) {
+                self.segments.commit(segment, self.position);
+            }
+        }
+    }
+
+    pub(super) fn pin(&mut self, by: Principal, id: WriterId, snapshots: bool) -> Result<View> {
+        self.open_writer(by, id)?;
+        let position = self.position;
+        let writer = self.writer_mut(id);
+        ensure!(
+            writer.segments_pinned.len() < MAX_VIEWS_PER_WRITER,
+            Fenced,
+            "writer {id} has pinned too many views"
+        );
+        // An earlier pin stays, or a late repeat of this command would unpin the view that the caller is reading.
+        writer.segments_pinned.push(position);
+        writer.snapshots_pinned.extend(snapshots.then_some(position));
+        let visible = self.snapshots.kept().filter(|snapshot| snapshot.is_visible_to(by));
+        Ok(View {
+            position,
+            epoch: self.epoch,
+            last_loss: self.snapshots.last_loss(),
+            segments: self.segments.iter().copied().collect(),
+            packs: self.packs.clone(),
+            roots: visible.map(|snapshot| (snapshot.id, snapshot.record.root)).collect(),
+            spared: PackSet::new(),
+        })
+    }
+
+    pub(super) fn close(&mut self, by: Principal, time: Timestamp, id: WriterId) -> Result<()> {
+        let Some(writer) = self.writers.get_mut(&id).filter(|writer| writer.closed.is_none()) else {
+            return Ok(());
+        };
+        ensure!(writer.owner == by || by.is_trusted(), Denied, "writer {id} belongs to someone else");
+        if !writer.is_backup() {
+            self.settle_writer(id);
+            return Ok(());
+        }
+        // It can no longer commit a snapshot, so nothing that it pinned is needed.
+        writer.closed = Some(self.position);
+        (writer.parent, writer.pins, writer.segments_pinned, writer.snapshots_pinned) = Default::default();
+        let began = writer.opened_time;
+        if let Some(host) = self.hosts.get_mut(writer.owner.host())
+            && host.last_success.is_none_or(|success| success <= began)
+        {
+            host.last_failure = Some(time);
+        }
+        self.release();
+        Ok(())
+    }
+
+    pub(super) fn settle(
+        &mut self,
+        by: Principal,
+        time: Timestamp,
+        salvager: WriterId,
+        id: WriterId,
+        batch: Batch,
+    ) -> Result<()> {
+        let helper = self.open_writer(by, salvager)?;
+        let closed = self.writers.get(&id).filter(|writer| writer.closed.is_some());
+        let closed = closed.ok_or_else(|| error!(Stale, "writer {id} doesn't await salvage"))?;
+        helper.check_segments(&batch)?;
+        for pack in &batch.packs {
+            closed.check_object(pack).or_else(|_| helper.check_object(pack))?;
+        }
+        self.commit(salvager, batch);
+        self.packs.note_salvage(id, time);
+        self.packs.note_salvage(salvager, time);
+        self.settle_writer(id);
+        Ok(())
+    }
+
+    /// From here on, whatever the writer wrote and didn't commit is garbage.
+    pub(super) fn settle_writer(&mut self, id: WriterId) {
+        let Some(writer) = self.writers.remove(&id) else { return };
+        for group in &writer.groups {
+            self.map.note_last_write(group, self.position);
+        }
+        if self.collection.take_if(|collection| collection.collector == id).is_some() {
+            self.packs.condemn(PackSet::new());
+        }
+        if !writer.segments_pinned.is_empty() {
+            self.release();
+        } else if writer.parent.is_some_and(|parent| self.snapshots.get(parent).is_none()) {
+            self.release_snapshots();
+        }
+    }
+
+    fn release(&mut self) {
+        if self.segments.release(&self.segment_pins()) {
+            self.last_removal = self.position;
+        }
+        self.release_snapshots();
+    }
+}
