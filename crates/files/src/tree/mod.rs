@@ -1,0 +1,56 @@
+//! The tree format, as `docs/formats/trees.md` describes it. Nothing here does I/O.
+//!
+//! A snapshot's root is the [`DirectoryNode`] of `/`. A directory is a search tree of such nodes, with its
+//! [`Entry`]s in the leaves. A big file is a tree of [`Extent`]s. Both split where their content says so,
+//! which keeps every node small and lets one change rewrite only the nodes above it.
+
+mod directory;
+mod entry;
+mod extent;
+mod levels;
+mod row;
+#[cfg(test)]
+mod tests;
+
+use cairn_core::{Result, ensure, envelope};
+use cairn_format::{
+    chunk::{Chunk, ChunkKind, ChunkRef},
+    keys::HostKeys,
+};
+pub use directory::{Branch, DirectoryBuilder, DirectoryNode};
+pub use entry::{Content, Entry, HardLink, Kind, Special, Stamp, Time, Xattr};
+pub use extent::{Extent, FileBuilder};
+use serde::{Deserialize, Serialize};
+
+const VERSION: u8 = 1;
+
+/// The byte after the version, which says what a node lists.
+#[derive(Clone, Copy)]
+enum Tag {
+    Entries = b'E' as isize,
+    Branches = b'B' as isize,
+    Extents = b'X' as isize,
+}
+
+impl Tag {
+    fn marks(self, chunk: &Chunk) -> bool {
+        chunk.reference.kind == ChunkKind::Tree && chunk.content.get(1) == Some(&(self as u8))
+    }
+
+    fn encode<T: Serialize>(self, keys: &HostKeys, children: Vec<ChunkRef>, rows: &[T]) -> Chunk {
+        Chunk::tree(keys, children, envelope::encode(&(VERSION, self as u8, rows)).into())
+    }
+
+    /// A chunk is verified against its id when it is opened, so a node needs no checksum of its own.
+    fn decode<'a, T: Deserialize<'a>>(self, chunk: &'a Chunk) -> Result<Vec<T>> {
+        let id = chunk.id();
+        ensure!(self.marks(chunk), Corrupt, "chunk {id} is not the kind of tree node that its parent names");
+        let version = chunk.content[0];
+        ensure!(
+            version == VERSION,
+            Invalid,
+            "tree {id} has format version {version}, but this build reads version {VERSION}; upgrade Cairn"
+        );
+        envelope::decode(&chunk.content[2..], "a tree node")
+    }
+}
