@@ -1,0 +1,334 @@
+//! A simulated disk.
+//!
+//! The fault model: a power cut keeps none, all or any part of each file's unsynced edits, tearing writes at
+//! any byte, and any subset of each folder's unsynced creates, renames and removals. Syncing a file doesn't
+//! sync its name. A process that is only killed leaves its unsynced writes cached, and still at risk.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use cairn_env::{Disk, File, Space};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::{
+    Dice,
+    content::{Content, Edit, Inode},
+};
+
+const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
+
+type Names = BTreeMap<String, Arc<Mutex<Inode>>>;
+
+/// One atomic change to a folder. A rename has both parts.
+struct Relink {
+    remove: Option<String>,
+    add: Option<(String, Arc<Mutex<Inode>>)>,
+}
+
+impl Relink {
+    fn apply(&self, names: &mut Names) {
+        if let Some(name) = &self.remove {
+            names.remove(name);
+        }
+        names.extend(self.add.clone());
+    }
+}
+
+#[derive(Default)]
+struct Folder {
+    cached: Names,
+    durable: Names,
+    unsynced: Vec<Relink>,
+}
+
+impl Folder {
+    fn find(&self, name: &str) -> io::Result<Arc<Mutex<Inode>>> {
+        self.cached.get(name).cloned().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn relink(&mut self, relink: Relink) {
+        relink.apply(&mut self.cached);
+        self.unsynced.push(relink);
+    }
+}
+
+/// What was durable on a drive at one moment. The default is an empty drive.
+#[derive(Clone, Default)]
+pub struct Image(BTreeMap<String, BTreeMap<String, Content>>);
+
+#[derive(Default)]
+struct State {
+    /// By path, which is empty or ends in a slash.
+    folders: BTreeMap<String, Folder>,
+    /// Handles from an earlier generation belong to a dead process, and fail.
+    generation: u64,
+    capacity_bytes: Option<u64>,
+    failing_syncs: usize,
+    tripwire: Option<(usize, Box<dyn FnOnce() + Send>)>,
+}
+
+impl State {
+    fn files(&self) -> impl Iterator<Item = (String, &Arc<Mutex<Inode>>)> {
+        self.folders.iter().flat_map(|(path, folder)| {
+            folder.cached.iter().map(move |(name, inode)| (path.clone() + name, inode))
+        })
+    }
+
+    fn used_bytes(&self) -> u64 {
+        let inodes = self.folders.values().flat_map(|folder| folder.cached.values());
+        inodes.map(|inode| inode.lock().cached.used_bytes()).sum()
+    }
+
+    fn folder(&mut self, path: &str) -> &mut Folder {
+        self.folders.entry(path.to_owned()).or_default()
+    }
+}
+
+/// A disk that outlives the processes that use it. Clones are the same drive.
+#[derive(Clone)]
+pub struct Drive {
+    state: Arc<Mutex<State>>,
+    dice: Dice,
+}
+
+impl Drive {
+    pub fn new(seed: u64) -> Self {
+        Self { state: Arc::default(), dice: Dice::new(seed) }
+    }
+
+    /// The top folder. It works until the next [`Drive::unmount`], power cut or roll-back.
+    pub fn mount(&self) -> Arc<dyn Disk> {
+        let handle = Handle { drive: self.clone(), generation: self.state.lock().generation };
+        Arc::new(OpenFolder { handle, path: String::new() })
+    }
+
+    /// Makes every handle fail from now on, as if its process were killed.
+    pub fn unmount(&self) {
+        let mut state = self.state.lock();
+        state.generation += 1;
+        state.tripwire = None;
+    }
+
+    pub fn lose_power(&self) {
+        self.unmount();
+        let survival = || [0.0, 0.0, 0.5, 0.8, 1.0][self.dice.below(5)];
+        for folder in self.state.lock().folders.values_mut() {
+            let names_survival = survival();
+            for relink in folder.unsynced.drain(..).filter(|_| self.dice.chance(names_survival)) {
+                relink.apply(&mut folder.durable);
+            }
+            folder.cached = folder.durable.clone();
+            for inode in folder.cached.values() {
+                inode.lock().lose_power(&self.dice, survival());
+            }
+        }
+    }
+
+    /// Runs `action` once `changes` more writes, syncs and changes of names have succeeded, just before the
+    /// next. This is how to crash in the middle of blocking work.
+    pub fn after_changes(&self, changes: usize, action: impl FnOnce() + Send + 'static) {
+        self.state.lock().tripwire = Some((changes, Box::new(action)));
+    }
+
+    pub fn image(&self) -> Image {
+        let durable = |names: &Names| {
+            names.iter().map(|(name, inode)| (name.clone(), inode.lock().durable.clone())).collect()
+        };
+        let state = self.state.lock();
+        Image(state.folders.iter().map(|(path, folder)| (path.clone(), durable(&folder.durable))).collect())
+    }
+
+    /// Turns this into an old disk.
+    pub fn roll_back(&self, image: &Image) {
+        self.unmount();
+        let mut state = self.state.lock();
+        state.folders.clear();
+        for (path, files) in &image.0 {
+            let folder = state.folder(path);
+            for (name, content) in files {
+                folder.durable.insert(name.clone(), Arc::new(Mutex::new(Inode::holding(content.clone()))));
+            }
+            folder.cached = folder.durable.clone();
+        }
+    }
+
+    pub fn wipe(&self) {
+        self.roll_back(&Image::default());
+    }
+
+    /// Writes that need more than this in all fail as `StorageFull`. `None` lifts the limit.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.state.lock().capacity_bytes = bytes;
+    }
+
+    /// Leaves no free space, until files are removed or the capacity is set again.
+    pub fn fill(&self) {
+        self.set_capacity(Some(self.used_bytes()));
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.state.lock().used_bytes()
+    }
+
+    /// Makes the next `count` syncs of files fail, and drop what they should have written.
+    pub fn fail_syncs(&self, count: usize) {
+        self.state.lock().failing_syncs = count;
+    }
+
+    /// Every file's path, such as `"store/00.log"`, and size.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        self.state.lock().files().map(|(path, inode)| (path, inode.lock().cached.len)).collect()
+    }
+
+    /// Silently inverts one byte of a file.
+    pub fn rot(&self, path: &str, offset: u64) {
+        let state = self.state.lock();
+        let (_, inode) = state.files().find(|(other, _)| other == path).expect("the file to rot exists");
+        inode.lock().rot(offset);
+    }
+}
+
+#[derive(Clone)]
+struct Handle {
+    drive: Drive,
+    generation: u64,
+}
+
+impl Handle {
+    fn reading(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.drive.state.lock();
+        if state.generation == self.generation {
+            Ok(state)
+        } else {
+            Err(io::Error::other("the process is dead"))
+        }
+    }
+
+    fn changing(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.reading()?;
+        match state.tripwire.take() {
+            Some((0, action)) => {
+                drop(state);
+                action();
+                return self.reading();
+            }
+            tripwire => state.tripwire = tripwire.map(|(left, action)| (left - 1, action)),
+        }
+        Ok(state)
+    }
+}
+
+struct OpenFolder {
+    handle: Handle,
+    path: String,
+}
+
+impl Disk for OpenFolder {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let inode = self.handle.reading()?.folder(&self.path).find(name)?;
+        Ok(Arc::new(OpenFile { handle: self.handle.clone(), inode }))
+    }
+
+    fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open(name).or_else(|_| {
+            let add = Some((name.to_owned(), Arc::default()));
+            self.handle.changing()?.folder(&self.path).relink(Relink { remove: None, add });
+            self.open(name)
+        })
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.handle.changing()?;
+        let folder = state.folder(&self.path);
+        let add = Some((to.to_owned(), folder.find(from)?));
+        folder.relink(Relink { remove: Some(from.to_owned()), add });
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.handle.changing()?;
+        let folder = state.folder(&self.path);
+        folder.find(name)?;
+        folder.relink(Relink { remove: Some(name.to_owned()), add: None });
+        Ok(())
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.handle.reading()?.folder(&self.path).cached.keys().cloned().collect())
+    }
+
+    fn sync_dir(&self) -> io::Result<()> {
+        let mut state = self.handle.changing()?;
+        let folder = state.folder(&self.path);
+        for relink in folder.unsynced.drain(..) {
+            relink.apply(&mut folder.durable);
+        }
+        Ok(())
+    }
+
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        Ok(Arc::new(Self { handle: self.handle.clone(), path: format!("{}{name}/", self.path) }))
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let state = self.handle.reading()?;
+        let total_bytes = state.capacity_bytes.unwrap_or(DEFAULT_CAPACITY_BYTES);
+        Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(state.used_bytes()) })
+    }
+}
+
+struct OpenFile {
+    handle: Handle,
+    inode: Arc<Mutex<Inode>>,
+}
+
+impl OpenFile {
+    fn edit(&self, edit: Edit) -> io::Result<()> {
+        let state = self.handle.changing()?;
+        if let (Edit::Write { offset, bytes }, Some(capacity_bytes)) = (&edit, state.capacity_bytes) {
+            let growth_bytes = self.inode.lock().cached.growth_bytes(*offset, bytes.len());
+            if growth_bytes > capacity_bytes.saturating_sub(state.used_bytes()) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+        }
+        self.inode.lock().edit(edit);
+        Ok(())
+    }
+}
+
+impl File for OpenFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if self.size()?.saturating_sub(offset) < buffer.len() as u64 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        self.inode.lock().cached.read(buffer, offset);
+        Ok(())
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if bytes.is_empty() { Ok(()) } else { self.edit(Edit::Write { offset, bytes: bytes.to_vec() }) }
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        let _state = self.handle.reading()?;
+        Ok(self.inode.lock().cached.len)
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.edit(Edit::Resize(size))
+    }
+
+    fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
+        self.edit(Edit::Punch(offset..offset + len))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.handle.changing()?;
+        if state.failing_syncs > 0 {
+            state.failing_syncs -= 1;
+            self.inode.lock().fail_sync();
+            return Err(io::Error::other("the disk failed to sync"));
+        }
+        self.inode.lock().sync();
+        Ok(())
+    }
+}

@@ -1,0 +1,242 @@
+//! The simulated network.
+//!
+//! The fault model: any request or reply may be delayed or lost, a request may be carried out twice or long
+//! after its caller gave up, a handler may be dropped once its caller has gone, and any link may be cut in one
+//! direction or both.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+    sync::Arc,
+    time::Duration,
+};
+
+use cairn_core::{Principal, Result, ensure, error};
+use cairn_env::{Endpoint, Payload, Runtime};
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::sleep};
+
+use crate::{Dice, Process};
+
+/// A caller gives up on a peer that misses this many probes in a row: `Network::call`'s second and a half.
+const MISSED_PROBES: u32 = 3;
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How the network treats messages on links that aren't cut. The default is a sound local network.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    /// Each message takes 1 ms, and up to this much more.
+    pub jitter: Duration,
+    /// The share of requests, and of replies, that are lost.
+    pub loss: f64,
+    /// The share of requests, lost ones too, of which a stray copy arrives later.
+    pub duplication: f64,
+    /// How much later, at most.
+    pub stray_delay: Duration,
+}
+
+impl Default for Weather {
+    fn default() -> Self {
+        Self {
+            jitter: Duration::from_millis(1),
+            loss: 0.0,
+            duplication: 0.0,
+            stray_delay: Duration::from_secs(20),
+        }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    processes: BTreeMap<Arc<str>, Process>,
+    cuts: BTreeSet<(Arc<str>, Arc<str>)>,
+    isolated: BTreeSet<Arc<str>>,
+    weather: Weather,
+    calls: BTreeMap<&'static str, usize>,
+}
+
+/// The links between processes, by name. Cuts outlast restarts.
+pub struct Net {
+    state: Mutex<State>,
+    dice: Dice,
+}
+
+impl Net {
+    pub(crate) fn new(dice: Dice) -> Self {
+        Self { state: Mutex::default(), dice }
+    }
+
+    pub(crate) fn attach(&self, process: &Process) {
+        let old = self.state.lock().processes.insert(process.name().clone(), process.clone());
+        assert!(old.is_none_or(|old| old.is_crashed()), "{} is already running", process.name());
+    }
+
+    pub(crate) fn shut_down(&self) {
+        let processes = std::mem::take(&mut self.state.lock().processes);
+        processes.values().for_each(Process::crash);
+    }
+
+    pub fn set_weather(&self, weather: Weather) {
+        self.state.lock().weather = weather;
+    }
+
+    /// Loses what `from` sends to `to`. Calls the other way are carried out, but their replies are lost.
+    pub fn cut(&self, from: &str, to: &str) {
+        self.state.lock().cuts.insert((from.into(), to.into()));
+    }
+
+    /// Cuts every link between the two sides, both ways.
+    pub fn partition(&self, side: &[impl AsRef<str>], other_side: &[impl AsRef<str>]) {
+        for one in side {
+            for other in other_side {
+                self.cut(one.as_ref(), other.as_ref());
+                self.cut(other.as_ref(), one.as_ref());
+            }
+        }
+    }
+
+    /// Cuts a process off from all others, including those that start later.
+    pub fn isolate(&self, name: &str) {
+        self.state.lock().isolated.insert(name.into());
+    }
+
+    /// Mends every link. The weather stays.
+    pub fn heal(&self) {
+        let mut state = self.state.lock();
+        state.cuts.clear();
+        state.isolated.clear();
+    }
+
+    /// How many calls of each method have been made.
+    pub fn calls(&self) -> BTreeMap<&'static str, usize> {
+        self.state.lock().calls.clone()
+    }
+
+    fn is_open(&self, from: &Arc<str>, to: &Arc<str>) -> bool {
+        let state = self.state.lock();
+        let isolated = state.isolated.contains(from) || state.isolated.contains(to);
+        from == to || !(isolated || state.cuts.contains(&(from.clone(), to.clone())))
+    }
+
+    fn process(&self, name: &str) -> Option<Process> {
+        self.state.lock().processes.get(name).cloned()
+    }
+
+    fn answers_probe(&self, from: &Arc<str>, to: &Arc<str>) -> bool {
+        self.is_open(from, to)
+            && self.is_open(to, from)
+            && self.process(to).is_some_and(|peer| !peer.is_paused())
+    }
+
+    /// Carries one message, and says whether it arrived.
+    async fn carry(&self, from: &Arc<str>, to: &Arc<str>) -> bool {
+        let weather = self.state.lock().weather;
+        sleep(Duration::from_millis(1) + self.dice.up_to(weather.jitter)).await;
+        self.is_open(from, to) && !self.dice.chance(weather.loss)
+    }
+}
+
+pub(crate) async fn wait(delay: Duration) {
+    if !delay.is_zero() {
+        sleep(delay).await;
+    }
+}
+
+/// A request on its way. It belongs to no process, so it may outlive its caller.
+#[derive(Clone)]
+struct Flight {
+    caller: Process,
+    to: Endpoint,
+    method: &'static str,
+    request: Payload,
+}
+
+impl Flight {
+    /// `None` if the request or its reply was lost. The handler is dropped if `cancelled` comes first.
+    async fn fly(self, cancelled: impl Future<Output = ()> + Send + 'static) -> Option<Result<Payload>> {
+        let Self { caller, to, method, request } = self;
+        let net = caller.world().net();
+        if !net.carry(caller.name(), &to.address).await {
+            return None;
+        }
+        let peer = net.process(&to.address);
+        let peer = peer.filter(|peer| to.node.is_none_or(|node| peer.principal() == Principal::Node(node)));
+        let (send, served) = oneshot::channel();
+        match peer.and_then(|peer| Some((peer.handler()?, peer))) {
+            None => drop(send),
+            Some((handler, peer)) => {
+                let (principal, server) = (caller.principal(), peer.clone());
+                peer.spawn(Box::pin(async move {
+                    let reply = tokio::select! {
+                        biased;
+                        reply = handler.handle(principal, method, request) => reply,
+                        () = cancelled => return,
+                    };
+                    if !server.is_crashed() {
+                        let _ = send.send(reply.and_then(within_limit));
+                    }
+                }));
+            }
+        }
+        let reply = served.await.unwrap_or_else(|_| Err(error!(Unavailable, "{} is down", to.address)));
+        net.carry(&to.address, caller.name()).await.then_some(reply)
+    }
+}
+
+fn within_limit(payload: Payload) -> Result<Payload> {
+    let len = payload.head.len() + payload.bulk.len();
+    ensure!(len <= Payload::MAX_BYTES, Invalid, "a message of {len} bytes is too large to send");
+    Ok(payload)
+}
+
+pub(crate) async fn call(
+    caller: Process,
+    to: Endpoint,
+    method: &'static str,
+    request: Payload,
+) -> Result<Payload> {
+    ensure!(!caller.is_crashed(), Unavailable, "{} has crashed", caller.name());
+    let (world, net, address) = (caller.world(), caller.world().net(), to.address.clone());
+    world.record((caller.name(), &address, method, &request.head[..], request.bulk.len()));
+    let flight = Flight { caller: caller.clone(), to, method, request: within_limit(request)? };
+    let weather = {
+        let mut state = net.state.lock();
+        *state.calls.entry(method).or_default() += 1;
+        state.weather
+    };
+    if net.dice.chance(weather.duplication) {
+        let (stray, delay) = (flight.clone(), net.dice.up_to(weather.stray_delay));
+        tokio::spawn(async move {
+            wait(delay).await;
+            stray.fly(pending()).await
+        });
+    }
+    // The news that the caller has gone may or may not reach the server.
+    let (_waiting, abandoned) = oneshot::channel::<()>();
+    let news_arrives = net.dice.chance(0.5);
+    let flight = tokio::spawn(
+        flight.fly(async move { if news_arrives { drop(abandoned.await) } else { pending().await } }),
+    );
+    let silence = async {
+        let mut missed = 0;
+        while missed < MISSED_PROBES {
+            sleep(PROBE_INTERVAL).await;
+            missed = if net.answers_probe(caller.name(), &address) { 0 } else { missed + 1 };
+        }
+    };
+    let answer = async {
+        let reply = flight.await.ok().flatten();
+        if reply.is_none() {
+            sleep(PROBE_INTERVAL * MISSED_PROBES).await;
+        }
+        reply
+    };
+    let reply = tokio::select! {
+        biased;
+        reply = answer => reply,
+        () = silence => None,
+    };
+    let reply = reply.unwrap_or_else(|| Err(error!(Unavailable, "{address} doesn't answer")));
+    tracing::trace!(error = ?reply.as_ref().err(), "called {method} on {address}");
+    reply
+}
