@@ -1,0 +1,177 @@
+//! Getting one range of some shards of an object: from their own nodes if those are well, else from any `k`.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use bytes::Bytes;
+use cairn_core::{Error, ErrorKind, NodeId, ObjectRef, Result, ensure, error};
+use cairn_ledger::{ClusterMap, Group};
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep};
+
+use super::Objects;
+use crate::{
+    erasure,
+    messages::{Piece, Read},
+    shard::BLOCK_BYTES,
+};
+
+/// An object, and its group according to one version of the map.
+#[derive(Clone, Copy)]
+pub(crate) struct Located<'a> {
+    pub map: &'a ClusterMap,
+    pub group: &'a Group,
+    pub object: ObjectRef,
+}
+
+impl Objects {
+    /// `range` of each of the `wanted` shards, in that order.
+    pub(crate) fn gather<'a>(
+        &'a self,
+        at: Located<'a>,
+        wanted: &'a [u8],
+        range: Range<u32>,
+    ) -> BoxFuture<'a, Result<Vec<Bytes>>> {
+        Box::pin(async move {
+            let block = BLOCK_BYTES as u32;
+            let middle = ((range.start / block + range.end.div_ceil(block)) / 2) * block;
+            match self.gather_at_once(at, wanted, &range).await {
+                // Too many shards are rotten, but perhaps not in the same blocks.
+                Err(error) if error.is(ErrorKind::Corrupt) && range.start < middle => {
+                    let front = self.gather(at, wanted, range.start..middle).await?;
+                    let back = self.gather(at, wanted, middle..range.end).await?;
+                    Ok(front
+                        .into_iter()
+                        .zip(back)
+                        .map(|halves| <[_; 2]>::from(halves).concat().into())
+                        .collect())
+                }
+                gathered => gathered,
+            }
+        })
+    }
+
+    async fn gather_at_once(&self, at: Located<'_>, wanted: &[u8], range: &Range<u32>) -> Result<Vec<Bytes>> {
+        let (code, node_of) = (at.group.code(), |slot: u8| at.group.slots[usize::from(slot)].node);
+        let needed = usize::from(code.data);
+        let mut untried = self.preference(at, wanted).into_iter().peekable();
+        let mut pieces: Vec<Option<Bytes>> = vec![None; code.width()];
+        let (mut fetches, mut failures) = (FuturesUnordered::new(), Vec::new());
+        // The slots that have answered or are expected to, and those that are keeping us waiting.
+        let (mut counted, mut overdue) = (BTreeSet::new(), BTreeSet::new());
+        let suffices =
+            |slots: &BTreeSet<u8>| slots.len() >= needed || wanted.iter().all(|w| slots.contains(w));
+        let mut arrived = BTreeSet::new();
+        while !suffices(&arrived) {
+            while !suffices(&counted)
+                && let Some(slot) = untried.next()
+            {
+                counted.insert(slot);
+                let piece = Piece { object: at.object, slot, range: range.clone() };
+                fetches.push(async move { (slot, self.fetch(at, piece).await) });
+            }
+            let can_hedge = untried.peek().is_some();
+            tokio::select! {
+                biased;
+                fetched = fetches.next() => match fetched {
+                    Some((slot, Ok(bytes))) => {
+                        pieces[usize::from(slot)] = Some(bytes);
+                        overdue.remove(&slot);
+                        counted.insert(slot);
+                        arrived.insert(slot);
+                    }
+                    Some((_, Err(error))) if error.is(ErrorKind::Denied) => return Err(error),
+                    Some((slot, Err(error))) => {
+                        counted.remove(&slot);
+                        overdue.remove(&slot);
+                        failures.push(error);
+                    }
+                    None => return Err(verdict(at.object, needed - arrived.len(), &failures)),
+                },
+                () = sleep(self.health.hedge_after(range.len())), if can_hedge => {
+                    overdue.extend(&counted - &arrived);
+                    counted.clone_from(&arrived);
+                }
+            }
+        }
+        overdue.into_iter().for_each(|slot| self.health.suspect(node_of(slot)));
+        let piece = |slot: u8| pieces[usize::from(slot)].clone();
+        Ok(wanted
+            .iter()
+            .map(|&slot| piece(slot).unwrap_or_else(|| erasure::rebuild(code, &pieces, slot)))
+            .collect())
+    }
+
+    /// All slots, in the order to ask them.
+    pub(super) fn preference(&self, at: Located<'_>, wanted: &[u8]) -> Vec<u8> {
+        let (width, id) = (at.group.slots.len(), at.object.id);
+        let mut slots: Vec<u8> = (0..width as u8).collect();
+        // Spreads the reads of copies and of parity over the group.
+        slots.rotate_left((id.writer().0 as usize + id.sequence() as usize) % width);
+        slots.sort_by_cached_key(|&slot| {
+            let mut holders = at.group.slots[usize::from(slot)].holders();
+            let is_direct = at.group.data_shards == 1 || wanted.contains(&slot);
+            (holders.all(|node| self.health.is_suspect(at.map, node)), !is_direct)
+        });
+        slots
+    }
+
+    /// Asks each node that may hold the slot. The error is the one that leaves the most hope.
+    async fn fetch(&self, at: Located<'_>, piece: Piece) -> Result<Bytes> {
+        let mut holders: Vec<_> = at.group.slots[usize::from(piece.slot)].holders().collect();
+        holders.sort_by_key(|&node| self.health.is_suspect(at.map, node));
+        let mut failure: Option<Error> = None;
+        for node in holders {
+            match self.read_from(at.map, node, vec![piece.clone()]).await.and_then(|mut read| read.remove(0))
+            {
+                Ok(bytes) => return Ok(bytes),
+                Err(error) => failure = failure.filter(|worst| hope(worst) >= hope(&error)).or(Some(error)),
+            }
+        }
+        Err(failure.expect("a slot has a holder"))
+    }
+
+    /// One request to one node, with a result for each piece.
+    pub(super) async fn read_from(
+        &self,
+        map: &ClusterMap,
+        node: NodeId,
+        pieces: Vec<Piece>,
+    ) -> Result<Vec<Result<Bytes>>> {
+        let (request, began) = (Read(pieces), Instant::now());
+        let reply = self.env.call_bulk(&super::objects::endpoint(map, node)?, &request, Bytes::new()).await;
+        let (results, mut bulk) = reply.inspect_err(|_| self.health.suspect(node))?;
+        self.health.note_latency(began.elapsed());
+        let served = || request.0.iter().zip(&results);
+        let expected: usize =
+            served().filter(|(_, read)| read.is_ok()).map(|(piece, _)| piece.range.len()).sum();
+        ensure!(
+            results.len() == request.0.len() && bulk.len() == expected,
+            Unavailable,
+            "the answer of node {node} doesn't fit the request"
+        );
+        Ok(served().map(|(piece, read)| read.clone().map(|()| bulk.split_to(piece.range.len()))).collect())
+    }
+}
+
+/// Only a node's own word that it lacks a shard, or that the shard is damaged, counts against an object.
+fn hope(error: &Error) -> u8 {
+    match error.kind {
+        ErrorKind::NotFound => 0,
+        ErrorKind::Corrupt => 1,
+        _ => 2,
+    }
+}
+
+/// Why an object that is `lacking` shards can't be read: it is gone only if silent nodes couldn't make up
+/// the number, and `Corrupt` if damaged shards could.
+fn verdict(object: ObjectRef, lacking: usize, failures: &[Error]) -> Error {
+    let at_least = |level| failures.iter().filter(|error| hope(error) >= level).count() >= lacking;
+    let causes = failures.iter().map(|error| error.message.as_str()).collect::<Vec<_>>().join("; ");
+    if at_least(2) {
+        error!(Unavailable, "object {} can't be read until more nodes are up ({causes})", object.id)
+    } else if at_least(1) {
+        error!(Corrupt, "too many shards of object {} are damaged ({causes})", object.id)
+    } else {
+        error!(NotFound, "too few shards of object {} are left ({causes})", object.id)
+    }
+}

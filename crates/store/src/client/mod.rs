@@ -1,0 +1,10 @@
+//! The side of the store that talks to nodes. Backups, restores and the nodes' own jobs all use it.
+
+mod gather;
+mod health;
+mod objects;
+mod route;
+mod survey;
+mod writer;
+
+pub use self::{objects::Objects, survey::Redundancy, writer::ObjectWriter};

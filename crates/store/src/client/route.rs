@@ -1,0 +1,82 @@
+//! Which groups a writer uses, and which nodes it stays away from.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cairn_core::{Error, ErrorKind, NodeId, Result, error};
+use cairn_ledger::{ClusterMap, Grant, Lease};
+use tokio::time::Instant;
+
+/// How long a writer stays away from a node that failed it. A narrower code costs space, so it goes back soon.
+const SHUNNED_FOR: Duration = Duration::from_secs(15);
+
+pub struct Route {
+    grant: Option<Grant>,
+    /// The nodes that `grant` was asked to leave out, and the version of the map then.
+    basis: (Vec<NodeId>, u64),
+    shunned: BTreeMap<NodeId, (Instant, Error)>,
+}
+
+impl Route {
+    pub fn new(lease: &Lease) -> Self {
+        let version = lease.ledger().known_map().map_or(0, |map| map.version);
+        Self { grant: lease.opened().grant.clone(), basis: (Vec::new(), version), shunned: BTreeMap::new() }
+    }
+
+    pub fn shun(&mut self, node: NodeId, cause: Error) {
+        self.shunned.insert(node, (Instant::now(), cause));
+    }
+
+    /// The groups to write to now. It asks the ledger only if something has changed that may give better ones.
+    pub async fn grant(&mut self, lease: &Lease) -> Result<Grant> {
+        self.shunned.retain(|_, (since, _)| since.elapsed() < SHUNNED_FOR);
+        let avoid: Vec<NodeId> = self.shunned.keys().copied().collect();
+        let mut map = lease.ledger().map().await?;
+        let is_current =
+            |grant: &Grant| self.basis.0 == avoid && (self.basis.1 == map.version || is_ideal(grant, &map));
+        let grant = match self.grant.take().filter(is_current) {
+            Some(grant) => grant,
+            None => {
+                let granted = lease.grant(avoid.clone()).await;
+                map = lease.ledger().map().await?;
+                self.basis = (avoid, map.version);
+                granted.map_err(|error| self.explain(error))?
+            }
+        };
+        // Dead nodes come back or are replaced, and the group is then widened. Full ones just stay full.
+        let is_full = self.has_met_full_node() || map.members().any(|node| node.up && node.full);
+        if is_full && grant.wide.code().parity < map.settings.code.parity {
+            self.shunned.clear();
+            return Err(full());
+        }
+        Ok(self.grant.insert(grant).clone())
+    }
+
+    fn has_met_full_node(&self) -> bool {
+        self.shunned.values().any(|(_, cause)| cause.is(ErrorKind::Full))
+    }
+
+    /// Adds what the nodes said to a refused grant, and gives them all another chance.
+    fn explain(&mut self, mut refusal: Error) -> Error {
+        if refusal.is(ErrorKind::Unavailable) && self.has_met_full_node() {
+            refusal = full();
+        }
+        for (node, (_, cause)) in std::mem::take(&mut self.shunned) {
+            if refusal.is(ErrorKind::Unavailable) {
+                refusal.message += &format!(" (node {node}: {cause})");
+            }
+        }
+        refusal
+    }
+}
+
+/// Whether no change of the map could improve on this grant.
+fn is_ideal(grant: &Grant, map: &ClusterMap) -> bool {
+    let is_well = |node| map.node(node).is_some_and(|node| node.up && !node.full);
+    grant.wide.code() == map.settings.code
+        && grant.wide.nodes().all(is_well)
+        && map.group(grant.wide.id).is_some_and(|group| group.nodes().eq(grant.wide.nodes()))
+}
+
+fn full() -> Error {
+    error!(Full, "the store is full; add a node, or forget snapshots and run `cairn gc`")
+}

@@ -1,0 +1,116 @@
+//! Counting the shards of objects.
+
+use std::collections::BTreeMap;
+
+use cairn_core::{Code, ErrorKind, GroupId, NodeId, ObjectId, ObjectRef, Result, ensure};
+use cairn_ledger::{ClusterMap, Group};
+use futures::future::join_all;
+
+use super::{Objects, objects::endpoint};
+use crate::{
+    ShardHeader,
+    messages::{Held, MAX_BATCH, Survey},
+};
+
+/// How an object's slots stand. Those not counted here are known to be empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Redundancy {
+    pub code: Code,
+    pub sound: usize,
+    /// Shards with a damaged block. Their nodes are mending them, and serve the other blocks.
+    pub rotten: usize,
+    /// Slots whose nodes didn't answer.
+    pub silent: usize,
+    /// The header of one of its shards.
+    pub header: Option<ShardHeader>,
+}
+
+impl Redundancy {
+    pub fn is_readable(&self) -> bool {
+        self.sound >= self.code.data.into()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.sound == self.code.width()
+    }
+
+    /// Whether too few shards are left, whatever the silent nodes hold.
+    pub fn is_gone(&self) -> bool {
+        self.sound + self.rotten + self.silent < self.code.data.into()
+    }
+}
+
+/// What the nodes that answered hold.
+type Answers = BTreeMap<NodeId, BTreeMap<ObjectId, Held>>;
+
+impl Objects {
+    /// Asks the nodes what they hold of each object. With `verify` they read every shard in full first, and
+    /// start to mend those that are damaged.
+    pub async fn count_shards(&self, objects: &[ObjectRef], verify: bool) -> Result<Vec<Redundancy>> {
+        let objects: Vec<_> = objects.iter().map(|object| (object.id, object.group)).collect();
+        self.survey(&objects, verify).await
+    }
+
+    /// [`Self::count_shards`] for objects whose lengths aren't known, as the ledger lists them.
+    pub async fn survey(&self, objects: &[(ObjectId, GroupId)], verify: bool) -> Result<Vec<Redundancy>> {
+        let mut counts = Vec::with_capacity(objects.len());
+        for page in objects.chunks(MAX_BATCH) {
+            let mut map =
+                self.map_with(page.iter().map(|(_, group)| *group).max().unwrap_or_default()).await?;
+            loop {
+                let answers = self.ask_holders(&map, page, verify).await?;
+                let group = |id: GroupId| &map.groups[id.0 as usize];
+                let tally: Vec<_> = page.iter().map(|&(id, at)| count(id, group(at), &answers)).collect();
+                // A shard that was moving may have been missed on both its nodes.
+                if !tally.iter().all(Redundancy::is_complete) {
+                    let newest = self.ledger.refresh_map().await?;
+                    if page.iter().any(|&(_, at)| newest.group(at) != Some(group(at))) {
+                        map = newest;
+                        continue;
+                    }
+                }
+                break counts.extend(tally);
+            }
+        }
+        Ok(counts)
+    }
+
+    async fn ask_holders(
+        &self,
+        map: &ClusterMap,
+        page: &[(ObjectId, GroupId)],
+        verify: bool,
+    ) -> Result<Answers> {
+        let mut by_node: BTreeMap<NodeId, Vec<ObjectId>> = BTreeMap::new();
+        for &(id, group) in page {
+            for node in map.groups[group.0 as usize].slots.iter().flat_map(|slot| slot.holders()) {
+                by_node.entry(node).or_default().push(id);
+            }
+        }
+        let ask = |(node, objects)| async move {
+            let held = self.env.call(&endpoint(map, node)?, &Survey { objects, verify }).await?;
+            Ok((node, held.into_iter().flatten().map(|held| (held.header.object.id, held)).collect()))
+        };
+        let replies: Vec<Result<_>> = join_all(by_node.into_iter().map(ask)).await;
+        for error in replies.iter().filter_map(|reply| reply.as_ref().err()) {
+            ensure!(!error.is(ErrorKind::Denied), Denied, "{error}");
+        }
+        Ok(replies.into_iter().flatten().collect())
+    }
+}
+
+fn count(id: ObjectId, group: &Group, answers: &Answers) -> Redundancy {
+    let mut tally = Redundancy { code: group.code(), sound: 0, rotten: 0, silent: 0, header: None };
+    for (index, slot) in (0..).zip(&group.slots) {
+        let shards = slot.holders().filter_map(|node| answers.get(&node)?.get(&id));
+        let best = shards.filter(|held| held.header.belongs(group, index)).min_by_key(|held| held.rotten);
+        tally.header = tally.header.or(best.map(|held| held.header));
+        match best {
+            Some(Held { rotten: false, .. }) => tally.sound += 1,
+            _ if slot.holders().any(|node| !answers.contains_key(&node)) => tally.silent += 1,
+            Some(_) => tally.rotten += 1,
+            None => {}
+        }
+    }
+    tally
+}

@@ -1,0 +1,246 @@
+//! Writing objects.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cairn_core::{Error, ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef, Result, ensure, error};
+use cairn_env::Env;
+use cairn_ledger::{ClusterMap, Group, Lease};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep, sleep_until},
+};
+
+use super::{Objects, objects::endpoint, route::Route};
+use crate::{
+    MAX_OBJECT_BYTES, ShardHeader,
+    messages::{Put, Stage},
+    pace::Pace,
+    shard,
+};
+
+/// Up to this size an object is stored as copies: fewer requests and syncs, for little space.
+const SMALL_OBJECT_BYTES: usize = 64 << 10;
+/// Encoding this much takes about as long as handing the work to another thread.
+const INLINE_BYTES: usize = 256 << 10;
+/// A node is slow once it lags this far behind most of its group, plus three times what those took. In a
+/// cluster that is merely busy they all take long, so nothing is sent twice.
+const SHORTEST_LAG: Duration = Duration::from_millis(750);
+/// With pauses of up to a second, enough attempts for all of a cluster's machines to reboot.
+const MAX_ATTEMPTS: u32 = 300;
+/// How many attempts may blame a passing outage before the writer settles for fewer nodes.
+const HOPEFUL_ATTEMPTS: u32 = 6;
+/// A limited upload sends this much time's worth at once.
+const PACED_STEP: Duration = Duration::from_millis(100);
+/// Smaller steps would be mostly overhead.
+const SMALLEST_STEP_BYTES: usize = 1 << 10;
+
+/// Writes the objects of one writer, which must have no other `ObjectWriter`. Cheap to clone.
+#[derive(Clone)]
+pub struct ObjectWriter(Arc<Shared>);
+
+struct Shared {
+    env: Env,
+    lease: Lease,
+    route: Mutex<Route>,
+    pace: Option<Pace>,
+    /// Under a limit, packs go one after another, so that a crash leaves one unfinished and not all.
+    pack_turn: Mutex<()>,
+    next_sequence: AtomicU32,
+    bytes_sent: AtomicU64,
+    retries: AtomicU64,
+}
+
+/// The nodes that failed an attempt, and how.
+type Failures = Vec<(NodeId, Error)>;
+
+impl ObjectWriter {
+    /// The limit counts all bytes sent, parity included.
+    pub fn new(objects: &Objects, lease: &Lease, limit_bytes_per_second: Option<u64>) -> Self {
+        Self(Arc::new(Shared {
+            env: objects.env.clone(),
+            lease: lease.clone(),
+            route: Mutex::new(Route::new(lease)),
+            pace: limit_bytes_per_second.map(Pace::new),
+            pack_turn: Mutex::new(()),
+            next_sequence: 0.into(),
+            bytes_sent: 0.into(),
+            retries: 0.into(),
+        }))
+    }
+
+    pub fn lease(&self) -> &Lease {
+        &self.0.lease
+    }
+
+    pub fn bytes_sent(&self) -> u64 {
+        self.0.bytes_sent.load(Relaxed)
+    }
+
+    /// How often an object had to be written again.
+    pub fn retries(&self) -> u64 {
+        self.0.retries.load(Relaxed)
+    }
+
+    /// Stores an object of `len` bytes, which `content` gives for the id of each attempt (rule 2). On return
+    /// every node of the object's group has synced its shard.
+    pub async fn put(
+        &self,
+        kind: ObjectKind,
+        len: usize,
+        mut content: impl FnMut(ObjectId) -> Vec<Bytes>,
+    ) -> Result<ObjectRef> {
+        ensure!(
+            len <= MAX_OBJECT_BYTES,
+            Invalid,
+            "an object of {len} bytes is over the limit of {MAX_OBJECT_BYTES}"
+        );
+        let this = &*self.0;
+        let _turn = match this.pace {
+            Some(_) if kind == ObjectKind::Pack => Some(this.pack_turn.lock().await),
+            _ => None,
+        };
+        let mut attempt = 0;
+        loop {
+            this.lease.epoch()?;
+            let error = match this.attempt(kind, len, &mut content, attempt).await {
+                Err(error) if error.is(ErrorKind::Unavailable) => error,
+                outcome => return outcome,
+            };
+            attempt += 1;
+            ensure!(attempt < MAX_ATTEMPTS, Unavailable, "can't write to the store: {error}");
+            tracing::debug!(%error, "writing an object again");
+            if attempt > 1 {
+                sleep(Duration::from_millis(16 << attempt.min(6))).await;
+            }
+        }
+    }
+}
+
+impl Shared {
+    /// Fails as `Unavailable` if another attempt may succeed.
+    async fn attempt(
+        &self,
+        kind: ObjectKind,
+        len: usize,
+        content: &mut impl FnMut(ObjectId) -> Vec<Bytes>,
+        attempt: u32,
+    ) -> Result<ObjectRef> {
+        let grant = self.route.lock().await.grant(&self.lease).await?;
+        let group = if len <= SMALL_OBJECT_BYTES { grant.copies } else { grant.wide };
+        let map = self.lease.ledger().map().await?;
+        let (writer, sequence) = (self.lease.writer(), self.next_sequence.fetch_add(1, Relaxed));
+        ensure!(
+            sequence <= ObjectId::MAX_SEQUENCE,
+            Fenced,
+            "writer {writer} has used all its sequence numbers"
+        );
+        let object = ObjectRef { id: ObjectId::new(writer, sequence), group: group.id, len: len as u32 };
+        let header = ShardHeader { ledger: map.ledger, object, kind, code: group.code(), slot: 0 };
+        let parts = content(object.id);
+        assert_eq!(
+            parts.iter().map(Bytes::len).sum::<usize>(),
+            len,
+            "an object's length is known beforehand"
+        );
+        let encode = move || shard::encode(header, &parts);
+        let bodies = if len <= INLINE_BYTES { encode() } else { self.env.compute(encode).await };
+
+        let failures = self.send(&map, &group, header, &bodies, attempt).await;
+        let Some((node, cause)) = failures.first().cloned() else { return Ok(object) };
+        let is_final =
+            |cause: &Error| matches!(cause.kind, ErrorKind::Fenced | ErrorKind::Denied | ErrorKind::Invalid);
+        if let Some((_, cause)) = failures.iter().find(|(_, cause)| is_final(cause)) {
+            return Err(cause.clone());
+        }
+        self.retries.fetch_add(1, Relaxed);
+        // When many nodes go silent at once, the fault is likelier our own link or a restart, and it would be
+        // a pity to store with little redundancy for that.
+        let silent = failures.iter().filter(|(_, cause)| cause.is(ErrorKind::Unavailable)).count();
+        if silent <= usize::from(map.settings.code.parity) || attempt >= HOPEFUL_ATTEMPTS {
+            let mut route = self.route.lock().await;
+            failures.into_iter().for_each(|(node, cause)| route.shun(node, cause));
+        }
+        Err(error!(Unavailable, "node {node}: {cause}"))
+    }
+
+    /// Sends all shards: in one step, or under a limit in many small ones.
+    async fn send(
+        &self,
+        map: &ClusterMap,
+        group: &Group,
+        header: ShardHeader,
+        bodies: &[Bytes],
+        attempt: u32,
+    ) -> Failures {
+        let (len, width) = (header.body_len(), bodies.len());
+        let step = self
+            .pace
+            .as_ref()
+            .map_or(len, |pace| (pace.bytes_in(PACED_STEP) / width).max(SMALLEST_STEP_BYTES));
+        // Going round a slow node is worth space, but not redundancy.
+        let has_spare_node =
+            map.members().filter(|node| node.up).count() > usize::from(map.settings.code.parity) + 1;
+        let lag = (has_spare_node && attempt < 2).then_some(SHORTEST_LAG * (1 + 3 * attempt));
+        let mut offset = 0;
+        loop {
+            let end = len.min(offset + step);
+            if let Some(pace) = &self.pace {
+                pace.admit((end - offset) * width).await;
+            }
+            self.bytes_sent.fetch_add(((end - offset) * width) as u64, Relaxed);
+            let calls = (0..).zip(group.nodes()).map(|(slot, node)| async move {
+                let (header, bulk) =
+                    (ShardHeader { slot, ..header }, bodies[usize::from(slot)].slice(offset..end));
+                let to = endpoint(map, node)?;
+                let sent = match end == len {
+                    true => self.env.call_bulk(&to, &Put { header, staged: offset as u32 }, bulk).await,
+                    false => self.env.call_bulk(&to, &Stage { header, offset: offset as u32 }, bulk).await,
+                };
+                sent.map(drop)
+            });
+            let failures = await_all(group.nodes().zip(calls).collect(), lag).await;
+            if end == len || !failures.is_empty() {
+                return failures;
+            }
+            offset = end;
+        }
+    }
+}
+
+/// Waits for every node's answer, except from a minority that lags.
+async fn await_all(
+    calls: Vec<(NodeId, impl Future<Output = Result<()>>)>,
+    lag: Option<Duration>,
+) -> Failures {
+    let (began, width) = (Instant::now(), calls.len());
+    let mut waiting: BTreeSet<NodeId> = calls.iter().map(|(node, _)| *node).collect();
+    let mut calls: FuturesUnordered<_> =
+        calls.into_iter().map(|(node, call)| async move { (node, call.await) }).collect();
+    let (mut failures, mut deadline) = (Vec::new(), None);
+    loop {
+        tokio::select! {
+            biased;
+            answer = calls.next() => {
+                let Some((node, result)) = answer else { return failures };
+                waiting.remove(&node);
+                failures.extend(result.err().map(|cause| (node, cause)));
+                if waiting.len() * 3 <= width && deadline.is_none() {
+                    deadline = lag.map(|lag| began + lag + 4 * began.elapsed());
+                }
+            }
+            () = sleep_until(deadline.unwrap_or(began)), if deadline.is_some() => {
+                failures.extend(waiting.iter().map(|&node| (node, error!(Unavailable, "it is too slow"))));
+                return failures;
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Requests to a storage node.
+
+use std::ops::Range;
+
+use cairn_core::{LedgerId, ObjectId, ObjectRef, Position, Result, WriterId};
+use cairn_env::rpc;
+use serde::{Deserialize, Serialize};
+
+use crate::ShardHeader;
+
+/// The most objects that one request may name. It bounds a reply, and the work behind it.
+pub const MAX_BATCH: usize = 1024;
+
+/// Stores a shard durably. The bulk is its body, after the `staged` bytes that were sent ahead.
+#[derive(Serialize, Deserialize)]
+pub struct Put {
+    pub header: ShardHeader,
+    pub staged: u32,
+}
+rpc!(Put, "store.put", Members, ());
+
+/// Sends part of a body ahead, so that a limited upload is smooth. The node promises nothing about it.
+#[derive(Serialize, Deserialize)]
+pub struct Stage {
+    pub header: ShardHeader,
+    pub offset: u32,
+}
+rpc!(Stage, "store.stage", Members, ());
+
+/// A range of a shard's payload.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Piece {
+    pub object: ObjectRef,
+    pub slot: u8,
+    pub range: Range<u32>,
+}
+
+/// Reads pieces. The reply's bulk holds those that passed their checksums, back to back.
+#[derive(Serialize, Deserialize)]
+pub struct Read(pub Vec<Piece>);
+rpc!(Read, "store.read", Members, Vec<Result<()>>);
+
+/// Asks what a node holds of each object. With `verify` it first reads each shard in full.
+#[derive(Serialize, Deserialize)]
+pub struct Survey {
+    pub objects: Vec<ObjectId>,
+    pub verify: bool,
+}
+rpc!(Survey, "store.survey", Members, Vec<Option<Held>>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Held {
+    pub header: ShardHeader,
+    /// Some block of it is known to be damaged.
+    pub rotten: bool,
+}
+
+/// Rule 5: lists a closed writer's shards, from sequence number `from` on. The node answers once it has
+/// applied the position that closed the writer, so it will acknowledge no shard that it doesn't list.
+#[derive(Serialize, Deserialize)]
+pub struct Seal {
+    pub ledger: LedgerId,
+    pub writer: WriterId,
+    pub closed: Position,
+    pub from: u32,
+}
+rpc!(Seal, "store.seal", Trusted, Sealed);
+
+#[derive(Serialize, Deserialize)]
+pub struct Sealed {
+    /// [`MAX_BATCH`] of them, unless this is the last page.
+    pub shards: Vec<ShardHeader>,
+    /// The node has served without a break since before the writer opened. So its disk can't have been lost
+    /// or rolled back, and it never acknowledged a shard that it lacks.
+    pub is_witness: bool,
+}

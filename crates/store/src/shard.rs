@@ -1,0 +1,306 @@
+//! Shards, as they travel and as they lie on a disk: a [`ShardHeader`], then a body of blocks, each followed
+//! by its checksum. The writer makes the checksums, and nodes only ever check them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cairn_core::{
+    Code, GroupId, LedgerId, ObjectId, ObjectKind, ObjectRef, Result, ensure,
+    envelope::{Envelope, checksum},
+    error,
+};
+use cairn_ledger::Group;
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32, U64};
+
+use crate::erasure::{self, Parity};
+
+const HEADER: Envelope = Envelope { name: "shard header", magic: *b"CRNH", version: 1 };
+const KINDS: [ObjectKind; 3] = [ObjectKind::Pack, ObjectKind::Segment, ObjectKind::SnapshotRecord];
+
+/// Even as a plain copy, an object travels in one message.
+pub const MAX_OBJECT_BYTES: usize = 60 << 20;
+/// A read checks whole blocks, so this is what a tiny read costs.
+pub const BLOCK_BYTES: usize = 16 << 10;
+const SUM_BYTES: usize = 4;
+const FRAME_BYTES: usize = BLOCK_BYTES + SUM_BYTES;
+
+/// What a shard says of itself. Enough to put its object together without a ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardHeader {
+    pub ledger: LedgerId,
+    pub object: ObjectRef,
+    pub kind: ObjectKind,
+    /// The group's code when the shard was made. The group may have gained parity since.
+    pub code: Code,
+    pub slot: u8,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Stored {
+    ledger: U64<LE>,
+    id: U64<LE>,
+    group: U32<LE>,
+    len: U32<LE>,
+    kind: u8,
+    data: u8,
+    parity: u8,
+    slot: u8,
+}
+
+impl ShardHeader {
+    pub const BYTES: usize = size_of::<Stored>() + Envelope::OVERHEAD;
+
+    pub fn encode(&self) -> Vec<u8> {
+        let stored = Stored {
+            ledger: self.ledger.0.into(),
+            id: self.object.id.0.into(),
+            group: self.object.group.0.into(),
+            len: self.object.len.into(),
+            kind: KINDS.iter().position(|&kind| kind == self.kind).expect("every kind is listed") as u8,
+            data: self.code.data,
+            parity: self.code.parity,
+            slot: self.slot,
+        };
+        HEADER.wrap(stored.as_bytes())
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let malformed = || error!(Corrupt, "{} is malformed", HEADER.name);
+        let stored = Stored::ref_from_bytes(HEADER.open(bytes)?).map_err(|_| malformed())?;
+        let header = Self {
+            ledger: LedgerId(stored.ledger.get()),
+            object: ObjectRef {
+                id: ObjectId(stored.id.get()),
+                group: GroupId(stored.group.get()),
+                len: stored.len.get(),
+            },
+            kind: *KINDS.get(usize::from(stored.kind)).ok_or_else(malformed)?,
+            code: Code { data: stored.data, parity: stored.parity },
+            slot: stored.slot,
+        };
+        header.is_valid().then_some(header).ok_or_else(malformed)
+    }
+
+    /// The other methods assume this, so check it in whatever comes from a peer.
+    pub fn is_valid(&self) -> bool {
+        self.code.data > 0
+            && (usize::from(self.slot) + 1..=Code::MAX_WIDTH).contains(&self.code.width())
+            && self.object.len as usize <= MAX_OBJECT_BYTES
+    }
+
+    /// How many bytes of the object, or of parity, the shard holds.
+    pub fn payload_len(&self) -> u32 {
+        erasure::shard_len(self.code, self.object.len)
+    }
+
+    /// The payload with its checksums.
+    pub fn body_len(&self) -> usize {
+        let payload = self.payload_len() as usize;
+        payload + payload.div_ceil(BLOCK_BYTES) * SUM_BYTES
+    }
+
+    /// What the shard takes on a disk.
+    pub fn stored_bytes(&self) -> u64 {
+        (Self::BYTES + self.body_len()) as u64
+    }
+
+    /// Whether this shard can stand in `slot`. Plain copies can stand in any.
+    pub fn fits(&self, slot: u8) -> bool {
+        self.code.data == 1 || self.slot == slot
+    }
+
+    /// Whether this is the shard for a slot of `group`.
+    pub fn belongs(&self, group: &Group, slot: u8) -> bool {
+        self.is_valid()
+            && self.object.group == group.id
+            && self.code.data == group.data_shards
+            && self.fits(slot)
+    }
+
+    /// The whole blocks of the body that hold `range` of the payload.
+    pub fn frames(&self, range: &Range<u32>) -> Range<usize> {
+        let end = (range.end as usize).div_ceil(BLOCK_BYTES) * FRAME_BYTES;
+        range.start as usize / BLOCK_BYTES * FRAME_BYTES..end.min(self.body_len())
+    }
+
+    /// Checks a whole body.
+    pub fn verify(&self, body: &[u8]) -> Result<()> {
+        ensure!(body.len() == self.body_len(), Corrupt, "{self} has the wrong length");
+        body.chunks(FRAME_BYTES).enumerate().try_for_each(|(index, frame)| self.verify_frame(index, frame))
+    }
+
+    /// Checks `frames`, which are the [`Self::frames`] of `range`, and returns that range of the payload.
+    pub fn unframe(&self, mut frames: Vec<u8>, range: &Range<u32>) -> Result<Bytes> {
+        let first = range.start as usize / BLOCK_BYTES;
+        for (index, start) in (0..frames.len()).step_by(FRAME_BYTES).enumerate() {
+            let end = frames.len().min(start + FRAME_BYTES);
+            self.verify_frame(first + index, &frames[start..end])?;
+            frames.copy_within(start..end - SUM_BYTES, index * BLOCK_BYTES);
+        }
+        let skipped = range.start as usize % BLOCK_BYTES;
+        Ok(Bytes::from(frames).slice(skipped..skipped + range.len()))
+    }
+
+    /// The body for a payload.
+    pub fn frame(&self, payload: &[u8]) -> Bytes {
+        let mut body = Vec::with_capacity(self.body_len());
+        for block in payload.chunks(BLOCK_BYTES) {
+            body.extend_from_slice(block);
+            self.close_block(&mut body, block.len());
+        }
+        body.into()
+    }
+
+    /// Appends the checksum of the block that `body` ends with.
+    fn close_block(&self, body: &mut Vec<u8>, block_len: usize) {
+        let start = body.len() - block_len;
+        body.extend(self.sum(start / FRAME_BYTES, &body[start..]));
+    }
+
+    fn verify_frame(&self, index: usize, frame: &[u8]) -> Result<()> {
+        let sound = frame.split_last_chunk().is_some_and(|(block, sum)| self.sum(index, block) == *sum);
+        ensure!(sound, Corrupt, "block {index} of {self} is damaged");
+        Ok(())
+    }
+
+    /// The sum also covers where the block belongs, so a sound block from the wrong place is refused.
+    fn sum(&self, index: usize, block: &[u8]) -> [u8; SUM_BYTES] {
+        let slot = if self.code.data == 1 { 0 } else { self.slot };
+        let place = [self.object.id.0, self.object.len.into(), slot.into(), index as u64];
+        (checksum(block) ^ checksum(place.map(u64::to_le_bytes).as_flattened())).to_le_bytes()
+    }
+}
+
+impl std::fmt::Display for ShardHeader {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "shard {} of object {}", self.slot, self.object.id)
+    }
+}
+
+/// The bodies of all shards of the object that `parts` make up, by slot. `header` may name any slot.
+pub fn encode(header: ShardHeader, parts: &[Bytes]) -> Vec<Bytes> {
+    let Code { data, .. } = header.code;
+    let distinct = if data == 1 { 1 } else { header.code.width() };
+    let parity = (data > 1).then(|| Parity::new(header.code));
+    let mut bodies: Vec<_> = (0..distinct).map(|_| Vec::with_capacity(header.body_len())).collect();
+    let payload_len = header.payload_len() as usize;
+    // Block by block, so that parity and checksums are computed while the bytes are in the cache.
+    for offset in (0..payload_len).step_by(BLOCK_BYTES) {
+        let (start, block_len) = (bodies[0].len(), BLOCK_BYTES.min(payload_len - offset));
+        for (slot, body) in bodies.iter_mut().enumerate() {
+            append_range(body, parts, slot * payload_len + offset, block_len);
+            body.resize(start + block_len, 0);
+        }
+        if let Some(parity) = &parity {
+            let (sources, outputs) = bodies.split_at_mut(data.into());
+            let sources: Vec<_> = sources.iter().map(|body| &body[start..]).collect();
+            parity
+                .encode(&sources, &mut outputs.iter_mut().map(|body| &mut body[start..]).collect::<Vec<_>>());
+        }
+        for (slot, body) in (0..).zip(&mut bodies) {
+            ShardHeader { slot, ..header }.close_block(body, block_len);
+        }
+    }
+    let bodies: Vec<_> = bodies.into_iter().map(Bytes::from).collect();
+    bodies.iter().cycle().take(header.code.width()).cloned().collect()
+}
+
+/// Appends up to `len` bytes from `offset` of the concatenation of `parts`.
+fn append_range(output: &mut Vec<u8>, parts: &[Bytes], mut offset: usize, mut len: usize) {
+    for part in parts {
+        let rest = part.get(offset..).unwrap_or_default();
+        let taken = &rest[..len.min(rest.len())];
+        output.extend_from_slice(taken);
+        offset = offset.saturating_sub(part.len());
+        len -= taken.len();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{prelude::*, sample::Index};
+
+    use super::*;
+
+    fn header(data: u8, parity: u8, len: usize) -> ShardHeader {
+        let object = ObjectRef { id: ObjectId(12345), group: GroupId(7), len: len as u32 };
+        ShardHeader {
+            ledger: LedgerId(9),
+            object,
+            kind: ObjectKind::Segment,
+            code: Code { data, parity },
+            slot: 0,
+        }
+    }
+
+    fn content(len: usize) -> Bytes {
+        (0..len as u32).map(|at| checksum(&at.to_le_bytes()) as u8).collect()
+    }
+
+    fn payloads(header: ShardHeader, parts: &[Bytes]) -> Vec<Bytes> {
+        let whole = 0..header.payload_len();
+        let unframe = |(slot, body): (u8, Bytes)| ShardHeader { slot, ..header }.unframe(body.into(), &whole);
+        (0..).zip(encode(header, parts)).map(unframe).collect::<Result<_>>().unwrap()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        #[test]
+        fn shards_match_an_independent_coder_and_any_k_rebuild_the_rest(
+            data in 1u8..10, parity in 1u8..5, len in 1usize..200_000, cut: Index, losses: [Index; 4],
+        ) {
+            let (header, object) = (header(data, parity, len), content(len));
+            let shards = payloads(header, &[object.slice(..cut.index(len)), object.slice(cut.index(len)..)]);
+            assert_eq!(shards.concat()[..len], object);
+            let oracle = reed_solomon_erasure::galois_8::ReedSolomon::new(data.into(), parity.into()).unwrap();
+            assert!(oracle.verify(&shards).unwrap());
+
+            let mut survivors: Vec<_> = shards.iter().cloned().map(Some).collect();
+            for loss in &losses[..parity.into()] {
+                survivors[loss.index(shards.len())] = None;
+            }
+            for slot in (0..shards.len()).filter(|&slot| survivors[slot].is_none()) {
+                assert_eq!(erasure::rebuild(header.code, &survivors, slot as u8), shards[slot]);
+            }
+        }
+
+        #[test]
+        fn more_parity_leaves_the_other_shards_as_they_were(data in 1u8..10, parity in 0u8..4) {
+            let narrow = encode(header(data, parity, 5000), &[content(5000)]);
+            assert!(encode(header(data, parity + 1, 5000), &[content(5000)]).starts_with(&narrow));
+        }
+
+        #[test]
+        fn any_range_reads_back(data in 1u8..6, len in 1usize..200_000, ends: [Index; 2]) {
+            let (header, object) = (header(data, 1, len), content(len));
+            let bodies = encode(header, std::slice::from_ref(&object));
+            let [a, b] = ends.map(|end| end.index(len + 1));
+            let mut read = Vec::new();
+            for (slot, part) in erasure::locate(header.code, len as u32, a.min(b) as u32..a.max(b) as u32) {
+                let header = ShardHeader { slot, ..header };
+                read.extend(header.unframe(bodies[usize::from(slot)][header.frames(&part)].into(), &part).unwrap());
+            }
+            assert_eq!(read, object[a.min(b)..a.max(b)]);
+        }
+
+        #[test]
+        fn damaged_or_misplaced_bytes_are_refused(len in 1usize..100_000, at: Index, flip in 1u8..) {
+            let header = header(2, 1, len);
+            let mut body = encode(header, &[content(len)])[0].to_vec();
+            header.verify(&body).unwrap();
+            assert!(ShardHeader { slot: 1, ..header }.verify(&body).is_err());
+            assert!(header.verify(&body[..at.index(body.len())]).is_err());
+            *at.get_mut(&mut body) ^= flip;
+            assert!(header.verify(&body).is_err());
+            assert!(header.unframe(body, &(0..header.payload_len())).is_err());
+
+            let mut bytes = header.encode();
+            assert_eq!(ShardHeader::decode(&bytes), Ok(header));
+            *at.get_mut(&mut bytes) ^= flip;
+            assert!(ShardHeader::decode(&bytes).is_err());
+        }
+    }
+}
