@@ -42,9 +42,7 @@ impl Runtime for OsRuntime {
     }
 
     fn random(&self) -> u64 {
-        let mut bytes = [0; 8];
-        aws_lc_rs::rand::fill(&mut bytes).expect("the system has a source of randomness");
-        u64::from_le_bytes(bytes)
+        getrandom::u64().expect("the system has a source of randomness")
     }
 
     fn cores(&self) -> usize {

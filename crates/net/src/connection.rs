@@ -1,0 +1,254 @@
+//! The calling side of one connection: many calls at once, and a watch on the peer's silence.
+
+use std::{
+    convert::Infallible,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use cairn_core::{Error, NodeId, Principal, Result, envelope, error};
+use cairn_env::Payload;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    sync::{Notify, mpsc, oneshot},
+};
+use tokio_rustls::TlsConnector;
+
+use crate::{
+    frame::{self, ALIVE_INTERVAL, FrameWriter, Kind},
+    tls,
+};
+
+/// A peer that owes an answer is given up after this many silent [`ALIVE_INTERVAL`]s. Counting our own
+/// wake-ups, and not time, keeps a pause of this process from being blamed on the peer.
+const SILENT_INTERVALS: u32 = 6;
+
+pub(crate) struct Request {
+    /// The node that must answer, if that matters.
+    pub node: Option<NodeId>,
+    pub method: &'static str,
+    pub payload: Payload,
+}
+
+struct Call {
+    /// Present until it is written, so that abandoning a call frees its bytes at once.
+    unsent: Option<Request>,
+    reply: oneshot::Sender<Result<Payload>>,
+}
+
+/// Why a connection ended.
+#[derive(Clone)]
+pub(crate) enum Ending {
+    Silent,
+    Distrusted,
+    Broken(String),
+}
+
+impl Ending {
+    pub fn error(&self, address: &str, node: Option<NodeId>) -> Error {
+        match (self, node) {
+            (Self::Silent, _) => error!(Unavailable, "{address} doesn't answer"),
+            (Self::Broken(cause), _) => error!(Unavailable, "can't reach {address}: {cause}"),
+            // The ledger gave us this address, so our credential is good and someone else has the port.
+            (Self::Distrusted, Some(node)) => error!(Unavailable, "{address} is no longer node {node}"),
+            (Self::Distrusted, None) => {
+                error!(Denied, "{address} belongs to another cluster than this credential; check the file")
+            }
+        }
+    }
+}
+
+impl From<io::Error> for Ending {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            _ if tls::is_distrust(&error) => Self::Distrusted,
+            io::ErrorKind::UnexpectedEof => Self::Broken("it closed the connection".into()),
+            _ => Self::Broken(error.to_string()),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Calls {
+    last: u64,
+    open: FxHashMap<u64, Call>,
+    ending: Option<Ending>,
+}
+
+pub(crate) struct Connection {
+    address: Arc<str>,
+    calls: Mutex<Calls>,
+    /// Numbers of calls to send (if they are still open) or to cancel.
+    outbox: mpsc::UnboundedSender<(Kind, u64)>,
+    /// Bytes have arrived since the watch last looked.
+    heard: AtomicBool,
+    /// Nothing has arrived since we last spoke. It outlasts an abandoned call, so that callers who give up
+    /// early still find out that the peer is silent.
+    unanswered: AtomicBool,
+    spoke: Notify,
+}
+
+impl Connection {
+    /// Returns a connection that takes calls at once, and the future that connects and drives it. That calls
+    /// `on_ready` after the handshake, and `on_end` before any caller hears of the end.
+    pub fn open(
+        connector: TlsConnector,
+        address: Arc<str>,
+        on_ready: impl FnOnce(),
+        on_end: impl FnOnce(&Ending),
+    ) -> (Arc<Self>, impl Future<Output = ()>) {
+        let (outbox, queue) = mpsc::unbounded_channel();
+        let connection = Arc::new(Self {
+            address,
+            calls: Mutex::default(),
+            outbox,
+            heard: false.into(),
+            unanswered: true.into(),
+            spoke: Notify::new(),
+        });
+        let this = connection.clone();
+        let drive = async move {
+            let ending = tokio::select! {
+                biased;
+                Err(error) = this.converse(connector, queue, on_ready) => error.into(),
+                () = this.silence() => Ending::Silent,
+            };
+            on_end(&ending);
+            let mut calls = this.calls.lock();
+            calls.ending = Some(ending);
+            calls.open.clear();
+        };
+        (connection, drive)
+    }
+
+    pub fn call(self: Arc<Self>, request: Request) -> impl Future<Output = Result<Payload>> {
+        let node = request.node;
+        let (reply, replied) = oneshot::channel();
+        let mut calls = self.calls.lock();
+        calls.last += 1;
+        let number = calls.last;
+        if calls.ending.is_none() {
+            calls.open.insert(number, Call { unsent: Some(request), reply });
+            let _ = self.outbox.send((Kind::Request, number));
+        } else {
+            drop(reply);
+        }
+        drop(calls);
+        let guard = AbandonOnDrop { connection: self, number };
+        async move {
+            let guard = guard;
+            replied.await.unwrap_or_else(|_| {
+                let ending = guard.connection.calls.lock().ending.clone();
+                Err(ending.unwrap_or(Ending::Silent).error(&guard.connection.address, node))
+            })
+        }
+    }
+
+    async fn converse(
+        &self,
+        connector: TlsConnector,
+        queue: mpsc::UnboundedReceiver<(Kind, u64)>,
+        on_ready: impl FnOnce(),
+    ) -> io::Result<Infallible> {
+        let socket = TcpStream::connect(&*self.address).await?;
+        let (stream, peer) = tls::connect(&connector, socket).await?;
+        self.hear();
+        on_ready();
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            ended = self.read_replies(reader) => ended,
+            ended = self.write_requests(writer, queue, peer) => ended,
+        }
+    }
+
+    fn hear(&self) {
+        self.heard.store(true, Relaxed);
+        self.unanswered.store(false, Relaxed);
+    }
+
+    async fn read_replies(&self, mut stream: impl AsyncRead + Unpin) -> io::Result<Infallible> {
+        loop {
+            let header = frame::read_header(&mut stream).await?;
+            self.hear();
+            let (_, payload) = frame::read_body(&mut stream, header, || self.hear()).await?;
+            let reply = match header.kind {
+                Kind::Alive => continue,
+                Kind::Reply => Ok(payload),
+                Kind::Failure => envelope::decode(&payload.head, "a node's error").and_then(Err),
+                Kind::Request | Kind::Cancel => return Err(frame::malformed("a request to a caller")),
+            };
+            self.finish(header.call, reply);
+        }
+    }
+
+    fn finish(&self, number: u64, reply: Result<Payload>) {
+        let call = self.calls.lock().open.remove(&number);
+        if let Some(call) = call {
+            let _ = call.reply.send(reply);
+        }
+    }
+
+    async fn write_requests(
+        &self,
+        stream: impl AsyncWrite + Unpin,
+        mut queue: mpsc::UnboundedReceiver<(Kind, u64)>,
+        peer: Principal,
+    ) -> io::Result<Infallible> {
+        // A live server may stop reading for as long as it lacks memory, so a write has no time limit.
+        let mut writer = FrameWriter::new(stream, Duration::MAX);
+        loop {
+            if queue.is_empty() {
+                writer.flush().await?;
+            }
+            let (kind, number) = queue.recv().await.expect("the connection holds the sender");
+            let (method, payload) = if kind == Kind::Cancel {
+                ("", Payload::default())
+            } else {
+                let unsent = self.calls.lock().open.get_mut(&number).and_then(|call| call.unsent.take());
+                let Some(Request { node, method, payload }) = unsent else { continue };
+                if node.is_some_and(|node| peer != Principal::Node(node)) {
+                    self.finish(number, Err(Ending::Distrusted.error(&self.address, node)));
+                    continue;
+                }
+                (method, payload)
+            };
+            self.unanswered.store(true, Relaxed);
+            self.spoke.notify_one();
+            writer.write(kind, number, method, payload).await?;
+        }
+    }
+
+    /// Ends when the peer has owed an answer and been silent for too long.
+    async fn silence(&self) {
+        let mut silent_intervals = 0;
+        while silent_intervals < SILENT_INTERVALS {
+            tokio::time::sleep(ALIVE_INTERVAL).await;
+            silent_intervals = if self.heard.swap(false, Relaxed) { 0 } else { silent_intervals + 1 };
+            while !self.unanswered.load(Relaxed) && self.calls.lock().open.is_empty() {
+                silent_intervals = 0;
+                self.spoke.notified().await;
+            }
+        }
+    }
+}
+
+struct AbandonOnDrop {
+    connection: Arc<Connection>,
+    number: u64,
+}
+
+impl Drop for AbandonOnDrop {
+    fn drop(&mut self) {
+        let call = self.connection.calls.lock().open.remove(&self.number);
+        if call.is_some_and(|call| call.unsent.is_none()) {
+            let _ = self.connection.outbox.send((Kind::Cancel, self.number));
+        }
+    }
+}

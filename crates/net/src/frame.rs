@@ -1,0 +1,167 @@
+//! Frames: a fixed header, then a method name, a head and bulk bytes.
+
+use std::{io, time::Duration};
+
+use bytes::{Buf, BufMut, Bytes};
+use cairn_env::Payload;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    time::timeout,
+};
+
+/// How often a server that owes a reply shows that it is alive.
+pub(crate) const ALIVE_INTERVAL: Duration = Duration::from_millis(250);
+/// A peer that stops in the middle of a frame holds memory that others need. After this long it is cut off.
+pub(crate) const STALL_LIMIT: Duration = Duration::from_secs(15);
+/// Up to this much is copied together, so that small frames share a TLS record and a system call.
+const GATHER_BYTES: usize = 16 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Request = 1,
+    /// The caller no longer wants the reply.
+    Cancel = 2,
+    Reply = 3,
+    /// A reply whose head is an `Error`.
+    Failure = 4,
+    Alive = 5,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Header {
+    pub kind: Kind,
+    pub call: u64,
+    method_bytes: u8,
+    head_bytes: u32,
+    bulk_bytes: u32,
+}
+
+impl Header {
+    const BYTES: usize = 18;
+
+    fn decode(bytes: &[u8; Self::BYTES]) -> io::Result<Self> {
+        let mut bytes = &bytes[..];
+        let kind = match bytes.get_u8() {
+            1 => Kind::Request,
+            2 => Kind::Cancel,
+            3 => Kind::Reply,
+            4 => Kind::Failure,
+            5 => Kind::Alive,
+            _ => return Err(malformed("a frame of an unknown kind")),
+        };
+        let header = Self {
+            kind,
+            call: bytes.get_u64_le(),
+            method_bytes: bytes.get_u8(),
+            head_bytes: bytes.get_u32_le(),
+            bulk_bytes: bytes.get_u32_le(),
+        };
+        let is_bare = matches!(kind, Kind::Cancel | Kind::Alive);
+        let (method_limit, payload_limit) = if is_bare { (0, 0) } else { (u8::MAX, Payload::MAX_BYTES) };
+if header.method_bytes > method_limit || header.payload_bytes() > payload_limit {
+            return Err(malformed("an oversized frame"));
+        }
+        Ok(header)
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_u8(self.kind as u8);
+        out.put_u64_le(self.call);
+        out.put_u8(self.method_bytes);
+        out.put_u32_le(self.head_bytes);
+        out.put_u32_le(self.bulk_bytes);
+    }
+
+    pub fn payload_bytes(&self) -> usize {
+        (self.head_bytes as usize).saturating_add(self.bulk_bytes as usize)
+    }
+
+    pub fn bulk_bytes(&self) -> usize {
+        self.bulk_bytes as usize
+    }
+}
+
+pub(crate) fn size(payload: &Payload) -> usize {
+    payload.head.len() + payload.bulk.len()
+}
+
+pub(crate) fn malformed(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("it sent {what}"))
+}
+
+/// Fails a read or write that stalls or meets the end of the stream.
+async fn advance(limit: Duration, transfer: impl Future<Output = io::Result<usize>>) -> io::Result<()> {
+    match timeout(limit, transfer).await?? {
+        0 => Err(io::ErrorKind::UnexpectedEof.into()),
+        _ => Ok(()),
+    }
+}
+
+pub(crate) async fn read_header(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Header> {
+    let mut bytes = [0; Header::BYTES];
+    stream.read_exact(&mut bytes).await?;
+    Header::decode(&bytes)
+}
+
+/// Reads the method and payload that follow a header, and calls `on_progress` whenever some of it arrives.
+pub(crate) async fn read_body(
+    stream: &mut (impl AsyncRead + Unpin),
+    header: Header,
+    on_progress: impl Fn(),
+) -> io::Result<(Bytes, Payload)> {
+    let len = usize::from(header.method_bytes) + header.payload_bytes();
+    let mut body = Vec::with_capacity(len).limit(len);
+    while body.has_remaining_mut() {
+        advance(STALL_LIMIT, stream.read_buf(&mut body)).await?;
+        on_progress();
+    }
+    let mut bulk = Bytes::from(body.into_inner());
+    let method = bulk.split_to(header.method_bytes.into());
+    let head = bulk.split_to(header.head_bytes as usize);
+    Ok((method, Payload { head, bulk }))
+}
+
+pub(crate) struct FrameWriter<W> {
+    stream: W,
+    stall_limit: Duration,
+    gathered: Vec<u8>,
+}
+
+impl<W: AsyncWrite + Unpin> FrameWriter<W> {
+    pub fn new(stream: W, stall_limit: Duration) -> Self {
+        Self { stream, stall_limit, gathered: Vec::new() }
+    }
+
+    /// The frame may wait for the next [`FrameWriter::flush`]. Its payload is at most [`Payload::MAX_BYTES`].
+    pub async fn write(&mut self, kind: Kind, call: u64, method: &str, payload: Payload) -> io::Result<()> {
+        let header = Header {
+            kind,
+            call,
+            method_bytes: method.len().try_into().expect("method names are short"),
+            head_bytes: payload.head.len() as u32,
+            bulk_bytes: payload.bulk.len() as u32,
+        };
+        header.encode(&mut self.gathered);
+        self.gathered.extend(method.as_bytes());
+        let payload = payload.head.chain(payload.bulk);
+        if self.gathered.len() + payload.remaining() > GATHER_BYTES {
+            return self.write_gathered(payload).await;
+        }
+        self.gathered.put(payload);
+        Ok(())
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.write_gathered(Bytes::new()).await?;
+        timeout(self.stall_limit, self.stream.flush()).await?
+    }
+
+    async fn write_gathered(&mut self, then: impl Buf) -> io::Result<()> {
+        let mut bytes = Buf::chain(&self.gathered[..], then);
+        while bytes.has_remaining() {
+            advance(self.stall_limit, self.stream.write_buf(&mut bytes)).await?;
+        }
+        self.gathered.clear();
+        Ok(())
+    }
+}

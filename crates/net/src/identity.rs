@@ -1,0 +1,105 @@
+//! Certificates. Each carries one [`Principal`] as a DNS name, and is signed by the cluster's authority.
+
+use aws_lc_rs::signature::Ed25519KeyPair;
+use cairn_core::{HostId, NodeId, Principal, Result, error};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use serde::{Deserialize, Serialize};
+
+/// Only nodes' certificates carry this name, and a caller accepts no server without it.
+pub(crate) const ANY_NODE: &str = "node.cairn";
+
+/// What one member of a cluster needs for TLS, in PEM.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Identity {
+    /// The certificate of the cluster's authority.
+    pub authority: String,
+    pub certificate: String,
+    pub private_key: String,
+}
+
+impl Identity {
+    pub fn principal(&self) -> Result<Principal> {
+        principal_of(&parse_pem(&self.certificate, "certificate")?)
+            .ok_or_else(|| error!(Invalid, "`certificate` was not issued by Cairn"))
+    }
+}
+
+/// Signs a cluster's certificates. Only the admin has it, so a stolen node can enrol nobody.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate: String,
+}
+
+impl Authority {
+    /// The same seed always gives the same authority.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let key = key_pair(seed);
+        let mut params = params("Cairn authority", Vec::new());
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let certificate = params.self_signed(&key).expect("the parameters are fixed").pem();
+        Self { issuer: Issuer::new(params, key), certificate }
+    }
+
+    /// Makes a fresh key and its certificate.
+    pub fn issue(&self, principal: Principal) -> Identity {
+        let name = match principal {
+            Principal::Admin => "admin.cairn".to_owned(),
+            Principal::Node(id) => format!("node-{id}.cairn"),
+            Principal::Host { id, credential } => format!("host-{id}-{credential}.cairn"),
+            Principal::Stranger => panic!("a stranger has no certificate"),
+        };
+        let mut names = vec![name.clone()];
+        let mut usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if let Principal::Node(_) = principal {
+            names.push(ANY_NODE.into());
+            usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let mut params = params(&name, names);
+        params.extended_key_usages = usages;
+        let mut seed = [0; 32];
+        getrandom::fill(&mut seed).expect("the system has a source of randomness");
+        let key = key_pair(&seed);
+        Identity {
+            authority: self.certificate.clone(),
+            certificate: params.signed_by(&key, &self.issuer).expect("the parameters are fixed").pem(),
+            private_key: key.serialize_pem(),
+        }
+    }
+}
+
+fn params(subject: &str, names: Vec<String>) -> CertificateParams {
+    let mut params = CertificateParams::new(names).expect("our names are ASCII");
+    params.distinguished_name.push(DnType::CommonName, subject);
+    params.not_before = rcgen::date_time_ymd(1975, 1, 1);
+    params.not_after = rcgen::date_time_ymd(9999, 12, 31);
+    params
+}
+
+fn key_pair(seed: &[u8; 32]) -> KeyPair {
+    let document = Ed25519KeyPair::from_seed_unchecked(seed).ok().and_then(|key| key.to_pkcs8v1().ok());
+    document.and_then(|der| der.as_ref().try_into().ok()).expect("any 32 bytes are an Ed25519 key")
+}
+
+pub(crate) fn parse_pem<T: PemObject>(text: &str, setting: &str) -> Result<T> {
+    T::from_pem_slice(text.as_bytes()).map_err(|cause| error!(Invalid, "`{setting}` is damaged ({cause})"))
+}
+
+/// Reads a certificate's principal. It checks no signature: TLS has done that.
+pub(crate) fn principal_of(certificate: &CertificateDer<'_>) -> Option<Principal> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let name = certificate.valid_dns_names().next()?.strip_suffix(".cairn")?;
+    Some(match name.split('-').collect::<Vec<_>>()[..] {
+        ["admin"] => Principal::Admin,
+        ["node", id] => Principal::Node(NodeId(id.parse().ok()?)),
+        ["host", id, credential] => {
+            Principal::Host { id: HostId(id.parse().ok()?), credential: credential.parse().ok()? }
+        }
+        _ => return None,
+    })
+}

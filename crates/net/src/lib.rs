@@ -1,0 +1,16 @@
+//! Requests over TCP and mutual TLS 1.3. [`TcpNetwork`] calls, [`Server`] answers, and an [`Identity`] from
+//! the cluster's [`Authority`] tells each side who the other is. `docs/formats/wire.md` has the bytes.
+
+mod budget;
+mod connection;
+mod crypto;
+mod frame;
+mod identity;
+mod network;
+mod server;
+mod serving;
+mod tls;
+
+pub use identity::{Authority, Identity};
+pub use network::TcpNetwork;
+pub use server::Server;

@@ -1,0 +1,131 @@
+//! The calling side: which connection a call takes, and which peers are known to be silent.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use cairn_core::{Result, ensure};
+use cairn_env::{Endpoint, Network, Payload};
+use futures::future::{self, BoxFuture};
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::{runtime::Handle, task::AbortHandle, time::Instant};
+use tokio_rustls::TlsConnector;
+
+use crate::{
+    Identity,
+    budget::Lane,
+    connection::{Connection, Ending, Request},
+    frame, tls,
+};
+
+/// A silent peer is probed until nobody has asked for it for this long.
+const PROBE_SPAN: Duration = Duration::from_secs(30);
+
+/// Keeps up to two connections to each peer, one for each [`Lane`], and opens them on first use.
+pub struct TcpNetwork {
+    this: Weak<Self>,
+    runtime: Handle,
+    connector: TlsConnector,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    connections: FxHashMap<(Arc<str>, Lane), (Arc<Connection>, AbortHandle)>,
+    /// Peers that fell silent, and when each was last asked for. Calls to them fail at once. A connection
+    /// attempt is always under way meanwhile, so a peer leaves this list as soon as it is back.
+    silent: FxHashMap<Arc<str>, Instant>,
+    /// Methods that have replied with bulk bytes, and so are likely to again.
+    bulk_methods: FxHashSet<&'static str>,
+}
+
+impl TcpNetwork {
+    /// Runs on the tokio runtime that the caller is in.
+    pub fn new(identity: &Identity) -> Result<Arc<Self>> {
+        Ok(Self::with(tls::connector(&identity.authority, Some(identity))?))
+    }
+
+    /// Calls without a certificate, to the nodes that `authority` vouches for.
+    pub fn stranger(authority: &str) -> Result<Arc<Self>> {
+        Ok(Self::with(tls::connector(authority, None)?))
+    }
+
+    fn with(connector: TlsConnector) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            runtime: Handle::current(),
+            connector,
+            state: Mutex::default(),
+        })
+    }
+
+    fn choose(&self, to: &Endpoint, method: &str, request: &Payload) -> Result<(Arc<Connection>, Lane)> {
+        let bytes = frame::size(request);
+        ensure!(bytes <= Payload::MAX_BYTES, Invalid, "a {method} request of {bytes} bytes is too large");
+        let mut state = self.state.lock();
+        if let Some(last_asked) = state.silent.get_mut(&to.address) {
+            *last_asked = Instant::now();
+            return Err(Ending::Silent.error(&to.address, to.node));
+        }
+        let lane = if state.bulk_methods.contains(method) { Lane::Bulk } else { Lane::of(request.bulk.len()) };
+        Ok((self.connection(&mut state, &to.address, lane), lane))
+    }
+
+    fn connection(&self, state: &mut State, address: &Arc<str>, lane: Lane) -> Arc<Connection> {
+        let (connection, _) = state.connections.entry((address.clone(), lane)).or_insert_with(|| {
+            let (network, peer) = (self.this.clone(), address.clone());
+            let on_ready = move || drop(network.upgrade().map(|this| this.state.lock().silent.remove(&peer)));
+            let (network, peer) = (self.this.clone(), address.clone());
+            let on_end = move |ending: &Ending| {
+                network.upgrade().inspect(|this| this.ended(peer, lane, ending));
+            };
+            let (connection, drive) =
+                Connection::open(self.connector.clone(), address.clone(), on_ready, on_end);
+            (connection, self.runtime.spawn(drive).abort_handle())
+        });
+        connection.clone()
+    }
+
+    fn ended(&self, address: Arc<str>, lane: Lane, ending: &Ending) {
+        let mut state = self.state.lock();
+        state.connections.remove(&(address.clone(), lane));
+        if matches!(ending, Ending::Silent)
+            && state.silent.entry(address.clone()).or_insert_with(Instant::now).elapsed() < PROBE_SPAN
+        {
+            self.connection(&mut state, &address, lane);
+        } else {
+            state.silent.remove(&address);
+        }
+    }
+}
+
+impl Network for TcpNetwork {
+    fn call(
+        &self,
+        to: &Endpoint,
+        method: &'static str,
+        payload: Payload,
+    ) -> BoxFuture<'static, Result<Payload>> {
+        let (connection, lane) = match self.choose(to, method, &payload) {
+            Ok(chosen) => chosen,
+            Err(error) => return Box::pin(future::ready(Err(error))),
+        };
+        let reply = connection.call(Request { node: to.node, method, payload });
+        let this = self.this.upgrade().expect("a network in use is alive");
+        Box::pin(async move {
+            let reply = reply.await?;
+            if Lane::of(reply.bulk.len()) > lane {
+                this.state.lock().bulk_methods.insert(method);
+            }
+            Ok(reply)
+        })
+    }
+}
+
+impl Drop for TcpNetwork {
+    fn drop(&mut self) {
+        self.state.get_mut().connections.values().for_each(|(_, task)| task.abort());
+    }
+}

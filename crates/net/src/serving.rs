@@ -1,0 +1,176 @@
+//! The serving side of one connection: reads requests, runs each as a task, and writes the replies.
+
+use std::{
+    convert::Infallible,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use cairn_core::{Principal, Result, envelope, error};
+use cairn_env::{Handler, Payload};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::{Notify, mpsc, watch},
+    task::AbortHandle,
+};
+
+use crate::{
+    budget::{ConnectionBudget, Lane, Reservation},
+    frame::{self, ALIVE_INTERVAL, FrameWriter, Kind, STALL_LIMIT},
+    tls::Stream,
+};
+
+/// No new request is started while this much of the replies waits for the caller to read it.
+const UNSENT_BYTES: usize = 16 << 20;
+
+struct Outgoing {
+    kind: Kind,
+    call: u64,
+    payload: Payload,
+    _reservation: Option<Reservation>,
+}
+
+/// Frames on their way to the writer. Each reply keeps its reservation until written, which bounds the queue.
+#[derive(Clone)]
+struct Outbox {
+    frames: mpsc::UnboundedSender<Outgoing>,
+    unsent_bytes: watch::Sender<usize>,
+}
+
+impl Outbox {
+    fn reply(&self, call: u64, reply: Result<Payload>, reservation: Reservation) {
+        let failure = |error| (Kind::Failure, Payload { head: envelope::encode(&error).into(), bulk: "".into() });
+        let (kind, payload) = match reply {
+            Ok(payload) if frame::size(&payload) <= Payload::MAX_BYTES => (Kind::Reply, payload),
+            Ok(payload) => failure(error!(Invalid, "a reply of {} bytes is too large", frame::size(&payload))),
+            Err(error) => failure(error),
+        };
+        self.unsent_bytes.send_modify(|bytes| *bytes += frame::size(&payload));
+        let _ = self.frames.send(Outgoing { kind, call, payload, _reservation: Some(reservation) });
+    }
+}
+
+struct Serving {
+    peer: Principal,
+    handler: Arc<dyn Handler>,
+    budget: ConnectionBudget,
+    outbox: Outbox,
+    /// The reader and the writer share one task, so a call is listed here before its reply is written.
+    running: Mutex<FxHashMap<u64, AbortHandle>>,
+    /// A frame is waiting for memory or is being read.
+    receiving: AtomicBool,
+    /// A frame has arrived since we last wrote one.
+    owes_answer: AtomicBool,
+    arrived: Notify,
+}
+
+/// Serves until the connection breaks. Requests still running then are cancelled.
+pub(crate) async fn serve(
+    stream: Stream,
+    peer: Principal,
+    handler: Arc<dyn Handler>,
+    budget: ConnectionBudget,
+) -> io::Result<Infallible> {
+    let (frames, queue) = mpsc::unbounded_channel();
+    let serving = Serving {
+        peer,
+        handler,
+        budget,
+        outbox: Outbox { frames, unsent_bytes: watch::Sender::new(0) },
+        running: Mutex::default(),
+        receiving: false.into(),
+        owes_answer: false.into(),
+        arrived: Notify::new(),
+    };
+    let (reader, writer) = tokio::io::split(stream);
+    tokio::select! {
+        never = serving.show_life() => match never {},
+        ended = serving.write_replies(writer, queue) => ended,
+        ended = serving.read_requests(reader) => ended,
+    }
+}
+
+impl Serving {
+    async fn read_requests(&self, mut stream: impl AsyncRead + Unpin) -> io::Result<Infallible> {
+        let mut unsent_bytes = self.outbox.unsent_bytes.subscribe();
+        loop {
+            self.receiving.store(false, Relaxed);
+            let header = frame::read_header(&mut stream).await?;
+            self.receiving.store(true, Relaxed);
+            self.owes_answer.store(true, Relaxed);
+            self.arrived.notify_one();
+            match header.kind {
+                Kind::Request => {}
+                Kind::Cancel => {
+                    self.running.lock().remove(&header.call).inspect(|task| task.abort());
+                    continue;
+                }
+                _ => return Err(frame::malformed("a reply to a server")),
+            }
+            drop(unsent_bytes.wait_for(|&bytes| bytes < UNSENT_BYTES).await);
+            let reservation = self.budget.reserve(Lane::of(header.bulk_bytes()), header.payload_bytes()).await;
+            let reservation = reservation.ok_or_else(|| frame::malformed("an oversized request"))?;
+            let (method, request) = frame::read_body(&mut stream, header, || {}).await?;
+            let (handler, peer, outbox) = (self.handler.clone(), self.peer, self.outbox.clone());
+            let task = tokio::spawn(async move {
+                let method = String::from_utf8_lossy(&method).into_owned();
+                outbox.reply(header.call, handler.handle(peer, &method, request).await, reservation);
+            });
+            if let Some(earlier) = self.running.lock().insert(header.call, task.abort_handle()) {
+                earlier.abort();
+                return Err(frame::malformed("two requests with one number"));
+            }
+        }
+    }
+
+    async fn write_replies(
+        &self,
+        stream: impl AsyncWrite + Unpin,
+        mut queue: mpsc::UnboundedReceiver<Outgoing>,
+    ) -> io::Result<Infallible> {
+        let mut writer = FrameWriter::new(stream, STALL_LIMIT);
+        loop {
+            let outgoing = queue.recv().await.expect("the outbox holds a sender");
+            if outgoing.kind != Kind::Alive {
+                self.running.lock().remove(&outgoing.call);
+            }
+            self.owes_answer.store(false, Relaxed);
+            let sent_bytes = frame::size(&outgoing.payload);
+            writer.write(outgoing.kind, outgoing.call, "", outgoing.payload).await?;
+            self.outbox.unsent_bytes.send_if_modified(|bytes| {
+                *bytes -= sent_bytes;
+                *bytes + sent_bytes >= UNSENT_BYTES
+            });
+            if queue.is_empty() {
+                writer.flush().await?;
+            }
+        }
+    }
+
+    /// Speaks unasked while the caller waits. A ping would be stuck behind the requests that we aren't reading.
+    async fn show_life(&self) -> Infallible {
+        loop {
+            self.arrived.notified().await;
+            loop {
+                tokio::time::sleep(ALIVE_INTERVAL).await;
+                let is_busy = self.receiving.load(Relaxed) || !self.running.lock().is_empty();
+                if !is_busy && !self.owes_answer.load(Relaxed) {
+                    break;
+                }
+                let alive = Outgoing { kind: Kind::Alive, call: 0, payload: Payload::default(), _reservation: None };
+                let _ = self.outbox.frames.send(alive);
+            }
+        }
+    }
+}
+
+impl Drop for Serving {
+    fn drop(&mut self) {
+        self.running.get_mut().values().for_each(AbortHandle::abort);
+    }
+}

@@ -1,0 +1,122 @@
+//! TLS settings and handshakes.
+
+use std::{io, sync::Arc, time::Duration};
+
+use cairn_core::{Error, Principal, Result, error};
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    client::Resumption,
+    pki_types::UnixTime,
+    server::{NoServerSessionStorage, WebPkiClientVerifier},
+    time_provider::TimeProvider,
+    version::TLS13,
+};
+use tokio::{io::BufReader, net::TcpStream};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::{
+    Identity, crypto,
+    identity::{ANY_NODE, parse_pem, principal_of},
+};
+
+/// The wire format's name and version, agreed during the handshake.
+const PROTOCOL: &[u8] = b"cairn/1";
+/// How much one system call moves each way. By itself rustls reads one 16 KiB record at a time.
+const SOCKET_BUFFER_BYTES: usize = 128 << 10;
+
+pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
+
+/// Certificates are judged at a fixed instant, so that no wrong clock can lock anyone out. What ends a
+/// certificate is the ledger, which nodes consult on every request.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(1 << 30)))
+    }
+}
+
+fn unusable(cause: impl std::fmt::Display) -> Error {
+    error!(Invalid, "the certificates and private key don't fit together ({cause})")
+}
+
+fn roots(authority: &str) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    roots.add(parse_pem(authority, "authority")?).map_err(unusable)?;
+    Ok(roots)
+}
+
+/// Without an identity, the caller is a stranger.
+pub(crate) fn connector(authority: &str, identity: Option<&Identity>) -> Result<TlsConnector> {
+    let builder = ClientConfig::builder_with_details(crypto::provider(), Arc::new(FixedTime))
+        .with_protocol_versions(&[&TLS13])
+        .map_err(unusable)?
+        .with_root_certificates(roots(authority)?);
+    let mut config = match identity {
+        None => builder.with_no_client_auth(),
+        Some(Identity { certificate, private_key, .. }) => builder
+            .with_client_auth_cert(
+                vec![parse_pem(certificate, "certificate")?],
+                parse_pem(private_key, "private_key")?,
+            )
+            .map_err(unusable)?,
+    };
+    config.alpn_protocols = vec![PROTOCOL.into()];
+    config.resumption = Resumption::disabled();
+    Ok(Arc::new(config).into())
+}
+
+pub(crate) fn acceptor(identity: &Identity) -> Result<TlsAcceptor> {
+    let roots = Arc::new(roots(&identity.authority)?);
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, crypto::provider());
+    let mut config = ServerConfig::builder_with_details(crypto::provider(), Arc::new(FixedTime))
+        .with_protocol_versions(&[&TLS13])
+        .map_err(unusable)?
+        .with_client_cert_verifier(verifier.allow_unauthenticated().build().map_err(unusable)?)
+        .with_single_cert(
+            vec![parse_pem(&identity.certificate, "certificate")?],
+            parse_pem(&identity.private_key, "private_key")?,
+        )
+        .map_err(unusable)?;
+    config.alpn_protocols = vec![PROTOCOL.into()];
+    // Each backup is a new process, which has no session to resume.
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config).into())
+}
+
+pub(crate) async fn connect(connector: &TlsConnector, socket: TcpStream) -> io::Result<(Stream, Principal)> {
+    let name = ANY_NODE.try_into().expect("it is a DNS name");
+    established(connector.connect(name, buffered(socket)?).await?.into())
+}
+
+pub(crate) async fn accept(acceptor: &TlsAcceptor, socket: TcpStream) -> io::Result<(Stream, Principal)> {
+    established(acceptor.accept(buffered(socket)?).await?.into())
+}
+
+fn buffered(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
+}
+
+fn established(mut stream: Stream) -> io::Result<(Stream, Principal)> {
+    match &mut stream {
+        Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES)),
+        Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES)),
+    }
+    let peer = match stream.get_ref().1.peer_certificates() {
+        Some([certificate, ..]) => principal_of(certificate),
+        _ => Some(Principal::Stranger),
+    };
+    Ok((stream, peer.ok_or_else(|| io::Error::other("its certificate names no principal"))?))
+}
+
+/// Whether a connection failed because one side refused the other's certificate.
+pub(crate) fn is_distrust(error: &io::Error) -> bool {
+    use rustls::{AlertDescription::*, Error::{AlertReceived, InvalidCertificate}};
+    matches!(
+        error.get_ref().and_then(|inner| inner.downcast_ref()),
+        Some(InvalidCertificate(_) | AlertReceived(BadCertificate | DecryptError | UnknownCA))
+    )
+}
