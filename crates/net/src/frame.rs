@@ -58,7 +58,7 @@ impl Header {
         };
         let is_bare = matches!(kind, Kind::Cancel | Kind::Alive);
         let (method_limit, payload_limit) = if is_bare { (0, 0) } else { (u8::MAX, Payload::MAX_BYTES) };
-if header.method_bytes > method_limit || header.payload_bytes() > payload_limit {
+        if header.method_bytes > method_limit || header.payload_bytes() > payload_limit {
             return Err(malformed("an oversized frame"));
         }
         Ok(header)

@@ -69,14 +69,17 @@ impl TcpNetwork {
             *last_asked = Instant::now();
             return Err(Ending::Silent.error(&to.address, to.node));
         }
-        let lane = if state.bulk_methods.contains(method) { Lane::Bulk } else { Lane::of(request.bulk.len()) };
+        let lane =
+            if state.bulk_methods.contains(method) { Lane::Bulk } else { Lane::of(request.bulk.len()) };
         Ok((self.connection(&mut state, &to.address, lane), lane))
     }
 
     fn connection(&self, state: &mut State, address: &Arc<str>, lane: Lane) -> Arc<Connection> {
         let (connection, _) = state.connections.entry((address.clone(), lane)).or_insert_with(|| {
             let (network, peer) = (self.this.clone(), address.clone());
-            let on_ready = move || drop(network.upgrade().map(|this| this.state.lock().silent.remove(&peer)));
+            let on_ready = move || {
+                network.upgrade().and_then(|this| this.state.lock().silent.remove(&peer));
+            };
             let (network, peer) = (self.this.clone(), address.clone());
             let on_end = move |ending: &Ending| {
                 network.upgrade().inspect(|this| this.ended(peer, lane, ending));

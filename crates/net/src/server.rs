@@ -56,7 +56,8 @@ impl Server {
             }
             match self.listener.accept().await {
                 Ok((socket, address)) => {
-                    let serving = serve_socket(socket, self.acceptor.clone(), handler.clone(), budget.clone());
+                    let serving =
+                        serve_socket(socket, self.acceptor.clone(), handler.clone(), budget.clone());
                     connections.spawn(async move {
                         let Err(error) = serving.await;
                         tracing::debug!(%address, %error, "connection ended");

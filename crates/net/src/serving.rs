@@ -44,10 +44,13 @@ struct Outbox {
 
 impl Outbox {
     fn reply(&self, call: u64, reply: Result<Payload>, reservation: Reservation) {
-        let failure = |error| (Kind::Failure, Payload { head: envelope::encode(&error).into(), bulk: "".into() });
+        let failure =
+            |error| (Kind::Failure, Payload { head: envelope::encode(&error).into(), bulk: "".into() });
         let (kind, payload) = match reply {
             Ok(payload) if frame::size(&payload) <= Payload::MAX_BYTES => (Kind::Reply, payload),
-            Ok(payload) => failure(error!(Invalid, "a reply of {} bytes is too large", frame::size(&payload))),
+            Ok(payload) => {
+                failure(error!(Invalid, "a reply of {} bytes is too large", frame::size(&payload)))
+            }
             Err(error) => failure(error),
         };
         self.unsent_bytes.send_modify(|bytes| *bytes += frame::size(&payload));
@@ -113,7 +116,8 @@ impl Serving {
                 _ => return Err(frame::malformed("a reply to a server")),
             }
             drop(unsent_bytes.wait_for(|&bytes| bytes < UNSENT_BYTES).await);
-            let reservation = self.budget.reserve(Lane::of(header.bulk_bytes()), header.payload_bytes()).await;
+            let reservation =
+                self.budget.reserve(Lane::of(header.bulk_bytes()), header.payload_bytes()).await;
             let reservation = reservation.ok_or_else(|| frame::malformed("an oversized request"))?;
             let (method, request) = frame::read_body(&mut stream, header, || {}).await?;
             let (handler, peer, outbox) = (self.handler.clone(), self.peer, self.outbox.clone());
@@ -162,7 +166,8 @@ impl Serving {
                 if !is_busy && !self.owes_answer.load(Relaxed) {
                     break;
                 }
-                let alive = Outgoing { kind: Kind::Alive, call: 0, payload: Payload::default(), _reservation: None };
+                let alive =
+                    Outgoing { kind: Kind::Alive, call: 0, payload: Payload::default(), _reservation: None };
                 let _ = self.outbox.frames.send(alive);
             }
         }

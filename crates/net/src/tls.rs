@@ -114,7 +114,10 @@ fn established(mut stream: Stream) -> io::Result<(Stream, Principal)> {
 
 /// Whether a connection failed because one side refused the other's certificate.
 pub(crate) fn is_distrust(error: &io::Error) -> bool {
-    use rustls::{AlertDescription::*, Error::{AlertReceived, InvalidCertificate}};
+    use rustls::{
+        AlertDescription::*,
+        Error::{AlertReceived, InvalidCertificate},
+    };
     matches!(
         error.get_ref().and_then(|inner| inner.downcast_ref()),
         Some(InvalidCertificate(_) | AlertReceived(BadCertificate | DecryptError | UnknownCA))

@@ -1,0 +1,137 @@
+//! `cairn host`
+
+use std::{
+    fs, io,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use cairn_core::{Context as _, Principal, Result, check_name, ensure, error};
+use cairn_ledger::{ClusterMap, Command, Host, Outcome, queries::ListHosts};
+use serde_json::json;
+
+use crate::{
+    Exit,
+    context::Context,
+    credential::Credential,
+    output,
+    settings_file::{self, Address},
+    units,
+};
+
+/// How many nodes a host's credential names. One that still exists is enough to find the rest.
+const SEEDS: usize = 12;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write a host's credential. For a known name, write another one to the same backups
+    Add {
+        name: String,
+        /// Where to write the credential
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Enrol many hosts at once
+    Import {
+        /// One name a line, or - for standard input. Blank lines and those that begin with # are skipped
+        names: PathBuf,
+        /// Where to write each host's credential, as NAME.toml
+        #[arg(long, value_name = "DIR")]
+        out_dir: PathBuf,
+    },
+    /// List the hosts, and how their last backups went
+    List,
+    /// Refuse every credential that a host has been given. Its snapshots stay
+    Revoke { name: String },
+}
+
+pub async fn run(args: Args, context: &Context) -> Result<Exit> {
+    context.credential()?.admin()?;
+    match args.action {
+        Action::Add { name, out } => enrol(context, vec![(name, out)]).await?,
+        Action::Import { names, out_dir } => {
+            let names = read_names(&names).context(|| output::path(&names))?;
+            let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&out_dir);
+            made.context(|| format!("can't create {}", output::path(&out_dir)))?;
+            let with_file = |name: String| (name.clone(), out_dir.join(name + ".toml"));
+            enrol(context, names.into_iter().map(with_file).collect()).await?;
+        }
+        Action::List => list(context, &context.ledger()?.ask(ListHosts).await?)?,
+        Action::Revoke { name } => {
+            context.ledger()?.submit(Command::RevokeHost(name.clone())).await?;
+            context.print(&json!({ "revoked": name }), || format!("revoked {name}"))?;
+        }
+    }
+    Ok(Exit::Complete)
+}
+
+fn read_names(path: &Path) -> Result<Vec<String>> {
+    let text = if path == "-" { io::read_to_string(io::stdin())? } else { fs::read_to_string(path)? };
+    let mut names = Vec::new();
+    for (index, line) in text.trim_start_matches('\u{feff}').lines().map(str::trim).enumerate() {
+        if !line.is_empty() && !line.starts_with('#') {
+            check_name(line).context(|| format!("line {}", index + 1))?;
+            names.push(line.to_owned());
+        }
+    }
+    ensure!(!names.is_empty(), Invalid, "it names no host");
+    names.sort();
+    names.dedup();
+    Ok(names)
+}
+
+async fn enrol(context: &Context, hosts: Vec<(String, PathBuf)>) -> Result<()> {
+    for (_, file) in &hosts {
+        let is_admins = file.is_file() && Credential::load(file).is_ok_and(|known| known.admin().is_ok());
+        ensure!(!is_admins, Invalid, "{} is an admin's credential; choose another file", output::path(file));
+    }
+    let admin = context.credential()?.admin()?;
+    let ledger = context.ledger()?;
+    let names = hosts.iter().map(|(name, _)| name.clone()).collect();
+    let Outcome::Hosts(enrolled) = ledger.submit(Command::AddHosts(names)).await? else {
+        return Err(error!(Corrupt, "the ledger gave no host ids"));
+    };
+    let map = ledger.map().await?;
+    for ((name, file), (id, credential)) in hosts.iter().zip(enrolled) {
+        let credential = admin.enrol(name, Principal::Host { id, credential }, seeds(&map));
+        settings_file::write_private(file, &credential.render())?;
+    }
+    let written = hosts.iter().map(|(name, file)| json!({ "name": name, "file": file.to_string_lossy() }));
+    context.print(&written.collect::<Vec<_>>(), || match &hosts[..] {
+        [(name, file)] => format!("wrote the credential of {name} to {}", output::path(file)),
+        _ => format!("wrote the credentials of {} hosts", hosts.len()),
+    })
+}
+
+/// The oldest nodes come first: they are the likeliest to lead, which saves a host a connection.
+fn seeds(map: &ClusterMap) -> Vec<Address> {
+    map.members().take(SEEDS).map(|node| Address(node.spec.address.clone())).collect()
+}
+
+fn list(context: &Context, hosts: &[Host]) -> Result<()> {
+    let value = |host: &Host| {
+        json!({
+            "name": host.name,
+            "revoked": host.revoked,
+            "last_success": host.last_success.map(units::rfc3339),
+            "last_failure": host.last_failure.map(units::rfc3339),
+        })
+    };
+    let row = |host: &Host| {
+        let state = match host.last_failure {
+            _ if host.revoked => "revoked".into(),
+            Some(time) => format!("failed at {}", units::local_time(time)),
+            None => String::new(),
+        };
+        [host.name.clone(), host.last_success.map_or("never".into(), units::local_time), state]
+    };
+    context.print(&hosts.iter().map(value).collect::<Vec<_>>(), || {
+        output::table(["HOST", "LAST BACKUP", "NOTE"], hosts.iter().map(row))
+    })
+}

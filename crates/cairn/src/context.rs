@@ -1,0 +1,80 @@
+//! What every command shares: the global options, the credential and the way to the cluster.
+
+use std::{env, path::PathBuf, sync::OnceLock};
+
+use cairn_core::{Result, error};
+use cairn_env::{Env, OsRuntime};
+use cairn_ledger::LedgerClient;
+use cairn_net::TcpNetwork;
+use serde::Serialize;
+
+use crate::{credential::Credential, output};
+
+/// Where the credential is looked for when none is named.
+const SYSTEM_CREDENTIAL: &str = "/etc/cairn/credential.toml";
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "Global options")]
+pub struct Options {
+    /// The credential file, which holds the cluster's addresses and keys [default: /etc/cairn/credential.toml]
+    #[arg(long, global = true, env = "CAIRN_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The client's cache. Losing it costs only time [default: ~/.cache/cairn]
+    #[arg(long, global = true, env = "CAIRN_CACHE_DIR", value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+    /// Print one JSON value on standard output
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+pub struct Context {
+    options: Options,
+    credential: OnceLock<Result<Credential>>,
+}
+
+impl Context {
+    pub fn new(options: Options) -> Self {
+        Self { options, credential: OnceLock::new() }
+    }
+
+    pub fn json(&self) -> bool {
+        self.options.json
+    }
+
+    /// Prints a command's result: `value` with `--json`, and otherwise the text.
+    pub fn print(&self, value: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
+        if self.json() { output::print_json(value) } else { output::print(&text()) }
+    }
+
+    pub fn credential(&self) -> Result<&Credential> {
+        let load = || match &self.options.config {
+            Some(path) => Credential::load(path),
+            None if std::fs::exists(SYSTEM_CREDENTIAL).is_ok_and(|exists| !exists) => Err(error!(
+                Invalid,
+                "no credential: set CAIRN_CONFIG, pass --config, or put one at {SYSTEM_CREDENTIAL}"
+            )),
+            None => Credential::load(SYSTEM_CREDENTIAL.as_ref()),
+        };
+        self.credential.get_or_init(load).as_ref().map_err(Clone::clone)
+    }
+
+    /// The folder may not exist yet.
+    pub fn cache_dir(&self) -> PathBuf {
+        let folder = |name| env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
+        self.options.cache_dir.clone().unwrap_or_else(|| {
+            let caches = folder("XDG_CACHE_HOME").or_else(|| Some(folder("HOME")?.join(".cache")));
+            caches.unwrap_or_else(|| "/var/cache".into()).join("cairn")
+        })
+    }
+
+    /// A fresh network that calls as the credential's owner.
+    pub fn env(&self) -> Result<Env> {
+        Ok(Env::new(OsRuntime::current(), TcpNetwork::new(self.credential()?.identity())?))
+    }
+
+    /// For commands that need only the ledger.
+    pub fn ledger(&self) -> Result<LedgerClient> {
+        Ok(LedgerClient::new(self.env()?, self.credential()?.seeds()))
+    }
+}

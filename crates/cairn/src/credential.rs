@@ -1,0 +1,151 @@
+//! The credential file of a host or of the admin. `docs/formats/credentials.md` describes it.
+
+use std::path::Path;
+
+use cairn_core::{Context, Principal, Result, ensure, error};
+use cairn_env::Endpoint;
+use cairn_format::keys::{HostKeys, Key};
+use cairn_ledger::Hosts;
+use cairn_net::{Authority, Identity};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    output,
+    settings_file::{self, Address, Version},
+};
+
+const ADMIN_NOTICE: &str = "Cairn admin credential. It opens every backup, and nothing can replace it:\n\
+                            keep a copy outside the cluster, and let nobody else read it.";
+const HOST_NOTICE: &str = "Cairn host credential. Whoever reads it can restore this host's backups.";
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Credential {
+    version: Version,
+    /// The host that this credential backs up as.
+    name: String,
+    /// Any one of these leads to the rest of the cluster.
+    pub nodes: Vec<Address>,
+    /// Covers the name, the keys and the certificate. A backup under a mistyped key would succeed, and then
+    /// nobody could restore it.
+    checksum: String,
+    keys: Keys,
+    identity: Identity,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+enum Keys {
+    Admin(Secret),
+    Host { fleet: Secret, own: Secret },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Secret(#[serde(with = "hex")] [u8; 32]);
+
+/// What only the admin's credential can do.
+pub struct Admin {
+    key: Key,
+    pub authority: Authority,
+}
+
+impl Credential {
+    /// The admin's credential for a new cluster.
+    pub fn generate(nodes: Vec<Address>) -> Self {
+        let mut secret = [0; 32];
+        getrandom::fill(&mut secret).expect("the system has a source of randomness");
+        let identity = authority_of(&Key(secret)).issue(Principal::Admin);
+        Self::new(Hosts::ADMIN, nodes, Keys::Admin(Secret(secret)), identity)
+    }
+
+    fn new(name: &str, nodes: Vec<Address>, keys: Keys, identity: Identity) -> Self {
+        let mut credential =
+            Self { version: Version, name: name.into(), nodes, checksum: String::new(), keys, identity };
+        credential.checksum = credential.right_checksum();
+        credential
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let credential: Self = settings_file::read(path)?;
+        credential.check().context(|| output::path(path))?;
+        Ok(credential)
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(!self.nodes.is_empty(), Invalid, "`nodes` is empty; list the address of at least one node");
+        ensure!(
+            self.checksum == self.right_checksum(),
+            Invalid,
+            "wrong key: the name, keys or certificates don't match `checksum`; use an unedited copy, or have \
+             the admin run `cairn host add` again"
+        );
+        Ok(())
+    }
+
+    fn right_checksum(&self) -> String {
+        let Identity { authority, certificate, private_key } = &self.identity;
+        // Editors change line ends and indentation, which PEM doesn't mind.
+        let pem = [authority, certificate, private_key].map(|pem| pem.split_whitespace().collect::<String>());
+        let covered = cairn_core::envelope::encode(&(&self.name, &self.keys, pem));
+        hex::encode(&blake3::hash(&covered).as_bytes()[..8])
+    }
+
+    /// The file's text.
+    pub fn render(&self) -> String {
+        settings_file::render(
+            if matches!(self.keys, Keys::Admin(_)) { ADMIN_NOTICE } else { HOST_NOTICE },
+            self,
+        )
+    }
+
+    /// The host that this credential backs up as.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    pub fn seeds(&self) -> Vec<Endpoint> {
+        self.nodes.iter().map(Address::endpoint).collect()
+    }
+
+    /// The keys to a host's backups. The admin has everyone's, and a host only its own.
+    pub fn keys_of(&self, host: &str) -> Result<HostKeys> {
+        match &self.keys {
+            Keys::Admin(secret) => Ok(HostKeys::derive(&Key(secret.0), host)),
+            Keys::Host { fleet, own } if host == self.name => {
+                Ok(HostKeys { fleet: Key(fleet.0), host: Key(own.0) })
+            }
+            Keys::Host { .. } => {
+                Err(error!(Denied, "host {} has no key to the backups of {host:?}", self.name))
+            }
+        }
+    }
+
+    /// Refuses a host's credential.
+    pub fn admin(&self) -> Result<Admin> {
+        let Keys::Admin(secret) = self.keys else {
+            return Err(error!(
+                Denied,
+                "only the admin may do that, and this is the credential of {}", self.name
+            ));
+        };
+        let key = Key(secret.0);
+        Ok(Admin { key, authority: authority_of(&key) })
+    }
+}
+
+impl Admin {
+    /// The credential of a host that the ledger has enrolled as `principal`.
+    pub fn enrol(&self, name: &str, principal: Principal, nodes: Vec<Address>) -> Credential {
+        let HostKeys { fleet, host } = HostKeys::derive(&self.key, name);
+        let keys = Keys::Host { fleet: Secret(fleet.0), own: Secret(host.0) };
+        Credential::new(name, nodes, keys, self.authority.issue(principal))
+    }
+}
+
+fn authority_of(admin_key: &Key) -> Authority {
+    Authority::from_seed(&admin_key.derive("authority", &[]).0)
+}

@@ -1,0 +1,48 @@
+//! Logs, and a command's one failure message. Both go to standard error.
+
+use std::sync::OnceLock;
+
+use cairn_core::Error;
+use tracing::level_filters::LevelFilter;
+
+use crate::output;
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "Global options")]
+pub struct Options {
+    /// off, error, warn, info or debug [default: info for a node, otherwise warn]
+    #[arg(long, global = true, env = "CAIRN_LOG", value_name = "LEVEL")]
+    log_level: Option<LevelFilter>,
+    #[arg(long, global = true, env = "CAIRN_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: Format,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+static FORMAT: OnceLock<Format> = OnceLock::new();
+
+impl Options {
+    pub fn start(&self, is_server: bool) {
+        let level = self.log_level.unwrap_or(if is_server { LevelFilter::INFO } else { LevelFilter::WARN });
+        let logs = tracing_subscriber::fmt().with_max_level(level).log_internal_errors(false);
+        let logs = logs.with_writer(std::io::stderr);
+        match FORMAT.get_or_init(|| self.log_format) {
+            Format::Json => logs.json().flatten_event(true).init(),
+            Format::Text if is_server => logs.init(),
+            Format::Text => logs.without_time().with_target(false).init(),
+        }
+    }
+}
+
+pub fn report_failure(error: &Error) {
+    if FORMAT.get() == Some(&Format::Json) && tracing::enabled!(tracing::Level::ERROR) {
+        tracing::error!(kind = ?error.kind, "{error}");
+    } else {
+        output::note(&format!("error: {}", output::escape(&error.message)));
+    }
+}

@@ -1,0 +1,71 @@
+//! The `cairn` command. Each subcommand is a file in [`commands`], and reaches the cluster through a
+//! [`context::Context`].
+
+mod commands;
+mod context;
+mod credential;
+mod logging;
+mod output;
+mod settings_file;
+mod units;
+
+use std::{num::NonZero, process::ExitCode};
+
+use cairn_core::{Context as _, Result};
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::{commands::Command, context::Context};
+
+/// A client's tasks only move bytes through TLS; its heavy work has threads of its own. More workers would
+/// only slow the start of every backup.
+const CLIENT_WORKERS: usize = 4;
+
+/// A deduplicating backup store that a whole fleet writes into at once.
+#[derive(Parser)]
+#[command(name = "cairn", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    options: context::Options,
+    #[command(flatten)]
+    logging: logging::Options,
+}
+
+/// How a command ended. An error exits with 1, and wrong usage with 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Complete = 0,
+    /// The command has already said what is wrong.
+    Failed = 1,
+    /// A snapshot was saved, but some of its files were unreadable or changed while read.
+    Incomplete = 3,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    cli.logging.start(cli.command.is_server());
+    let exit = run(cli).unwrap_or_else(|error| {
+        logging::report_failure(&error);
+        Exit::Failed
+    });
+    ExitCode::from(exit as u8)
+}
+
+fn run(cli: Cli) -> Result<Exit> {
+    // The usual soft limit of 1,024 files is too few for a node's connections or a deep tree.
+    let files = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(if cli.command.is_server() { cores } else { cores.min(CLIENT_WORKERS) })
+        .enable_all()
+        .build()
+        .context(|| "can't start threads")?;
+    let exit = runtime.block_on(cli.command.run(&Context::new(cli.options)));
+    // Everything that matters is durable by now, so don't wait for work that is stuck on a disk.
+    runtime.shutdown_background();
+    exit
+}

@@ -1,0 +1,84 @@
+//! Standard output, and making other people's text safe to show.
+
+use std::{
+    fmt::Write as _,
+    io::{self, Write},
+    os::unix::ffi::OsStrExt,
+    path::Path,
+};
+
+use cairn_core::{Context, Result};
+use serde::Serialize;
+
+/// Standard output. When its reader goes away, as `head` does, the process ends without a message.
+pub struct Stdout;
+
+impl Stdout {
+    fn unless_closed<T>(result: io::Result<T>) -> io::Result<T> {
+        if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+            std::process::exit(crate::Exit::Failed as i32);
+        }
+        result
+    }
+}
+
+impl Write for Stdout {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Self::unless_closed(io::stdout().write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Self::unless_closed(io::stdout().flush())
+    }
+}
+
+/// Prints whole lines, or nothing for an empty text.
+pub fn print(text: &str) -> Result<()> {
+    let end = if text.is_empty() || text.ends_with('\n') { "" } else { "\n" };
+    write!(Stdout, "{text}{end}").context(|| "can't write to standard output")
+}
+
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    print(&serde_json::to_string(value).expect("our results have only string keys"))
+}
+
+/// Tells the user something on standard error, which may be closed.
+pub fn note(text: &str) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
+/// Shows any bytes on one line, with nothing that a terminal would act on.
+pub fn escape(bytes: impl AsRef<[u8]>) -> String {
+    let mut text = String::new();
+    for part in bytes.as_ref().utf8_chunks() {
+        for c in part.valid().chars() {
+            let reorders_text = matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+            if c.is_control() || reorders_text { text.extend(c.escape_default()) } else { text.push(c) }
+        }
+        let _ = write!(text, "{}", part.invalid().escape_ascii());
+    }
+    text
+}
+
+pub fn path(path: &Path) -> String {
+    escape(path.as_os_str().as_bytes())
+}
+
+/// Lines up cells, which must be escaped already, under their headings.
+pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let rows: Vec<[String; N]> = std::iter::once(headings.map(String::from)).chain(rows).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    // The formatter takes no greater width.
+    let widths: [usize; N] = std::array::from_fn(|column| width(column).min(u16::MAX.into()));
+    let line = |row: &[String; N]| {
+        let cells: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        format!("{}\n", cells.trim_end())
+    };
+    rows.iter().map(line).collect()
+}
+
+#[cfg(test)]
+#[test]
+fn escaping_leaves_letters_and_disarms_controls() {
+    assert_eq!(escape(b"caf\xc3\xa9 \x1b[2J\n\xff"), r"café \u{1b}[2J\n\xff");
+}

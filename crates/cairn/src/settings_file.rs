@@ -1,0 +1,124 @@
+//! Reading and writing the TOML files that hold keys.
+
+use std::{
+    fmt, fs,
+    io::{self, Read, Write},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    str::FromStr,
+    sync::Arc,
+};
+
+use cairn_core::{Context, Error, Result, ensure, error};
+use cairn_env::Endpoint;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::output;
+
+/// Far more than a thousand addresses take. It keeps a mistaken path from filling memory.
+const MAX_FILE_BYTES: u64 = 1 << 20;
+
+/// Errors name the line and never quote the file, which holds secrets.
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let name = output::path(path);
+    let open = || -> io::Result<_> {
+        let file = fs::File::open(path)?;
+        Ok((file.metadata()?, io::read_to_string(file.take(MAX_FILE_BYTES))?))
+    };
+    let (metadata, text) = open().context(|| format!("can't read {name}"))?;
+    let settings = toml::from_str(&text).map_err(|cause| {
+        let before = cause.span().and_then(|span| text.get(..span.start)).filter(|before| !before.is_empty());
+        let line = before.map(|before| format!(", line {}", before.matches('\n').count() + 1));
+        error!(Invalid, "{name}{}: {}", line.unwrap_or_default(), cause.message())
+    })?;
+    if metadata.is_file() && metadata.permissions().mode() & 0o007 != 0 {
+        tracing::warn!("{name} holds keys, but every user can reach it; run `chmod 600` on it");
+    }
+    Ok(settings)
+}
+
+pub fn render(notice: &str, settings: &impl Serialize) -> String {
+    let notice: String = notice.lines().map(|line| format!("# {line}\n")).collect();
+    format!("{notice}\n{}", toml::to_string_pretty(settings).expect("our settings are plain tables"))
+}
+
+/// Writes a file that only its owner can read, whole or not at all, and durably.
+pub fn write_private(path: &Path, text: &str) -> Result<()> {
+    let folder = path.parent().filter(|parent| *parent != "").unwrap_or(".".as_ref());
+    let write = || -> io::Result<()> {
+        if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
+            return Err(io::Error::other("it is not a regular file"));
+        }
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    write().context(|| format!("can't write {}", output::path(path)))
+}
+
+/// The `version = 1` line of a file.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub struct Version;
+
+impl TryFrom<u32> for Version {
+    type Error = Error;
+
+    fn try_from(number: u32) -> Result<Self> {
+        ensure!(
+            number == 1,
+            Invalid,
+            "this file has version {number}, but this build reads 1; upgrade Cairn"
+        );
+        Ok(Self)
+    }
+}
+
+impl From<Version> for u32 {
+    fn from(_: Version) -> Self {
+        1
+    }
+}
+
+/// `host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Address(pub Arc<str>);
+
+impl Address {
+    /// Whichever node of the cluster is there.
+    pub fn endpoint(&self) -> Endpoint {
+        Endpoint { address: self.0.clone(), node: None }
+    }
+}
+
+impl FromStr for Address {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let is_named =
+            |(host, port): (&str, &str)| cairn_core::check_name(host).is_ok() && port.parse::<u16>().is_ok();
+        ensure!(
+            text.parse::<std::net::SocketAddr>().is_ok() || text.rsplit_once(':').is_some_and(is_named),
+            Invalid,
+            "{text:?} is not an address; write host:port, such as \"backup1.example.net:7440\""
+        );
+        Ok(Self(text.into()))
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}

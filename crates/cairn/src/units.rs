@@ -1,0 +1,35 @@
+//! Quantities as people type and read them.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use cairn_core::Timestamp;
+
+/// For clap: `500ms`, `30s`, `24h`.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    humantime::parse_duration(text).map_err(|_| "write a duration such as 500ms, 30s or 24h".into())
+}
+
+/// For clap: `65536`, `64KiB`, `10MB`.
+pub fn parse_bytes(text: &str) -> Result<u64, String> {
+    text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "write a size such as 65536, 64KiB or 10MB".into())
+}
+
+pub fn bytes(bytes: u64) -> String {
+    ByteSize(bytes).display().iec().to_string()
+}
+
+/// RFC 3339 in UTC, for JSON.
+pub fn rfc3339(time: Timestamp) -> String {
+    instant(time).to_string()
+}
+
+/// In the local time zone, for people.
+pub fn local_time(time: Timestamp) -> String {
+    instant(time).to_zoned(jiff::tz::TimeZone::system()).strftime("%Y-%m-%d %H:%M:%S").to_string()
+}
+
+fn instant(time: Timestamp) -> jiff::Timestamp {
+    let millis = i64::try_from(time.0).unwrap_or(i64::MAX);
+    jiff::Timestamp::from_millisecond(millis).unwrap_or(jiff::Timestamp::MAX)
+}
