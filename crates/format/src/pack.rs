@@ -48,6 +48,11 @@ impl PackBuilder {
         self.records.push(Record { id: id.0, len: (stored.len() as u32).into(), origin: origin.0.into() });
     }
 
+    pub fn append(&mut self, mut other: Self) {
+        self.body.append(&mut other.body);
+        self.records.append(&mut other.records);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.records.is_empty()
     }
