@@ -1,12 +1,17 @@
-//! The store: immutable objects, erasure-coded over nodes. Read [`Objects`] and [`ObjectWriter`] first.
+//! The store: immutable objects, erasure-coded over nodes. Read [`Objects`] and [`ObjectWriter`] first,
+//! then [`Store`], which is a node's side.
 //!
 //! It knows nothing of chunks or keys. The ledger says which objects to keep and where.
 
 mod client;
 mod erasure;
 pub mod messages;
+mod node;
 mod pace;
 mod shard;
+mod shelf;
 
-pub use client::{ObjectWriter, Objects, Redundancy};
+pub use client::{ObjectWriter, Objects, Redundancy, SMALL_OBJECT_BYTES};
+pub use node::{Options, Store};
 pub use shard::{MAX_OBJECT_BYTES, ShardHeader};
+pub use shelf::Shelf;

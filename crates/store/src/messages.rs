@@ -74,3 +74,8 @@ pub struct Sealed {
     /// or rolled back, and it never acknowledged a shard that it lacks.
     pub is_witness: bool,
 }
+
+/// Answered once the node has removed what was garbage at this position.
+#[derive(Serialize, Deserialize)]
+pub struct AwaitSweep(pub Position);
+rpc!(AwaitSweep, "store.await_sweep", Trusted, ());

@@ -137,13 +137,12 @@ impl Ledger {
         }
     }
 
-    /// Every object that nodes must keep, with its group.
-    pub fn kept_objects(&self) -> impl Iterator<Item = (ObjectKind, ObjectId, cairn_core::GroupId)> {
-        let packs = self.packs.iter().map(|(id, group)| (ObjectKind::Pack, id, group));
+    /// The segments and snapshot records that nodes must keep, with their groups.
+    pub fn kept_listings(&self) -> impl Iterator<Item = (ObjectKind, ObjectId, cairn_core::GroupId)> {
         let segments = self.segments.kept().map(|s| (ObjectKind::Segment, s.object.id, s.object.group));
         let records =
             self.snapshots.kept().map(|s| (ObjectKind::SnapshotRecord, s.object.id, s.object.group));
-        packs.chain(segments).chain(records)
+        segments.chain(records)
     }
 
     pub fn is_initialised(&self) -> bool {
@@ -152,6 +151,11 @@ impl Ledger {
 
     pub fn id(&self) -> LedgerId {
         self.map.ledger
+    }
+
+    /// The highest writer number issued.
+    pub fn last_writer(&self) -> WriterId {
+        self.last_writer
     }
 
     pub fn position(&self) -> Position {

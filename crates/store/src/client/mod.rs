@@ -7,4 +7,8 @@ mod route;
 mod survey;
 mod writer;
 
-pub use self::{objects::Objects, survey::Redundancy, writer::ObjectWriter};
+pub use self::{
+    objects::Objects,
+    survey::Redundancy,
+    writer::{ObjectWriter, SMALL_OBJECT_BYTES},
+};

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::{Code, ErrorKind, GroupId, NodeId, ObjectId, ObjectRef, Result, ensure};
+use cairn_core::{Code, ErrorKind, GroupId, NodeId, ObjectId, ObjectRef, Position, Result, ensure};
 use cairn_ledger::{ClusterMap, Group};
 use futures::future::join_all;
 
 use super::{Objects, objects::endpoint};
 use crate::{
     ShardHeader,
-    messages::{Held, MAX_BATCH, Survey},
+    messages::{AwaitSweep, Held, MAX_BATCH, Survey},
 };
 
 /// How an object's slots stand. Those not counted here are known to be empty.
@@ -73,6 +73,15 @@ impl Objects {
             }
         }
         Ok(counts)
+    }
+
+    /// Waits until each node that is up has removed what was garbage at `position`. Silent nodes will do so
+    /// when they return.
+    pub async fn wait_swept(&self, position: Position) -> Result<()> {
+        let map = self.ledger.map().await?;
+        let nodes = map.members().filter(|node| node.up);
+        join_all(nodes.map(async |node| self.env.call(&node.endpoint(), &AwaitSweep(position)).await)).await;
+        Ok(())
     }
 
     async fn ask_holders(

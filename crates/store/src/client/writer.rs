@@ -28,14 +28,14 @@ use crate::{
 };
 
 /// Up to this size an object is stored as copies: fewer requests and syncs, for little space.
-const SMALL_OBJECT_BYTES: usize = 64 << 10;
+pub const SMALL_OBJECT_BYTES: usize = 64 << 10;
 /// Encoding this much takes about as long as handing the work to another thread.
 const INLINE_BYTES: usize = 256 << 10;
 /// A node is slow once it lags this far behind most of its group, plus three times what those took. In a
 /// cluster that is merely busy they all take long, so nothing is sent twice.
 const SHORTEST_LAG: Duration = Duration::from_millis(750);
-/// With pauses of up to a second, enough attempts for all of a cluster's machines to reboot.
-const MAX_ATTEMPTS: u32 = 300;
+/// How long to keep trying: enough for all of a cluster's machines to reboot.
+const PATIENCE: Duration = Duration::from_secs(300);
 /// How many attempts may blame a passing outage before the writer settles for fewer nodes.
 const HOPEFUL_ATTEMPTS: u32 = 6;
 /// A limited upload sends this much time's worth at once.
@@ -108,7 +108,7 @@ impl ObjectWriter {
             Some(_) if kind == ObjectKind::Pack => Some(this.pack_turn.lock().await),
             _ => None,
         };
-        let mut attempt = 0;
+        let (mut attempt, mut first_failure) = (0, None);
         loop {
             this.lease.epoch()?;
             let error = match this.attempt(kind, len, &mut content, attempt).await {
@@ -116,7 +116,10 @@ impl ObjectWriter {
                 outcome => return outcome,
             };
             attempt += 1;
-            ensure!(attempt < MAX_ATTEMPTS, Unavailable, "can't write to the store: {error}");
+            // The count spares a process that was frozen between two attempts.
+            let is_hopeless =
+                first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE && attempt > 2;
+            ensure!(!is_hopeless, Unavailable, "can't write to the store: {error}");
             tracing::debug!(%error, "writing an object again");
             if attempt > 1 {
                 sleep(Duration::from_millis(16 << attempt.min(6))).await;

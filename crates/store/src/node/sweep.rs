@@ -1,0 +1,210 @@
+//! Removing the shards that the ledger no longer wants (rule 16).
+//!
+//! A shard becomes garbage when its writer settles, when a segment or snapshot is let go, when packs are
+//! retired, or when its slot has moved. Only the last two, which are rare, make the node look at all shards.
+
+use std::{
+    collections::BTreeSet,
+    ops::{Bound, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
+
+use cairn_core::{
+    GroupId, LedgerId, NodeId, ObjectId, ObjectKind, Position, Principal, Result, WriterId,
+    envelope::Envelope,
+};
+use cairn_ledger::Ledger;
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::sleep};
+
+use super::Store;
+use crate::{
+    ShardHeader,
+    messages::{AwaitSweep, MAX_BATCH},
+};
+
+/// Gathers the changes of a busy ledger into few sweeps.
+const PAUSE: Duration = Duration::from_millis(200);
+const ALL: RangeInclusive<ObjectId> = ObjectId(0)..=ObjectId(u64::MAX);
+/// Names a ledger that this node has seen go back in time.
+const DISTRUSTED: Envelope = Envelope { name: "note of a distrusted ledger", magic: *b"CRND", version: 1 };
+const DISTRUSTED_FILE: &str = "distrusted-ledger";
+
+#[derive(Default)]
+pub struct Sweeper {
+    /// The writers with shards here that weren't settled when last looked at.
+    unsettled: Mutex<BTreeSet<WriterId>>,
+    /// The segments and snapshot records here. They are few beside the packs.
+    listings: Mutex<BTreeSet<(ObjectKind, ObjectId)>>,
+    /// What was garbage at this position is gone.
+    swept: watch::Sender<Position>,
+}
+
+/// What a sweep has already acted on.
+struct Seen {
+    position: Position,
+    /// The groups in which this node had a slot.
+    groups: BTreeSet<GroupId>,
+}
+
+/// Whether `node` may remove this shard. Shards of another ledger are never removed.
+fn is_unwanted(ledger: &Ledger, node: NodeId, header: &ShardHeader) -> bool {
+    let id = header.object.id;
+    let has_moved =
+        || ledger.map().group(header.object.group).is_some_and(|group| group.slot_of(node).is_none());
+    header.ledger == ledger.id()
+        && ledger.is_settled(id.writer())
+        && (ledger.is_garbage(header.kind, id) || has_moved())
+}
+
+impl Store {
+    pub(super) async fn sweep(self: Arc<Self>) {
+        if !self.trusts_ledger().await {
+            tracing::error!(
+                "the ledger is older than shards on this disk, so this node will remove nothing; run `cairn recover`"
+            );
+            self.sweeper.swept.send_replace(Position(u64::MAX));
+            return;
+        }
+        let mut seen = None;
+        loop {
+            match self.sweep_once(seen.take()).await {
+                Ok(now) => {
+                    self.sweeper.swept.send_replace(now.position);
+                    sleep(PAUSE).await;
+                    self.replica.until(|ledger| ledger.position() > now.position).await;
+                    seen = Some(now);
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "can't sweep");
+                    sleep(PAUSE * 10).await;
+                }
+            }
+        }
+    }
+
+    pub(super) async fn await_sweep(
+        self: Arc<Self>,
+        peer: Principal,
+        AwaitSweep(position): AwaitSweep,
+    ) -> Result<()> {
+        self.admit(peer)?;
+        let _ = self.sweeper.swept.subscribe().wait_for(|&swept| swept >= position).await;
+        Ok(())
+    }
+
+    /// Tells the sweeper of a new shard, which may be garbage already if it was long in coming.
+    pub(super) async fn note_for_sweep(&self, header: ShardHeader) {
+        self.watch(&header);
+        if is_unwanted(&self.replica.read(), self.replica.node(), &header)
+            && let Err(error) = self.remove(vec![header.object.id]).await
+        {
+            tracing::warn!(%error, "can't sweep");
+        }
+    }
+
+    fn watch(&self, header: &ShardHeader) {
+        let id = header.object.id;
+        if !self.replica.read().is_settled(id.writer()) {
+            self.sweeper.unsettled.lock().insert(id.writer());
+        }
+        if header.kind != ObjectKind::Pack {
+            self.sweeper.listings.lock().insert((header.kind, id));
+        }
+    }
+
+    /// Removes what has become garbage since `seen`; without that, all garbage.
+    async fn sweep_once(&self, seen: Option<Seen>) -> Result<Seen> {
+        let (mut ranges, now) = (Vec::new(), self.seen_now());
+        {
+            let ledger = self.replica.read();
+            let mut unsettled = self.sweeper.unsettled.lock();
+            let settled = unsettled.extract_if(.., |&writer| ledger.is_settled(writer));
+            ranges.extend(
+                settled
+                    .map(|writer| ObjectId::new(writer, 0)..=ObjectId::new(writer, ObjectId::MAX_SEQUENCE)),
+            );
+            if seen.as_ref().is_none_or(|seen| ledger.last_removal() > seen.position) {
+                let mut listings = self.sweeper.listings.lock();
+                ranges.extend(
+                    listings.extract_if(.., |&(kind, id)| ledger.is_garbage(kind, id)).map(|(_, id)| id..=id),
+                );
+            }
+            if seen.is_none_or(|seen| {
+                ledger.last_retirement() > seen.position || !seen.groups.is_subset(&now.groups)
+            }) {
+                ranges = vec![ALL];
+            }
+        }
+        let mut unwanted = Vec::new();
+        for range in ranges {
+            let mut start = Bound::Included(*range.start());
+            loop {
+                let page = self.shelf.list((start, Bound::Included(*range.end())), MAX_BATCH);
+                for header in &page {
+                    // In this order, so that a writer that settles in between is not missed.
+                    if range == ALL {
+                        self.watch(header);
+                    }
+                    if is_unwanted(&self.replica.read(), self.replica.node(), header) {
+                        unwanted.push(header.object.id);
+                    }
+                }
+                if unwanted.len() >= MAX_BATCH {
+                    self.remove(std::mem::take(&mut unwanted)).await?;
+                }
+                let Some(last) = page.get(MAX_BATCH - 1) else { break };
+                start = Bound::Excluded(last.object.id);
+                tokio::task::yield_now().await;
+            }
+        }
+        self.remove(unwanted).await?;
+        self.staging.discard(|id| self.replica.read().is_settled(id.writer())).await;
+        Ok(now)
+    }
+
+    fn seen_now(&self) -> Seen {
+        let ledger = self.replica.read();
+        let groups = ledger.map().groups.iter().filter(|group| group.slot_of(self.replica.node()).is_some());
+        Seen { position: ledger.position(), groups: groups.map(|group| group.id).collect() }
+    }
+
+    async fn remove(&self, ids: Vec<ObjectId>) -> Result<()> {
+        if !ids.is_empty() {
+            self.shelf.remove(ids).await?;
+            self.env.step("store.swept").await;
+            self.space.measure().await?;
+        }
+        Ok(())
+    }
+
+    /// A shard from a writer that the ledger has yet to issue shows that the ledger has gone back in time.
+    /// It will issue that number again, and then take the shard for garbage, so the finding is kept on disk.
+    async fn trusts_ledger(&self) -> bool {
+        let (ledger, last_writer) = {
+            let ledger = self.replica.read();
+            (ledger.id(), ledger.last_writer())
+        };
+        let unissued =
+            (Bound::Excluded(ObjectId::new(last_writer, ObjectId::MAX_SEQUENCE)), Bound::Unbounded);
+        let is_ahead = |header: &ShardHeader| {
+            header.ledger == ledger && !self.replica.read().has_issued(header.object.id.writer())
+        };
+        let has_gone_back = self.shelf.list(unissued, MAX_BATCH).iter().any(is_ahead);
+        let disk = self.disk.clone();
+        let consult = move || -> Result<bool> {
+            if has_gone_back {
+                disk.replace(DISTRUSTED_FILE, &DISTRUSTED.encode(&ledger))?;
+            }
+            let noted =
+                disk.read(DISTRUSTED_FILE)?.map(|note| DISTRUSTED.decode::<LedgerId>(&note)).transpose()?;
+            Ok(noted != Some(ledger))
+        };
+        self.env
+            .blocking(consult)
+            .await
+            .inspect_err(|error| tracing::error!(%error, "can't sweep"))
+            .unwrap_or(false)
+    }
+}
