@@ -138,6 +138,12 @@ impl IdRange {
         (0..1 << extra).map(move |low| Self { bits, index: self.index << extra | low })
     }
 
+    /// The range of `bits` bits around this one; itself if it is that wide already.
+    pub fn widened(self, bits: u8) -> Self {
+        let bits = bits.min(self.bits);
+        Self { bits, index: self.index >> (self.bits - bits) }
+    }
+
     /// The lowest and highest [`ChunkId::prefix`] in the range.
     pub fn prefixes(self) -> std::ops::RangeInclusive<u64> {
         let first = u64::from(self.index) << (32 - self.bits) << 32;

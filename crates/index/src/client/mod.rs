@@ -1,0 +1,93 @@
+//! Asking the index.
+
+mod direct;
+mod routing;
+
+use std::time::Duration;
+
+use cairn_core::{ChunkId, Epoch, IdRange, Place, Position, Result, WriterId};
+use cairn_env::Env;
+use cairn_ledger::LedgerClient;
+use cairn_store::Objects;
+use futures::future::join_all;
+
+use self::routing::Routing;
+use crate::{
+    Answer,
+    messages::{Locate, Lookup, Question},
+    read::Segments,
+};
+
+/// The pause before asking the servers again. They have already waited for their ranges to load, so this
+/// only has to outlast a change of the map.
+const LOCATE_PAUSE: Duration = Duration::from_millis(200);
+
+pub struct Lookups {
+    /// One for each id, in the order asked.
+    pub answers: Vec<Answer>,
+    /// Another writer is waiting for a chunk that this one has claimed: upload and checkpoint soon.
+    pub contended: bool,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct IndexClient {
+    routing: Routing,
+    segments: Segments,
+}
+
+impl IndexClient {
+    pub fn new(env: Env, ledger: LedgerClient) -> Self {
+        let segments = Segments::new(&ledger, &Objects::new(env, ledger.clone()));
+        Self { routing: Routing::new(ledger), segments }
+    }
+
+    /// Says which chunks lie in packs that are offered as of `epoch` or later (rule 9). With `claim`, the
+    /// writer also claims the absent ones. A range that can't be reached is absent.
+    ///
+    /// It sees whatever was committed before this client's last command, unless the servers lag by seconds.
+    pub async fn lookup(&self, writer: WriterId, epoch: Epoch, ids: &[ChunkId], claim: bool) -> Lookups {
+        let position = self.segments.ledger.position();
+        let asked =
+            self.routing.ask(position, ids, |question| Lookup { question, writer, epoch, claim }).await;
+        let answers = asked.answers.into_iter().map(|answer| answer.unwrap_or(Answer::Absent)).collect();
+        Lookups { answers, contended: asked.contended }
+    }
+
+    /// [`Lookups::contended`] for a writer that has nothing to look up. It also keeps its claims in force.
+    pub async fn is_contended(&self, writer: WriterId) -> bool {
+        let Some(map) = self.segments.ledger.known_map() else { return false };
+        let first_choice = |range| Some(map.index_servers(range).first()?.endpoint());
+        let mut servers: Vec<_> = IdRange::ALL.split(map.range_bits).filter_map(first_choice).collect();
+        servers.sort();
+        servers.dedup();
+        let question = Question { keys: Vec::new(), position: Position(0), is_last_resort: false };
+        let request = Lookup { question, writer, epoch: Epoch(0), claim: true };
+        let replies = join_all(servers.iter().map(|server| self.segments.env.call(server, &request))).await;
+        replies.into_iter().flatten().any(|reply| reply.contended)
+    }
+
+    /// Every place of each chunk in a live pack, lost packs last, as of `position` or later. Where no server
+    /// can answer, it reads the segments itself.
+    pub async fn locate(&self, position: Position, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
+        let mut places = self.routing.ask(position, ids, Locate).await.answers;
+        let unanswered = |places: &[Option<Vec<Place>>]| -> (Vec<usize>, Vec<ChunkId>) {
+            (0..ids.len()).filter(|&at| places[at].is_none()).map(|at| (at, ids[at])).unzip()
+        };
+        if let (indexes, rest) = unanswered(&places)
+            && !rest.is_empty()
+        {
+            tokio::time::sleep(LOCATE_PAUSE).await;
+            self.segments.ledger.refresh_map().await?;
+            let again = self.routing.ask(position, &rest, Locate).await.answers;
+            indexes.into_iter().zip(again).for_each(|(at, found)| places[at] = found);
+        }
+        if let (indexes, rest) = unanswered(&places)
+            && !rest.is_empty()
+        {
+            let found = direct::locate(&self.segments, &rest).await?;
+            indexes.into_iter().zip(found).for_each(|(at, found)| places[at] = Some(found));
+        }
+        Ok(places.into_iter().flatten().collect())
+    }
+}

@@ -1,0 +1,120 @@
+//! Taking each id to a server of its range, and to the next one if that fails.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cairn_core::{ChunkId, IdRange, NodeId, Position, Result};
+use cairn_env::Rpc;
+use cairn_ledger::{ClusterMap, LedgerClient, Node};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    messages::{Answers, MAX_BATCH, Question},
+    segment::{Key, key_of},
+};
+
+/// More than the nodes of a large cluster, so that a batch takes one round trip.
+const REQUESTS_AT_ONCE: usize = 128;
+/// A server is passed over for this many times as long as it took to fail. A dead one fails at once, and so is
+/// used as soon as it is back; a frozen one costs a fraction of the time.
+const SHUN_FACTOR: u32 = 4;
+const LONGEST_SHUN: Duration = Duration::from_secs(10);
+/// A lookup doesn't wait out an election to learn of a newer map.
+const MAP_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(super) struct Routing {
+    ledger: LedgerClient,
+    shunned_until: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
+}
+
+/// An id's key, and its index among those asked.
+type Asked = (Key, usize);
+
+impl Routing {
+    pub fn new(ledger: LedgerClient) -> Self {
+        Self { ledger, shunned_until: Arc::default() }
+    }
+
+    /// Answers in the order of `ids`, with `None` where no server gave one.
+    pub async fn ask<T, R>(
+        &self,
+        position: Position,
+        ids: &[ChunkId],
+        request: impl Fn(Question) -> R,
+    ) -> Answers<T>
+    where
+        R: Rpc<Reply = Answers<T>>,
+    {
+        let answers = ids.iter().map(|_| None).collect();
+        let mut gathered = Answers { answers, map_version: 0, contended: false };
+        let Ok(mut map) = self.ledger.map().await else { return gathered };
+        let mut open: Vec<Asked> = ids.iter().map(key_of).zip(0..).collect();
+        open.sort_unstable();
+        let mut tried = BTreeMap::new();
+        while !open.is_empty() {
+            if gathered.map_version > map.version
+                && let Ok(Ok(newer)) = timeout(MAP_PATIENCE, self.ledger.refresh_map()).await
+            {
+                (map, tried) = (newer, BTreeMap::new());
+            }
+            let routes = self.route(&map, ids, &open, &mut tried);
+            if routes.is_empty() {
+                break;
+            }
+            let mut calls = Vec::new();
+            for (&(node, is_last_resort), asked) in &routes {
+                for asked in asked.chunks(MAX_BATCH) {
+                    let keys = asked.iter().map(|(key, _)| key.to_be_bytes()).collect();
+                    let request = request(Question { keys, position, is_last_resort });
+                    let node = map.node(node).expect("the map named this server");
+                    calls.push(async move { (asked, self.call(node, &request).await) });
+                }
+            }
+            let mut replies = stream::iter(calls).buffer_unordered(REQUESTS_AT_ONCE);
+            while let Some((asked, reply)) = replies.next().await {
+                let Ok(reply) = reply else { continue };
+                gathered.map_version = gathered.map_version.max(reply.map_version);
+                gathered.contended |= reply.contended;
+                asked.iter().zip(reply.answers).for_each(|(&(_, at), answer)| gathered.answers[at] = answer);
+            }
+            open.retain(|&(_, at)| gathered.answers[at].is_none());
+        }
+        gathered
+    }
+
+    /// Gives each range's ids to the first of its servers that wasn't tried, and says whether that is the last.
+    fn route(
+        &self,
+        map: &ClusterMap,
+        ids: &[ChunkId],
+        open: &[Asked],
+        tried: &mut BTreeMap<IdRange, Vec<NodeId>>,
+    ) -> BTreeMap<(NodeId, bool), Vec<Asked>> {
+        let mut shunned = self.shunned_until.lock();
+        shunned.retain(|_, until| *until > Instant::now());
+        let range_of = |&(_, at): &Asked| IdRange::of(&ids[at], map.range_bits);
+        let mut routes: BTreeMap<_, Vec<Asked>> = BTreeMap::new();
+        for asked in open.chunk_by(|a, b| range_of(a) == range_of(b)) {
+            let range = range_of(&asked[0]);
+            let tried = tried.entry(range).or_default();
+            let mut servers = map.index_servers(range);
+            servers.retain(|node| !tried.contains(&node.id) && !shunned.contains_key(&node.id));
+            if let Some((first, others)) = servers.split_first() {
+                tried.push(first.id);
+                routes.entry((first.id, !others.iter().any(|node| node.up))).or_default().extend(asked);
+            }
+        }
+        routes
+    }
+
+    async fn call<R: Rpc>(&self, node: &Node, request: &R) -> Result<R::Reply> {
+        let began = Instant::now();
+        self.ledger.env().call(&node.endpoint(), request).await.inspect_err(|error| {
+            tracing::debug!(%error, node = %node.id, "an index server didn't answer");
+            let until = Instant::now() + (began.elapsed() * SHUN_FACTOR).min(LONGEST_SHUN);
+            self.shunned_until.lock().insert(node.id, until);
+        })
+    }
+}

@@ -1,0 +1,58 @@
+//! Requests to index servers, and among the nodes that consolidate.
+
+use cairn_core::{Epoch, ObjectId, Place, Position, WriterId};
+use cairn_env::rpc;
+use cairn_ledger::leader_rpc;
+use serde::{Deserialize, Serialize};
+
+/// The most ids in one request. It bounds how long a server holds its locks.
+pub const MAX_BATCH: usize = 4096;
+
+/// What a backup is told of one chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// It lies in a pack that is offered for reuse.
+    Present(Place),
+    /// Another backup means to upload it. Put it off and ask again, and upload it if that goes on for long.
+    Claimed,
+    Absent,
+}
+
+/// The part that every question to an index server has.
+#[derive(Serialize, Deserialize)]
+pub struct Question {
+    /// The first halves of the ids, in ascending order.
+    pub keys: Vec<[u8; 16]>,
+    /// The answers should reflect every commit up to here.
+    pub position: Position,
+    /// No other server is left to ask, so wait for a range that is still loading.
+    pub is_last_resort: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Answers<T> {
+    /// One for each key. `None` if this server can't speak for its range.
+    pub answers: Vec<Option<T>>,
+    pub map_version: u64,
+    /// Another writer waits for a chunk that the caller has claimed.
+    pub contended: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Lookup {
+    pub question: Question,
+    pub writer: WriterId,
+    pub epoch: Epoch,
+    pub claim: bool,
+}
+rpc!(Lookup, "index.lookup", Members, Answers<Answer>);
+
+/// Asks for every place in a live pack, lost packs last.
+#[derive(Serialize, Deserialize)]
+pub struct Locate(pub Question);
+rpc!(Locate, "index.locate", Members, Answers<Vec<Place>>);
+
+/// Tells the leader that a segment seems damaged. A node checks that for itself before it rebuilds.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Suspect(pub ObjectId);
+leader_rpc!(Suspect, "index.suspect", Members, ());
