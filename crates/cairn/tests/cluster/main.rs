@@ -1,0 +1,10 @@
+//! Tests that run the `cairn` binary against clusters of real processes.
+
+mod fleet;
+
+use anyhow::Result;
+use cairn_lab::harness::{ClusterSpec, LocalCluster};
+
+fn start(spec: ClusterSpec) -> Result<LocalCluster> {
+    LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), spec)
+}

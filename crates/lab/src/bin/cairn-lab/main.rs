@@ -1,0 +1,61 @@
+//! Cairn's development binary: workloads, faults and benchmarks.
+
+mod single;
+mod stampede;
+mod tools;
+mod window;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+#[derive(Parser)]
+#[command(about = "Workloads, faults and benchmarks for Cairn")]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Time a fleet's nightly window, with peers beside Cairn
+    Window(window::Args),
+    /// Time one client: first, unchanged and changed backups, and a restore
+    Single(single::Args),
+    /// Back up the same new content from many hosts at once, and count what is uploaded
+    Stampede(stampede::Args),
+}
+
+fn main() -> Result<()> {
+    // Hundreds of clients run at once, each with files for its output.
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    rustix::process::setrlimit(
+        rustix::process::Resource::Nofile,
+        rustix::process::Rlimit { current: limit.maximum, ..limit },
+    )?;
+    match Arguments::parse().command {
+        Command::Window(args) => window::run(&args),
+        Command::Single(args) => single::run(&args),
+        Command::Stampede(args) => stampede::run(&args),
+    }
+}
+
+/// The `cairn` that was built beside this program.
+fn cairn_binary() -> Result<PathBuf> {
+    Ok(std::env::current_exe()?.with_file_name("cairn"))
+}
+
+/// The value that `share` of the values are at or below.
+fn percentile(values: impl IntoIterator<Item = f64>, share: f64) -> f64 {
+    let mut values: Vec<f64> = values.into_iter().collect();
+    values.sort_by(f64::total_cmp);
+    let rank = (values.len() as f64 * share).ceil() as usize;
+    values.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
+}
+
+/// Such as `1.20 (1.10-1.45)`: the median, the least and the most.
+fn spread(values: &[f64]) -> String {
+    let [median, least, most] = [0.5, 0.0, 1.0].map(|share| percentile(values.iter().copied(), share));
+    format!("{median:.3} ({least:.3}-{most:.3})")
+}

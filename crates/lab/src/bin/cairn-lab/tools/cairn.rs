@@ -1,0 +1,92 @@
+//! Cairn, with its default settings.
+
+use std::{
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use cairn_lab::{
+    harness::{Client, Finished, LocalCluster, Process},
+    manifest::Detail,
+};
+
+use super::{Backup, Source, Tool};
+
+pub struct Cairn {
+    admin: Client,
+    cluster: Option<LocalCluster>,
+}
+
+impl Cairn {
+    pub fn local(cluster: LocalCluster) -> Self {
+        Self { admin: cluster.admin().clone(), cluster: Some(cluster) }
+    }
+
+    pub fn remote(binary: &Path, config: &Path, folder: &Path) -> Self {
+        Self { admin: Client::new(binary, config, folder), cluster: None }
+    }
+
+    fn host(&self, name: &str) -> Client {
+        let config = self.admin.scratch.join(format!("credentials/{name}.toml"));
+        Client { config, cache: self.admin.scratch.join("caches").join(name), ..self.admin.clone() }
+    }
+}
+
+impl Tool for Cairn {
+    fn enrol(&self, hosts: &[&str]) -> Result<()> {
+        let names = self.admin.scratch.join("host-names");
+        std::fs::write(&names, hosts.join("\n"))?;
+        let mut import = self.admin.command(&["host", "import"]);
+        Process::run(import.arg(names).arg("--out-dir").arg(self.admin.scratch.join("credentials")))?
+            .ok()
+            .map(drop)
+    }
+
+    fn prefill(&self, chunks: u64) -> Result<()> {
+        let mut fill = Command::new(std::env::current_exe()?);
+        Process::run(
+            fill.args(["index", "fill", "--entries", &chunks.to_string(), "--config"])
+                .arg(&self.admin.config),
+        )?
+        .ok()?;
+        self.admin.wait_healthy().map(drop)
+    }
+
+    fn backup(&self, source: Source, _: u64) -> Result<Backup> {
+        let process = self.host(source.host).start_backup(source.path, &[])?.wait()?.ok()?;
+        let snapshot =
+            process.json()?["snapshot"].as_str().context("the backup named no snapshot")?.to_owned();
+        Ok(Backup { snapshot, process })
+    }
+
+    fn restore(&self, source: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)> {
+        self.host(source.host).restore(snapshot, source.path, folder)
+    }
+
+    fn expire(&self, _: u64, snapshots: &[String]) -> Result<()> {
+        Process::run(self.admin.command(&["forget"]).args(snapshots))?.ok()?;
+        self.admin.json(&["gc", "--grace", "0s"]).map(drop)
+    }
+
+    fn expires_during_backups(&self) -> bool {
+        true
+    }
+
+    fn detail(&self) -> Detail {
+        Detail::Everything
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        self.cluster.as_ref().map_or(0, LocalCluster::stored_bytes)
+    }
+
+    fn server_cpu(&self) -> Duration {
+        self.cluster.as_ref().map_or(Duration::ZERO, LocalCluster::cpu)
+    }
+
+    fn local_cluster(&mut self) -> Option<&mut LocalCluster> {
+        self.cluster.as_mut()
+    }
+}

@@ -1,0 +1,123 @@
+//! restic and rustic on a local folder, with a cache for each host.
+//!
+//! rustic is given its master key, which spares it the derivation from a password. restic has no such option.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, Result};
+use cairn_lab::{
+    fleet::noise,
+    harness::{Finished, Process},
+    manifest::disk_usage,
+};
+use serde_json::Value;
+
+use super::{Backup, Source, Tool};
+
+const PASSWORD: &str = "benchmark";
+const FILL_CHUNK_BYTES: u64 = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Flavour {
+    Restic,
+    Rustic,
+}
+
+pub struct Restic {
+    flavour: Flavour,
+    binary: PathBuf,
+    folder: PathBuf,
+}
+
+impl Restic {
+    pub fn create(flavour: Flavour, binary: PathBuf, folder: &Path) -> Result<Self> {
+        let tool = Self { flavour, binary, folder: folder.into() };
+        Process::run(tool.with_password(&tool.binary).arg("init"))?.ok()?;
+        if flavour == Flavour::Rustic {
+            let key = Process::run(tool.with_password(&tool.binary).args(["cat", "masterkey"]))?.ok()?;
+            fs::write(folder.join("key"), key.stdout)?;
+        }
+        Ok(tool)
+    }
+
+    fn with_password(&self, binary: &Path) -> Command {
+        let mut command = Command::new(binary);
+        command.arg("-r").arg(self.folder.join("store")).arg("--no-cache");
+        command.env("RESTIC_PASSWORD", PASSWORD).env("RUSTIC_PASSWORD", PASSWORD);
+        command
+    }
+
+    fn command(&self, cache: &Path) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.arg("-r").arg(self.folder.join("store")).arg("--cache-dir").arg(cache);
+        match self.flavour {
+            Flavour::Restic => command.arg("--quiet").env("RESTIC_PASSWORD", PASSWORD),
+            Flavour::Rustic => command.arg("--no-progress").env("RUSTIC_KEY_FILE", self.folder.join("key")),
+        };
+        command
+    }
+
+    fn cache(&self, host: &str) -> PathBuf {
+        self.folder.join("caches").join(host)
+    }
+}
+
+impl Tool for Restic {
+    /// Real chunks, cut by rustic's fixed-size chunker. The store's own chunker is then put back.
+    fn prefill(&self, chunks: u64) -> Result<()> {
+        let (config, filler) = (self.folder.join("store/config"), self.folder.join("filler"));
+        let original = fs::read(&config)?;
+        fs::create_dir(&filler)?;
+        for piece in 0..(chunks * FILL_CHUNK_BYTES).div_ceil(1 << 20) {
+            File::create(filler.join(piece.to_string()))?.write_all(&noise(piece, 1 << 20))?;
+        }
+        let rustic = || {
+            self.with_password(if self.flavour == Flavour::Rustic {
+                &self.binary
+            } else {
+                Path::new("rustic")
+            })
+        };
+        let size = FILL_CHUNK_BYTES.to_string();
+        Process::run(rustic().args(["config", "--set-chunker", "fixed_size", "--set-chunk-size", &size]))?
+            .ok()?;
+        Process::run(rustic().args(["backup", "--host", "filler"]).arg(&filler))?.ok()?;
+        fs::write(config, original)?;
+        Ok(fs::remove_dir_all(filler)?)
+    }
+
+    fn backup(&self, source: Source, _: u64) -> Result<Backup> {
+        let mut backup = self.command(&self.cache(source.host));
+        let process =
+            Process::run(backup.args(["backup", "--json", "--host", source.host]).arg(source.path))?.ok()?;
+        let summary: Value = process.json()?;
+        let snapshot = summary[if self.flavour == Flavour::Restic { "snapshot_id" } else { "id" }].as_str();
+        Ok(Backup { snapshot: snapshot.context("the backup named no snapshot")?.to_owned(), process })
+    }
+
+    fn restore(&self, source: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)> {
+        let (mut restore, target) = (self.command(&folder.join("cache")), folder.join("target"));
+        restore.args(["restore", snapshot]);
+        if self.flavour == Flavour::Restic {
+            restore.args(["--no-lock", "--target"]);
+        }
+        let finished = Process::run(restore.arg(&target))?.ok()?;
+        Ok((target.join(source.path.strip_prefix("/")?), finished))
+    }
+
+    fn expire(&self, _: u64, snapshots: &[String]) -> Result<()> {
+        let cache = self.cache("admin");
+        Process::run(self.command(&cache).arg("forget").args(snapshots))?.ok()?;
+        let immediately = (self.flavour == Flavour::Rustic).then_some("--instant-delete");
+        Process::run(self.command(&cache).arg("prune").args(immediately))?.ok().map(drop)
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        disk_usage(&self.folder.join("store"))
+    }
+}
