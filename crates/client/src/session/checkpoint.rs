@@ -1,0 +1,195 @@
+//! Telling the ledger: checkpoints, new epochs, and the snapshot.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cairn_core::{Entry, Epoch, ErrorKind, ObjectKind, ObjectRef, Result, SnapshotId, ensure};
+use cairn_format::snapshot::{Details, SnapshotRecord};
+use cairn_ledger::{Batch, Command, Wholeness, queries::GetLosses};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{Options, Shared};
+
+/// A checkpoint comes early once this many entries wait, about 4 MB of them.
+const MAX_UNPUBLISHED_ENTRIES: usize = 65_536;
+/// The least time between checkpoints that other hosts are waiting for.
+const HURRIED_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a commit waits to hear whether a loss hit its parent, before it checks everything itself.
+const ASSESSMENT_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Checkpoints {
+    unpublished: Mutex<Unpublished>,
+    /// Held from taking a batch until it is committed, so that the snapshot can't overtake a checkpoint.
+    turn: tokio::sync::Mutex<()>,
+    hurry: Notify,
+}
+
+/// Durable packs that no committed segment lists yet.
+#[derive(Default)]
+struct Unpublished {
+    packs: Vec<ObjectRef>,
+    entries: Vec<Entry>,
+}
+
+impl Checkpoints {
+    pub(super) fn note_durable(&self, pack: ObjectRef, entries: impl Iterator<Item = Entry>) {
+        let mut unpublished = self.unpublished.lock();
+        unpublished.packs.push(pack);
+        unpublished.entries.extend(entries);
+        if unpublished.entries.len() >= MAX_UNPUBLISHED_ENTRIES {
+            self.hurry();
+        }
+    }
+
+    pub(super) fn has_work(&self) -> bool {
+        !self.unpublished.lock().packs.is_empty()
+    }
+
+    /// Asks for a checkpoint soon.
+    pub(super) fn hurry(&self) {
+        self.hurry.notify_one();
+    }
+}
+
+impl Shared {
+    /// Rule 3.
+    pub(super) async fn checkpoint_on_timer(self: Arc<Self>) -> Result<()> {
+        let interval = self.options.checkpoint_interval.min(Options::MAX_CHECKPOINT_INTERVAL);
+        let mut last = Instant::now();
+        loop {
+            let hurried = timeout(interval.saturating_sub(last.elapsed()), self.checkpoints.hurry.notified())
+                .await
+                .is_ok();
+            if hurried {
+                sleep(HURRIED_INTERVAL.min(interval).saturating_sub(last.elapsed())).await;
+            }
+            last = Instant::now();
+            self.checkpoint(interval.min(Duration::from_secs(1))).await?;
+            if hurried && !self.can_upload() {
+                // What the others wait for may still be on its way.
+                self.checkpoints.hurry();
+            }
+        }
+    }
+
+    /// Publishes every durable pack, after waiting up to `patience` for the open one to become so.
+    pub(super) async fn checkpoint(self: &Arc<Self>, patience: Duration) -> Result<()> {
+        if self.can_upload() {
+            let _ = timeout(patience, self.upload_open_pack()).await;
+        }
+        let _turn = self.checkpoints.turn.lock().await;
+        let published = async {
+            let (batch, entries) = self.write_delta().await?;
+            if !batch.packs.is_empty() {
+                self.cluster
+                    .ledger
+                    .submit(Command::Checkpoint { writer: self.lease.writer(), batch, acknowledge: None })
+                    .await?;
+                self.cluster.env.step("backup.checkpointed").await;
+            }
+            self.remember(&entries).await;
+            Ok(())
+        };
+        // The batch is gone if this fails, so the failure must be known before the commit gets its turn.
+        published.await.inspect_err(|error: &cairn_core::Error| self.work.fail(error.clone()))
+    }
+
+    async fn write_delta(&self) -> Result<(Batch, Vec<Entry>)> {
+        let Unpublished { packs, entries } = std::mem::take(&mut *self.checkpoints.unpublished.lock());
+        let mut segments = Vec::new();
+        for part in entries.chunks(4 * MAX_UNPUBLISHED_ENTRIES) {
+            segments.push(cairn_index::write_delta(&self.objects, part.to_vec()).await?);
+            self.cluster.env.step("backup.segment_stored").await;
+        }
+        Ok((Batch { packs, segments }, entries))
+    }
+
+    /// Only committed packs enter the cache, so it never offers one that might yet be garbage.
+    async fn remember(&self, committed: &[Entry]) {
+        let epoch = self.reuse.lock().epoch();
+        self.cache.note(epoch, committed.iter().map(|entry| (entry.chunk, entry.place.pack.id)));
+        self.cache.save().await;
+    }
+
+    /// Rule 10. It waits for no upload, so a slow backup doesn't hold up collection. It also ends the session
+    /// when the lease is lost.
+    pub(super) async fn follow_epochs(self: Arc<Self>) -> Result<()> {
+        loop {
+            let current = self.reuse.lock().epoch();
+            let epoch = self.lease.epoch_after(current).await?;
+            let acknowledge = Some(self.reuse.lock().move_to(epoch));
+            let writer = self.lease.writer();
+            self.cluster
+                .ledger
+                .submit(Command::Checkpoint { writer, batch: Batch::default(), acknowledge })
+                .await?;
+        }
+    }
+
+    /// Every chunk must be durable by now.
+    pub(super) async fn finish(&self, details: &Details) -> Result<SnapshotId> {
+        let _turn = self.checkpoints.turn.lock().await;
+        let opened = self.lease.opened();
+        let snapshot =
+            SnapshotRecord::seal(&self.keys, opened.writer, opened.host.clone(), opened.time, details);
+        let encoded = Bytes::from(snapshot.encode());
+        let put_record =
+            self.objects.put(ObjectKind::SnapshotRecord, encoded.len(), |_| vec![encoded.clone()]);
+        let ((batch, entries), record) =
+            self.work.unless_failed(futures::future::try_join(self.write_delta(), put_record)).await?;
+        self.cluster.env.step("backup.record_stored").await;
+        let mut checked_loss = opened.last_loss;
+        loop {
+            // Only the ledger's answer counts from here: a heartbeat can't tell a finished writer from an
+            // evicted one.
+            let (batch, snapshot) = (batch.clone(), snapshot.clone());
+            match self
+                .cluster
+                .ledger
+                .submit(Command::Finish { batch, snapshot, record, checked_loss, bytes: details.bytes })
+                .await
+            {
+                Err(error) if error.is(ErrorKind::Stale) => {
+                    checked_loss = self.check_losses_after(checked_loss).await?
+                }
+                Err(error) => return Err(error),
+                Ok(_) => break,
+            };
+        }
+        self.lease.note_ended();
+        self.cluster.env.step("backup.finished").await;
+        self.remember(&entries).await;
+        Ok(snapshot.id())
+    }
+
+    /// Rule 18: the last loss, if it touches nothing that this backup refers to.
+    async fn check_losses_after(&self, checked: Epoch) -> Result<Epoch> {
+        let trusted =
+            self.lease.opened().parent.as_ref().filter(|parent| parent.wholeness == Wholeness::Whole);
+        let began = Instant::now();
+        loop {
+            let losses = self
+                .cluster
+                .ledger
+                .ask(GetLosses { parent: trusted.map(|parent| parent.snapshot.id) })
+                .await?;
+            if losses.parent == Wholeness::Unassessed && began.elapsed() < ASSESSMENT_PATIENCE {
+                sleep(HURRIED_INTERVAL).await;
+                continue;
+            }
+            ensure!(
+                losses.last_loss > checked
+                    && losses.parent == Wholeness::Whole
+                    && !self.reuse.lock().relies_on_any(&losses.packs),
+                Stale,
+                "a pack that this backup may refer to was lost"
+            );
+            return Ok(losses.last_loss);
+        }
+    }
+}

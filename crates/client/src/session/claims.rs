@@ -1,0 +1,142 @@
+//! Chunks put off because another host has claimed them. A claim is never "present": each is looked up again
+//! until it is held, or is uploaded after all.
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::{ChunkId, Result, error};
+use cairn_format::chunk::Chunk;
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
+
+use super::{Origin, Shared, dedup::Verdict, work::Unfinished};
+
+/// About 5 MB of bookkeeping, for 4 GB of content. Past this, claims are ignored.
+const MAX_PUT_OFF: usize = 65_536;
+/// How long to wait while no claim at all is honoured. Index servers void a stalled claim sooner.
+const PATIENCE: Duration = Duration::from_secs(15);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(400);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+/// Lookups for one request, and chunks read again in one go.
+const LOOKUP_BATCH: usize = 4096;
+const REREAD_BATCH: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Claims {
+    queue: Mutex<Queue>,
+    arrived: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    arrivals: Vec<PutOff>,
+    /// How many the resolver has taken and not yet resolved.
+    waiting: usize,
+}
+
+struct PutOff {
+    id: ChunkId,
+    len: usize,
+    origin: Origin,
+    unfinished: Arc<Unfinished>,
+}
+
+impl Shared {
+    /// Returns the chunks that there is no room to put off.
+    pub(super) fn put_off(&self, chunks: Vec<(Chunk, Origin)>) -> Vec<Chunk> {
+        let mut queue = self.claims.queue.lock();
+        if chunks.is_empty() || queue.arrivals.len() + queue.waiting + chunks.len() > MAX_PUT_OFF {
+            return chunks.into_iter().map(|(chunk, _)| chunk).collect();
+        }
+        let unfinished = self.work.begin();
+        queue.arrivals.extend(chunks.into_iter().map(|(chunk, origin)| PutOff {
+            id: chunk.id(),
+            len: chunk.content.len(),
+            origin,
+            unfinished: unfinished.clone(),
+        }));
+        self.claims.arrived.notify_one();
+        Vec::new()
+    }
+
+    /// While uploads take their time, this keeps our own claims alive, and hears if another host waits on them.
+    pub(super) async fn keep_claims(self: Arc<Self>) -> Result<()> {
+        loop {
+            sleep(KEEP_ALIVE_INTERVAL).await;
+            let unpublished = self.packer.has_work() || self.checkpoints.has_work();
+            if unpublished && self.cluster.index.is_contended(self.lease.writer()).await {
+                self.checkpoints.hurry();
+            }
+        }
+    }
+
+    pub(super) async fn resolve_claims(self: Arc<Self>) -> Result<()> {
+        let mut waiting = Vec::new();
+        let (mut pause, mut last_progress) = (FIRST_PAUSE, Instant::now());
+        loop {
+            if waiting.is_empty() {
+                self.claims.arrived.notified().await;
+                (pause, last_progress) = (FIRST_PAUSE, Instant::now());
+            }
+            // The hosts that we wait for may be waiting for us.
+            self.checkpoints.hurry();
+            sleep(pause).await;
+            pause = (pause * 2).min(LONGEST_PAUSE);
+            {
+                let mut queue = self.claims.queue.lock();
+                waiting.append(&mut queue.arrivals);
+                queue.waiting = waiting.len();
+            }
+            let mut verdicts = Vec::with_capacity(waiting.len());
+            for batch in waiting.chunks(LOOKUP_BATCH) {
+                verdicts.extend(
+                    self.look_up(&batch.iter().map(|chunk| chunk.id).collect::<Vec<_>>(), true).await?,
+                );
+            }
+            if verdicts.iter().any(|&verdict| verdict != Verdict::Claimed) {
+                last_progress = Instant::now();
+            }
+            let patient = last_progress.elapsed() < PATIENCE;
+            let mut ours = Vec::new();
+            for (chunk, verdict) in std::mem::take(&mut waiting).into_iter().zip(verdicts) {
+                match verdict {
+                    Verdict::Held(_) => {}
+                    Verdict::Claimed if patient => waiting.push(chunk),
+                    Verdict::Claimed | Verdict::Missing => ours.push(chunk),
+                }
+            }
+            self.claims.queue.lock().waiting = waiting.len();
+            let mut ours = ours.into_iter().peekable();
+            while ours.peek().is_some() {
+                self.upload_after_all(ours.by_ref().take(REREAD_BATCH).collect()).await;
+            }
+        }
+    }
+
+    async fn upload_after_all(self: &Arc<Self>, chunks: Vec<PutOff>) {
+        let memory = self.reserve(chunks.iter().map(|chunk| chunk.len).sum()).await;
+        let (shared, keys) = (self.clone(), self.keys);
+        self.work.start(async move {
+            let reread = move |PutOff { id, len, origin, unfinished }| {
+                // This task now stands for the chunk.
+                drop(unfinished);
+                let content =
+                    origin.source.reread(origin.offset, len).filter(|content| content.len() == len)?;
+                Some(Chunk::data(&keys, content)).filter(|chunk| chunk.id() == id)
+            };
+            let chunks = shared
+                .cluster
+                .env
+                .blocking(move || chunks.into_iter().map(reread).collect::<Option<_>>())
+                .await;
+            let chunks = chunks
+                .ok_or_else(|| error!(Stale, "a file changed while another host had claimed its content"))?;
+            shared.pack(chunks).await?;
+            drop(memory);
+            Ok(())
+        });
+    }
+}

@@ -1,0 +1,118 @@
+//! Finding out which chunks are stored already.
+
+use std::sync::Arc;
+
+use cairn_core::{ChunkId, Epoch, ObjectId, Result};
+use cairn_index::Answer;
+use cairn_ledger::{PackSet, queries::WhichOffered};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{Offer, Shared};
+
+/// What a chunk costs in memory beside its content.
+const CHUNK_OVERHEAD_BYTES: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Verdict {
+    /// The snapshot may refer to the copy in this pack.
+    Held(ObjectId),
+    /// Another host means to upload it.
+    Claimed,
+    Missing,
+}
+
+impl Verdict {
+    fn pack(self) -> Option<ObjectId> {
+        match self {
+            Self::Held(pack) => Some(pack),
+            Self::Claimed | Self::Missing => None,
+        }
+    }
+}
+
+impl Shared {
+    pub(super) async fn accept(self: &Arc<Self>, mut offers: Vec<Offer>) -> Result<()> {
+        let size = |offer: &Offer| {
+            offer.chunk.content.len() + size_of_val(&offer.chunk.children[..]) + CHUNK_OVERHEAD_BYTES
+        };
+        let memory = self.reserve(offers.iter().map(size).sum()).await;
+        let mut reuse = self.reuse.lock();
+        offers.retain(|offer| reuse.meet(offer.chunk.id()));
+        drop(reuse);
+        if !offers.is_empty() {
+            self.work.start(self.clone().sort_out(offers, memory));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn reserve(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let permits = bytes.min(self.memory_bytes) as u32;
+        self.memory.clone().acquire_many_owned(permits).await.expect("the semaphore is never closed")
+    }
+
+    async fn sort_out(self: Arc<Self>, offers: Vec<Offer>, memory: OwnedSemaphorePermit) -> Result<()> {
+        let ids: Vec<ChunkId> = offers.iter().map(|offer| offer.chunk.id()).collect();
+        let verdicts = self.look_up(&ids, !self.options.dry_run).await?;
+        let (mut missing, mut claimed) = (Vec::new(), Vec::new());
+        for (Offer { chunk, origin }, verdict) in offers.into_iter().zip(verdicts) {
+            match (verdict, origin) {
+                (Verdict::Held(_), _) => {}
+                (Verdict::Claimed, Some(origin)) if self.options.honour_claims => {
+                    claimed.push((chunk, origin))
+                }
+                _ => missing.push(chunk),
+            }
+        }
+        missing.extend(self.put_off(claimed));
+        self.pack(missing).await?;
+        drop(memory);
+        Ok(())
+    }
+
+    pub(super) async fn holds(&self, ids: &[ChunkId]) -> Result<Vec<bool>> {
+        Ok(self.look_up(ids, false).await?.into_iter().map(|verdict| verdict.pack().is_some()).collect())
+    }
+
+    /// Asks the cached index, then the index servers, and takes up the packs that they name.
+    pub(super) async fn look_up(&self, ids: &[ChunkId], claim: bool) -> Result<Vec<Verdict>> {
+        loop {
+            let epoch = self.reuse.lock().epoch();
+            let mut verdicts = self.ask_cache(ids, epoch).await?;
+            let open: Vec<usize> = (0..ids.len()).filter(|&at| verdicts[at] == Verdict::Missing).collect();
+            if !open.is_empty() {
+                let asked: Vec<ChunkId> = open.iter().map(|&at| ids[at]).collect();
+                let lookups = self.cluster.index.lookup(self.lease.writer(), epoch, &asked, claim).await;
+                if lookups.contended {
+                    self.checkpoints.hurry();
+                }
+                for (&at, answer) in open.iter().zip(lookups.answers) {
+                    verdicts[at] = match answer {
+                        Answer::Present(place) => Verdict::Held(place.pack.id),
+                        Answer::Claimed => Verdict::Claimed,
+                        Answer::Absent => Verdict::Missing,
+                    };
+                }
+            }
+            if self.reuse.lock().adopt(epoch, verdicts.iter().filter_map(|verdict| verdict.pack())) {
+                self.cache.note(epoch, open.iter().filter_map(|&at| Some((ids[at], verdicts[at].pack()?))));
+                return Ok(verdicts);
+            }
+        }
+    }
+
+    /// Rule 8. The epoch rises whenever a pack stops being offered, so only entries from another epoch need
+    /// the ledger's word.
+    async fn ask_cache(&self, ids: &[ChunkId], epoch: Epoch) -> Result<Vec<Verdict>> {
+        let remembered = self.cache.get(ids).await;
+        let doubtful: PackSet =
+            remembered.iter().flatten().filter(|hit| hit.epoch != epoch).map(|hit| hit.pack).collect();
+        let confirmed = match doubtful.is_empty() {
+            true => doubtful,
+            false => self.cluster.ledger.ask(WhichOffered(doubtful.into_iter().collect())).await?,
+        };
+        let offered = remembered
+            .into_iter()
+            .map(|hit| hit.filter(|hit| hit.epoch == epoch || confirmed.contains(&hit.pack)));
+        Ok(offered.map(|hit| hit.map_or(Verdict::Missing, |hit| Verdict::Held(hit.pack))).collect())
+    }
+}

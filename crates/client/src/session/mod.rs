@@ -1,0 +1,233 @@
+//! One backup writer, from opening to its snapshot.
+//!
+//! A chunk flows through [`dedup`] (is it stored already?), perhaps [`claims`] (is another host storing it?)
+//! and [`packer`] (seal, pack, upload). [`checkpoint`] publishes what is durable, and [`reuse`] keeps the
+//! books that make collection safe meanwhile.
+
+mod cache;
+mod checkpoint;
+mod claims;
+mod dedup;
+mod packer;
+mod reuse;
+mod work;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cairn_core::{ChunkId, Result, SnapshotId, SourceId, error};
+use cairn_env::Disk;
+use cairn_format::{chunk::Chunk, keys::HostKeys, snapshot::Details};
+use cairn_ledger::{Lease, LedgerClient, Parent, Role, messages::Supersede};
+use cairn_store::ObjectWriter;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use self::{
+    cache::CachedIndex, checkpoint::Checkpoints, claims::Claims, packer::Packer, reuse::Reuse, work::Work,
+};
+use crate::Cluster;
+
+#[derive(Clone)]
+pub struct Options {
+    pub source: SourceId,
+    pub checkpoint_interval: Duration,
+    /// Counts parity too.
+    pub limit_bytes_per_second: Option<u64>,
+    /// A folder for the cached index.
+    pub cache: Option<Arc<dyn Disk>>,
+    /// Whether to put off chunks that another host is uploading. That needs a second read of the source, so
+    /// turn it off when making a pass again.
+    pub honour_claims: bool,
+    /// Counts what would be uploaded, and writes nothing.
+    pub dry_run: bool,
+}
+
+impl Options {
+    pub const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
+    /// Promise P3.
+    pub const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(600);
+
+    pub fn new(source: SourceId) -> Self {
+        Self {
+            source,
+            checkpoint_interval: Self::DEFAULT_CHECKPOINT_INTERVAL,
+            limit_bytes_per_second: None,
+            cache: None,
+            honour_claims: true,
+            dry_run: false,
+        }
+    }
+}
+
+/// A chunk that the snapshot will refer to.
+pub struct Offer {
+    pub chunk: Chunk,
+    /// Lets a data chunk be dropped from memory while another host uploads it.
+    pub origin: Option<Origin>,
+}
+
+impl From<Chunk> for Offer {
+    fn from(chunk: Chunk) -> Self {
+        Self { chunk, origin: None }
+    }
+}
+
+#[derive(Clone)]
+pub struct Origin {
+    pub source: Arc<dyn Reread>,
+    pub offset: u64,
+}
+
+/// Something that can be read again. Tens of thousands may be alive at once, so it shouldn't hold a file open.
+pub trait Reread: Send + Sync {
+    /// May block. The session checks that the bytes are still the same.
+    fn reread(&self, offset: u64, len: usize) -> Option<Bytes>;
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Totals {
+    pub chunks_new: u64,
+    /// Before compression.
+    pub bytes_new: u64,
+    /// To the nodes, parity included.
+    pub bytes_sent: u64,
+    /// Writes that had to be made again.
+    pub retries: u64,
+}
+
+/// `Fenced` or `Stale` from any method means: [`Session::abandon`] this one, open another, and make the pass
+/// again. What was uploaded won't be sent twice.
+pub struct Session(Arc<Shared>);
+
+struct Shared {
+    cluster: Cluster,
+    keys: HostKeys,
+    options: Options,
+    lease: Lease,
+    objects: ObjectWriter,
+    work: Work,
+    /// A permit for each byte of content that waits in memory.
+    memory: Arc<Semaphore>,
+    memory_bytes: usize,
+    reuse: Mutex<Reuse>,
+    cache: CachedIndex,
+    claims: Claims,
+    packer: Packer,
+    checkpoints: Checkpoints,
+    totals: Mutex<Totals>,
+}
+
+/// Content in memory, for each core and in all. It must cover a lookup's round trip at full speed, and stay
+/// well inside a client's 128 MiB on two cores and 256 MiB on many.
+const MEMORY_BYTES_PER_CORE: usize = 12 << 20;
+const MAX_MEMORY_BYTES: usize = 48 << 20;
+
+impl Session {
+    pub async fn open(cluster: &Cluster, keys: HostKeys, options: Options) -> Result<Self> {
+        let ledger = &cluster.ledger;
+        let role = match options.dry_run {
+            true => Role::Reader { snapshot: newest_snapshot(ledger, options.source).await? },
+            false => Role::Backup { source: options.source },
+        };
+        let lease = Lease::open(ledger, role).await?;
+        let opened = lease.opened();
+        if !opened.predecessors.is_empty() {
+            // Waiting for the salvage of a crashed run is cheaper than sending its packs again.
+            ledger.learn_position(ledger.ask(Supersede(opened.predecessors.clone())).await?);
+        }
+        let memory_bytes = (cluster.env.cores() * MEMORY_BYTES_PER_CORE).min(MAX_MEMORY_BYTES);
+        let shared = Arc::new(Shared {
+            objects: ObjectWriter::new(&cluster.objects, &lease, options.limit_bytes_per_second),
+            work: Work::new(cluster.env.clone()),
+            memory: Arc::new(Semaphore::new(memory_bytes)),
+            memory_bytes,
+            reuse: Mutex::new(Reuse::new(opened.epoch)),
+            cache: CachedIndex::new(cluster.env.clone(), options.cache.clone(), ledger.map().await?.ledger),
+            claims: Claims::default(),
+            packer: Packer::new(cluster.env.cores(), options.limit_bytes_per_second),
+            checkpoints: Checkpoints::default(),
+            totals: Mutex::default(),
+            cluster: cluster.clone(),
+            keys,
+            options,
+            lease,
+        });
+        shared.work.watch(shared.clone().follow_epochs());
+        shared.work.watch(shared.clone().checkpoint_on_timer());
+        shared.work.watch(shared.clone().resolve_claims());
+        shared.work.watch(shared.clone().keep_claims());
+        Ok(Self(shared))
+    }
+
+    /// The snapshot that this writer pins. If it is whole, the new snapshot may refer to any of its chunks
+    /// and subtrees without more ado. If not, each must pass [`Session::holds`].
+    pub fn parent(&self) -> Option<&Parent> {
+        self.0.lease.opened().parent.as_ref()
+    }
+
+    pub fn lease(&self) -> &Lease {
+        &self.0.lease
+    }
+
+    /// Sees to it that these chunks are stored by the time of the commit. It returns once there is room for
+    /// them in memory. Batches of a megabyte or two make the best use of round trips and cores.
+    pub async fn store(&self, offers: Vec<Offer>) -> Result<()> {
+        self.0.work.unless_failed(self.0.accept(offers)).await
+    }
+
+    /// Which of these chunks the snapshot may refer to without storing them. A tree chunk being held says
+    /// nothing about its children (rule 6).
+    pub async fn holds(&self, ids: &[ChunkId]) -> Result<Vec<bool>> {
+        self.0.work.unless_failed(self.0.holds(ids)).await
+    }
+
+    /// Waits until every chunk given so far is durable.
+    pub async fn flush(&self) -> Result<()> {
+        self.0.flush().await
+    }
+
+    /// Commits the snapshot, once everything that it refers to is durable (rule 1).
+    pub async fn commit(&self, details: &Details) -> Result<SnapshotId> {
+        self.0.flush().await?;
+        self.0.finish(details).await
+    }
+
+    /// Ends the writer without a snapshot. What it has packed is kept for the next run.
+    pub async fn abandon(&self) -> Result<()> {
+        // If this fails, salvage does the same later.
+        let _ = self.0.work.unless_failed(self.0.checkpoint(Duration::from_secs(5))).await;
+        self.0.work.fail(error!(Fenced, "the backup was abandoned"));
+        self.0.lease.close().await
+    }
+
+    pub fn totals(&self) -> Totals {
+        Totals {
+            bytes_sent: self.0.objects.bytes_sent(),
+            retries: self.0.objects.retries(),
+            ..*self.0.totals.lock()
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.0.work.fail(error!(Fenced, "the backup has ended"));
+    }
+}
+
+impl Shared {
+    async fn flush(self: &Arc<Self>) -> Result<()> {
+        self.work.finished().await?;
+        self.upload_open_pack();
+        self.work.finished().await
+    }
+}
+
+async fn newest_snapshot(ledger: &LedgerClient, source: SourceId) -> Result<Option<SnapshotId>> {
+    let snapshots = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+    Ok(snapshots
+        .iter()
+        .rfind(|(snapshot, _)| snapshot.record.source == source)
+        .map(|(snapshot, _)| snapshot.id))
+}
