@@ -1,0 +1,184 @@
+//! A backup, and the salvage of one that was evicted (rules 4-10).
+
+use cairn_core::{Epoch, ObjectKind, SourceId};
+use cairn_ledger::{Acknowledgement, Command, Role, Wholeness};
+
+use crate::{
+    Fence, Rule,
+    book::{BACKUP, Life, SALVAGER, first_slot},
+    chunks::{Chunks, ROOTS, Slots, closure, highest, members, subsets},
+    state::State,
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct Backup {
+    source: u8,
+    root: Chunks,
+    /// The chunks that it has yet to find or upload.
+    missing: Chunks,
+    /// The chunks that its parent vouches for.
+    inherited: Chunks,
+    /// The epoch as of which it filters what it hears.
+    epoch: u8,
+    checked_loss: u8,
+    /// The packs that its cache, an index server or an answer in flight may offer it.
+    heard: Slots,
+    reused: Slots,
+    /// Its pack, while that is stored but not committed.
+    unsent: Slots,
+    /// What salvage found after sealing.
+    scanned: Option<Slots>,
+}
+
+impl Backup {
+    pub fn is_under_way(&self) -> bool {
+        self.root != 0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    /// Source 0 has a parent until that is forgotten; source 1 starts without one.
+    Open {
+        source: u8,
+        root: Chunks,
+    },
+    SkipThroughParent,
+    Reuse {
+        pack: usize,
+    },
+    Upload {
+        chunks: Chunks,
+    },
+    MoveToEpoch,
+    Checkpoint,
+    Finish,
+    SealAndScan,
+    Settle,
+}
+
+pub fn steps(state: &State, index: usize, add: &mut impl FnMut(Step)) {
+    let (backup, life) = (state.backups[index], state.life(BACKUP + index));
+    match life {
+        Life::Unborn => {
+            let sources = if state.needed() == 0 { 0..1 } else { 0..2 };
+            return sources.flat_map(|source| ROOTS.map(|root| Step::Open { source, root })).for_each(add);
+        }
+        Life::Open => {
+            let next = highest(backup.missing);
+            if backup.inherited & next != 0 {
+                add(Step::SkipThroughParent);
+            }
+            let holders = members(backup.heard).filter(|&pack| state.holds[pack] & next != 0);
+            holders.for_each(|pack| add(Step::Reuse { pack }));
+            if backup.epoch < state.summary().epoch {
+                add(Step::MoveToEpoch);
+            }
+        }
+        Life::Closed => add(if backup.scanned.is_none() { Step::SealAndScan } else { Step::Settle }),
+        Life::Settled => {}
+    }
+    // It doesn't know that it was evicted, so it goes on trying.
+    if life != Life::Settled && state.holds[first_slot(BACKUP + index)] == 0 {
+        subsets(backup.missing.into()).for_each(|chunks| add(Step::Upload { chunks: chunks as Chunks }));
+    }
+    if backup.is_under_way() {
+        if backup.unsent | backup.reused != 0 || backup.epoch > state.summary().writers[BACKUP + index].epoch
+        {
+            add(Step::Checkpoint);
+        }
+        if backup.missing == 0 {
+            add(Step::Finish);
+        }
+    }
+}
+
+pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Option<()> {
+    let (actor, mut backup, epoch) = (BACKUP + index, state.backups[index], state.summary().epoch);
+    let next = highest(backup.missing);
+    match step {
+        Step::Open { source, root } => {
+            let opened = state.book.change().open(actor, Role::Backup { source: SourceId(source.into()) })?;
+            let parent = opened.parent.filter(|parent| {
+                parent.wholeness == Wholeness::Whole || !fence.keeps(Rule::DistrustDamagedParent)
+            });
+            backup = Backup {
+                source,
+                root,
+                missing: closure(root),
+                inherited: parent.map_or(0, |parent| closure(parent.snapshot.record.root.0[0])),
+                epoch: opened.epoch.0 as u8,
+                checked_loss: opened.last_loss.0 as u8,
+                heard: if fence.keeps(Rule::FilterAtOpen) { 0 } else { state.ever_indexed },
+                ..Backup::default()
+            };
+        }
+        Step::SkipThroughParent => backup.missing = 0,
+        Step::Reuse { pack } => {
+            backup.reused |= 1 << pack;
+            backup.missing = if fence.keeps(Rule::LookBelowTrees) { backup.missing & !next } else { 0 };
+        }
+        Step::Upload { chunks } => {
+            if backup.scanned.is_some() && fence.keeps(Rule::Seal) {
+                return None;
+            }
+            backup.unsent = state.write(first_slot(actor), chunks);
+            state.promised |= backup.unsent;
+            backup.missing &= !chunks;
+        }
+        Step::MoveToEpoch => {
+            backup.epoch = epoch;
+            if fence.keeps(Rule::FilterBeforeAcknowledging) {
+                backup.heard = 0;
+            }
+        }
+        Step::Checkpoint => {
+            let book = state.book.change();
+            let pins =
+                book.ids(ObjectKind::Pack, if fence.keeps(Rule::PinReused) { backup.reused } else { 0 });
+            let acknowledge = Some(Acknowledgement { epoch: Epoch(backup.epoch.into()), pins });
+            let batch = book.batch(backup.unsent, backup.unsent);
+            book.submit(Command::Checkpoint { writer: book.writer(actor), batch, acknowledge })?;
+            (backup.unsent, backup.reused) = (0, 0);
+        }
+        Step::Finish => {
+            state.book.change().finish(
+                actor,
+                backup.source,
+                backup.root,
+                backup.unsent,
+                backup.checked_loss,
+            )?;
+            backup = Backup::default();
+        }
+        Step::SealAndScan => {
+            backup.scanned = Some(if fence.keeps(Rule::Salvage) { backup.unsent } else { 0 })
+        }
+        Step::Settle => {
+            let (found, slot) = (backup.scanned?, first_slot(SALVAGER + index));
+            state.lists[slot] = found;
+            let book = state.book.change();
+            let salvager = book.open(SALVAGER + index, Role::Maintenance)?.writer;
+            let batch = book.batch(found, if found == 0 { 0 } else { 1 << slot });
+            book.submit(Command::Settle { salvager, writer: book.writer(actor), batch })?;
+            book.submit(Command::Close(salvager))?;
+            backup = Backup::default();
+        }
+    }
+    state.backups[index] = backup;
+    Some(())
+}
+
+/// Lets the backup hear of whatever is offered now, and drops what can no longer matter.
+pub fn observe(state: &mut State, index: usize) {
+    let listing = state.summary().listing;
+    let (offered, life) = (state.indexed(listing) & listing.offered(), state.life(BACKUP + index));
+    let backup = &mut state.backups[index];
+    backup.heard |= offered;
+    if life != Life::Open {
+        (backup.reused, backup.epoch) = (0, 0);
+    }
+    if life != Life::Open || backup.missing == 0 {
+        (backup.heard, backup.inherited) = (0, 0);
+    }
+}

@@ -1,0 +1,192 @@
+//! A round of collection (rules 11-15).
+
+use cairn_core::{Epoch, ObjectKind};
+use cairn_ledger::{Command, Outcome, Role, View};
+
+use crate::{
+    Fence, Rule,
+    book::{COLLECTOR, Life, Listing, first_slot, pack_slots},
+    chunks::{Chunks, DATA, Slots, highest, subsets},
+    state::State,
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+enum Phase {
+    #[default]
+    Idle,
+    Chosen,
+    CopiedForward,
+    Condemned,
+    Marked,
+    Rescued,
+    Retired,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct Collector {
+    phase: Phase,
+    victims: Slots,
+    epoch: u8,
+    marked: Chunks,
+    /// The view that it is still reading.
+    pub view: Listing,
+    /// The victims that it was told are spared, and those that the ledger spared in all.
+    spared: Slots,
+    spared_by_ledger: Slots,
+    loss_at_mark: Option<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    /// Any choice of victims must be safe.
+    MarkAndChoose {
+        victims: Slots,
+    },
+    CopyForward,
+    Condemn,
+    MarkAgain,
+    Rescue,
+    Retire,
+    RepeatCondemn,
+    RepeatMark,
+}
+
+pub fn steps(state: &State, fence: &Fence, index: usize, add: &mut impl FnMut(Step)) {
+    let (collector, listing) = (state.collectors[index], state.summary().listing);
+    match collector.phase {
+        Phase::Idle if state.life(COLLECTOR + index) == Life::Unborn => {
+            subsets(listing.live & !listing.lost).for_each(|victims| add(Step::MarkAndChoose { victims }));
+        }
+        Phase::Idle | Phase::Retired => {}
+        Phase::Chosen => add(Step::CopyForward),
+        Phase::CopiedForward => add(Step::Condemn),
+        Phase::Condemned => add(Step::MarkAgain),
+        Phase::Marked => add(Step::Rescue),
+        Phase::Rescued => add(Step::Retire),
+    }
+    if state.repeats < fence.size.repeats && collector.epoch > 0 {
+        add(Step::RepeatCondemn);
+        if collector.phase != Phase::Condemned {
+            add(Step::RepeatMark);
+        }
+    }
+}
+
+pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Option<()> {
+    let (actor, mut round) = (COLLECTOR + index, state.collectors[index]);
+    if let Step::MarkAndChoose { .. } = step {
+        state.book.change().open(actor, Role::Maintenance)?;
+    }
+    let (collector, epoch) = (state.book.writer(actor), Epoch(round.epoch.into()));
+    match step {
+        Step::MarkAndChoose { victims } => {
+            let view = state.book.change().view(Command::Pin { writer: collector, snapshots: false })?;
+            let marked = mark(state, fence, &view, 0)?;
+            round = Collector { phase: Phase::Chosen, victims, marked, view: Listing::of(&view), ..round };
+        }
+        Step::CopyForward => {
+            copy_out(state, fence, actor, first_slot(actor), &mut round)?;
+            round.phase = Phase::CopiedForward;
+        }
+        Step::Condemn | Step::RepeatCondemn => {
+            let victims = state.book.ids(ObjectKind::Pack, round.victims);
+            let Outcome::Epoch(epoch) =
+                state.book.change().submit(Command::Condemn { collector, victims })?
+            else {
+                unreachable!("Condemn answers with an epoch");
+            };
+            if step == Step::Condemn {
+                (round.phase, round.epoch) = (Phase::Condemned, epoch.0 as u8);
+            }
+        }
+        Step::MarkAgain | Step::RepeatMark => {
+            let view = state.book.change().view(Command::Mark { collector, epoch })?;
+            round.spared_by_ledger = pack_slots(&view.spared);
+            round.loss_at_mark.get_or_insert(view.last_loss.0 as u8);
+            if step == Step::MarkAgain {
+                if fence.keeps(Rule::MarkNewRoots) {
+                    let new = mark(state, fence, &view, round.marked)?;
+                    round.marked = if fence.keeps(Rule::KeepFirstMark) { round.marked | new } else { new };
+                }
+                (round.phase, round.view, round.spared) =
+                    (Phase::Marked, Listing::of(&view), round.spared_by_ledger);
+            }
+        }
+        Step::Rescue => {
+            if fence.keeps(Rule::Rescue) {
+                copy_out(state, fence, actor, first_slot(actor) + 1, &mut round)?;
+            }
+            (round.phase, round.marked, round.spared) = (Phase::Rescued, 0, 0);
+        }
+        Step::Retire => {
+            let before = state.readable();
+            state.book.change().submit(Command::Retire { collector, epoch })?;
+            state.retired_needed_chunk |= state.needed() & before & !state.readable() != 0;
+            round = Collector {
+                phase: Phase::Retired,
+                victims: round.victims,
+                epoch: round.epoch,
+                ..Default::default()
+            };
+        }
+    }
+    state.repeats += u8::from(matches!(step, Step::RepeatCondemn | Step::RepeatMark));
+    state.collectors[index] = round;
+    Some(())
+}
+
+/// Walks down from the view's roots, but not into what is `visited`. `None` if a tree can't be read.
+fn mark(state: &State, fence: &Fence, view: &View, visited: Chunks) -> Option<Chunks> {
+    let roots =
+        view.roots.iter().filter(|(id, _)| fence.keeps(Rule::MarkPinnedRoots) || state.book.is_listed(*id));
+    let mut unwalked = roots.fold(0, |roots, (_, root)| roots | root.0[0]) & !visited;
+    let mut marked = 0;
+    while unwalked != 0 {
+        let chunk = highest(unwalked);
+        (marked, unwalked) = (marked | chunk, unwalked & !chunk);
+        if chunk == DATA || state.readable() & chunk != 0 {
+            unwalked |= chunk >> 1 & !visited;
+        } else if fence.keeps(Rule::StopAtUnreadableTree) {
+            return None;
+        }
+    }
+    Some(marked)
+}
+
+/// Copies the victims' marked chunks that have no other offered copy in the view, and commits them.
+fn copy_out(
+    state: &mut State,
+    fence: &Fence,
+    actor: usize,
+    slot: usize,
+    round: &mut Collector,
+) -> Option<()> {
+    let view = std::mem::take(&mut round.view);
+    let indexed = state.indexed(view) & view.live;
+    let doomed = round.victims & !round.spared & indexed;
+    let mut survivors = indexed & !view.condemned & !round.victims;
+    if fence.keeps(Rule::IgnoreLostCopies) {
+        survivors &= !view.lost;
+    }
+    if !fence.keeps(Rule::SurviveOutsideVictims) {
+        survivors |= doomed & doomed.wrapping_sub(1);
+    }
+    let chunks = round.marked & state.chunks(doomed) & !state.chunks(survivors);
+    if chunks & !state.readable() != 0 {
+        return None;
+    }
+    if chunks != 0 {
+        let pack = state.write(slot, chunks);
+        let book = state.book.change();
+        let (writer, batch) = (book.writer(actor), book.batch(pack, pack));
+        book.submit(Command::Checkpoint { writer, batch, acknowledge: None })?;
+    }
+    Some(())
+}
+
+/// The ledger refuses all that an ended collector asks, so what that remembers no longer matters.
+pub fn observe(state: &mut State, index: usize) {
+    if state.life(COLLECTOR + index) == Life::Settled {
+        state.collectors[index] = Collector::default();
+    }
+}

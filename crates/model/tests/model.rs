@@ -1,0 +1,37 @@
+//! The model check at sizes that take seconds. `docs/testing.md` has the larger ones.
+
+use cairn_model::{Rule, Size, check};
+use clap::ValueEnum;
+
+const THREADS: usize = 2;
+const NOTHING: Size = Size { backups: 0, collections: 0, consolidations: 0, losses: 0, repeats: 0 };
+const BACKUP_AND_COLLECTION: Size = Size { backups: 1, collections: 1, ..NOTHING };
+const RIVAL_COLLECTORS: Size = Size { collections: 2, repeats: 1, ..NOTHING };
+const MAINTENANCE_AND_LOSS: Size = Size { collections: 1, consolidations: 2, losses: 1, ..NOTHING };
+const BACKUP_AND_LOSS: Size = Size { backups: 1, losses: 1, ..NOTHING };
+
+#[test]
+fn no_history_breaks_a_promise() {
+    for size in [BACKUP_AND_COLLECTION, RIVAL_COLLECTORS, MAINTENANCE_AND_LOSS, BACKUP_AND_LOSS] {
+        let verdict = check(size, None, THREADS);
+        assert_eq!(verdict.violation, None, "{size:?}");
+        assert_eq!(verdict.collects, size.backups > 0 && size.collections > 0, "{size:?}");
+    }
+}
+
+#[test]
+fn every_rule_is_needed() {
+    for &rule in Rule::value_variants() {
+        // Each of these sizes is safe with all the rules, as the test above shows.
+        let size = match rule {
+            Rule::KeepFirstMark | Rule::SurviveOutsideVictims => RIVAL_COLLECTORS,
+            Rule::StopAtUnreadableTree
+            | Rule::IgnoreLostCopies
+            | Rule::KeepCondemnedEntries
+            | Rule::SwapExactInputs => MAINTENANCE_AND_LOSS,
+            Rule::DistrustDamagedParent => BACKUP_AND_LOSS,
+            _ => BACKUP_AND_COLLECTION,
+        };
+        assert!(check(size, Some(rule), THREADS).violation.is_some(), "{rule:?} wasn't missed");
+    }
+}
