@@ -11,7 +11,7 @@ mod pace;
 mod shard;
 mod shelf;
 
-pub use client::{ObjectWriter, Objects, Redundancy, SMALL_OBJECT_BYTES};
+pub use client::{Listing, ObjectWriter, Objects, Redundancy, SMALL_OBJECT_BYTES};
 pub use node::{Options, Store};
 pub use shard::{MAX_OBJECT_BYTES, ShardHeader};
 pub use shelf::Shelf;

@@ -4,11 +4,13 @@ mod gather;
 mod health;
 mod objects;
 mod route;
+mod seal;
 mod survey;
 mod writer;
 
 pub use self::{
     objects::Objects,
+    seal::Listing,
     survey::Redundancy,
     writer::{ObjectWriter, SMALL_OBJECT_BYTES},
 };

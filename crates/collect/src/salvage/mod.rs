@@ -1,0 +1,160 @@
+//! Salvage (rule 5): what a backup stored before it died goes into the index, and its writer is settled.
+//!
+//! Nothing counts until the one `Settle` step, so a salvager may die, or meet a rival, at any point.
+
+mod verdict;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cairn_core::{Entry, ErrorKind, HostId, ObjectKind, ObjectRef, Result, WriterId, error};
+use cairn_format::pack::{self, PackBuilder};
+use cairn_ledger::{Batch, Command, Lease, Ledger, LedgerClient, NodeState, Replica, Role, Writer};
+use cairn_store::{Listing, ObjectWriter, Objects};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::{sync::Semaphore, time::sleep};
+
+use self::verdict::{Plan, judge};
+
+/// A power cut in a rack of hosts closes hundreds of writers at once.
+const WRITERS_AT_ONCE: usize = 8;
+/// With [`WRITERS_AT_ONCE`], this bounds the packs in memory.
+const PACKS_AT_ONCE: usize = 4;
+/// While nodes are silent, the pause between attempts doubles from the first of these to the second.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+
+struct Salvager {
+    objects: Objects,
+    replica: Replica,
+    ledger: LedgerClient,
+    turns: Semaphore,
+}
+
+/// A pack that is to become live, with its index entries.
+type Saved = (ObjectRef, Vec<Entry>);
+
+/// Salvages each closed writer, for ever, while this node leads.
+pub async fn run(objects: Objects, replica: Replica, ledger: LedgerClient) {
+    let salvager = Arc::new(Salvager { objects, replica, ledger, turns: Semaphore::new(WRITERS_AT_ONCE) });
+    loop {
+        salvager.replica.until_leader_is(true).await;
+        tokio::select! {
+            biased;
+            () = salvager.replica.until_leader_is(false) => {}
+            () = salvager.watch() => {}
+        }
+    }
+}
+
+fn closed_writers(ledger: &Ledger) -> impl Iterator<Item = WriterId> {
+    ledger.writers().filter(|writer| writer.closed.is_some()).map(|writer| writer.id)
+}
+
+impl Salvager {
+    async fn watch(self: &Arc<Self>) {
+        let mut jobs = BTreeMap::new();
+        loop {
+            self.replica.until(|ledger| closed_writers(ledger).any(|id| !jobs.contains_key(&id))).await;
+            let closed: Vec<_> = closed_writers(&self.replica.read()).collect();
+            for id in closed {
+                jobs.entry(id).or_insert_with(|| self.ledger.env().spawn(self.clone().persevere(id)));
+            }
+            // A job that has settled its writer has only its own lease left to close, and dropping does that.
+            jobs.retain(|&id, _| !self.replica.read().is_settled(id));
+        }
+    }
+
+    async fn persevere(self: Arc<Self>, id: WriterId) {
+        let mut pause = SHORTEST_PAUSE;
+        loop {
+            let turn = self.turns.acquire().await;
+            let Some(writer) = self.replica.read().writer(id).cloned() else { return };
+            match self.salvage(&writer).await {
+                Ok(()) => return,
+                Err(error) if pause == SHORTEST_PAUSE => {
+                    tracing::info!(%error, writer = %id, "salvage must wait")
+                }
+                Err(error) => tracing::debug!(%error, writer = %id, "salvage must wait"),
+            }
+            drop(turn);
+            sleep(pause).await;
+            pause = (pause * 2).min(LONGEST_PAUSE);
+        }
+    }
+
+    async fn salvage(&self, writer: &Writer) -> Result<()> {
+        let env = self.ledger.env();
+        let plan = self.plan(writer).await?;
+        env.step("salvage.sealed").await;
+
+        let lease = Lease::open(&self.ledger, Role::Maintenance).await?;
+        let output = ObjectWriter::new(&self.objects, &lease, None);
+        let adopted = plan.adopt.into_iter().map(|pack| (pack, false));
+        let packs = adopted.chain(plan.copy.into_iter().chain(plan.copy_if_room).map(|pack| (pack, true)));
+        let saves = stream::iter(packs.collect::<Vec<_>>())
+            .map(|(pack, must_copy)| self.save(pack, must_copy, writer.owner.host(), &output));
+        let saved: Vec<Option<Saved>> = saves.buffered(PACKS_AT_ONCE).try_collect().await?;
+        let (packs, entries): (Vec<_>, Vec<_>) = saved.into_iter().flatten().unzip();
+        let segments = cairn_index::write_segments(&output, entries.concat()).await?;
+        env.step("salvage.segments_written").await;
+
+        let (count, batch) = (packs.len(), Batch { packs, segments });
+        self.ledger.submit(Command::Settle { salvager: lease.writer(), writer: writer.id, batch }).await?;
+        tracing::info!(writer = %writer.id, packs = count, "salvaged an unfinished backup");
+        env.step("salvage.settled").await;
+        lease.close().await
+    }
+
+    async fn plan(&self, writer: &Writer) -> Result<Plan> {
+        let mut listings = self.objects.seal(writer).await?;
+        let ledger = self.replica.read();
+        // A dead node that the admin has drained will never answer, and its drain waits for this writer.
+        for node in ledger.map().nodes.iter().filter(|node| node.state != NodeState::Active && !node.up) {
+            listings.entry(node.id).or_insert(Listing { shards: BTreeMap::new(), is_witness: false });
+        }
+        let plan = judge(&writer.groups, &listings, |pack| ledger.packs().is_live(pack));
+        let mut plan =
+            plan.ok_or_else(|| error!(Unavailable, "nodes that are down may hold some of its packs"))?;
+        // Otherwise each backup that fails for want of space would eat into collection's reserve.
+        if ledger.map().members().any(|node| node.full) {
+            plan.copy_if_room.clear();
+        }
+        Ok(plan)
+    }
+
+    /// `None` if the pack holds nothing, or is damaged beyond reading.
+    async fn save(
+        &self,
+        pack: ObjectRef,
+        must_copy: bool,
+        host: HostId,
+        output: &ObjectWriter,
+    ) -> Result<Option<Saved>> {
+        let saved = if must_copy { self.copy(pack, host, output).await } else { self.adopt(pack).await };
+        match saved {
+            Err(error)
+                if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Corrupt | ErrorKind::Invalid) =>
+            {
+                tracing::warn!(%error, pack = %pack.id, "can't salvage a pack");
+                Ok(None)
+            }
+            saved => Ok(Some(saved?).filter(|(_, entries)| !entries.is_empty())),
+        }
+    }
+
+    async fn adopt(&self, pack: ObjectRef) -> Result<Saved> {
+        Ok((pack, self.objects.read_pack_header(pack).await?.iter().map(|listed| listed.entry).collect()))
+    }
+
+    async fn copy(&self, pack: ObjectRef, host: HostId, output: &ObjectWriter) -> Result<Saved> {
+        let bytes = self.objects.read(pack, 0..pack.len).await?;
+        let mut builder = PackBuilder::default();
+        for Entry { chunk, place } in pack::decode_header(pack, &bytes)?.iter().map(|listed| listed.entry) {
+            builder.push(chunk, &bytes[place.offset as usize..place.range().end as usize], host);
+        }
+        let (len, copy) = (builder.len(), builder.finish());
+        let stored = output.put(ObjectKind::Pack, len, |id| copy.encode(id)).await?;
+        self.ledger.env().step("salvage.pack_copied").await;
+        Ok((stored, copy.entries(stored).collect()))
+    }
+}

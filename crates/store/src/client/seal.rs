@@ -1,0 +1,54 @@
+//! Sealing a closed writer on its nodes (rule 5).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cairn_core::{NodeId, ObjectId, Position, Result};
+use cairn_ledger::{ClusterMap, Group, Writer};
+use futures::future::join_all;
+
+use super::{Objects, objects::endpoint};
+use crate::{
+    ShardHeader,
+    messages::{MAX_BATCH, Seal},
+};
+
+/// All that one node holds of a sealed writer.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    pub shards: BTreeMap<ObjectId, ShardHeader>,
+    /// See [`crate::messages::Sealed::is_witness`].
+    pub is_witness: bool,
+}
+
+impl Objects {
+    /// Seals a closed writer on every node of its groups, and gives the listings of those that answered.
+    pub async fn seal(&self, writer: &Writer) -> Result<BTreeMap<NodeId, Listing>> {
+        let closed = writer.closed.expect("only a closed writer is sealed");
+        let map = &self.ledger.refresh_map().await?;
+        let nodes: BTreeSet<NodeId> = writer.groups.iter().flat_map(Group::nodes).collect();
+        let listings = nodes.into_iter().map(|node| async move {
+            self.seal_on(map, node, writer, closed).await.map(|listing| (node, listing))
+        });
+        Ok(join_all(listings).await.into_iter().flatten().collect())
+    }
+
+    async fn seal_on(
+        &self,
+        map: &ClusterMap,
+        node: NodeId,
+        writer: &Writer,
+        closed: Position,
+    ) -> Result<Listing> {
+        let mut listing = Listing { shards: BTreeMap::new(), is_witness: true };
+        let mut from = Some(0);
+        while let Some(start) = from {
+            let request = Seal { ledger: map.ledger, writer: writer.id, closed, from: start };
+            let page = self.env.call(&endpoint(map, node)?, &request).await?;
+            let next = page.shards.get(MAX_BATCH - 1).map(|last| last.object.id.sequence() + 1);
+            from = next.filter(|next| (start + 1..=ObjectId::MAX_SEQUENCE).contains(next));
+            listing.is_witness &= page.is_witness;
+            listing.shards.extend(page.shards.into_iter().map(|header| (header.object.id, header)));
+        }
+        Ok(listing)
+    }
+}
