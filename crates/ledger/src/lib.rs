@@ -8,6 +8,7 @@ mod lease;
 pub mod messages;
 pub mod queries;
 mod replica;
+pub mod service;
 mod state;
 
 pub use client::LedgerClient;

@@ -1,0 +1,76 @@
+//! What a leader has heard from writers and nodes. None of it is in the log, and a new leader starts afresh.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cairn_core::{NodeId, WriterId};
+
+use crate::{Ledger, messages::NodeReport};
+
+/// Its clock runs only while the leader is fit to listen, so the leader's own trouble expires nobody.
+#[derive(Default)]
+pub struct Liveness {
+    now: Duration,
+    deadlines: BTreeMap<WriterId, Deadline>,
+    nodes: BTreeMap<NodeId, Heard>,
+    /// When the leader last gave everyone the benefit of the doubt.
+    amnesty: Duration,
+}
+
+struct Deadline {
+    at: Duration,
+    is_doubted: bool,
+}
+
+struct Heard {
+    at: Duration,
+    report: NodeReport,
+}
+
+impl Liveness {
+    pub fn advance(&mut self, by: Duration) {
+        self.now += by;
+    }
+
+    /// Gives every writer a new lease, and every node a new chance to report.
+    pub fn forgive(&mut self) {
+        self.deadlines.clear();
+        self.amnesty = self.now;
+    }
+
+    pub fn renew(&mut self, writer: WriterId, lease: Duration) {
+        self.deadlines.insert(writer, Deadline { at: self.now + lease, is_doubted: false });
+    }
+
+    /// Lets the writer's lease run out `within` this time, unless it is renewed.
+    pub fn doubt(&mut self, writer: WriterId, within: Duration) {
+        let at = self.now + within;
+        let at = self.deadlines.get(&writer).map_or(at, |deadline| deadline.at.min(at));
+        self.deadlines.insert(writer, Deadline { at, is_doubted: true });
+    }
+
+    pub fn is_doubted(&self, writer: WriterId) -> bool {
+        self.deadlines.get(&writer).is_some_and(|deadline| deadline.is_doubted)
+    }
+
+    /// The open writers whose leases have run out. A writer's first lease begins when this first sees it.
+    pub fn expired(&mut self, ledger: &Ledger) -> Vec<WriterId> {
+        self.deadlines.retain(|&writer, _| ledger.writer(writer).is_some());
+        let (now, lease) = (self.now, ledger.settings().lease);
+        let first = || Deadline { at: now + lease, is_doubted: false };
+        let open = ledger.writers().filter(|writer| writer.closed.is_none()).map(|writer| writer.id);
+        open.filter(|&writer| self.deadlines.entry(writer).or_insert_with(first).at < now).collect()
+    }
+
+    pub fn hear(&mut self, node: NodeId, report: NodeReport) {
+        self.nodes.insert(node, Heard { at: self.now, report });
+    }
+
+    /// How long the node has failed to report while this leader listened.
+    pub fn silence(&self, node: NodeId) -> Duration {
+        self.now - self.nodes.get(&node).map_or(self.amnesty, |heard| heard.at.max(self.amnesty))
+    }
+
+    pub fn report(&self, node: NodeId, within: Duration) -> Option<&NodeReport> {
+        self.nodes.get(&node).filter(|heard| self.now - heard.at <= within).map(|heard| &heard.report)
+    }
+}

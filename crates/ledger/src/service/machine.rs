@@ -1,0 +1,33 @@
+//! The replica as Raft's state machine. A position in the ledger is an index in the log.
+
+use bytes::Bytes;
+use cairn_core::{Position, Result, envelope};
+use cairn_raft::{Index, Machine};
+
+use crate::{Ledger, Outcome, Proposal, Replica};
+
+impl Machine for Replica {
+    type Output = Result<Outcome>;
+
+    fn apply(&self, commands: &[(Index, Bytes)], through: Index) -> Result<Vec<Self::Output>> {
+        let decode =
+            |(index, bytes): &(Index, Bytes)| Ok((Position(*index), envelope::decode(bytes, "a command")?));
+        let proposals: Vec<(Position, Proposal)> = commands.iter().map(decode).collect::<Result<_>>()?;
+        Ok(self.advance(|ledger| {
+            let outcomes = proposals.into_iter().map(|(at, proposal)| ledger.apply(at, proposal)).collect();
+            ledger.skip_to(Position(through));
+            outcomes
+        }))
+    }
+
+    fn save(&self) -> (Index, Bytes) {
+        let ledger = self.read();
+        (ledger.position().0, ledger.encode().into())
+    }
+
+    fn restore(&self, state: &[u8]) -> Result<()> {
+        let newer = Ledger::decode(state)?;
+        self.advance(|ledger| std::mem::replace(ledger, newer));
+        Ok(())
+    }
+}

@@ -1,0 +1,137 @@
+//! Serves the ledger over Raft. Every node runs a [`LedgerService`], whether it votes or not.
+
+mod liveness;
+mod machine;
+mod requests;
+mod supervision;
+mod voters;
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::{LedgerId, NodeId, Position, Principal, Result, Timestamp, envelope};
+use cairn_env::{Disk, Endpoint, Env, Router};
+use cairn_raft::{Genesis, Raft};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use self::liveness::Liveness;
+use crate::{
+    Command, Ledger, NodeSpec, Outcome, Proposal, Replica,
+    messages::{Report, ToLeader},
+};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub node: NodeId,
+    /// Where the others reach this node.
+    pub address: Arc<str>,
+    /// Other nodes. With an empty disk they are all that this node knows.
+    pub seeds: Vec<Endpoint>,
+    /// The log is shortened once it has outgrown both this and the state.
+    pub log_bytes: usize,
+    /// How long a voter is down before another node takes its seat. A reboot shouldn't move it: each move makes
+    /// the old copies of a disk less fit to restart from.
+    pub voter_patience: Duration,
+}
+
+impl Settings {
+    pub fn new(node: NodeId, address: Arc<str>, seeds: Vec<Endpoint>) -> Self {
+        Self { node, address, seeds, log_bytes: 8 << 20, voter_patience: Duration::from_secs(120) }
+    }
+}
+
+/// The first state of a new cluster. Its nodes are numbered from 1, in order.
+pub fn genesis(id: LedgerId, settings: crate::Settings, nodes: Vec<NodeSpec>) -> Result<Ledger> {
+    let mut ledger = Ledger::default();
+    let command = Command::Init { id, settings, nodes };
+    ledger.apply(Position(1), Proposal { by: Principal::Admin, time: Timestamp(0), command })?;
+    Ok(ledger)
+}
+
+/// Prepares the ledger's folder of a node of `ledger`, which then starts from that state. Do it once for each
+/// of those nodes. A node never founds a ledger by itself, since its disk may merely have been emptied.
+pub fn found(disk: Arc<dyn Disk>, ledger: &Ledger, node: NodeId) -> Result<()> {
+    let voters = voters::choose(ledger.map(), &voters::Seats::default());
+    let (index, state) = (ledger.position().0, ledger.encode().into());
+    Genesis { ledger: ledger.id(), voters, index, state }.found(disk, node)
+}
+
+pub struct LedgerService {
+    env: Env,
+    settings: Settings,
+    raft: Arc<Raft<Replica>>,
+    status: watch::Receiver<cairn_raft::Status>,
+    replica: Replica,
+    liveness: Mutex<Liveness>,
+    caught_up: watch::Sender<bool>,
+}
+
+impl LedgerService {
+    /// Waits only for the disk. Serve the router next, and [`LedgerService::caught_up`] follows.
+    pub async fn start(
+        env: Env,
+        settings: Settings,
+        disk: Arc<dyn Disk>,
+        replica: Replica,
+        router: &mut Router,
+    ) -> Result<Arc<Self>> {
+        let Settings { node, address, seeds, log_bytes, .. } = settings.clone();
+        let raft_settings = cairn_raft::Settings { node, address, seeds, log_bytes };
+        let raft = Raft::start(env.clone(), raft_settings, disk, replica.clone(), router).await?;
+        let (status, liveness, caught_up) = (raft.status(), Mutex::default(), watch::Sender::default());
+        let service = Arc::new(Self { env, settings, raft, status, replica, liveness, caught_up });
+        service.route(router);
+        service.env.spawn(service.clone().keep_supervising()).detach();
+        service.env.spawn(service.clone().keep_reporting()).detach();
+        Ok(service)
+    }
+
+    /// Waits until the replica has all that was committed before this node started.
+    pub async fn caught_up(&self) {
+        self.caught_up.subscribe().wait_for(|&is| is).await.expect("this service holds the sender");
+    }
+
+    /// The node that leads, as far as this one knows.
+    pub fn leader(&self) -> Option<Endpoint> {
+        self.status.borrow().leader.clone()
+    }
+
+    async fn propose(&self, by: Principal, command: Command) -> Result<Result<Outcome>> {
+        let proposal = Proposal { by, time: self.env.wall_clock(), command };
+        self.raft.propose(envelope::encode(&proposal).into()).await
+    }
+
+    async fn keep_reporting(self: Arc<Self>) {
+        self.raft.catch_up().await;
+        self.caught_up.send_replace(true);
+        let mut status = self.status.clone();
+        loop {
+            let cairn_raft::Status { leader, is_sidelined, .. } = status.borrow_and_update().clone();
+            let (ledger, position) = {
+                let ledger = self.replica.read();
+                (Some(ledger.id()), ledger.position())
+            };
+            let report = self.replica.report(|report| {
+                (report.position, report.caught_up) = (position, !is_sidelined);
+                report.clone()
+            });
+            let reporting = async {
+                if let Some(leader) = leader {
+                    // A report that is lost is made good by the next.
+                    let request = ToLeader { ledger, request: Report(report) };
+                    let _ = timeout(REPORT_INTERVAL * 2, self.env.call(&leader, &request)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = status.changed() => {}
+                _ = futures::future::join(reporting, sleep(REPORT_INTERVAL)) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The handlers of [`crate::messages`] and [`crate::queries`].
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::{ErrorKind, Position, Principal, Result, ensure, error};
+use cairn_env::Router;
+use tokio::time::{Instant, timeout};
+
+use super::{LedgerService, supervision::SUSPICIOUS_SILENCE};
+use crate::{
+    messages::{
+        GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit, Submitted, Supersede,
+        ToLeader, WhoLeads,
+    },
+    queries::{GetLosses, GetMap, ListHosts, ListSnapshots, Query, Summary, WhichOffered},
+};
+
+/// How long a request waits at a node that knows no leader, or is about to lead. Most elections end sooner.
+const ELECTION_WAIT: Duration = Duration::from_millis(200);
+/// How long a new backup waits for the salvage of the one that it supersedes, once that is evicted.
+const SALVAGE_WAIT: Duration = Duration::from_secs(5);
+const SUPERSEDE_POLL: Duration = Duration::from_millis(50);
+
+impl LedgerService {
+    pub(super) fn route(self: &Arc<Self>, router: &mut Router) {
+        router.on(self, |service, _, WhoLeads| std::future::ready(Ok(service.leader())));
+        self.on_leader(router, Self::submit);
+        self.on_leader(router, Self::heartbeat);
+        self.on_leader(router, Self::supersede);
+        self.on_leader(router, Self::report);
+        self.on_leader(router, Self::status);
+        self.on_leader(router, Self::query::<GetMap>);
+        self.on_leader(router, Self::query::<ListHosts>);
+        self.on_leader(router, Self::query::<ListSnapshots>);
+        self.on_leader(router, Self::query::<WhichOffered>);
+        self.on_leader(router, Self::query::<GetLosses>);
+    }
+
+    /// Serves `R` while this node leads, and otherwise redirects.
+    fn on_leader<R: LeaderRpc, F: Future<Output = Result<R::Reply>> + Send + 'static>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        serve: fn(Arc<Self>, Principal, R) -> F,
+    ) {
+        router.on(self, move |service, peer, ToLeader { ledger, request }| async move {
+            if !service.is_leading().await {
+                return service.redirect();
+            }
+            {
+                let ours = service.replica.read();
+                let theirs = ledger.unwrap_or(ours.id());
+                ensure!(
+                    theirs == ours.id(),
+                    Denied,
+                    "this command began with ledger {theirs}, but the cluster's is {}, as after `cairn recover`; \
+                     run it again",
+                    ours.id()
+                );
+                ours.admit(peer)?;
+            }
+            match serve(service.clone(), peer, request).await {
+                Err(error) if error.is(ErrorKind::Unavailable) && !service.is_leading().await => service.redirect(),
+                served => served.map(Routed::Served),
+            }
+        });
+    }
+
+    async fn is_leading(&self) -> bool {
+        if self.status.borrow().leading.is_some() {
+            return true;
+        }
+        let is_other = |leader: &cairn_env::Endpoint| leader.node != Some(self.settings.node);
+        let is_clear = |status: &cairn_raft::Status| {
+            status.leading.is_some() || status.leader.as_ref().is_some_and(is_other)
+        };
+        let mut status = self.status.clone();
+        matches!(timeout(ELECTION_WAIT, status.wait_for(is_clear)).await, Ok(Ok(status)) if status.leading.is_some())
+    }
+
+    fn redirect<T>(&self) -> Result<Routed<T>> {
+        let (leader, node) = (self.leader(), self.settings.node);
+        match self.raft.disk_failure().filter(|_| leader.is_none()) {
+            None => Ok(Routed::Redirect(leader)),
+            // No other node can take over, so waiting won't help.
+            Some(failure) if failure.is(ErrorKind::Full) && self.status.borrow().voters.is_only(node) => Err(
+                error!(Full, "the disk of node {node} is full, so the ledger can't commit; free some space"),
+            ),
+            Some(failure) => Err(error!(Unavailable, "the disk of node {node} fails: {failure}")),
+        }
+    }
+
+    async fn submit(self: Arc<Self>, peer: Principal, request: Submit) -> Result<Submitted> {
+        let outcome = self.propose(peer, request.command).await?;
+        let ledger = self.replica.read();
+        let map = (request.map_version < ledger.map().version).then(|| ledger.map().clone());
+        Ok(Submitted { outcome, position: ledger.position(), map })
+    }
+
+    async fn query<Q: Query>(self: Arc<Self>, peer: Principal, query: Q) -> Result<Q::Reply> {
+        self.raft.confirm().await?;
+        query.answer(&self.replica.read(), peer)
+    }
+
+    /// It needs no quorum: a deposed leader can only renew a lease that no longer counts.
+    async fn heartbeat(self: Arc<Self>, peer: Principal, Heartbeat(writer): Heartbeat) -> Result<Pulse> {
+        if !self.replica.read().has_issued(writer) {
+            self.raft.confirm().await?;
+        }
+        let ledger = self.replica.read();
+        ledger.open_writer(peer, writer)?;
+        self.liveness.lock().renew(writer, ledger.settings().lease);
+        Ok(Pulse { epoch: ledger.epoch(), map_version: ledger.map().version })
+    }
+
+    async fn supersede(
+        self: Arc<Self>,
+        peer: Principal,
+        Supersede(mut writers): Supersede,
+    ) -> Result<Position> {
+        let notice = {
+            let ledger = self.replica.read();
+            writers.retain(|&id| ledger.writer(id).is_some_and(|writer| writer.owner == peer));
+            let notice = ledger.settings().heartbeat_interval() * 2;
+            writers.iter().for_each(|&writer| self.liveness.lock().doubt(writer, notice));
+            notice
+        };
+        let deadline = Instant::now() + notice + SALVAGE_WAIT;
+        while Instant::now() < deadline {
+            ensure!(self.status.borrow().leading.is_some(), Unavailable, "the ledger's leader has changed");
+            let is_over = |ledger: &crate::Ledger| {
+                let mut unsettled = writers.iter().filter_map(|&id| ledger.writer(id));
+                unsettled.all(|writer| writer.closed.is_none() && !self.liveness.lock().is_doubted(writer.id))
+            };
+            // A heartbeat changes nothing in the replica, hence the polling.
+            if timeout(SUPERSEDE_POLL, self.replica.until(is_over)).await.is_ok() {
+                break;
+            }
+        }
+        Ok(self.replica.read().position())
+    }
+
+    async fn report(self: Arc<Self>, peer: Principal, Report(report): Report) -> Result<()> {
+        if let Principal::Node(node) = peer {
+            self.liveness.lock().hear(node, report);
+        }
+        Ok(())
+    }
+
+    async fn status(self: Arc<Self>, _: Principal, _: GetStatus) -> Result<Status> {
+        self.raft.confirm().await?;
+        let voters = self.status.borrow().voters.nodes().collect();
+        let ledger = self.replica.read();
+        let summary = Summary::of(&ledger);
+        let liveness = self.liveness.lock();
+        let latest =
+            |node: &crate::Node| Some((node.id, liveness.report(node.id, SUSPICIOUS_SILENCE * 2)?.clone()));
+        let reports = ledger.map().members().filter_map(latest).collect();
+        Ok(Status { summary, map: ledger.map().clone(), leader: self.settings.node, voters, reports })
+    }
+}

@@ -1,0 +1,144 @@
+//! What the leader does unasked: it evicts silent writers, marks nodes up and down, and moves voters.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cairn_core::{NodeId, Principal, WriterId};
+use cairn_env::Endpoint;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{LedgerService, voters};
+use crate::{Command, messages::WhoLeads};
+
+const ROUND: Duration = Duration::from_millis(50);
+/// A leader that was held up for this long may have missed heartbeats that were sent in time.
+const STALL: Duration = Duration::from_millis(500);
+/// A node that is silent for this long is called. It is down if that fails, or takes as long again.
+pub(super) const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(650);
+/// A node that answers calls but doesn't report, because it can't catch up, is down after this.
+const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+const ROUNDS_PER_SEATING: u64 = 4;
+
+/// What a chore is about. Each has at most one under way.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Writer(WriterId),
+    Node(NodeId),
+}
+
+enum Chore {
+    Evict(WriterId),
+    Examine(Endpoint, Command),
+    Record(Command),
+}
+
+impl LedgerService {
+    pub(super) async fn keep_supervising(self: Arc<Self>) {
+        let mut status = self.status.clone();
+        loop {
+            let term = status.borrow_and_update().leading;
+            *self.liveness.lock() = Default::default();
+            self.replica.set_leader(term.is_some());
+            tokio::select! {
+                biased;
+                () = status.wait_for(|status| status.leading != term).map(drop) => {}
+                () = self.supervise(), if term.is_some() => {}
+            }
+        }
+    }
+
+    async fn supervise(&self) {
+        self.env.step("ledger.elected").await;
+        let mut busy = BTreeSet::new();
+        let mut chores: FuturesUnordered<BoxFuture<Subject>> = FuturesUnordered::new();
+        for round in 0u64.. {
+            if round % ROUNDS_PER_SEATING == 0 {
+                self.seat_voters();
+            }
+            let began = Instant::now();
+            let mut pause = std::pin::pin!(sleep(ROUND));
+            loop {
+                tokio::select! {
+                    biased;
+                    () = &mut pause => break,
+                    Some(subject) = chores.next() => drop(busy.remove(&subject)),
+                }
+            }
+            // A round counts for the same however late it ends, so overload lengthens every lease.
+            self.liveness.lock().advance(ROUND);
+            if began.elapsed() > STALL {
+                self.liveness.lock().forgive();
+            }
+            for (subject, chore) in self.plan_chores() {
+                if busy.insert(subject) {
+                    chores.push(self.carry_out(chore).map(move |()| subject).boxed());
+                }
+            }
+        }
+    }
+
+    fn plan_chores(&self) -> Vec<(Subject, Chore)> {
+        let ledger = self.replica.read();
+        let mut liveness = self.liveness.lock();
+        let expired = liveness.expired(&ledger).into_iter();
+        let mut chores: Vec<_> = expired.map(|id| (Subject::Writer(id), Chore::Evict(id))).collect();
+        for node in ledger.map().members() {
+            let health = |up, full| Command::SetNodeHealth { node: node.id, up, full };
+            let chore = match liveness.report(node.id, SUSPICIOUS_SILENCE / 2) {
+                Some(report) if !node.up || report.full != node.full => {
+                    Chore::Record(health(true, report.full))
+                }
+                None if node.up && liveness.silence(node.id) > SUSPICIOUS_SILENCE => {
+                    Chore::Examine(node.endpoint(), health(false, node.full))
+                }
+                _ => continue,
+            };
+            chores.push((Subject::Node(node.id), chore));
+        }
+        chores
+    }
+
+    /// A chore that fails is planned again in the next round.
+    async fn carry_out(&self, chore: Chore) {
+        let command = match chore {
+            Chore::Record(command) => command,
+            Chore::Evict(writer) => {
+                if !self.is_in_touch().await {
+                    return;
+                }
+                tracing::info!(%writer, "evicting a silent writer");
+                Command::Close(writer)
+            }
+            Chore::Examine(endpoint, mark_down) => {
+                let answer = timeout(SUSPICIOUS_SILENCE, self.env.call(&endpoint, &WhoLeads)).await;
+                let limit = if matches!(answer, Ok(Ok(_))) { LONGEST_SILENCE } else { SUSPICIOUS_SILENCE };
+                let is_silent =
+                    || endpoint.node.is_some_and(|node| self.liveness.lock().silence(node) > limit);
+                if !(is_silent() && self.is_in_touch().await && is_silent()) {
+                    return;
+                }
+                tracing::warn!(address = %endpoint.address, "a node is down");
+                mark_down
+            }
+        };
+        let _ = self.propose(Principal::Node(self.settings.node), command).await;
+    }
+
+    /// Whether a quorum answers promptly. If not, the silence was most likely this leader's own isolation.
+    async fn is_in_touch(&self) -> bool {
+        let is_in_touch = matches!(timeout(STALL, self.raft.ping_quorum()).await, Ok(Ok(())));
+        if !is_in_touch {
+            self.liveness.lock().forgive();
+        }
+        is_in_touch
+    }
+
+    fn seat_voters(&self) {
+        let voters: BTreeSet<_> = self.status.borrow().voters.current.keys().copied().collect();
+        let is_absent = |node: &NodeId| self.liveness.lock().silence(*node) > self.settings.voter_patience;
+        let absent = voters.iter().copied().filter(is_absent).collect();
+        let seats = voters::Seats { voters, leader: Some(self.settings.node), absent };
+        let wanted = voters::choose(self.replica.read().map(), &seats);
+        self.raft.want_voters(wanted);
+    }
+}

@@ -1,0 +1,50 @@
+//! Which nodes should vote.
+
+use std::collections::BTreeSet;
+
+use cairn_core::NodeId;
+use cairn_raft::Members;
+
+use crate::{ClusterMap, Node, NodeState};
+
+/// How things stand.
+#[derive(Default)]
+pub struct Seats {
+    pub voters: BTreeSet<NodeId>,
+    pub leader: Option<NodeId>,
+    /// Nodes that have been down for too long to keep a seat that another could take.
+    pub absent: BTreeSet<NodeId>,
+}
+
+/// One voter for one or two nodes, three for three or four, and five from then on, over as many failure domains
+/// as can be. Voters keep their seats unless that gains something. The result is empty if no move is safe.
+pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
+    let is_seated = |node: &Node| seats.voters.contains(&node.id);
+    let is_eligible = |node: &&Node| node.state == NodeState::Active && (node.up || is_seated(node));
+    let mut eligible: Vec<&Node> = map.members().filter(is_eligible).collect();
+    let count = [5, 3, 1].into_iter().find(|&count| count <= eligible.len()).unwrap_or(0);
+    // A node that is down for a while mustn't make a drain shrink the voters further than it has to.
+    let active = map.members().filter(|node| node.state == NodeState::Active).count();
+    if count < seats.voters.len().min(active.saturating_sub(1) | 1) {
+        return Members::new();
+    }
+    let mut chosen: Vec<&Node> = Vec::new();
+    while chosen.len() < count {
+        let rank = |node: &Node| {
+            let crowding = chosen.iter().filter(|peer| peer.spec.domain == node.spec.domain).count();
+            (
+                seats.absent.contains(&node.id),
+                crowding,
+                !is_seated(node),
+                !node.up,
+                seats.leader != Some(node.id),
+            )
+        };
+        let best = (0..eligible.len()).min_by_key(|&at| rank(eligible[at])).expect("count are eligible");
+        chosen.push(eligible.remove(best));
+    }
+    if chosen.iter().filter(|node| node.up).count() <= count / 2 {
+        return Members::new();
+    }
+    chosen.into_iter().map(|node| (node.id, node.spec.address.clone())).collect()
+}

@@ -1,0 +1,130 @@
+//! Feeding committed entries to the machine, from this node's log or another's, and taking snapshots.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cairn_core::Result;
+use cairn_env::Task;
+use futures::FutureExt;
+use tokio::time::sleep;
+
+use super::{Machine, Raft, observing::Observer};
+use crate::{
+    log::{Content, Entry, EntryId, Index, Snapshot},
+    transfer::{Cursor, Piece},
+};
+
+/// Entries kept from before a snapshot: a few seconds' worth at peak.
+const KEPT_ENTRIES: u64 = if cfg!(test) { 4 } else { 10_000 };
+const UNREADABLE_PAUSE: Duration = Duration::from_secs(10);
+
+/// Committed steps, beginning with the next that the machine needs.
+pub(super) enum Committed {
+    Entries { first: Index, entries: Vec<Entry> },
+    Snapshot(Snapshot),
+}
+
+impl<M: Machine> Raft<M> {
+    pub(super) async fn keep_applying(self: Arc<Self>) {
+        let (mut commit, mut status) = (self.commit.subscribe(), self.status());
+        let mut observer = Observer::default();
+        let (mut bytes_since_snapshot, mut compaction) = (0, None::<Task<()>>);
+        loop {
+            let applied = *self.applied.borrow();
+            let committed = tokio::select! {
+                biased;
+                () = commit.wait_for(|&commit| commit > applied).map(drop) => self.committed_after(applied),
+                committed = self.observe(&mut observer, &mut status, applied) => committed,
+            };
+            let applying = match committed {
+                Committed::Entries { first, entries } => {
+                    bytes_since_snapshot += entries.iter().map(Entry::weight_bytes).sum::<usize>();
+                    self.apply(first, entries)
+                }
+                Committed::Snapshot(snapshot) => self.restore(snapshot).await,
+            };
+            if let Err(error) = applying {
+                tracing::error!(%error, "this node can't follow the ledger; it may need an upgrade");
+                sleep(UNREADABLE_PAUSE).await;
+            }
+            compaction.take_if(|task| task.now_or_never().is_some());
+            if bytes_since_snapshot > self.settings.log_bytes
+                && compaction.is_none()
+                && bytes_since_snapshot > self.state.lock().protocol.log().snapshot().state.len()
+            {
+                (bytes_since_snapshot, compaction) = (0, Some(self.env.spawn(self.clone().compact())));
+            }
+        }
+    }
+
+    fn committed_after(&self, applied: Index) -> Committed {
+        let state = self.state.lock();
+        let (log, commit) = (state.protocol.log(), state.protocol.commit());
+        match Piece::of(log, Cursor::at(applied + 1), commit, commit) {
+            Piece::Entries { entries, .. } => Committed::Entries { first: applied + 1, entries },
+            Piece::Page(_) => Committed::Snapshot(log.snapshot().clone()),
+        }
+    }
+
+    fn apply(self: &Arc<Self>, first: Index, entries: Vec<Entry>) -> Result<()> {
+        let through = first + entries.len() as u64 - 1;
+        let (mut ids, mut commands) = (Vec::new(), Vec::new());
+        for (index, Entry { term, content }) in (first..).zip(entries) {
+            if let Content::Command(command) = content {
+                ids.push(EntryId { term, index });
+                commands.push((index, command));
+            }
+        }
+        let outputs = self.machine.apply(&commands, through)?;
+        self.note_applied(through, ids.into_iter().zip(outputs));
+        Ok(())
+    }
+
+    async fn restore(self: &Arc<Self>, snapshot: Snapshot) -> Result<()> {
+        let raft = self.clone();
+        self.env.blocking(move || raft.machine.restore(&snapshot.state)).await?;
+        self.note_applied(snapshot.last.index, []);
+        Ok(())
+    }
+
+    fn note_applied(
+        self: &Arc<Self>,
+        through: Index,
+        outputs: impl IntoIterator<Item = (EntryId, M::Output)>,
+    ) {
+        self.applied.send_replace(through);
+        let mut proposals: BTreeMap<_, _> = self.drive(|state| {
+            std::iter::from_fn(|| state.proposals.pop_front_if(|(id, _)| id.index <= through)).collect()
+        });
+        // Another leader's entry may have taken a proposal's place. Dropping the sender then says so.
+        for (id, output) in outputs {
+            if let Some(tell) = proposals.remove(&id) {
+                let _ = tell.send(output);
+            }
+        }
+    }
+
+    async fn compact(self: Arc<Self>) {
+        if *self.applied.borrow() > *self.commit.borrow() {
+            return;
+        }
+        let raft = self.clone();
+        let saving = self.env.blocking(move || {
+            let (index, bytes) = raft.machine.save();
+            let state = raft.state.lock();
+            let log = state.protocol.log();
+            let last = log
+                .id_at(index)
+                .filter(|_| (log.snapshot().last.index + 1..=state.protocol.commit()).contains(&index))?;
+            let (ledger, voters) = (state.ledger?, log.voters_at(index).clone());
+            drop(state);
+            let snapshot = Snapshot::new(last, voters, bytes);
+            let saved = raft.storage.save_snapshot(ledger, &snapshot);
+            saved.inspect_err(|error| tracing::warn!(%error, "the ledger's log stays long")).ok()?;
+            Some(snapshot)
+        });
+        if let Some(snapshot) = saving.await {
+            self.env.step("raft.snapshot_saved").await;
+            self.drive(|state| state.protocol.compact(snapshot, KEPT_ENTRIES));
+        }
+    }
+}

@@ -1,0 +1,322 @@
+//! The shell around the protocol: calls, the disk, timers and the state machine.
+
+mod applying;
+mod observing;
+mod peers;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cairn_core::{Error, LedgerId, NodeId, Result, ensure, error};
+use cairn_env::{Disk, Endpoint, Env, Router};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, Semaphore, oneshot, watch},
+    time::{Instant, sleep},
+};
+
+use crate::{
+    log::{EntryId, Index, Term},
+    protocol::{Barrier, Protocol, TICK},
+    storage::{Loaded, Storage},
+    voters::{Members, Voters},
+};
+
+/// Further proposals wait their turn, so overload slows callers and doesn't swell the log.
+const MAX_PROPOSALS_UNDER_WAY: usize = 4096;
+/// A command must fit in one message, with room to spare.
+const MAX_COMMAND_BYTES: usize = 32 << 20;
+const DISK_RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// The state that the log's commands change.
+pub trait Machine: Send + Sync + 'static {
+    type Output: Send + 'static;
+
+    /// Applies the commands that are new up to `through`, and returns an output for each. It fails, changing
+    /// nothing, only if it can't read one.
+    fn apply(&self, commands: &[(Index, Bytes)], through: Index) -> Result<Vec<Self::Output>>;
+    /// The state, and the index that it is as of.
+    fn save(&self) -> (Index, Bytes);
+    fn restore(&self, state: &[u8]) -> Result<()>;
+}
+
+pub struct Settings {
+    pub node: NodeId,
+    /// Where the others reach this node.
+    pub address: Arc<str>,
+    /// Nodes to ask while this one knows no better.
+    pub seeds: Vec<Endpoint>,
+    /// The log is shortened once it has outgrown both this and the last snapshot.
+    pub log_bytes: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Status {
+    pub leader: Option<Endpoint>,
+    /// The term in which this node leads, once its machine has all that earlier leaders committed.
+    pub leading: Option<Term>,
+    pub voters: Arc<Voters>,
+    /// It is one of the voters, but has restarted or has a failed disk, and doesn't count yet.
+    pub is_sidelined: bool,
+}
+
+/// One node's Raft. A node that isn't a voter observes what the voters commit.
+pub struct Raft<M: Machine> {
+    env: Env,
+    settings: Settings,
+    storage: Arc<Storage>,
+    machine: M,
+    state: Mutex<State<M::Output>>,
+    room: Semaphore,
+    has_write: Notify,
+    commit: watch::Sender<Index>,
+    applied: watch::Sender<Index>,
+    status: watch::Sender<Status>,
+}
+
+struct State<O> {
+    protocol: Protocol,
+    /// Unknown on an empty disk, until a peer names it.
+    ledger: Option<LedgerId>,
+    /// What peers say of themselves, which is fresher than the log.
+    addresses: Members,
+    /// The term that `proposals` and `reads` were made in, while this node still leads in it.
+    leading: Option<Term>,
+    proposals: VecDeque<(EntryId, oneshot::Sender<O>)>,
+    reads: VecDeque<(u64, oneshot::Sender<Index>)>,
+    responses: Vec<(Barrier, oneshot::Sender<()>)>,
+    disk_failure: Option<Error>,
+    /// The leader and voters, as this node was last told while it observed.
+    hearsay: (Option<Endpoint>, Arc<Voters>),
+    /// When each observer last called.
+    observers: BTreeMap<NodeId, Instant>,
+}
+
+impl<O> State<O> {
+    fn endpoint(&self, node: NodeId) -> Option<Endpoint> {
+        let listed = || self.protocol.log().voters().address(node).or_else(|| self.hearsay.1.address(node));
+        Some(Endpoint { address: self.addresses.get(&node).or_else(listed)?.clone(), node: Some(node) })
+    }
+
+    fn is_observing(&self) -> bool {
+        !self.protocol.is_voting() || self.protocol.leader().is_none()
+    }
+}
+
+impl<M: Machine> Raft<M> {
+    /// Loads the disk and serves the peers. Its tasks run for as long as the process.
+    pub async fn start(
+        env: Env,
+        settings: Settings,
+        disk: Arc<dyn Disk>,
+        machine: M,
+        router: &mut Router,
+    ) -> Result<Arc<Self>> {
+        let Loaded { storage, ledger, saved } = env.blocking(|| Storage::load(disk)).await?;
+        ensure!(
+            saved.standing.is_witness || !saved.log.voters().is_only(settings.node),
+            Corrupt,
+            "the ledger's log is damaged, and no other node has a copy; see `cairn recover --help`"
+        );
+        let seeds = settings.seeds.iter().filter_map(|seed| Some((seed.node?, seed.address.clone())));
+        let mut addresses: Members = seeds.collect();
+        addresses.insert(settings.node, settings.address.clone());
+        let state = State {
+            protocol: Protocol::new(settings.node, saved, addresses.keys().copied(), env.random()),
+            ledger,
+            addresses,
+            leading: None,
+            proposals: VecDeque::new(),
+            reads: VecDeque::new(),
+            responses: Vec::new(),
+            disk_failure: None,
+            hearsay: Default::default(),
+            observers: BTreeMap::new(),
+        };
+        let raft = Arc::new(Self {
+            env,
+            settings,
+            storage: Arc::new(storage),
+            machine,
+            state: Mutex::new(state),
+            room: Semaphore::new(MAX_PROPOSALS_UNDER_WAY),
+            has_write: Notify::new(),
+            commit: watch::Sender::default(),
+            applied: watch::Sender::default(),
+            status: watch::Sender::default(),
+        });
+        router.on(&raft, Self::serve_peer);
+        router.on(&raft, Self::serve_read_index);
+        router.on(&raft, Self::serve_observer);
+        raft.env.spawn(raft.clone().keep_time()).detach();
+        raft.env.spawn(raft.clone().keep_saving()).detach();
+        raft.env.spawn(raft.clone().keep_applying()).detach();
+        Ok(raft)
+    }
+
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.status.subscribe()
+    }
+
+    /// Commits and applies a command. After `Unavailable` it may or may not commit later.
+    pub async fn propose(self: &Arc<Self>, command: Bytes) -> Result<M::Output> {
+        ensure!(command.len() <= MAX_COMMAND_BYTES, Invalid, "the command is too large; split it");
+        let _room = self.room.acquire().await;
+        let (tell, output) = oneshot::channel();
+        self.drive(|state| {
+            if let Some(index) = state.protocol.propose(command) {
+                state.proposals.push_back((EntryId { term: state.protocol.term(), index }, tell));
+            }
+        });
+        output.await.map_err(|_| self.not_leading())
+    }
+
+    /// On the leader: waits until the machine has all that was committed before this call.
+    pub async fn confirm(self: &Arc<Self>) -> Result<()> {
+        self.reach(self.read_index().await?).await;
+        Ok(())
+    }
+
+    /// On the leader: waits until a quorum has answered it. No disk is involved.
+    pub async fn ping_quorum(self: &Arc<Self>) -> Result<()> {
+        self.read_index().await.map(drop)
+    }
+
+    /// On the leader: moves to these voters once the new ones have caught up; with none, stays as it is.
+    /// Another leader forgets the wish.
+    pub fn want_voters(self: &Arc<Self>, wanted: Members) {
+        self.drive(|state| {
+            for (&node, address) in &wanted {
+                state.addresses.entry(node).or_insert_with(|| address.clone());
+            }
+            state.protocol.want_voters(wanted);
+        });
+    }
+
+    /// Why this node can't save its log, for as long as it can't.
+    pub fn disk_failure(&self) -> Option<Error> {
+        self.state.lock().disk_failure.clone()
+    }
+
+    async fn read_index(self: &Arc<Self>) -> Result<Index> {
+        let (tell, index) = oneshot::channel();
+        self.drive(|state| state.reads.extend(state.protocol.begin_read().map(|round| (round, tell))));
+        index.await.map_err(|_| self.not_leading())
+    }
+
+    async fn reach(&self, index: Index) {
+        self.applied.subscribe().wait_for(|&applied| applied >= index).await.expect("we hold the sender");
+    }
+
+    fn not_leading(&self) -> Error {
+        error!(Unavailable, "node {} doesn't lead the ledger now", self.settings.node)
+    }
+
+    /// Changes the state, and then does whatever the change calls for.
+    fn drive<T>(self: &Arc<Self>, change: impl FnOnce(&mut State<M::Output>) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        self.release_waiters(&mut state);
+        self.publish(&state);
+        if state.protocol.has_write() {
+            self.has_write.notify_one();
+        }
+        let calls = state.protocol.poll_calls().into_iter();
+        let calls: Vec<_> = calls.map(|call| (state.endpoint(call.receipt.to), call)).collect();
+        let ledger = state.ledger;
+        drop(state);
+        for (to, call) in calls {
+            self.env.spawn(self.clone().call_peer(ledger, to, call)).detach();
+        }
+        result
+    }
+
+    fn release_waiters(&self, state: &mut State<M::Output>) {
+        let State { protocol, leading, proposals, reads, responses, disk_failure, .. } = state;
+        let term = (protocol.leader() == Some(self.settings.node)).then(|| protocol.term());
+        if std::mem::replace(leading, term) != term {
+            proposals.retain(|(id, _)| id.index <= protocol.commit() && protocol.log().holds(*id));
+            reads.clear();
+        }
+        let confirmed = if reads.is_empty() { 0 } else { protocol.confirmed_read_round() };
+        while let Some((_, tell)) = reads.pop_front_if(|(round, _)| *round <= confirmed) {
+            let _ = tell.send(protocol.commit());
+        }
+        for (_, tell) in responses.extract_if(.., |(barrier, _)| protocol.is_saved(*barrier)) {
+            let _ = tell.send(());
+        }
+        if disk_failure.is_some() {
+            responses.clear();
+        }
+    }
+
+    fn publish(&self, state: &State<M::Output>) {
+        let (protocol, me) = (&state.protocol, self.settings.node);
+        self.commit.send_if_modified(|commit| std::mem::replace(commit, protocol.commit()) != *commit);
+        let applied = *self.applied.borrow();
+        let voters = if applied > protocol.commit() { &state.hearsay.1 } else { protocol.log().voters() };
+        let told_leader = || state.hearsay.0.clone().filter(|leader| leader.node != Some(me));
+        let status = Status {
+            leader: protocol.leader().map_or_else(told_leader, |leader| state.endpoint(leader)),
+            leading: state.leading.filter(|_| protocol.established_at().is_some_and(|at| at <= applied)),
+            voters: voters.clone(),
+            is_sidelined: voters.contains(me) && (!protocol.is_voting() || state.disk_failure.is_some()),
+        };
+        self.status.send_if_modified(|published| {
+            if published.leading.is_none() && status.leading.is_some() {
+                tracing::info!(term = protocol.term(), "this node leads the ledger");
+            }
+            std::mem::replace(published, status) != *published
+        });
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            self.drive(|state| {
+                // It was dismissed while it was away, and would stand for election for ever.
+                let is_dismissed = state.protocol.is_voting()
+                    && !self.status.borrow().voters.contains(self.settings.node)
+                    && state.protocol.leader().is_none();
+                if state.disk_failure.is_none() && !is_dismissed {
+                    state.protocol.tick();
+                }
+            });
+            sleep(TICK).await;
+        }
+    }
+
+    async fn keep_saving(self: Arc<Self>) {
+        loop {
+            let next = {
+                let mut state = self.state.lock();
+                state.ledger.and_then(|ledger| Some((ledger, state.protocol.poll_write()?)))
+            };
+            let Some((ledger, write)) = next else {
+                self.has_write.notified().await;
+                continue;
+            };
+            let storage = self.storage.clone();
+            let failure = self.env.blocking(move || storage.write(ledger, &write)).await.err();
+            if failure.is_none() {
+                self.env.step("raft.saved").await;
+            }
+            self.drive(|state| {
+                match &failure {
+                    None => state.protocol.handle_written(),
+                    Some(_) => state.protocol.handle_write_failure(),
+                }
+                if let (Some(error), None) = (&failure, &state.disk_failure) {
+                    tracing::error!(%error, "this node can't vote until its disk works again");
+                }
+                state.disk_failure.clone_from(&failure);
+            });
+            if failure.is_some() {
+                sleep(DISK_RETRY_PAUSE).await;
+            }
+        }
+    }
+}

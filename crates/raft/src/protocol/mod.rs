@@ -1,0 +1,221 @@
+//! One node's part in consensus, without I/O.
+//!
+//! Feed a [`Protocol`] through `tick`, `propose` and the `handle_*` methods. After each, drain
+//! [`Protocol::poll_calls`] and [`Protocol::poll_write`], and apply entries up to [`Protocol::commit`]. Report
+//! the end of every call and write exactly once.
+
+mod election;
+mod follower;
+mod leader;
+mod recovery;
+mod saving;
+
+use cairn_core::NodeId;
+pub use saving::{Barrier, Record, Saved, Standing, Write};
+
+use self::{election::Election, leader::Leader, recovery::Recovery, saving::Saving};
+use crate::{
+    log::{Index, Log, Snapshot, Term},
+    message::{Message, Request, Response, Ticket},
+    transfer::Assembly,
+};
+
+pub const TICK: std::time::Duration = std::time::Duration::from_millis(50);
+
+enum Role {
+    /// Has restarted, and neither votes nor counts.
+    Restarted(Recovery),
+    Follower {
+        leader: Option<NodeId>,
+    },
+    Candidate(Election),
+    Leader(Leader),
+}
+
+/// A request to send.
+pub struct Call {
+    pub receipt: Receipt,
+    pub message: Message<Request>,
+}
+
+/// Says which call a response belongs to.
+#[derive(Clone, Copy, Debug)]
+pub struct Receipt {
+    pub to: NodeId,
+    term: Term,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Purpose {
+    Ballot { round: u64 },
+    Append,
+    Beat { read_round: u64 },
+    Probe,
+    Survey,
+    Fetch,
+}
+
+pub struct Protocol {
+    me: NodeId,
+    standing: Standing,
+    log: Log,
+    commit: Index,
+    role: Role,
+    saving: Saving,
+    assembly: Assembly,
+    ticket: Ticket,
+    /// Since the leader was last heard. Time counts in ticks, so a node that was itself stalled blames nobody.
+    silent_ticks: u32,
+    /// Until this node stands for election.
+    patience_ticks: u32,
+    calls: Vec<Call>,
+    random: u64,
+}
+
+impl Protocol {
+    /// `contacts` are nodes to ask in case the saved list of voters is out of date.
+    pub fn new(me: NodeId, saved: Saved, contacts: impl IntoIterator<Item = NodeId>, seed: u64) -> Self {
+        let Saved { standing, log, commit } = saved;
+        Self {
+            me,
+            standing,
+            commit,
+            role: Role::Restarted(Recovery::new(contacts)),
+            saving: Saving::new(standing.is_witness),
+            log,
+            assembly: Assembly::default(),
+            ticket: seed,
+            silent_ticks: 0,
+            patience_ticks: 0,
+            calls: Vec::new(),
+            random: seed,
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.standing.term
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn commit(&self) -> Index {
+        self.commit
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        match self.role {
+            Role::Leader(_) => Some(self.me),
+            Role::Follower { leader } => leader,
+            Role::Restarted(_) | Role::Candidate(_) => None,
+        }
+    }
+
+    pub fn is_voting(&self) -> bool {
+        !matches!(self.role, Role::Restarted(_)) && self.log.voters().contains(self.me)
+    }
+
+    /// Call it every [`TICK`]. Skip the ticks that a stall made late.
+    pub fn tick(&mut self) {
+        // No election can end sooner than the disk allows, so a slow disk stops the clock.
+        let is_term_saved = self.saving.is_standing_saved();
+        match self.role {
+            Role::Restarted(_) => self.tick_recovery(),
+            Role::Leader(_) => self.tick_leader(),
+            Role::Follower { .. } | Role::Candidate(_) if is_term_saved => self.tick_election(),
+            Role::Follower { .. } | Role::Candidate(_) => {}
+        }
+    }
+
+    /// The response may be sent only once the barrier [is saved](Protocol::is_saved).
+    pub fn handle_request(
+        &mut self,
+        from: NodeId,
+        request: Message<Request>,
+    ) -> (Message<Response>, Barrier) {
+        self.learn_term(request.term);
+        let is_beat = matches!(request.body, Request::Beat { .. } | Request::Probe);
+        let body = match request.body {
+            Request::Survey => self.handle_survey(),
+            Request::Fetch(cursor) => self.handle_fetch(cursor),
+            _ if matches!(self.role, Role::Restarted(_)) => self.handle_summons(from),
+            _ if request.term < self.term() => Response::Refused,
+            Request::PreVote { last } => self.handle_pre_vote(last),
+            Request::Vote { last, ticket } => self.handle_vote(from, last, ticket),
+            Request::Append(piece) => self.handle_append(from, piece),
+            Request::Beat { commit } => self.handle_beat(from, commit),
+            Request::Probe if self.leader() == Some(self.me) => Response::Yes,
+            Request::Probe => Response::Refused,
+        };
+        let barrier = if is_beat { self.saving.standing_barrier() } else { self.saving.full_barrier() };
+        (Message { term: self.term(), body }, barrier)
+    }
+
+    /// `None` stands for a call that failed.
+    pub fn handle_response(&mut self, receipt: Receipt, response: Option<Message<Response>>) {
+        let (term, body) = response.map_or((0, None), |response| (response.term, Some(response.body)));
+        self.learn_term(term);
+        let from = receipt.to;
+        match receipt.purpose {
+            Purpose::Survey => self.handle_surveyed(from, term, body),
+            Purpose::Fetch => self.handle_fetched(body),
+            _ if receipt.term != self.term() => {}
+            Purpose::Ballot { round } => self.handle_ballot(from, round, body),
+            Purpose::Append => self.handle_appended(from, body),
+            Purpose::Beat { read_round } => self.handle_beaten(from, read_round, body),
+            Purpose::Probe => self.handle_probed(body),
+        }
+    }
+
+    pub fn poll_calls(&mut self) -> Vec<Call> {
+        // Nobody may hear of a term or a candidacy that a power cut could undo.
+        if !self.saving.is_standing_saved() {
+            return Vec::new();
+        }
+        self.replicate();
+        std::mem::take(&mut self.calls)
+    }
+
+    /// Shortens the log. The snapshot must be of committed entries, and already on the disk.
+    pub fn compact(&mut self, snapshot: Snapshot, keep: u64) {
+        if snapshot.last.index > self.log.snapshot().last.index && self.log.holds(snapshot.last) {
+            self.log.compact(snapshot, keep);
+            self.saving.start_afresh();
+        }
+    }
+
+    fn learn_term(&mut self, term: Term) {
+        if term <= self.term() {
+            return;
+        }
+        self.enter_term(term, None);
+        match self.role {
+            Role::Restarted(_) => {}
+            // Most likely a voter has restarted, and ended the term. If another leads by now, this is refused.
+            Role::Leader(_) => self.stand(),
+            Role::Follower { .. } | Role::Candidate(_) => self.follow(None),
+        }
+    }
+
+    fn enter_term(&mut self, term: Term, vote: Option<NodeId>) {
+        self.set_standing(Standing { term, vote, ..self.standing });
+    }
+
+    fn set_standing(&mut self, standing: Standing) {
+        self.standing = standing;
+        self.saving.standing_changed();
+    }
+
+    fn call(&mut self, to: NodeId, purpose: Purpose, body: Request) {
+        let term = self.term();
+        self.calls.push(Call { receipt: Receipt { to, term, purpose }, message: Message { term, body } });
+    }
+
+    fn draw(&mut self, range: std::ops::Range<u32>) -> u32 {
+        // Knuth's 64-bit linear congruential generator. Only its high bits are good.
+        self.random = self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        range.start + (self.random >> 33) as u32 % (range.end - range.start)
+    }
+}

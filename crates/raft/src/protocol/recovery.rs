@@ -1,0 +1,176 @@
+//! Rule 20: what a voter does after every restart, since it can't tell whether its disk is old.
+//!
+//! It may have forgotten votes and acknowledgements, and others may still be counting them. Every quorum
+//! that they could complete holds one of its witnesses (see `Voters::is_witnessed`), so it goes through these:
+//!
+//! 1. **Survey.** A witness shows its term and lets its ticket lapse. A candidate asks for votes only with
+//!    tickets that it got beforehand, so the witness has either shown that candidate's term, or will never
+//!    vote for it. No forgotten vote or acknowledgement can count in a term above the highest shown.
+//! 2. **Fence.** The voter moves one term higher, and has witnesses do so too. They now refuse every leader
+//!    that knows its forgotten acknowledgements, so their logs hold all that such a leader can ever commit.
+//! 3. **Catch up** with the best of those logs. It needs no leader, so that a whole cluster can restart.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use cairn_core::NodeId;
+
+use super::{Protocol, Purpose, Role, Standing};
+use crate::{
+    log::{EntryId, Term},
+    message::{Report, Request, Response},
+    transfer::{Cursor, Piece},
+    voters::Voters,
+};
+
+/// A disk that says "you are the only voter" may date from before the cluster grew. Waiting a few beats gives
+/// the real leader time to call.
+const SOLE_VOTER_TICKS: u32 = 5;
+
+pub(super) struct Recovery {
+    contacts: BTreeSet<NodeId>,
+    /// Another node treats this one as a voter, or as a future one.
+    is_summoned: bool,
+    age_ticks: u32,
+    asking: BTreeSet<NodeId>,
+    /// The term that the survey led to.
+    pub fence: Option<Term>,
+    reports: BTreeMap<NodeId, Report>,
+    /// Whom this node is catching up with, and how far it must get.
+    donor: Option<(NodeId, EntryId)>,
+}
+
+impl Recovery {
+    pub fn new(contacts: impl IntoIterator<Item = NodeId>) -> Self {
+        Self {
+            contacts: contacts.into_iter().collect(),
+            is_summoned: false,
+            age_ticks: 0,
+            asking: BTreeSet::new(),
+            fence: None,
+            reports: BTreeMap::new(),
+            donor: None,
+        }
+    }
+
+    /// Whose log is the best, its end and its voters. `own` wins a tie.
+    fn best(&self, own: (NodeId, EntryId, &Arc<Voters>)) -> (NodeId, EntryId, Arc<Voters>) {
+        let shown = self.reports.iter().map(|(&node, report)| (node, report.last, &report.voters));
+        let (node, last, voters) = shown.chain([own]).max_by_key(|(_, last, _)| *last).unwrap_or(own);
+        (node, last, voters.clone())
+    }
+}
+
+impl Protocol {
+    pub(super) fn handle_survey(&mut self) -> Response {
+        self.ticket = self.ticket.wrapping_add(1);
+        let (is_witness, voters) = (self.standing.is_witness, self.log.voters().clone());
+        Response::Surveyed(Report { is_witness, last: self.log.last(), voters })
+    }
+
+    pub(super) fn handle_fetch(&self, cursor: Cursor) -> Response {
+        let last = self.log.last();
+        Response::Fetched { last, piece: Piece::of(&self.log, cursor, last.index, self.commit) }
+    }
+
+    pub(super) fn handle_summons(&mut self, from: NodeId) -> Response {
+        if let Role::Restarted(recovery) = &mut self.role {
+            recovery.is_summoned = true;
+            if recovery.contacts.insert(from) {
+                self.survey(true);
+            }
+        }
+        Response::Refused
+    }
+
+    pub(super) fn tick_recovery(&mut self) {
+        if let Role::Restarted(recovery) = &mut self.role {
+            recovery.age_ticks = recovery.age_ticks.saturating_add(1);
+            self.survey(true);
+        }
+    }
+
+    pub(super) fn handle_surveyed(&mut self, from: NodeId, term: Term, response: Option<Response>) {
+        let Role::Restarted(recovery) = &mut self.role else { return };
+        recovery.asking.remove(&from);
+        if let Some(Response::Surveyed(report)) = response {
+            let is_fenced = recovery.fence.is_none_or(|fence| term >= fence);
+            if is_fenced {
+                recovery.reports.insert(from, report);
+            }
+            self.survey(!is_fenced);
+        }
+    }
+
+    /// Takes the next step if there are witnesses enough. Otherwise, if it `may_ask`, looks for more.
+    fn survey(&mut self, may_ask: bool) {
+        let (me, next_term) = (self.me, self.term() + 1);
+        let Role::Restarted(recovery) = &mut self.role else { return };
+        let (best, last, voters) = recovery.best((me, self.log.last(), self.log.voters()));
+        let is_needed = recovery.is_summoned
+            || voters.contains(me)
+            || self.log.voters_at(self.commit).contains(me) && best == me;
+        if recovery.donor.is_some() || !is_needed {
+            return;
+        }
+        let is_witness = |node| recovery.reports.get(&node).is_some_and(|report| report.is_witness);
+        let has_asked_around = recovery.age_ticks >= SOLE_VOTER_TICKS && recovery.asking.is_empty();
+        let may_trust_itself = self.standing.is_witness && (has_asked_around || recovery.fence.is_some());
+        if !voters.is_witnessed(me, is_witness) || voters.is_only(me) && !may_trust_itself {
+            // The contacts of an only voter are asked once, since it mustn't wait for them for ever.
+            let contacts = recovery.contacts.iter().filter(|_| {
+                !voters.is_only(me)
+                    || recovery.age_ticks <= 1
+                    || recovery.is_summoned && recovery.reports.is_empty()
+            });
+            let candidates = voters.nodes().chain(contacts.copied());
+            let unasked: BTreeSet<_> = candidates
+                .filter(|&node| {
+                    may_ask && node != me && !is_witness(node) && !recovery.asking.contains(&node)
+                })
+                .collect();
+            recovery.asking.extend(&unasked);
+            for node in unasked {
+                self.call(node, Purpose::Survey, Request::Survey);
+            }
+        } else if recovery.fence.is_none() {
+            recovery.fence = Some(next_term);
+            recovery.contacts.extend(voters.nodes());
+            recovery.reports.clear();
+            self.enter_term(next_term, None);
+            self.survey(true);
+        } else {
+            recovery.donor = Some((best, last));
+            self.catch_up(Cursor::at(self.commit + 1));
+        }
+    }
+
+    fn catch_up(&mut self, cursor: Cursor) {
+        let Role::Restarted(Recovery { donor: Some((donor, target)), .. }) = self.role else { return };
+        if self.log.last() < target {
+            return self.call(donor, Purpose::Fetch, Request::Fetch(cursor));
+        }
+        self.set_standing(Standing { is_witness: true, ..self.standing });
+        self.lose_leader();
+    }
+
+    pub(super) fn handle_fetched(&mut self, response: Option<Response>) {
+        let Role::Restarted(Recovery { donor: Some((_, target)), .. }) = self.role else { return };
+        if let Some(Response::Fetched { last, piece }) = response
+            && last >= target
+        {
+            match self.absorb(piece) {
+                Response::Matched(index) => return self.catch_up(Cursor::at(index + 1)),
+                Response::Resume(cursor) => return self.catch_up(cursor),
+                _ => {}
+            }
+        }
+        // The donor has died, or its log has changed. Any other witnesses at the fence will do as well.
+        if let Role::Restarted(recovery) = &mut self.role {
+            recovery.donor = None;
+            recovery.reports.clear();
+        }
+    }
+}
