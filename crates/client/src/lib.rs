@@ -1,7 +1,9 @@
 //! What a backup or restore says to the cluster. It knows chunks and snapshots, and nothing of files.
 
 mod cluster;
+mod reader;
 mod session;
 
 pub use cluster::Cluster;
+pub use reader::{ChunkReader, Open};
 pub use session::{Offer, Options, Origin, Reread, Session, Totals};

@@ -23,6 +23,16 @@ impl Query for GetMap {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+pub struct GetPosition;
+leader_rpc!(GetPosition, "ledger.position", Members, Position);
+
+impl Query for GetPosition {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Position> {
+        Ok(ledger.position())
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ListHosts;
 leader_rpc!(ListHosts, "ledger.hosts", Trusted, Vec<Host>);
 
