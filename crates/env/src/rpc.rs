@@ -99,6 +99,11 @@ pub struct Router {
 }
 
 impl Router {
+    /// The method of that name, if it is served here.
+    pub fn method(&self, name: &str) -> Option<&'static str> {
+        self.routes.get_key_value(name).map(|(&method, _)| method)
+    }
+
     /// Serves `R` with a method of `service`: `router.on(&store, Store::list)`.
     pub fn on<S, R, F>(
         &mut self,

@@ -123,6 +123,8 @@ pub enum Command {
         loss: Epoch,
         damaged: Vec<SnapshotId>,
     },
+    /// Gives a node its id, which its certificate needs. It becomes a member with `AddNode`, once it runs.
+    InviteNode(NodeSpec),
 }
 
 impl Command {

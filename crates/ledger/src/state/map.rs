@@ -35,6 +35,8 @@ pub enum NodeState {
     Active,
     Draining,
     Removed,
+    /// It has an id for its certificate, but has never started.
+    Invited,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,9 +103,9 @@ impl ClusterMap {
         self.groups.get(id.0 as usize)
     }
 
-    /// The nodes that haven't been removed.
+    /// The nodes that have joined and haven't been removed.
     pub fn members(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(|node| node.state != NodeState::Removed)
+        self.nodes.iter().filter(|node| matches!(node.state, NodeState::Active | NodeState::Draining))
     }
 
     /// The nodes that serve a range of the index, in the order to ask them.
@@ -152,18 +154,30 @@ impl ClusterMap {
         self.version += 1;
     }
 
-    pub(super) fn add_node(&mut self, spec: NodeSpec, at: Position) -> Result<NodeId> {
+    /// The member or invited node of that name.
+    pub fn named(&self, name: &str) -> Option<&Node> {
+        self.nodes.iter().find(|node| node.spec.name == name && node.state != NodeState::Removed)
+    }
+
+    pub(super) fn invite_node(&mut self, spec: NodeSpec) -> Result<NodeId> {
         check_name(&spec.name)?;
         check_name(&spec.domain)?;
-        let known = self.members().find(|node| node.spec.name == spec.name).map(|node| node.id);
-        let id = known.unwrap_or(NodeId(self.nodes.len() as u32 + 1));
-        match known {
-            Some(id) => self.node_mut(id)?.spec = spec,
-            None => {
-                self.nodes.push(Node { id, spec, state: NodeState::Active, up: true, full: false });
-                self.version += 1;
-                self.widen(at);
-            }
+        if let Some(node) = self.named(&spec.name) {
+            return Ok(node.id);
+        }
+        let id = NodeId(self.nodes.len() as u32 + 1);
+        self.nodes.push(Node { id, spec, state: NodeState::Invited, up: false, full: false });
+        self.version += 1;
+        Ok(id)
+    }
+
+    pub(super) fn add_node(&mut self, spec: NodeSpec, at: Position) -> Result<NodeId> {
+        let id = self.invite_node(spec.clone())?;
+        let node = self.node_mut(id)?;
+        node.spec = spec;
+        if node.state == NodeState::Invited {
+            (node.state, node.up) = (NodeState::Active, true);
+            self.widen(at);
         }
         Ok(id)
     }

@@ -71,6 +71,7 @@ impl Ledger {
             Command::Init { id, settings, nodes } => self.map.init(id, settings, nodes, position)?,
             Command::SetPolicy(policy) => self.map.change_settings(|settings| settings.policy = policy),
             Command::AddNode(node) => return self.map.add_node(node, position).map(Outcome::Node),
+            Command::InviteNode(node) => return self.map.invite_node(node).map(Outcome::Node),
             Command::SetNodeHealth { node, up, full } => self.map.set_health(node, up, full, position)?,
             Command::Drain(node) => self.drain(node)?,
             Command::Evacuate(node) => self.map.evacuate(node, position)?,

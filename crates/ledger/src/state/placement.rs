@@ -126,6 +126,11 @@ impl Ledger {
     pub(super) fn drain(&mut self, id: NodeId) -> Result<()> {
         let mut map = self.map.clone();
         let node = map.node_mut(id)?;
+        if node.state == NodeState::Invited {
+            node.state = NodeState::Removed;
+            self.map = map;
+            return Ok(());
+        }
         if node.state == NodeState::Active {
             node.state = NodeState::Draining;
         }
