@@ -3,9 +3,7 @@
 use std::{env, path::PathBuf, sync::OnceLock};
 
 use cairn_core::{Result, error};
-use cairn_env::{Env, OsRuntime};
 use cairn_ledger::LedgerClient;
-use cairn_net::TcpNetwork;
 use serde::Serialize;
 
 use crate::{credential::Credential, output};
@@ -69,12 +67,12 @@ impl Context {
     }
 
     /// A fresh network that calls as the credential's owner.
-    pub fn env(&self) -> Result<Env> {
-        Ok(Env::new(OsRuntime::current(), TcpNetwork::new(self.credential()?.identity())?))
+    pub fn env(&self) -> Result<cairn_env::Env> {
+        self.credential()?.env()
     }
 
     /// For commands that need only the ledger.
     pub fn ledger(&self) -> Result<LedgerClient> {
-        Ok(LedgerClient::new(self.env()?, self.credential()?.seeds()))
+        self.credential()?.ledger()
     }
 }

@@ -3,10 +3,10 @@
 use std::path::Path;
 
 use cairn_core::{Context, Principal, Result, ensure, error};
-use cairn_env::Endpoint;
+use cairn_env::{Endpoint, Env, OsRuntime};
 use cairn_format::keys::{HostKeys, Key};
-use cairn_ledger::Hosts;
-use cairn_net::{Authority, Identity};
+use cairn_ledger::{Hosts, LedgerClient};
+use cairn_net::{Authority, Identity, TcpNetwork};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -25,7 +25,7 @@ pub struct Credential {
     /// The host that this credential backs up as.
     name: String,
     /// Any one of these leads to the rest of the cluster.
-    pub nodes: Vec<Address>,
+    nodes: Vec<Address>,
     /// Covers the name, the keys and the certificate. A backup under a mistyped key would succeed, and then
     /// nobody could restore it.
     checksum: String,
@@ -52,8 +52,7 @@ pub struct Admin {
 impl Credential {
     /// The admin's credential for a new cluster.
     pub fn generate(nodes: Vec<Address>) -> Self {
-        let mut secret = [0; 32];
-        getrandom::fill(&mut secret).expect("the system has a source of randomness");
+        let secret = random_secret();
         let identity = authority_of(&Key(secret)).issue(Principal::Admin);
         Self::new(Hosts::ADMIN, nodes, Keys::Admin(Secret(secret)), identity)
     }
@@ -72,7 +71,7 @@ impl Credential {
     }
 
     fn check(&self) -> Result<()> {
-        ensure!(!self.nodes.is_empty(), Invalid, "`nodes` is empty; list the address of at least one node");
+        settings_file::check_seeds(&self.nodes)?;
         ensure!(
             self.checksum == self.right_checksum(),
             Invalid,
@@ -103,8 +102,13 @@ impl Credential {
         &self.name
     }
 
-    pub fn identity(&self) -> &Identity {
-        &self.identity
+    /// A fresh network that calls as this credential's owner.
+    pub fn env(&self) -> Result<Env> {
+        Ok(Env::new(OsRuntime::current(), TcpNetwork::new(&self.identity)?))
+    }
+
+    pub fn ledger(&self) -> Result<LedgerClient> {
+        Ok(LedgerClient::new(self.env()?, self.seeds()))
     }
 
     pub fn seeds(&self) -> Vec<Endpoint> {
@@ -144,6 +148,12 @@ impl Admin {
         let keys = Keys::Host { fleet: Secret(fleet.0), own: Secret(host.0) };
         Credential::new(name, nodes, keys, self.authority.issue(principal))
     }
+}
+
+pub fn random_secret() -> [u8; 32] {
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret).expect("the system has a source of randomness");
+    secret
 }
 
 fn authority_of(admin_key: &Key) -> Authority {

@@ -4,7 +4,9 @@
 mod commands;
 mod context;
 mod credential;
+mod fleet;
 mod logging;
+mod node;
 mod output;
 mod settings_file;
 mod units;
@@ -12,7 +14,7 @@ mod units;
 use std::{num::NonZero, process::ExitCode};
 
 use cairn_core::{Context as _, Result};
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{commands::Command, context::Context};
@@ -51,6 +53,11 @@ fn main() -> ExitCode {
         Exit::Failed
     });
     ExitCode::from(exit as u8)
+}
+
+/// For options that are wrong only together. It exits as clap does.
+fn wrong_usage(message: &str) -> ! {
+    Cli::command().error(clap::error::ErrorKind::ValueValidation, message).exit()
 }
 
 fn run(cli: Cli) -> Result<Exit> {

@@ -11,6 +11,7 @@ use std::{
 
 use cairn_core::{Context, Error, Result, ensure, error};
 use cairn_env::Endpoint;
+use cairn_ledger::ClusterMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::output;
@@ -121,4 +122,17 @@ impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.0)
     }
+}
+
+/// How many nodes a file names. One that still exists is enough to find the rest.
+pub const SEEDS: usize = 12;
+
+/// The oldest nodes come first: they are the likeliest to lead, which saves a host a connection.
+pub fn seeds(map: &ClusterMap) -> Vec<Address> {
+    map.members().take(SEEDS).map(|node| Address(node.spec.address.clone())).collect()
+}
+
+pub fn check_seeds(seeds: &[Address]) -> Result<()> {
+    ensure!(!seeds.is_empty(), Invalid, "`nodes` is empty; list the address of at least one node");
+    Ok(())
 }

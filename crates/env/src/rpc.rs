@@ -71,6 +71,10 @@ pub struct Payload {
 impl Payload {
     /// The most that the two parts may hold together. Larger things travel in pages.
     pub const MAX_BYTES: usize = 64 << 20;
+
+    pub fn size(&self) -> usize {
+        self.head.len() + self.bulk.len()
+    }
 }
 
 pub trait Network: Send + Sync {

@@ -81,10 +81,6 @@ impl Header {
     }
 }
 
-pub(crate) fn size(payload: &Payload) -> usize {
-    payload.head.len() + payload.bulk.len()
-}
-
 pub(crate) fn malformed(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("it sent {what}"))
 }

@@ -17,7 +17,7 @@ use crate::{
     Identity,
     budget::Lane,
     connection::{Connection, Ending, Request},
-    frame, tls,
+    tls,
 };
 
 /// A silent peer is probed until nobody has asked for it for this long.
@@ -62,7 +62,7 @@ impl TcpNetwork {
     }
 
     fn choose(&self, to: &Endpoint, method: &str, request: &Payload) -> Result<(Arc<Connection>, Lane)> {
-        let bytes = frame::size(request);
+        let bytes = request.size();
         ensure!(bytes <= Payload::MAX_BYTES, Invalid, "a {method} request of {bytes} bytes is too large");
         let mut state = self.state.lock();
         if let Some(last_asked) = state.silent.get_mut(&to.address) {

@@ -47,13 +47,11 @@ impl Outbox {
         let failure =
             |error| (Kind::Failure, Payload { head: envelope::encode(&error).into(), bulk: "".into() });
         let (kind, payload) = match reply {
-            Ok(payload) if frame::size(&payload) <= Payload::MAX_BYTES => (Kind::Reply, payload),
-            Ok(payload) => {
-                failure(error!(Invalid, "a reply of {} bytes is too large", frame::size(&payload)))
-            }
+            Ok(payload) if payload.size() <= Payload::MAX_BYTES => (Kind::Reply, payload),
+            Ok(payload) => failure(error!(Invalid, "a reply of {} bytes is too large", payload.size())),
             Err(error) => failure(error),
         };
-        self.unsent_bytes.send_modify(|bytes| *bytes += frame::size(&payload));
+        self.unsent_bytes.send_modify(|bytes| *bytes += payload.size());
         let _ = self.frames.send(Outgoing { kind, call, payload, _reservation: Some(reservation) });
     }
 }
@@ -144,7 +142,7 @@ impl Serving {
                 self.running.lock().remove(&outgoing.call);
             }
             self.owes_answer.store(false, Relaxed);
-            let sent_bytes = frame::size(&outgoing.payload);
+            let sent_bytes = outgoing.payload.size();
             writer.write(outgoing.kind, outgoing.call, "", outgoing.payload).await?;
             self.outbox.unsent_bytes.send_if_modified(|bytes| {
                 *bytes -= sent_bytes;

@@ -7,20 +7,10 @@ use std::{
 };
 
 use cairn_core::{Context as _, Principal, Result, check_name, ensure, error};
-use cairn_ledger::{ClusterMap, Command, Host, Outcome, queries::ListHosts};
+use cairn_ledger::{Command, Host, Outcome, queries::ListHosts};
 use serde_json::json;
 
-use crate::{
-    Exit,
-    context::Context,
-    credential::Credential,
-    output,
-    settings_file::{self, Address},
-    units,
-};
-
-/// How many nodes a host's credential names. One that still exists is enough to find the rest.
-const SEEDS: usize = 12;
+use crate::{Exit, context::Context, credential::Credential, output, settings_file, units};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -99,7 +89,7 @@ async fn enrol(context: &Context, hosts: Vec<(String, PathBuf)>) -> Result<()> {
     };
     let map = ledger.map().await?;
     for ((name, file), (id, credential)) in hosts.iter().zip(enrolled) {
-        let credential = admin.enrol(name, Principal::Host { id, credential }, seeds(&map));
+        let credential = admin.enrol(name, Principal::Host { id, credential }, settings_file::seeds(&map));
         settings_file::write_private(file, &credential.render())?;
     }
     let written = hosts.iter().map(|(name, file)| json!({ "name": name, "file": file.to_string_lossy() }));
@@ -107,11 +97,6 @@ async fn enrol(context: &Context, hosts: Vec<(String, PathBuf)>) -> Result<()> {
         [(name, file)] => format!("wrote the credential of {name} to {}", output::path(file)),
         _ => format!("wrote the credentials of {} hosts", hosts.len()),
     })
-}
-
-/// The oldest nodes come first: they are the likeliest to lead, which saves a host a connection.
-fn seeds(map: &ClusterMap) -> Vec<Address> {
-    map.members().take(SEEDS).map(|node| Address(node.spec.address.clone())).collect()
 }
 
 fn list(context: &Context, hosts: &[Host]) -> Result<()> {

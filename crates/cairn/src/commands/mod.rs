@@ -1,7 +1,11 @@
 //! One file for each subcommand, with its `Args` and its `run`.
 
 mod completions;
+mod dev;
 mod host;
+mod init;
+mod node;
+mod status;
 
 use cairn_core::Result;
 
@@ -9,8 +13,16 @@ use crate::{Exit, context::Context};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Show the cluster's health, capacity and backlog, and the hosts that need a look
+    Status(status::Args),
     /// Enrol, list and revoke hosts (admin only)
     Host(host::Args),
+    /// Run a node, or add, list and remove nodes
+    Node(node::Args),
+    /// Make a new cluster: the admin's credential and the first node's folder
+    Init(init::Args),
+    /// Run a cluster on this machine, with a process for each node
+    Dev(dev::Args),
 
     /// Print a completion script for a shell
     Completions(completions::Args),
@@ -19,7 +31,11 @@ pub enum Command {
 impl Command {
     pub async fn run(self, context: &Context) -> Result<Exit> {
         match self {
+            Self::Status(args) => status::run(args, context).await,
             Self::Host(args) => host::run(args, context).await,
+            Self::Node(args) => node::run(args, context).await,
+            Self::Init(args) => init::run(args, context),
+            Self::Dev(args) => dev::run(args).await,
 
             Self::Completions(args) => completions::run(args),
         }
@@ -27,6 +43,6 @@ impl Command {
 
     /// Whether the command runs a node, which takes every core and logs what it does.
     pub fn is_server(&self) -> bool {
-        false
+        matches!(self, Self::Node(args) if args.runs_node())
     }
 }

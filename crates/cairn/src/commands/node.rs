@@ -1,0 +1,160 @@
+//! `cairn node`
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use cairn_core::{Context as _, Principal, Result, ensure, error};
+use cairn_env::{Env, OsRuntime};
+use cairn_ledger::{Command, NodeSpec, Outcome};
+use cairn_net::TcpNetwork;
+use cairn_node::invitations::{Invite, LONGEST_VALIDITY, Redeem};
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+use serde_json::json;
+
+use super::status::{self, NodeRow};
+use crate::{
+    Exit,
+    context::Context,
+    credential::random_secret,
+    node::{
+        process,
+        settings::{self, NodeSettings, Placement, SETTINGS_FILE},
+        token::Token,
+    },
+    output, settings_file, units,
+};
+
+#[derive(clap::Args)]
+#[command(subcommand_negates_reqs = true)]
+pub struct Args {
+    /// The folder with the node's node.toml and data/
+    #[arg(long, required = true)]
+    dir: Option<PathBuf>,
+    /// For `cairn dev`: die with the parent, which has this process id
+    #[arg(long, hide = true)]
+    end_with_parent: Option<i32>,
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Print a token that lets one new node join (admin only)
+    Invite {
+        name: String,
+        #[command(flatten)]
+        placement: Placement,
+        /// How long the token works, up to 24h
+        #[arg(long, default_value = "1h", value_parser = parse_validity, value_name = "DURATION")]
+        valid_for: Duration,
+    },
+    /// Make a new node's folder from a token. The node joins when it first starts
+    Join {
+        /// What `cairn node invite` printed, or - to read it from standard input
+        token: String,
+        /// Where to make the node's folder
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// List the nodes
+    List,
+    /// Move a node's shards to the others, and then remove it for good (admin only). It may be dead
+    Drain { name: String },
+}
+
+impl Args {
+    pub fn runs_node(&self) -> bool {
+        self.action.is_none()
+    }
+}
+
+fn parse_validity(text: &str) -> Result<Duration, String> {
+    Some(units::parse_duration(text)?)
+        .filter(|&span| span <= LONGEST_VALIDITY)
+        .ok_or("the most is 24h".into())
+}
+
+pub async fn run(args: Args, context: &Context) -> Result<Exit> {
+    match args.action {
+        None => {
+            if let Some(parent) = args.end_with_parent {
+                set_parent_process_death_signal(Some(Signal::KILL)).map_err(io::Error::from)?;
+                ensure!(Pid::as_raw(getppid()) == parent, Io, "the process that started this node has ended");
+            }
+            process::run(&args.dir.expect("clap requires it")).await?;
+        }
+        Some(Action::Invite { name, placement, valid_for }) => {
+            invite(context, placement.of(name), valid_for).await?
+        }
+        Some(Action::Join { token, dir }) => join(context, token, &dir).await?,
+        Some(Action::List) => {
+            let status = status::fetch(&context.ledger()?).await?;
+            let nodes = NodeRow::all(&status);
+            context.print(&nodes, || NodeRow::table(&nodes))?;
+        }
+        Some(Action::Drain { name }) => drain(context, &name).await?,
+    }
+    Ok(Exit::Complete)
+}
+
+async fn invite(context: &Context, spec: NodeSpec, valid_for: Duration) -> Result<()> {
+    let authority = context.credential()?.admin()?.authority;
+    let ledger = context.ledger()?;
+    let status = status::fetch(&ledger).await?;
+    // Two live processes under one id would each answer for the other's shards and votes.
+    if let Some(node) =
+        status.map.members().find(|node| node.spec.name == spec.name || node.spec.address == spec.address)
+    {
+        let NodeSpec { name, address, .. } = &node.spec;
+        ensure!(
+            *name != spec.name,
+            Invalid,
+            "there is a node called {name} already; give the new one another name"
+        );
+        ensure!(!node.up, Invalid, "node {name} is running at {address} already");
+    }
+    let Outcome::Node(id) = ledger.submit(Command::InviteNode(spec.clone())).await? else {
+        return Err(error!(Corrupt, "the ledger gave no node id"));
+    };
+    let settings =
+        NodeSettings::new(spec, settings_file::seeds(&status.map), authority.issue(Principal::Node(id)));
+    let leader =
+        status.map.node(status.leader).ok_or_else(|| error!(Corrupt, "the leader is not on the map"))?;
+    let token = Token {
+        holder: leader.endpoint(),
+        authority: settings.identity.authority.clone(),
+        secret: random_secret(),
+    };
+    ledger
+        .env()
+        .call(&token.holder, &Invite { secret: token.secret, valid_for, settings: settings.render() })
+        .await?;
+    context.print(&json!({ "token": token.to_string() }), || token.to_string())
+}
+
+async fn join(context: &Context, token: String, dir: &Path) -> Result<()> {
+    let token: Token = if token == "-" { io::read_to_string(io::stdin())? } else { token }.parse()?;
+    settings::claim_folder(dir)?;
+    let env = Env::new(OsRuntime::current(), TcpNetwork::stranger(&token.authority)?);
+    let redeem = Redeem { secret: token.secret, nonce: env.random() };
+    let text = env.call(&token.holder, &redeem).await.context(|| "can't join")?;
+    settings_file::write_private(&dir.join(SETTINGS_FILE), &text)?;
+    let name = NodeSettings::load(dir)?.name;
+    context.print(&json!({ "name": name, "dir": dir.to_string_lossy() }), || {
+        format!("made node {name}; start it with `cairn node --dir {}`", output::path(dir))
+    })
+}
+
+async fn drain(context: &Context, name: &str) -> Result<()> {
+    context.credential()?.admin()?;
+    let ledger = context.ledger()?;
+    let node = ledger.map().await?.named(name).map(|node| node.id);
+    let node = node.ok_or_else(|| error!(NotFound, "no node is called {name:?}; see `cairn node list`"))?;
+    ledger.submit(Command::Drain(node)).await?;
+    context.print(&json!({ "draining": name }), || {
+        format!("draining {name}; it can be switched off once `cairn node list` no longer shows it")
+    })
+}

@@ -1,0 +1,234 @@
+//! `cairn status`
+
+use std::time::Duration;
+
+use cairn_core::{Result, error};
+use cairn_ledger::{
+    LedgerClient, Node, NodeState,
+    messages::{GetStatus, Status},
+    queries::ListHosts,
+};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::{
+    Exit,
+    context::Context,
+    fleet::{Attention, OLD_AFTER},
+    output, units,
+};
+
+/// A backup waits out a long outage, but someone who asks for the status wants to hear of it.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// The text names this many hosts of a kind. `--json` names them all.
+const NAMES_SHOWN: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Call a host's last backup old after this long [default: 26h]
+    #[arg(long, value_parser = units::parse_duration, value_name = "DURATION")]
+    old_after: Option<Duration>,
+}
+
+pub async fn run(args: Args, context: &Context) -> Result<Exit> {
+    let ledger = context.ledger()?;
+    let status = fetch(&ledger).await?;
+    let hosts = match context.credential()?.admin() {
+        Ok(_) => {
+            let (hosts, now) = (ledger.ask(ListHosts).await?, ledger.env().wall_clock());
+            Some(Attention::of(&hosts, now, args.old_after.unwrap_or(OLD_AFTER)))
+        }
+        Err(_) => None,
+    };
+    let nodes = NodeRow::all(&status);
+    let summary = &status.summary;
+    let space = Space::of(&status);
+    let value = json!({
+        "healthy": status.is_healthy(),
+        "epoch": summary.epoch,
+        "segments": summary.segments,
+        "snapshots": summary.snapshots,
+        "unsettled_writers": summary.open_backups + summary.awaiting_salvage,
+        "leader": status.map.node(status.leader).map(|node| &node.spec.name),
+        "code": status.map.settings.code.to_string(),
+        "used_bytes": space.used_bytes,
+        "free_bytes": space.free_bytes,
+        "snapshot_bytes": summary.snapshot_bytes,
+        "dedup_ratio": space.dedup_ratio,
+        "packs": summary.packs,
+        "lost_packs": summary.lost_packs,
+        "damaged_snapshots": summary.damaged_snapshots,
+        "deltas": summary.deltas,
+        "index_entries": summary.index_entries,
+        "collecting": summary.collecting,
+        "last_collected": summary.last_collected.map(units::rfc3339),
+        "nodes": nodes,
+        "hosts": hosts,
+    });
+    context.print(&value, || describe(&status, &space, hosts.as_ref()) + "\n" + &NodeRow::table(&nodes))?;
+    Ok(Exit::Complete)
+}
+
+pub async fn fetch(ledger: &LedgerClient) -> Result<Status> {
+    let no_leader = |_| {
+        error!(
+            Unavailable,
+            "the cluster has no leader; start the nodes that are down, or see \"Disaster recovery\" in the operations guide"
+        )
+    };
+    tokio::time::timeout(PATIENCE, ledger.ask(GetStatus)).await.map_err(no_leader)?
+}
+
+/// Of the nodes that are up.
+struct Space {
+    used_bytes: u64,
+    free_bytes: u64,
+    /// The size of all snapshots, over what one copy of the store takes.
+    dedup_ratio: Option<f64>,
+}
+
+impl Space {
+    fn of(status: &Status) -> Self {
+        let used_bytes: u64 = status.reports.values().map(|report| report.used_bytes).sum();
+        let code = status.map.settings.code;
+        let one_copy = used_bytes as f64 * f64::from(code.data) / code.width() as f64;
+        let all_reported = status.map.members().all(|node| status.reports.contains_key(&node.id));
+        Self {
+            used_bytes,
+            free_bytes: status.reports.values().map(|report| report.free_bytes).sum(),
+            dedup_ratio: (used_bytes > 0 && all_reported)
+                .then(|| status.summary.snapshot_bytes as f64 / one_copy),
+        }
+    }
+}
+
+fn describe(status: &Status, space: &Space, hosts: Option<&Attention>) -> String {
+    let summary = &status.summary;
+    let mut text = String::new();
+    let mut line = |label: &str, value: String| text += &format!("{label:<12}{value}\n");
+    line("Cluster", if status.is_healthy() { "healthy" } else { "NOT HEALTHY" }.into());
+    line("Redundancy", redundancy(status));
+    if summary.lost_packs > 0 {
+        let (packs, snapshots) = (summary.lost_packs, summary.damaged_snapshots);
+        line(
+            "DAMAGE",
+            format!("{packs} packs lost, {snapshots} snapshots hit; `cairn check` names the files"),
+        );
+    }
+    line(
+        "Capacity",
+        format!("{} used, {} free", units::bytes(space.used_bytes), units::bytes(space.free_bytes)),
+    );
+    let ratio =
+        space.dedup_ratio.map(|ratio| format!(", {ratio:.1} times what one copy takes")).unwrap_or_default();
+    line("Snapshots", format!("{}, of {}{ratio}", summary.snapshots, units::bytes(summary.snapshot_bytes)));
+    line(
+        "Backups",
+        format!("{} running, {} awaiting salvage", summary.open_backups, summary.awaiting_salvage),
+    );
+    let (entries, segments, deltas) = (summary.index_entries, summary.segments, summary.deltas);
+    line("Index", format!("{entries} entries in {segments} segments, {deltas} awaiting consolidation"));
+    let last = summary
+        .last_collected
+        .map_or("never run".into(), |time| format!("last run {}", units::local_time(time)));
+    let running = if summary.collecting { "running, " } else { "" };
+    line("Collection", format!("{running}{last}, epoch {}", summary.epoch));
+    if let Some(Attention { failed, old, never }) = hosts {
+        line("Hosts", summary.hosts.to_string());
+        for (label, names) in [("  failed", failed), ("  old", old), ("  no backup", never)] {
+            match names.len() {
+                0 => {}
+                count @ ..=NAMES_SHOWN => line(label, format!("{count}: {}", names.join(", "))),
+                count => line(
+                    label,
+                    format!("{count}: {}, ...; see `cairn host list`", names[..NAMES_SHOWN].join(", ")),
+                ),
+            }
+        }
+    }
+    text
+}
+
+/// How many more nodes the weakest group can lose.
+fn redundancy(status: &Status) -> String {
+    let map = &status.map;
+    let is_whole = |node| {
+        map.node(node).is_some_and(|node| node.up)
+            && status.reports.get(&node).is_some_and(|report| report.missing_shards == Some(0))
+    };
+    let spare = |group: &cairn_ledger::Group| {
+        let whole = group.slots.iter().filter(|slot| slot.filling.is_none() && is_whole(slot.node)).count();
+        whole.checked_sub(group.data_shards.into())
+    };
+    let code = map.settings.code;
+    match map.groups.iter().map(spare).min() {
+        None => format!("code {code}, nothing stored yet"),
+        Some(Some(nodes)) => format!("code {code}; all data outlives the loss of {nodes} more of the nodes"),
+        Some(None) => format!("code {code}; some data may be unreadable until nodes return or repair ends"),
+    }
+}
+
+#[derive(Serialize)]
+pub struct NodeRow<'a> {
+    name: &'a str,
+    id: u32,
+    address: &'a str,
+    domain: &'a str,
+    state: &'static str,
+    role: &'static str,
+    used_bytes: Option<u64>,
+    free_bytes: Option<u64>,
+    missing_shards: Option<u64>,
+}
+
+impl<'a> NodeRow<'a> {
+    pub fn all(status: &'a Status) -> Vec<Self> {
+        let nodes = status.map.nodes.iter().filter(|node| node.state != NodeState::Removed);
+        nodes.map(|node| Self::of(node, status)).collect()
+    }
+
+    fn of(node: &'a Node, status: &Status) -> Self {
+        let report = status.reports.get(&node.id).filter(|_| node.up);
+        let slots = || status.map.groups.iter().flat_map(|group| &group.slots);
+        let is_filling = || slots().any(|slot| slot.node == node.id && slot.filling.is_some());
+        let state = match report {
+            _ if node.state == NodeState::Invited => "invited",
+            _ if node.state == NodeState::Draining => "draining",
+            None => "down",
+            Some(report) if !report.caught_up || !report.index_loaded => "catching up",
+            Some(report) if report.missing_shards != Some(0) || is_filling() => "repairing",
+            Some(report) if report.full => "full",
+            Some(_) => "up",
+        };
+        let role = match node.id {
+            id if id == status.leader => "leader",
+            id if status.voters.contains(&id) => "voter",
+            _ => "follower",
+        };
+        Self {
+            name: &node.spec.name,
+            id: node.id.0,
+            address: &node.spec.address,
+            domain: &node.spec.domain,
+            state,
+            role,
+            used_bytes: report.map(|report| report.used_bytes),
+            free_bytes: report.map(|report| report.free_bytes),
+            missing_shards: report.and_then(|report| report.missing_shards),
+        }
+    }
+
+    pub fn table(nodes: &[Self]) -> String {
+        let size = |bytes: Option<u64>| bytes.map_or("-".into(), units::bytes);
+        let row = |node: &Self| {
+            let [name, address, domain, state, role] =
+                [node.name, node.address, node.domain, node.state, node.role].map(output::escape);
+            let missing = node.missing_shards.map_or("-".into(), |shards| shards.to_string());
+            [name, address, domain, state, role, size(node.used_bytes), size(node.free_bytes), missing]
+        };
+        output::table(
+            ["NODE", "ADDRESS", "DOMAIN", "STATE", "LEDGER", "USED", "FREE", "MISSING"],
+            nodes.iter().map(row),
+        )
+    }
+}

@@ -1,0 +1,88 @@
+//! Making a new cluster's files.
+
+use std::path::{Path, PathBuf};
+
+use cairn_core::{LedgerId, NodeId, Principal, Result, ensure};
+use cairn_env::{OsRuntime, Runtime};
+use cairn_ledger::{NodeSpec, Settings};
+
+use super::settings::{self, NodeSettings, SETTINGS_FILE};
+use crate::{
+    credential::Credential,
+    output,
+    settings_file::{self, Address, SEEDS},
+    units,
+};
+
+/// The settings that are fixed when a cluster is made.
+#[derive(clap::Args)]
+pub struct Shape {
+    /// How many nodes the cluster is to have [default: 6]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub nodes: Option<u16>,
+    /// Data and parity shards [default: 1+2 for three nodes, 4+2 from six, 8+3 from twelve]
+    #[arg(long, value_name = "K+M")]
+    code: Option<cairn_core::Code>,
+    /// How long a backup may be silent before it is evicted [default: 60s]
+    #[arg(long, value_parser = units::parse_duration, value_name = "DURATION")]
+    lease: Option<std::time::Duration>,
+    /// The mean size of a chunk, a power of two [default: 64KiB]
+    #[arg(long, value_parser = units::parse_bytes, value_name = "BYTES")]
+    chunk_size: Option<u64>,
+}
+
+impl Shape {
+    const DEFAULT_NODES: usize = 6;
+
+    pub fn node_count(&self) -> usize {
+        let for_code = self.code.map_or(0, |code| code.width()).max(Self::DEFAULT_NODES);
+        self.nodes.map_or(for_code, usize::from)
+    }
+
+    /// `base`, with whatever was asked for in its place.
+    pub fn over(&self, base: &Settings) -> Settings {
+        Settings {
+            code: self.code.unwrap_or(base.code),
+            lease: self.lease.unwrap_or(base.lease),
+            chunk_bytes: self
+                .chunk_size
+                .map_or(base.chunk_bytes, |bytes| bytes.try_into().unwrap_or(u32::MAX)),
+            ..base.clone()
+        }
+    }
+
+    /// Exits as wrong usage if the options don't fit together.
+    pub fn settings(&self) -> Settings {
+        let nodes = self.node_count();
+        let settings =
+            self.over(&Settings { code: cairn_core::Code::default_for(nodes), ..Settings::default() });
+        let check = || {
+            let (code, width) = (settings.code, settings.code.width());
+            ensure!(width <= nodes, Invalid, "the code {code} needs {width} nodes, not {nodes}");
+            settings.check()
+        };
+        check().unwrap_or_else(|error| crate::wrong_usage(&error.message));
+        settings
+    }
+}
+
+/// Writes the admin's credential and each first node's folder.
+pub fn found(settings: Settings, nodes: &[(NodeSpec, PathBuf)], admin_file: &Path) -> Result<()> {
+    let taken = admin_file.symlink_metadata().is_ok();
+    ensure!(!taken, Invalid, "{} exists already; choose another file", output::path(admin_file));
+    let specs: Vec<NodeSpec> = nodes.iter().map(|(spec, _)| spec.clone()).collect();
+    let seeds: Vec<Address> = specs.iter().take(SEEDS).map(|spec| Address(spec.address.clone())).collect();
+    let genesis = cairn_node::genesis(LedgerId(OsRuntime::current().random().max(1)), settings, specs)?;
+    nodes.iter().try_for_each(|(_, dir)| settings::claim_folder(dir))?;
+
+    // The credential goes first: if it can't be written, no node is left that nobody has the key to.
+    let credential = Credential::generate(seeds.clone());
+    settings_file::write_private(admin_file, &credential.render())?;
+    let authority = credential.admin()?.authority;
+    for (id, (spec, dir)) in (1..).map(NodeId).zip(nodes) {
+        cairn_node::found(&*settings::data_disk(dir)?, &genesis, id)?;
+        let node = NodeSettings::new(spec.clone(), seeds.clone(), authority.issue(Principal::Node(id)));
+        settings_file::write_private(&dir.join(SETTINGS_FILE), &node.render())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,198 @@
+//! Prometheus metrics. Each node reports itself, and the leader also the cluster. No series names a host.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use cairn_core::{Context, Principal, Result};
+use cairn_env::{Handler, OsRuntime, Payload, Runtime};
+use cairn_ledger::messages::{GetStatus, Status};
+use cairn_node::Node;
+use futures::future::BoxFuture;
+use hyper::{
+    Request, Response, StatusCode, body::Incoming, header::CONTENT_TYPE, server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::rt::TokioIo;
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{
+        counter::Counter,
+        family::Family,
+        gauge::ConstGauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+use tokio::{
+    net::TcpListener,
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
+
+use crate::{
+    fleet::{Attention, OLD_AFTER},
+    settings_file::Address,
+};
+
+/// Scrapers are few, so more connections than this wait.
+const MAX_SCRAPES: usize = 16;
+const SCRAPE_LIMIT: Duration = Duration::from_secs(10);
+/// A leader that has just lost its majority must still answer a scrape.
+const STATUS_LIMIT: Duration = Duration::from_secs(2);
+
+type ByMethod = [(&'static str, &'static str); 1];
+
+/// Stands in front of a node and counts its requests.
+pub struct Metrics {
+    node: Arc<Node>,
+    requests: Arc<Requests>,
+}
+
+struct Requests {
+    seconds: Family<ByMethod, Histogram, fn() -> Histogram>,
+    failures: Family<[(&'static str, String); 2], Counter>,
+    received_bytes: Counter,
+    sent_bytes: Counter,
+}
+
+impl Handler for Metrics {
+    fn handle(&self, peer: Principal, method: &str, request: Payload) -> BoxFuture<'static, Result<Payload>> {
+        let (requests, began) = (self.requests.clone(), Instant::now());
+        requests.received_bytes.inc_by(request.size() as u64);
+        let reply = self.node.handle(peer, method, request);
+        // A peer chooses the name, so only known ones may become labels.
+        let method = self.node.method(method).unwrap_or("unknown");
+        Box::pin(async move {
+            let reply = reply.await;
+            requests.seconds.get_or_create(&[("method", method)]).observe(began.elapsed().as_secs_f64());
+            match &reply {
+                Ok(payload) => requests.sent_bytes.inc_by(payload.size() as u64),
+                Err(error) => {
+                    let labels = [("method", method.into()), ("kind", format!("{:?}", error.kind))];
+                    requests.failures.get_or_create(&labels).inc()
+                }
+            };
+            reply
+        })
+    }
+}
+
+impl Metrics {
+    pub fn new(node: Arc<Node>) -> Self {
+        let requests = Requests {
+            seconds: Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 4.0, 8))),
+            failures: Family::default(),
+            received_bytes: Counter::default(),
+            sent_bytes: Counter::default(),
+        };
+        Self { node, requests: Arc::new(requests) }
+    }
+
+    /// Binds the address, and returns the task that serves it.
+    pub async fn export(
+        self: Arc<Self>,
+        address: &Address,
+    ) -> Result<impl Future<Output = Infallible> + use<>> {
+        let listener =
+            TcpListener::bind(&*address.0).await.context(|| format!("can't serve metrics on {address}"))?;
+        let scrapes = Arc::new(Semaphore::new(MAX_SCRAPES));
+        Ok(async move {
+            loop {
+                let turn = scrapes.clone().acquire_owned().await;
+                let Ok((socket, _)) = listener.accept().await else {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    continue;
+                };
+                let this = self.clone();
+                tokio::spawn(async move {
+                    let service = service_fn(|request| this.respond(request));
+                    let exchange = http1::Builder::new()
+                        .keep_alive(false)
+                        .serve_connection(TokioIo::new(socket), service);
+                    drop((timeout(SCRAPE_LIMIT, exchange).await, turn));
+                });
+            }
+        })
+    }
+
+    async fn respond(&self, request: Request<Incoming>) -> hyper::http::Result<Response<String>> {
+        if request.uri().path() != "/metrics" {
+            return Response::builder().status(StatusCode::NOT_FOUND).body("see /metrics\n".into());
+        }
+        let mut registry = Registry::with_prefix("cairn");
+        self.describe_node(&mut registry);
+        if self.node.replica().is_leader()
+            && let Ok(Ok(status)) = timeout(STATUS_LIMIT, self.node.ledger().ask(GetStatus)).await
+        {
+            self.describe_cluster(&mut registry, &status);
+        }
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("a string takes any text");
+        Response::builder()
+            .header(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")
+            .body(text)
+    }
+
+    fn describe_node(&self, registry: &mut Registry) {
+        let Requests { seconds, failures, received_bytes, sent_bytes } = &*self.requests;
+        registry.register("request_seconds", "Time to serve a request", seconds.clone());
+        registry.register("request_failures", "Requests that were refused or failed", failures.clone());
+        registry.register("received_bytes", "Bytes of requests", received_bytes.clone());
+        registry.register("sent_bytes", "Bytes of replies", sent_bytes.clone());
+        let replica = self.node.replica();
+        let report = replica.report(|report| report.clone());
+        let mut gauge =
+            |name: &str, help: &str, value: u64| registry.register(name, help, ConstGauge::new(value));
+        gauge("node_leader", "Whether this node leads the ledger", replica.is_leader().into());
+        gauge("node_caught_up", "Whether it has caught up with the ledger", report.caught_up.into());
+        gauge("node_index_loaded", "Whether it has loaded its index ranges", report.index_loaded.into());
+        gauge("node_position", "Its position in the ledger", replica.read().position().0);
+        gauge("node_used_bytes", "Bytes of shards that it stores", report.used_bytes);
+        gauge("node_free_bytes", "Bytes that it has room for", report.free_bytes);
+        gauge("node_full", "Whether only its reserve is left", report.full.into());
+        if let Some(shards) = report.missing_shards {
+            gauge("node_missing_shards", "Shards that it has yet to rebuild", shards);
+        }
+    }
+
+    fn describe_cluster(&self, registry: &mut Registry, status: &Status) {
+        let now = OsRuntime::current().wall_clock();
+        let hosts = Attention::of(self.node.replica().read().hosts().iter(), now, OLD_AFTER);
+        let (summary, nodes) = (&status.summary, || status.map.members());
+        let mut gauge =
+            |name: &str, help: &str, value: u64| registry.register(name, help, ConstGauge::new(value));
+        gauge(
+            "healthy",
+            "Whether all nodes are up and caught up, at full redundancy",
+            status.is_healthy().into(),
+        );
+        gauge("nodes", "Nodes in the cluster", nodes().count() as u64);
+        gauge(
+            "nodes_down",
+            "Nodes that the leader doesn't hear from",
+            nodes().filter(|node| !node.up).count() as u64,
+        );
+        gauge("epoch", "The epoch", summary.epoch.0);
+        gauge("snapshots", "Snapshots", summary.snapshots);
+        gauge("snapshot_bytes", "Bytes of all snapshots, before deduplication", summary.snapshot_bytes);
+        gauge("damaged_snapshots", "Snapshots that lack a chunk", summary.damaged_snapshots);
+        gauge("packs", "Live packs", summary.packs);
+        gauge("lost_packs", "Packs that can't be read", summary.lost_packs);
+        gauge("segments", "Segments of the index", summary.segments);
+        gauge("deltas", "Segments that await consolidation", summary.deltas);
+        gauge("index_entries", "Entries in all segments", summary.index_entries);
+        gauge("open_backups", "Backups that are running", summary.open_backups);
+        gauge(
+            "backups_awaiting_salvage",
+            "Backups that ended early and aren't settled",
+            summary.awaiting_salvage,
+        );
+        gauge("collecting", "Whether a collection is running", summary.collecting.into());
+        if let Some(time) = summary.last_collected {
+            gauge("last_collection_timestamp_seconds", "When a collection last ended", time.0 / 1000);
+        }
+        gauge("hosts", "Hosts that are enrolled and not revoked", summary.hosts);
+        gauge("hosts_failed", "Hosts whose last backup failed", hosts.failed.len() as u64);
+        gauge("hosts_old", "Hosts whose last snapshot is over 26 hours old", hosts.old.len() as u64);
+        gauge("hosts_never_backed_up", "Hosts that have made no snapshot", hosts.never.len() as u64);
+    }
+}

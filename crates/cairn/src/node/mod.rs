@@ -1,0 +1,8 @@
+//! Nodes on real machines: their folders, and founding, joining and running them.
+
+pub mod founding;
+pub mod local;
+mod metrics;
+pub mod process;
+pub mod settings;
+pub mod token;

@@ -1,0 +1,76 @@
+//! Running one node as this process.
+
+use std::{fs, path::Path, sync::Arc, time::Duration};
+
+use cairn_core::{Context, ErrorKind, Result, error};
+use cairn_env::{Env, OsRuntime};
+use cairn_net::{Server, TcpNetwork};
+use cairn_node::{Config, Node};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{
+    metrics::Metrics,
+    settings::{self, NodeSettings},
+};
+use crate::{output, settings_file::Address};
+
+/// A node that was just killed keeps its lock and ports until the kernel has ended its writes.
+const TAKEOVER_ATTEMPTS: u32 = 100;
+const TAKEOVER_PAUSE: Duration = Duration::from_millis(50);
+
+/// Serves until told to stop. There is no orderly shutdown to get wrong: stopping is the same as a crash.
+pub async fn run(dir: &Path) -> Result<()> {
+    let stop = stop_signal()?;
+    let settings = NodeSettings::load(dir)?;
+    let _lock = lock(dir).await?;
+    let listen = settings.listen.as_ref().unwrap_or(&settings.address);
+    let server = take_over(async || Server::bind(&listen.0, &settings.identity).await).await?;
+
+    let env = Env::new(OsRuntime::current(), TcpNetwork::new(&settings.identity)?);
+    let id = settings.id()?;
+    let mut config = Config::new(id, settings.spec(), settings.nodes.iter().map(Address::endpoint).collect());
+    config.store.capacity_bytes = settings.capacity.map(|capacity| capacity.0);
+    tracing::info!(node = settings.name, %id, %listen, version = env!("CARGO_PKG_VERSION"), "starting");
+    let node = Node::start(env.clone(), settings::data_disk(dir)?, config).await?;
+    let metrics = Arc::new(Metrics::new(node.clone()));
+    let _exporting = match &settings.metrics {
+        Some(address) => Some(env.spawn(metrics.clone().export(address).await?)),
+        None => None,
+    };
+    let _serving = env.spawn(server.serve(metrics));
+    tokio::select! {
+        ended = node.run() => match ended? {},
+        () = stop => tracing::info!("stopping"),
+    }
+    Ok(())
+}
+
+/// Keeps other nodes out of the folder while the file stays open.
+pub async fn lock(dir: &Path) -> Result<fs::File> {
+    let name = output::path(dir);
+    let folder = fs::File::open(dir).context(|| &name)?;
+    take_over(async || folder.try_lock().map_err(|_| error!(Io, "a node is running in {name} already")))
+        .await?;
+    Ok(folder)
+}
+
+async fn take_over<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    for _ in 1..TAKEOVER_ATTEMPTS {
+        match attempt().await {
+            Err(error) if error.is(ErrorKind::Io) => tokio::time::sleep(TAKEOVER_PAUSE).await,
+            settled => return settled,
+        }
+    }
+    attempt().await
+}
+
+/// Ends at SIGTERM or SIGINT. From this call on, neither kills the process.
+pub fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,117 @@
+//! A node's folder: `node.toml` with its identity and settings, and `data/` with all its state.
+
+use std::{fs, os::unix::fs::DirBuilderExt, path::Path, sync::Arc};
+
+use cairn_core::{Context, NodeId, Principal, Result, check_name, ensure, error};
+use cairn_env::OsDisk;
+use cairn_ledger::NodeSpec;
+use cairn_net::Identity;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    output,
+    settings_file::{self, Address, Version},
+};
+
+pub const SETTINGS_FILE: &str = "node.toml";
+const NOTICE: &str = "Cairn node. This file holds the node's TLS key, but no key to any backup.";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSettings {
+    pub version: Version,
+    pub name: String,
+    /// Where others reach this node.
+    pub address: Address,
+    /// Where it listens, if not on `address`.
+    pub listen: Option<Address>,
+    pub domain: String,
+    /// Where to find the cluster with an empty disk.
+    pub nodes: Vec<Address>,
+    /// Where to serve `/metrics` over HTTP.
+    pub metrics: Option<Address>,
+    /// The most that it may store, if not all that its file system has free.
+    pub capacity: Option<bytesize::ByteSize>,
+    pub identity: Identity,
+}
+
+/// The options that place a new node.
+#[derive(clap::Args)]
+pub struct Placement {
+    /// Where hosts and other nodes reach the node
+    #[arg(long, value_name = "HOST:PORT")]
+    pub address: Address,
+    /// Nodes that may fail together, such as those of a rack, share a domain [default: the node's name]
+    #[arg(long)]
+    pub domain: Option<String>,
+}
+
+impl Placement {
+    pub fn of(self, name: String) -> NodeSpec {
+        NodeSpec { address: self.address.0, domain: self.domain.unwrap_or_else(|| name.clone()), name }
+    }
+}
+
+impl NodeSettings {
+    pub fn new(spec: NodeSpec, nodes: Vec<Address>, identity: Identity) -> Self {
+        let NodeSpec { name, address, domain } = spec;
+        let address = Address(address);
+        Self {
+            version: Version,
+            name,
+            address,
+            listen: None,
+            domain,
+            nodes,
+            metrics: None,
+            capacity: None,
+            identity,
+        }
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        let path = dir.join(SETTINGS_FILE);
+        let settings: Self = settings_file::read(&path)?;
+        let check = || {
+            settings_file::check_seeds(&settings.nodes)?;
+            check_name(&settings.name).and(check_name(&settings.domain)).and(settings.id())
+        };
+        check().context(|| output::path(&path))?;
+        Ok(settings)
+    }
+
+    pub fn render(&self) -> String {
+        settings_file::render(NOTICE, self)
+    }
+
+    pub fn id(&self) -> Result<NodeId> {
+        match self.identity.principal()? {
+            Principal::Node(id) => Ok(id),
+            _ => Err(error!(Invalid, "`certificate` is not a node's")),
+        }
+    }
+
+    pub fn spec(&self) -> NodeSpec {
+        NodeSpec { name: self.name.clone(), address: self.address.0.clone(), domain: self.domain.clone() }
+    }
+}
+
+/// Makes the folder for a new node, and refuses one that holds a node or its data.
+pub fn claim_folder(dir: &Path) -> Result<()> {
+    let name = output::path(dir);
+    let has_data = fs::read_dir(dir.join("data")).is_ok_and(|mut entries| {
+        entries.any(|entry| entry.is_ok_and(|entry| entry.file_name() != "lost+found"))
+    });
+    ensure!(
+        !dir.join(SETTINGS_FILE).exists() && !has_data,
+        Invalid,
+        "{name} holds a node already; choose another folder"
+    );
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).context(|| format!("can't create {name}"))
+}
+
+pub fn data_disk(dir: &Path) -> Result<Arc<OsDisk>> {
+    let data = dir.join("data");
+    let open = || OsDisk::at(&data).and_then(|disk| fs::File::open(dir)?.sync_all().map(|()| disk));
+    open().context(|| format!("can't open {}", output::path(&data)))
+}

@@ -1,0 +1,176 @@
+//! One node, put together from an [`Env`] and a [`Disk`]: the ledger service, the store, an index server and
+//! the cluster's jobs, behind one gate. It does no I/O of its own, so the simulator runs it as it ships.
+
+pub mod invitations;
+
+use std::{
+    convert::Infallible,
+    future,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use cairn_core::{Context, NodeId, Principal, Result, error};
+use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router};
+pub use cairn_ledger::service::genesis;
+use cairn_ledger::{
+    Command, Ledger, LedgerClient, NodeSpec, NodeState, Replica,
+    service::{self, LedgerService},
+};
+use cairn_store::Store;
+use futures::future::BoxFuture;
+
+use crate::invitations::Invitations;
+
+/// The folders of a node's disk.
+pub const LEDGER_FOLDER: &str = "ledger";
+pub const STORE_FOLDER: &str = "store";
+
+/// How long to wait after the ledger couldn't be told of this node.
+const REGISTER_PAUSE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub spec: NodeSpec,
+    pub ledger: service::Settings,
+    pub store: cairn_store::Options,
+}
+
+impl Config {
+    /// `seeds` are where the node finds the cluster when its disk is empty. There must be at least one.
+    pub fn new(id: NodeId, spec: NodeSpec, seeds: Vec<Endpoint>) -> Self {
+        Self {
+            ledger: service::Settings::new(id, spec.address.clone(), seeds),
+            spec,
+            store: Default::default(),
+        }
+    }
+}
+
+/// Prepares the disk of one of the nodes that [`genesis`] lists. Any other node starts from an empty disk.
+pub fn found(disk: &dyn Disk, genesis: &Ledger, node: NodeId) -> Result<()> {
+    service::found(disk.folder(LEDGER_FOLDER)?, genesis, node)
+}
+
+pub struct Node {
+    env: Env,
+    disk: Arc<dyn Disk>,
+    config: Config,
+    replica: Replica,
+    ledger: LedgerClient,
+    ledger_service: Arc<LedgerService>,
+    ledger_routes: Router,
+    /// Everything else, from when the replica has caught up (P6).
+    other_routes: OnceLock<Router>,
+}
+
+impl Node {
+    /// Loads the ledger's log. Next, serve the node as a [`Handler`] and call [`Node::run`].
+    pub async fn start(env: Env, disk: Arc<dyn Disk>, config: Config) -> Result<Arc<Self>> {
+        let replica = Replica::new(config.ledger.node);
+        let ledger = LedgerClient::new(env.clone(), config.ledger.seeds.clone());
+        let mut ledger_routes = Router::default();
+        let folder = folder(&env, &disk, LEDGER_FOLDER).await?;
+        let ledger_service = LedgerService::start(
+            env.clone(),
+            config.ledger.clone(),
+            folder,
+            replica.clone(),
+            &mut ledger_routes,
+        )
+        .await?;
+        let other_routes = OnceLock::new();
+        Ok(Arc::new(Self { env, disk, config, replica, ledger, ledger_service, ledger_routes, other_routes }))
+    }
+
+    /// Catches up, opens the other services and runs their jobs. It ends only if the disk can't be loaded.
+    pub async fn run(self: Arc<Self>) -> Result<Infallible> {
+        let Self { env, disk, config, replica, ledger, .. } = &*self;
+        let _registering = env.spawn(self.clone().keep_registering());
+
+        let mut routes = Router::default();
+        Invitations::serve(&mut routes);
+        let store_folder = folder(env, disk, STORE_FOLDER).await?;
+        let store = Store::open(
+            env.clone(),
+            replica.clone(),
+            ledger.clone(),
+            store_folder,
+            config.store.clone(),
+            &mut routes,
+        )
+        .await?;
+
+        self.ledger_service.caught_up().await;
+        let _jobs = [env.spawn(store.run())];
+        assert!(self.other_routes.set(routes).is_ok(), "a node runs once");
+        tracing::info!(position = replica.read().position().0, "caught up and serving");
+
+        // Keeps this node's own calls on a current map, without asking the leader for it.
+        let mut version = 0;
+        loop {
+            replica.until(|ledger| ledger.map().version != version).await;
+            let map = replica.read().map().clone();
+            version = map.version;
+            ledger.learn_map(map);
+        }
+    }
+
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn ledger(&self) -> &LedgerClient {
+        &self.ledger
+    }
+
+    /// The method of that name, if this node serves it by now.
+    pub fn method(&self, name: &str) -> Option<&'static str> {
+        self.ledger_routes.method(name).or_else(|| self.other_routes.get()?.method(name))
+    }
+
+    async fn keep_registering(self: Arc<Self>) {
+        while let Err(error) = self.register().await {
+            tracing::warn!(%error, "can't register with the cluster");
+            tokio::time::sleep(REGISTER_PAUSE).await;
+        }
+    }
+
+    /// Makes an invited node a member, and tells the ledger of a changed address or domain.
+    async fn register(&self) -> Result<()> {
+        let map = self.ledger.refresh_map().await?;
+        let id = self.replica.node();
+        let known = map.node(id).ok_or_else(|| error!(NotFound, "the ledger has no node {id}"))?;
+        // The ledger finds a node by its name, so under another one this would add a second node.
+        let spec = NodeSpec { name: known.spec.name.clone(), ..self.config.spec.clone() };
+        if known.state == NodeState::Invited || known.spec != spec {
+            self.ledger.submit(Command::AddNode(spec)).await?;
+        }
+        Ok(())
+    }
+
+    /// The gate. Revoked hosts and removed nodes get no further, whatever they ask.
+    fn routes_for(&self, peer: Principal, method: &str) -> Result<&Router> {
+        self.replica.read().admit(peer)?;
+        if self.ledger_routes.method(method).is_some() {
+            return Ok(&self.ledger_routes);
+        }
+        self.other_routes
+            .get()
+            .ok_or_else(|| error!(Unavailable, "node {} is catching up", self.config.spec.name))
+    }
+}
+
+impl Handler for Node {
+    fn handle(&self, peer: Principal, method: &str, request: Payload) -> BoxFuture<'static, Result<Payload>> {
+        match self.routes_for(peer, method) {
+            Ok(routes) => routes.handle(peer, method, request),
+            Err(refusal) => Box::pin(future::ready(Err(refusal))),
+        }
+    }
+}
+
+async fn folder(env: &Env, disk: &Arc<dyn Disk>, name: &'static str) -> Result<Arc<dyn Disk>> {
+    let disk = disk.clone();
+    env.blocking(move || disk.folder(name)).await.context(|| format!("can't open data/{name}"))
+}
