@@ -127,7 +127,9 @@ impl LocalCluster {
 
     /// What `cairn dev` and the nodes have written to standard error.
     pub fn log(&self) -> String {
-        fs::read_to_string(self.path("log")).unwrap_or_default()
+        let logs = self.nodes.iter().map(|node| node.dir.join("node.log")).chain([self.path("log")]);
+        let text = |log: PathBuf| format!("== {}\n{}", log.display(), fs::read_to_string(&log).unwrap_or_default());
+        logs.map(text).collect()
     }
 
     pub fn node_count(&self) -> usize {
