@@ -10,6 +10,8 @@ use std::{
     time::Duration,
 };
 
+use cairn_client::Cluster;
+use cairn_collect::salvage;
 use cairn_core::{Context, NodeId, Principal, Result, error};
 use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router};
 pub use cairn_ledger::service::genesis;
@@ -88,6 +90,7 @@ impl Node {
         let Self { env, disk, config, replica, ledger, .. } = &*self;
         let _registering = env.spawn(self.clone().keep_registering());
 
+        let cluster = Cluster::over(ledger.clone());
         let mut routes = Router::default();
         Invitations::serve(&mut routes);
         let store_folder = folder(env, disk, STORE_FOLDER).await?;
@@ -102,7 +105,10 @@ impl Node {
         .await?;
 
         self.ledger_service.caught_up().await;
-        let _jobs = [env.spawn(store.run())];
+        let _jobs = [
+            env.spawn(store.run()),
+            env.spawn(salvage::run(cluster.objects.clone(), replica.clone(), ledger.clone())),
+        ];
         assert!(self.other_routes.set(routes).is_ok(), "a node runs once");
         tracing::info!(position = replica.read().position().0, "caught up and serving");
 

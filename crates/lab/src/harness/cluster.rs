@@ -128,7 +128,8 @@ impl LocalCluster {
     /// What `cairn dev` and the nodes have written to standard error.
     pub fn log(&self) -> String {
         let logs = self.nodes.iter().map(|node| node.dir.join("node.log")).chain([self.path("log")]);
-        let text = |log: PathBuf| format!("== {}\n{}", log.display(), fs::read_to_string(&log).unwrap_or_default());
+        let text =
+            |log: PathBuf| format!("== {}\n{}", log.display(), fs::read_to_string(&log).unwrap_or_default());
         logs.map(text).collect()
     }
 
