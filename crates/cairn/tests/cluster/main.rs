@@ -1,5 +1,6 @@
 //! Tests that run the `cairn` binary against clusters of real processes.
 
+mod client_crashes;
 mod fleet;
 
 use anyhow::Result;

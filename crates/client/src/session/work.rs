@@ -65,7 +65,7 @@ impl Work {
     }
 
     pub(super) fn fail(&self, error: Error) {
-        self.failure.send_modify(|failure| drop(failure.get_or_insert(error)));
+        self.failure.send_modify(|failure| *failure = failure.take().or(Some(error)));
     }
 
     pub(super) fn check(&self) -> Result<()> {

@@ -11,6 +11,8 @@ mod placement;
 mod segments;
 mod settings;
 mod snapshots;
+#[cfg(test)]
+mod tests;
 mod writers;
 
 use std::collections::BTreeMap;
