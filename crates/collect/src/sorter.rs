@@ -44,9 +44,11 @@ impl Run {
 }
 
 /// Every method may wait for the disk. Call [`Sorter::sort`] between adding and reading.
-pub struct Sorter<T> {
+pub struct Sorter<T: Record> {
     disk: Arc<dyn Disk>,
     name: String,
+    /// Tells its file from those of the sets that were taken out of it.
+    generation: u64,
     file: Option<Arc<dyn File>>,
     runs: Vec<Run>,
     buffer: Vec<T>,
@@ -59,7 +61,16 @@ impl<T: Record> Sorter<T> {
 
     pub fn new(disk: Arc<dyn Disk>, name: String, buffer_bytes: usize) -> Self {
         let buffer_limit = (buffer_bytes / size_of::<T>()).max(2);
-        Self { disk, name, file: None, runs: Vec::new(), buffer: Vec::new(), buffer_limit, is_sorted: true }
+        Self {
+            disk,
+            name,
+            generation: 0,
+            file: None,
+            runs: Vec::new(),
+            buffer: Vec::new(),
+            buffer_limit,
+            is_sorted: true,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -132,13 +143,17 @@ impl<T: Record> Sorter<T> {
         Ok((self.between(first_key, last_key)?, last_key.checked_add(1)))
     }
 
-    /// Empties the set and frees its file.
-    pub fn clear(&mut self) -> Result<()> {
-        (self.runs, self.buffer) = (Vec::new(), Vec::new());
-        if self.file.take().is_some() {
-            self.disk.remove(&self.name)?;
-        }
-        Ok(())
+    /// Takes all the records out, ready to read.
+    pub fn take(&mut self) -> Self {
+        let empty = Self::new(self.disk.clone(), self.name.clone(), self.buffer_limit * size_of::<T>());
+        let mut taken = std::mem::replace(self, empty);
+        self.generation = taken.generation + 1;
+        taken.sort();
+        taken
+    }
+
+    fn file_name(&self) -> String {
+        format!("{}-{}", self.name, self.generation)
     }
 
     fn sorted_buffer(&self) -> &[T] {
@@ -149,7 +164,7 @@ impl<T: Record> Sorter<T> {
     fn spill(&mut self) -> Result<()> {
         let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(self.disk.open_or_create(&self.name)?),
+            None => self.file.insert(self.disk.open_or_create(&self.file_name())?),
         };
         let offset = self.runs.last().map_or(0, |run| run.offset + (run.records * size_of::<T>()) as u64);
         file.write_at(self.buffer.as_bytes(), offset)?;
@@ -176,6 +191,15 @@ impl<T: Record> Sorter<T> {
             self.name
         );
         Ok(records)
+    }
+}
+
+impl<T: Record> Drop for Sorter<T> {
+    fn drop(&mut self) {
+        if self.file.take().is_some() {
+            // The next start clears what is left.
+            let _ = self.disk.remove(&self.file_name());
+        }
     }
 }
 
@@ -239,9 +263,9 @@ mod tests {
         let mut sorter = Sorter::new(disk.clone(), "set".into(), 800);
         sorter.add(&Vec::from_iter(0u64..1000)).unwrap();
         sorter.sort();
-        disk.open("set").unwrap().write_at(&[0xff], 40).unwrap();
+        disk.open("set-0").unwrap().write_at(&[0xff], 40).unwrap();
         assert!(sorter.find(&[5]).is_err() && sorter.between(0, 9).is_err());
-        sorter.clear().unwrap();
+        drop(sorter);
         assert!(disk.list().unwrap().is_empty());
     }
 }

@@ -157,6 +157,11 @@ impl Chunk {
     }
 }
 
+/// Whether a stored chunk says that it is a tree. Nothing is verified.
+pub fn is_tree(stored: &[u8]) -> bool {
+    stored.first().is_some_and(|flags| flags & FLAG_TREE != 0)
+}
+
 /// The children of the stored tree chunk `id`, verified against that id. This takes no key.
 pub fn children_of(id: &ChunkId, stored: &[u8]) -> Result<Vec<(ChunkKind, ChunkId)>> {
     let parts = Parts::of(stored).ok_or_else(|| malformed(*id))?;

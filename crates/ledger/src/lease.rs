@@ -146,6 +146,7 @@ async fn beat(
     }
 }
 
-fn unexpected() -> Error {
+/// The error for an [`Outcome`] of the wrong kind.
+pub fn unexpected() -> Error {
     error!(Corrupt, "the ledger's answer doesn't fit the request; run the same version of Cairn everywhere")
 }

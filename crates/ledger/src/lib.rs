@@ -12,6 +12,6 @@ pub mod service;
 mod state;
 
 pub use client::LedgerClient;
-pub use lease::Lease;
+pub use lease::{Lease, unexpected};
 pub use replica::Replica;
 pub use state::*;

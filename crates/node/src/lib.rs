@@ -11,7 +11,7 @@ use std::{
 };
 
 use cairn_client::Cluster;
-use cairn_collect::salvage;
+use cairn_collect::{Collector, salvage};
 use cairn_core::{Context, NodeId, Principal, Result, error};
 use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router};
 pub use cairn_ledger::service::genesis;
@@ -27,6 +27,7 @@ use crate::invitations::Invitations;
 /// The folders of a node's disk.
 pub const LEDGER_FOLDER: &str = "ledger";
 pub const STORE_FOLDER: &str = "store";
+pub const MARKS_FOLDER: &str = "marks";
 
 /// How long to wait after the ledger couldn't be told of this node.
 const REGISTER_PAUSE: Duration = Duration::from_secs(10);
@@ -105,6 +106,13 @@ impl Node {
         .await?;
 
         self.ledger_service.caught_up().await;
+        Collector::start(
+            cluster.clone(),
+            replica.clone(),
+            folder(env, disk, MARKS_FOLDER).await?,
+            &mut routes,
+        )
+        .await?;
         let _jobs = [
             env.spawn(store.run()),
             env.spawn(salvage::run(cluster.objects.clone(), replica.clone(), ledger.clone())),

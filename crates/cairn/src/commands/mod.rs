@@ -2,9 +2,12 @@
 
 mod completions;
 mod dev;
+mod forget;
+mod gc;
 mod host;
 mod init;
 mod node;
+mod policy;
 mod status;
 
 use cairn_core::Result;
@@ -13,6 +16,12 @@ use crate::{Exit, context::Context};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Drop snapshots, by id or by retention rules (admin only)
+    Forget(forget::Args),
+    /// Free the space that no snapshot needs, and wait for that (admin only)
+    Gc(gc::Args),
+    /// Show or set what the cluster expires and collects by itself (admin only)
+    Policy(policy::Args),
     /// Show the cluster's health, capacity and backlog, and the hosts that need a look
     Status(status::Args),
     /// Enrol, list and revoke hosts (admin only)
@@ -31,6 +40,9 @@ pub enum Command {
 impl Command {
     pub async fn run(self, context: &Context) -> Result<Exit> {
         match self {
+            Self::Forget(args) => forget::run(args, context).await,
+            Self::Gc(args) => gc::run(args, context).await,
+            Self::Policy(args) => policy::run(args, context).await,
             Self::Status(args) => status::run(args, context).await,
             Self::Host(args) => host::run(args, context).await,
             Self::Node(args) => node::run(args, context).await,

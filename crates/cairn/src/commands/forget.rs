@@ -1,0 +1,119 @@
+//! `cairn forget`
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsStr,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+
+use cairn_collect::retention::{self, Verdict};
+use cairn_core::{Result, ensure, error};
+use cairn_ledger::{LedgerClient, Policy, Wholeness};
+use serde_json::json;
+
+use super::policy::Rules;
+use crate::{Exit, context::Context, output, units};
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("which").required(true).multiple(true)
+    .args(["ids", "policy", "keep_last", "keep_daily", "keep_weekly", "keep_monthly"]))]
+pub struct Args {
+    /// The snapshots to drop
+    #[arg(value_name = "ID", conflicts_with_all = ["rules", "policy", "host", "paths"])]
+    ids: Vec<String>,
+    #[command(flatten)]
+    rules: Rules,
+    /// Use the rules that `cairn policy` has stored
+    #[arg(long, conflicts_with = "rules")]
+    policy: bool,
+    /// Apply the rules only to this host
+    #[arg(long, value_name = "NAME")]
+    host: Option<String>,
+    /// Apply the rules only to snapshots that were given this absolute path. May be repeated
+    #[arg(long = "path", value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// Show what would be dropped and why the rest stays, and change nothing
+    #[arg(long, short = 'n')]
+    dry_run: bool,
+}
+
+pub async fn run(args: Args, context: &Context) -> Result<Exit> {
+    context.credential()?.admin()?;
+    let ledger = context.ledger()?;
+    let verdicts = match args.ids.is_empty() {
+        true => by_rules(&args, context, &ledger).await?,
+        false => by_id(&args.ids, &ledger).await?,
+    };
+    if !args.dry_run {
+        retention::expire(&ledger, &verdicts).await?;
+    }
+    let (dropped, kept): (Vec<_>, Vec<_>) = verdicts.iter().partition(|verdict| verdict.reasons.is_empty());
+    let list = |verdicts: &[&Verdict]| verdicts.iter().copied().map(to_json).collect::<Vec<_>>();
+    let report = json!({ "dry_run": args.dry_run, "forgotten": list(&dropped), "kept": list(&kept) });
+    context.print(&report, || match args.dry_run {
+        true => {
+            let table = output::table(["ID", "HOST", "TIME", "VERDICT"], verdicts.iter().map(to_row));
+            format!("{table}would forget {} snapshots", dropped.len())
+        }
+        false => {
+            format!("forgot {} snapshots; the next collection frees their space (`cairn gc`)", dropped.len())
+        }
+    })?;
+    Ok(Exit::Complete)
+}
+
+/// All are looked up first, so that one mistyped id changes nothing.
+async fn by_id(ids: &[String], ledger: &LedgerClient) -> Result<Vec<Verdict>> {
+    let mut verdicts = BTreeMap::new();
+    for text in ids {
+        let unknown = || error!(NotFound, "there is no snapshot {text:?}; give an id from `cairn snapshots`");
+        let id = u64::from_str_radix(text, 16).map(cairn_core::SnapshotId).map_err(|_| unknown())?;
+        let (snapshot, wholeness) = ledger.snapshots(None, id..=id).await?.pop().ok_or_else(unknown)?;
+        verdicts.insert(snapshot.id, Verdict { snapshot, wholeness, reasons: Vec::new() });
+    }
+    Ok(verdicts.into_values().collect())
+}
+
+async fn by_rules(args: &Args, context: &Context, ledger: &LedgerClient) -> Result<Vec<Verdict>> {
+    let stored = if args.policy { ledger.map().await?.settings.policy } else { Policy::default() };
+    ensure!(
+        !args.policy || retention::has_rules(&stored),
+        Invalid,
+        "no rules are stored; see `cairn policy set --help`"
+    );
+    let mut verdicts = retention::judge(ledger, &args.rules.over(stored), args.host.clone()).await?;
+    if !args.paths.is_empty() {
+        let credential = context.credential()?;
+        verdicts.retain(|Verdict { snapshot, .. }| {
+            let details =
+                credential.keys_of(&snapshot.record.host).and_then(|keys| snapshot.record.open(&keys));
+            details.is_ok_and(|details| {
+                let covered = || details.paths.iter().map(|path| Path::new(OsStr::from_bytes(path)));
+                args.paths.iter().all(|wanted| covered().any(|path| path == wanted))
+            })
+        });
+        ensure!(!verdicts.is_empty(), NotFound, "no snapshot has those paths; see `cairn snapshots`");
+    }
+    Ok(verdicts)
+}
+
+fn reasons(verdict: &Verdict) -> Vec<String> {
+    verdict.reasons.iter().map(ToString::to_string).collect()
+}
+
+fn to_json(verdict: &Verdict) -> serde_json::Value {
+    let (id, record) = (verdict.snapshot.id, &verdict.snapshot.record);
+    json!({ "id": id.to_string(), "host": record.host, "time": units::rfc3339(record.time), "reasons": reasons(verdict) })
+}
+
+fn to_row(verdict: &Verdict) -> [String; 4] {
+    let (id, record) = (verdict.snapshot.id, &verdict.snapshot.record);
+    let fate = if verdict.reasons.is_empty() {
+        "forget".into()
+    } else {
+        format!("keep: {}", reasons(verdict).join(", "))
+    };
+    let damage = if verdict.wholeness == Wholeness::Damaged { " (damaged)" } else { "" };
+    [id.to_string(), output::escape(&record.host), units::local_time(record.time), fate + damage]
+}

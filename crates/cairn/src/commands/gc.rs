@@ -1,0 +1,85 @@
+//! `cairn gc`
+
+use std::{
+    io::IsTerminal,
+    time::{Duration, Instant},
+};
+
+use cairn_collect::{Options, Phase, Progress};
+use cairn_core::Result;
+use serde_json::json;
+
+use crate::{Exit, context::Context, output, units};
+
+/// How often a long phase is reported again.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How long to spare the uploads of a crashed backup; 0s is safe [default: the policy's, or 24h]
+    #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
+    grace: Option<Duration>,
+    /// Report what would be freed, and change nothing
+    #[arg(long, short = 'n')]
+    dry_run: bool,
+    /// Report progress also when standard error is not a terminal
+    #[arg(long)]
+    progress: bool,
+}
+
+pub async fn run(args: Args, context: &Context) -> Result<Exit> {
+    context.credential()?.admin()?;
+    let shows_progress = args.progress || std::io::stderr().is_terminal();
+    let mut shown = (Phase::Waiting, Instant::now());
+    let show = |progress: &Progress| {
+        if shows_progress && (progress.phase != shown.0 || shown.1.elapsed() >= REMINDER_INTERVAL) {
+            shown = (progress.phase, Instant::now());
+            output::note(&describe(progress));
+        }
+    };
+    let options = Options { grace: args.grace, dry_run: args.dry_run };
+    let done = cairn_collect::collect(&context.ledger()?, options, show).await?;
+    let report = json!({
+        "dry_run": args.dry_run,
+        "epoch": done.epoch,
+        "packs_retired": done.packs_retired,
+        "packs_pinned": done.packs_pinned,
+        "packs_unreadable": done.packs_unreadable,
+        "bytes_freed": done.bytes_freed,
+        "bytes_copied": done.bytes_copied,
+        "bytes_live": done.bytes_live,
+        "trees_marked": done.trees_marked,
+        "references_marked": done.references_marked,
+        "backups_evicted": done.backups_evicted,
+    });
+    context.print(&report, || summarise(&done, args.dry_run))?;
+    Ok(Exit::Complete)
+}
+
+fn describe(progress: &Progress) -> String {
+    let Progress { phase, trees_marked, packs_chosen, packs_retired, .. } = progress;
+    let copied = units::bytes(progress.bytes_copied);
+    format!(
+        "{phase}: {trees_marked} trees marked, {copied} copied, {packs_retired} of {packs_chosen} packs retired"
+    )
+}
+
+fn summarise(done: &Progress, dry_run: bool) -> String {
+    let (retired, copied) = if dry_run { ("would retire", "copy") } else { ("retired", "copied") };
+    let mut text = format!(
+        "{retired} {} packs of {} and {copied} {} forward; snapshots need {}\n",
+        done.packs_retired,
+        units::bytes(done.bytes_freed),
+        units::bytes(done.bytes_copied),
+        units::bytes(done.bytes_live),
+    );
+    let remarks = [
+        (done.packs_pinned, "packs are in use by running backups, and wait for the next round"),
+        (done.packs_unreadable, "packs stay, since needed chunks in them can't be read; see `cairn check`"),
+        (done.backups_evicted, "silent backups were evicted; any that are alive go on by themselves"),
+    ];
+    for (count, remark) in remarks.into_iter().filter(|(count, _)| *count > 0) {
+        text += &format!("{count} {remark}\n");
+    }
+    text
+}

@@ -1,0 +1,96 @@
+//! Which snapshots a loss has hit (rule 18). Until that is published, every host checks all its references.
+
+use std::time::Duration;
+
+use cairn_client::Cluster;
+use cairn_core::{Result, SnapshotId};
+use cairn_ledger::{Command, Lease, Ledger, Replica, Role, View};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::crew::Crew;
+
+/// Looking again for healing takes a whole mark, so it gets at most this share of the time.
+const REST_FACTOR: u32 = 20;
+const SHORTEST_REST: Duration = Duration::from_secs(1);
+/// How many snapshots an error names.
+const NAMES_SHOWN: usize = 10;
+
+/// Assesses each loss, and again whenever damage may have healed. It runs on the leader.
+pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica) {
+    let has_new_loss = |ledger: &Ledger| ledger.snapshots().assessed_loss() < ledger.snapshots().last_loss();
+    // Damage heals when a backup stores a missing chunk, or a lost pack is found.
+    let means_of_healing = |ledger: &Ledger| {
+        let snapshots = ledger.snapshots();
+        let is_damaged = !snapshots.damaged().is_empty();
+        is_damaged.then(|| {
+            (
+                ledger.packs().lost().len(),
+                ledger.hosts().iter().map(|host| host.last_success).collect::<Vec<_>>(),
+            )
+        })
+    };
+    let (mut assessed_with, mut rested) = (None, Instant::now());
+    loop {
+        let may_have_healed = async {
+            loop {
+                replica.until(|ledger| !ledger.snapshots().damaged().is_empty()).await;
+                sleep_until(rested.max(Instant::now() + SHORTEST_REST)).await;
+                if means_of_healing(&replica.read()) != assessed_with {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = replica.until(has_new_loss) => {}
+            () = may_have_healed => {}
+        }
+        let (began, means) = (Instant::now(), means_of_healing(&replica.read()));
+        match assess(cluster).await {
+            Ok(()) => (assessed_with, rested) = (means, Instant::now() + began.elapsed() * REST_FACTOR),
+            Err(error) => {
+                tracing::warn!(%error, "can't work out which snapshots a loss has hit; trying again");
+                sleep(SHORTEST_REST).await;
+            }
+        }
+        replica.reach(cluster.ledger.position()).await;
+    }
+}
+
+async fn assess(cluster: &Cluster) -> Result<()> {
+    let (lease, view, mut crew) = trace(cluster).await?;
+    crew.find_missing(&view).await?;
+    let damaged = crew.blame(&view).await?;
+    if !damaged.is_empty() {
+        tracing::error!(snapshots = damaged.len(), "snapshots lack chunks; `cairn check` names them");
+    }
+    cluster.ledger.submit(Command::Assess { loss: view.last_loss, damaged }).await?;
+    cluster.env.step("collect.assessed").await;
+    lease.close().await
+}
+
+/// Names the snapshots that have an unreadable tree, if there are any.
+pub(crate) async fn name_broken(cluster: &Cluster, replica: &Replica) -> Result<Option<String>> {
+    let (lease, view, mut crew) = trace(cluster).await?;
+    let broken = crew.blame(&view).await?;
+    replica.reach(view.position).await;
+    let name = |&id: &SnapshotId| match replica.read().snapshots().get_kept(id) {
+        Some(snapshot) => format!("snapshot {id} of host {}", snapshot.record.host),
+        None => format!("snapshot {id}"),
+    };
+    let mut names = broken.iter().take(NAMES_SHOWN).map(name).collect::<Vec<_>>().join(", ");
+    if broken.len() > NAMES_SHOWN {
+        names += &format!(" and {} more, which `cairn check` lists", broken.len() - NAMES_SHOWN);
+    }
+    lease.close().await?;
+    Ok((!broken.is_empty()).then_some(names))
+}
+
+/// Marks from every snapshot, pinned so that no collection pulls a tree away, and remembers the references.
+async fn trace(cluster: &Cluster) -> Result<(Lease, View, Crew)> {
+    let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
+    let view = lease.pin(true).await?;
+    let mut crew = Crew::enlist(cluster, lease.writer(), &view, true).await?;
+    crew.mark(&view, |_| {}).await?;
+    Ok((lease, view, crew))
+}

@@ -1,0 +1,192 @@
+//! Emptying victims: marked chunks are copied forward, unless an equal copy is read elsewhere.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use cairn_client::ChunkReader;
+use cairn_core::{Entry, HostId, ObjectId, ObjectKind, Place, Position, Result};
+use cairn_format::{
+    chunk::is_tree,
+    pack::{PackBuilder, TARGET_BYTES},
+};
+use cairn_ledger::{Batch, Command, Lease, PackSet, Role};
+use cairn_store::ObjectWriter;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::{Move, copies::Fate};
+use crate::{
+    batches::by_bytes,
+    crew::{Share, Step, Wave},
+};
+
+/// How many batches of a pack's worth are read while one is written.
+const READ_AHEAD: usize = 2;
+/// Copies are committed once there are this many chunks or packs. A crash wastes no more work than that.
+const CHECKPOINT_ENTRIES: usize = 1 << 17;
+const CHECKPOINT_PACKS: usize = 128;
+
+#[derive(Serialize, Deserialize)]
+pub struct Carry(pub Position);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Carried {
+    pub copied_bytes: u64,
+    /// The packs, new and old, that hold the copies that make the victims needless.
+    pub relied_on: PackSet,
+    /// Victims that hold a marked chunk that can't be read.
+    pub stuck: PackSet,
+}
+
+impl Step for Carry {
+    const METHOD: &'static str = "collect.carry";
+    type Report = Carried;
+
+    async fn run(self, share: Arc<Share>) -> Result<Carried> {
+        let reader = ChunkReader::new(&share.cluster, self.0);
+        let mut carrier = Carrier::new(share.clone());
+        let mut wave = Wave::take(&share, |share| &share.moves).await;
+        while let Some(moves) = wave.next_page(&share.cluster.env).await? {
+            let batches = by_bytes(moves, TARGET_BYTES as u64, |step| step.entry().place.len.into());
+            let reads = batches.into_iter().map(|batch| {
+                let (share, reader) = (share.clone(), reader.clone());
+                share.cluster.env.clone().spawn(async move { fetch(&share, &reader, batch).await })
+            });
+            let mut reads = stream::iter(reads).buffered(READ_AHEAD);
+            while let Some(batch) = reads.next().await {
+                for fetched in batch {
+                    carrier.settle(fetched).await?;
+                }
+            }
+        }
+        carrier.finish().await
+    }
+}
+
+/// A move, with the bytes that could be read.
+struct Fetched {
+    entry: Entry,
+    origin: HostId,
+    own: Option<Bytes>,
+    other: Option<(Place, Bytes)>,
+    is_lost: bool,
+}
+
+async fn fetch(share: &Share, reader: &ChunkReader, moves: Vec<Move>) -> Vec<Fetched> {
+    // A lost pack isn't read even if it could be: it may have been marked lost because its bytes are forged.
+    let sources = |step: &Move| match step.fate() {
+        Fate::Keep => (Some(step.entry().place), None),
+        Fate::DuplicateOf(other) => (Some(step.entry().place), Some(other)),
+        Fate::ReplacedBy(other) => (None, Some(other)),
+        Fate::Irreplaceable => (None, None),
+    };
+    let places: Vec<_> = moves.iter().map(sources).flat_map(|(own, other)| [own, other]).flatten().collect();
+    let mut bytes = reader.read_places(&places).await.into_iter().map(Result::ok);
+    let mut fetched = Vec::with_capacity(moves.len());
+    for same_pack in moves.chunk_by(|a, b| a.entry().place.pack == b.entry().place.pack) {
+        let origin = origins(share, same_pack[0].entry().place).await;
+        for step in same_pack {
+            let ((own, other), entry) = (sources(step), step.entry());
+            let (is_lost, origin) = (own.is_none(), origin(entry.place));
+            let own = own.and_then(|_| bytes.next()?).filter(|_| origin.is_some());
+            let other = other.and_then(|place| Some((place, bytes.next()??)));
+            fetched.push(Fetched { entry, origin: origin.unwrap_or_default(), own, other, is_lost });
+        }
+    }
+    fetched
+}
+
+/// Tells which host first uploaded each chunk of a pack, so that a forgery can be traced after it has moved.
+async fn origins(share: &Share, Place { pack, .. }: Place) -> impl Fn(Place) -> Option<HostId> + use<> {
+    let host = share.replica.read().packs().of_writer(pack.id.writer()).and_then(|packs| packs.host);
+    let mut by_offset = BTreeMap::new();
+    if host.is_none() {
+        let header = share.cluster.objects.read_pack_header(pack).await.unwrap_or_default();
+        by_offset.extend(header.iter().map(|listed| (listed.entry.place.offset, listed.origin)));
+    }
+    move |place| host.or_else(|| by_offset.get(&place.offset).copied())
+}
+
+struct Carrier {
+    share: Arc<Share>,
+    /// Opened for the first pack. Most rescues have none.
+    writer: Option<ObjectWriter>,
+    data: PackBuilder,
+    /// Kept apart, as a backup keeps them, so that walking a snapshot takes few reads.
+    trees: PackBuilder,
+    uncommitted: Batch,
+    entries: Vec<Entry>,
+    report: Carried,
+}
+
+impl Carrier {
+    fn new(share: Arc<Share>) -> Self {
+        let (data, trees, uncommitted, entries, report) = Default::default();
+        Self { share, writer: None, data, trees, uncommitted, entries, report }
+    }
+
+    async fn settle(&mut self, Fetched { entry, origin, own, other, is_lost }: Fetched) -> Result<()> {
+        match (own, other) {
+            (own, Some((survivor, bytes))) if is_lost || own.as_ref() == Some(&bytes) => {
+                self.rely_on(survivor.pack.id)
+            }
+            (Some(stored), _) => {
+                let pack = if is_tree(&stored) { &mut self.trees } else { &mut self.data };
+                pack.push(entry.chunk, &stored, origin);
+                if pack.len() >= TARGET_BYTES {
+                    let full = std::mem::take(pack);
+                    self.write(full).await?;
+                }
+            }
+            (None, _) => drop(self.report.stuck.insert(entry.place.pack.id)),
+        }
+        Ok(())
+    }
+
+    fn rely_on(&mut self, pack: ObjectId) {
+        self.report.relied_on.insert(pack);
+    }
+
+    async fn write(&mut self, pack: PackBuilder) -> Result<()> {
+        let cluster = &self.share.cluster;
+        let writer = match &self.writer {
+            Some(writer) => writer,
+            None => {
+                let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
+                self.writer.insert(ObjectWriter::new(&cluster.objects, &lease, None))
+            }
+        };
+        let (len, pack) = (pack.len(), pack.finish());
+        let stored = writer.put(ObjectKind::Pack, len, |id| pack.encode(id)).await?;
+        cluster.env.step("collect.copy_stored").await;
+        self.report.copied_bytes += len as u64;
+        self.rely_on(stored.id);
+        self.uncommitted.packs.push(stored);
+        self.entries.extend(pack.entries(stored));
+        if self.entries.len() >= CHECKPOINT_ENTRIES || self.uncommitted.packs.len() >= CHECKPOINT_PACKS {
+            self.commit().await?;
+        }
+        Ok(())
+    }
+
+    async fn commit(&mut self) -> Result<()> {
+        let Some(writer) = self.writer.as_ref().filter(|_| !self.entries.is_empty()) else { return Ok(()) };
+        let mut batch = std::mem::take(&mut self.uncommitted);
+        batch.segments.push(cairn_index::write_delta(writer, std::mem::take(&mut self.entries)).await?);
+        let checkpoint = Command::Checkpoint { writer: writer.lease().writer(), batch, acknowledge: None };
+        self.share.cluster.ledger.submit(checkpoint).await.map(drop)
+    }
+
+    async fn finish(mut self) -> Result<Carried> {
+        let mut rest = std::mem::take(&mut self.data);
+        rest.append(std::mem::take(&mut self.trees));
+        if !rest.is_empty() {
+            self.write(rest).await?;
+        }
+        self.commit().await?;
+        if let Some(writer) = &self.writer {
+            writer.lease().close().await?;
+        }
+        Ok(self.report)
+    }
+}

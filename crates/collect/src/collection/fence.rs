@@ -1,0 +1,66 @@
+//! The collector's dealings with the ledger: condemn, drain, mark, retire (rules 12-15).
+
+use cairn_core::{Epoch, Result, WriterId, ensure};
+use cairn_ledger::{Command, Lease, Outcome, PackSet, Replica, View, unexpected};
+use futures::future::try_join_all;
+
+/// Victims that are condemned. They are offered again if the collector's writer closes first.
+pub struct Fence<'a> {
+    lease: &'a Lease,
+    replica: &'a Replica,
+    victims: PackSet,
+    pub epoch: Epoch,
+}
+
+impl<'a> Fence<'a> {
+    pub async fn condemn(lease: &'a Lease, replica: &'a Replica, victims: PackSet) -> Result<Self> {
+        let condemn = Command::Condemn { collector: lease.writer(), victims: victims.clone() };
+        let Outcome::Epoch(epoch) = lease.ledger().submit(condemn).await? else { return Err(unexpected()) };
+        Ok(Self { lease, replica, victims, epoch })
+    }
+
+    /// Gives every open backup a lease's time to acknowledge the epoch, and says how many it then evicted.
+    pub async fn drain(&self) -> Result<u64> {
+        self.replica.reach(self.lease.ledger().position()).await;
+        let patience = self.replica.read().settings().lease;
+        let drained = self.replica.until(|ledger| ledger.undrained(self.epoch).next().is_none());
+        let _ = tokio::time::timeout(patience, drained).await;
+        let laggards: Vec<WriterId> =
+            self.replica.read().undrained(self.epoch).map(|writer| writer.id).collect();
+        let evictions = laggards.iter().map(|&writer| {
+            tracing::warn!(%writer, epoch = %self.epoch, "evicting a backup that didn't acknowledge the epoch");
+            self.lease.ledger().submit(Command::Close(writer))
+        });
+        Ok(try_join_all(evictions).await?.len() as u64)
+    }
+
+    /// Fixes the position of the second mark.
+    ///
+    /// From that position on, the ledger guards the packs that we rely on: it refuses to retire after a loss
+    /// or a takeover. Up to it, either may have happened. Another collector may even have retired such a pack,
+    /// relying on one of our victims.
+    pub async fn mark(&self, relied_on: &PackSet) -> Result<View> {
+        let mark = Command::Mark { collector: self.lease.writer(), epoch: self.epoch };
+        let Outcome::View(view) = self.lease.ledger().submit(mark).await? else { return Err(unexpected()) };
+        ensure!(
+            relied_on.iter().all(|&pack| view.packs.is_offered(pack) || self.victims.contains(&pack)),
+            Stale,
+            "a pack that held the surviving copy of a chunk has been lost or retired"
+        );
+        Ok(*view)
+    }
+
+    /// The victims that are gone.
+    pub async fn retire(mut self) -> Result<PackSet> {
+        let ledger = self.lease.ledger();
+        let outcome =
+            ledger.submit(Command::Retire { collector: self.lease.writer(), epoch: self.epoch }).await;
+        // A repeat of a `Retire` whose answer was lost is refused, so look at what became of the packs.
+        self.replica.reach(ledger.position()).await;
+        self.victims.retain(|&pack| !self.replica.read().packs().is_live(pack));
+        match outcome {
+            Err(error) if self.victims.is_empty() => Err(error),
+            _ => Ok(self.victims),
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! What is asked of a collection, and what it reports.
+
+use std::{fmt, time::Duration};
+
+use cairn_core::Epoch;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Options {
+    /// How long the uploads of a crashed backup are spared. `None` is what the policy says.
+    pub grace: Option<Duration>,
+    /// Stops after choosing the victims, and reports what retiring them would do.
+    pub dry_run: bool,
+}
+
+impl Options {
+    /// Lets the next night's backup reuse what a crashed one uploaded.
+    pub const DEFAULT_GRACE: Duration = Duration::from_secs(24 * 3600);
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    #[default]
+    Waiting,
+    Marking,
+    Choosing,
+    Copying,
+    Draining,
+    Rescuing,
+    Sweeping,
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Waiting => "waiting to start",
+            Self::Marking => "marking what snapshots need",
+            Self::Choosing => "choosing packs",
+            Self::Copying => "copying live chunks forward",
+            Self::Draining => "waiting for backups to acknowledge",
+            Self::Rescuing => "marking new snapshots",
+            Self::Sweeping => "freeing space",
+        })
+    }
+}
+
+/// Bytes are those of packs, before parity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub phase: Phase,
+    pub epoch: Epoch,
+    pub trees_marked: u64,
+    /// A chunk counts once for each distinct tree that lists it.
+    pub references_marked: u64,
+    /// What the snapshots need, at the first mark.
+    pub bytes_live: u64,
+    pub packs_chosen: u64,
+    pub packs_retired: u64,
+    /// Victims that a running backup pins. The next round gets them.
+    pub packs_pinned: u64,
+    /// Victims that hold a needed chunk that can't be read.
+    pub packs_unreadable: u64,
+    /// The length of the retired packs.
+    pub bytes_freed: u64,
+    pub bytes_copied: u64,
+    pub backups_evicted: u64,
+}
+
+impl Progress {
+    /// Adds what an attempt that was cut short had got done.
+    #[must_use]
+    pub fn after(mut self, earlier: &Self) -> Self {
+        self.packs_chosen += earlier.packs_retired;
+        self.packs_retired += earlier.packs_retired;
+        self.bytes_freed += earlier.bytes_freed;
+        self.bytes_copied += earlier.bytes_copied;
+        self.backups_evicted += earlier.backups_evicted;
+        self
+    }
+}

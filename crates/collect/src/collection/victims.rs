@@ -1,0 +1,180 @@
+//! Which packs are worth retiring (rule 11), and in which batches. No I/O.
+
+use cairn_core::{Code, HostId, ObjectRef};
+use serde::{Deserialize, Serialize};
+
+/// Sparse packs are rewritten until waste is at most this share of what live data needs.
+const TOLERATED_WASTE_PERCENT: u64 = 5;
+/// Packs whose only waste is that they are stored as copies wait until this many can be merged.
+const MIN_SMALL_PACKS: usize = 32;
+/// The most packs that one member nominates: 4 TB a round, in a report of about 10 MB.
+const MAX_NOMINEES: usize = 500_000;
+/// Keeps a batch's messages and ledger commands to a few megabytes.
+const MAX_BATCH_PACKS: usize = 200_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Sound,
+    /// Written with a narrow code while nodes were missing, and they are back.
+    Narrowed,
+    /// Unreadable. Its `live_bytes` count the marked chunks that are nowhere else.
+    Lost,
+}
+
+/// A pack of a settled writer, as the first mark found it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    pub pack: ObjectRef,
+    pub host: HostId,
+    pub code: Code,
+    pub condition: Condition,
+    /// The pack's length, in proportion to the marked chunks for which it holds the copy to keep.
+    pub live_bytes: u64,
+}
+
+impl Candidate {
+    fn stored_bytes(&self) -> u64 {
+        on_disk(self.pack.len.into(), self.code)
+    }
+
+    fn waste_bytes(&self, target: Code) -> u64 {
+        self.stored_bytes().saturating_sub(on_disk(self.live_bytes, target))
+    }
+
+    /// Those that free the most for the least copying come first.
+    fn rank(&self, target: Code) -> impl Ord + use<> {
+        ((on_disk(self.live_bytes, target) << 20).div_ceil(self.stored_bytes().max(1)), self.pack.id)
+    }
+}
+
+fn on_disk(bytes: u64, code: Code) -> u64 {
+    bytes * code.width() as u64 / u64::from(code.data)
+}
+
+/// The packs that waste space, out of some part of the store.
+#[derive(Serialize, Deserialize)]
+pub struct Nominees {
+    packs: Vec<Candidate>,
+    /// Of that whole part.
+    pub live_bytes: u64,
+}
+
+impl Nominees {
+    /// `target` is the code that copies get.
+    pub fn new(mut packs: Vec<Candidate>, live_bytes: u64, target: Code) -> Self {
+        packs.retain(|pack| {
+            pack.live_bytes == 0 || (pack.condition != Condition::Lost && pack.waste_bytes(target) > 0)
+        });
+        packs.sort_by_cached_key(|pack| pack.rank(target));
+        packs.truncate(MAX_NOMINEES);
+        Self { packs, live_bytes }
+    }
+}
+
+/// The victims, best first.
+pub fn choose(nominees: Vec<Nominees>, target: Code) -> Vec<Candidate> {
+    let live_bytes = nominees.iter().map(|part| part.live_bytes).sum();
+    let mut packs: Vec<_> = nominees.into_iter().flat_map(|part| part.packs).collect();
+    let is_only_small =
+        |pack: &Candidate| pack.condition == Condition::Sound && pack.live_bytes == pack.pack.len.into();
+    if packs.iter().filter(|pack| is_only_small(pack)).count() < MIN_SMALL_PACKS {
+        packs.retain(|pack| !is_only_small(pack));
+    }
+    packs.sort_by_cached_key(|pack| pack.rank(target));
+    let tolerated_bytes = on_disk(live_bytes, target) * TOLERATED_WASTE_PERCENT / 100;
+    let mut waste_bytes: u64 = packs.iter().map(|pack| pack.waste_bytes(target)).sum();
+    packs.retain(|pack| {
+        let is_victim =
+            pack.live_bytes == 0 || pack.condition == Condition::Narrowed || waste_bytes > tolerated_bytes;
+        if is_victim {
+            waste_bytes -= pack.waste_bytes(target);
+        }
+        is_victim
+    });
+    packs
+}
+
+/// Takes the next batch off the front of `victims`: as many as can be copied into `room_bytes`, and at least
+/// one. The batch comes in the order to copy it in: a host's packs together and oldest first, so that what
+/// one restore reads stays close.
+pub fn next_batch(victims: &mut Vec<Candidate>, room_bytes: u64) -> Vec<Candidate> {
+    let mut copied_bytes = 0;
+    let fitting = victims.iter().take(MAX_BATCH_PACKS).take_while(|victim| {
+        copied_bytes += victim.live_bytes;
+        copied_bytes <= room_bytes
+    });
+    let count = fitting.count().max(1).min(victims.len());
+    let mut batch: Vec<_> = victims.drain(..count).collect();
+    batch.sort_by_key(|victim| (victim.host, victim.pack.id));
+    batch
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_core::{GroupId, ObjectId};
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    const WIDE: Code = Code { data: 4, parity: 2 };
+    const COPIES: Code = Code { data: 1, parity: 2 };
+
+    fn pack(id: u64, len: u32, live_bytes: u64) -> Candidate {
+        let pack = ObjectRef { id: ObjectId(id), group: GroupId(0), len };
+        Candidate { pack, host: HostId(1), code: WIDE, condition: Condition::Sound, live_bytes }
+    }
+
+    fn choose(packs: Vec<Candidate>, target: Code) -> Vec<Candidate> {
+        let live_bytes = packs.iter().map(|pack| pack.live_bytes).sum();
+        super::choose(vec![Nominees::new(packs, live_bytes, target)], target)
+    }
+
+    fn ids(packs: &[Candidate]) -> Vec<u64> {
+        packs.iter().map(|victim| victim.pack.id.0).collect()
+    }
+
+    proptest! {
+        #[test]
+        fn what_stays_is_within_five_percent_of_live_data(packs in vec((1u32..2000, 0u64..=100), 0..200)) {
+            let packs = (0..).zip(packs).map(|(id, (len, percent))| pack(id, len * 200, u64::from(len) * 2 * percent));
+            let packs: Vec<_> = packs.collect();
+            let victims = choose(packs.clone(), WIDE);
+            let after = |pack: &Candidate| if victims.contains(pack) { pack.live_bytes } else { pack.pack.len.into() };
+            let live: u64 = packs.iter().map(|pack| pack.live_bytes).sum();
+            assert!(packs.iter().map(after).sum::<u64>() * 100 <= live * 105);
+            assert!(victims.iter().all(|victim| victim.live_bytes < victim.pack.len.into()));
+        }
+    }
+
+    #[test]
+    fn a_dead_pack_always_goes_but_a_little_waste_is_not_worth_a_copy() {
+        assert_eq!(ids(&choose(vec![pack(1, 10_000, 9_900), pack(2, 10, 0)], WIDE)), [2]);
+        assert_eq!(ids(&choose(vec![pack(1, 10_000, 9_000)], WIDE)), [1]);
+    }
+
+    #[test]
+    fn a_lost_pack_stays_while_it_holds_the_only_copy_and_a_narrowed_one_is_rewritten() {
+        let lost = |id, live_bytes| Candidate { condition: Condition::Lost, ..pack(id, 1000, live_bytes) };
+        let narrowed = Candidate {
+            condition: Condition::Narrowed,
+            code: Code { data: 3, parity: 2 },
+            ..pack(3, 1000, 1000)
+        };
+        assert_eq!(ids(&choose(vec![lost(1, 1), lost(2, 0), narrowed], WIDE)), [2, 3]);
+    }
+
+    #[test]
+    fn small_packs_are_merged_only_when_there_are_many() {
+        let small = |count| (0..count).map(|id| Candidate { code: COPIES, ..pack(id, 1000, 1000) }).collect();
+        assert!(choose(small(31), WIDE).is_empty());
+        assert!(choose(small(40), WIDE).len() > 35);
+    }
+
+    #[test]
+    fn without_room_dead_packs_go_first_and_then_one_at_a_time() {
+        let packs = vec![pack(1, 100, 50), pack(2, 100, 0), pack(3, 100, 10), pack(4, 100, 0)];
+        let mut victims = choose(packs, WIDE);
+        let batches: Vec<_> = (0..4).map(|_| ids(&next_batch(&mut victims, 0))).collect();
+        assert_eq!(batches, [vec![2, 4], vec![3], vec![1], vec![]]);
+    }
+}

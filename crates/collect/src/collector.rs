@@ -1,0 +1,239 @@
+//! A node's part in collection. Every node marks and copies; the leader coordinates.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use cairn_client::Cluster;
+use cairn_core::{ErrorKind, Principal, Result};
+use cairn_env::{Disk, Router, Task};
+use cairn_ledger::{
+    Command, Ledger, LedgerClient, Replica, leader_rpc,
+    messages::{Routed, ToLeader},
+};
+use futures::{FutureExt, future::Shared};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    assessment,
+    clock::{ReadClock, agreed_time},
+    collection::{self, Options, Progress},
+    crew::Worker,
+    retention,
+};
+
+/// How often a caller hears of progress.
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+/// With the pauses between them, these attempts last through a rolling restart of the nodes.
+const MAX_ATTEMPTS: u32 = 12;
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// How many finished jobs the leader remembers, for callers that have yet to hear the outcome.
+const FINISHED_JOBS_KEPT: usize = 64;
+/// A new leader waits this long for the caller of an interrupted round to ask again, with its own options.
+const RESUME_DELAY: Duration = Duration::from_secs(5);
+/// The longest that the schedule trusts the wall clock not to have been corrected.
+const LONGEST_NAP: Duration = Duration::from_secs(600);
+
+/// Starts a collection, or asks after the one that has this ticket.
+#[derive(Clone, Serialize, Deserialize)]
+struct Collect {
+    ticket: u64,
+    options: Options,
+}
+leader_rpc!(Collect, "collect.run", Trusted, Report);
+
+#[derive(Serialize, Deserialize)]
+struct Report {
+    /// Differs when another leader has begun the job anew.
+    job: u64,
+    progress: Progress,
+    outcome: Option<Result<()>>,
+}
+
+/// Runs a collection in the cluster and waits for it, through changes of leader.
+pub async fn collect(
+    ledger: &LedgerClient,
+    options: Options,
+    mut show: impl FnMut(&Progress),
+) -> Result<Progress> {
+    let request = Collect { ticket: ledger.env().random(), options };
+    let (mut job, mut earlier, mut total) = (None, Progress::default(), Progress::default());
+    loop {
+        let report = ledger.ask(request.clone()).await?;
+        if job.replace(report.job) != Some(report.job) && !options.dry_run {
+            earlier = total;
+        }
+        total = report.progress.after(&earlier);
+        show(&total);
+        if let Some(outcome) = report.outcome {
+            return outcome.map(|()| total);
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Job {
+    ticket: u64,
+    id: u64,
+    progress: watch::Receiver<Progress>,
+    outcome: Shared<Task<Result<()>>>,
+}
+
+pub struct Collector {
+    cluster: Cluster,
+    replica: Replica,
+    jobs: Mutex<VecDeque<Job>>,
+    /// Overlapping rounds are safe, but would make each other start over.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Collector {
+    /// `scratch` is a folder of its own, which it empties.
+    pub async fn start(
+        cluster: Cluster,
+        replica: Replica,
+        scratch: Arc<dyn Disk>,
+        router: &mut Router,
+    ) -> Result<Arc<Self>> {
+        collection::serve(&Worker::start(cluster.clone(), replica.clone(), scratch, router).await?, router);
+        let collector = Arc::new(Self { cluster, replica, jobs: Mutex::default(), turn: Default::default() });
+        router.on(&collector, Self::serve);
+        router
+            .on(&collector, |collector, _, ReadClock| async move { Ok(collector.cluster.env.wall_clock()) });
+        collector.cluster.env.spawn(collector.clone().lead_when_elected()).detach();
+        Ok(collector)
+    }
+
+    async fn lead_when_elected(self: Arc<Self>) {
+        loop {
+            self.replica.until_leader_is(true).await;
+            let duties = async {
+                tokio::join!(
+                    self.resume(),
+                    self.follow_schedule(),
+                    assessment::keep_assessing(&self.cluster, &self.replica)
+                )
+            };
+            tokio::select! {
+                biased;
+                () = self.replica.until_leader_is(false) => {}
+                _ = duties => {}
+            }
+            self.jobs.lock().clear();
+        }
+    }
+
+    async fn serve(self: Arc<Self>, _: Principal, call: ToLeader<Collect>) -> Result<Routed<Report>> {
+        if !self.replica.is_leader() || call.ledger.is_some_and(|id| id != self.replica.read().id()) {
+            return Ok(Routed::Redirect(None));
+        }
+        let job = self.job(call.request);
+        let outcome = timeout(REPORT_INTERVAL, job.outcome).await.ok();
+        Ok(Routed::Served(Report { job: job.id, progress: *job.progress.borrow(), outcome }))
+    }
+
+    fn job(self: &Arc<Self>, Collect { ticket, options }: Collect) -> Job {
+        let mut jobs = self.jobs.lock();
+        if let Some(job) = jobs.iter().find(|job| job.ticket == ticket) {
+            return job.clone();
+        }
+        // Jobs finish in order, and a job's sender of progress ends with it.
+        while jobs.len() > FINISHED_JOBS_KEPT && jobs[0].progress.has_changed().is_err() {
+            jobs.pop_front();
+        }
+        let (env, (tell, progress)) = (&self.cluster.env, watch::channel(Progress::default()));
+        let outcome = env.spawn(self.clone().run(options, tell)).shared();
+        let job = Job { ticket, id: env.random(), progress, outcome };
+        jobs.push_back(job.clone());
+        job
+    }
+
+    async fn run(self: Arc<Self>, options: Options, progress: watch::Sender<Progress>) -> Result<()> {
+        let _turn = self.turn.lock().await;
+        let (mut attempts, mut is_cramped) = (0, false);
+        loop {
+            attempts += 1;
+            match collection::collect(&self.cluster, &self.replica, options, is_cramped, &progress).await {
+                Ok(()) => {
+                    let Progress { epoch, packs_retired, bytes_freed, bytes_copied, .. } = *progress.borrow();
+                    tracing::info!(%epoch, packs_retired, bytes_freed, bytes_copied, options.dry_run, "collected");
+                    return Ok(());
+                }
+                Err(error) if error.is(ErrorKind::Invalid) || attempts == MAX_ATTEMPTS => {
+                    tracing::error!(%error, "collection failed");
+                    return Err(error);
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "collection starts over");
+                    is_cramped |= error.is(ErrorKind::Full);
+                }
+            }
+            progress.send_modify(|progress| {
+                *progress =
+                    if options.dry_run { Progress::default() } else { Progress::default().after(progress) }
+            });
+            sleep((Duration::from_millis(50) * (1 << attempts)).min(LONGEST_PAUSE)).await;
+        }
+    }
+
+    /// Its failure has been logged, and there is nobody else to tell.
+    async fn collect_unasked(self: &Arc<Self>) {
+        let _ = self
+            .job(Collect { ticket: self.cluster.env.random(), options: Options::default() })
+            .outcome
+            .await;
+    }
+
+    /// Takes over a round that an earlier leader left with packs condemned.
+    async fn resume(self: &Arc<Self>) {
+        let Some(collector) = self.replica.read().collection().map(|round| round.collector) else { return };
+        // Backups may reuse its victims again at once. Should this fail, its lease runs out.
+        let _ = self.cluster.ledger.submit(Command::Close(collector)).await;
+        sleep(RESUME_DELAY).await;
+        if self.jobs.lock().is_empty() {
+            self.collect_unasked().await;
+        }
+    }
+
+    async fn follow_schedule(self: &Arc<Self>) {
+        let interval = |ledger: &Ledger| ledger.settings().policy.collect_every;
+        let mut last_began: Option<Instant> = None;
+        loop {
+            self.replica.until(|ledger| interval(ledger).is_some()).await;
+            let (policy, last_collected) = {
+                let ledger = self.replica.read();
+                (ledger.settings().policy, ledger.last_collected())
+            };
+            let Some(every) = policy.collect_every else { continue };
+            // The wall clock only bridges a change of leader. A date in the future says nothing.
+            let elapsed = match (last_began, agreed_time(&self.cluster.ledger).await) {
+                (Some(began), _) => began.elapsed(),
+                (None, Ok(now)) => {
+                    last_collected.filter(|&last| last <= now).map_or(every, |last| now.since(last))
+                }
+                (None, Err(_)) => every.saturating_sub(RESUME_DELAY),
+            };
+            if elapsed < every {
+                let changed = self.replica.until(|ledger| interval(ledger) != Some(every));
+                let _ = timeout((every - elapsed).min(LONGEST_NAP), changed).await;
+                continue;
+            }
+            last_began = Some(Instant::now());
+            if retention::has_rules(&policy) {
+                let ledger = &self.cluster.ledger;
+                match async {
+                    retention::expire(ledger, &retention::judge(ledger, &policy, None).await?).await
+                }
+                .await
+                {
+                    Ok(snapshots) => tracing::info!(snapshots, "expired snapshots by policy"),
+                    Err(error) => tracing::error!(%error, "can't expire snapshots"),
+                }
+            }
+            self.collect_unasked().await;
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! What one member of a crew remembers, and what members send each other.
+//!
+//! A mark is only the first eight bytes of an id. A collision then keeps a dead chunk, about one in three
+//! billion at full scale, and can never lose a live one. Visited trees keep their whole ids, since a
+//! collision there would skip a subtree.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use cairn_client::Cluster;
+use cairn_core::{ChunkId, ObjectId, Result};
+use cairn_env::{Disk, Env};
+use cairn_ledger::Replica;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::Roster;
+use crate::{
+    collection::{Move, Usage},
+    sorter::{Record, Sorter},
+};
+
+/// What each set may hold in RAM before it spills. A share has eight.
+const BUFFER_BYTES: usize = 32 << 20;
+/// How many records are taken out of a set at a time. The more trees at once, the more reads merge.
+pub const PAGE_RECORDS: usize = 1 << 16;
+
+/// The bytes of a [`ChunkId`].
+pub type TreeId = [u8; 32];
+
+impl Record for TreeId {
+    fn key(&self) -> u64 {
+        ChunkId(*self).prefix()
+    }
+}
+
+/// The prefixes of a chunk and of a tree that refers to it.
+pub type Reference = [u64; 2];
+
+impl Record for Reference {
+    fn key(&self) -> u64 {
+        self[0]
+    }
+}
+
+/// Records for the member that owns them.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Parcel {
+    pub trees: Vec<TreeId>,
+    pub marks: Vec<u64>,
+    pub references: Vec<Reference>,
+    pub hits: Vec<u64>,
+    pub usage: Vec<Usage>,
+    pub moves: Vec<Move>,
+}
+
+impl Parcel {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// One member's part of a breadth-first search.
+pub struct Search<T: Record> {
+    pub arrived: Mutex<Sorter<T>>,
+    pub seen: Mutex<Sorter<T>>,
+}
+
+/// The records that had arrived when a wave began.
+pub struct Wave<T: Record> {
+    records: Arc<Sorter<T>>,
+    next_key: Option<u64>,
+}
+
+impl<T: Record> Wave<T> {
+    pub async fn take(share: &Arc<Share>, from: fn(&Share) -> &Mutex<Sorter<T>>) -> Self {
+        Self {
+            records: Arc::new(share.compute(move |share| from(share).lock().take()).await),
+            next_key: Some(0),
+        }
+    }
+
+    pub async fn next_page(&mut self, env: &Env) -> Result<Option<Vec<T>>> {
+        let Some(key) = self.next_key else { return Ok(None) };
+        let records = self.records.clone();
+        let (page, next_key) = env.compute(move || records.page(key, PAGE_RECORDS)).await?;
+        self.next_key = next_key;
+        Ok(Some(page))
+    }
+}
+
+impl<T: Record> Search<T> {
+    /// Those of the sorted `records` that are new. From now on they count as seen.
+    pub fn unseen(&self, mut records: Vec<T>) -> Result<Vec<T>> {
+        let mut seen = self.seen.lock();
+        seen.sort();
+        let known = seen.find(&records.iter().map(Record::key).collect::<Vec<_>>())?;
+        records.retain(|record| known.binary_search(record).is_err());
+        seen.add(&records)?;
+        Ok(records)
+    }
+}
+
+/// Use the sets only inside [`Share::compute`]: they may wait for the disk.
+pub struct Share {
+    pub cluster: Cluster,
+    pub replica: Replica,
+    pub trace: bool,
+    roster: OnceLock<Roster>,
+    /// What became of each parcel, by its number.
+    parcels: Mutex<BTreeMap<u64, Result<()>>>,
+    pub trees: Search<TreeId>,
+    /// The marks that have arrived since [`Share::absorb_new_marks`].
+    pub new_marks: RwLock<Sorter<u64>>,
+    pub marks: RwLock<Sorter<u64>>,
+    /// Filled only when tracing.
+    pub references: Mutex<Sorter<Reference>>,
+    /// Chunks that are missing, and the trees above them.
+    pub hits: Search<u64>,
+    /// For the packs that this member tallies.
+    pub usage: Mutex<FxHashMap<ObjectId, Usage>>,
+    /// For the victims that this member empties.
+    pub moves: Mutex<Sorter<Move>>,
+}
+
+impl Share {
+    pub fn new(cluster: Cluster, replica: Replica, scratch: &Arc<dyn Disk>, name: &str, trace: bool) -> Self {
+        fn set<T: Record>(scratch: &Arc<dyn Disk>, name: &str, part: &str) -> Sorter<T> {
+            Sorter::new(scratch.clone(), format!("{name}-{part}"), BUFFER_BYTES)
+        }
+        Self {
+            cluster,
+            replica,
+            trace,
+            roster: OnceLock::new(),
+            parcels: Mutex::default(),
+            trees: Search {
+                arrived: set(scratch, name, "trees").into(),
+                seen: set(scratch, name, "visited").into(),
+            },
+            new_marks: set(scratch, name, "new-marks").into(),
+            marks: set(scratch, name, "marks").into(),
+            references: set(scratch, name, "references").into(),
+            hits: Search {
+                arrived: set(scratch, name, "new-hits").into(),
+                seen: set(scratch, name, "hits").into(),
+            },
+            usage: Mutex::default(),
+            moves: set(scratch, name, "moves").into(),
+        }
+    }
+
+    pub(super) fn learn_roster(&self, roster: Roster) {
+        self.roster.get_or_init(|| roster);
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.roster.get().expect("the roster is a run's first step")
+    }
+
+    /// How much a member does at once. Backups keep the other cores.
+    pub fn lanes(&self) -> usize {
+        (self.cluster.env.cores() / 4).clamp(1, 4)
+    }
+
+    pub async fn compute<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let share = self.clone();
+        self.cluster.env.compute(move || work(&share)).await
+    }
+
+    /// Has `fill` fill a parcel for each member, and delivers them.
+    pub async fn route<T: Send + 'static>(
+        self: &Arc<Self>,
+        fill: impl FnOnce(&Self, &mut [Parcel]) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let filled = self.compute(|share| {
+            let mut parcels = share.roster().parcels();
+            fill(share, &mut parcels).map(|result| (parcels, result))
+        });
+        let (parcels, result) = filled.await?;
+        self.roster().deliver(&self.cluster.env, parcels).await?;
+        Ok(result)
+    }
+
+    pub(super) fn take_in(&self, number: u64, parcel: Parcel) -> Result<()> {
+        self.parcels.lock().entry(number).or_insert_with(|| self.unpack(parcel)).clone()
+    }
+
+    fn unpack(&self, parcel: Parcel) -> Result<()> {
+        self.trees.arrived.lock().add(&parcel.trees)?;
+        // A join reads the marks while other parcels arrive, and mustn't hold those up.
+        if !parcel.marks.is_empty() {
+            self.new_marks.write().add(&parcel.marks)?;
+        }
+        self.references.lock().add(&parcel.references)?;
+        self.hits.arrived.lock().add(&parcel.hits)?;
+        let mut usage = self.usage.lock();
+        for part in parcel.usage {
+            usage.entry(part.pack.id).and_modify(|sum| sum.add(&part)).or_insert(part);
+        }
+        self.moves.lock().add(&parcel.moves)
+    }
+
+    pub fn absorb_new_marks(&self) -> Result<()> {
+        let (new, mut marks) = (self.new_marks.write().take(), self.marks.write());
+        if marks.is_empty() {
+            *marks = new;
+            return Ok(());
+        }
+        let mut next_key = Some(0);
+        while let Some(key) = next_key {
+            let page;
+            (page, next_key) = new.page(key, PAGE_RECORDS)?;
+            marks.add(&page)?;
+        }
+        marks.sort();
+        Ok(())
+    }
+}

@@ -1,0 +1,159 @@
+//! A node's side of a crew: it keeps the shares, and bears messages that are late or repeated.
+
+use std::{collections::BTreeMap, marker::PhantomData, sync::Arc};
+
+use bytes::Bytes;
+use cairn_client::Cluster;
+use cairn_core::{Principal, Result, WriterId, ensure, envelope, error};
+use cairn_env::{Access, Disk, Router, Rpc, Task, rpc};
+use cairn_ledger::Replica;
+use futures::{FutureExt, future::Shared};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::{Roster, Share, Step, blame, walk};
+
+/// Names one share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    /// The coordinator's writer.
+    run: WriterId,
+    /// Random, so that an `Enlist` repeated after a restart doesn't put an empty share in the old one's place.
+    token: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Enlist {
+    pub run: WriterId,
+    pub trace: bool,
+}
+rpc!(Enlist, "collect.enlist", Nodes, Address);
+
+/// The parcel travels as bulk.
+#[derive(Serialize, Deserialize)]
+pub struct Deliver {
+    pub to: Address,
+    /// Random. It tells a repeat from a new parcel.
+    pub number: u64,
+}
+rpc!(Deliver, "collect.deliver", Nodes, ());
+
+/// The step and its report travel as bulk.
+#[derive(Serialize, Deserialize)]
+pub struct Perform<S> {
+    to: Address,
+    number: u64,
+    step: PhantomData<S>,
+}
+
+impl<S> Perform<S> {
+    pub fn new(to: Address, number: u64) -> Self {
+        Self { to, number, step: PhantomData }
+    }
+}
+
+impl<S: Step> Rpc for Perform<S> {
+    const METHOD: &'static str = S::METHOD;
+    const ACCESS: Access = Access::Nodes;
+    type Reply = ();
+}
+
+struct Enlistment {
+    address: Address,
+    share: Arc<Share>,
+    /// A repeat of the latest step waits for the first. Run anew, it would find its input gone and report
+    /// that nothing is left to mark.
+    latest_step: Option<(u64, Shared<Task<Result<Bytes>>>)>,
+}
+
+pub struct Worker {
+    cluster: Cluster,
+    replica: Replica,
+    scratch: Arc<dyn Disk>,
+    runs: Mutex<BTreeMap<WriterId, Enlistment>>,
+}
+
+impl Worker {
+    /// `scratch` is the worker's own folder, and is emptied.
+    pub async fn start(
+        cluster: Cluster,
+        replica: Replica,
+        scratch: Arc<dyn Disk>,
+        router: &mut Router,
+    ) -> Result<Arc<Self>> {
+        let disk = scratch.clone();
+        cluster.env.blocking(move || disk.list()?.iter().try_for_each(|name| disk.remove(name))).await?;
+        let worker = Arc::new(Self { cluster, replica, scratch, runs: Mutex::default() });
+        router.on(&worker, Self::enlist);
+        router.on_bulk(&worker, Self::take_delivery);
+        worker.serve::<Roster>(router);
+        worker.serve::<walk::Walk>(router);
+        worker.serve::<blame::FindMissing>(router);
+        worker.serve::<blame::Climb>(router);
+        worker.serve::<blame::WhichHit>(router);
+        Ok(worker)
+    }
+
+    pub fn serve<S: Step>(self: &Arc<Self>, router: &mut Router) {
+        router.on_bulk(self, Self::perform::<S>);
+    }
+
+    async fn enlist(self: Arc<Self>, _: Principal, Enlist { run, trace }: Enlist) -> Result<Address> {
+        let mut runs = self.runs.lock();
+        let enlistment = runs.entry(run).or_insert_with(|| {
+            let address = Address { run, token: self.cluster.env.random() };
+            let name = format!("{run}-{:x}", address.token);
+            let share = Share::new(self.cluster.clone(), self.replica.clone(), &self.scratch, &name, trace);
+            let worker = self.clone();
+            let discharge = async move {
+                worker.replica.until(|ledger| ledger.is_settled(run)).await;
+                let ended = worker.runs.lock().remove(&run);
+                // Dropping a share removes its files.
+                worker.cluster.env.blocking(move || drop(ended)).await;
+            };
+            self.cluster.env.spawn(discharge).detach();
+            Enlistment { address, share: Arc::new(share), latest_step: None }
+        });
+        Ok(enlistment.address)
+    }
+
+    fn with<T>(&self, address: Address, act: impl FnOnce(&mut Enlistment) -> Result<T>) -> Result<T> {
+        let mut runs = self.runs.lock();
+        let enlistment = runs.get_mut(&address.run).filter(|enlistment| enlistment.address == address);
+        act(enlistment.ok_or_else(|| error!(Stale, "it has lost its marks, so the round must start over"))?)
+    }
+
+    async fn take_delivery(
+        self: Arc<Self>,
+        _: Principal,
+        request: Deliver,
+        bulk: Bytes,
+    ) -> Result<((), Bytes)> {
+        let share = self.with(request.to, |enlistment| Ok(enlistment.share.clone()))?;
+        let take_in = move || share.take_in(request.number, envelope::decode(&bulk, "a parcel")?);
+        self.cluster.env.compute(take_in).await?;
+        Ok(((), Bytes::new()))
+    }
+
+    async fn perform<S: Step>(
+        self: Arc<Self>,
+        _: Principal,
+        request: Perform<S>,
+        bulk: Bytes,
+    ) -> Result<((), Bytes)> {
+        let report = self.with(request.to, |Enlistment { share, latest_step, .. }| {
+            latest_step.take_if(|(number, _)| *number < request.number);
+            let (number, report) = latest_step.get_or_insert_with(|| {
+                let share = share.clone();
+                let work = async move {
+                    let step: S = envelope::decode(&bulk, S::METHOD)?;
+                    Ok(envelope::encode(&step.run(share).await?).into())
+                };
+                (request.number, self.cluster.env.spawn(work).shared())
+            });
+            ensure!(*number == request.number, Stale, "step {} is over", request.number);
+            Ok(report.clone())
+        })?;
+        Ok(((), report.await?))
+    }
+}

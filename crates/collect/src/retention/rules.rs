@@ -1,0 +1,174 @@
+//! Which snapshots a retention policy keeps, and why. No I/O.
+//!
+//! A rule such as "7 daily" keeps the newest snapshot of each of the last seven days *that have one*, so a
+//! host that stops backing up loses nothing. "Newest" means the ledger's order, never a clock's.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use cairn_core::{SnapshotId, Timestamp};
+use cairn_ledger::Policy;
+use serde::{Deserialize, Serialize};
+
+/// Clocks that differ by less than this are taken to agree.
+const CLOCK_SLACK: Duration = Duration::from_secs(3600);
+const DAY_MS: u64 = 86_400_000;
+
+/// One snapshot of a host and source.
+#[derive(Clone, Copy, Debug)]
+pub struct Dated {
+    pub id: SnapshotId,
+    pub time: Timestamp,
+    pub is_damaged: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reason {
+    Last,
+    Daily,
+    Weekly,
+    Monthly,
+    /// A pack was lost, and it isn't known yet whether the snapshots that the rules keep are whole.
+    Loss,
+}
+
+impl Reason {
+    /// Snapshots that share a period compete for one place. Periods are in UTC; weeks start on Monday.
+    fn period(self, snapshot: &Dated) -> u64 {
+        let day = snapshot.time.0 / DAY_MS;
+        match self {
+            Self::Last | Self::Loss => snapshot.id.0,
+            Self::Daily => day,
+            // Day 0 was a Thursday.
+            Self::Weekly => (day + 3) / 7,
+            Self::Monthly => {
+                let time = i64::try_from(snapshot.time.0)
+                    .ok()
+                    .and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+                let date = jiff::tz::Offset::UTC.to_datetime(time.unwrap_or(jiff::Timestamp::MAX));
+                date.year() as u64 * 12 + date.month() as u64
+            }
+        }
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Last => "last",
+            Self::Daily => "daily",
+            Self::Weekly => "weekly",
+            Self::Monthly => "monthly",
+            Self::Loss => "a loss is being assessed",
+        })
+    }
+}
+
+/// The snapshots to keep, out of one host and source's `history`, oldest first. `now` is the time that most
+/// nodes agree on.
+///
+/// A snapshot that is damaged, or dated by a wrong clock, must not take a good one's place, and yet should
+/// expire in its turn. So the rules run twice, with and without those, and keep what either run keeps.
+pub fn keep(policy: &Policy, history: &[Dated], now: Timestamp) -> BTreeMap<SnapshotId, Vec<Reason>> {
+    let mut kept = BTreeMap::<_, Vec<_>>::new();
+    let rules = [
+        (Reason::Last, policy.keep_last),
+        (Reason::Daily, policy.keep_daily),
+        (Reason::Weekly, policy.keep_weekly),
+        (Reason::Monthly, policy.keep_monthly),
+    ];
+    let good = trustworthy(history, now);
+    for (reason, count) in rules {
+        for snapshots in [history, &good] {
+            let periods = snapshots.chunk_by(|a, b| reason.period(a) == reason.period(b));
+            for newest in periods.filter_map(<[_]>::last).rev().take(count as usize) {
+                let reasons = kept.entry(newest.id).or_default();
+                if !reasons.contains(&reason) {
+                    reasons.push(reason);
+                }
+            }
+        }
+    }
+    kept
+}
+
+/// Leaves out the snapshots that are damaged, dated in the future, or dated before their predecessors.
+fn trustworthy(history: &[Dated], now: Timestamp) -> Vec<Dated> {
+    let mut latest = Timestamp(0);
+    let is_good = |snapshot: &&Dated| {
+        let is_plausible =
+            snapshot.time.since(now) < CLOCK_SLACK && latest.since(snapshot.time) < CLOCK_SLACK;
+        if is_plausible {
+            latest = latest.max(snapshot.time);
+        }
+        is_plausible && !snapshot.is_damaged
+    };
+    history.iter().filter(is_good).copied().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    /// Monday, 1 January 2024.
+    const FIRST_DAY: u64 = 19_723;
+    const POLICY: Policy = Policy {
+        keep_last: 2,
+        keep_daily: 3,
+        keep_weekly: 3,
+        keep_monthly: 3,
+        collect_every: None,
+        grace: None,
+    };
+
+    fn night(id: u64, day: u64) -> Dated {
+        Dated { id: SnapshotId(id), time: Timestamp(day * DAY_MS + 7_200_000), is_damaged: false }
+    }
+
+    fn nights(count: u64) -> Vec<Dated> {
+        (0..count).map(|day| night(day, FIRST_DAY + day)).collect()
+    }
+
+    #[test]
+    fn each_rule_keeps_the_newest_of_its_periods_however_long_ago() {
+        use Reason::*;
+        let kept = keep(&POLICY, &nights(74), Timestamp(u64::MAX));
+        let expected = [
+            (30, vec![Monthly]),
+            (59, vec![Monthly]),
+            (62, vec![Weekly]),
+            (69, vec![Weekly]),
+            (71, vec![Daily]),
+            (72, vec![Last, Daily]),
+            (73, vec![Last, Daily, Weekly, Monthly]),
+        ];
+        assert_eq!(kept, expected.map(|(id, reasons)| (SnapshotId(id), reasons)).into());
+    }
+
+    #[test]
+    fn a_damaged_snapshot_expires_in_its_turn() {
+        let mut history = nights(74);
+        (history[10].is_damaged, history[73].is_damaged) = (true, true);
+        let kept = keep(&POLICY, &history, history[73].time);
+        assert!(!kept.contains_key(&SnapshotId(10)) && kept.contains_key(&SnapshotId(73)));
+    }
+
+    proptest! {
+        #[test]
+        fn no_damaged_or_misdated_snapshot_pushes_a_good_one_out(
+            intruders in vec((1usize..74, prop_oneof![0..FIRST_DAY, FIRST_DAY + 75..u64::MAX / DAY_MS], any::<bool>()), 0..200),
+        ) {
+            let mut history = nights(74);
+            let now = history[73].time;
+            let before = keep(&POLICY, &history, now);
+            for (id, (from_end, day, is_damaged)) in (1000..).zip(intruders) {
+                let at = history.len() + 1 - from_end;
+                let intruder = if is_damaged { Dated { id: SnapshotId(id), is_damaged, ..history[at - 1] } } else { night(id, day) };
+                history.insert(at, intruder);
+            }
+            let after = keep(&POLICY, &history, now);
+            assert!(before.keys().all(|id| after.contains_key(id)));
+        }
+    }
+}
