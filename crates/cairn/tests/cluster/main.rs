@@ -1,6 +1,7 @@
 //! Tests that run the `cairn` binary against clusters of real processes.
 
 mod client_crashes;
+mod faults;
 mod fleet;
 
 use anyhow::Result;

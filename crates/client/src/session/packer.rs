@@ -119,6 +119,7 @@ impl Shared {
     async fn upload(self: Arc<Self>, pack: PackBuilder, _turn: OwnedSemaphorePermit) -> Result<()> {
         let (len, pack) = (pack.len(), pack.finish());
         let stored = self.objects.put(ObjectKind::Pack, len, |id| pack.encode(id)).await?;
+        tracing::debug!(pack = %stored.id, chunks = ?pack.entries(stored).map(|entry| entry.chunk).collect::<Vec<_>>(), "pack stored");
         self.cluster.env.step("backup.pack_stored").await;
         self.reuse.lock().note_written(stored.id);
         self.checkpoints.note_durable(stored, pack.entries(stored));

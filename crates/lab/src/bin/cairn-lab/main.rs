@@ -1,5 +1,6 @@
 //! Cairn's development binary: workloads, faults and benchmarks.
 
+mod faults;
 mod single;
 mod stampede;
 mod tools;
@@ -25,6 +26,9 @@ enum Command {
     Single(single::Args),
     /// Back up the same new content from many hosts at once, and count what is uploaded
     Stampede(stampede::Args),
+    /// Record a fleet's load under faults, and check the record against the promises
+    #[command(subcommand)]
+    Faults(faults::Command),
 }
 
 fn main() -> Result<()> {
@@ -36,6 +40,7 @@ fn main() -> Result<()> {
     )?;
     match Arguments::parse().command {
         Command::Window(args) => window::run(&args),
+        Command::Faults(command) => faults::run(&command),
         Command::Single(args) => single::run(&args),
         Command::Stampede(args) => stampede::run(&args),
     }
