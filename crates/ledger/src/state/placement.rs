@@ -76,6 +76,7 @@ impl ClusterMap {
                 && let Some(node) = self.recruit(&self.groups[index], None)
             {
                 self.groups[index].slots.push(Slot { node, filling: Some(at), previous: Vec::new() });
+                self.version += 1;
             }
         }
     }

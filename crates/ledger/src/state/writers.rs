@@ -302,6 +302,10 @@ impl Ledger {
         for group in &writer.groups {
             self.map.note_last_write(group, self.position);
         }
+        // It may have gone round a node that was never marked down, so no change of health will widen these.
+        if writer.groups.iter().any(|group| group.code().parity < self.map.settings.code.parity) {
+            self.map.widen(self.position);
+        }
         if self.collection.take_if(|collection| collection.collector == id).is_some() {
             self.packs.condemn(PackSet::new());
         }

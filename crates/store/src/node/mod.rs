@@ -1,5 +1,6 @@
 //! A node's side of the store: it serves its shards, and keeps them in step with the ledger.
 
+mod evacuate;
 mod lanes;
 mod put;
 mod read;
@@ -32,6 +33,8 @@ pub struct Options {
     pub repair_bytes_per_second: u64,
     /// How long it takes to read and check every shard once.
     pub scrub_period: Duration,
+    /// How long a node may be down before others take its slots. A reboot shouldn't move terabytes.
+    pub evacuate_after: Duration,
 }
 
 impl Default for Options {
@@ -40,6 +43,7 @@ impl Default for Options {
             capacity_bytes: None,
             repair_bytes_per_second: 128 << 20,
             scrub_period: Duration::from_secs(14 * 24 * 3600),
+            evacuate_after: Duration::from_secs(30 * 60),
         }
     }
 }
@@ -109,6 +113,7 @@ impl Store {
             self.env.spawn(self.clone().sweep()),
             self.env.spawn(self.clone().repair()),
             self.env.spawn(self.clone().scrub()),
+            self.env.spawn(self.clone().evacuate()),
         ];
         self.space.report(&self.replica).await;
     }

@@ -162,6 +162,9 @@ impl Store {
                         _ => {}
                     }
                 }
+                due.sort_by_key(|(_, state)| {
+                    (state.sound + state.silent).saturating_sub(state.code.data.into())
+                });
                 self.mend_all(duties, due, pace, &mut tally).await?;
             }
             least_spare = spare + 1;

@@ -1,0 +1,7 @@
+//! The store in the simulator, under crashes, power cuts and faulty disks.
+
+mod cluster;
+mod reading;
+mod repairing;
+mod sweeping;
+mod writing;

@@ -1,0 +1,178 @@
+use cairn_core::{NodeId, ObjectRef};
+use cairn_ledger::{Command, NodeState};
+use cairn_store::Options;
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, LARGE, MEDIUM, SECOND, on_cluster, until};
+
+const MIXED: [usize; 4] = [10, MEDIUM, LARGE, 20_000];
+
+async fn assert_complete(cluster: &Cluster, objects: &[ObjectRef]) {
+    for count in cluster.objects().count_shards(objects, true).await.unwrap() {
+        assert!(count.is_complete(), "{count:?}");
+    }
+    cluster.assert_readable(objects).await;
+}
+
+#[test]
+fn every_disk_in_turn_comes_back_empty_or_old_and_nothing_is_lost() {
+    on_cluster(6, "4+2", Options::default(), async |cluster| {
+        let mut packs = cluster.store(&MIXED).await;
+        for node in (1..=6).map(NodeId) {
+            let image = cluster.node(node).drive.image();
+            packs.extend(cluster.store(&[node.0 as usize, MEDIUM + node.0 as usize]).await);
+            cluster.node(node).process.crash();
+            cluster.node(node).drive.roll_back(&if node.0 % 2 == 0 { image } else { Default::default() });
+            cluster.restart(node);
+            cluster.until_healthy().await;
+            assert_complete(cluster, &packs).await;
+        }
+    });
+}
+
+#[test]
+fn a_pack_that_is_committed_after_its_disk_was_lost_is_repaired_too() {
+    on_cluster(6, "4+2", Options::default(), async |cluster| {
+        let host = cluster.host("web").await;
+        let packs = [host.put(MEDIUM).await.unwrap()];
+        cluster.lose_shards(NodeId(6));
+        cluster.until_healthy().await;
+        host.commit(&packs).await;
+        cluster.until_complete(&packs).await;
+    });
+}
+
+#[test]
+fn repair_is_throttled_and_takes_the_least_protected_first() {
+    let options = Options { repair_bytes_per_second: 100_000, ..Options::default() };
+    on_cluster(6, "4+2", options, async |cluster| {
+        let older = cluster.store(&[MEDIUM; 20]).await;
+        let image = cluster.node(NodeId(5)).drive.image();
+        let newer = cluster.store(&[MEDIUM + 1; 4]).await;
+        cluster.node(NodeId(5)).process.crash();
+        cluster.node(NodeId(5)).drive.roll_back(&image);
+        cluster.restart(NodeId(5));
+        cluster.lose_shards(NodeId(6));
+        cluster.until_complete(&newer).await;
+        let counts = cluster.objects().count_shards(&older, false).await.unwrap();
+        assert!(counts.iter().filter(|count| count.is_complete()).count() < 5);
+        assert!(cluster.status().await.reports[&NodeId(6)].missing_shards >= Some(15));
+        cluster.until_complete(&older).await;
+    });
+}
+
+#[test]
+fn a_drained_node_is_emptied_whether_alive_or_dead_and_while_it_is_written_to() {
+    for is_dead in [false, true] {
+        on_cluster(6, "4+2", Options::default(), async |cluster| {
+            let (mut packs, node) = (cluster.store(&MIXED).await, NodeId(2));
+            let (job, early_reader) = (cluster.job("job").await, cluster.objects());
+            early_reader.read(packs[1], 0..1).await.unwrap();
+            let mut written = vec![job.put(MEDIUM + 1).await.unwrap()];
+            cluster.add_node().await;
+            if is_dead {
+                cluster.node(node).process.crash();
+            }
+            cluster.admin.submit(Command::Drain(node)).await.unwrap();
+            written.push(job.put(MEDIUM + 2).await.unwrap());
+            sleep(SECOND * 5).await;
+            job.commit(&written).await;
+            job.lease.close().await.unwrap();
+            until("it is removed", async || {
+                cluster.map().await.node(node).unwrap().state == NodeState::Removed
+            })
+            .await;
+            packs.extend(written);
+            assert_complete(cluster, &packs).await;
+            // With these gone, the stale map shows too few nodes.
+            cluster.node(NodeId(6)).process.crash();
+            cluster.node(NodeId(5)).process.crash();
+            cluster.node(node).process.crash();
+            early_reader.read(packs[1], 0..packs[1].len).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn copies_that_were_written_with_a_node_down_are_widened() {
+    on_cluster(3, "1+2", Options::default(), async |cluster| {
+        cluster.node(NodeId(3)).process.crash();
+        let packs = cluster.store(&MIXED).await;
+        assert_eq!(cluster.holders(packs[1]).await.len(), 2);
+        cluster.restart(NodeId(3));
+        cluster.until_healthy().await;
+        assert_eq!(cluster.holders(packs[1]).await.len(), 3);
+        assert_complete(cluster, &packs).await;
+    });
+}
+
+#[test]
+fn scrubbing_mends_rot_that_nobody_reads() {
+    let options = Options { scrub_period: SECOND * 100, ..Options::default() };
+    on_cluster(6, "4+2", options, async |cluster| {
+        let packs = cluster.store(&[MEDIUM, LARGE]).await;
+        let synced = cluster.world.steps()["store.shard_synced"];
+        for (path, _) in &cluster.shard_files(NodeId(4))[..2] {
+            cluster.node(NodeId(4)).drive.rot(path, 30_000);
+        }
+        until("both are rewritten", async || cluster.world.steps()["store.shard_synced"] == synced + 2).await;
+        assert_complete(cluster, &packs).await;
+    });
+}
+
+#[test]
+fn a_pack_is_lost_only_on_proof_and_found_when_a_disk_returns() {
+    on_cluster(6, "4+2", Options::default(), async |cluster| {
+        let packs = cluster.store(&[MEDIUM]).await;
+        let lost_packs = async |cluster: &Cluster| cluster.status().await.summary.lost_packs;
+        let image = cluster.node(NodeId(6)).drive.image();
+        cluster.node(NodeId(6)).process.crash();
+        cluster.lose_shards(NodeId(4));
+        cluster.lose_shards(NodeId(5));
+        sleep(SECOND * 30).await;
+        assert_eq!(lost_packs(cluster).await, 0);
+        assert!(cluster.status().await.reports[&NodeId(4)].missing_shards >= Some(1));
+
+        cluster.lose_shards(NodeId(6));
+        until("it is lost", async || lost_packs(cluster).await == 1).await;
+
+        cluster.node(NodeId(6)).process.crash();
+        cluster.node(NodeId(6)).drive.roll_back(&image);
+        cluster.restart(NodeId(6));
+        until("it is found", async || lost_packs(cluster).await == 0).await;
+        cluster.until_complete(&packs).await;
+        cluster.assert_readable(&packs).await;
+    });
+}
+
+#[test]
+fn a_rotten_only_copy_is_marked_lost_and_its_sound_blocks_are_still_served() {
+    on_cluster(1, "1+0", Options::default(), async |cluster| {
+        let (pack, node) = (cluster.store(&[LARGE]).await[0], NodeId(1));
+        cluster.node(node).drive.rot(&cluster.shard_files(node)[0].0, 100);
+        assert!(!cluster.objects().count_shards(&[pack], true).await.unwrap()[0].is_readable());
+        until("it is lost", async || cluster.status().await.summary.lost_packs == 1).await;
+        cluster.restart(node);
+        sleep(SECOND * 30).await;
+        assert_eq!(cluster.status().await.summary.lost_packs, 1);
+        assert!(cluster.objects().read(pack, 0..100).await.is_err());
+        cluster.objects().read(pack, 20_000..pack.len).await.unwrap();
+    });
+}
+
+#[test]
+fn a_node_that_stays_down_is_replaced_and_cleared_when_it_returns() {
+    let options = Options { evacuate_after: SECOND * 20, ..Options::default() };
+    on_cluster(7, "4+2", options, async |cluster| {
+        let packs = cluster.store(&MIXED).await;
+        let node = cluster.holders(packs[0]).await[0];
+        cluster.node(node).process.crash();
+        sleep(SECOND * 15).await;
+        assert!(cluster.holders(packs[1]).await.contains(&node));
+        cluster.until_complete(&packs).await;
+        cluster.restart(node);
+        cluster.until_healthy().await;
+        assert_complete(cluster, &packs).await;
+        assert!(cluster.shard_files(node).iter().all(|(_, size)| *size < 1000));
+    });
+}
