@@ -52,6 +52,11 @@ fn repair_is_throttled_and_takes_the_least_protected_first() {
         cluster.node(NodeId(5)).process.crash();
         cluster.node(NodeId(5)).drive.roll_back(&image);
         cluster.restart(NodeId(5));
+        // While it is silent, nobody can tell which packs it lacks.
+        until("it answers", async || {
+            cluster.objects().count_shards(&older, false).await.unwrap()[0].silent == 0
+        })
+        .await;
         cluster.lose_shards(NodeId(6));
         cluster.until_complete(&newer).await;
         let counts = cluster.objects().count_shards(&older, false).await.unwrap();
@@ -97,8 +102,11 @@ fn a_drained_node_is_emptied_whether_alive_or_dead_and_while_it_is_written_to() 
 fn copies_that_were_written_with_a_node_down_are_widened() {
     on_cluster(3, "1+2", Options::default(), async |cluster| {
         cluster.node(NodeId(3)).process.crash();
-        let packs = cluster.store(&MIXED).await;
+        let job = cluster.job("job").await;
+        let packs = [job.put(10).await.unwrap(), job.put(LARGE).await.unwrap()];
         assert_eq!(cluster.holders(packs[1]).await.len(), 2);
+        job.commit(&packs).await;
+        job.lease.close().await.unwrap();
         cluster.restart(NodeId(3));
         cluster.until_healthy().await;
         assert_eq!(cluster.holders(packs[1]).await.len(), 3);
