@@ -161,3 +161,50 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn block_on<T>(work: impl Future<Output = T>) -> T {
+        tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(work)
+    }
+
+    fn encode(method: &str, payload: Payload) -> Vec<u8> {
+        let mut writer = FrameWriter::new(Vec::new(), STALL_LIMIT);
+        block_on(async { writer.write(Kind::Request, 7, method, payload).await.and(writer.flush().await) })
+            .unwrap();
+        writer.stream
+    }
+
+    fn decode(mut bytes: &[u8]) -> io::Result<(Bytes, Payload)> {
+        block_on(async {
+            let header = read_header(&mut bytes).await?;
+            read_body(&mut bytes, header, || {}).await
+        })
+    }
+
+    #[test]
+    fn the_layout_is_fixed() {
+        let frame = encode("m", Payload { head: "hh".into(), bulk: "bbb".into() });
+        assert_eq!(frame, b"\x01\x07\0\0\0\0\0\0\0\x01\x02\0\0\0\x03\0\0\0mhhbbb");
+    }
+
+    proptest! {
+        #[test]
+        fn a_frame_is_read_back_whole_or_not_at_all(head: Vec<u8>, len in 0..40_000usize, cut: prop::sample::Index) {
+            let frame = encode("method", Payload { head: head.clone().into(), bulk: vec![9; len].into() });
+            let (method, payload) = decode(&frame).unwrap();
+            assert!(method == "method" && payload.head == head && payload.bulk == vec![9; len]);
+            assert!(decode(&frame[..cut.index(frame.len())]).is_err());
+        }
+
+        #[test]
+        fn no_header_asks_for_more_than_the_limit(kind in 0..7u8, mut bytes: [u8; Header::BYTES], shift in 0..8u32) {
+            (bytes[0], bytes[13], bytes[17]) = (kind, bytes[13] >> shift, bytes[17] >> shift);
+            assert!(Header::decode(&bytes).map_or(0, |header| header.payload_bytes()) <= Payload::MAX_BYTES);
+        }
+    }
+}
