@@ -1,6 +1,7 @@
 //! One file for each subcommand, with its `Args` and its `run`.
 
 mod completions;
+mod demo;
 mod dev;
 mod forget;
 mod gc;
@@ -32,6 +33,8 @@ pub enum Command {
     Init(init::Args),
     /// Run a cluster on this machine, with a process for each node
     Dev(dev::Args),
+    /// Start a throwaway cluster, back up from several hosts at once, restore and compare
+    Demo(demo::Args),
 
     /// Print a completion script for a shell
     Completions(completions::Args),
@@ -48,6 +51,7 @@ impl Command {
             Self::Node(args) => node::run(args, context).await,
             Self::Init(args) => init::run(args, context),
             Self::Dev(args) => dev::run(args).await,
+            Self::Demo(args) => demo::run(args, context).await,
 
             Self::Completions(args) => completions::run(args),
         }
