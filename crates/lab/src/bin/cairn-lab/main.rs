@@ -1,6 +1,8 @@
 //! Cairn's development binary: workloads, faults and benchmarks.
 
+mod aging;
 mod faults;
+mod prune;
 mod single;
 mod stampede;
 mod tools;
@@ -29,6 +31,10 @@ enum Command {
     /// Record a fleet's load under faults, and check the record against the promises
     #[command(subcommand)]
     Faults(faults::Command),
+    /// Time expiry and collection in a store with many chunks, with rustic's prune beside it
+    Prune(prune::Args),
+    /// Time a restore after many nights, with a node down, against the first night's
+    Aging(aging::Args),
 }
 
 fn main() -> Result<()> {
@@ -42,6 +48,8 @@ fn main() -> Result<()> {
         Command::Window(args) => window::run(&args),
         Command::Faults(command) => faults::run(&command),
         Command::Single(args) => single::run(&args),
+        Command::Prune(args) => prune::run(args),
+        Command::Aging(args) => aging::run(&args),
         Command::Stampede(args) => stampede::run(&args),
     }
 }

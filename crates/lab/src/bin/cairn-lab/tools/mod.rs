@@ -36,6 +36,11 @@ pub trait Tool: Sync {
     /// Adds this many chunks to the store's index, untimed.
     fn prefill(&self, chunks: u64) -> Result<()>;
 
+    /// Has later backups make chunks of this size, if the store wasn't created so.
+    fn cut_at(&self, _chunk_bytes: u64) -> Result<()> {
+        Ok(())
+    }
+
     fn backup(&self, source: Source, night: u64) -> Result<Backup>;
 
     /// Restores below `folder` with an empty cache, and returns where the source's files are.
@@ -76,7 +81,7 @@ pub struct Selection {
     config: Option<PathBuf>,
     /// The mean chunk size of Cairn's stores, in bytes
     #[arg(long)]
-    chunk_size: Option<u32>,
+    pub chunk_size: Option<u32>,
 }
 
 impl Selection {

@@ -52,6 +52,11 @@ impl Restic {
         command
     }
 
+    /// rustic on this store, whichever of the two made it.
+    fn rustic(&self) -> Command {
+        self.with_password(if self.flavour == Flavour::Rustic { &self.binary } else { Path::new("rustic") })
+    }
+
     fn command(&self, cache: &Path) -> Command {
         let mut command = Command::new(&self.binary);
         command.arg("-r").arg(self.folder.join("store")).arg("--cache-dir").arg(cache);
@@ -76,19 +81,23 @@ impl Tool for Restic {
         for piece in 0..(chunks * FILL_CHUNK_BYTES).div_ceil(1 << 20) {
             File::create(filler.join(piece.to_string()))?.write_all(&noise(piece, 1 << 20))?;
         }
-        let rustic = || {
-            self.with_password(if self.flavour == Flavour::Rustic {
-                &self.binary
-            } else {
-                Path::new("rustic")
-            })
-        };
-        let size = FILL_CHUNK_BYTES.to_string();
-        Process::run(rustic().args(["config", "--set-chunker", "fixed_size", "--set-chunk-size", &size]))?
-            .ok()?;
-        Process::run(rustic().args(["backup", "--host", "filler"]).arg(&filler))?.ok()?;
+        self.cut_at(FILL_CHUNK_BYTES)?;
+        Process::run(self.rustic().args(["backup", "--host", "filler"]).arg(&filler))?.ok()?;
         fs::write(config, original)?;
         Ok(fs::remove_dir_all(filler)?)
+    }
+
+    fn cut_at(&self, chunk_bytes: u64) -> Result<()> {
+        let size = chunk_bytes.to_string();
+        Process::run(self.rustic().args([
+            "config",
+            "--set-chunker",
+            "fixed_size",
+            "--set-chunk-size",
+            &size,
+        ]))?
+        .ok()
+        .map(drop)
     }
 
     fn backup(&self, source: Source, _: u64) -> Result<Backup> {
