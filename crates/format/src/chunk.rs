@@ -44,6 +44,21 @@ pub struct ChunkRef {
     pub key: Key,
 }
 
+impl ChunkRef {
+    /// For stored bytes that [`Chunk::open`] refused: whether they are certainly at fault, and not this reference.
+    /// A host could otherwise get another blamed, by naming its chunk with a wrong key.
+    pub fn convicts(&self, stored: &[u8]) -> bool {
+        match (self.kind, Parts::of(stored).map(|parts| parts.listing)) {
+            (ChunkKind::Data, _) => self.id == data_id(&self.key),
+            (ChunkKind::Tree, None) => true,
+            (ChunkKind::Tree, Some(None)) => false,
+            (ChunkKind::Tree, Some(Some(found))) => {
+                tree_id(found) != self.id || found[..32] == listing(&self.key, &[])[..32]
+            }
+        }
+    }
+}
+
 /// A chunk in the clear, with its name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chunk {
@@ -64,7 +79,7 @@ impl Chunk {
     pub fn data(keys: &HostKeys, content: Bytes) -> Self {
         assert!(content.len() <= MAX_CONTENT_BYTES);
         let key = Key(blake3::keyed_hash(&keys.fleet.0, &content).into());
-        let id = ChunkId(key.derive("data id", &[]).0);
+        let id = data_id(&key);
         Self { reference: ChunkRef { kind: ChunkKind::Data, id, key }, children: Vec::new(), content }
     }
 
@@ -196,6 +211,10 @@ fn listing(key: &Key, children: &[ChunkRef]) -> Vec<u8> {
     bytes
 }
 
+fn data_id(key: &Key) -> ChunkId {
+    ChunkId(key.derive("data id", &[]).0)
+}
+
 fn tree_id(listing: &[u8]) -> ChunkId {
     ChunkId(blake3::keyed_hash(b"cairn format 1: the id of a tree", listing).into())
 }
@@ -283,6 +302,9 @@ mod tests {
         let honest = Chunk::data(&keys("a"), Bytes::from_static(b"the real content"));
         let forged = Chunk { content: Bytes::from_static(b"something else"), ..honest.clone() };
         assert!(Chunk::open(&keys("a"), &honest.reference, &sealed(&forged)).is_err());
+        assert!(honest.reference.convicts(&sealed(&forged)));
+        assert!(!ChunkRef { key: Key([0; 32]), ..honest.reference }.convicts(&sealed(&honest)));
+        assert!(!ChunkRef { kind: ChunkKind::Tree, ..honest.reference }.convicts(&sealed(&honest)));
     }
 
     #[test]

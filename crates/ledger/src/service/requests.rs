@@ -12,7 +12,7 @@ use crate::{
         GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit, Submitted, Supersede,
         ToLeader, WhoLeads,
     },
-    queries::{GetLosses, GetMap, ListHosts, ListSnapshots, Query, Summary, WhichOffered},
+    queries::{GetLosses, GetMap, GetPosition, ListHosts, ListSnapshots, Query, Summary, WhichOffered},
 };
 
 /// How long a request waits at a node that knows no leader, or is about to lead. Most elections end sooner.
@@ -30,6 +30,7 @@ impl LedgerService {
         self.on_leader(router, Self::report);
         self.on_leader(router, Self::status);
         self.on_leader(router, Self::query::<GetMap>);
+        self.on_leader(router, Self::query::<GetPosition>);
         self.on_leader(router, Self::query::<ListHosts>);
         self.on_leader(router, Self::query::<ListSnapshots>);
         self.on_leader(router, Self::query::<WhichOffered>);

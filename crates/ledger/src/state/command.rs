@@ -125,6 +125,8 @@ pub enum Command {
     },
     /// Gives a node its id, which its certificate needs. It becomes a member with `AddNode`, once it runs.
     InviteNode(NodeSpec),
+    /// Marks packs as lost for good. Their shards may be sound, but what a host put in them is wrong.
+    Reject(Vec<ObjectId>),
 }
 
 impl Command {

@@ -102,6 +102,10 @@ impl Ledger {
                 return self.retire(by, time, collector, epoch).map(Outcome::Retired);
             }
             Command::MarkLost(packs) => self.mark_lost(&packs),
+            Command::Reject(packs) => {
+                self.mark_lost(&packs);
+                self.packs.reject(&packs);
+            }
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }

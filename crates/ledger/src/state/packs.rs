@@ -23,6 +23,8 @@ pub struct Packs {
     live: BTreeMap<WriterId, WriterPacks>,
     condemned: PackSet,
     lost: PackSet,
+    /// The lost packs that can never be found again.
+    rejected: PackSet,
 }
 
 impl Packs {
@@ -47,6 +49,11 @@ impl Packs {
 
     pub fn lost(&self) -> &PackSet {
         &self.lost
+    }
+
+    /// Whether the pack is lost, and would count again if its shards came back.
+    pub fn may_be_found(&self, pack: ObjectId) -> bool {
+        self.lost.contains(&pack) && !self.rejected.contains(&pack)
     }
 
     pub fn of_writer(&self, writer: WriterId) -> Option<&WriterPacks> {
@@ -92,6 +99,7 @@ impl Packs {
 
     pub(super) fn retire(&mut self, pack: ObjectId) {
         self.lost.remove(&pack);
+        self.rejected.remove(&pack);
         let Some(packs) = self.live.get_mut(&pack.writer()) else { return };
         packs.sequences.retain_mut(|(_, live)| {
             live.remove(pack.sequence());
@@ -107,8 +115,12 @@ impl Packs {
         self.is_live(pack) && self.lost.insert(pack)
     }
 
+    pub(super) fn reject(&mut self, packs: &[ObjectId]) {
+        self.rejected.extend(packs.iter().filter(|pack| self.lost.contains(pack)));
+    }
+
     pub(super) fn mark_found(&mut self, packs: &[ObjectId]) {
-        for pack in packs {
+        for pack in packs.iter().filter(|pack| !self.rejected.contains(pack)) {
             self.lost.remove(pack);
         }
     }

@@ -187,7 +187,7 @@ impl Store {
 
     /// A lost pack counts too, since it may have come back.
     fn needs_mending(&self, duties: &Duties, duty: Duty) -> bool {
-        !self.holds(duties, duty) || duties.packs.lost().contains(&duty.id)
+        !self.holds(duties, duty) || duties.packs.may_be_found(duty.id)
     }
 
     fn holds(&self, duties: &Duties, duty: Duty) -> bool {
