@@ -2,6 +2,7 @@
 
 use std::{env, path::PathBuf, sync::OnceLock};
 
+use cairn_client::Cluster;
 use cairn_core::{Result, error};
 use cairn_ledger::LedgerClient;
 use serde::Serialize;
@@ -69,6 +70,10 @@ impl Context {
     /// A fresh network that calls as the credential's owner.
     pub fn env(&self) -> Result<cairn_env::Env> {
         self.credential()?.env()
+    }
+
+    pub fn cluster(&self) -> Result<Cluster> {
+        Ok(Cluster::over(self.ledger()?))
     }
 
     /// For commands that need only the ledger.

@@ -9,6 +9,7 @@ mod logging;
 mod node;
 mod output;
 mod settings_file;
+mod snapshot_choice;
 mod units;
 
 use std::{num::NonZero, process::ExitCode};

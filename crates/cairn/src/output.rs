@@ -1,12 +1,12 @@
 //! Standard output, and making other people's text safe to show.
 
 use std::{
-    fmt::Write as _,
     io::{self, Write},
     os::unix::ffi::OsStrExt,
     path::Path,
 };
 
+pub use cairn_core::escape;
 use cairn_core::{Context, Result};
 use serde::Serialize;
 
@@ -47,19 +47,6 @@ pub fn note(text: &str) {
     let _ = writeln!(io::stderr(), "{text}");
 }
 
-/// Shows any bytes on one line, with nothing that a terminal would act on.
-pub fn escape(bytes: impl AsRef<[u8]>) -> String {
-    let mut text = String::new();
-    for part in bytes.as_ref().utf8_chunks() {
-        for c in part.valid().chars() {
-            let reorders_text = matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-            if c.is_control() || reorders_text { text.extend(c.escape_default()) } else { text.push(c) }
-        }
-        let _ = write!(text, "{}", part.invalid().escape_ascii());
-    }
-    text
-}
-
 pub fn path(path: &Path) -> String {
     escape(path.as_os_str().as_bytes())
 }
@@ -75,10 +62,4 @@ pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item =
         format!("{}\n", cells.trim_end())
     };
     rows.iter().map(line).collect()
-}
-
-#[cfg(test)]
-#[test]
-fn escaping_leaves_letters_and_disarms_controls() {
-    assert_eq!(escape(b"caf\xc3\xa9 \x1b[2J\n\xff"), r"café \u{1b}[2J\n\xff");
 }

@@ -11,7 +11,7 @@ mod collector;
 mod crew;
 pub mod retention;
 pub mod salvage;
-mod sorter;
+pub mod sorter;
 
 pub use collection::{Options, Phase, Progress};
 pub use collector::{Collector, collect};

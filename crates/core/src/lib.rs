@@ -5,6 +5,7 @@ mod error;
 mod ids;
 mod placement;
 mod principal;
+mod text;
 mod time;
 
 pub use error::{Context, Error, ErrorKind, Result};
@@ -14,4 +15,5 @@ pub use ids::{
 };
 pub use placement::{Code, Entry, ObjectKind, ObjectRef, Place, SegmentRef};
 pub use principal::{Principal, check_name};
+pub use text::escape;
 pub use time::Timestamp;

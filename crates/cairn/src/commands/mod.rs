@@ -1,14 +1,20 @@
 //! One file for each subcommand, with its `Args` and its `run`.
 
+mod check;
 mod completions;
 mod demo;
 mod dev;
+mod diff;
+mod dump;
 mod forget;
 mod gc;
 mod host;
 mod init;
+mod ls;
 mod node;
 mod policy;
+mod restore;
+mod snapshots;
 mod status;
 
 use cairn_core::Result;
@@ -25,6 +31,19 @@ pub enum Command {
     Policy(policy::Args),
     /// Show the cluster's health, capacity and backlog, and the hosts that need a look
     Status(status::Args),
+    /// Recreate a snapshot's files beneath a folder
+    Restore(restore::Args),
+    /// List snapshots, oldest first
+    Snapshots(snapshots::Args),
+    /// List a folder of a snapshot
+    Ls(ls::Args),
+    /// Show what changed between two snapshots
+    Diff(diff::Args),
+    /// Write a file of a snapshot to standard output, or a folder as tar
+    Dump(dump::Args),
+    /// Check that every snapshot is whole and every index entry is readable
+    Check(check::Args),
+
     /// Enrol, list and revoke hosts (admin only)
     Host(host::Args),
     /// Run a node, or add, list and remove nodes
@@ -47,6 +66,13 @@ impl Command {
             Self::Gc(args) => gc::run(args, context).await,
             Self::Policy(args) => policy::run(args, context).await,
             Self::Status(args) => status::run(args, context).await,
+            Self::Restore(args) => restore::run(args, context).await,
+            Self::Snapshots(args) => snapshots::run(args, context).await,
+            Self::Ls(args) => ls::run(args, context).await,
+            Self::Diff(args) => diff::run(args, context).await,
+            Self::Dump(args) => dump::run(args, context).await,
+            Self::Check(args) => check::run(args, context).await,
+
             Self::Host(args) => host::run(args, context).await,
             Self::Node(args) => node::run(args, context).await,
             Self::Init(args) => init::run(args, context),

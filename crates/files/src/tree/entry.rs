@@ -94,8 +94,17 @@ impl Entry {
         }
     }
 
+    /// The length of a file or of a symlink's target.
+    pub fn size(&self) -> u64 {
+        match &self.kind {
+            Kind::File(content) => content.size(),
+            Kind::Symlink(target) => target.len() as u64,
+            _ => 0,
+        }
+    }
+
     /// About how many bytes the entry takes in a node.
-    pub(super) fn weight(&self) -> usize {
+    pub(crate) fn weight(&self) -> usize {
         let body = match &self.kind {
             Kind::File(Content::Inline(bytes)) | Kind::Symlink(bytes) => bytes.len(),
             _ => 0,

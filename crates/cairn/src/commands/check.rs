@@ -1,0 +1,110 @@
+use cairn_core::{Context as _, Result};
+use cairn_env::OsDisk;
+use cairn_files::check::{BadPack, DamagedSnapshot, Options, Report, check};
+use serde_json::{Value, json};
+
+use crate::{Exit, context::Context, output, units};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "A host's credential checks that host's snapshots. The admin's checks all, and the whole index."
+)]
+pub struct Args {
+    /// Also read every chunk, and verify it against its id
+    #[arg(long)]
+    read_data: bool,
+    /// Like --read-data, for a random share of the packs, such as 5%
+    #[arg(long, value_name = "PERCENT", value_parser = parse_share, conflicts_with = "read_data")]
+    read_data_subset: Option<f64>,
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    let percent = text.strip_suffix('%').and_then(|number| number.parse::<f64>().ok());
+    let percent = percent.filter(|percent| *percent > 0.0 && *percent <= 100.0);
+    percent.map(|percent| percent / 100.0).ok_or("write a share above 0% and up to 100%, such as 5%")
+}
+
+pub async fn run(args: Args, context: &Context) -> Result<Exit> {
+    let credential = context.credential()?;
+    let cache = context.cache_dir();
+    let scratch =
+        OsDisk::at(&cache).and_then(|_| tempfile::Builder::new().prefix("check-").tempdir_in(&cache));
+    let scratch = scratch
+        .context(|| format!("can't make room to work in {}; set --cache-dir", output::path(&cache)))?;
+    let options = Options {
+        is_admin: credential.admin().is_ok(),
+        read_share: args.read_data_subset.unwrap_or(u8::from(args.read_data).into()),
+        keys_of: &|host| credential.keys_of(host),
+        scratch: OsDisk::at(scratch.path())?,
+    };
+    let report = check(&context.cluster()?, options).await?;
+    context.print(&value(&report), || text(&report))?;
+    Ok(if report.is_clean() { Exit::Complete } else { Exit::Failed })
+}
+
+fn value(report: &Report) -> Value {
+    let pack = |bad: &BadPack| {
+        json!({
+            "pack": bad.pack.to_string(),
+            "error": bad.error.message,
+            "published_by": bad.culprits,
+            "marked_lost": bad.is_marked_lost,
+        })
+    };
+    let snapshot = |damaged: &DamagedSnapshot| {
+        json!({
+            "id": damaged.id.to_string(),
+            "host": damaged.host,
+            "paths": damaged.paths.iter().map(|path| path.to_lossy()).collect::<Vec<_>>(),
+            "path_count": damaged.path_count,
+        })
+    };
+    json!({
+        "ok": report.is_clean(),
+        "snapshots": report.snapshots,
+        "chunks": report.chunks,
+        "packs": report.packs,
+        "bytes_read": report.bytes_read,
+        "degraded_packs": report.degraded_packs,
+        "index_error": report.index_error.as_ref().map(|error| &error.message),
+        "bad_packs": report.bad_packs.iter().map(pack).collect::<Vec<_>>(),
+        "damaged_snapshots": report.damaged_snapshots.iter().map(snapshot).collect::<Vec<_>>(),
+    })
+}
+
+fn text(report: &Report) -> String {
+    let Report { snapshots, chunks, packs, degraded_packs, .. } = report;
+    let read = if report.bytes_read > 0 {
+        format!(", and read {}", units::bytes(report.bytes_read))
+    } else {
+        "".into()
+    };
+    let mut lines = vec![format!("checked {snapshots} snapshots, {chunks} chunks and {packs} packs{read}")];
+    if *degraded_packs > 0 {
+        lines.push(format!("{degraded_packs} packs are readable but short of shards; see `cairn status`"));
+    }
+    if let Some(error) = &report.index_error {
+        lines.push(format!("the index can't be read in full: {}", output::escape(&error.message)));
+    }
+    for bad in &report.bad_packs {
+        lines.push(format!("pack {} is bad: {}", bad.pack, output::escape(&bad.error.message)));
+        lines.extend(
+            bad.culprits.iter().map(|host| format!("  published by host {host}; see `cairn host revoke`")),
+        );
+        lines.extend(
+            bad.is_marked_lost.then(|| "  marked lost: backups now upload its chunks again".to_owned()),
+        );
+    }
+    for damaged in &report.damaged_snapshots {
+        lines.push(format!("snapshot {} of {} is damaged:", damaged.id, output::escape(&damaged.host)));
+        lines.extend(damaged.paths.iter().map(|path| format!("  {path}")));
+        let more = damaged.path_count - damaged.paths.len() as u64;
+        lines.extend((more > 0).then(|| format!("  and {more} more")));
+    }
+    lines.push(match report.damaged_snapshots.len() {
+        _ if report.is_clean() => "no problems found".to_owned(),
+        0 => "problems found, but every snapshot is whole".to_owned(),
+        count => format!("{count} snapshots are damaged; bring back missing nodes, back up the same data again, or forget them"),
+    });
+    lines.join("\n")
+}

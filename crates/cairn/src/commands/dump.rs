@@ -1,0 +1,52 @@
+use std::io::{self, BufWriter, IsTerminal, Write};
+
+use cairn_core::{Result, ensure, error};
+use cairn_files::{
+    read::{SnapshotPath, Tree, write_file, write_tar},
+    tree::{Entry, Kind},
+};
+
+use crate::{
+    Exit,
+    context::Context,
+    output::Stdout,
+    snapshot_choice::{Whose, path_parser},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// An id, the start of one, or `latest`
+    snapshot: String,
+    /// A file, or a folder
+    #[arg(value_parser = path_parser())]
+    path: SnapshotPath,
+    #[command(flatten)]
+    whose: Whose,
+}
+
+pub async fn run(args: Args, context: &Context) -> Result<Exit> {
+    ensure!(!context.json(), Invalid, "dump writes a file's own bytes; leave out --json");
+    args.whose.read(context, &args.snapshot, async |pinned| dump(&pinned.tree, &args.path).await).await?;
+    Ok(Exit::Complete)
+}
+
+async fn dump(tree: &Tree, path: &SnapshotPath) -> Result<()> {
+    let mut out = BufWriter::with_capacity(256 << 10, Stdout);
+    match tree.resolve(path).await?.pop() {
+        Some(file @ Entry { kind: Kind::File(_), .. }) => {
+            write_file(tree, path.parent(), file, &mut out).await?
+        }
+        None | Some(Entry { kind: Kind::Directory(_), .. }) => {
+            ensure!(
+                !io::stdout().is_terminal(),
+                Invalid,
+                "{path} is a folder; send its archive to a file or a pipe"
+            );
+            write_tar(tree, path.clone(), &mut out).await?;
+        }
+        Some(_) => {
+            return Err(error!(Invalid, "{path} is neither a file nor a folder; see `cairn ls --long`"));
+        }
+    }
+    Ok(out.flush()?)
+}

@@ -1,0 +1,209 @@
+//! Examines each pack once, against all that the index says of it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use cairn_client::ChunkReader;
+use cairn_core::{Error, HostId, IdRange, ObjectId, Result, error};
+use cairn_format::keys::HostKeys;
+use cairn_index::Union;
+use cairn_store::{Objects, Redundancy};
+use futures::{StreamExt, future::try_join, stream};
+
+use super::{
+    Check, Report,
+    records::{Need, Sets, StoredCopy, pages},
+};
+
+/// Enough to hide round trips. The reader bounds the bytes.
+const PACKS_AT_ONCE: usize = 64;
+
+/// What is wrong with a pack, unless it has been retired meanwhile.
+pub struct Fault {
+    pub pack: ObjectId,
+    pub error: Error,
+    /// One for each lie found in it, with the host that the header credits that chunk to, if it lists it.
+    pub origins: Vec<Option<HostId>>,
+}
+
+#[derive(Default)]
+struct Findings {
+    error: Option<Error>,
+    origins: Vec<Option<HostId>>,
+    doubts: Vec<Need>,
+    bytes_read: u64,
+}
+
+/// Turns `needs` into `doubts`.
+pub async fn examine(check: &Check<'_>, sets: &mut Sets, report: &mut Report) -> Result<Vec<Fault>> {
+    report.chunks = locate_needs(check, sets).await?;
+    if check.options.is_admin {
+        report.index_error = add_index(check, sets).await?;
+    }
+    let (env, objects) = (&check.cluster.env, &check.cluster.objects);
+    let mut faults = Vec::new();
+    for page in pages(&mut sets.copies) {
+        let page = page?;
+        let is_drawn = |_: &&[StoredCopy]| (env.random() as f64) < check.options.read_share * u64::MAX as f64;
+        let (drawn, others): (Vec<_>, Vec<_>) =
+            page.chunk_by(|a, b| a.pack() == b.pack()).partition(is_drawn);
+        let count = async |packs: &[&[StoredCopy]], verify| {
+            objects
+                .count_shards(&packs.iter().map(|copies| copies[0].pack()).collect::<Vec<_>>(), verify)
+                .await
+        };
+        let (drawn_shards, other_shards) = try_join(count(&drawn, true), count(&others, false)).await?;
+        let packs = drawn.iter().chain(&others).zip(drawn_shards.into_iter().chain(other_shards));
+        let mut examined = stream::iter(packs.enumerate())
+            .map(|(number, (copies, shards))| {
+                let (reader, keys, objects) = (check.reader.clone(), check.keys.clone(), objects.clone());
+                let exam = Exam {
+                    objects,
+                    reader,
+                    keys,
+                    copies: copies.to_vec(),
+                    shards,
+                    reads: number < drawn.len(),
+                };
+                let pack = copies[0].pack().id;
+                env.spawn(async move { (pack, shards, exam.run().await) })
+            })
+            .buffered(PACKS_AT_ONCE);
+        while let Some((pack, shards, findings)) = examined.next().await {
+            report.packs += 1;
+            report.bytes_read += findings.bytes_read;
+            report.degraded_packs += u64::from(shards.is_readable() && !shards.is_complete());
+            sets.doubts.add(&findings.doubts)?;
+            faults.extend(findings.error.map(|error| Fault { pack, error, origins: findings.origins }));
+        }
+    }
+    Ok(faults)
+}
+
+/// Asks for each needed chunk as a restore would, and returns how many there are.
+async fn locate_needs(check: &Check<'_>, sets: &mut Sets) -> Result<u64> {
+    let mut count = 0;
+    for page in pages(&mut sets.needs) {
+        let needs = page?;
+        let ids: Vec<_> = needs.iter().map(Need::id).collect();
+        for (&need, mut places) in
+            needs.iter().zip(check.cluster.index.locate(check.view.position, &ids).await?)
+        {
+            places.retain(|place| !check.view.packs.lost().contains(&place.pack.id));
+            if places.is_empty() {
+                sets.doubts.add(&[need])?;
+            }
+            places.into_iter().try_for_each(|place| sets.copies.add(&[StoredCopy::new(need, place)]))?;
+        }
+        count += needs.len() as u64;
+    }
+    Ok(count)
+}
+
+/// Adds the entries of the segments themselves. Returns what cut that short.
+async fn add_index(check: &Check<'_>, sets: &mut Sets) -> Result<Option<Error>> {
+    let (cluster, packs) = (check.cluster, &check.view.packs);
+    let mut union = Union::new(&cluster.ledger, &cluster.objects, &check.view.segments, IdRange::ALL);
+    loop {
+        let entries = match union.next().await {
+            Ok(Some(entries)) => entries,
+            ended => return Ok(ended.err()),
+        };
+        for entry in entries {
+            if packs.is_live(entry.place.pack.id) && !packs.lost().contains(&entry.place.pack.id) {
+                sets.copies.add(&[StoredCopy::of_entry(&entry)])?;
+            }
+        }
+    }
+}
+
+/// The work on one pack.
+struct Exam {
+    objects: Objects,
+    reader: ChunkReader,
+    keys: Arc<BTreeMap<HostId, HostKeys>>,
+    /// In the order of their places.
+    copies: Vec<StoredCopy>,
+    shards: Redundancy,
+    reads: bool,
+}
+
+impl Findings {
+    fn note(&mut self, need: Need, error: Option<Error>) {
+        self.doubts.extend(need.reference().map(|_| need));
+        self.error = self.error.take().or(error);
+    }
+
+    /// A lie outweighs damage: it has a culprit.
+    fn note_lie(&mut self, need: Need, origin: Option<HostId>, error: Error) {
+        if self.origins.is_empty() {
+            self.error = None;
+        }
+        self.origins.push(origin);
+        self.note(need, Some(error));
+    }
+}
+
+impl Exam {
+    async fn run(mut self) -> Findings {
+        let (pack, mut findings) = (self.copies[0].pack(), Findings::default());
+        let Redundancy { code, sound, rotten, silent, .. } = self.shards;
+        let header = if self.shards.is_gone() {
+            Err(error!(NotFound, "it needs {} shards, and {} are left", code.data, sound + rotten))
+        } else if sound + rotten < code.data.into() {
+            Err(error!(Unavailable, "it needs {} shards, and {silent} of its nodes don't answer", code.data))
+        } else {
+            self.objects.read_pack_header(pack).await
+        };
+        let listed = match header {
+            Ok(listed) => listed,
+            Err(error) => {
+                self.copies.iter().for_each(|copy| findings.note(copy.need, Some(error.clone())));
+                return findings;
+            }
+        };
+        let origin_of = |copy: &StoredCopy| {
+            let at = listed.binary_search_by_key(&copy.entry().place, |listed| listed.entry.place).ok()?;
+            (listed[at].entry == copy.entry()).then_some(listed[at].origin)
+        };
+        self.copies.retain(|copy| {
+            let is_listed = origin_of(copy).is_some();
+            if !is_listed {
+                let lie =
+                    error!(Corrupt, "the index places chunk {} where its header doesn't", copy.need.id());
+                findings.note_lie(copy.need, None, lie);
+            }
+            is_listed
+        });
+        // Damaged shards may still make up every block between them. Only reading tells.
+        if !self.reads && self.shards.is_readable() {
+            return findings;
+        }
+
+        // An index entry sorts just before the same chunk with its key, and then needs no read of its own.
+        self.copies.dedup_by(|later, earlier| {
+            let is_repeat = earlier.entry() == later.entry() && earlier.need.reference().is_none();
+            if is_repeat {
+                *earlier = *later;
+            }
+            is_repeat
+        });
+        let places: Vec<_> = self.copies.iter().map(|copy| copy.entry().place).collect();
+        let (copies, keys) = (self.copies.clone(), self.keys);
+        let verify = move |number: usize, stored: Bytes| {
+            let need = copies[number].need;
+            let is_lie = || need.reference().is_some_and(|reference| reference.convicts(&stored));
+            Ok(need.verify(&keys, &stored).err().map(|error| (error, is_lie())))
+        };
+        for (copy, verdict) in self.copies.iter().zip(self.reader.read_places_with(&places, verify).await) {
+            findings.bytes_read += u64::from(copy.entry().place.len);
+            match verdict {
+                Ok(None) => {}
+                Ok(Some((error, true))) => findings.note_lie(copy.need, origin_of(copy), error),
+                Ok(Some((_, false))) => findings.note(copy.need, None),
+                Err(error) => findings.note(copy.need, Some(error)),
+            }
+        }
+        findings
+    }
+}

@@ -1,0 +1,108 @@
+//! What changed between two snapshots. Equal tree chunks are never read, so the cost follows the change.
+
+use std::collections::{BTreeMap, HashSet};
+
+use cairn_core::{Context, Result};
+use cairn_format::chunk::ChunkRef;
+use futures::future::{try_join, try_join_all};
+
+use super::{SnapshotPath, Tree};
+use crate::tree::{DirectoryNode, Entry, Kind};
+
+/// How many folders share each round trip.
+const FOLDERS_AT_ONCE: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Added,
+    Removed,
+    /// A file's bytes, a symlink's target or a device's numbers.
+    Content,
+    /// From a file to a folder, say.
+    Type,
+    /// Only the mode, owner, time or xattrs.
+    Attributes,
+}
+
+pub struct Difference {
+    pub path: SnapshotPath,
+    pub change: Change,
+}
+
+/// A folder's listing in the old tree and in the new.
+type Listings = [Option<ChunkRef>; 2];
+
+/// In the order of paths.
+pub async fn diff(old: &Tree, new: &Tree) -> Result<Vec<Difference>> {
+    let mut differences = Vec::new();
+    let mut folders = vec![(SnapshotPath::root(), [Some(old.root), Some(new.root)])];
+    while !folders.is_empty() {
+        let now = folders.split_off(folders.len().saturating_sub(FOLDERS_AT_ONCE));
+        let read = async |(path, listings): &(SnapshotPath, Listings)| {
+            unshared_entries([old, new], *listings).await.context(|| format!("can't list {path}"))
+        };
+        for ((folder, _), entries) in now.iter().zip(try_join_all(now.iter().map(read)).await?) {
+            for (name, pair) in entries {
+                let listings = pair.each_ref().map(|entry| match entry {
+                    Some(Entry { kind: Kind::Directory(node), .. }) => Some(*node),
+                    _ => None,
+                });
+                if listings[0] != listings[1] {
+                    folders.push((folder.join(&name), listings));
+                }
+                differences
+                    .extend(compare(&pair).map(|change| Difference { path: folder.join(&name), change }));
+            }
+        }
+    }
+    differences.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+    Ok(differences)
+}
+
+/// The old and new entry of each name, but for those in tree chunks that both listings share.
+async fn unshared_entries(
+    trees: [&Tree; 2],
+    listings: Listings,
+) -> Result<BTreeMap<Vec<u8>, [Option<Entry>; 2]>> {
+    let mut entries = BTreeMap::<_, [Option<Entry>; 2]>::new();
+    let mut nodes = listings.map(Vec::from_iter);
+    while nodes.iter().any(|side| !side.is_empty()) {
+        let [old_nodes, new_nodes] = nodes.map(HashSet::<ChunkRef>::from_iter);
+        let old_only: Vec<_> = old_nodes.difference(&new_nodes).copied().collect();
+        let new_only: Vec<_> = new_nodes.difference(&old_nodes).copied().collect();
+        let (old_chunks, new_chunks) = try_join(trees[0].read(&old_only), trees[1].read(&new_only)).await?;
+        nodes = Default::default();
+        for (side, chunks) in [old_chunks, new_chunks].into_iter().enumerate() {
+            for chunk in chunks {
+                match DirectoryNode::decode(&chunk?)? {
+                    DirectoryNode::Branches(branches) => nodes[side].extend(branches.iter().map(|b| b.node)),
+                    DirectoryNode::Entries(leaf) => leaf.into_iter().for_each(|entry| {
+                        let name = entry.name.clone();
+                        entries.entry(name).or_default()[side] = Some(entry);
+                    }),
+                }
+            }
+        }
+    }
+    Ok(entries)
+}
+
+fn compare(pair: &[Option<Entry>; 2]) -> Option<Change> {
+    let (old, new) = match pair {
+        [Some(old), Some(new)] => (old, new),
+        [Some(_), None] => return Some(Change::Removed),
+        [None, new] => return new.as_ref().map(|_| Change::Added),
+    };
+    let attributes = |entry: &Entry| (entry.permissions, entry.uid, entry.gid, entry.mtime);
+    if std::mem::discriminant(&old.kind) != std::mem::discriminant(&new.kind) {
+        Some(Change::Type)
+    } else if !has_same_content(&old.kind, &new.kind) {
+        Some(Change::Content)
+    } else {
+        (attributes(old) != attributes(new) || old.xattrs != new.xattrs).then_some(Change::Attributes)
+    }
+}
+
+fn has_same_content(old: &Kind, new: &Kind) -> bool {
+    matches!(old, Kind::Directory(_)) || old == new
+}

@@ -1,0 +1,73 @@
+//! Reading a snapshot's tree. Read [`Tree`] and [`Walk`] first.
+
+mod archive;
+mod content;
+mod diff;
+mod path;
+mod pin;
+mod walk;
+
+use cairn_client::ChunkReader;
+use cairn_core::{Result, ensure, error};
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    keys::HostKeys,
+};
+
+pub(crate) use self::content::{Identity, bytes_of};
+pub use self::{
+    archive::{write_file, write_tar},
+    diff::{Change, Difference, diff},
+    path::SnapshotPath,
+    pin::{Choice, Pinned},
+    walk::{Depth, Step, Walk},
+};
+use crate::tree::{Branch, DirectoryNode, Entry, Kind};
+
+/// One snapshot's files. Cheap to clone.
+#[derive(Clone)]
+pub struct Tree {
+    pub env: cairn_env::Env,
+    pub reader: ChunkReader,
+    pub keys: HostKeys,
+    pub root: ChunkRef,
+}
+
+impl Tree {
+    pub(crate) async fn read(&self, references: &[ChunkRef]) -> Result<Vec<Result<Chunk>>> {
+        self.reader.read(&self.keys, references).await
+    }
+
+    /// The entry of each of the path's components. There is none for `/`.
+    pub async fn resolve(&self, path: &SnapshotPath) -> Result<Vec<Entry>> {
+        let mut entries: Vec<Entry> = Vec::new();
+        let mut reached = SnapshotPath::root();
+        for name in path.components() {
+            let mut node = match entries.last().map(|entry| &entry.kind) {
+                None => self.root,
+                Some(Kind::Directory(node)) => *node,
+                Some(kind) => {
+                    ensure!(
+                        !matches!(kind, Kind::Symlink(_)),
+                        NotFound,
+                        "{reached} is a symlink in this snapshot; give the path that it points to"
+                    );
+                    return Err(error!(NotFound, "{reached} is not a folder in this snapshot"));
+                }
+            };
+            reached.push(name);
+            let missing = || error!(NotFound, "this snapshot has no {reached}; see `cairn ls`");
+            entries.push(loop {
+                match DirectoryNode::decode(&self.reader.read_one(&self.keys, node).await?)? {
+                    DirectoryNode::Branches(branches) => {
+                        node = Branch::holding(&branches, name).ok_or_else(missing)?.node;
+                    }
+                    DirectoryNode::Entries(leaf) => {
+                        break leaf.into_iter().find(|entry| entry.name == name).ok_or_else(missing)?;
+                    }
+                }
+            });
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,94 @@
+//! Paths inside a snapshot.
+
+use std::fmt;
+
+use cairn_core::{Result, ensure, escape};
+
+/// An absolute path without `.`, `..` or empty components. It displays safely on a terminal.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SnapshotPath(Vec<u8>);
+
+impl SnapshotPath {
+    pub fn root() -> Self {
+        Self(Vec::new())
+    }
+
+    /// Takes what a user typed. The leading slash may be left out.
+    pub fn parse(text: &[u8]) -> Result<Self> {
+        ensure!(!text.is_empty(), Invalid, "the path is empty; write / for the whole snapshot");
+        let mut path = Self::root();
+        for name in text.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")) {
+            ensure!(name != b"..", Invalid, "a path in a snapshot can't contain `..`; give it in full");
+            path.push(name);
+        }
+        Ok(path)
+    }
+
+    pub fn push(&mut self, name: &[u8]) {
+        self.0.push(b'/');
+        self.0.extend_from_slice(name);
+    }
+
+    pub fn pop(&mut self) {
+        self.0.truncate(self.0.iter().rposition(|&byte| byte == b'/').unwrap_or(0));
+    }
+
+    pub fn parent(&self) -> Self {
+        let mut parent = self.clone();
+        parent.pop();
+        parent
+    }
+
+    pub fn join(&self, name: &[u8]) -> Self {
+        Self([&self.0[..], b"/", name].concat())
+    }
+
+    pub fn components(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.split(|&byte| byte == b'/').skip(1)
+    }
+
+    /// Whether `other` is this path or lies beneath it.
+    pub fn contains(&self, other: &Self) -> bool {
+        other.0.strip_prefix(&self.0[..]).is_some_and(|rest| matches!(rest, [] | [b'/', ..]))
+    }
+
+    /// For JSON, which escapes controls itself but has no form for bytes that aren't UTF-8.
+    pub fn to_lossy(&self) -> String {
+        format!("/{}", String::from_utf8_lossy(self.relative()))
+    }
+
+    /// Without the leading slash, so empty for `/`.
+    pub fn relative(&self) -> &[u8] {
+        self.0.get(1..).unwrap_or_default()
+    }
+}
+
+/// The order of a walk: a folder's contents come straight after it.
+impl Ord for SnapshotPath {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        self.components().cmp(other.components())
+    }
+}
+
+impl PartialOrd for SnapshotPath {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl fmt::Display for SnapshotPath {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "/{}", escape(self.relative()))
+    }
+}
+
+#[test]
+fn paths_are_normalised_and_sort_as_a_walk_meets_them() {
+    let parse = |text: &str| SnapshotPath::parse(text.as_bytes());
+    assert_eq!(parse("a//./b/").unwrap().to_string(), "/a/b");
+    assert_eq!(parse("/").unwrap(), SnapshotPath::root());
+    assert!(parse("/a/../b").is_err() && parse("").is_err());
+    let [a, a_b, a_dash] = ["/a", "/a/b", "/a-"].map(|text| parse(text).unwrap());
+    assert!(a < a_b && a_b < a_dash);
+    assert!(a.contains(&a_b) && a.contains(&a) && !a.contains(&a_dash) && SnapshotPath::root().contains(&a));
+}

@@ -1,0 +1,133 @@
+//! Choosing a snapshot, and keeping it from collection while it is read (rule 7).
+
+use std::{str::FromStr, sync::Arc};
+
+use cairn_client::{ChunkReader, Cluster};
+use cairn_core::{Error, ErrorKind, Result, SnapshotId, ensure, error};
+use cairn_env::Task;
+use cairn_format::{keys::HostKeys, snapshot::Details};
+use cairn_ledger::{Lease, LedgerClient, Role, Snapshot};
+use parking_lot::Mutex;
+
+use super::Tree;
+
+const ID_DIGITS: usize = 16;
+
+/// A snapshot as a user names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Choice {
+    Latest,
+    /// The ids that begin with the first `digits` hex digits of `first`.
+    Prefix {
+        first: SnapshotId,
+        digits: usize,
+    },
+}
+
+impl FromStr for Choice {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        if text == "latest" {
+            return Ok(Self::Latest);
+        }
+        let is_hex =
+            (1..=ID_DIGITS).contains(&text.len()) && text.bytes().all(|digit| digit.is_ascii_hexdigit());
+        let first = u64::from_str_radix(&format!("{text:0<ID_DIGITS$}"), 16).ok().filter(|_| is_hex);
+        let first = first.ok_or_else(|| {
+            error!(NotFound, "there is no snapshot {text:?}; give `latest` or an id from `cairn snapshots`")
+        })?;
+        Ok(Self::Prefix { first: SnapshotId(first), digits: text.len() })
+    }
+}
+
+impl Choice {
+    /// Looks among the snapshots of `host`, or all that the credential may see.
+    pub async fn find(self, ledger: &LedgerClient, host: Option<String>) -> Result<SnapshotId> {
+        let Self::Prefix { first, digits } = self else {
+            let all = ledger.snapshots(host.clone(), SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+            return all.last().map(|(snapshot, _)| snapshot.id).ok_or_else(|| {
+                error!(NotFound, "{} has no snapshot yet", host.as_deref().unwrap_or("this host"))
+            });
+        };
+        if digits == ID_DIGITS && host.is_none() {
+            return Ok(first);
+        }
+        let last = SnapshotId(first.0 | u64::MAX.unbounded_shr(4 * digits as u32));
+        let matching = ledger.snapshots(host, first..=last).await?;
+        let prefix = &first.to_string()[..digits];
+        ensure!(!matching.is_empty(), NotFound, "there is no snapshot {prefix}; see `cairn snapshots`");
+        ensure!(
+            matching.len() == 1,
+            Invalid,
+            "{} snapshots begin with {prefix}; give more digits",
+            matching.len()
+        );
+        Ok(matching[0].0.id)
+    }
+}
+
+/// A snapshot that stays readable, even if it is forgotten meanwhile.
+pub struct Pinned {
+    pub snapshot: Snapshot,
+    pub details: Details,
+    pub tree: Tree,
+    lease: Arc<Mutex<Lease>>,
+    keeper: Task<()>,
+}
+
+impl Pinned {
+    /// `keys_of` gives the keys of the host that it is passed the name of.
+    pub async fn open(
+        cluster: &Cluster,
+        id: SnapshotId,
+        keys_of: impl FnOnce(&str) -> Result<HostKeys>,
+    ) -> Result<Self> {
+        let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: Some(id) }).await?;
+        let parent = lease.opened().parent.clone();
+        let snapshot = parent.ok_or_else(|| error!(NotFound, "there is no snapshot {id}"))?.snapshot;
+        let opened = keys_of(&snapshot.record.host).and_then(|keys| Ok((keys, snapshot.record.open(&keys)?)));
+        let (keys, details) = match opened {
+            Ok(opened) => opened,
+            Err(refusal) => return lease.close().await.and(Err(refusal)),
+        };
+        let reader = ChunkReader::new(cluster, lease.opened().position);
+        let tree = Tree { env: cluster.env.clone(), reader, keys, root: details.root };
+        let lease = Arc::new(Mutex::new(lease));
+        let keeper = cluster.env.spawn(keep_pinned(lease.clone(), id));
+        Ok(Self { snapshot, details, tree, lease, keeper })
+    }
+
+    /// Lets go now. If the cluster can't be told, the lease runs out by itself.
+    pub async fn release(self) {
+        drop(self.keeper);
+        let lease = self.lease.lock().clone();
+        let _ = tokio::time::timeout(std::time::Duration::from_secs(2), lease.close()).await;
+    }
+}
+
+/// Pins again after each eviction. If the snapshot was forgotten in between, reading goes on for as long as its
+/// chunks last: each is verified, so that is safe.
+async fn keep_pinned(current: Arc<Mutex<Lease>>, id: SnapshotId) {
+    loop {
+        let lease = current.lock().clone();
+        lease.lost().await;
+        match Lease::open(lease.ledger(), Role::Reader { snapshot: Some(id) }).await {
+            Ok(renewed) => *current.lock() = renewed,
+            Err(error) if error.is(ErrorKind::Unavailable) => {}
+            Err(error) => {
+                tracing::warn!("snapshot {id} is no longer kept from collection: {error}");
+                return;
+            }
+        }
+    }
+}
+
+#[test]
+fn only_latest_and_hex_prefixes_name_snapshots() {
+    assert_eq!("0aF".parse(), Ok(Choice::Prefix { first: SnapshotId(0x0af << 52), digits: 3 }));
+    assert_eq!("latest".parse(), Ok(Choice::Latest));
+    for text in ["", "+1", "newest", "00000000000000000", "é"] {
+        assert!(text.parse::<Choice>().is_err(), "{text}");
+    }
+}

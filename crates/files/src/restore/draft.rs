@@ -1,0 +1,121 @@
+//! A file that gets its real name only once all its bytes are there.
+
+use std::{
+    fs::File,
+    io,
+    os::fd::{AsFd, OwnedFd},
+};
+
+use cairn_core::{Error, Result, error, escape};
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, Mode};
+
+use super::{
+    attributes::{Made, Restorer},
+    plan::Destination,
+    target::Folder,
+    write::Filling,
+};
+use crate::tree::Kind;
+
+/// Leaves room for a suffix within the 255 bytes that a name may have.
+const KEPT_NAME_BYTES: usize = 200;
+
+pub struct Draft {
+    pub destination: Destination,
+    /// The kernel lets one thread at a time write to a file, and has the others spin. Here they sleep.
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    file: Option<Unnamed>,
+    has_bytes: bool,
+    /// Why the first of the missing bytes couldn't be read, and how many are missing.
+    damage: Option<(Error, u64)>,
+    failure: Option<Error>,
+}
+
+/// A file under a draft's name, which goes when this does.
+struct Unnamed {
+    file: File,
+    folder: OwnedFd,
+    name: Option<Vec<u8>>,
+}
+
+impl Drop for Unnamed {
+    fn drop(&mut self) {
+        if let Some(name) = &self.name {
+            let _ = rustix::fs::unlinkat(&self.folder, &name[..], AtFlags::empty());
+        }
+    }
+}
+
+impl State {
+    fn open(&mut self, folder: &Folder) -> io::Result<&mut Unnamed> {
+        match &mut self.file {
+            Some(file) => Ok(file),
+            unopened => {
+                let (name, kept_open) = (folder.draft_name(), folder.as_fd().try_clone_to_owned()?);
+                let file = folder.create(&name, Mode::RUSR | Mode::WUSR)?;
+                Ok(unopened.insert(Unnamed { file, folder: kept_open, name: Some(name) }))
+            }
+        }
+    }
+}
+
+impl Draft {
+    pub fn new(destination: Destination) -> Self {
+        Self { destination, state: Mutex::default() }
+    }
+
+    /// What goes wrong is kept for [`Draft::finish`].
+    pub fn write(&self, folder: Result<&Folder>, filling: Filling) {
+        let mut state = self.state.lock();
+        if state.failure.is_none() {
+            state.failure = folder.and_then(|folder| Ok(filling.write_to(&state.open(folder)?.file)?)).err();
+        }
+        state.has_bytes |= filling.data_bytes() > 0;
+        if let Some((error, bytes)) = filling.damage {
+            state.damage.get_or_insert((error, 0)).1 += bytes;
+        }
+    }
+
+    /// Why writing failed, if it has.
+    pub fn failure(&self) -> Option<Error> {
+        self.state.lock().failure.clone()
+    }
+
+    /// Call this once every piece is written. A damaged file is kept under a name that says so.
+    pub fn finish(&self, folder: &Folder, restorer: &Restorer) -> Result<()> {
+        let entry = &self.destination.entry;
+        let mut state = std::mem::take(&mut *self.state.lock());
+        let damage = state.damage.take();
+        match (state.failure.take(), &damage) {
+            (Some(failure), _) => return Err(failure),
+            (None, Some((cause, _))) if !state.has_bytes => {
+                return Err(error!(Corrupt, "not restored: {cause}"));
+            }
+            _ => {}
+        }
+        let unnamed = state.open(folder)?;
+        if let Kind::File(content) = &entry.kind {
+            unnamed.file.set_len(content.size())?;
+        }
+        let draft = unnamed.name.take().expect("a draft is finished once");
+        if let Some((cause, missing_bytes)) = damage {
+            let stem = &entry.name[..entry.name.len().min(KEPT_NAME_BYTES)];
+            let name = [stem, folder.unique_name(".damaged").as_slice()].concat();
+            folder.publish(&draft, &name)?;
+            let name = escape(&name);
+            return Err(error!(
+                Corrupt,
+                "{missing_bytes} bytes are missing, and the rest is saved as {name}: {cause}"
+            ));
+        }
+        let adorned = restorer.adorn_new(Made::Open(unnamed.file.as_fd()), entry, folder);
+        folder.publish(&draft, &entry.name)?;
+        self.destination.note_restored();
+        Ok(adorned?)
+    }
+}

@@ -1,0 +1,241 @@
+//! Carries out the parts of a batch. Everything here blocks.
+
+use std::{
+    fs::File,
+    io::{self, IoSlice},
+    os::fd::AsFd,
+    sync::{Arc, atomic::Ordering},
+};
+
+use bytes::Bytes;
+use cairn_core::{Error, ErrorKind, Result, ensure, error};
+use cairn_format::chunk::Chunk;
+use rustix::fs::{self, AtFlags, FileType, Mode};
+
+use super::{
+    Problem, Progress,
+    attributes::{Made, Restorer},
+    draft::Draft,
+    plan::{Closing, Destination, Original, Piece, Write},
+    target::{Folder, Target},
+};
+use crate::{
+    read::{SnapshotPath, bytes_of},
+    tree::{Content, Entry, Kind, Special},
+};
+
+/// The bytes for a stretch of a file.
+pub struct Filling {
+    /// Runs of bytes without a gap, each with its offset.
+    runs: Vec<(u64, Vec<Bytes>)>,
+    ends_in_gap: bool,
+    /// Why the first of the missing bytes couldn't be read, and how many are missing.
+    pub damage: Option<(Error, u64)>,
+}
+
+impl Filling {
+    fn gather(mut offset: u64, pieces: Vec<Piece>, chunks: &mut impl Iterator<Item = Result<Chunk>>) -> Self {
+        let mut filling = Self { runs: Vec::new(), ends_in_gap: false, damage: None };
+        for piece in pieces {
+            let (len, bytes) = match piece {
+                Piece::Hole(len) => (len, None),
+                Piece::Lost(len, error) => (len, Some(Err(error))),
+                Piece::Data(extent) => (
+                    extent.len,
+                    Some(bytes_of(&extent, chunks.next().expect("each piece's chunk was asked for"))),
+                ),
+            };
+            let follows_gap = std::mem::replace(&mut filling.ends_in_gap, !matches!(bytes, Some(Ok(_))));
+            match (bytes, filling.runs.last_mut()) {
+                (Some(Ok(bytes)), Some((_, run))) if !follows_gap => run.push(bytes),
+                (Some(Ok(bytes)), _) => filling.runs.push((offset, vec![bytes])),
+                (Some(Err(error)), _) => filling.damage.get_or_insert((error, 0)).1 += len,
+                (None, _) => {}
+            }
+            offset += len;
+        }
+        filling
+    }
+
+    pub fn data_bytes(&self) -> u64 {
+        self.runs.iter().flat_map(|(_, run)| run).map(|bytes| bytes.len() as u64).sum()
+    }
+
+    pub fn write_to(&self, file: &File) -> io::Result<()> {
+        for (start, run) in &self.runs {
+            let mut slices: Vec<_> = run.iter().map(|bytes| IoSlice::new(bytes)).collect();
+            let (mut rest, mut offset) = (&mut slices[..], *start);
+            while !rest.is_empty() {
+                let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, rest, offset))?;
+                if written == 0 {
+                    return Err(io::ErrorKind::WriteZero.into());
+                }
+                IoSlice::advance_slices(&mut rest, written);
+                offset += written as u64;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What all the threads of a restore share.
+pub struct Site {
+    pub target: Target,
+    pub restorer: Restorer,
+    pub progress: Arc<Progress>,
+}
+
+/// One thread's turn at a batch.
+pub struct Worker<'a> {
+    site: &'a Site,
+    /// Neighbours in a batch mostly share their folder.
+    last_folder: Option<(Arc<SnapshotPath>, Result<Arc<Folder<'a>>>)>,
+    problems: Vec<Problem>,
+}
+
+impl<'a> Worker<'a> {
+    /// Fails as a whole only if the target is full, as everything after that would fail too.
+    pub fn run(site: &'a Site, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<Vec<Problem>> {
+        let mut worker = Self { site, last_folder: None, problems: Vec::new() };
+        work(&mut worker).map(|()| worker.problems)
+    }
+
+    pub fn make_folders(&mut self, folders: Vec<(Arc<SnapshotPath>, Vec<u8>)>) -> Result<()> {
+        folders.into_iter().try_for_each(|(parent, name)| {
+            let made = self.folder(&parent).and_then(|folder| Ok(folder.make_folder(&name)?));
+            self.note(|| parent.join(&name), made)
+        })
+    }
+
+    pub fn write(&mut self, writes: Vec<Write>, chunks: Vec<Result<Chunk>>) -> Result<()> {
+        let mut chunks = chunks.into_iter();
+        writes.into_iter().try_for_each(|write| match write {
+            Write::Whole(destination, pieces) => {
+                let filling = Filling::gather(0, pieces, &mut chunks);
+                if filling.damage.is_some() {
+                    let draft = Draft::new(destination);
+                    return self.write_part(&draft, filling).and_then(|()| self.finish_draft(&draft));
+                }
+                let written = self.write_whole(&destination, &filling);
+                self.note_file(&destination, written)
+            }
+            Write::Part(draft, offset, pieces) => {
+                self.write_part(&draft, Filling::gather(offset, pieces, &mut chunks))
+            }
+        })
+    }
+
+    pub fn close(&mut self, closings: Vec<Closing>) -> Result<()> {
+        closings.into_iter().try_for_each(|closing| match closing {
+            Closing::Draft(draft) => self.finish_draft(&draft),
+            Closing::Link(destination, original) => {
+                let linked = self.link(&destination, &original);
+                self.note_file(&destination, linked)
+            }
+            Closing::Folder(destination) => {
+                let (path, Site { target, restorer, .. }) = (destination.path(), self.site);
+                let adorn = |folder| restorer.adorn_folder(&folder, &destination.entry);
+                let adorned = target.folder(path.relative()).and_then(adorn);
+                self.note(|| path, adorned.map_err(Error::from))
+            }
+            Closing::LostEntries(folder, cause) => self.note(
+                || (*folder).clone(),
+                Err(error!(Corrupt, "some or all of its entries are lost: {cause}")),
+            ),
+        })
+    }
+
+    fn folder(&mut self, path: &Arc<SnapshotPath>) -> Result<Arc<Folder<'a>>> {
+        self.last_folder.take_if(|(last, _)| !Arc::ptr_eq(last, path));
+        let open = || Ok(Arc::new(self.site.target.folder(path.relative())?));
+        self.last_folder.get_or_insert_with(|| (path.clone(), open())).1.clone()
+    }
+
+    fn note(&mut self, path: impl FnOnce() -> SnapshotPath, outcome: Result<()>) -> Result<()> {
+        match outcome {
+            Err(error) if !error.is(ErrorKind::Full) => {
+                self.problems.push(Problem { path: path(), error });
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn note_file(&mut self, destination: &Destination, outcome: Result<()>) -> Result<()> {
+        self.site.progress.files.fetch_add(outcome.is_ok().into(), Ordering::Relaxed);
+        self.note(|| destination.path(), outcome)
+    }
+
+    fn write_part(&mut self, draft: &Draft, filling: Filling) -> Result<()> {
+        self.site.progress.bytes.fetch_add(filling.data_bytes(), Ordering::Relaxed);
+        draft.write(self.folder(&draft.destination.folder).as_deref().map_err(Error::clone), filling);
+        draft.failure().filter(|failure| failure.is(ErrorKind::Full)).map_or(Ok(()), Err)
+    }
+
+    fn finish_draft(&mut self, draft: &Draft) -> Result<()> {
+        let folder = self.folder(&draft.destination.folder);
+        let finished = folder.and_then(|folder| draft.finish(&folder, &self.site.restorer));
+        self.note_file(&draft.destination, finished)
+    }
+
+    fn write_whole(&mut self, destination: &Destination, filling: &Filling) -> Result<()> {
+        let (folder, entry) = (self.folder(&destination.folder)?, &destination.entry);
+        let Site { restorer, progress, .. } = self.site;
+        let adorned = folder.put(&entry.name, |name| match &entry.kind {
+            Kind::File(content) => {
+                let file = folder.create(name, restorer.first_mode(entry, &folder))?;
+                fill(&file, content, filling).inspect_err(|_| folder.discard(name))?;
+                progress.bytes.fetch_add(content.size(), Ordering::Relaxed);
+                Ok(restorer.adorn_new(Made::Open(file.as_fd()), entry, &folder))
+            }
+            _ => {
+                make_node(&folder, name, entry)?;
+                Ok(folder
+                    .handle(name)
+                    .and_then(|made| restorer.adorn_new(Made::Handle(made.as_fd()), entry, &folder)))
+            }
+        })?;
+        destination.note_restored();
+        Ok(adorned?)
+    }
+
+    fn link(&mut self, destination: &Destination, original: &Original) -> Result<()> {
+        ensure!(
+            original.is_restored.load(Ordering::Acquire),
+            Corrupt,
+            "not restored: it is another name of {}",
+            original.folder.join(&original.name)
+        );
+        let (from, to) =
+            (self.site.target.folder(original.folder.relative())?, self.folder(&destination.folder)?);
+        let link = |name: &[u8]| Ok(fs::linkat(&from, &*original.name, &*to, name, AtFlags::empty())?);
+        Ok(to.put(&destination.entry.name, link)?)
+    }
+}
+
+fn fill(mut file: &File, content: &Content, filling: &Filling) -> io::Result<()> {
+    match content {
+        Content::Inline(bytes) => io::Write::write_all(&mut file, bytes),
+        Content::Extent(extent) if filling.ends_in_gap => {
+            filling.write_to(file).and(file.set_len(extent.len))
+        }
+        Content::Extent(_) => filling.write_to(file),
+    }
+}
+
+/// Makes a symlink or a special file.
+fn make_node(folder: &Folder, name: &[u8], entry: &Entry) -> rustix::io::Result<()> {
+    let (kind, device) = match entry.kind {
+        Kind::Symlink(ref target) => return fs::symlinkat(&target[..], folder, name),
+        Kind::Special(Special::Fifo) => (FileType::Fifo, 0),
+        Kind::Special(Special::Socket) => (FileType::Socket, 0),
+        Kind::Special(Special::CharacterDevice { major, minor }) => {
+            (FileType::CharacterDevice, fs::makedev(major, minor))
+        }
+        Kind::Special(Special::BlockDevice { major, minor }) => {
+            (FileType::BlockDevice, fs::makedev(major, minor))
+        }
+        Kind::File(_) | Kind::Directory(_) => unreachable!("files and folders are made elsewhere"),
+    };
+    fs::mknodat(folder, name, kind, Mode::RUSR | Mode::WUSR, device)
+}
