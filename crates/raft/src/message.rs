@@ -34,10 +34,12 @@ pub enum Request {
     Beat {
         commit: EntryId,
     },
-    /// Do you still lead?
+    /// Do you still lead, or stand?
     Probe,
-    /// A restarted voter asks to be shown a term and a log.
-    Survey,
+    /// A restarted voter asks to be shown a term and a log. `as_voter`: it takes the receiver for a voter too.
+    Survey {
+        as_voter: bool,
+    },
     /// A restarted voter catches up.
     Fetch(Cursor),
 }

@@ -6,7 +6,7 @@ mod requests;
 mod supervision;
 mod voters;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{LedgerId, NodeId, Position, Principal, Result, Timestamp, envelope};
 use cairn_env::{Disk, Endpoint, Env, Router};
@@ -14,7 +14,7 @@ use cairn_raft::{Genesis, Raft};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use self::liveness::Liveness;
@@ -34,8 +34,8 @@ pub struct Settings {
     pub seeds: Vec<Endpoint>,
     /// The log is shortened once it has outgrown both this and the state.
     pub log_bytes: usize,
-    /// How long a voter is down before another node takes its seat. A reboot shouldn't move it: each move makes
-    /// the old copies of a disk less fit to restart from.
+    /// How long a voter is down before another node takes its seat. A restart shouldn't move it: a move costs an
+    /// election and a copy of the state.
     pub voter_patience: Duration,
 }
 
@@ -68,6 +68,7 @@ pub struct LedgerService {
     status: watch::Receiver<cairn_raft::Status>,
     replica: Replica,
     liveness: Mutex<Liveness>,
+    voters_down_since: Mutex<BTreeMap<NodeId, Instant>>,
     caught_up: watch::Sender<bool>,
 }
 
@@ -83,8 +84,9 @@ impl LedgerService {
         let Settings { node, address, seeds, log_bytes, .. } = settings.clone();
         let raft_settings = cairn_raft::Settings { node, address, seeds, log_bytes };
         let raft = Raft::start(env.clone(), raft_settings, disk, replica.clone(), router).await?;
-        let (status, liveness, caught_up) = (raft.status(), Mutex::default(), watch::Sender::default());
-        let service = Arc::new(Self { env, settings, raft, status, replica, liveness, caught_up });
+        let (status, (liveness, voters_down_since, caught_up)) = (raft.status(), Default::default());
+        let service =
+            Arc::new(Self { env, settings, raft, status, replica, liveness, voters_down_since, caught_up });
         service.route(router);
         service.env.spawn(service.clone().keep_supervising()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();
@@ -111,6 +113,7 @@ impl LedgerService {
         self.caught_up.send_replace(true);
         let mut status = self.status.clone();
         loop {
+            self.note_down_voters();
             let cairn_raft::Status { leader, is_sidelined, .. } = status.borrow_and_update().clone();
             let (ledger, position) = {
                 let ledger = self.replica.read();

@@ -133,10 +133,20 @@ impl LedgerService {
         is_in_touch
     }
 
+    /// Every node keeps this record, since seating a new voter takes an election, and so may change the leader.
+    pub(super) fn note_down_voters(&self) {
+        let voters = self.status.borrow().voters.clone();
+        let ledger = self.replica.read();
+        let down = voters.nodes().filter(|&node| ledger.map().node(node).is_some_and(|node| !node.up));
+        let mut since = self.voters_down_since.lock();
+        *since = down.map(|node| (node, since.get(&node).copied().unwrap_or_else(Instant::now))).collect();
+    }
+
     fn seat_voters(&self) {
         let voters: BTreeSet<_> = self.status.borrow().voters.current.keys().copied().collect();
-        let is_absent = |node: &NodeId| self.liveness.lock().silence(*node) > self.settings.voter_patience;
-        let absent = voters.iter().copied().filter(is_absent).collect();
+        let mut absent = self.voters_down_since.lock().clone();
+        absent.retain(|_, since| since.elapsed() > self.settings.voter_patience);
+        let absent = absent.into_keys().collect();
         let seats = voters::Seats { voters, leader: Some(self.settings.node), absent };
         let wanted = voters::choose(self.replica.read().map(), &seats);
         self.raft.want_voters(wanted);

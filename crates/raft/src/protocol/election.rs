@@ -14,19 +14,19 @@ use crate::{
     message::{Request, Response, Ticket},
 };
 
-/// After this much silence a follower calls the leader. A dead process fails that call at once.
+/// After this much silence a node calls the one that it backs. A dead process fails that call at once.
 const PROBE_TICKS: u32 = 5;
-/// A follower that has heard from its leader this recently helps nobody to replace it.
+/// A node that has heard this recently from the one that it backs helps nobody else.
 const LOYAL_TICKS: u32 = 12;
 /// How long a frozen or cut-off leader goes unchallenged.
 const PATIENCE_TICKS: Range<u32> = 15..21;
 /// The pause between attempts when no leader is believed to be alive.
 const RETRY_TICKS: Range<u32> = 1..6;
-/// The longest wait for votes, each of which takes a sync of a disk that may be overloaded.
-const BALLOT_TICKS: Range<u32> = 60..80;
+/// The first wait for votes, each of which takes a sync. Only a hung disk uses it up: a call to a dead
+/// or frozen node fails sooner. It doubles for as long as no leader emerges.
+const BALLOT_TICKS: u32 = 200;
 
 pub(super) struct Election {
-    round: u64,
     awaited: BTreeSet<NodeId>,
     stage: Stage,
 }
@@ -39,8 +39,14 @@ enum Stage {
 impl Protocol {
     pub(super) fn follow(&mut self, leader: Option<NodeId>) {
         self.role = Role::Follower { leader };
-        self.silent_ticks = 0;
-        self.patience_ticks = self.draw(PATIENCE_TICKS);
+        self.reassure();
+        if leader.is_some() {
+            self.candidacies = 0;
+        }
+    }
+
+    fn reassure(&mut self) {
+        (self.silent_ticks, self.patience_ticks) = (0, self.draw(PATIENCE_TICKS));
     }
 
     /// Follows nobody, and stands soon.
@@ -49,30 +55,45 @@ impl Protocol {
         self.patience_ticks = self.draw(RETRY_TICKS);
     }
 
+    /// The leader, or the candidate whose votes are still coming in.
+    fn backed(&self) -> Option<NodeId> {
+        match self.role {
+            Role::Elector { candidate } => Some(candidate),
+            Role::Candidate(Election { stage: Stage::Votes(_), .. }) => Some(self.me),
+            _ => self.leader(),
+        }
+    }
+
     pub(super) fn tick_election(&mut self) {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         self.patience_ticks = self.patience_ticks.saturating_sub(1);
-        match self.leader() {
+        match self.backed() {
             _ if self.patience_ticks == 0 => self.stand(),
-            Some(leader) if self.silent_ticks == PROBE_TICKS => {
-                self.call(leader, Purpose::Probe, Request::Probe)
+            Some(node) if node != self.me && self.silent_ticks == PROBE_TICKS => {
+                self.call(node, Purpose::Probe, Request::Probe);
             }
             _ => {}
         }
     }
 
-    pub(super) fn handle_probed(&mut self, response: Option<Response>) {
-        let is_still_silent = self.leader().is_some() && self.silent_ticks >= PROBE_TICKS;
-        if is_still_silent
-            && matches!(self.role, Role::Follower { .. })
-            && !matches!(response, Some(Response::Yes))
-        {
-            self.lose_leader();
+    pub(super) fn handle_probe(&self) -> Response {
+        if self.backed() == Some(self.me) { Response::Yes } else { Response::Refused }
+    }
+
+    pub(super) fn handle_probed(&mut self, from: NodeId, response: Option<Response>) {
+        if self.backed() != Some(from) || self.silent_ticks < PROBE_TICKS {
+            return;
+        }
+        match (response, &self.role) {
+            (Some(Response::Yes), Role::Elector { .. }) => self.reassure(),
+            // A leader that answers calls but can make none is no use, so only its beats reassure.
+            (Some(Response::Yes), _) => {}
+            _ => self.lose_leader(),
         }
     }
 
     pub(super) fn stand(&mut self) {
-        // A node that an uncommitted entry removes may hold the only log that can win.
+        // A node that an uncommitted entry dismisses may hold the only log that can win.
         if !self.log.voters_at(self.commit).contains(self.me) && !self.log.voters().contains(self.me) {
             return self.follow(None);
         }
@@ -84,54 +105,46 @@ impl Protocol {
     }
 
     fn canvass(&mut self, stage: Stage, requests: Vec<(NodeId, Request)>) {
-        let round = self.draw(0..u32::MAX).into();
         let awaited = requests.iter().map(|(node, _)| *node).collect();
-        self.role = Role::Candidate(Election { round, awaited, stage });
+        self.role = Role::Candidate(Election { awaited, stage });
         for (node, request) in requests {
-            self.call(node, Purpose::Ballot { round }, request);
+            self.call(node, Purpose::Ballot, request);
         }
         self.count_ballots();
     }
 
-    pub(super) fn handle_pre_vote(&mut self, last: EntryId) -> Response {
-        let is_loyal = match self.role {
-            Role::Leader(_) => true,
-            Role::Follower { leader } => leader.is_some() && self.silent_ticks < LOYAL_TICKS,
-            _ => false,
-        };
-        if is_loyal {
+    pub(super) fn handle_pre_vote(&mut self, from: NodeId, last: EntryId) -> Response {
+        if self.backed().is_some_and(|node| node == self.me || self.silent_ticks < LOYAL_TICKS) {
             return Response::Refused;
         }
         if last < self.log.last() {
             // The sender can't win with this node's help, so this node shouldn't dawdle.
-            if matches!(self.role, Role::Follower { .. }) && self.standing.vote.is_none() {
-                self.patience_ticks = self.patience_ticks.min(self.draw(RETRY_TICKS));
-            }
+            self.patience_ticks = self.patience_ticks.min(self.draw(RETRY_TICKS));
             return Response::Refused;
+        }
+        // Of two that stand at once, one gives way, or they would split the vote.
+        if matches!(self.role, Role::Candidate(_)) && (last, self.me) > (self.log.last(), from) {
+            self.lose_leader();
         }
         self.patience_ticks = self.patience_ticks.max(self.draw(RETRY_TICKS) + 1);
         Response::Promised(self.ticket)
     }
 
-    pub(super) fn handle_vote(&mut self, from: NodeId, last: EntryId, ticket: Ticket) -> Response {
-        if ticket != self.ticket
-            || last < self.log.last()
-            || self.standing.vote.is_some_and(|vote| vote != from)
-        {
+    pub(super) fn handle_vote(&mut self, candidate: NodeId, last: EntryId, ticket: Ticket) -> Response {
+        let is_taken = self.standing.vote.is_some_and(|vote| vote != candidate);
+        if is_taken || ticket != self.ticket || last < self.log.last() {
             return Response::Refused;
         }
         if self.standing.vote.is_none() {
-            self.enter_term(self.term(), Some(from));
-            self.follow(self.leader());
+            self.enter_term(self.term(), Some(candidate));
+            self.role = Role::Elector { candidate };
+            self.reassure();
         }
         Response::Yes
     }
 
-    pub(super) fn handle_ballot(&mut self, from: NodeId, round: u64, response: Option<Response>) {
+    pub(super) fn handle_ballot(&mut self, from: NodeId, response: Option<Response>) {
         let Role::Candidate(election) = &mut self.role else { return };
-        if election.round != round {
-            return;
-        }
         election.awaited.remove(&from);
         match (&mut election.stage, response) {
             (Stage::Promises(tickets), Some(Response::Promised(ticket))) => tickets.extend([(from, ticket)]),
@@ -142,7 +155,7 @@ impl Protocol {
     }
 
     fn count_ballots(&mut self) {
-        let Role::Candidate(Election { awaited, stage, .. }) = &self.role else { return };
+        let Role::Candidate(Election { awaited, stage }) = &self.role else { return };
         let (voters, me, last) = (self.log.voters(), self.me, self.log.last());
         let agrees = |node| match stage {
             Stage::Promises(tickets) => node == me || tickets.contains_key(&node),
@@ -154,10 +167,14 @@ impl Protocol {
                 let ask = |(&node, &ticket)| (node, Request::Vote { last, ticket });
                 let requests = tickets.iter().map(ask).collect();
                 self.enter_term(self.term() + 1, Some(me));
-                self.patience_ticks = self.draw(BALLOT_TICKS);
+                self.patience_ticks = BALLOT_TICKS << self.candidacies.min(3);
+                self.candidacies += 1;
                 self.canvass(Stage::Votes(BTreeSet::new()), requests);
             }
-            Stage::Votes(_) if voters.is_quorum(agrees) => self.lead(),
+            Stage::Votes(_) if voters.is_quorum(agrees) => {
+                self.candidacies = 0;
+                self.lead();
+            }
             _ if !voters.is_quorum(|node| agrees(node) || awaited.contains(&node)) => self.lose_leader(),
             _ => {}
         }

@@ -28,6 +28,10 @@ enum Role {
     Follower {
         leader: Option<NodeId>,
     },
+    /// Has voted, and awaits the result.
+    Elector {
+        candidate: NodeId,
+    },
     Candidate(Election),
     Leader(Leader),
 }
@@ -48,7 +52,7 @@ pub struct Receipt {
 
 #[derive(Clone, Copy, Debug)]
 enum Purpose {
-    Ballot { round: u64 },
+    Ballot,
     Append,
     Beat { read_round: u64 },
     Probe,
@@ -65,10 +69,13 @@ pub struct Protocol {
     saving: Saving,
     assembly: Assembly,
     ticket: Ticket,
-    /// Since the leader was last heard. Time counts in ticks, so a node that was itself stalled blames nobody.
+    /// Since the node that it backs was last heard.
+    /// Time counts in ticks, so a node that was itself stalled blames nobody.
     silent_ticks: u32,
     /// Until this node stands for election.
     patience_ticks: u32,
+    /// How often it has asked for votes since it last knew a leader.
+    candidacies: u32,
     calls: Vec<Call>,
     random: u64,
 }
@@ -81,13 +88,14 @@ impl Protocol {
             me,
             standing,
             commit,
-            role: Role::Restarted(Recovery::new(contacts)),
+            role: Role::Restarted(Recovery::new(contacts.into_iter().filter(|&node| node != me))),
             saving: Saving::new(standing.is_witness),
             log,
             assembly: Assembly::default(),
             ticket: seed,
             silent_ticks: 0,
             patience_ticks: 0,
+            candidacies: 0,
             calls: Vec::new(),
             random: seed,
         }
@@ -109,7 +117,7 @@ impl Protocol {
         match self.role {
             Role::Leader(_) => Some(self.me),
             Role::Follower { leader } => leader,
-            Role::Restarted(_) | Role::Candidate(_) => None,
+            Role::Restarted(_) | Role::Elector { .. } | Role::Candidate(_) => None,
         }
     }
 
@@ -124,8 +132,8 @@ impl Protocol {
         match self.role {
             Role::Restarted(_) => self.tick_recovery(),
             Role::Leader(_) => self.tick_leader(),
-            Role::Follower { .. } | Role::Candidate(_) if is_term_saved => self.tick_election(),
-            Role::Follower { .. } | Role::Candidate(_) => {}
+            _ if is_term_saved => self.tick_election(),
+            _ => {}
         }
     }
 
@@ -135,19 +143,24 @@ impl Protocol {
         from: NodeId,
         request: Message<Request>,
     ) -> (Message<Response>, Barrier) {
-        self.learn_term(request.term);
+        // A node that never was a voter can show nothing, and is spared a write.
+        if self.standing.is_witness || !matches!(request.body, Request::Survey { as_voter: false }) {
+            self.learn_term(request.term);
+        }
         let is_beat = matches!(request.body, Request::Beat { .. } | Request::Probe);
         let body = match request.body {
-            Request::Survey => self.handle_survey(),
+            Request::Survey { as_voter } => self.handle_survey(as_voter.then_some(from)),
             Request::Fetch(cursor) => self.handle_fetch(cursor),
-            _ if matches!(self.role, Role::Restarted(_)) => self.handle_summons(from),
+            _ if matches!(self.role, Role::Restarted(_)) => {
+                self.note_summons(from);
+                Response::Refused
+            }
             _ if request.term < self.term() => Response::Refused,
-            Request::PreVote { last } => self.handle_pre_vote(last),
+            Request::PreVote { last } => self.handle_pre_vote(from, last),
             Request::Vote { last, ticket } => self.handle_vote(from, last, ticket),
             Request::Append(piece) => self.handle_append(from, piece),
             Request::Beat { commit } => self.handle_beat(from, commit),
-            Request::Probe if self.leader() == Some(self.me) => Response::Yes,
-            Request::Probe => Response::Refused,
+            Request::Probe => self.handle_probe(),
         };
         let barrier = if is_beat { self.saving.standing_barrier() } else { self.saving.full_barrier() };
         (Message { term: self.term(), body }, barrier)
@@ -162,10 +175,10 @@ impl Protocol {
             Purpose::Survey => self.handle_surveyed(from, term, body),
             Purpose::Fetch => self.handle_fetched(body),
             _ if receipt.term != self.term() => {}
-            Purpose::Ballot { round } => self.handle_ballot(from, round, body),
+            Purpose::Ballot => self.handle_ballot(from, body),
             Purpose::Append => self.handle_appended(from, body),
             Purpose::Beat { read_round } => self.handle_beaten(from, read_round, body),
-            Purpose::Probe => self.handle_probed(body),
+            Purpose::Probe => self.handle_probed(from, body),
         }
     }
 
@@ -195,7 +208,7 @@ impl Protocol {
             Role::Restarted(_) => {}
             // Most likely a voter has restarted, and ended the term. If another leads by now, this is refused.
             Role::Leader(_) => self.stand(),
-            Role::Follower { .. } | Role::Candidate(_) => self.follow(None),
+            _ => self.follow(None),
         }
     }
 

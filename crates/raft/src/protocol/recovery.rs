@@ -30,7 +30,8 @@ use crate::{
 const SOLE_VOTER_TICKS: u32 = 5;
 
 pub(super) struct Recovery {
-    contacts: BTreeSet<NodeId>,
+    /// Nodes that may know better voters than this one does. Each is asked until it answers or fails.
+    unheard: BTreeSet<NodeId>,
     /// Another node treats this one as a voter, or as a future one.
     is_summoned: bool,
     age_ticks: u32,
@@ -45,7 +46,7 @@ pub(super) struct Recovery {
 impl Recovery {
     pub fn new(contacts: impl IntoIterator<Item = NodeId>) -> Self {
         Self {
-            contacts: contacts.into_iter().collect(),
+            unheard: contacts.into_iter().collect(),
             is_summoned: false,
             age_ticks: 0,
             asking: BTreeSet::new(),
@@ -53,6 +54,10 @@ impl Recovery {
             reports: BTreeMap::new(),
             donor: None,
         }
+    }
+
+    fn forget_reports(&mut self) {
+        self.unheard.extend(std::mem::take(&mut self.reports).into_keys());
     }
 
     /// Whose log is the best, its end and its voters. `own` wins a tie.
@@ -64,7 +69,10 @@ impl Recovery {
 }
 
 impl Protocol {
-    pub(super) fn handle_survey(&mut self) -> Response {
+    pub(super) fn handle_survey(&mut self, summoner: Option<NodeId>) -> Response {
+        if let Some(summoner) = summoner {
+            self.note_summons(summoner);
+        }
         self.ticket = self.ticket.wrapping_add(1);
         let (is_witness, voters) = (self.standing.is_witness, self.log.voters().clone());
         Response::Surveyed(Report { is_witness, last: self.log.last(), voters })
@@ -75,14 +83,13 @@ impl Protocol {
         Response::Fetched { last, piece: Piece::of(&self.log, cursor, last.index, self.commit) }
     }
 
-    pub(super) fn handle_summons(&mut self, from: NodeId) -> Response {
+    pub(super) fn note_summons(&mut self, from: NodeId) {
         if let Role::Restarted(recovery) = &mut self.role {
             recovery.is_summoned = true;
-            if recovery.contacts.insert(from) {
-                self.survey(true);
+            if !recovery.reports.get(&from).is_some_and(|report| report.is_witness) {
+                recovery.unheard.insert(from);
             }
         }
-        Response::Refused
     }
 
     pub(super) fn tick_recovery(&mut self) {
@@ -95,10 +102,13 @@ impl Protocol {
     pub(super) fn handle_surveyed(&mut self, from: NodeId, term: Term, response: Option<Response>) {
         let Role::Restarted(recovery) = &mut self.role else { return };
         recovery.asking.remove(&from);
+        recovery.unheard.remove(&from);
         if let Some(Response::Surveyed(report)) = response {
             let is_fenced = recovery.fence.is_none_or(|fence| term >= fence);
             if is_fenced {
                 recovery.reports.insert(from, report);
+            } else {
+                recovery.unheard.insert(from);
             }
             self.survey(!is_fenced);
         }
@@ -109,36 +119,27 @@ impl Protocol {
         let (me, next_term) = (self.me, self.term() + 1);
         let Role::Restarted(recovery) = &mut self.role else { return };
         let (best, last, voters) = recovery.best((me, self.log.last(), self.log.voters()));
-        let is_needed = recovery.is_summoned
-            || voters.contains(me)
-            || self.log.voters_at(self.commit).contains(me) && best == me;
-        if recovery.donor.is_some() || !is_needed {
+        let may_be_voter = voters.contains(me) || best == me && self.log.voters_at(self.commit).contains(me);
+        // Recovery costs an election, so a node that isn't a voter puts it off until it is wanted.
+        if recovery.donor.is_some() || !(may_be_voter || recovery.is_summoned) {
             return;
         }
         let is_witness = |node| recovery.reports.get(&node).is_some_and(|report| report.is_witness);
-        let has_asked_around = recovery.age_ticks >= SOLE_VOTER_TICKS && recovery.asking.is_empty();
-        let may_trust_itself = self.standing.is_witness && (has_asked_around || recovery.fence.is_some());
-        if !voters.is_witnessed(me, is_witness) || voters.is_only(me) && !may_trust_itself {
-            // The contacts of an only voter are asked once, since it mustn't wait for them for ever.
-            let contacts = recovery.contacts.iter().filter(|_| {
-                !voters.is_only(me)
-                    || recovery.age_ticks <= 1
-                    || recovery.is_summoned && recovery.reports.is_empty()
-            });
-            let candidates = voters.nodes().chain(contacts.copied());
-            let unasked: BTreeSet<_> = candidates
-                .filter(|&node| {
-                    may_ask && node != me && !is_witness(node) && !recovery.asking.contains(&node)
-                })
-                .collect();
-            recovery.asking.extend(&unasked);
+        let is_ready = if voters.is_only(me) {
+            self.standing.is_witness && recovery.age_ticks >= SOLE_VOTER_TICKS && recovery.unheard.is_empty()
+        } else {
+            voters.is_witnessed(me, is_witness)
+        };
+        if !is_ready {
+            let nodes = voters.nodes().chain(recovery.unheard.iter().copied());
+            let wanted: Vec<_> = nodes.filter(|&node| may_ask && node != me && !is_witness(node)).collect();
+            let unasked: Vec<_> = wanted.into_iter().filter(|&node| recovery.asking.insert(node)).collect();
             for node in unasked {
-                self.call(node, Purpose::Survey, Request::Survey);
+                self.call(node, Purpose::Survey, Request::Survey { as_voter: voters.contains(node) });
             }
         } else if recovery.fence.is_none() {
             recovery.fence = Some(next_term);
-            recovery.contacts.extend(voters.nodes());
-            recovery.reports.clear();
+            recovery.forget_reports();
             self.enter_term(next_term, None);
             self.survey(true);
         } else {
@@ -170,7 +171,7 @@ impl Protocol {
         // The donor has died, or its log has changed. Any other witnesses at the fence will do as well.
         if let Role::Restarted(recovery) = &mut self.role {
             recovery.donor = None;
-            recovery.reports.clear();
+            recovery.forget_reports();
         }
     }
 }

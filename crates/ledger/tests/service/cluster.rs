@@ -1,0 +1,153 @@
+//! Nodes that run nothing but the ledger service.
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::{LedgerId, NodeId, Principal};
+use cairn_env::{Endpoint, Router};
+use cairn_ledger::{
+    Command, LedgerClient, NodeSpec, Outcome, Replica, Settings,
+    messages::{GetStatus, Status},
+    queries::ListHosts,
+    service::{self, LedgerService},
+};
+use cairn_world::{Drive, Process, World};
+use tokio::time::{sleep, timeout};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const LEASE: Duration = Duration::from_secs(2);
+pub const VOTER_PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Node {
+    pub drive: Drive,
+    pub process: Process,
+    pub replica: Replica,
+}
+
+pub struct Cluster {
+    pub world: World,
+    /// Node `n` is at index `n - 1`.
+    pub nodes: Vec<Node>,
+    pub admin: LedgerClient,
+}
+
+pub fn address(node: NodeId) -> Arc<str> {
+    format!("node{node}").into()
+}
+
+pub fn seeds() -> Vec<Endpoint> {
+    (1..=6).map(NodeId).map(|node| Endpoint { address: address(node), node: Some(node) }).collect()
+}
+
+pub fn spec(node: NodeId) -> NodeSpec {
+    NodeSpec { name: address(node).to_string(), address: address(node), domain: format!("rack{node}") }
+}
+
+impl Cluster {
+    pub async fn found(world: World, count: u32) -> Self {
+        let settings = Settings { lease: LEASE, ..Settings::default() };
+        let ids = || (1..=count).map(NodeId);
+        let ledger = service::genesis(LedgerId(7), settings, ids().map(spec).collect()).unwrap();
+        let admin = LedgerClient::new(world.start("admin", Principal::Admin).env(), seeds());
+        let mut cluster = Self { world, nodes: Vec::new(), admin };
+        for node in ids() {
+            let drive = cluster.world.drive();
+            service::found(drive.mount(), &ledger, node).unwrap();
+            cluster.nodes.push(cluster.boot(node, drive));
+        }
+        cluster.until_healthy().await;
+        cluster
+    }
+
+    fn boot(&self, node: NodeId, drive: Drive) -> Node {
+        let process = self.world.start(&address(node), Principal::Node(node));
+        let replica = Replica::new(node);
+        let usual = service::Settings::new(node, address(node), seeds());
+        let settings = service::Settings { log_bytes: 2000, voter_patience: VOTER_PATIENCE, ..usual };
+        let (env, disk, own, serving) =
+            (process.env(), process.mount(&drive), replica.clone(), process.clone());
+        let starting = async move {
+            let mut router = Router::default();
+            LedgerService::start(env, settings, disk, own, &mut router).await.unwrap();
+            serving.serve(Arc::new(router));
+        };
+        process.env().spawn(starting).detach();
+        Node { drive, process, replica }
+    }
+
+    pub fn node(&self, node: NodeId) -> &Node {
+        &self.nodes[node.0 as usize - 1]
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (1..=self.nodes.len() as u32).map(NodeId)
+    }
+
+    pub fn restart(&mut self, node: NodeId) {
+        self.node(node).process.crash();
+        self.nodes[node.0 as usize - 1] = self.boot(node, self.node(node).drive.clone());
+    }
+
+    /// Ends every fault, and restarts the nodes that are dead.
+    pub fn heal(&mut self) {
+        self.world.net().heal();
+        for id in self.ids() {
+            let process = &self.node(id).process;
+            process.resume();
+            process.set_work_delay(Duration::from_millis(1));
+            if process.is_crashed() {
+                self.restart(id);
+            }
+        }
+    }
+
+    pub async fn add_node(&mut self) -> NodeId {
+        let node = NodeId(self.nodes.len() as u32 + 1);
+        assert_eq!(self.admin.submit(Command::AddNode(spec(node))).await.unwrap(), Outcome::Node(node));
+        self.nodes.push(self.boot(node, self.world.drive()));
+        node
+    }
+
+    pub async fn status(&self) -> Status {
+        self.admin.ask(GetStatus).await.unwrap()
+    }
+
+    pub async fn until(&self, what: &str, condition: impl Fn(&Status) -> bool) -> Status {
+        let waiting = async {
+            loop {
+                match self.status().await {
+                    status if condition(&status) => return status,
+                    _ => sleep(SECOND / 20).await,
+                }
+            }
+        };
+        timeout(SECOND * 30, waiting).await.unwrap_or_else(|_| panic!("waited in vain until {what}"))
+    }
+
+    pub async fn until_healthy(&self) -> Status {
+        let is_healthy = |status: &Status| {
+            let has_caught_up = |node| status.reports.get(&node).is_some_and(|report| report.caught_up);
+            status.map.members().all(|node| node.up && has_caught_up(node.id))
+        };
+        self.until("all nodes had caught up", is_healthy).await
+    }
+
+    /// Commits a fact that [`Cluster::facts`] can read back.
+    pub async fn commit(&self, fact: &str) {
+        let committing = timeout(SECOND * 30, self.admin.submit(Command::AddHosts(vec![fact.into()])));
+        committing.await.expect("the ledger commits").unwrap();
+    }
+
+    pub async fn facts(&self) -> Vec<String> {
+        self.admin.ask(ListHosts).await.unwrap().into_iter().map(|host| host.name).collect()
+    }
+
+    /// Checks that every member reaches the same state.
+    pub async fn assert_replicas_agree(&self) {
+        let status = self.until_healthy().await;
+        sleep(SECOND).await;
+        let leaders = self.node(status.leader).replica.read().clone();
+        for node in status.map.members() {
+            assert!(*self.node(node.id).replica.read() == leaders, "node {} disagrees", node.id);
+        }
+    }
+}

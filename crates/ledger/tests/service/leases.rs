@@ -1,0 +1,72 @@
+//! Writers stay open while they are heard from, and only then.
+
+use cairn_core::{ErrorKind, Principal, SourceId};
+use cairn_ledger::{Lease, LedgerClient, Role, messages::Supersede};
+use cairn_world::Process;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    cluster::{Cluster, LEASE, SECOND, seeds},
+    for_each_seed,
+};
+
+async fn open_backup(cluster: &Cluster, name: &str) -> (Process, Lease) {
+    let process = cluster.world.start(name, Principal::Admin);
+    let ledger = LedgerClient::new(process.env(), seeds());
+    (process, Lease::open(&ledger, Role::Backup { source: SourceId(1) }).await.unwrap())
+}
+
+#[test]
+fn a_silent_writer_is_evicted_after_its_lease_and_told_so() {
+    for_each_seed(10, async |world| {
+        let cluster = Cluster::found(world, 3).await;
+        let ((sleeper, lease), _awake) = (open_backup(&cluster, "a").await, open_backup(&cluster, "b").await);
+        sleeper.pause();
+        let began = Instant::now();
+        cluster.until("it was evicted", |status| status.summary.awaiting_salvage == 1).await;
+        assert!((LEASE..LEASE + SECOND / 2).contains(&began.elapsed()), "{:?}", began.elapsed());
+        sleeper.resume();
+        assert!(lease.lost().await.is(ErrorKind::Fenced));
+        assert_eq!(cluster.status().await.summary.open_backups, 1);
+    });
+}
+
+#[test]
+fn the_ledgers_own_trouble_evicts_nobody() {
+    for_each_seed(60, async |world| {
+        let dice = world.dice().clone();
+        let mut cluster = Cluster::found(world, dice.pick([1, 3, 5]).unwrap()).await;
+        let _writer = open_backup(&cluster, "writer").await;
+        let leader = cluster.node(cluster.status().await.leader).process.clone();
+        let outage = dice.up_to(LEASE * 3);
+        match dice.below(4) {
+            0 => leader.pause(),
+            1 if cluster.nodes.len() > 1 => cluster.world.net().isolate(leader.name()),
+            2 => cluster.nodes.iter().for_each(|node| node.process.set_work_delay(LEASE * 3)),
+            _ => cluster.nodes.iter().for_each(|node| node.process.lose_power()),
+        }
+        sleep(outage).await;
+        cluster.heal();
+        sleep(LEASE * 3).await;
+        assert_eq!(cluster.status().await.summary.open_backups, 1);
+    });
+}
+
+#[test]
+fn superseding_evicts_a_crashed_writer_early_and_spares_a_live_one() {
+    for_each_seed(10, async |world| {
+        let cluster = Cluster::found(world, 3).await;
+        let ((crashed, dead), (_, alive)) =
+            (open_backup(&cluster, "a").await, open_backup(&cluster, "b").await);
+        crashed.crash();
+        let began = Instant::now();
+        cluster.admin.ask(Supersede(vec![alive.writer()])).await.unwrap();
+        assert!(began.elapsed() < SECOND, "a live writer's first heartbeat ends the wait");
+
+        let eviction = cluster.until("it was evicted", |status| status.summary.awaiting_salvage == 1);
+        let timed = async { (eviction.await, began.elapsed()) };
+        let (answer, (status, took)) = tokio::join!(cluster.admin.ask(Supersede(vec![dead.writer()])), timed);
+        assert!(took < LEASE && answer.unwrap() >= status.summary.position, "{took:?}");
+        assert_eq!(cluster.status().await.summary.open_backups, 1);
+    });
+}

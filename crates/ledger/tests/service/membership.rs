@@ -1,0 +1,128 @@
+//! Voters follow the list of nodes, and no node mixes two ledgers.
+
+use cairn_core::{ErrorKind, LedgerId, NodeId};
+use cairn_ledger::{
+    Command, NodeSpec, Settings,
+    messages::{GetStatus, Status, ToLeader},
+    service,
+};
+use tokio::time::sleep;
+
+use crate::{
+    cluster::{Cluster, SECOND, VOTER_PATIENCE, spec},
+    for_each_seed,
+};
+
+#[test]
+fn voters_follow_as_every_node_is_replaced() {
+    for_each_seed(20, async |world| {
+        let mut cluster = Cluster::found(world, 1).await;
+        let mut facts = Vec::new();
+        for voters in [1, 3, 3, 5, 5, 5, 5, 5] {
+            facts.push(format!("added{}", cluster.add_node().await));
+            cluster.commit(facts.last().unwrap()).await;
+            cluster.until("the voters had grown", |status| status.voters.len() == voters).await;
+        }
+        for (node, voters) in cluster.ids().zip([5, 5, 5, 5, 3, 3, 1, 1]) {
+            cluster.admin.submit(Command::Drain(node)).await.unwrap();
+            let has_left = |status: &Status| status.voters.len() == voters && !status.voters.contains(&node);
+            cluster.until("the drained node had left the voters", has_left).await;
+            cluster.node(node).process.crash();
+            facts.push(format!("drained{node}"));
+            cluster.commit(facts.last().unwrap()).await;
+        }
+        cluster.restart(NodeId(9));
+        assert_eq!(cluster.facts().await, facts);
+    });
+}
+
+#[test]
+fn a_dead_voter_keeps_its_seat_for_a_while_and_then_returns_as_an_observer() {
+    for_each_seed(5, async |world| {
+        let mut cluster = Cluster::found(world, 6).await;
+        let dead = cluster.world.dice().pick(cluster.status().await.voters).unwrap();
+        cluster.node(dead).process.crash();
+        sleep(VOTER_PATIENCE - SECOND).await;
+        assert!(cluster.status().await.voters.contains(&dead));
+        let voters =
+            cluster.until("it had lost its seat", |status| !status.voters.contains(&dead)).await.voters;
+        assert_eq!(voters.len(), 5);
+
+        cluster.restart(dead);
+        cluster.commit("fact").await;
+        cluster.assert_replicas_agree().await;
+        assert_eq!(cluster.status().await.voters, voters);
+    });
+}
+
+#[test]
+fn voters_spread_over_failure_domains() {
+    for_each_seed(5, async |world| {
+        let cluster = Cluster::found(world, 7).await;
+        for node in (1..=5).map(NodeId) {
+            let crowded = NodeSpec { domain: "one-rack".into(), ..spec(node) };
+            cluster.admin.submit(Command::AddNode(crowded)).await.unwrap();
+        }
+        let is_spread =
+            |status: &Status| status.voters.len() == 5 && status.voters.ends_with(&[NodeId(6), NodeId(7)]);
+        cluster.until("the other racks had a voter each", is_spread).await;
+    });
+}
+
+#[test]
+fn a_disk_from_before_the_cluster_grew_does_not_lead_alone() {
+    for_each_seed(20, async |world| {
+        let mut cluster = Cluster::found(world, 1).await;
+        let image = cluster.nodes[0].drive.image();
+        for _ in 0..2 {
+            cluster.add_node().await;
+        }
+        cluster.until("there were three voters", |status| status.voters.len() == 3).await;
+        cluster.commit("fact").await;
+        cluster.nodes.iter().for_each(|node| node.process.lose_power());
+        cluster.nodes[0].drive.roll_back(&image);
+        cluster.ids().for_each(|node| cluster.restart(node));
+        assert_eq!(cluster.facts().await, ["fact"]);
+        cluster.assert_replicas_agree().await;
+    });
+}
+
+#[test]
+fn observers_keep_up_without_a_disk() {
+    for_each_seed(2, async |world| {
+        let cluster = Cluster::found(world, 60).await;
+        let voters = cluster.status().await.voters;
+        let observers = || cluster.ids().filter(|node| !voters.contains(node)).map(|node| cluster.node(node));
+        observers().for_each(|node| node.drive.fail_syncs(usize::MAX));
+        for fact in 0..100 {
+            cluster.commit(&format!("fact{fact}")).await;
+        }
+        cluster.assert_replicas_agree().await;
+        assert!(
+            observers().all(|node| node.drive.files().len() == 1),
+            "an observer keeps only the ledger's id"
+        );
+    });
+}
+
+#[test]
+fn nodes_and_clients_of_another_ledger_are_refused() {
+    for_each_seed(5, async |world| {
+        let mut cluster = Cluster::found(world, 5).await;
+        let other =
+            service::genesis(LedgerId(8), Settings::default(), cluster.ids().map(spec).collect()).unwrap();
+        let stray = NodeId(5);
+        cluster.node(stray).process.crash();
+        service::found(cluster.node(stray).drive.mount(), &other, stray).unwrap();
+        cluster.restart(stray);
+        cluster.commit("fact").await;
+        let status = cluster.until("it was down", |status| !status.map.node(stray).unwrap().up).await;
+        assert!(*cluster.node(stray).replica.read() == other);
+
+        let request = ToLeader { ledger: Some(other.id()), request: GetStatus };
+        let leader = cluster.node(status.leader).process.endpoint();
+        assert!(
+            cluster.admin.env().call(&leader, &request).await.is_err_and(|error| error.is(ErrorKind::Denied))
+        );
+    });
+}
