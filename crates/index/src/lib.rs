@@ -1,11 +1,15 @@
 //! The index: a grow-only set of (chunk, place) entries, stored as segments that the ledger lists.
 //!
 //! Backups add to it with [`write_delta`] and ask it through an [`IndexClient`]. [`Union`] reads it all.
+//! Every node runs an [`IndexServer`], which answers for some ranges of ids, and a [`Consolidator`], which keeps
+//! the segments few.
 
 mod client;
+mod consolidate;
 pub mod messages;
 mod read;
 mod segment;
+mod server;
 mod union;
 mod write;
 
@@ -14,8 +18,10 @@ use cairn_ledger::Packs;
 
 pub use self::{
     client::{IndexClient, Lookups},
+    consolidate::Consolidator,
     messages::Answer,
     segment::MAX_SEGMENT_ENTRIES,
+    server::IndexServer,
     union::Union,
     write::{write_delta, write_segments},
 };

@@ -5,6 +5,8 @@ use cairn_env::rpc;
 use cairn_ledger::leader_rpc;
 use serde::{Deserialize, Serialize};
 
+pub use crate::consolidate::Job;
+
 /// The most ids in one request. It bounds how long a server holds its locks.
 pub const MAX_BATCH: usize = 4096;
 
@@ -56,3 +58,8 @@ rpc!(Locate, "index.locate", Members, Answers<Vec<Place>>);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Suspect(pub ObjectId);
 leader_rpc!(Suspect, "index.suspect", Members, ());
+
+/// Has a node carry out one job of consolidation. The reply is a position after its swap.
+#[derive(Serialize, Deserialize)]
+pub struct Consolidate(pub Job);
+rpc!(Consolidate, "index.consolidate", Trusted, Position);

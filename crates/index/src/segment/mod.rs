@@ -14,7 +14,7 @@ pub(crate) mod tests;
 
 use std::ops::Range;
 
-pub(crate) use block::{BLOCK_ENTRIES, HeadBlock, Layout};
+pub(crate) use block::{BLOCK_ENTRIES, Layout};
 use bytes::Bytes;
 use cairn_core::{ChunkId, Entry, IdRange, ObjectId, ObjectRef, Result, SegmentRef, ensure};
 pub(crate) use header::Header;
@@ -37,9 +37,13 @@ pub(crate) fn prefix_of(key: Key) -> u64 {
 
 /// Makes a set of any entries: sorted, each once. Applied to sets laid end to end, it is their union.
 pub(crate) fn normalise(entries: &mut Vec<Entry>) {
+    sort(entries);
+    entries.dedup();
+}
+
+pub(crate) fn sort(entries: &mut [Entry]) {
     // The stable sort finds the sorted runs in its input and only merges them.
     entries.sort_by(|a, b| a.chunk.prefix().cmp(&b.chunk.prefix()).then_with(|| a.cmp(b)));
-    entries.dedup();
 }
 
 /// The stretch of sorted items that lies in `range`.

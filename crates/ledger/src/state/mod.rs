@@ -29,7 +29,7 @@ pub use self::{
     hosts::{Host, Hosts},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     packs::{PackSet, Packs, WriterPacks},
-    segments::Segments,
+    segments::{Listing, Segments},
     settings::{Policy, Settings},
     snapshots::{Snapshot, Snapshots, Wholeness},
     writers::Writer,

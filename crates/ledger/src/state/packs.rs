@@ -62,7 +62,12 @@ impl Packs {
 
     /// Every live pack, with its group.
     pub fn iter(&self) -> impl Iterator<Item = (ObjectId, GroupId)> {
-        self.live.keys().flat_map(|&writer| self.written_by(writer))
+        self.iter_from(WriterId(0))
+    }
+
+    /// The live packs of `first` and of all later writers.
+    pub fn iter_from(&self, first: WriterId) -> impl Iterator<Item = (ObjectId, GroupId)> {
+        self.live.range(first..).flat_map(|(&writer, _)| self.written_by(writer))
     }
 
     pub fn written_by(&self, writer: WriterId) -> impl Iterator<Item = (ObjectId, GroupId)> {

@@ -2,15 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{ObjectId, Position, Principal, Result, SegmentRef, WriterId, ensure};
+use cairn_core::{ObjectId, ObjectRef, Position, Principal, Result, SegmentRef, WriterId, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, Ledger};
 
+/// A listed segment.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    pub segment: SegmentRef,
+    pub committed: Position,
+    /// The last position that added any of its entries to the index. That is `committed`, unless the segment
+    /// replaced others. Whoever has read the index up to here learns nothing from it.
+    pub newest: Position,
+    /// No earlier writer has a pack in it. This bounds the search when it has to be rebuilt.
+    pub first_writer: WriterId,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Segments {
-    /// Each with the position that committed it.
-    listed: BTreeMap<ObjectId, (SegmentRef, Position)>,
+    listed: BTreeMap<ObjectId, Listing>,
     by_position: BTreeSet<(Position, ObjectId)>,
     /// Swapped out but pinned, each with the positions at which it was listed.
     pinned: BTreeMap<ObjectId, (SegmentRef, std::ops::Range<Position>)>,
@@ -24,18 +35,22 @@ impl Segments {
 
     /// A listed segment.
     pub fn get(&self, id: ObjectId) -> Option<&SegmentRef> {
-        self.listed.get(&id).map(|(segment, _)| segment)
+        self.listed.get(&id).map(|listing| &listing.segment)
+    }
+
+    pub fn listing(&self, id: ObjectId) -> Option<&Listing> {
+        self.listed.get(&id)
     }
 
     /// The listed segments.
     pub fn iter(&self) -> impl Iterator<Item = &SegmentRef> {
-        self.listed.values().map(|(segment, _)| segment)
+        self.listed.values().map(|listing| &listing.segment)
     }
 
-    /// The listed segments that were committed after `position`, oldest first, each with its position.
-    pub fn since(&self, position: Position) -> impl Iterator<Item = (Position, &SegmentRef)> {
+    /// The listed segments that were committed after `position`, oldest first.
+    pub fn since(&self, position: Position) -> impl Iterator<Item = &Listing> {
         let newer = self.by_position.range((Position(position.0.saturating_add(1)), ObjectId(0))..);
-        newer.map(|(position, id)| (*position, &self.listed[id].0))
+        newer.map(|(_, id)| &self.listed[id])
     }
 
     /// The last position at which a segment left the list.
@@ -51,13 +66,17 @@ impl Segments {
         self.iter().chain(self.pinned.values().map(|(segment, _)| segment))
     }
 
-    pub(super) fn commit(&mut self, segment: SegmentRef, at: Position) {
-        self.listed.insert(segment.object.id, (segment, at));
+    pub(super) fn commit(&mut self, segment: SegmentRef, packs: &[ObjectRef], at: Position) {
+        let first_writer = match segment.level {
+            0 => segment.object.id.writer(),
+            _ => packs.iter().map(|pack| pack.id.writer()).min().unwrap_or_default(),
+        };
+        self.listed.insert(segment.object.id, Listing { segment, committed: at, newest: at, first_writer });
         self.by_position.insert((at, segment.object.id));
     }
 
     fn unlist(&mut self, id: ObjectId, at: Position, pins: &[Position]) {
-        if let Some((segment, committed)) = self.listed.remove(&id) {
+        if let Some(Listing { segment, committed, .. }) = self.listed.remove(&id) {
             self.by_position.remove(&(committed, id));
             if pins.iter().any(|pin| (committed..at).contains(pin)) {
                 self.pinned.insert(id, (segment, committed..at));
@@ -97,11 +116,20 @@ impl Ledger {
             Stale,
             "another consolidation has replaced some of these segments"
         );
+        let listings = || inputs.iter().map(|input| &self.segments.listed[input]);
+        let newest = listings().map(|input| input.newest).max();
+        let inherited = newest.zip(listings().map(|input| input.first_writer).min());
+        let outputs: Vec<_> = batch.segments.iter().map(|output| output.object.id).collect();
         let pins = self.segment_pins();
         for &input in inputs {
             self.segments.unlist(input, self.position, &pins);
         }
         self.commit(id, batch);
+        for output in outputs {
+            if let Some((listing, inherited)) = self.segments.listed.get_mut(&output).zip(inherited) {
+                (listing.newest, listing.first_writer) = inherited;
+            }
+        }
         self.last_removal = self.position;
         Ok(())
     }

@@ -217,13 +217,13 @@ impl Ledger {
 
     /// Commits a batch that has been checked. Its segments are those of writer `id`.
     pub(super) fn commit(&mut self, id: WriterId, batch: Batch) {
-        for pack in batch.packs {
+        for &pack in &batch.packs {
             let writer = &self.writers[&pack.id.writer()];
             self.packs.commit(pack, writer.is_backup().then(|| writer.owner.host()));
         }
         for segment in batch.segments {
             if self.writer_mut(id).committed.insert(segment.object.id.sequence()) {
-                self.segments.commit(segment, self.position);
+                self.segments.commit(segment, &batch.packs, self.position);
             }
         }
     }

@@ -1,0 +1,131 @@
+//! Making entries again from the headers of packs.
+
+use cairn_core::{Entry, GroupId, IdRange, ObjectId, Result, SegmentRef, WriterId, ensure};
+use cairn_ledger::{Command, Ledger, Listing};
+use cairn_store::{Redundancy, messages::MAX_BATCH};
+use futures::{StreamExt, stream};
+
+use super::{plan::NODE_ENTRIES, worker::Worker};
+use crate::{
+    read::is_damage,
+    segment::{self, Draft, MAX_SEGMENT_ENTRIES, in_lots},
+    write::put,
+};
+
+const HEADERS_AT_ONCE: usize = 32;
+
+/// The live packs that a segment can have had entries for.
+fn packs_behind(ledger: &Ledger, damaged: &[Listing]) -> Vec<(ObjectId, GroupId)> {
+    let merged = damaged.iter().filter(|listing| listing.segment.level > 0);
+    let from = merged.map(|listing| listing.first_writer).min().unwrap_or(WriterId(u64::MAX));
+    let mut packs: Vec<_> = ledger.packs().iter_from(from).collect();
+    let mut writers: Vec<_> =
+        damaged.iter().map(|listing| listing.first_writer).filter(|&id| id < from).collect();
+    writers.sort();
+    writers.dedup();
+    packs.extend(writers.into_iter().flat_map(|writer| ledger.packs().written_by(writer)));
+    packs
+}
+
+impl Worker<'_> {
+    /// Replaces those of the suspects that really are damaged.
+    pub async fn rebuild(&self, suspects: Vec<SegmentRef>) -> Result<()> {
+        let mut damaged = Vec::new();
+        for lot in in_lots(&suspects, MAX_SEGMENT_ENTRIES as u64) {
+            for (&segment, read) in lot.iter().zip(self.segments.read_whole(lot).await) {
+                if let Err(error) = read
+                    && is_damage(&error)
+                {
+                    tracing::warn!(%error, "rebuilding a segment from pack headers");
+                    damaged.push(segment);
+                }
+            }
+        }
+        if damaged.is_empty() {
+            return Ok(());
+        }
+        let packs = {
+            let ledger = self.replica.read();
+            let listings = damaged.iter().filter_map(|segment| ledger.segments().listing(segment.object.id));
+            packs_behind(&ledger, &listings.copied().collect::<Vec<_>>())
+        };
+        // A host may have given its delta any range, and its packs' other chunks do no harm.
+        let range_of = |segment: &SegmentRef| if segment.level == 0 { IdRange::ALL } else { segment.range };
+        let mut ranges: Vec<_> = damaged.iter().map(range_of).collect();
+        ranges.sort_by_key(|range| (*range.prefixes().start(), range.bits));
+        ranges.dedup_by(|inner, outer| outer.covers(*inner));
+        let outputs = self.index_packs(&packs, &ranges).await?;
+        self.swap(&damaged, outputs).await
+    }
+
+    pub async fn reindex(&self, packs: Vec<ObjectId>) -> Result<()> {
+        let with_group = |pack| Some((pack, self.replica.read().packs().group_of(pack)?));
+        let packs: Vec<_> = packs.into_iter().filter_map(with_group).collect();
+        let outputs = self.index_packs(&packs, &[IdRange::ALL]).await?;
+        self.swap(&[], outputs).await
+    }
+
+    /// Writes segments with all that the packs hold in the ranges, which are in order and apart.
+    async fn index_packs(
+        &self,
+        packs: &[(ObjectId, GroupId)],
+        ranges: &[IdRange],
+    ) -> Result<Vec<SegmentRef>> {
+        let is_wanted = |entry: &Entry| {
+            let after = ranges.partition_point(|range| *range.prefixes().start() <= entry.chunk.prefix());
+            after > 0 && ranges[after - 1].contains(&entry.chunk)
+        };
+        let (mut entries, mut outputs) = (Vec::new(), Vec::new());
+        for page in packs.chunks(MAX_BATCH) {
+            let shards = self.segments.objects.survey(page, false).await?;
+            let reads: Vec<_> =
+                page.iter().zip(shards).map(|(&(id, _), shards)| self.read_pack(id, shards)).collect();
+            let mut reads = stream::iter(reads).buffered(HEADERS_AT_ONCE);
+            while let Some(read) = reads.next().await {
+                entries.extend(read?.into_iter().filter(is_wanted));
+                if entries.len() as u64 >= NODE_ENTRIES {
+                    outputs.extend(self.write_ranges(std::mem::take(&mut entries), ranges).await?);
+                }
+            }
+        }
+        outputs.extend(self.write_ranges(entries, ranges).await?);
+        Ok(outputs)
+    }
+
+    /// A pack's entries, or none if it is beyond reading.
+    async fn read_pack(&self, id: ObjectId, shards: Redundancy) -> Result<Vec<Entry>> {
+        let is_expected = || {
+            let ledger = self.replica.read();
+            ledger.packs().is_live(id) && !ledger.packs().lost().contains(&id)
+        };
+        let Some(header) = shards.header.filter(|_| !shards.is_gone()) else {
+            if is_expected() {
+                ensure!(shards.is_gone(), Unavailable, "the nodes that hold pack {id} don't answer");
+                // Should it turn up again, that is noticed and its entries are added then.
+                self.segments.ledger.submit(Command::MarkLost(vec![id])).await?;
+            }
+            return Ok(Vec::new());
+        };
+        match self.segments.objects.read_pack_header(header.object).await {
+            Ok(listed) => Ok(listed.into_iter().map(|listed| listed.entry).collect()),
+            Err(error) if is_damage(&error) || !is_expected() => {
+                tracing::warn!(%error, pack = %id, "leaving a pack out of a rebuilt segment");
+                Ok(Vec::new())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn write_ranges(&self, mut entries: Vec<Entry>, ranges: &[IdRange]) -> Result<Vec<SegmentRef>> {
+        let ranges = ranges.to_vec();
+        let draft = move || -> Vec<Draft> {
+            segment::normalise(&mut entries);
+            ranges.into_iter().flat_map(|range| Draft::cut(segment::within(&entries, range), range)).collect()
+        };
+        let mut outputs = Vec::new();
+        for draft in self.segments.env.compute(draft).await {
+            outputs.push(put(&self.writer, &draft, 1).await?);
+        }
+        Ok(outputs)
+    }
+}

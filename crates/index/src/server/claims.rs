@@ -1,0 +1,84 @@
+//! Claims: who means to upload which chunk. They are advice, so losing or confusing one costs only time.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cairn_core::{Position, WriterId};
+use cairn_ledger::Ledger;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use crate::segment::Key;
+
+/// The claims of a writer that has been silent for this long are void. It is what a killed claimant costs.
+const LAPSE: Duration = Duration::from_secs(5);
+/// A claim lasts one to two generations, by when a checkpoint has covered it.
+const GENERATION: Duration = Duration::from_secs(30);
+/// Keeps the two generations within 35 MiB.
+const CLAIMS_PER_GENERATION: usize = 900_000;
+
+struct Claimant {
+    heard: Instant,
+    is_contended: bool,
+    /// A position at which its writer was no longer open.
+    ended: Option<Position>,
+}
+
+pub(super) struct Claims {
+    young: FxHashMap<u64, WriterId>,
+    old: FxHashMap<u64, WriterId>,
+    born: Instant,
+    claimants: BTreeMap<WriterId, Claimant>,
+    /// Random and odd. A host can make up ids, but can't aim them at one bucket.
+    multiplier: u64,
+}
+
+/// One request's turn at the claims.
+pub(super) struct Turn<'a> {
+    claims: &'a mut Claims,
+    ledger: &'a Ledger,
+    writer: WriterId,
+    now: Instant,
+    /// Whether another writer has run into one of this one's claims since its last turn.
+    pub is_contended: bool,
+}
+
+impl Claims {
+    pub fn new(seed: u64) -> Self {
+        let (young, old, claimants) = Default::default();
+        Self { young, old, born: Instant::now(), claimants, multiplier: seed | 1 }
+    }
+
+    pub fn turn<'a>(&'a mut self, ledger: &'a Ledger, writer: WriterId) -> Turn<'a> {
+        let now = Instant::now();
+        if self.young.len() >= CLAIMS_PER_GENERATION || now - self.born >= GENERATION {
+            (self.old, self.born) = (std::mem::take(&mut self.young), now);
+            self.claimants.retain(|_, claimant| now - claimant.heard < LAPSE);
+        }
+        let before = self.claimants.insert(writer, Claimant { heard: now, is_contended: false, ended: None });
+        let is_contended = before.is_some_and(|claimant| claimant.is_contended);
+        Turn { claims: self, ledger, writer, now, is_contended }
+    }
+}
+
+impl Turn<'_> {
+    /// Claims a chunk that wasn't among the entries committed up to `visible`. False if another writer has.
+    pub fn claim(&mut self, key: Key, visible: Position) -> bool {
+        let Claims { young, old, claimants, multiplier, .. } = self.claims;
+        let slot = key as u64 ^ ((key >> 64) as u64).wrapping_mul(*multiplier);
+        let holder = young.get(&slot).or_else(|| old.get(&slot)).filter(|&&holder| holder != self.writer);
+        if let Some(&holder) = holder
+            && let Some(claimant) = claimants.get_mut(&holder).filter(|other| self.now - other.heard < LAPSE)
+        {
+            if self.ledger.writer(holder).is_none_or(|writer| writer.closed.is_some()) {
+                claimant.ended.get_or_insert(self.ledger.position());
+            }
+            // A claimant that has finished has most likely stored the chunk, in a delta that is on its way here.
+            if claimant.ended.is_none_or(|ended| visible < ended) {
+                claimant.is_contended = true;
+                return false;
+            }
+        }
+        young.insert(slot, self.writer);
+        true
+    }
+}

@@ -1,0 +1,246 @@
+//! The index server: answers for the ranges that the map gives this node, from soft state.
+
+mod claims;
+mod coverage;
+mod filter;
+mod loader;
+mod recent;
+mod served;
+mod table;
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+
+use cairn_core::{ErrorKind, Place, Position, Principal, Result, ensure};
+use cairn_env::{Disk, Router};
+use cairn_ledger::{LedgerClient, Replica};
+use cairn_store::Objects;
+use parking_lot::{Mutex, RwLock};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, timeout_at},
+};
+
+use self::{
+    claims::Claims,
+    coverage::Coverage,
+    loader::Loader,
+    served::{Probe, Served},
+};
+use crate::{
+    Answer, live_places,
+    messages::{Answers, Locate, Lookup, MAX_BATCH, Question},
+    read::Segments,
+    segment::{self, Key, prefix_of},
+};
+
+/// How long a request waits for the replica to reach the caller's position. A node that lags more is cut off.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a lookup waits in all. Past this, uploading again is cheaper than waiting.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a locate waits in all. It is enough to load a range from nothing.
+const LOCATE_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct State {
+    /// The position at which `ranges` were this node's.
+    position: Position,
+    ranges: Vec<Served>,
+}
+
+pub struct IndexServer {
+    replica: Replica,
+    segments: Segments,
+    disk: Arc<dyn Disk>,
+    /// Taken before the replica's lock, never after.
+    state: RwLock<State>,
+    /// Signals a change of `state`.
+    progress: watch::Sender<()>,
+    /// Wakes the loader.
+    attention: Notify,
+    last_asked: Mutex<Option<Instant>>,
+    damaged_files: Mutex<BTreeSet<String>>,
+    claims: Mutex<Claims>,
+}
+
+/// What the loaded segments say about a batch of keys, each named by its index.
+struct Findings {
+    /// The stretches of keys that were searched, each with the position up to which that was complete.
+    searched: Vec<(Range<usize>, Position)>,
+    places: Vec<(usize, Place)>,
+}
+
+impl IndexServer {
+    /// `disk` is a folder of the server's own. It declines every request until [`Self::run`] is under way.
+    pub fn start(
+        replica: Replica,
+        ledger: LedgerClient,
+        objects: Objects,
+        disk: Arc<dyn Disk>,
+        router: &mut Router,
+    ) -> Arc<Self> {
+        let server = Arc::new(Self {
+            replica,
+            segments: Segments::new(&ledger, &objects),
+            disk,
+            state: RwLock::default(),
+            progress: watch::Sender::default(),
+            attention: Notify::new(),
+            last_asked: Mutex::default(),
+            damaged_files: Mutex::default(),
+            claims: Mutex::new(Claims::new(ledger.env().random())),
+        });
+        router.on(&server, Self::lookup);
+        router.on(&server, Self::locate);
+        server
+    }
+
+    /// Loads this node's ranges and keeps them current. Call it once the replica has caught up.
+    pub async fn run(self: Arc<Self>) {
+        Loader::run(self).await;
+    }
+
+    async fn lookup(self: Arc<Self>, peer: Principal, request: Lookup) -> Result<Answers<Answer>> {
+        let (Lookup { question, writer, epoch, claim }, deadline) =
+            (request, Instant::now() + LOOKUP_PATIENCE);
+        let keys = self.admit(peer, &question).await?;
+        ensure!(self.replica.read().epoch() >= epoch, Unavailable, "this node hasn't applied epoch {epoch}");
+        let is_eligible = |served: &Served| served.coverage.is_warm || question.is_last_resort;
+        let lags = |served: &Served| {
+            is_eligible(served) && served.coverage.visible < question.position && !served.is_stalled()
+        };
+        self.wait_for_ranges(&keys, deadline, lags).await;
+        let findings =
+            self.find(&keys, |served| is_eligible(served).then_some(served.coverage.visible)).await?;
+
+        let mut answers = vec![None; keys.len()];
+        let ledger = self.replica.read();
+        let mut claims = match ledger.open_writer(peer, writer) {
+            Err(error) if error.is(ErrorKind::Denied) => return Err(error),
+            open => (claim && open.is_ok()).then(|| self.claims.lock()),
+        };
+        for (at, place) in findings.places {
+            if answers[at].is_none() && ledger.packs().is_offered(place.pack.id) {
+                answers[at] = Some(Answer::Present(place));
+            }
+        }
+        let mut turn = claims.as_mut().map(|claims| claims.turn(&ledger, writer));
+        for (stretch, visible) in findings.searched {
+            for at in stretch {
+                answers[at].get_or_insert_with(|| {
+                    let is_free = turn.as_mut().is_none_or(|turn| turn.claim(keys[at], visible));
+                    if is_free { Answer::Absent } else { Answer::Claimed }
+                });
+            }
+        }
+        let contended = turn.is_some_and(|turn| turn.is_contended);
+        Ok(Answers { answers, map_version: ledger.map().version, contended })
+    }
+
+    async fn locate(
+        self: Arc<Self>,
+        peer: Principal,
+        Locate(question): Locate,
+    ) -> Result<Answers<Vec<Place>>> {
+        let deadline = Instant::now() + LOCATE_PATIENCE;
+        let keys = self.admit(peer, &question).await?;
+        loop {
+            // A pack is retired only after its chunks' new places were committed. So the answer is complete if
+            // it includes all that precedes the last retirement, and no other follows before it is filtered.
+            let retirement = self.replica.read().last_retirement();
+            let needed = question.position.max(retirement);
+            let is_complete = |coverage: &Coverage| coverage.is_warm && coverage.complete >= needed;
+            let lags = |Served { coverage, .. }: &Served| {
+                !is_complete(coverage) && (coverage.is_warm || question.is_last_resort)
+            };
+            self.wait_for_ranges(&keys, deadline, lags).await;
+            let findings = self.find(&keys, |served| is_complete(&served.coverage).then_some(needed)).await?;
+
+            let ledger = self.replica.read();
+            if ledger.last_retirement() == retirement {
+                let mut places = vec![Vec::new(); keys.len()];
+                findings.places.into_iter().for_each(|(at, place)| places[at].push(place));
+                let mut answers = vec![None; keys.len()];
+                for at in findings.searched.into_iter().flat_map(|(stretch, _)| stretch) {
+                    answers[at] = Some(live_places(ledger.packs(), std::mem::take(&mut places[at])));
+                }
+                return Ok(Answers { answers, map_version: ledger.map().version, contended: false });
+            }
+        }
+    }
+
+    /// Checks a question, and waits until this node knows all that the caller does.
+    async fn admit(&self, peer: Principal, question: &Question) -> Result<Arc<[Key]>> {
+        let keys = &question.keys;
+        ensure!(
+            keys.len() <= MAX_BATCH && keys.is_sorted(),
+            Invalid,
+            "ask for up to {MAX_BATCH} ids, in order"
+        );
+        ensure!(self.state.read().position > Position(0), Unavailable, "this node is still catching up");
+        *self.last_asked.lock() = Some(Instant::now());
+        if self.state.read().ranges.iter().any(|served| served.coverage.missing_deltas().len() > 0) {
+            self.attention.notify_one();
+        }
+        let reached =
+            timeout_at(Instant::now() + LEDGER_PATIENCE, self.replica.reach(question.position)).await;
+        ensure!(reached.is_ok(), Unavailable, "this node lags behind the ledger");
+        self.replica.read().admit(peer)?;
+        Ok(keys.iter().copied().map(Key::from_be_bytes).collect())
+    }
+
+    /// Waits until no range that has one of the keys lags, or else marks those as stalled.
+    async fn wait_for_ranges(&self, keys: &[Key], deadline: Instant, lags: impl Fn(&Served) -> bool) {
+        let is_awaited = |served: &Served| lags(served) && !stretch_in(served, keys).is_empty();
+        let mut progress = self.progress.subscribe();
+        while self.state.read().ranges.iter().any(is_awaited) {
+            if timeout_at(deadline, progress.changed()).await.is_err() {
+                for served in self.state.write().ranges.iter_mut().filter(|served| is_awaited(served)) {
+                    served.gave_up_at = Some(served.coverage.visible);
+                }
+                return self.attention.notify_one();
+            }
+        }
+    }
+
+    /// Searches the ranges for which `reach` gives a position.
+    async fn find(&self, keys: &Arc<[Key]>, reach: impl Fn(&Served) -> Option<Position>) -> Result<Findings> {
+        let (mut probe, mut searched) = (Probe::default(), Vec::new());
+        for served in &self.state.read().ranges {
+            let stretch = stretch_in(served, keys);
+            if let Some(position) = reach(served).filter(|_| !stretch.is_empty()) {
+                served.probe(keys, &mut probe);
+                searched.push((stretch, position));
+            }
+        }
+        let Probe { mut found, to_read } = probe;
+        if to_read.is_empty() {
+            return Ok(Findings { searched, places: found });
+        }
+        let keys = keys.clone();
+        let read = move || {
+            let mut buffer = Vec::new();
+            for (table, candidates) in to_read {
+                for at in candidates {
+                    let read = table.read(keys[at], &mut buffer, |place| found.push((at, place)));
+                    read.map_err(|error| (table.clone(), error))?;
+                }
+            }
+            Ok(found)
+        };
+        match self.segments.env.blocking(read).await {
+            Ok(places) => Ok(Findings { searched, places }),
+            Err((table, error)) => {
+                tracing::warn!(%error, table = table.name(), "fetching a damaged index table again");
+                let mut state = self.state.write();
+                self.damaged_files.lock().insert(table.name().to_owned());
+                state.ranges.iter_mut().for_each(|served| served.drop_table(&table));
+                self.attention.notify_one();
+                Err(error)
+            }
+        }
+    }
+}
+
+fn stretch_in(served: &Served, keys: &[Key]) -> Range<usize> {
+    segment::stretch(keys, served.range, |&key| prefix_of(key))
+}

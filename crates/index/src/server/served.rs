@@ -1,0 +1,87 @@
+//! What a server has in RAM for the ranges that it serves.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cairn_core::{Entry, IdRange, ObjectId, Place, Position};
+use cairn_ledger::Listing;
+
+use super::{coverage::Coverage, recent::Recent, table::Table};
+use crate::segment::{self, Key, key_of, prefix_of};
+
+/// One range.
+pub(super) struct Served {
+    pub range: IdRange,
+    pub coverage: Coverage,
+    pub recent: Recent,
+    pub tables: BTreeMap<ObjectId, Arc<Table>>,
+    /// Where `coverage.visible` stood when a caller last gave up waiting for it.
+    pub gave_up_at: Option<Position>,
+}
+
+/// What RAM says about a batch of keys, each named by its index.
+#[derive(Default)]
+pub(super) struct Probe {
+    pub found: Vec<(usize, Place)>,
+    /// The keys that each table may hold.
+    pub to_read: Vec<(Arc<Table>, Vec<usize>)>,
+}
+
+impl Served {
+    pub fn new(range: IdRange, seed: u64) -> Self {
+        let (coverage, recent) = (Coverage::new(range), Recent::new(seed));
+        Self { range, coverage, recent, tables: BTreeMap::new(), gave_up_at: None }
+    }
+
+    /// Whether it has made no progress since a caller gave up on it. Later callers then don't wait.
+    pub fn is_stalled(&self) -> bool {
+        self.gave_up_at == Some(self.coverage.visible)
+    }
+
+    pub fn add_delta(&mut self, listing: &Listing, entries: &[Entry]) {
+        if self.coverage.note_loaded(listing) {
+            for entry in segment::within(entries, self.range) {
+                if segment::counts(&listing.segment, entry) {
+                    self.recent.insert(listing.segment.object.id, key_of(&entry.chunk), entry.place);
+                }
+            }
+        }
+    }
+
+    pub fn add_table(&mut self, listing: &Listing, table: &Arc<Table>) {
+        if self.coverage.note_loaded(listing) {
+            self.tables.insert(listing.segment.object.id, table.clone());
+        }
+    }
+
+    /// Forgets a table that failed a read, so that it is fetched again.
+    pub fn drop_table(&mut self, table: &Arc<Table>) {
+        for (id, _) in self.tables.extract_if(.., |_, held| Arc::ptr_eq(held, table)) {
+            self.coverage.note_lost(id);
+        }
+    }
+
+    /// Drops what has been replaced, and says whether there was any.
+    pub fn release(&mut self) -> bool {
+        let any = self.coverage.release();
+        if any {
+            self.tables.retain(|&id, _| self.coverage.holds(id));
+            self.recent.retain(|id| self.coverage.holds(id));
+        }
+        any
+    }
+
+    /// Looks up those of the sorted keys that lie in this range.
+    pub fn probe(&self, keys: &[Key], probe: &mut Probe) {
+        let stretch = |range| segment::stretch(keys, range, |&key| prefix_of(key));
+        for at in stretch(self.range) {
+            probe.found.extend(self.recent.places_of(keys[at]).map(|place| (at, place)));
+        }
+        for table in self.tables.values() {
+            let candidates: Vec<usize> =
+                stretch(table.range).filter(|&at| table.may_hold(keys[at])).collect();
+            if !candidates.is_empty() {
+                probe.to_read.push((table.clone(), candidates));
+            }
+        }
+    }
+}
