@@ -1,5 +1,6 @@
 //! Linux file trees: how they are stored ([`tree`]), backed up and restored.
 
+pub mod backup;
 pub mod check;
 pub mod read;
 pub mod restore;

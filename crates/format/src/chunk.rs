@@ -57,6 +57,12 @@ impl ChunkRef {
             }
         }
     }
+
+    pub fn of_data(keys: &HostKeys, content: &[u8]) -> Self {
+        assert!(content.len() <= MAX_CONTENT_BYTES);
+        let key = Key(blake3::keyed_hash(&keys.fleet.0, content).into());
+        Self { kind: ChunkKind::Data, id: data_id(&key), key }
+    }
 }
 
 /// A chunk in the clear, with its name.
@@ -77,10 +83,7 @@ thread_local! {
 
 impl Chunk {
     pub fn data(keys: &HostKeys, content: Bytes) -> Self {
-        assert!(content.len() <= MAX_CONTENT_BYTES);
-        let key = Key(blake3::keyed_hash(&keys.fleet.0, &content).into());
-        let id = data_id(&key);
-        Self { reference: ChunkRef { kind: ChunkKind::Data, id, key }, children: Vec::new(), content }
+        Self { reference: ChunkRef::of_data(keys, &content), children: Vec::new(), content }
     }
 
     pub fn tree(keys: &HostKeys, children: Vec<ChunkRef>, content: Bytes) -> Self {

@@ -1,5 +1,6 @@
 //! One file for each subcommand, with its `Args` and its `run`.
 
+mod backup;
 mod check;
 mod completions;
 mod demo;
@@ -44,6 +45,8 @@ pub enum Command {
     /// Check that every snapshot is whole and every index entry is readable
     Check(check::Args),
 
+    /// Back up files and folders, or the output of a command
+    Backup(backup::Args),
     /// Enrol, list and revoke hosts (admin only)
     Host(host::Args),
     /// Run a node, or add, list and remove nodes
@@ -73,6 +76,7 @@ impl Command {
             Self::Dump(args) => dump::run(args, context).await,
             Self::Check(args) => check::run(args, context).await,
 
+            Self::Backup(args) => backup::run(args, context).await,
             Self::Host(args) => host::run(args, context).await,
             Self::Node(args) => node::run(args, context).await,
             Self::Init(args) => init::run(args, context),

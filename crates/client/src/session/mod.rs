@@ -96,6 +96,15 @@ pub struct Totals {
     pub retries: u64,
 }
 
+impl std::ops::AddAssign for Totals {
+    fn add_assign(&mut self, other: Self) {
+        self.chunks_new += other.chunks_new;
+        self.bytes_new += other.bytes_new;
+        self.bytes_sent += other.bytes_sent;
+        self.retries += other.retries;
+    }
+}
+
 /// `Fenced` or `Stale` from any method means: [`Session::abandon`] this one, open another, and make the pass
 /// again. What was uploaded won't be sent twice.
 pub struct Session(Arc<Shared>);

@@ -39,7 +39,23 @@ pub enum Content {
     Extent(Extent),
 }
 
+impl Kind {
+    pub fn extent(&self) -> Option<Extent> {
+        if let Self::File(content) = self { content.extent() } else { None }
+    }
+}
+
+impl From<Option<Extent>> for Content {
+    fn from(extent: Option<Extent>) -> Self {
+        extent.map_or(Self::Inline(Vec::new()), Self::Extent)
+    }
+}
+
 impl Content {
+    pub fn extent(&self) -> Option<Extent> {
+        if let Self::Extent(extent) = self { Some(*extent) } else { None }
+    }
+
     pub fn size(&self) -> u64 {
         match self {
             Self::Inline(bytes) => bytes.len() as u64,

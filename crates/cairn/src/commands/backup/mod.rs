@@ -1,0 +1,191 @@
+//! `cairn backup`.
+
+mod child;
+mod watcher;
+
+use std::{
+    ffi::OsString,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use cairn_client::Options;
+use cairn_core::{Context as _, Result, ensure};
+use cairn_files::backup::{self, Counters, Filter, Observer, Patterns, Request, Source, Summary};
+use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::{
+    child::ChildOutput,
+    watcher::{NamedFlaw, Watcher},
+};
+use crate::{Exit, context::Context, output, units};
+
+/// Tags are kept in the ledger, which every node holds in memory.
+const MAX_TAG_BYTES: usize = 100;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Files and folders to back up; with --stdin-from-command, the command and its arguments
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<OsString>,
+    /// Leave out what matches, such as '*.tmp', 'node_modules' or '/var/tmp/*'
+    #[arg(long, short, value_name = "PATTERN")]
+    exclude: Vec<String>,
+    /// Read exclude patterns from a file, one a line
+    #[arg(long, value_name = "FILE")]
+    exclude_file: Vec<PathBuf>,
+    /// Leave out the content of folders that hold a CACHEDIR.TAG
+    #[arg(long)]
+    exclude_caches: bool,
+    /// Don't cross into other file systems
+    #[arg(long, short = 'x')]
+    one_file_system: bool,
+    /// Label the snapshot; repeat it, or separate tags with commas
+    #[arg(long, value_delimiter = ',', value_parser = parse_tag)]
+    tag: Vec<String>,
+    /// Say what would be uploaded, and save nothing
+    #[arg(long, short = 'n')]
+    dry_run: bool,
+    /// Read every file, whatever its timestamps say
+    #[arg(long, short)]
+    force: bool,
+    /// Name each new or changed file on standard error
+    #[arg(long, short)]
+    verbose: bool,
+    /// Print only errors
+    #[arg(long, short, conflicts_with = "verbose")]
+    quiet: bool,
+    /// Run a command, given after `--`, and save its output. If it fails, no snapshot is saved
+    #[arg(long, conflicts_with_all = ["exclude", "exclude_file", "exclude_caches", "one_file_system"])]
+    stdin_from_command: bool,
+    /// What to call the command's output in the snapshot [default: stdin]
+    #[arg(long, value_name = "NAME", requires = "stdin_from_command")]
+    stdin_filename: Option<PathBuf>,
+    /// How often uploads are published for other hosts to reuse; at most 10m [default: 30s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
+    checkpoint_interval: Option<Duration>,
+    /// Send no more than this each second, parity included
+    #[arg(long, value_name = "BYTES_A_SECOND", value_parser = parse_limit)]
+    limit_upload: Option<u64>,
+}
+
+fn parse_tag(text: &str) -> Result<String, String> {
+    let tag = text.trim();
+    let is_valid = (1..=MAX_TAG_BYTES).contains(&tag.len()) && !tag.contains(char::is_control);
+    is_valid
+        .then(|| tag.into())
+        .ok_or_else(|| format!("a tag has 1 to {MAX_TAG_BYTES} bytes of printable text"))
+}
+
+fn parse_interval(text: &str) -> Result<Duration, String> {
+    Some(units::parse_duration(text)?)
+        .filter(|interval| !interval.is_zero() && *interval <= Options::MAX_CHECKPOINT_INTERVAL)
+        .ok_or_else(|| "it must be above zero and at most 10m".into())
+}
+
+fn parse_limit(text: &str) -> Result<u64, String> {
+    Some(units::parse_bytes(text)?)
+        .filter(|&bytes| bytes > 0)
+        .ok_or_else(|| "for no limit, leave the option out".into())
+}
+
+#[derive(Serialize)]
+struct Report {
+    snapshot: Option<String>,
+    files: u64,
+    bytes_total: u64,
+    bytes_read: u64,
+    chunks_new: u64,
+    bytes_new: u64,
+    bytes_sent: u64,
+    retries: u64,
+    flawed_files: u64,
+    flaws: Vec<NamedFlaw>,
+}
+
+pub async fn run(args: Args, context: &Context) -> Result<Exit> {
+    let credential = context.credential()?;
+    ensure!(
+        credential.admin().is_err(),
+        Denied,
+        "the admin's credential can't back up; make a host's with `cairn host add NAME --out FILE`"
+    );
+    let request = Request {
+        keys: credential.keys_of(credential.name())?,
+        source: Arc::new(source(&args)?),
+        tags: args.tag,
+        cache_dir: context.cache_dir(),
+        checkpoint_interval: args.checkpoint_interval.unwrap_or(Options::DEFAULT_CHECKPOINT_INTERVAL),
+        limit_bytes_per_second: args.limit_upload,
+        dry_run: args.dry_run,
+        reread: args.force,
+    };
+    let watcher = Arc::new(Watcher::new(args.verbose, args.quiet));
+    let listen = |kind| signal(kind).context(|| "can't listen for signals");
+    let (mut interrupt, mut terminate) = (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
+    let interrupted = async {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        watcher.interrupt();
+    };
+    let cluster = context.cluster()?;
+    let display = watcher.show_progress(&cluster.env, &request.source);
+    let summary = backup::backup(&cluster, &request, watcher.clone(), interrupted).await;
+    drop(display);
+
+    let report = Report::new(&summary?, &watcher);
+    context.print(&report, || if args.quiet { String::new() } else { report.to_text() })?;
+    if report.flawed_files == 0 {
+        return Ok(Exit::Complete);
+    }
+    output::note(&format!(
+        "warning: files that were unreadable or changed while read: {}",
+        report.flawed_files
+    ));
+    Ok(Exit::Incomplete)
+}
+
+fn source(args: &Args) -> Result<Source> {
+    if args.stdin_from_command {
+        let name = args.stdin_filename.clone().unwrap_or_else(|| "stdin".into());
+        return Source::stream(&name, Box::new(ChildOutput::new(&args.paths)));
+    }
+    let filter = Filter {
+        patterns: Patterns::new(&args.exclude, &args.exclude_file)?,
+        skip_caches: args.exclude_caches,
+        one_file_system: args.one_file_system,
+    };
+    Source::files(&args.paths.iter().map(PathBuf::from).collect::<Vec<_>>(), filter)
+}
+
+impl Report {
+    fn new(Summary { snapshot, totals }: &Summary, watcher: &Watcher) -> Self {
+        let Counters { files, bytes, bytes_read, flawed_files } = watcher.counters();
+        Self {
+            snapshot: snapshot.map(|id| id.to_string()),
+            files: files.load(Relaxed),
+            bytes_total: bytes.load(Relaxed),
+            bytes_read: bytes_read.load(Relaxed),
+            chunks_new: totals.chunks_new,
+            bytes_new: totals.bytes_new,
+            bytes_sent: totals.bytes_sent,
+            retries: totals.retries,
+            flawed_files: flawed_files.load(Relaxed),
+            flaws: watcher.take_flaws(),
+        }
+    }
+
+    fn to_text(&self) -> String {
+        let [total, read, new, sent] =
+            [self.bytes_total, self.bytes_read, self.bytes_new, self.bytes_sent].map(units::bytes);
+        let source = format!("{} files, {total}; read {read}, {new} of it new", self.files);
+        match &self.snapshot {
+            Some(id) => format!("snapshot {id} saved: {source}; sent {sent}"),
+            None => format!("dry run, nothing saved: {source}"),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Decides whether a ctime can vouch for a file.
+//!
+//! Timestamps move in ticks. If a file is written, read by the backup and written again within one tick, its
+//! ctime stays as the backup recorded it, and the second write would never be saved.
+
+use std::{thread, time::Duration};
+
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::tree::Time;
+
+const MILLISECOND: i128 = 1_000_000;
+const SECOND: i128 = 1000 * MILLISECOND;
+/// Covers the kernel's longest tick, 10 ms, twice.
+const MOST_WAITS: usize = 25;
+
+pub struct Clock {
+    /// When the pass began, exactly and by the clock that stamps files.
+    start: i128,
+    start_tick: i128,
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self { start: now(ClockId::Realtime), start_tick: now(ClockId::RealtimeCoarse) }
+    }
+
+    /// Whether every write from now on will give the file another ctime. For a file written just before the
+    /// pass, this waits out the tick.
+    pub fn has_left(&self, ctime: Time) -> bool {
+        let stamped = i128::from(ctime.seconds) * SECOND + i128::from(ctime.nanoseconds);
+        let next_stamp = stamped + resolution(ctime);
+        if next_stamp <= self.start_tick {
+            return true;
+        }
+        let waits = if next_stamp <= self.start { MOST_WAITS } else { 0 };
+        for _ in 0..waits {
+            if next_stamp <= now(ClockId::RealtimeCoarse) {
+                break;
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+        next_stamp <= now(ClockId::RealtimeCoarse)
+    }
+}
+
+fn now(clock: ClockId) -> i128 {
+    let time = clock_gettime(clock);
+    i128::from(time.tv_sec) * SECOND + i128::from(time.tv_nsec)
+}
+
+/// The coarsest step that could have produced `time`: FAT counts in two seconds, exFAT in hundredths, and
+/// NTFS in 100 ns.
+fn resolution(time: Time) -> i128 {
+    match i128::from(time.nanoseconds) {
+        0 => 2 * SECOND,
+        fraction => [10 * MILLISECOND, MILLISECOND, 1000, 100]
+            .into_iter()
+            .find(|step| fraction % step == 0)
+            .unwrap_or(1),
+    }
+}
+
+#[test]
+fn a_ctime_vouches_only_once_its_tick_is_over() {
+    let clock = Clock::start();
+    let seconds = (clock.start / SECOND) as i64;
+    assert!(clock.has_left(Time { seconds, nanoseconds: 1 }) || clock.start % SECOND < 2);
+    assert!(clock.has_left(Time { seconds: seconds - 3, nanoseconds: 0 }));
+    assert!(!clock.has_left(Time { seconds: seconds + 600, nanoseconds: 1 }));
+    assert_eq!(resolution(Time { seconds, nanoseconds: 0 }), 2 * SECOND);
+    assert_eq!(resolution(Time { seconds, nanoseconds: 990_000_000 }), 10 * MILLISECOND);
+}

@@ -1,0 +1,130 @@
+//! The names in a directory, in order and in bounded memory.
+
+use std::{mem::MaybeUninit, os::fd::BorrowedFd};
+
+use rustix::{
+    fs::{RawDir, SeekFrom},
+    io::{Errno, Result},
+};
+
+/// About a million names. A directory that holds more is read again for each page, which needs no scratch
+/// space on a host whose disk may be full.
+const PAGE_BYTES: usize = 32 << 20;
+/// What one `getdents` call may return.
+const READ_BYTES: usize = 32 << 10;
+
+/// The next names of a directory.
+#[derive(Default)]
+pub struct Page {
+    bytes: Vec<u8>,
+    /// Where each name lies in `bytes`, the last name first.
+    spans: Vec<(u32, u32)>,
+    /// The first name that didn't fit.
+    next: Option<Vec<u8>>,
+}
+
+impl Page {
+    pub fn of<'a>(sorted_names: impl DoubleEndedIterator<Item = &'a [u8]>) -> Self {
+        let mut page = Self::default();
+        sorted_names.rev().for_each(|name| page.add(name));
+        page
+    }
+
+    /// `directory` must be freshly opened.
+    pub fn first(directory: BorrowedFd) -> Result<Self> {
+        Self::read(directory, &[], PAGE_BYTES)
+    }
+
+    pub fn len(&self) -> usize {
+        self.spans.len()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.spans.is_empty() && self.next.is_none()
+    }
+
+    /// Reads the next page, if all of this one was taken.
+    pub fn turn(&mut self, directory: BorrowedFd) -> Result<()> {
+        if let Some(from) = self.next.take_if(|_| self.spans.is_empty()) {
+            *self = Self::default();
+            rustix::fs::seek(directory, SeekFrom::Start(0))?;
+            *self = Self::read(directory, &from, PAGE_BYTES)?;
+        }
+        Ok(())
+    }
+
+    pub fn pop(&mut self) -> Option<Vec<u8>> {
+        self.spans.pop().map(|span| name(&self.bytes, span).to_vec())
+    }
+
+    fn read(directory: BorrowedFd, from: &[u8], page_bytes: usize) -> Result<Self> {
+        let mut page = Self::default();
+        let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
+        let mut reader = RawDir::new(directory, &mut buffer);
+        while let Some(entry) = reader.next() {
+            let entry = match entry {
+                // The directory was removed, so it was empty.
+                Err(Errno::NOENT) => break,
+                entry => entry?,
+            };
+            let found = entry.file_name().to_bytes();
+            let fits = found >= from && page.next.as_deref().is_none_or(|next| found < next);
+            if fits && found != b"." && found != b".." {
+                page.add(found);
+                if page.bytes.len() + size_of_val(&page.spans[..]) > page_bytes {
+                    page.shed();
+                }
+            }
+        }
+        let Self { bytes, spans, .. } = &mut page;
+        spans.sort_unstable_by(|&a, &b| name(bytes, b).cmp(name(bytes, a)));
+        // A name that is removed and created again during the listing can be returned twice.
+        spans.dedup_by_key(|span| name(bytes, *span));
+        Ok(page)
+    }
+
+    fn add(&mut self, name: &[u8]) {
+        self.spans.push((self.bytes.len() as u32, name.len() as u32));
+        self.bytes.extend_from_slice(name);
+    }
+
+    /// Leaves the last quarter of the names to a later page.
+    fn shed(&mut self) {
+        let Self { bytes, spans, .. } = self;
+        let mut order = spans.clone();
+        let first_shed = order.select_nth_unstable_by_key(spans.len() * 3 / 4, |&span| name(bytes, span)).1;
+        let next = name(bytes, *first_shed).to_vec();
+        spans.retain(|&span| name(bytes, span) < &next[..]);
+        let mut end = 0;
+        for (start, len) in spans {
+            bytes.copy_within(*start as usize..(*start + *len) as usize, end as usize);
+            (*start, end) = (end, end + *len);
+        }
+        bytes.truncate(end as usize);
+        self.next = Some(next);
+    }
+}
+
+fn name(bytes: &[u8], (start, len): (u32, u32)) -> &[u8] {
+    &bytes[start as usize..][..len as usize]
+}
+
+#[test]
+fn small_pages_together_give_every_name_once_and_in_order() {
+    use std::{fs::File, os::fd::AsFd};
+
+    let folder = tempfile::tempdir().unwrap();
+    let mut expected: Vec<Vec<u8>> = (0..1000u32).map(|number| number.pow(2).to_string().into()).collect();
+    for name in &expected {
+        File::create(folder.path().join(str::from_utf8(name).unwrap())).unwrap();
+    }
+    expected.sort();
+    let (mut found, mut next, mut pages) = (Vec::new(), Some(Vec::new()), 0);
+    while let Some(from) = next {
+        let mut page = Page::read(File::open(folder.path()).unwrap().as_fd(), &from, 1000).unwrap();
+        found.extend(std::iter::from_fn(|| page.pop()));
+        (next, pages) = (page.next, pages + 1);
+    }
+    assert_eq!(found, expected);
+    assert!(pages > 10);
+}

@@ -1,0 +1,185 @@
+//! Reads the parent snapshot beside the walk. Whatever of it can't be read is taken to be absent, and so is
+//! read from the source again.
+
+use std::{iter::Peekable, ops::Range, vec};
+
+use cairn_core::ChunkId;
+use cairn_format::chunk::{Chunk, ChunkKind, ChunkRef};
+use rustc_hash::FxHashSet;
+
+use super::{
+    cache::{Block, FileCache},
+    destination::Destination,
+    pass::Pass,
+};
+use crate::tree::{Content, DirectoryNode, Entry, Extent, Kind};
+
+/// Tree chunks in one request: a few megabytes.
+const FETCH_BATCH: usize = 1024;
+
+/// One of the parent's directories, read once in the order of its names.
+pub struct OldListing {
+    /// The nodes still to read, the next one last.
+    nodes: Vec<ChunkRef>,
+    leaf: Peekable<vec::IntoIter<Entry>>,
+    /// The nodes read lately that the new snapshot may refer to without storing them.
+    pub reusable: Vec<ChunkId>,
+}
+
+impl OldListing {
+    pub fn new(top: Option<ChunkRef>) -> Self {
+        Self {
+            nodes: top.into_iter().collect(),
+            leaf: Vec::new().into_iter().peekable(),
+            reusable: Vec::new(),
+        }
+    }
+
+    /// Skips the entries before `name`, and takes its own.
+    pub fn take(&mut self, pass: &Pass, name: &[u8]) -> Option<Entry> {
+        loop {
+            while self.leaf.next_if(|entry| entry.name.as_slice() < name).is_some() {}
+            if self.leaf.peek().is_some() {
+                return self.leaf.next_if(|entry| entry.name == name);
+            }
+            self.advance(pass)?;
+        }
+    }
+
+    /// Reads the next node, if there is one.
+    pub fn advance(&mut self, pass: &Pass) -> Option<()> {
+        let reference = self.nodes.pop()?;
+        match pass.old_node(reference).and_then(|node| DirectoryNode::decode(&node).ok()) {
+            Some(DirectoryNode::Entries(entries)) => self.leaf = entries.into_iter().peekable(),
+            Some(DirectoryNode::Branches(branches)) => {
+                self.nodes.extend(branches.iter().rev().map(|branch| branch.node))
+            }
+            None => return Some(()),
+        }
+        self.reusable.extend(pass.trusts_parent().then_some(reference.id));
+        Some(())
+    }
+}
+
+/// What the parent holds of a changed file, in and around one section.
+#[derive(Default)]
+pub struct OldContent {
+    /// The chunks that the new snapshot may refer to without storing them.
+    pub reusable: FxHashSet<ChunkId>,
+    /// The offsets and lengths of the data chunks, in order.
+    pub cuts: Vec<(u64, u64)>,
+}
+
+impl Pass<'_> {
+    fn trusts_parent(&self) -> bool {
+        self.parent.is_some_and(|parent| parent.is_whole)
+    }
+
+    fn old_node(&self, reference: ChunkRef) -> Option<Chunk> {
+        self.cache.and_then(|cache| cache.get(&reference)).or_else(|| {
+            let destination = self.destination.filter(|_| !self.is_stopped())?;
+            let node = destination.fetch(&[reference]).pop()?;
+            self.cache.inspect(|cache| self.download_below(&node, destination, cache));
+            Some(node)
+        })
+    }
+
+    /// A node that isn't cached suggests that those below it aren't either. Fetching them level by level
+    /// takes a few round trips, where the walk would take one for each.
+    fn download_below(&self, top: &Chunk, destination: &dyn Destination, cache: &FileCache) {
+        let (mut nodes, mut wanted, mut block) = (vec![top.clone()], Vec::new(), Block::default());
+        loop {
+            for node in &nodes {
+                let trees = node.children.iter().filter(|child| child.kind == ChunkKind::Tree);
+                wanted.extend(trees.filter(|child| !cache.lists(&child.id)));
+                block.push(node);
+                if block.is_full() && !cache.insert(&mut block) {
+                    return;
+                }
+            }
+            if !cache.insert(&mut block) || wanted.is_empty() || self.is_stopped() {
+                return;
+            }
+            nodes = destination.fetch(&wanted.split_off(wanted.len().saturating_sub(FETCH_BATCH)));
+        }
+    }
+
+    /// Calls `visit` with the offset of each extent of `top` that overlaps `range`, a tree's before those of
+    /// its parts. Returns whether every node could be read.
+    fn visit_extents(&self, top: Extent, range: Range<u64>, mut visit: impl FnMut(u64, Extent)) -> bool {
+        let (mut ahead, mut offset, mut complete) = (vec![top], 0, true);
+        while let Some(extent) = ahead.pop().filter(|_| offset < range.end) {
+            let overlaps = offset + extent.len > range.start;
+            match extent.node().filter(|_| overlaps).map(|node| extent.parts(&self.old_node(node)?).ok()) {
+                Some(Some(parts)) => {
+                    visit(offset, extent);
+                    ahead.extend(parts.into_iter().rev());
+                    continue;
+                }
+                Some(None) => complete = false,
+                None if overlaps => visit(offset, extent),
+                None => {}
+            }
+            offset += extent.len;
+        }
+        complete
+    }
+
+    pub fn old_content(&self, old: Option<Extent>, section: &Range<u64>) -> OldContent {
+        let mut content = OldContent::default();
+        let Some(old) = old else { return content };
+        // An insertion or deletion moves chunks in from the neighbouring sections.
+        let margin = self.chunker.section_bytes() / 16;
+        self.visit_extents(
+            old,
+            section.start.saturating_sub(margin)..section.end + margin,
+            |offset, extent| {
+                let Some(chunk) = extent.chunk else { return };
+                content.reusable.extend(self.trusts_parent().then_some(chunk.id));
+                content.cuts.extend((chunk.kind == ChunkKind::Data).then_some((offset, extent.len)));
+            },
+        );
+        content
+    }
+
+    /// Rule 18: takes the stamp from each file that may have lost a chunk, so that it is read again.
+    pub fn doubt_lost_files<'e>(&self, entries: impl Iterator<Item = &'e mut Entry>) {
+        if self.trusts_parent() {
+            return;
+        }
+        let mut single_chunks = Vec::new();
+        for entry in entries {
+            let Kind::File(Content::Extent(extent @ Extent { chunk: Some(chunk), .. })) = entry.kind else {
+                continue;
+            };
+            if chunk.kind == ChunkKind::Data {
+                single_chunks.push((chunk.id, entry));
+            } else if !self.holds_all_of(extent) {
+                entry.stamp = None;
+            }
+        }
+        let held = self.held(&single_chunks.iter().map(|(id, _)| *id).collect::<Vec<_>>());
+        for ((_, entry), held) in single_chunks.into_iter().zip(held) {
+            entry.stamp = entry.stamp.filter(|_| held);
+        }
+    }
+
+    fn holds_all_of(&self, file: Extent) -> bool {
+        let (mut ids, mut held) = (Vec::new(), true);
+        let complete = self.visit_extents(file, 0..file.len, |_, extent| {
+            ids.extend(extent.chunk.map(|chunk| chunk.id));
+            if ids.len() >= FETCH_BATCH {
+                held = held && !self.held(&ids).contains(&false);
+                ids.clear();
+            }
+        });
+        complete && held && !self.held(&ids).contains(&false)
+    }
+
+    fn held(&self, ids: &[ChunkId]) -> Vec<bool> {
+        let answer = self.destination.filter(|_| !ids.is_empty()).map(|destination| destination.holds(ids));
+        answer
+            .and_then(|answer| answer.map_err(|error| self.fail(error)).ok())
+            .unwrap_or_else(|| vec![false; ids.len()])
+    }
+}

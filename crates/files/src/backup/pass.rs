@@ -1,0 +1,143 @@
+//! What the threads of one pass over the source share.
+//!
+//! Trouble with the source is a [`Flaw`], and the pass goes on. Trouble with the store goes to [`Pass::fail`]
+//! and ends it. The two never share a type, so one can't be taken for the other.
+
+use std::{
+    fmt, io,
+    path::Path,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use cairn_core::{Error, Result, error};
+use cairn_format::{chunk::ChunkRef, keys::HostKeys};
+
+use super::{cache::FileCache, chunker::Chunker, clock::Clock, destination::Destination};
+
+/// Why a file is missing from a snapshot, or can't be relied on.
+#[derive(Debug)]
+pub enum Flaw {
+    /// It is left out.
+    Unreadable(io::Error),
+    /// It is saved, in a state that it may never have had.
+    ChangedWhileRead,
+    /// It is saved without them.
+    XattrsUnreadable(io::Error),
+}
+
+impl<E: Into<io::Error>> From<E> for Flaw {
+    fn from(cause: E) -> Self {
+        Self::Unreadable(cause.into())
+    }
+}
+
+impl fmt::Display for Flaw {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unreadable(cause) => write!(f, "can't be read: {cause}"),
+            Self::ChangedWhileRead => f.write_str("changed while it was read"),
+            Self::XattrsUnreadable(cause) => write!(f, "its extended attributes can't be read: {cause}"),
+        }
+    }
+}
+
+/// Follows a backup, from any of its threads.
+pub trait Observer: Send + Sync + 'static {
+    fn counters(&self) -> &Counters;
+    /// A pass that is made again may repeat itself.
+    fn flaw(&self, _path: &Path, _flaw: &Flaw) {}
+    /// A new or changed file is about to be read.
+    fn reading(&self, _path: &Path) {}
+    /// Whether the user wants the backup to stop.
+    fn is_interrupted(&self) -> bool {
+        false
+    }
+}
+
+/// All but `bytes_read` start again with each pass.
+#[derive(Default)]
+pub struct Counters {
+    /// Regular files.
+    pub files: AtomicU64,
+    /// Their size, as far as it is dealt with.
+    pub bytes: AtomicU64,
+    pub bytes_read: AtomicU64,
+    pub flawed_files: AtomicU64,
+}
+
+impl Observer for Counters {
+    fn counters(&self) -> &Counters {
+        self
+    }
+}
+
+/// The pinned snapshot that a pass may take unchanged files from.
+#[derive(Clone, Copy)]
+pub struct Parent {
+    pub root: ChunkRef,
+    /// If not, some of its chunks may be lost (rule 18).
+    pub is_whole: bool,
+}
+
+pub struct Pass<'a> {
+    pub keys: HostKeys,
+    pub chunker: Chunker,
+    pub clock: Clock,
+    /// Without one, the pass only counts files and bytes.
+    pub destination: Option<&'a dyn Destination>,
+    pub parent: Option<Parent>,
+    pub cache: Option<&'a FileCache>,
+    pub observer: &'a dyn Observer,
+    failure: OnceLock<Error>,
+}
+
+impl<'a> Pass<'a> {
+    pub fn new(keys: HostKeys, chunk_bytes: u32, observer: &'a dyn Observer) -> Self {
+        let Counters { files, bytes, flawed_files, .. } = observer.counters();
+        [files, bytes, flawed_files].iter().for_each(|counter| counter.store(0, Relaxed));
+        Self {
+            keys,
+            chunker: Chunker::new(&keys, chunk_bytes),
+            clock: Clock::start(),
+            destination: None,
+            parent: None,
+            cache: None,
+            observer,
+            failure: OnceLock::new(),
+        }
+    }
+
+    pub fn count(&self, files: u64, bytes: u64) {
+        let counters = self.observer.counters();
+        counters.files.fetch_add(files, Relaxed);
+        counters.bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn flaw(&self, path: &Path, flaw: Flaw) {
+        if !self.is_stopped() {
+            self.observer.counters().flawed_files.fetch_add(1, Relaxed);
+            self.observer.flaw(path, &flaw);
+        }
+    }
+
+    pub fn fail(&self, error: Error) {
+        self.failure.get_or_init(|| error);
+    }
+
+    /// Once this is true, work may be skipped: [`Pass::verdict`] discards the result.
+    pub fn is_stopped(&self) -> bool {
+        self.failure.get().is_some() || self.observer.is_interrupted()
+    }
+
+    pub fn verdict(&self) -> Result<()> {
+        let interruption = || self.observer.is_interrupted().then(interrupted);
+        interruption().or_else(|| self.failure.get().cloned()).map_or(Ok(()), Err)
+    }
+}
+
+pub fn interrupted() -> Error {
+    error!(Io, "interrupted; the next backup reuses what was uploaded")
+}

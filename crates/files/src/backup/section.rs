@@ -1,0 +1,127 @@
+//! Turns one section of a file or stream into chunks, and the tree that lists them.
+
+use std::{
+    io::{self, Read},
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use cairn_client::{Offer, Origin, Reread};
+use cairn_format::chunk::{Chunk, ChunkRef};
+
+use super::{outbox::Outbox, parent::OldContent, pass::Pass};
+use crate::tree::{Extent, FileBuilder};
+
+/// Small enough to stay in a core's cache from the read to the hash.
+const READ_BYTES: usize = 256 << 10;
+
+pub struct Section<'s, 'a> {
+    pub pass: &'a Pass<'a>,
+    pub old: OldContent,
+    /// Without one the chunks are only named, to see whether they are still the same.
+    pub outbox: Option<&'s mut Outbox<'a>>,
+    pub source: Option<Arc<dyn Reread>>,
+    /// In the file, of the next byte.
+    pub offset: u64,
+    pub builder: FileBuilder,
+}
+
+impl Section<'_, '_> {
+    pub fn add_hole(&mut self, len: u64) {
+        self.add(Extent { len, chunk: None });
+    }
+
+    /// Adds all that `reader` gives. `buffer` is scratch space, which a thread keeps from file to file.
+    pub fn add_data(&mut self, mut reader: impl Read, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let max_bytes = self.pass.chunker.max_bytes();
+        if buffer.is_empty() {
+            // Zeroed by the kernel, so a small backup touches only the pages that it uses.
+            *buffer = vec![0; max_bytes + READ_BYTES.max(max_bytes)];
+        }
+        let (mut start, mut end, mut ended, mut in_step) = (0, 0, false, true);
+        while !self.pass.is_stopped() {
+            if !ended && end - start < max_bytes {
+                buffer.copy_within(start..end, 0);
+                (start, end) = (0, end - start);
+                let read = fill(&mut reader, &mut buffer[end..])?;
+                self.pass.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
+                end += read;
+                ended = end < buffer.len();
+            }
+            if start == end {
+                break;
+            }
+            let ahead = &buffer[start..end];
+            let (len, reference) = in_step.then(|| self.old_chunk_at(ahead)).flatten().unwrap_or_else(|| {
+                let len = self.pass.chunker.cut(ahead);
+                (len, ChunkRef::of_data(&self.pass.keys, &ahead[..len]))
+            });
+            in_step = self.old.reusable.contains(&reference.id);
+            if let Some(outbox) = self.outbox.as_mut().filter(|_| !in_step) {
+                let chunk =
+                    Chunk { reference, children: Vec::new(), content: Bytes::copy_from_slice(&ahead[..len]) };
+                let origin = self.source.clone().map(|source| Origin { source, offset: self.offset });
+                outbox.push(Offer { chunk, origin });
+            }
+            self.add(Extent { len: len as u64, chunk: Some(reference) });
+            start += len;
+        }
+        Ok(())
+    }
+
+    /// The parent's chunk at this offset, if `ahead` still begins with it. That saves the search for a cut in
+    /// a file that changed in place, and keeps the old end of a log that grew.
+    fn old_chunk_at(&self, ahead: &[u8]) -> Option<(usize, ChunkRef)> {
+        let at = self.old.cuts.binary_search_by_key(&self.offset, |&(offset, _)| offset).ok()?;
+        let len = self.old.cuts[at].1 as usize;
+        // Keeping short ends would turn a slow log into a long list of tiny chunks.
+        let worthwhile = (self.pass.chunker.mean_bytes() / 4..ahead.len()).contains(&len);
+        let reference = worthwhile.then(|| ChunkRef::of_data(&self.pass.keys, &ahead[..len]))?;
+        self.old.reusable.contains(&reference.id).then_some((len, reference))
+    }
+
+    fn add(&mut self, extent: Extent) {
+        let mut nodes = Vec::new();
+        self.builder.push(&self.pass.keys, extent, &mut nodes);
+        self.offset += extent.len;
+        self.save(nodes);
+    }
+
+    /// `None` if nothing was added.
+    pub fn finish(mut self) -> Option<Extent> {
+        let mut nodes = Vec::new();
+        let whole = mem::take(&mut self.builder).finish(&self.pass.keys, &mut nodes);
+        self.save(nodes);
+        whole
+    }
+
+    fn save(&mut self, nodes: Vec<Chunk>) {
+        if let Some(outbox) = &mut self.outbox {
+            outbox.push_nodes(nodes, |id| self.old.reusable.contains(id));
+        }
+    }
+}
+
+/// Joins a file's sections, in order.
+pub fn join(pass: &Pass, outbox: &mut Outbox, sections: impl IntoIterator<Item = Extent>) -> Option<Extent> {
+    let (mut builder, mut nodes) = (FileBuilder::default(), Vec::new());
+    sections.into_iter().for_each(|section| builder.push(&pass.keys, section, &mut nodes));
+    let whole = builder.finish(&pass.keys, &mut nodes);
+    outbox.push_nodes(nodes, |_| false);
+    whole
+}
+
+/// Reads until `buffer` is full or the reader ends.
+pub fn fill(mut reader: impl Read, buffer: &mut [u8]) -> io::Result<usize> {
+    let mut filled = 0;
+    while filled < buffer.len() {
+        match reader.read(&mut buffer[filled..]) {
+            Ok(0) => break,
+            Ok(read) => filled += read,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(filled)
+}

@@ -1,0 +1,91 @@
+//! Saves a stream, such as a command's output, as a snapshot of one file.
+
+use std::{
+    io::{self, Read},
+    os::unix::ffi::OsStrExt,
+    path::Path,
+    time::SystemTime,
+};
+
+use cairn_core::{Context, Result};
+use cairn_format::chunk::ChunkRef;
+use rustix::process::{getegid, geteuid};
+
+use super::{
+    outbox::Outbox,
+    parent::OldListing,
+    pass::Pass,
+    section::{self, Section},
+};
+use crate::tree::{DirectoryBuilder, Entry, Extent, FileBuilder, Kind, Time};
+
+/// Returns the listing of `/`, below which the absolute `path` holds what `stream` gave.
+pub fn save(pass: &Pass, path: &Path, stream: &mut dyn Read) -> Result<ChunkRef> {
+    let names: Vec<&[u8]> = path.iter().skip(1).map(OsStrExt::as_bytes).collect();
+    let mut outbox = Outbox::new(pass);
+    let sections = read_sections(pass, &mut outbox, old_file(pass, &names), stream)
+        .context(|| "no snapshot was saved")?;
+    let mut kind = Kind::File(section::join(pass, &mut outbox, sections).into());
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let mut root = None;
+    for name in names.into_iter().rev() {
+        let entry = Entry {
+            name: name.to_vec(),
+            // Dumps tend to hold secrets.
+            permissions: if root.is_none() { 0o600 } else { 0o755 },
+            kind,
+            uid: geteuid().as_raw(),
+            gid: getegid().as_raw(),
+            mtime: Time { seconds: now.as_secs() as i64, nanoseconds: now.subsec_nanos() },
+            xattrs: Vec::new(),
+            hard_link: None,
+            stamp: None,
+        };
+        let (mut builder, mut nodes) = (DirectoryBuilder::default(), Vec::new());
+        builder.push(&pass.keys, entry, &mut nodes);
+        kind = Kind::Directory(*root.insert(builder.finish(&pass.keys, &mut nodes)));
+        outbox.push_nodes(nodes, |_| false);
+    }
+    drop(outbox);
+    pass.count(1, 0);
+    pass.verdict()?;
+    Ok(root.expect("the path names a file"))
+}
+
+fn old_file(pass: &Pass, names: &[&[u8]]) -> Option<Extent> {
+    let mut kind = Kind::Directory(pass.parent?.root);
+    for name in names {
+        let Kind::Directory(listing) = kind else { return None };
+        kind = OldListing::new(Some(listing)).take(pass, name)?.kind;
+    }
+    kind.extent()
+}
+
+fn read_sections<'a>(
+    pass: &'a Pass<'a>,
+    outbox: &mut Outbox<'a>,
+    old: Option<Extent>,
+    stream: &mut dyn Read,
+) -> io::Result<Vec<Extent>> {
+    let section_bytes = pass.chunker.section_bytes();
+    let (mut sections, mut buffer) = (Vec::new(), Vec::new());
+    for offset in (0..).step_by(section_bytes as usize) {
+        let old = pass.old_content(old, &(offset..offset + section_bytes));
+        let mut section = Section {
+            pass,
+            old,
+            outbox: Some(outbox),
+            source: None,
+            offset,
+            builder: FileBuilder::default(),
+        };
+        section.add_data(stream.take(section_bytes), &mut buffer)?;
+        let len = section.offset - offset;
+        sections.extend(section.finish());
+        pass.count(0, len);
+        if len < section_bytes {
+            break;
+        }
+    }
+    Ok(sections)
+}

@@ -1,0 +1,103 @@
+//! Which files a backup takes.
+
+use std::os::unix::fs::symlink;
+
+use super::*;
+
+fn host_with(names: &[&str]) -> Host {
+    let host = Host::new();
+    names.iter().for_each(|name| host.write(name, name));
+    host
+}
+
+fn excluding(patterns: &[&str], files: &[PathBuf]) -> Result<Filter> {
+    let patterns: Vec<String> = patterns.iter().map(|&pattern| pattern.into()).collect();
+    Ok(Filter { patterns: Patterns::new(&patterns, files)?, ..Filter::default() })
+}
+
+#[test]
+fn only_the_named_paths_and_the_way_to_them_are_saved() {
+    let mut host = host_with(&["a/b/one", "a/b/two", "a/other", "c/three", "other"]);
+    host.back_up_only(&["a/b/one", "a/b/../../c/", "c/three"], Filter::default());
+    assert_eq!(host.saved_names(), ["a", "a/b", "a/b/one", "c", "c/three"]);
+}
+
+#[test]
+fn a_missing_path_is_a_flaw_and_an_error_if_it_is_the_only_one() {
+    let mut host = host_with(&["there"]);
+    let flaws = host.back_up_only(&["there", "missing"], Filter::default()).flaws;
+    assert!(flaws.len() == 1 && flaws[0].starts_with("missing: can't be read"));
+    assert!(Source::files(&[host.path("missing")], Filter::default()).is_err());
+}
+
+#[test]
+fn a_named_symlink_is_followed_and_one_inside_a_named_folder_is_not() {
+    let mut host = host_with(&["real/inner/file", "outer/own"]);
+    symlink("real", host.path("link")).unwrap();
+    symlink("../real", host.path("outer/link")).unwrap();
+    symlink("nowhere", host.path("dangling")).unwrap();
+    assert!(host.back_up_only(&["link", "dangling"], Filter::default()).flaws.is_empty());
+    assert_eq!(host.saved_names(), ["dangling", "link", "link/inner", "link/inner/file"]);
+    host.back_up_only(&["outer", "outer/link/inner"], Filter::default());
+    assert_eq!(
+        host.saved_names(),
+        ["outer", "outer/link", "outer/own", "real", "real/inner", "real/inner/file"]
+    );
+}
+
+#[test]
+fn patterns_exclude_at_any_depth_but_never_a_named_path() {
+    let mut host = host_with(&[
+        "a.tmp",
+        "d/b.tmp",
+        "d/keep.tmp",
+        "d/x/y/z",
+        "skip/named/in",
+        "skip/other",
+        "top",
+        "d/top",
+    ]);
+    let anchored = host.path("top");
+    let filter = excluding(&["*.tmp", "!keep.tmp", "x/y", "skip/", anchored.to_str().unwrap()], &[]).unwrap();
+    host.back_up_only(&["", "skip/named"], filter);
+    assert_eq!(
+        host.saved_names(),
+        ["d", "d/keep.tmp", "d/top", "d/x", "skip", "skip/named", "skip/named/in"]
+    );
+    host.back_up();
+    host.assert_saved();
+}
+
+#[test]
+fn exclude_files_may_have_a_bom_crlf_comments_and_blank_lines() {
+    let mut host = host_with(&["one", "two", "three"]);
+    host.write("list", "\u{feff}one\r\n\r\n# three\r\n  two \r\nlist");
+    host.back_up_only(&[""], excluding(&[], &[host.path("list")]).unwrap());
+    assert_eq!(host.saved_names(), ["three"]);
+}
+
+#[test]
+fn patterns_that_cannot_be_meant_are_refused() {
+    for pattern in ["", "!", "./build", "~/tmp", "[a", "a\0b\0"] {
+        assert!(excluding(&[pattern], &[]).is_err(), "{pattern:?}");
+    }
+}
+
+#[test]
+fn a_tagged_cache_keeps_only_its_tag() {
+    let mut host = host_with(&["cache/data", "unsigned/data", "unsigned/CACHEDIR.TAG"]);
+    host.write("cache/CACHEDIR.TAG", "Signature: 8a477f597d28d172789f06886806bc55\n");
+    host.back_up_only(&[""], Filter { skip_caches: true, ..Filter::default() });
+    assert_eq!(
+        host.saved_names(),
+        ["cache", "cache/CACHEDIR.TAG", "unsigned", "unsigned/CACHEDIR.TAG", "unsigned/data"]
+    );
+}
+
+#[test]
+fn the_backups_own_cache_is_left_out() {
+    let mut host = host_with(&["file"]);
+    host.cache = tempfile::tempdir_in(host.source.path()).unwrap();
+    host.back_up();
+    assert_eq!(host.saved_names(), ["file"]);
+}
