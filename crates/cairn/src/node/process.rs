@@ -30,6 +30,9 @@ pub async fn run(dir: &Path) -> Result<()> {
     let id = settings.id()?;
     let mut config = Config::new(id, settings.spec(), settings.nodes.iter().map(Address::endpoint).collect());
     config.store.capacity_bytes = settings.capacity.map(|capacity| capacity.0);
+    if let Some(rate) = settings.repair_rate {
+        config.store.repair_bytes_per_second = rate.0;
+    }
     tracing::info!(node = settings.name, %id, %listen, version = env!("CARGO_PKG_VERSION"), "starting");
     let node = Node::start(env.clone(), settings::data_disk(dir)?, config).await?;
     let metrics = Arc::new(Metrics::new(node.clone()));

@@ -32,6 +32,8 @@ pub struct NodeSettings {
     pub metrics: Option<Address>,
     /// The most that it may store, if not all that its file system has free.
     pub capacity: Option<bytesize::ByteSize>,
+    /// How much it may rebuild each second, if not the default.
+    pub repair_rate: Option<bytesize::ByteSize>,
     pub identity: Identity,
 }
 
@@ -65,6 +67,7 @@ impl NodeSettings {
             nodes,
             metrics: None,
             capacity: None,
+            repair_rate: None,
             identity,
         }
     }

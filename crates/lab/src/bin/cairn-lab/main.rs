@@ -3,6 +3,8 @@
 mod aging;
 mod faults;
 mod prune;
+mod repair;
+mod shelf;
 mod single;
 mod stampede;
 mod tools;
@@ -28,6 +30,10 @@ enum Command {
     Single(single::Args),
     /// Back up the same new content from many hosts at once, and count what is uploaded
     Stampede(stampede::Args),
+    /// Time the nodes' disks alone, under the writes of many backups
+    Shelf(shelf::Args),
+    /// Time the rebuilding of a node that lost its disk
+    Repair(repair::Args),
     /// Record a fleet's load under faults, and check the record against the promises
     #[command(subcommand)]
     Faults(faults::Command),
@@ -51,6 +57,8 @@ fn main() -> Result<()> {
         Command::Prune(args) => prune::run(args),
         Command::Aging(args) => aging::run(&args),
         Command::Stampede(args) => stampede::run(&args),
+        Command::Shelf(args) => shelf::run(&args),
+        Command::Repair(args) => repair::run(&args),
     }
 }
 
