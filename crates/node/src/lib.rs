@@ -14,6 +14,7 @@ use cairn_client::Cluster;
 use cairn_collect::{Collector, salvage};
 use cairn_core::{Context, NodeId, Principal, Result, error};
 use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router};
+use cairn_index::{Consolidator, IndexServer};
 pub use cairn_ledger::service::genesis;
 use cairn_ledger::{
     Command, Ledger, LedgerClient, NodeSpec, NodeState, Replica,
@@ -27,6 +28,7 @@ use crate::invitations::Invitations;
 /// The folders of a node's disk.
 pub const LEDGER_FOLDER: &str = "ledger";
 pub const STORE_FOLDER: &str = "store";
+pub const INDEX_FOLDER: &str = "index";
 pub const MARKS_FOLDER: &str = "marks";
 
 /// How long to wait after the ledger couldn't be told of this node.
@@ -113,7 +115,13 @@ impl Node {
             &mut routes,
         )
         .await?;
+        let (objects, index_folder) = (&cluster.objects, folder(env, disk, INDEX_FOLDER).await?);
+        let index =
+            IndexServer::start(replica.clone(), ledger.clone(), objects.clone(), index_folder, &mut routes);
+        let consolidator = Consolidator::start(replica.clone(), ledger.clone(), objects.clone(), &mut routes);
         let _jobs = [
+            env.spawn(index.run()),
+            env.spawn(consolidator.run()),
             env.spawn(store.run()),
             env.spawn(salvage::run(cluster.objects.clone(), replica.clone(), ledger.clone())),
         ];

@@ -10,6 +10,7 @@ mod dump;
 mod forget;
 mod gc;
 mod host;
+mod index;
 mod init;
 mod ls;
 mod node;
@@ -44,6 +45,9 @@ pub enum Command {
     Dump(dump::Args),
     /// Check that every snapshot is whole and every index entry is readable
     Check(check::Args),
+    /// Look into the shared index of chunks
+    #[command(subcommand)]
+    Index(index::Args),
 
     /// Back up files and folders, or the output of a command
     Backup(backup::Args),
@@ -75,6 +79,7 @@ impl Command {
             Self::Diff(args) => diff::run(args, context).await,
             Self::Dump(args) => dump::run(args, context).await,
             Self::Check(args) => check::run(args, context).await,
+            Self::Index(args) => index::run(args, context).await,
 
             Self::Backup(args) => backup::run(args, context).await,
             Self::Host(args) => host::run(args, context).await,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use cairn_core::{ErrorKind, NodeId, ObjectId, Position, Result, SegmentRef};
-use cairn_ledger::{ClusterMap, Command, Ledger, NodeState, PackSet};
+use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, NodeState, PackSet};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -107,7 +107,7 @@ impl<'a> Planner<'a> {
             let seen = stamp(&consolidator.replica.read());
             let situation = planner.look();
             planner.plan(&situation);
-            planner.split_ranges(&situation).await;
+            split_ranges(&consolidator.segments.ledger, &situation).await;
             sleep(SHORTEST_PAUSE + PAUSE_PER_SEGMENT * situation.segments.len() as u32).await;
             let gather_at = planner.gather_at.filter(|_| planner.has_room(Lane::Gather, &situation.map));
             tokio::select! {
@@ -214,14 +214,14 @@ impl<'a> Planner<'a> {
     fn finish(&mut self, Ended { job, lane, node, planned, outcome }: Ended) {
         self.running.entry(lane).and_modify(|running| *running -= 1);
         self.load.entry(node).and_modify(|load| *load -= 1);
-        job.inputs().for_each(|input| drop(self.busy.remove(&input)));
+        job.inputs().for_each(|input| _ = self.busy.remove(&input));
         let ledger = self.consolidator.replica.read();
         if ledger.last_retirement() > planned {
             // The job may have kept entries that have died since.
             let outputs = ledger.segments().since(planned).filter(|listing| listing.segment.level > 0);
             self.unsampled.extend(outputs.map(|listing| listing.segment.object.id));
         } else if lane == Lane::Purge && outcome.is_ok() {
-            job.inputs().for_each(|input| drop(self.unsampled.remove(&input)));
+            job.inputs().for_each(|input| _ = self.unsampled.remove(&input));
         }
         self.rest = if outcome.is_ok() { FIRST_REST } else { LONGEST_REST.min(2 * self.rest) };
         match (job, &outcome) {
@@ -241,15 +241,15 @@ impl<'a> Planner<'a> {
             Ok(()) => {}
         }
     }
+}
 
-    async fn split_ranges(&self, Situation { map, segments, .. }: &Situation) {
-        // A host could list any number of entries for a delta.
-        let entries = segments.iter().filter(|segment| segment.level > 0).map(weight).sum();
-        let bits = plan::range_bits(entries, map.members().count());
-        if bits > map.range_bits
-            && let Err(error) = self.consolidator.segments.ledger.submit(Command::SplitRanges { bits }).await
-        {
-            tracing::warn!(%error, "the index's ranges weren't split");
-        }
+async fn split_ranges(ledger: &LedgerClient, Situation { map, segments, .. }: &Situation) {
+    // A host could list any number of entries for a delta.
+    let entries = segments.iter().filter(|segment| segment.level > 0).map(weight).sum();
+    let bits = plan::range_bits(entries, map.members().count());
+    if bits > map.range_bits
+        && let Err(error) = ledger.submit(Command::SplitRanges { bits }).await
+    {
+        tracing::warn!(%error, "the index's ranges weren't split");
     }
 }

@@ -30,7 +30,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
 enum Loaded {
-    Table(Listing, Source, Result<Table>),
+    Table(Listing, Source, Result<Arc<Table>>),
     Deltas { were_failed: bool, deltas: Vec<(Listing, Result<Vec<Entry>>)> },
 }
 
@@ -172,7 +172,7 @@ impl Loader {
                             Loaded::Table(
                                 listing,
                                 source,
-                                Table::load(&server.segments, &server.disk, source).await,
+                                Table::load(&server.segments, &server.disk, source).await.map(Arc::new),
                             )
                         });
                     }
@@ -227,7 +227,7 @@ impl Loader {
                 self.may_have_stray_files = true;
                 let wanting =
                     ranges.iter_mut().filter(|served| Source::new(listing.segment, served.range) == source);
-                match table.map(Arc::new) {
+                match table {
                     Ok(table) => wanting.for_each(|served| served.add_table(&listing, &table)),
                     Err(error) => failures.push((listing, error)),
                 }
