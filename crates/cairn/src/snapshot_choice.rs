@@ -18,7 +18,7 @@ pub struct Whose {
 
 impl Whose {
     /// Finds and pins the snapshot that a user named.
-    pub async fn pin(&self, context: &Context, cluster: &Cluster, name: &str) -> Result<Pinned> {
+    async fn pin(&self, context: &Context, cluster: &Cluster, name: &str) -> Result<Pinned> {
         let (credential, choice): (_, Choice) = (context.credential()?, name.parse()?);
         let id = if choice == Choice::Latest && self.host.is_none() && credential.admin().is_ok() {
             let own = choice.find(&cluster.ledger, Some(credential.name().to_owned())).await;

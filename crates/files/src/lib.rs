@@ -2,6 +2,7 @@
 
 pub mod backup;
 pub mod check;
+pub mod mount;
 pub mod read;
 pub mod restore;
 pub mod tree;

@@ -13,6 +13,7 @@ mod host;
 mod index;
 mod init;
 mod ls;
+mod mount;
 mod node;
 mod policy;
 mod restore;
@@ -43,6 +44,8 @@ pub enum Command {
     Diff(diff::Args),
     /// Write a file of a snapshot to standard output, or a folder as tar
     Dump(dump::Args),
+    /// Show a snapshot as a read-only file system, until interrupted
+    Mount(mount::Args),
     /// Check that every snapshot is whole and every index entry is readable
     Check(check::Args),
     /// Look into the shared index of chunks
@@ -78,6 +81,7 @@ impl Command {
             Self::Ls(args) => ls::run(args, context).await,
             Self::Diff(args) => diff::run(args, context).await,
             Self::Dump(args) => dump::run(args, context).await,
+            Self::Mount(args) => mount::run(args, context).await,
             Self::Check(args) => check::run(args, context).await,
             Self::Index(args) => index::run(args, context).await,
 

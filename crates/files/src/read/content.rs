@@ -20,7 +20,7 @@ pub fn bytes_of(piece: &Extent, chunk: Result<Chunk>) -> Result<Bytes> {
 
 /// Equal for the entries that were names of one file. A hash, as a restore keeps one for each such file.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Identity([u8; 16]);
+pub struct Identity(pub [u8; 16]);
 
 impl Identity {
     /// `None` if the file had only one name.

@@ -43,7 +43,7 @@ impl Tree {
         let mut entries: Vec<Entry> = Vec::new();
         let mut reached = SnapshotPath::root();
         for name in path.components() {
-            let mut node = match entries.last().map(|entry| &entry.kind) {
+            let node = match entries.last().map(|entry| &entry.kind) {
                 None => self.root,
                 Some(Kind::Directory(node)) => *node,
                 Some(kind) => {
@@ -56,18 +56,29 @@ impl Tree {
                 }
             };
             reached.push(name);
-            let missing = || error!(NotFound, "this snapshot has no {reached}; see `cairn ls`");
-            entries.push(loop {
-                match DirectoryNode::decode(&self.reader.read_one(&self.keys, node).await?)? {
-                    DirectoryNode::Branches(branches) => {
-                        node = Branch::holding(&branches, name).ok_or_else(missing)?.node;
-                    }
-                    DirectoryNode::Entries(leaf) => {
-                        break leaf.into_iter().find(|entry| entry.name == name).ok_or_else(missing)?;
-                    }
-                }
-            });
+            let read = |node| self.reader.read_one(&self.keys, node);
+            let found = find(node, name, read).await?;
+            entries.push(
+                found.ok_or_else(|| error!(NotFound, "this snapshot has no {reached}; see `cairn ls`"))?,
+            );
         }
         Ok(entries)
+    }
+}
+
+/// Looks for `name` in the folder whose listing is `node`.
+pub(crate) async fn find<F: Future<Output = Result<Chunk>>>(
+    mut node: ChunkRef,
+    name: &[u8],
+    read: impl Fn(ChunkRef) -> F,
+) -> Result<Option<Entry>> {
+    loop {
+        match DirectoryNode::decode(&read(node).await?)? {
+            DirectoryNode::Entries(leaf) => return Ok(leaf.into_iter().find(|entry| entry.name == name)),
+            DirectoryNode::Branches(branches) => match Branch::holding(&branches, name) {
+                Some(branch) => node = branch.node,
+                None => return Ok(None),
+            },
+        }
     }
 }
