@@ -104,13 +104,14 @@ impl Protocol {
         recovery.asking.remove(&from);
         recovery.unheard.remove(&from);
         if let Some(Response::Surveyed(report)) = response {
-            let is_fenced = recovery.fence.is_none_or(|fence| term >= fence);
-            if is_fenced {
-                recovery.reports.insert(from, report);
-            } else {
+            // It answered a request from before the fence, and must be asked again.
+            let is_early = report.is_witness && recovery.fence.is_some_and(|fence| term < fence);
+            if is_early {
                 recovery.unheard.insert(from);
+            } else {
+                recovery.reports.insert(from, report);
             }
-            self.survey(!is_fenced);
+            self.survey(is_early);
         }
     }
 
