@@ -5,6 +5,7 @@ mod budget;
 mod connection;
 mod crypto;
 mod frame;
+pub mod grpc;
 mod identity;
 mod network;
 mod server;

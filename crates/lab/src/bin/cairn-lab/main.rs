@@ -8,6 +8,7 @@ mod shelf;
 mod single;
 mod stampede;
 mod tools;
+mod transport;
 mod window;
 
 use std::path::PathBuf;
@@ -34,6 +35,8 @@ enum Command {
     Shelf(shelf::Args),
     /// Time the rebuilding of a node that lost its disk
     Repair(repair::Args),
+    /// Time the transport alone, over loopback
+    Transport(transport::Args),
     /// Record a fleet's load under faults, and check the record against the promises
     #[command(subcommand)]
     Faults(faults::Command),
@@ -53,6 +56,7 @@ fn main() -> Result<()> {
     match Arguments::parse().command {
         Command::Window(args) => window::run(&args),
         Command::Faults(command) => faults::run(&command),
+        Command::Transport(args) => transport::run(&args),
         Command::Single(args) => single::run(&args),
         Command::Prune(args) => prune::run(args),
         Command::Aging(args) => aging::run(&args),
