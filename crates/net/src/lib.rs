@@ -5,7 +5,6 @@ mod budget;
 mod connection;
 mod crypto;
 mod frame;
-pub mod grpc;
 mod identity;
 mod network;
 mod server;

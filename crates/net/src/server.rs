@@ -26,8 +26,8 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Server {
-    pub(crate) listener: TcpListener,
-    pub(crate) acceptor: TlsAcceptor,
+    listener: TcpListener,
+    acceptor: TlsAcceptor,
 }
 
 impl Server {

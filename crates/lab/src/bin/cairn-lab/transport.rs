@@ -19,9 +19,6 @@ const SHARD_BYTES: usize = 1 << 20;
 pub struct Args {
     #[arg(long, default_value_t = 5)]
     repeats: usize,
-    /// Use gRPC streams in place of plain frames
-    #[arg(long)]
-    grpc: bool,
 }
 
 /// Answers `get` with a shard, and anything else with nothing.
@@ -40,7 +37,6 @@ impl Handler for Shelf {
 }
 
 struct Bench {
-    grpc: bool,
     host: Identity,
     server: Endpoint,
     shard: Bytes,
@@ -54,13 +50,9 @@ pub fn run(args: &Args) -> Result<()> {
     let server =
         serving.block_on(Server::bind("127.0.0.1:0", &authority.issue(Principal::Node(NodeId(1)))))?;
     let endpoint = Endpoint { address: server.address()?.to_string().into(), node: None };
-    if args.grpc {
-        serving.spawn(cairn_net::grpc::serve(server, Arc::new(Shelf(shard.clone()))));
-    } else {
-        serving.spawn(server.serve(Arc::new(Shelf(shard.clone()))));
-    }
+    serving.spawn(server.serve(Arc::new(Shelf(shard.clone()))));
     let host = authority.issue(Principal::Host { id: HostId(1), credential: 0 });
-    let bench = Arc::new(Bench { grpc: args.grpc, host, server: endpoint, shard });
+    let bench = Arc::new(Bench { host, server: endpoint, shard });
 
     let rounds = (0..args.repeats).map(|_| calling.block_on(calling.spawn(bench.clone().round()))?);
     let rounds = rounds.collect::<Result<Vec<_>>>()?;
@@ -72,14 +64,14 @@ pub fn run(args: &Args) -> Result<()> {
 
 impl Bench {
     async fn round(self: Arc<Self>) -> Result<Vec<(&'static str, f64)>> {
-        let network = self.connect()?;
+        let network = TcpNetwork::new(&self.host)?;
         let gigabytes = (8 * 250 * SHARD_BYTES) as f64 / 1e9;
         let put = measure(try_join_all((0..8).map(|_| self.calls(&*network, "put", 250)))).await?;
         let get = measure(try_join_all((0..8).map(|_| self.calls(&*network, "get", 250)))).await?;
         let small = measure(try_join_all((0..32).map(|_| self.calls(&*network, "ask", 2000)))).await?;
         let fresh = measure(async {
             for _ in 0..500 {
-                self.calls(&*self.connect()?, "ask", 1).await?;
+                self.calls(&*TcpNetwork::new(&self.host)?, "ask", 1).await?;
             }
             Ok(())
         })
@@ -98,13 +90,6 @@ impl Bench {
             ("small call beside writes, median ms", percentile(beside.iter().copied(), 0.5) * 1e3),
             ("small call beside writes, p99 ms", percentile(beside, 0.99) * 1e3),
         ])
-    }
-
-    fn connect(&self) -> Result<Arc<dyn Network>> {
-        if self.grpc {
-            return Ok(cairn_net::grpc::GrpcNetwork::new(&self.host)?);
-        }
-        Ok(TcpNetwork::new(&self.host)?)
     }
 
     /// Makes calls one after another, and returns the seconds that each took.
