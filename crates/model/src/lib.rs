@@ -123,14 +123,14 @@ pub struct Verdict {
     pub states: usize,
     /// Whether some history really deletes data under a running backup, so that the check isn't idle.
     pub collects: bool,
-    /// The promise that was broken, and a short history that breaks it.
+    /// The promise that was broken, and a history that breaks it.
     pub violation: Option<String>,
 }
 
 /// Explores every history of that size, or until one breaks a promise.
 pub fn check(size: Size, without: Option<Rule>, threads: usize) -> Verdict {
     let checker = Fence { size, without }.checker().threads(threads);
-    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     let mut discoveries = checker.discoveries();
     let collects = discoveries.remove(PROGRESS).is_some();
     let violation = discoveries.into_iter().min_by_key(|(promise, _)| *promise);

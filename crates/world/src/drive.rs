@@ -174,6 +174,12 @@ impl Drive {
         self.state.lock().failing_syncs = count;
     }
 
+    /// Calls off a limit on space, and the failures and actions still to come.
+    pub fn mend(&self) {
+        let mut state = self.state.lock();
+        (state.capacity_bytes, state.failing_syncs, state.tripwire) = (None, 0, None);
+    }
+
     /// Every file's path, such as `"store/00.log"`, and size.
     pub fn files(&self) -> Vec<(String, u64)> {
         self.state.lock().files().map(|(path, inode)| (path, inode.lock().cached.len)).collect()

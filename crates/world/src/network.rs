@@ -85,6 +85,11 @@ impl Net {
         self.state.lock().cuts.insert((from.into(), to.into()));
     }
 
+    /// Undoes one [`Net::cut`].
+    pub fn mend(&self, from: &str, to: &str) {
+        self.state.lock().cuts.remove(&(from.into(), to.into()));
+    }
+
     /// Cuts every link between the two sides, both ways.
     pub fn partition(&self, side: &[impl AsRef<str>], other_side: &[impl AsRef<str>]) {
         for one in side {

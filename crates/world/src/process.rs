@@ -106,6 +106,16 @@ impl Process {
         result.map(Result::ok)
     }
 
+    /// Like [`Process::run`], but as a program's `main`: its other tasks end with it.
+    pub fn run_to_exit<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        main: F,
+    ) -> impl Future<Output = Option<T>> + Send + use<T, F> {
+        let process = self.clone();
+        let exit = move |value| (!process.is_crashed()).then(|| process.crash()).map(|()| value);
+        self.run(main.map(exit)).map(Option::flatten)
+    }
+
     /// Like `SIGKILL`: no task runs again, and nothing that destructors do reaches a disk or the network.
     pub fn crash(&self) {
         let (tasks, drives, _handler) = {
