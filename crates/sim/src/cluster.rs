@@ -1,0 +1,202 @@
+//! Nodes as they ship, on simulated machines.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use cairn_client::Cluster;
+use cairn_collect::{Options, Progress};
+use cairn_core::{Code, LedgerId, NodeId, Principal, Result, SnapshotId};
+use cairn_env::Endpoint;
+use cairn_ledger::{Command, Ledger, NodeSpec, Outcome, Replica, Settings, messages::GetStatus};
+use cairn_node::{Config, Node};
+use cairn_world::{Drive, Process, World};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::Host;
+
+/// How long a cluster without faults may take to do anything at all.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(600);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What a cluster is made from.
+#[derive(Clone)]
+pub struct Blueprint {
+    pub nodes: usize,
+    pub settings: Settings,
+    /// Adjusts a node's settings at each start.
+    pub configure: Arc<dyn Fn(&mut Config) + Send + Sync>,
+}
+
+impl Blueprint {
+    pub fn new(nodes: usize) -> Self {
+        let settings =
+            Settings { code: Code::default_for(nodes), lease: Duration::from_secs(5), ..Settings::default() };
+        Self { nodes, settings, configure: Arc::new(|_| {}) }
+    }
+}
+
+/// A node's drive, and the latest life of its process.
+#[derive(Clone)]
+pub struct Machine {
+    pub id: NodeId,
+    pub drive: Drive,
+    pub process: Process,
+    node: Arc<OnceLock<Replica>>,
+}
+
+impl Machine {
+    /// `None` until this life has loaded its log.
+    pub fn replica(&self) -> Option<&Replica> {
+        self.node.get()
+    }
+}
+
+/// Cheap to clone. Node `n` is called `node{n}`, from 1.
+#[derive(Clone)]
+pub struct TestCluster {
+    pub world: World,
+    /// The admin's connection, from a process called `admin`.
+    pub admin: Cluster,
+    blueprint: Blueprint,
+    machines: Arc<Mutex<Vec<Machine>>>,
+}
+
+fn spec(id: NodeId) -> NodeSpec {
+    let name = format!("node{id}");
+    NodeSpec { address: name.as_str().into(), domain: name.clone(), name }
+}
+
+fn seeds(nodes: usize) -> Vec<Endpoint> {
+    (1..=nodes as u32).map(|id| Endpoint { address: spec(NodeId(id)).address, node: None }).collect()
+}
+
+impl TestCluster {
+    /// Founds a cluster, and waits until it is healthy.
+    pub async fn start(world: &World, blueprint: Blueprint) -> Self {
+        let ids = || (1..=blueprint.nodes as u32).map(NodeId);
+        let ledger = LedgerId(world.dice().roll());
+        let genesis = cairn_node::genesis(ledger, blueprint.settings.clone(), ids().map(spec).collect());
+        let genesis = genesis.expect("the settings are valid");
+        let admin = Cluster::connect(world.start("admin", Principal::Admin).env(), seeds(blueprint.nodes));
+        let cluster =
+            Self { world: world.clone(), admin, blueprint: blueprint.clone(), machines: Arc::default() };
+        for id in ids() {
+            let drive = world.drive();
+            cairn_node::found(&*drive.mount(), &genesis, id).expect("a new drive works");
+            cluster.boot(id, drive);
+        }
+        cluster.until_healthy().await;
+        cluster
+    }
+
+    /// A node that fails exits, as a real one does.
+    fn boot(&self, id: NodeId, drive: Drive) {
+        let process = self.world.start(&spec(id).name, Principal::Node(id));
+        let mut machines = self.machines.lock();
+        let mut config = Config::new(id, spec(id), seeds(machines.len().max(self.blueprint.nodes)));
+        (self.blueprint.configure)(&mut config);
+        let machine = Machine { id, drive, process: process.clone(), node: Arc::default() };
+        match machines.get_mut(id.0 as usize - 1) {
+            Some(old) => *old = machine.clone(),
+            None => machines.push(machine.clone()),
+        }
+        let life = async move {
+            let Machine { drive, process, node: loaded, .. } = &machine;
+            let serve = async {
+                let node = Node::start(process.env(), process.mount(drive), config).await?;
+                loaded.get_or_init(|| node.replica().clone());
+                process.serve(node.clone());
+                node.run().await
+            };
+            let Err(error) = serve.await;
+            tracing::warn!(%error, "the node exits");
+            process.crash();
+        };
+        process.env().spawn(life).detach();
+    }
+
+    pub fn machine(&self, id: NodeId) -> Machine {
+        self.machines.lock()[id.0 as usize - 1].clone()
+    }
+
+    pub fn machines(&self) -> Vec<Machine> {
+        self.machines.lock().clone()
+    }
+
+    /// Kills the node if it is running, and starts it on the same drive.
+    pub fn restart(&self, id: NodeId) {
+        let machine = self.machine(id);
+        machine.process.crash();
+        self.boot(id, machine.drive);
+    }
+
+    /// Starts one more node, on an empty drive. Add one at a time.
+    pub async fn add_node(&self) -> Result<NodeId> {
+        let id = NodeId(self.machines.lock().len() as u32 + 1);
+        assert_eq!(self.admin.ledger.submit(Command::InviteNode(spec(id))).await?, Outcome::Node(id));
+        self.boot(id, self.world.drive());
+        Ok(id)
+    }
+
+    pub(crate) fn seeds(&self) -> Vec<Endpoint> {
+        seeds(self.machines.lock().len())
+    }
+
+    /// The ledger of the node that is furthest ahead, dead or alive. It takes no call.
+    pub fn ledger(&self) -> Ledger {
+        let machines = self.machines.lock();
+        let newest =
+            machines.iter().filter_map(Machine::replica).max_by_key(|replica| replica.read().position());
+        newest.map(|replica| replica.read().clone()).unwrap_or_default()
+    }
+
+    /// A live node that believes that it leads.
+    pub fn leader(&self) -> Option<Machine> {
+        let leads = |machine: &Machine| {
+            !machine.process.is_crashed() && machine.replica().is_some_and(Replica::is_leader)
+        };
+        self.machines().into_iter().find(leads)
+    }
+
+    /// Waits until `condition` holds, and panics if it takes too long.
+    pub async fn until(&self, what: &str, mut condition: impl AsyncFnMut() -> bool) {
+        let holds = async {
+            while !condition().await {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        if timeout(PATIENCE, holds).await.is_err() {
+            let status = timeout(Duration::from_secs(10), self.admin.ledger.ask(GetStatus)).await;
+            let writers: Vec<_> = self.ledger().writers().cloned().collect();
+            panic!("waited in vain until {what}\n{status:?}\n{writers:?}");
+        }
+    }
+
+    pub async fn is_healthy(&self) -> bool {
+        self.admin.ledger.ask(GetStatus).await.is_ok_and(|status| status.is_healthy())
+    }
+
+    pub async fn until_healthy(&self) {
+        self.until("the cluster is healthy", async || self.is_healthy().await).await;
+    }
+
+    pub async fn enrol(&self, name: &str) -> Host {
+        let enrolled = self.admin.ledger.submit(Command::AddHosts(vec![name.to_owned()])).await;
+        let Ok(Outcome::Hosts(hosts)) = enrolled else { panic!("can't enrol {name}: {enrolled:?}") };
+        let (id, credential) = hosts[0];
+        Host::new(self, name, Principal::Host { id, credential })
+    }
+
+    pub async fn forget(&self, snapshots: Vec<SnapshotId>) -> Result<()> {
+        self.admin.ledger.submit(Command::Forget(snapshots)).await.map(drop)
+    }
+
+    /// One collection, with no grace period.
+    pub async fn collect(&self) -> Result<Progress> {
+        let options = Options { grace: Some(Duration::ZERO), ..Options::default() };
+        cairn_collect::collect(&self.admin.ledger, options, |_| {}).await
+    }
+}

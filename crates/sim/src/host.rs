@@ -1,0 +1,246 @@
+//! A host that backs up and restores [`Tree`]s through the real [`Session`] and [`ChunkReader`].
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cairn_client::{ChunkReader, Cluster, Offer, Options, Origin, Reread, Session};
+use cairn_core::{ChunkId, ErrorKind, Principal, Result, SnapshotId};
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    keys::{HostKeys, Key},
+    snapshot::Details,
+};
+use cairn_ledger::{Lease, Role, Wholeness};
+use cairn_world::{Drive, Process};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::{TestCluster, Tree, tree::parent_of};
+
+const ADMIN_KEY: Key = Key([7; 32]);
+/// A backup that is evicted this often gives up.
+const MAX_PASSES: u32 = 5;
+
+/// How to run one backup.
+#[derive(Clone, Debug)]
+pub struct Backup {
+    pub tree: Tree,
+    /// How long the source takes to yield each folder.
+    pub folder_time: Duration,
+    pub checkpoint_interval: Duration,
+    pub limit_bytes_per_second: Option<u64>,
+    /// Whether to wait after each folder until it is stored. See [`Host::stored_chunks`].
+    pub flushes: bool,
+}
+
+impl From<Tree> for Backup {
+    fn from(tree: Tree) -> Self {
+        let checkpoint_interval = Options::DEFAULT_CHECKPOINT_INTERVAL;
+        Self {
+            tree,
+            folder_time: Duration::ZERO,
+            checkpoint_interval,
+            limit_bytes_per_second: None,
+            flushes: false,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Record {
+    processes: usize,
+    passes: usize,
+    stored: BTreeSet<ChunkId>,
+}
+
+/// Cheap to clone. Each backup and restore is a process of its own.
+#[derive(Clone)]
+pub struct Host {
+    pub name: String,
+    pub keys: HostKeys,
+    /// Holds the cached index.
+    pub drive: Drive,
+    principal: Principal,
+    cluster: TestCluster,
+    record: Arc<Mutex<Record>>,
+}
+
+struct Unchanging(Bytes);
+
+impl Reread for Unchanging {
+    fn reread(&self, _: u64, _: usize) -> Option<Bytes> {
+        Some(self.0.clone())
+    }
+}
+
+fn paths() -> Vec<Vec<u8>> {
+    vec![b"/".to_vec()]
+}
+
+impl Host {
+    pub(crate) fn new(cluster: &TestCluster, name: &str, principal: Principal) -> Self {
+        let (keys, drive) = (HostKeys::derive(&ADMIN_KEY, name), cluster.world.drive());
+        Self {
+            name: name.to_owned(),
+            keys,
+            drive,
+            principal,
+            cluster: cluster.clone(),
+            record: Arc::default(),
+        }
+    }
+
+    /// A new process with this host's credential, and its connection.
+    pub fn connect(&self) -> (Process, Cluster) {
+        let mut record = self.record.lock();
+        record.processes += 1;
+        let process =
+            self.cluster.world.start(&format!("{}.{}", self.name, record.processes), self.principal);
+        let connection = Cluster::connect(process.env(), self.cluster.seeds());
+        (process, connection)
+    }
+
+    /// The chunks that a flush has said are stored.
+    pub fn stored_chunks(&self) -> BTreeSet<ChunkId> {
+        self.record.lock().stored.clone()
+    }
+
+    /// How many sessions its backups have opened.
+    pub fn passes(&self) -> usize {
+        self.record.lock().passes
+    }
+
+    /// Starts a backup. The outcome is `None` if its process is killed.
+    pub fn start_backup(
+        &self,
+        backup: Backup,
+    ) -> (Process, impl Future<Output = Option<Result<SnapshotId>>> + use<>) {
+        let (host, (process, connection)) = (self.clone(), self.connect());
+        let options = Options {
+            checkpoint_interval: backup.checkpoint_interval,
+            limit_bytes_per_second: backup.limit_bytes_per_second,
+            cache: Some(process.mount(&self.drive)),
+            ..Options::new(self.keys.source(&paths()))
+        };
+        let outcome =
+            process.run_to_exit(async move { host.make_passes(&connection, options, &backup).await });
+        (process, outcome)
+    }
+
+    pub async fn back_up(&self, tree: &Tree) -> Result<SnapshotId> {
+        self.start_backup(tree.clone().into()).1.await.expect("nothing kills this backup")
+    }
+
+    /// Starts a restore. It panics if it gets other bytes than those of `tree`.
+    pub fn start_restore(
+        &self,
+        snapshot: SnapshotId,
+        tree: &Tree,
+    ) -> (Process, impl Future<Output = Option<Result<()>>> + use<>) {
+        let (keys, tree, (process, connection)) = (self.keys, tree.clone(), self.connect());
+        let outcome = process.run_to_exit(async move {
+            let lease = Lease::open(&connection.ledger, Role::Reader { snapshot: Some(snapshot) }).await?;
+            let compared = compare(&connection, &lease, &keys, &tree).await;
+            if compared.is_err() {
+                // A reader that was evicted has lost its pin, so what it missed may rightly be gone.
+                lease.pin(false).await?;
+            }
+            compared.and(lease.close().await)
+        });
+        (process, outcome)
+    }
+
+    pub async fn restore(&self, snapshot: SnapshotId, tree: &Tree) -> Result<()> {
+        self.start_restore(snapshot, tree).1.await.expect("nothing kills this restore")
+    }
+
+    async fn make_passes(
+        &self,
+        connection: &Cluster,
+        mut options: Options,
+        backup: &Backup,
+    ) -> Result<SnapshotId> {
+        let mut passes_left = MAX_PASSES;
+        loop {
+            self.record.lock().passes += 1;
+            let session = Session::open(connection, self.keys, options.clone()).await?;
+            let error = match self.make_pass(connection, &session, backup).await {
+                Ok(snapshot) => return Ok(snapshot),
+                Err(error) => error,
+            };
+            tracing::info!(%error, "a pass failed");
+            session.abandon().await?;
+            passes_left -= 1;
+            if passes_left == 0 || !matches!(error.kind, ErrorKind::Fenced | ErrorKind::Stale) {
+                return Err(error);
+            }
+            options.honour_claims = false;
+        }
+    }
+
+    async fn make_pass(
+        &self,
+        connection: &Cluster,
+        session: &Session,
+        backup: &Backup,
+    ) -> Result<SnapshotId> {
+        let inherited = self.inherited(connection, session).await;
+        let is_new = |chunk: &Chunk| !inherited.contains(&chunk.reference);
+        let folders = backup.tree.folders(&self.keys);
+        let root = parent_of(&self.keys, folders.iter().map(|(folder, _)| folder));
+        for (folder, files) in folders {
+            sleep(backup.folder_time).await;
+            if !is_new(&folder) {
+                continue;
+            }
+            let offer = |chunk: Chunk| Offer {
+                origin: Some(Origin { source: Arc::new(Unchanging(chunk.content.clone())), offset: 0 }),
+                chunk,
+            };
+            let offers: Vec<_> = files.into_iter().filter(is_new).map(offer).chain([folder.into()]).collect();
+            let ids: Vec<_> = offers.iter().map(|offer| offer.chunk.id()).collect();
+            session.store(offers).await?;
+            if backup.flushes {
+                session.flush().await?;
+                self.record.lock().stored.extend(ids);
+            }
+        }
+        let details = Details {
+            root: root.reference,
+            paths: paths(),
+            tags: Vec::new(),
+            files: 0,
+            bytes: 0,
+            flawed_files: 0,
+        };
+        session.store(vec![root.into()]).await?;
+        session.commit(&details).await
+    }
+
+    /// The folders and files that a whole parent vouches for (rule 7), as far as it can be read just now.
+    async fn inherited(&self, connection: &Cluster, session: &Session) -> Vec<ChunkRef> {
+        let Some(parent) = session.parent().filter(|parent| parent.wholeness == Wholeness::Whole) else {
+            return Vec::new();
+        };
+        let reader =
+            ChunkReader::with_patience(connection, session.lease().opened().position, Duration::ZERO);
+        let root = parent.snapshot.record.open(&self.keys).expect("a host can read its own snapshot").root;
+        let folders = reader.read_one(&self.keys, root).await.map(|root| root.children).unwrap_or_default();
+        let listings = reader.read(&self.keys, &folders).await.into_iter().flatten().flatten();
+        listings.flat_map(|folder| folder.children).chain(folders).collect()
+    }
+}
+
+async fn compare(connection: &Cluster, lease: &Lease, keys: &HostKeys, tree: &Tree) -> Result<()> {
+    let opened = lease.opened();
+    let details = opened.parent.as_ref().expect("a reader pins its snapshot").snapshot.record.open(keys)?;
+    let reader = ChunkReader::new(connection, opened.position);
+    let read = async |references: Vec<ChunkRef>| {
+        reader.read(keys, &references).await?.into_iter().collect::<Result<Vec<_>>>()
+    };
+    let folders = read(reader.read_one(keys, details.root).await?.children).await?;
+    let files = read(folders.iter().flat_map(|folder| folder.children.clone()).collect()).await?;
+    let (saved_folders, saved_files): (Vec<_>, Vec<_>) = tree.folders(keys).into_iter().unzip();
+    assert!(folders == saved_folders && files == saved_files.concat(), "P1: a restore gave wrong bytes");
+    Ok(())
+}

@@ -1,0 +1,15 @@
+//! The code that ships, as a whole cluster inside a [`cairn_world::World`].
+//!
+//! [`TestCluster`] and [`Host`] are for writing one scenario by hand. [`simulate`] draws a cluster, a workload
+//! and a storm of faults from a seed, and checks every promise.
+
+mod cluster;
+mod host;
+mod simulation;
+mod tree;
+
+pub use cairn_world::World;
+pub use cluster::{Blueprint, Machine, TestCluster};
+pub use host::{Backup, Host};
+pub use simulation::{Tally, simulate};
+pub use tree::Tree;

@@ -1,0 +1,121 @@
+//! What must hold once the faults have ended.
+
+use std::collections::BTreeSet;
+
+use cairn_core::{ChunkId, GroupId, ObjectId, Result};
+use cairn_ledger::{Command, Policy, messages::GetStatus};
+use cairn_store::Redundancy;
+use futures::future::join_all;
+
+use super::{Run, watch::read_index};
+use crate::{TestCluster, Tree};
+
+/// A pack that a closing writer pinned may take a second round.
+const MAX_FINAL_ROUNDS: usize = 3;
+
+pub async fn audit(run: &Run) {
+    let cluster = &run.cluster;
+    tracing::info!("the audit begins");
+    if run.scenario.fault_gap.is_none() {
+        let passes: usize = run.hosts.iter().map(|host| host.passes()).sum();
+        assert_eq!(passes, run.backups.lock().len(), "P5: collection made a backup start over");
+    }
+    cluster.admin.ledger.submit(Command::SetPolicy(Policy::default())).await.expect("P6: the ledger is back");
+    until_idle(cluster).await;
+    cluster.until("every object has all its shards", async || is_sound(cluster).await).await;
+
+    let indexed = check_index(cluster).await.expect("P2: the index and every pack that it lists can be read");
+    for host in run.hosts.iter().filter(|_| !run.scenario.collects) {
+        let missing = &host.stored_chunks() - &indexed;
+        assert!(missing.is_empty(), "P3: {} stored {missing:?}, which the index lacks", host.name);
+    }
+
+    // With the caches as the storm left them.
+    for host in 0..run.hosts.len() {
+        let tree = Tree::of((0..8).map(|file| file * 5 + host as u64));
+        run.back_up(host, tree.into())
+            .await
+            .expect("nothing kills it")
+            .expect("a healed cluster takes backups");
+    }
+    cluster.collect().await.expect("a healed cluster collects");
+    let backups = run.backups.lock().len();
+    for restored in join_all((0..backups).map(|index| run.restore(index))).await.into_iter().flatten() {
+        restored.expect("P1: a complete backup restores");
+        run.count("restores after healing");
+    }
+    check_that_garbage_goes(cluster).await;
+}
+
+async fn until_idle(cluster: &TestCluster) {
+    cluster.until_healthy().await;
+    cluster.until("every writer is settled", async || cluster.ledger().writers().next().is_none()).await;
+}
+
+fn kept_objects(cluster: &TestCluster) -> Vec<(ObjectId, GroupId)> {
+    let ledger = cluster.ledger();
+    ledger.kept_listings().map(|(_, id, group)| (id, group)).chain(ledger.packs().iter()).collect()
+}
+
+async fn survey(cluster: &TestCluster, verify: bool) -> Result<Vec<(ObjectId, Redundancy)>> {
+    let kept = kept_objects(cluster);
+    let states = cluster.admin.objects.survey(&kept, verify).await?;
+    Ok(kept.into_iter().map(|(id, _)| id).zip(states).collect())
+}
+
+/// Whether the cluster is healthy, and every shard that it should have passes its checksums.
+pub async fn is_sound(cluster: &TestCluster) -> bool {
+    let is_kept = |id| kept_objects(cluster).iter().any(|(kept, _)| *kept == id);
+    let are_complete = |states: Vec<(ObjectId, Redundancy)>| {
+        states.iter().all(|(id, state)| state.is_complete() || !is_kept(*id))
+    };
+    cluster.is_healthy().await && survey(cluster, true).await.is_ok_and(are_complete)
+}
+
+/// P2 and P4: the index says of each live pack exactly what the pack's own header says. Returns its chunks.
+async fn check_index(cluster: &TestCluster) -> Result<BTreeSet<ChunkId>> {
+    let index = read_index(&cluster.admin).await?;
+    for (pack, entries) in &index {
+        let object =
+            entries.first().unwrap_or_else(|| panic!("P4: live pack {pack} has no entries")).place.pack;
+        let header = cluster.admin.objects.read_pack_header(object).await?;
+        let chunks: BTreeSet<_> = entries.iter().map(|entry| entry.chunk).collect();
+        assert!(
+            header.iter().all(|listed| chunks.contains(&listed.entry.chunk)),
+            "P4: pack {pack} lacks entries"
+        );
+        let is_listed = |entry| header.iter().any(|listed| listed.entry == entry);
+        assert!(entries.iter().copied().all(is_listed), "P2: the index misplaces a chunk in pack {pack}");
+    }
+    Ok(index.values().flatten().map(|entry| entry.chunk).collect())
+}
+
+/// With every snapshot forgotten, no pack stays live, and the nodes hold nothing but what the ledger keeps.
+async fn check_that_garbage_goes(cluster: &TestCluster) {
+    until_idle(cluster).await;
+    let snapshots = cluster.ledger().snapshots().iter().map(|snapshot| snapshot.id).collect();
+    cluster.forget(snapshots).await.expect("a healed cluster forgets");
+    for _ in 0..MAX_FINAL_ROUNDS {
+        if cluster.ledger().packs().count() > 0 {
+            cluster.collect().await.expect("a healed cluster collects");
+        }
+    }
+    assert_eq!(cluster.ledger().packs().count(), 0, "packs stay live with no snapshot left");
+    let holds_no_garbage = async || {
+        let (Ok(kept), Ok(status)) =
+            (survey(cluster, false).await, cluster.admin.ledger.ask(GetStatus).await)
+        else {
+            return false;
+        };
+        let bytes =
+            |state: &Redundancy| state.header.map_or(0, |header| header.stored_bytes() * state.sound as u64);
+        let used_bytes: u64 = status
+            .map
+            .members()
+            .filter_map(|node| status.reports.get(&node.id))
+            .map(|report| report.used_bytes)
+            .sum();
+        status.is_healthy() && used_bytes == kept.iter().map(|(_, state)| bytes(state)).sum::<u64>()
+    };
+    cluster.until("the nodes have removed all garbage", holds_no_garbage).await;
+}

@@ -1,0 +1,351 @@
+//! The storm.
+//!
+//! Faults that destroy nothing overlap freely, on any number of nodes. Faults that destroy data (an old, empty
+//! or rotten disk, a node gone for good) come one at a time, each after the cluster has mended the last:
+//! that is what rule 20, and a code narrowed to two copies, promise to bear.
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::NodeId;
+use cairn_ledger::{Command, NodeState};
+use cairn_world::{Image, Process, Weather};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::{Run, audit::is_sound};
+use crate::{Machine, cluster::POLL_INTERVAL};
+
+const SECOND: Duration = Duration::from_secs(1);
+const YEAR_MILLIS: usize = 365 * 24 * 3600 * 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Kill,
+    PowerLoss,
+    PowerLossInMidWrite,
+    ClusterPowerLoss,
+    Pause,
+    Partition,
+    OneWayCuts,
+    BadWeather,
+    ClockJump,
+    SlowMachine,
+    FullDisk,
+    FailedSync,
+    ClientKill,
+    ClientPause,
+    ClientCutOff,
+    CacheDamage,
+    SplitRanges,
+}
+
+const FAULTS: [(Fault, &str); 17] = [
+    (Fault::Kill, "fault: node killed"),
+    (Fault::PowerLoss, "fault: power loss"),
+    (Fault::PowerLossInMidWrite, "fault: power loss in mid-write"),
+    (Fault::ClusterPowerLoss, "fault: power loss everywhere"),
+    (Fault::Pause, "fault: node paused"),
+    (Fault::Partition, "fault: partition"),
+    (Fault::OneWayCuts, "fault: one-way cuts"),
+    (Fault::BadWeather, "fault: loss, delay and duplicates"),
+    (Fault::ClockJump, "fault: clock jump"),
+    (Fault::SlowMachine, "fault: slow machine"),
+    (Fault::FullDisk, "fault: full disk"),
+    (Fault::FailedSync, "fault: failed sync"),
+    (Fault::ClientKill, "fault: client killed"),
+    (Fault::ClientPause, "fault: client paused"),
+    (Fault::ClientCutOff, "fault: client cut off"),
+    (Fault::CacheDamage, "fault: cache damaged"),
+    (Fault::SplitRanges, "index ranges split"),
+];
+
+struct Storm {
+    run: Arc<Run>,
+    /// Nodes that are never to come back.
+    destroyed: Mutex<Vec<NodeId>>,
+}
+
+/// Injects faults until the storm's time is over, and leaves none in force.
+pub async fn storm(run: &Arc<Run>) {
+    let Some(gap) = run.scenario.fault_gap else { return };
+    let storm = Storm { run: run.clone(), destroyed: Mutex::default() };
+    // Each run leaves out some kinds, since one fault often hides what another would expose.
+    let kinds: Vec<_> = FAULTS.into_iter().filter(|_| run.dice.chance(0.6)).collect();
+    let mut faults = FuturesUnordered::new();
+    let mut at = Instant::now() + run.dice.up_to(gap * 2);
+    while let Some((fault, name)) = run.dice.pick(kinds.iter().copied()).filter(|_| at < run.storm_ends) {
+        let storm = &storm;
+        faults.push(async move {
+            sleep_until(at).await;
+            storm.run.count(name);
+            storm.inject(fault).await;
+        });
+        at += run.dice.up_to(gap * 2);
+    }
+    strike_at_steps(run);
+    let injecting = async { while faults.next().await.is_some() {} };
+    let all = async { tokio::join!(biased; injecting, storm.keep_destroying(), storm.heal_at_end()) };
+    tokio::select! {
+        biased;
+        _ = all => {}
+        () = storm.keep_restarting() => {}
+    }
+    storm.heal();
+}
+
+/// Kills or freezes processes just after durable steps. Each kind of step is about as likely to be hit.
+fn strike_at_steps(run: &Arc<Run>) {
+    let (eagerness, world, run) = ([0.0, 0.02, 0.1][run.dice.below(3)], &run.cluster.world, run.clone());
+    world.on_step(move |process, step| {
+        let reached = run.cluster.world.steps()[step] as f64;
+        if !run.is_stormy() || !run.dice.chance(eagerness / reached.sqrt()) {
+            return;
+        }
+        run.count("fault: struck at a step");
+        tracing::info!("fault: struck at {step}");
+        match run.dice.below(3) {
+            0 => process.crash(),
+            1 => process.lose_power(),
+            _ => {
+                process.pause();
+                let (process, until) = (process.clone(), run.fault_end());
+                tokio::spawn(async move {
+                    sleep_until(until).await;
+                    process.resume();
+                });
+            }
+        }
+    });
+}
+
+impl Run {
+    /// Some faults are blips, and some outlast a lease.
+    fn fault_end(&self) -> Instant {
+        let longest = [SECOND / 2, SECOND * 4, SECOND * 15][self.dice.below(3)];
+        (Instant::now() + self.dice.up_to(longest)).min(self.storm_ends)
+    }
+}
+
+impl Storm {
+    fn machines(&self) -> Vec<Machine> {
+        let destroyed = self.destroyed.lock();
+        self.run.cluster.machines().into_iter().filter(|machine| !destroyed.contains(&machine.id)).collect()
+    }
+
+    /// Faults of the leader, which runs the cluster's jobs, are the likeliest to expose something.
+    fn victim(&self) -> Machine {
+        let leader = self.run.cluster.leader().filter(|_| self.run.dice.chance(0.3));
+        leader.or_else(|| self.run.dice.pick(self.machines())).expect("a node is left")
+    }
+
+    fn processes(&self) -> Vec<Process> {
+        self.machines()
+            .into_iter()
+            .map(|machine| machine.process)
+            .chain(self.run.clients.lock().clone())
+            .collect()
+    }
+
+    async fn inject(&self, fault: Fault) {
+        let (run, dice, net) = (&self.run, &self.run.dice, self.run.cluster.world.net());
+        let Machine { drive, process: node, .. } = self.victim();
+        let client = dice.pick(run.clients.lock().clone());
+        let end = run.fault_end();
+        tracing::info!(node = %node.name(), client = ?client.as_ref().map(Process::name), time = ?end - Instant::now(), "fault: {fault:?}");
+        let names: Vec<_> = self.processes().iter().map(|process| process.name().clone()).collect();
+        let mut cuts = Vec::new();
+        match (fault, client) {
+            (Fault::Kill, _) => node.crash(),
+            (Fault::PowerLoss, _) => node.lose_power(),
+            (Fault::PowerLossInMidWrite, _) => drive.after_changes(dice.below(12), move || node.lose_power()),
+            (Fault::ClusterPowerLoss, _) => {
+                self.machines().iter().for_each(|machine| machine.process.lose_power())
+            }
+            (Fault::Pause, _) => pause(&node, end).await,
+            (Fault::Partition, _) => {
+                let (side, others): (Vec<_>, Vec<_>) = names.iter().partition(|_| dice.chance(0.5));
+                cuts.extend(
+                    side.iter()
+                        .flat_map(|&one| others.iter().flat_map(move |&other| [(one, other), (other, one)])),
+                );
+            }
+            (Fault::OneWayCuts, _) => {
+                let is_deaf = dice.chance(0.5);
+                let peers = names.iter().filter(|_| dice.chance(0.6));
+                cuts.extend(
+                    peers.map(|peer| if is_deaf { (peer, node.name()) } else { (node.name(), peer) }),
+                );
+                return self.cut(&cuts, end).await;
+            }
+            (Fault::BadWeather, _) => {
+                let jitter = dice.up_to(if dice.chance(0.3) { SECOND / 2 } else { SECOND / 20 });
+                let (loss, duplication) = ([0.0, 0.02, 0.2][dice.below(3)], [0.0, 0.05, 0.5][dice.below(3)]);
+                net.set_weather(Weather { jitter, loss, duplication, ..Weather::default() });
+                sleep_until(end).await;
+                net.set_weather(Weather::default());
+            }
+            (Fault::ClockJump, client) => {
+                let process = client.filter(|_| dice.chance(0.3)).unwrap_or(node);
+                process.jump_clock(dice.below(2 * YEAR_MILLIS) as i64 - YEAR_MILLIS as i64);
+            }
+            (Fault::SlowMachine, _) => {
+                node.set_work_delay(dice.up_to(SECOND * 2));
+                sleep_until(end).await;
+                node.set_work_delay(Duration::from_millis(1));
+            }
+            (Fault::FullDisk, _) => {
+                drive.fill();
+                sleep_until(end).await;
+                drive.set_capacity(None);
+            }
+            (Fault::FailedSync, _) => drive.fail_syncs(1 + dice.below(4)),
+            (Fault::ClientKill, Some(client)) => client.lose_power(),
+            (Fault::ClientPause, Some(client)) => pause(&client, end).await,
+            (Fault::ClientCutOff, Some(client)) => {
+                // From the leader alone, it still stores packs that it can't commit.
+                let leader = run.cluster.leader().filter(|_| dice.chance(0.5));
+                let peers = names
+                    .iter()
+                    .filter(|&name| leader.as_ref().is_none_or(|leader| leader.process.name() == name));
+                return self.cut(&peers.map(|peer| (client.name(), peer)).collect::<Vec<_>>(), end).await;
+            }
+            (Fault::CacheDamage, _) => {
+                let drive = &run.hosts[dice.below(run.hosts.len())].drive;
+                if let Some((path, size)) = dice.pick(drive.files()) {
+                    drive.rot(&path, dice.below(size as usize) as u64);
+                }
+            }
+            (Fault::SplitRanges, _) => {
+                let split =
+                    run.cluster.admin.ledger.submit(Command::SplitRanges { bits: 1 + dice.below(2) as u8 });
+                let _ = timeout_at(end, split).await;
+            }
+            (Fault::ClientKill | Fault::ClientPause | Fault::ClientCutOff, None) => {}
+        }
+        self.cut(&cuts, end).await;
+    }
+
+    async fn cut(&self, links: &[(&Arc<str>, &Arc<str>)], end: Instant) {
+        let net = self.run.cluster.world.net();
+        links.iter().for_each(|(from, to)| net.cut(from, to));
+        sleep_until(end).await;
+        links.iter().for_each(|(from, to)| net.mend(from, to));
+    }
+
+    async fn keep_restarting(&self) {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let chance = if self.run.is_stormy() { 0.15 } else { 1.0 };
+            let due = |machine: &Machine| machine.process.is_crashed() && self.run.dice.chance(chance);
+            for machine in self.machines().into_iter().filter(due) {
+                tracing::info!("restarting node {}", machine.id);
+                self.run.cluster.restart(machine.id);
+            }
+        }
+    }
+
+    async fn heal_at_end(&self) {
+        sleep_until(self.run.storm_ends).await;
+        self.heal();
+    }
+
+    fn heal(&self) {
+        for Machine { id, drive, process, .. } in self.machines() {
+            drive.mend();
+            if process.is_crashed() {
+                self.run.cluster.restart(id);
+            }
+        }
+    }
+
+    async fn keep_destroying(&self) {
+        let (run, dice, cluster) = (&self.run, &self.run.dice, &self.run.cluster);
+        // With fewer nodes the ledger has one voter, whose disk only `cairn recover` can replace.
+        if run.scenario.nodes < 3 || dice.chance(0.25) {
+            return;
+        }
+        loop {
+            let images: Vec<Image> = cluster.machines().iter().map(|machine| machine.drive.image()).collect();
+            sleep(dice.up_to(SECOND * 15)).await;
+            if !run.is_stormy() {
+                return;
+            }
+            let machine = self.victim();
+            self.destroy(&machine, &images[machine.id.0 as usize - 1]).await;
+            // A writer that was open may yet commit objects that lack the destroyed shards.
+            let exposed = async {
+                let last = cluster
+                    .admin
+                    .ledger
+                    .ask(cairn_ledger::messages::GetStatus)
+                    .await
+                    .ok()
+                    .map(|_| cluster.ledger().last_writer());
+                while last.is_none_or(|last| cluster.ledger().writers().any(|writer| writer.id <= last))
+                    || !is_sound(cluster).await
+                {
+                    sleep(SECOND).await;
+                }
+            };
+            if timeout_at(run.storm_ends, exposed).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn destroy(&self, Machine { id, drive, process, .. }: &Machine, old: &Image) {
+        let (run, dice, cluster) = (&self.run, &self.run.dice, &self.run.cluster);
+        let note = |name| {
+            tracing::info!(node = %id, "{name}");
+            run.count(name);
+        };
+        match dice.below(5) {
+            0 => {
+                note("fault: old disk");
+                process.crash();
+                drive.roll_back(old);
+            }
+            1 => {
+                note("fault: empty disk");
+                process.crash();
+                drive.wipe();
+            }
+            2 => {
+                note("fault: rotten disk");
+                for (path, size) in drive.files().into_iter().filter(|_| dice.chance(0.3)) {
+                    drive.rot(&path, dice.below((size as usize).min(20_000)) as u64);
+                }
+                // Rot in the ledger's files is found only at a start, and would otherwise lie in wait.
+                process.crash();
+            }
+            kind => {
+                note(if kind == 3 {
+                    "fault: node destroyed and replaced"
+                } else {
+                    "node drained and replaced"
+                });
+                // Three voters can't restart after losing one (rule 20), so there a node is only ever drained.
+                if kind == 3 && run.scenario.nodes >= 5 {
+                    self.destroyed.lock().push(*id);
+                    process.crash();
+                }
+                cluster.until("a node is added", async || cluster.add_node().await.is_ok()).await;
+                let drain = async || cluster.admin.ledger.submit(Command::Drain(*id)).await.is_ok();
+                cluster.until("the drain begins", drain).await;
+                let is_removed = async || {
+                    cluster.ledger().map().node(*id).is_some_and(|node| node.state == NodeState::Removed)
+                };
+                cluster.until("the drained node is removed", is_removed).await;
+                self.destroyed.lock().push(*id);
+                cluster.machine(*id).process.crash();
+            }
+        }
+    }
+}
+
+async fn pause(process: &Process, end: Instant) {
+    process.pause();
+    sleep_until(end).await;
+    process.resume();
+}

@@ -1,0 +1,158 @@
+//! One seed: draw a cluster, run a workload under a storm of faults, heal, and audit.
+
+mod audit;
+mod faults;
+mod watch;
+mod workload;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cairn_core::Code;
+use cairn_ledger::{Command, Policy, Settings};
+use cairn_world::{Dice, Process, World};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use self::workload::Saved;
+use crate::{Blueprint, Host, TestCluster};
+
+/// How often each thing happened, by name.
+pub type Tally = BTreeMap<&'static str, usize>;
+
+/// What a seed has chosen for its run.
+#[derive(Clone, Copy, Debug)]
+struct Scenario {
+    nodes: usize,
+    code: Code,
+    lease: Duration,
+    hosts: usize,
+    storm_time: Duration,
+    /// `None` in a calm run, where nothing may fail or start over (P5).
+    fault_gap: Option<Duration>,
+    /// Without collection during the storm, whatever was stored must be in the index afterwards (P3).
+    collects: bool,
+    /// The stored policy's count, if the cluster also expires and collects by itself.
+    keep_last: Option<u32>,
+    log_bytes: usize,
+    voter_patience: Duration,
+}
+
+impl Scenario {
+    fn draw(dice: &Dice) -> Self {
+        let one_of = |choices: &[u64]| choices[dice.below(choices.len())];
+        let shapes = [
+            (1, 1, 0),
+            (2, 1, 1),
+            (3, 1, 2),
+            (3, 1, 2),
+            (3, 2, 1),
+            (4, 2, 1),
+            (4, 1, 2),
+            (5, 2, 2),
+            (5, 3, 2),
+            (6, 4, 2),
+            (6, 4, 2),
+            (7, 4, 2),
+        ];
+        let (nodes, data, parity) = shapes[dice.below(shapes.len())];
+        let collects = dice.chance(0.75);
+        Self {
+            nodes,
+            code: Code { data, parity },
+            lease: Duration::from_secs(one_of(&[2, 4, 10])),
+            hosts: 2 + dice.below(3),
+            storm_time: Duration::from_secs(one_of(&[15, 30, 45])),
+            fault_gap: dice.chance(0.95).then(|| Duration::from_secs(one_of(&[1, 3, 6]))),
+            collects,
+            keep_last: (collects && dice.chance(0.25)).then(|| 1 + dice.below(3) as u32),
+            log_bytes: one_of(&[1 << 10, 16 << 10, 8 << 20]) as usize,
+            voter_patience: Duration::from_secs(one_of(&[3, 120])),
+        }
+    }
+
+    fn blueprint(self) -> Blueprint {
+        Blueprint {
+            nodes: self.nodes,
+            settings: Settings { code: self.code, lease: self.lease, ..Settings::default() },
+            configure: Arc::new(move |config| {
+                (config.ledger.log_bytes, config.ledger.voter_patience) =
+                    (self.log_bytes, self.voter_patience);
+                config.store.scrub_period = Duration::from_secs(600);
+            }),
+        }
+    }
+}
+
+struct Run {
+    cluster: TestCluster,
+    scenario: Scenario,
+    dice: Dice,
+    hosts: Vec<Host>,
+    storm_ends: Instant,
+    /// The backups and restores under way.
+    clients: Mutex<Vec<Process>>,
+    /// Every backup that was started, in order.
+    backups: Mutex<Vec<Saved>>,
+    tally: Mutex<Tally>,
+}
+
+impl Run {
+    fn is_stormy(&self) -> bool {
+        Instant::now() < self.storm_ends
+    }
+
+    fn count(&self, event: &'static str) {
+        *self.tally.lock().entry(event).or_default() += 1;
+    }
+}
+
+struct Replay(u64);
+
+impl Drop for Replay {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("replay: RUST_LOG=info cargo run --profile sim -p cairn-sim -- --seed {}", self.0);
+        }
+    }
+}
+
+/// Runs a seed, and panics if it breaks a promise. Returns the run's fingerprint and what happened in it.
+pub fn simulate(seed: u64) -> (u64, Tally) {
+    let _on_failure = Replay(seed);
+    World::run(seed, async |world| {
+        let scenario = Scenario::draw(world.dice());
+        tracing::info!("{scenario:?}");
+        let cluster = TestCluster::start(&world, scenario.blueprint()).await;
+        let names: Vec<_> = (1..=scenario.hosts).map(|number| format!("host{number}")).collect();
+        let hosts = join_all(names.iter().map(|name| cluster.enrol(name))).await;
+        if let Some(keep_last) = scenario.keep_last {
+            let (collect_every, grace) = (Some(Duration::from_secs(7)), Some(Duration::ZERO));
+            let policy = Policy { keep_last, collect_every, grace, ..Policy::default() };
+            cluster.admin.ledger.submit(Command::SetPolicy(policy)).await.expect("the cluster is healthy");
+        }
+        let run = Arc::new(Run {
+            cluster,
+            scenario,
+            dice: world.dice().fork(),
+            hosts,
+            storm_ends: Instant::now() + scenario.storm_time,
+            clients: Mutex::default(),
+            backups: Mutex::default(),
+            tally: Mutex::default(),
+        });
+        let story = async {
+            tokio::join!(biased; faults::storm(&run), workload::work(&run), watch::index(&run));
+            audit::audit(&run).await;
+        };
+        tokio::select! {
+            biased;
+            () = story => {}
+            () = watch::replicas(&run) => {}
+        }
+        let mut tally = run.tally.lock().clone();
+        tally.extend(world.steps());
+        tally.insert("simulated seconds", world.elapsed().as_secs() as usize);
+        (world.fingerprint(), tally)
+    })
+}

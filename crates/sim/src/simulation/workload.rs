@@ -1,0 +1,180 @@
+//! What hosts and the admin do during the storm, and what each may be told.
+
+use std::time::Duration;
+
+use cairn_client::{ChunkReader, Options, Session};
+use cairn_core::{Error, ErrorKind, Result, SnapshotId, SourceId};
+use cairn_world::Process;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout_at};
+
+use super::Run;
+use crate::{Backup, Tree, cluster::PATIENCE};
+
+/// Few enough that hosts keep meeting each other's files, and files that were just collected.
+const FILES: usize = 48;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A backup that was started.
+#[derive(Clone)]
+pub struct Saved {
+    pub host: usize,
+    pub tree: Tree,
+    /// Set once it was reported complete.
+    pub snapshot: Option<SnapshotId>,
+    /// Set just before the admin asks to forget it.
+    pub forgotten: bool,
+}
+
+pub async fn work(run: &Run) {
+    let hosts = join_all((0..run.hosts.len()).map(|host| keep_backing_up(run, host)));
+    let all = async { tokio::join!(biased; hosts, keep_reading(run), keep_collecting(run)) };
+    timeout_at(run.storm_ends + PATIENCE, all).await.expect("every client finishes once the faults end");
+}
+
+impl Run {
+    /// Faults may make a command fail, but only by saying that it couldn't be done.
+    pub(super) fn bear(&self, what: &str, error: &Error) {
+        use ErrorKind::{Fenced, Full, Io, Stale, Unavailable};
+        let is_excused = matches!(error.kind, Unavailable | Fenced | Stale | Full | Io);
+        assert!(is_excused && self.scenario.fault_gap.is_some(), "{what} failed: {error:?}");
+    }
+
+    /// Exposes a client to the storm until it ends.
+    async fn expose<T>(&self, (process, outcome): (Process, impl Future<Output = T>)) -> T {
+        self.clients.lock().push(process.clone());
+        let outcome = outcome.await;
+        self.clients.lock().retain(|other| other.name() != process.name());
+        outcome
+    }
+
+    /// Whether the admin or the policy may have removed that backup's snapshot by now.
+    pub(super) fn may_be_gone(&self, index: usize) -> bool {
+        let backups = self.backups.lock();
+        let newer = backups[index + 1..].iter().filter(|other| other.host == backups[index].host).count();
+        // A backup whose process was killed may commit its snapshot later still, after its successor's.
+        let unheard = backups[..index]
+            .iter()
+            .filter(|other| other.host == backups[index].host && other.snapshot.is_none())
+            .count();
+        backups[index].forgotten
+            || self.scenario.keep_last.is_some_and(|kept| newer + unheard >= kept as usize)
+    }
+
+    pub(super) async fn back_up(&self, host: usize, backup: Backup) -> Option<Result<SnapshotId>> {
+        let index = {
+            let mut backups = self.backups.lock();
+            backups.push(Saved { host, tree: backup.tree.clone(), snapshot: None, forgotten: false });
+            backups.len() - 1
+        };
+        let outcome = self.expose(self.hosts[host].start_backup(backup)).await;
+        self.backups.lock()[index].snapshot = outcome.clone().and_then(Result::ok);
+        outcome
+    }
+
+    /// `None` if the restore was killed, or the snapshot has rightly gone.
+    pub(super) async fn restore(&self, index: usize) -> Option<Result<()>> {
+        let saved = self.backups.lock()[index].clone();
+        let snapshot = saved.snapshot?;
+        let outcome = self.expose(self.hosts[saved.host].start_restore(snapshot, &saved.tree)).await?;
+        let is_unlisted =
+            |error: &Error| error.message.starts_with(&format!("there is no snapshot {snapshot}"));
+        (!(outcome.as_ref().is_err_and(is_unlisted) && self.may_be_gone(index))).then_some(outcome)
+    }
+
+    fn random_file(&self) -> u64 {
+        self.dice.below(FILES) as u64
+    }
+
+    fn complete_backups(&self) -> Vec<usize> {
+        let backups = self.backups.lock();
+        (0..backups.len())
+            .filter(|&index| backups[index].snapshot.is_some() && !backups[index].forgotten)
+            .collect()
+    }
+}
+
+async fn keep_backing_up(run: &Run, host: usize) {
+    let dice = &run.dice;
+    let mut tree = Tree(vec![Vec::new(); 1 + dice.below(4)]);
+    while run.is_stormy() {
+        for folder in tree.0.iter_mut().filter(|folder| folder.is_empty() || dice.chance(0.5)) {
+            folder.retain(|_| dice.chance(0.4));
+            folder.extend((0..=dice.below(3)).map(|_| run.random_file()));
+        }
+        let backup = Backup {
+            tree: tree.clone(),
+            folder_time: dice.up_to(if dice.chance(0.3) { SECOND / 50 } else { SECOND * 2 }),
+            checkpoint_interval: if dice.chance(0.5) { SECOND / 2 } else { SECOND * 30 },
+            limit_bytes_per_second: dice.chance(0.15).then_some(200_000),
+            flushes: dice.chance(if run.scenario.collects { 0.3 } else { 0.8 }),
+        };
+        match run.back_up(host, backup).await {
+            Some(Ok(_)) => run.count("backups completed"),
+            Some(Err(error)) => {
+                run.bear("a backup", &error);
+                run.count("backups refused");
+            }
+            None => run.count("backups killed"),
+        }
+        sleep(dice.up_to(SECOND * 2)).await;
+    }
+}
+
+async fn keep_reading(run: &Run) {
+    while run.is_stormy() {
+        sleep(run.dice.up_to(SECOND * 3)).await;
+        let (event, outcome) = match run.dice.pick(run.complete_backups()) {
+            Some(index) if run.dice.chance(0.7) => ("restores during faults", run.restore(index).await),
+            _ => ("probes of the index", probe(run).await),
+        };
+        match outcome {
+            Some(Ok(())) => run.count(event),
+            Some(Err(error)) => run.bear(&format!("P1, P2: one of the {event}"), &error),
+            None => {}
+        }
+    }
+}
+
+/// P2: what a writer is told is present can be read for as long as that writer is open.
+async fn probe(run: &Run) -> Option<Result<()>> {
+    let (keys, (process, connection)) = (run.hosts[0].keys, run.hosts[0].connect());
+    let files: Vec<_> = (0..6).map(|_| Tree::file(&keys, run.random_file()).reference).collect();
+    let wait = run.dice.up_to(SECOND * 3);
+    let outcome = process.run_to_exit(async move {
+        let session = Session::open(&connection, keys, Options::new(SourceId(0))).await?;
+        let held = session.holds(&files.iter().map(|file| file.id).collect::<Vec<_>>()).await?;
+        let present: Vec<_> =
+            files.into_iter().zip(held).filter_map(|(file, held)| held.then_some(file)).collect();
+        sleep(wait).await;
+        let position = session.lease().pin(false).await?.position;
+        let read = ChunkReader::new(&connection, position).read(&keys, &present).await;
+        session.lease().pin(false).await?;
+        session.abandon().await?;
+        read?.into_iter().try_for_each(|chunk| chunk.map(drop))
+    });
+    run.expose((process, outcome)).await
+}
+
+async fn keep_collecting(run: &Run) {
+    while run.scenario.collects && run.is_stormy() {
+        sleep(run.dice.up_to(SECOND * 3)).await;
+        let doomed = run.complete_backups().into_iter().filter(|_| run.dice.chance(0.5));
+        let forget = |index: usize| {
+            let saved = &mut run.backups.lock()[index];
+            saved.forgotten = true;
+            saved.snapshot
+        };
+        let doomed = doomed.filter_map(forget).collect();
+        // The two race, so that snapshots also vanish in the middle of a round.
+        let forgetting = async {
+            sleep(run.dice.up_to(SECOND / 5)).await;
+            run.cluster.forget(doomed).await
+        };
+        let (forgotten, collected) = tokio::join!(biased; forgetting, run.cluster.collect());
+        match forgotten.and(collected) {
+            Ok(_) => run.count("collections during faults"),
+            Err(error) => run.bear("a collection", &error),
+        }
+    }
+}

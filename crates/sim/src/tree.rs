@@ -1,0 +1,39 @@
+//! Synthetic sources.
+
+use cairn_format::{chunk::Chunk, keys::HostKeys};
+use cairn_world::Dice;
+
+/// Folders of files. A file is one chunk, and its number gives its content, alike on every host.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tree(pub Vec<Vec<u64>>);
+
+impl Tree {
+    /// These files, four to a folder.
+    pub fn of(files: impl IntoIterator<Item = u64>) -> Self {
+        Self(files.into_iter().collect::<Vec<_>>().chunks(4).map(<[u64]>::to_vec).collect())
+    }
+
+    /// Every eighth file is large enough for its pack to be erasure-coded, and every third is compressible.
+    pub fn file(keys: &HostKeys, number: u64) -> Chunk {
+        let dice = Dice::new(number);
+        let len = if number.is_multiple_of(8) { 66_000 } else { 100 } + dice.below(2000);
+        let mut content = dice.bytes(len);
+        if number.is_multiple_of(3) {
+            content.extend_from_within(..len / 4);
+        }
+        Chunk::data(keys, content.into())
+    }
+
+    /// Each folder's tree chunk, with its files.
+    pub fn folders(&self, keys: &HostKeys) -> Vec<(Chunk, Vec<Chunk>)> {
+        let folder = |numbers: &Vec<u64>| {
+            let files: Vec<_> = numbers.iter().map(|&number| Self::file(keys, number)).collect();
+            (parent_of(keys, files.iter()), files)
+        };
+        self.0.iter().map(folder).collect()
+    }
+}
+
+pub(crate) fn parent_of<'a>(keys: &HostKeys, children: impl Iterator<Item = &'a Chunk>) -> Chunk {
+    Chunk::tree(keys, children.map(|child| child.reference).collect(), "a listing".into())
+}

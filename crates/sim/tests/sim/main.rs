@@ -1,0 +1,31 @@
+//! The quick share of the simulation. `docs/testing.md` says how to run more.
+
+use cairn_sim::{Blueprint, TestCluster, Tree, World, simulate};
+
+const QUICK_SEEDS: u64 = 20;
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    (0..QUICK_SEEDS).for_each(|seed| drop(simulate(seed)));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..3 {
+        assert_eq!(simulate(seed), simulate(seed));
+    }
+}
+
+#[test]
+fn a_backup_survives_a_power_cut_just_after_its_commit() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        let (host, tree) = (cluster.enrol("web1").await, Tree::of(0..20));
+        let snapshot = host.back_up(&tree).await.unwrap();
+        for machine in cluster.machines() {
+            machine.process.lose_power();
+            cluster.restart(machine.id);
+        }
+        host.restore(snapshot, &tree).await.unwrap();
+    });
+}
