@@ -52,9 +52,6 @@ impl LedgerService {
         let mut busy = BTreeSet::new();
         let mut chores: FuturesUnordered<BoxFuture<Subject>> = FuturesUnordered::new();
         for round in 0u64.. {
-            if round % ROUNDS_PER_SEATING == 0 {
-                self.seat_voters();
-            }
             let began = Instant::now();
             let mut pause = std::pin::pin!(sleep(ROUND));
             loop {
@@ -69,7 +66,11 @@ impl LedgerService {
             if began.elapsed() > STALL {
                 self.liveness.lock().forgive();
             }
-            for (subject, chore) in self.plan_chores() {
+            let is_seating = round % ROUNDS_PER_SEATING == 0;
+            if is_seating {
+                self.seat_voters();
+            }
+            for (subject, chore) in self.plan_chores(is_seating) {
                 if busy.insert(subject) {
                     chores.push(self.carry_out(chore).map(move |()| subject).boxed());
                 }
@@ -77,7 +78,9 @@ impl LedgerService {
         }
     }
 
-    fn plan_chores(&self) -> Vec<(Subject, Chore)> {
+    /// `is_just_seated` says that no older wish for voters is left, which might yet seat a drained node.
+    fn plan_chores(&self, is_just_seated: bool) -> Vec<(Subject, Chore)> {
+        let voters = self.status.borrow().voters.clone();
         let ledger = self.replica.read();
         let mut liveness = self.liveness.lock();
         let expired = liveness.expired(&ledger).into_iter();
@@ -85,6 +88,10 @@ impl LedgerService {
         for node in ledger.map().members() {
             let health = |up, full| Command::SetNodeHealth { node: node.id, up, full };
             let chore = match liveness.report(node.id, SUSPICIOUS_SILENCE / 2) {
+                // A removed node is switched off, and a restarted voter may need every other one (rule 20).
+                _ if is_just_seated && ledger.map().is_drained(node.id) && !voters.contains(node.id) => {
+                    Chore::Record(Command::Remove(node.id))
+                }
                 Some(report) if !node.up || report.full != node.full => {
                     Chore::Record(health(true, report.full))
                 }

@@ -38,7 +38,7 @@ pub enum Command {
         up: bool,
         full: bool,
     },
-    /// Moves a node's slots to others, and removes it once they are filled.
+    /// Moves a node's slots to others, so that it can be removed.
     Drain(NodeId),
     /// Moves those of a node's slots that have somewhere to go. The node stays a member.
     Evacuate(NodeId),
@@ -127,6 +127,8 @@ pub enum Command {
     InviteNode(NodeSpec),
     /// Marks packs as lost for good. Their shards may be sound, but what a host put in them is wrong.
     Reject(Vec<ObjectId>),
+    /// Ends a drain, if the node's slots are filled elsewhere. The leader asks once the node no longer votes.
+    Remove(NodeId),
 }
 
 impl Command {

@@ -76,6 +76,7 @@ impl Ledger {
             Command::InviteNode(node) => return self.map.invite_node(node).map(Outcome::Node),
             Command::SetNodeHealth { node, up, full } => self.map.set_health(node, up, full, position)?,
             Command::Drain(node) => self.drain(node)?,
+            Command::Remove(node) => self.map.remove_drained(node)?,
             Command::Evacuate(node) => self.map.evacuate(node, position)?,
             Command::Filled { node, as_of } => self.note_filled(node, as_of),
             Command::SplitRanges { bits } => self.map.split_ranges(bits)?,

@@ -114,12 +114,17 @@ impl ClusterMap {
         }
     }
 
-    fn remove_drained(&mut self) {
-        for node in self.nodes.iter_mut().filter(|node| node.state == NodeState::Draining) {
-            if self.groups.iter().all(|group| group.slot_of(node.id).is_none()) {
-                node.state = NodeState::Removed;
-            }
+    /// Whether the node is leaving, and no group needs its shards any more.
+    pub fn is_drained(&self, id: NodeId) -> bool {
+        self.node(id).is_some_and(|node| node.state == NodeState::Draining)
+            && self.groups.iter().all(|group| group.slot_of(id).is_none())
+    }
+
+    pub(super) fn remove_drained(&mut self, id: NodeId) -> Result<()> {
+        if self.is_drained(id) {
+            self.node_mut(id)?.state = NodeState::Removed;
         }
+        Ok(())
     }
 }
 
@@ -144,7 +149,6 @@ impl Ledger {
             "no other node is up and free to take the shards of node {id} under code {}; add a node first",
             map.settings.code
         );
-        map.remove_drained();
         self.map = map;
         Ok(())
     }
@@ -161,6 +165,5 @@ impl Ledger {
                 }
             }
         }
-        self.map.remove_drained();
     }
 }

@@ -295,6 +295,7 @@ fn a_drained_node_stays_until_its_successor_holds_the_last_write() {
     bench.run(NODE, Command::Drain(NodeId(3))).unwrap();
     let filled = |bench: &mut Bench, as_of| {
         bench.run(NODE, Command::Filled { node: NodeId(4), as_of }).unwrap();
+        bench.run(NODE, Command::Remove(NodeId(3))).unwrap();
         bench.0.map.node(NodeId(3)).unwrap().state
     };
     let early = bench.0.position;

@@ -9,6 +9,15 @@ fn the_first_seeds_keep_every_promise() {
     (0..QUICK_SEEDS).for_each(|seed| drop(simulate(seed)));
 }
 
+/// A seed tells the same story only on the commit that it failed on, so these are worth less with every change.
+/// `journal/simulation.md` says what each found.
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [232] {
+        simulate(seed);
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..3 {
