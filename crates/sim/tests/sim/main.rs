@@ -1,5 +1,7 @@
 //! The quick share of the simulation. `docs/testing.md` says how to run more.
 
+mod salvage;
+
 use cairn_sim::{Blueprint, TestCluster, Tree, World, simulate};
 
 const QUICK_SEEDS: u64 = 20;

@@ -1,0 +1,141 @@
+//! Rule 5 and P3: every pack that a dead backup was told is stored ends up in the index, and readable.
+
+use std::time::Duration;
+
+use cairn_client::ChunkReader;
+use cairn_core::{ChunkId, HostId, NodeId, ObjectKind, ObjectRef, Principal, SourceId, WriterId};
+use cairn_format::pack::PackBuilder;
+use cairn_ledger::{Lease, Role};
+use cairn_sim::{Blueprint, TestCluster, World};
+use cairn_store::ObjectWriter;
+use tokio::time::sleep;
+
+/// A backup that stored a small and a large pack, and was killed before any checkpoint.
+struct Casualty {
+    writer: WriterId,
+    packs: Vec<(ObjectRef, ChunkId, Vec<u8>)>,
+}
+
+impl Casualty {
+    async fn on(cluster: &TestCluster) -> Self {
+        let (process, connection) = cluster.enrol("web").await.connect();
+        let lease = Lease::open(&connection.ledger, Role::Backup { source: SourceId(1) }).await.unwrap();
+        let (output, mut packs) = (ObjectWriter::new(&connection.objects, &lease, None), Vec::new());
+        for (name, len) in [(1, 100), (2, 200_000)] {
+            let (chunk, bytes, mut builder) =
+                (ChunkId([name; 32]), cluster.world.dice().bytes(len), PackBuilder::default());
+            builder.push(chunk, &bytes, HostId(0));
+            let (len, pack) = (builder.len(), builder.finish());
+            packs.push((
+                output.put(ObjectKind::Pack, len, |id| pack.encode(id)).await.unwrap(),
+                chunk,
+                bytes,
+            ));
+        }
+        process.crash();
+        Self { writer: lease.writer(), packs }
+    }
+
+    /// A node that has a shard of both packs, and doesn't lead.
+    fn holder(&self, cluster: &TestCluster) -> NodeId {
+        let (ledger, leader) = (cluster.ledger(), cluster.leader().unwrap().id);
+        ledger.map().group(self.packs[0].0.group).unwrap().nodes().find(|&node| node != leader).unwrap()
+    }
+
+    /// Waits for the salvage, and gives the packs that the index then names.
+    async fn assert_salvaged(&self, cluster: &TestCluster) -> Vec<ObjectRef> {
+        cluster.until("the writer is settled", async || cluster.ledger().is_settled(self.writer)).await;
+        let (admin, position) = (&cluster.admin, cluster.ledger().position());
+        admin.objects.wait_swept(position).await.unwrap();
+        let mut homes = Vec::new();
+        for (_, chunk, bytes) in &self.packs {
+            let places = admin.index.locate(position, &[*chunk]).await.unwrap().remove(0);
+            assert_eq!(places.len(), 1);
+            assert!(ChunkReader::new(admin, position).read_places(&places).await.remove(0).unwrap() == bytes);
+            homes.push(places[0].pack);
+        }
+        homes
+    }
+}
+
+fn on_six_nodes(test: impl AsyncFn(&TestCluster)) {
+    for seed in 0..4 {
+        World::run(seed, async |world| test(&TestCluster::start(&world, Blueprint::new(6)).await).await);
+    }
+}
+
+#[test]
+fn whole_packs_are_adopted_where_they_lie() {
+    on_six_nodes(async |cluster| {
+        let casualty = Casualty::on(cluster).await;
+        assert_eq!(casualty.assert_salvaged(cluster).await, [casualty.packs[0].0, casualty.packs[1].0]);
+    });
+}
+
+#[test]
+fn a_dead_node_or_an_empty_disk_means_copying_at_full_redundancy_and_no_waiting() {
+    for comes_back in [false, true] {
+        on_six_nodes(async |cluster| {
+            let casualty = Casualty::on(cluster).await;
+            let machine = cluster.machine(casualty.holder(cluster));
+            machine.process.crash();
+            if comes_back {
+                machine.drive.wipe();
+                cluster.restart(machine.id);
+            }
+            let homes = casualty.assert_salvaged(cluster).await;
+            for count in cluster.admin.objects.count_shards(&homes, true).await.unwrap() {
+                assert!(count.is_complete() && count.code.parity == 2, "{count:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn settling_waits_for_silent_nodes_that_could_hold_an_acknowledged_pack() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(11)).await;
+            // Moves the next writer's groups off the voters.
+            for _ in 0..4 {
+                Lease::open(&cluster.admin.ledger, Role::Maintenance).await.unwrap().close().await.unwrap();
+            }
+            let casualty = Casualty::on(&cluster).await;
+            let silent: Vec<_> =
+                cluster.ledger().map().group(casualty.packs[1].0.group).unwrap().nodes().skip(3).collect();
+            silent.iter().for_each(|&node| cluster.machine(node).process.crash());
+            sleep(Duration::from_secs(60)).await;
+            assert!(cluster.ledger().writer(casualty.writer).unwrap().closed.is_some());
+            cluster.restart(silent[0]);
+            casualty.assert_salvaged(&cluster).await;
+        });
+    }
+}
+
+#[test]
+fn the_salvager_may_lose_power_or_freeze_at_any_step() {
+    for step in ["salvage.sealed", "salvage.pack_copied", "salvage.segments_written", "salvage.settled"] {
+        for freezes in [false, true] {
+            on_six_nodes(async |cluster| {
+                let (casualty, mut stop) = (Casualty::on(cluster).await, cluster.world.stop_at(step));
+                let holder = cluster.machine(casualty.holder(cluster));
+                holder.process.crash();
+                let salvager = stop.reached().await;
+                cluster.restart(holder.id);
+                if freezes {
+                    salvager.pause();
+                    drop(stop);
+                    casualty.assert_salvaged(cluster).await;
+                    salvager.resume();
+                } else {
+                    salvager.lose_power();
+                    let Principal::Node(node) = salvager.principal() else { unreachable!() };
+                    cluster.restart(node);
+                }
+                cluster.until_healthy().await;
+                cluster.until("no writer is left", async || cluster.ledger().writers().count() == 0).await;
+                casualty.assert_salvaged(cluster).await;
+            });
+        }
+    }
+}
