@@ -108,7 +108,9 @@ impl Objects {
         // Spreads the reads of copies and of parity over the group.
         slots.rotate_left((id.writer().0 as usize + id.sequence() as usize) % width);
         slots.sort_by_cached_key(|&slot| {
-            let mut holders = at.group.slots[usize::from(slot)].holders();
+            let at_slot = &at.group.slots[usize::from(slot)];
+            // A node that is still filling the slot may well lack the shard.
+            let mut holders = at_slot.holders().skip(at_slot.filling.is_some().into());
             let is_direct = at.group.data_shards == 1 || wanted.contains(&slot);
             (holders.all(|node| self.health.is_suspect(at.map, node)), !is_direct)
         });

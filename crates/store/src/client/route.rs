@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cairn_core::{Error, ErrorKind, NodeId, Result, error};
-use cairn_ledger::{ClusterMap, Grant, Lease};
+use cairn_ledger::{ClusterMap, Grant, Lease, Node};
 use tokio::time::Instant;
 
 /// How long a writer stays away from a node that failed it. A narrower code costs space, so it goes back soon.
@@ -43,7 +43,9 @@ impl Route {
             }
         };
         // Dead nodes come back or are replaced, and the group is then widened. Full ones just stay full.
-        let is_full = self.has_met_full_node() || map.members().any(|node| node.up && node.full);
+        let is_left_out = |node: &Node| !grant.wide.nodes().any(|member| member == node.id);
+        let is_full =
+            self.has_met_full_node() || map.members().any(|node| node.up && node.full && is_left_out(node));
         if is_full && grant.wide.code().parity < map.settings.code.parity {
             self.shunned.clear();
             return Err(full());

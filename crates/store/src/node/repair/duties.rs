@@ -1,0 +1,66 @@
+//! What the ledger wants one node to hold.
+
+use std::collections::BTreeMap;
+
+use cairn_core::{GroupId, NodeId, ObjectId, ObjectKind, Position};
+use cairn_ledger::{Group, Ledger, Packs};
+
+/// Some milliseconds of work, after which a scan lets other tasks run.
+const SCANNED_AT_ONCE: usize = 8192;
+
+/// An object that the ledger keeps in one of the node's groups.
+#[derive(Clone, Copy)]
+pub struct Duty {
+    pub kind: ObjectKind,
+    pub id: ObjectId,
+    pub group: GroupId,
+}
+
+/// A copy as of one position, since a pass can take days and the replica must move on.
+pub struct Duties {
+    pub position: Position,
+    pub packs: Packs,
+    /// The node's groups, each with its slot.
+    groups: BTreeMap<GroupId, (Group, u8)>,
+    listings: Vec<Duty>,
+}
+
+impl Duties {
+    pub fn of(ledger: &Ledger, node: NodeId) -> Self {
+        let slot = |group: &Group| {
+            let slot = group.nodes().position(|member| member == node)?;
+            Some((group.id, (group.clone(), slot as u8)))
+        };
+        Self {
+            position: ledger.position(),
+            packs: ledger.packs().clone(),
+            groups: ledger.map().groups.iter().filter_map(slot).collect(),
+            listings: ledger.kept_listings().map(|(kind, id, group)| Duty { kind, id, group }).collect(),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Duty> {
+        let packs = self.packs.iter().map(|(id, group)| Duty { kind: ObjectKind::Pack, id, group });
+        self.listings.iter().copied().chain(packs).filter(|duty| self.groups.contains_key(&duty.group))
+    }
+
+    pub async fn count(&self, counts: impl Fn(Duty) -> bool) -> u64 {
+        let mut count = 0;
+        for (index, duty) in self.iter().enumerate() {
+            count += u64::from(counts(duty));
+            if index % SCANNED_AT_ONCE == 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        count
+    }
+
+    pub fn slot(&self, duty: Duty) -> (&Group, u8) {
+        let (group, slot) = &self.groups[&duty.group];
+        (group, *slot)
+    }
+
+    pub fn is_filling(&self) -> bool {
+        self.groups.values().any(|(group, slot)| group.slots[usize::from(*slot)].filling.is_some())
+    }
+}

@@ -1,0 +1,88 @@
+//! Rebuilding one shard.
+
+use bytes::Bytes;
+use cairn_core::{ErrorKind, ObjectKind, Principal, Result, ensure, error};
+
+use super::duties::{Duties, Duty};
+use crate::{Redundancy, ShardHeader, Store, pace::Pace};
+
+pub enum Mending {
+    /// The object is readable and this node has its shard, or the ledger no longer keeps it.
+    Done,
+    /// Too few shards are left.
+    Gone,
+    /// Silent nodes or this node's own disk are in the way.
+    Later,
+}
+
+impl Store {
+    pub(super) fn holds(&self, duties: &Duties, duty: Duty) -> bool {
+        let (group, slot) = duties.slot(duty);
+        self.shelf.header(duty.id).is_some_and(|header| header.belongs(group, slot))
+            && !self.rotten.lock().contains(&duty.id)
+    }
+
+    pub(super) async fn mend(&self, duties: &Duties, duty: Duty, state: Redundancy, pace: &Pace) -> Mending {
+        let stored = match self.rebuild(duties, duty, state, pace).await {
+            Ok(Some((header, payload))) => self.store_rebuilt(header, payload).await,
+            Ok(None) => Ok(()),
+            Err(_) if !self.replica.read().is_kept(duty.kind, duty.id) => Ok(()),
+            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Corrupt) => {
+                return Mending::Gone;
+            }
+            Err(error) => Err(error),
+        };
+        let Err(error) = stored else { return Mending::Done };
+        tracing::debug!(%error, object = %duty.id, "can't rebuild a shard yet");
+        Mending::Later
+    }
+
+    /// This node's shard, made only from blocks that passed their writer's checksums. `None` for a lost pack
+    /// that has turned out to be readable, if the node has its shard already.
+    async fn rebuild(
+        &self,
+        duties: &Duties,
+        duty: Duty,
+        state: Redundancy,
+        pace: &Pace,
+    ) -> Result<Option<(ShardHeader, Bytes)>> {
+        let ((group, slot), id) = (duties.slot(duty), duty.id);
+        let own = |sibling| ShardHeader { slot, code: group.code(), ..sibling };
+        if duty.kind == ObjectKind::SnapshotRecord && group.data_shards == 1 && state.sound == 0 {
+            let ledger = self.replica.read();
+            if let Some(snapshot) = ledger.snapshots().kept().find(|snapshot| snapshot.object.id == id)
+                && let record = snapshot.record.encode()
+                && record.len() == snapshot.object.len as usize
+            {
+                let header = ShardHeader {
+                    ledger: ledger.id(),
+                    object: snapshot.object,
+                    kind: duty.kind,
+                    code: group.code(),
+                    slot,
+                };
+                return Ok(Some((header, record.into())));
+            }
+        }
+        ensure!(!state.is_gone(), NotFound, "too few shards of object {id} are left");
+        let sibling =
+            state.header.ok_or_else(|| error!(Unavailable, "no node that holds object {id} is up"))?;
+        pace.admit(sibling.body_len()).await;
+        if duties.packs.may_be_found(id) {
+            self.objects.read(sibling.object, 0..sibling.object.len).await?;
+        }
+        if self.holds(duties, duty) {
+            return Ok(None);
+        }
+        Ok(Some((own(sibling), self.objects.read_shard(sibling.object, slot).await?)))
+    }
+
+    async fn store_rebuilt(&self, header: ShardHeader, payload: Bytes) -> Result<()> {
+        let _turn = self.lanes.enter(Principal::Node(self.replica.node()), payload.len()).await;
+        let _room = self.space.promise(header.stored_bytes(), true)?;
+        let body = self.env.compute(move || header.frame(&payload)).await;
+        self.keep(header, body).await?;
+        self.rotten.lock().remove(&header.object.id);
+        Ok(())
+    }
+}
