@@ -18,7 +18,7 @@ use cairn_ledger::Packs;
 
 pub use self::{
     client::{IndexClient, Lookups},
-    consolidate::Consolidator,
+    consolidate::{Consolidator, range_bits},
     messages::Answer,
     segment::MAX_SEGMENT_ENTRIES,
     server::IndexServer,

@@ -16,11 +16,15 @@ pub async fn write_delta(writer: &ObjectWriter, entries: Vec<Entry>) -> Result<S
     put(writer, &draft, 0).await
 }
 
-/// Stores any number of entries, in any order and for anyone's packs. Only a node or the admin may commit the
+/// Stores those of any number of entries, for anyone's packs, that lie in `range`. Only a node or the admin may commit the
 /// result.
-pub async fn write_segments(writer: &ObjectWriter, entries: Vec<Entry>) -> Result<Vec<SegmentRef>> {
+pub async fn write_segments(
+    writer: &ObjectWriter,
+    entries: Vec<Entry>,
+    range: IdRange,
+) -> Result<Vec<SegmentRef>> {
     let mut segments = Vec::new();
-    for draft in prepare(writer, entries, |set| Draft::cut(set, IdRange::ALL)).await {
+    for draft in prepare(writer, entries, move |set| Draft::cut(segment::within(set, range), range)).await {
         segments.push(put(writer, &draft, 1).await?);
     }
     Ok(segments)
@@ -29,10 +33,10 @@ pub async fn write_segments(writer: &ObjectWriter, entries: Vec<Entry>) -> Resul
 async fn prepare<T: Send + 'static>(
     writer: &ObjectWriter,
     mut entries: Vec<Entry>,
-    encode: fn(&[Entry]) -> T,
+    encode: impl FnOnce(&[Entry]) -> T + Send + 'static,
 ) -> T {
     let inline = entries.len() <= INLINE_ENTRIES;
-    let mut work = move || {
+    let work = move || {
         segment::normalise(&mut entries);
         encode(&entries)
     };

@@ -6,7 +6,9 @@ use cairn_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, Host, Hosts, Ledger, PackSet, Snapshot, Wholeness, leader_rpc, messages::LeaderRpc};
+use crate::{
+    ClusterMap, Host, Hosts, Ledger, PackSet, Role, Snapshot, Wholeness, leader_rpc, messages::LeaderRpc,
+};
 
 pub trait Query: LeaderRpc {
     fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply>;
@@ -150,10 +152,14 @@ pub struct Summary {
     pub deltas: u64,
     /// Counts duplicates, and entries of retired packs that await consolidation.
     pub index_entries: u64,
+    /// How many entries consolidation has ever written.
+    pub rewritten_entries: u64,
     pub packs: u64,
     pub lost_packs: u64,
     pub open_backups: u64,
     pub awaiting_salvage: u64,
+    /// Consolidations, salvages and collections under way.
+    pub open_jobs: u64,
     pub collecting: bool,
     pub last_collected: Option<Timestamp>,
 }
@@ -176,10 +182,12 @@ impl Summary {
             segments: segments.count() as u64,
             deltas: segments.iter().filter(|segment| segment.level == 0).count() as u64,
             index_entries: segments.iter().map(|segment| u64::from(segment.entries)).sum(),
+            rewritten_entries: segments.rewritten_entries(),
             packs: ledger.packs().count(),
             lost_packs: ledger.packs().lost().len() as u64,
             open_backups: backups(false),
             awaiting_salvage: backups(true),
+            open_jobs: ledger.writers().filter(|writer| writer.role == Role::Maintenance).count() as u64,
             collecting: ledger.collection().is_some(),
             last_collected: ledger.last_collected(),
         }

@@ -6,7 +6,7 @@ mod verdict;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{Entry, ErrorKind, HostId, ObjectKind, ObjectRef, Result, WriterId, error};
+use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectKind, ObjectRef, Result, WriterId, error};
 use cairn_format::pack::{self, PackBuilder};
 use cairn_ledger::{Batch, Command, Lease, Ledger, LedgerClient, NodeState, Replica, Role, Writer};
 use cairn_store::{Listing, ObjectWriter, Objects};
@@ -95,7 +95,7 @@ impl Salvager {
             .map(|(pack, must_copy)| self.save(pack, must_copy, writer.owner.host(), &output));
         let saved: Vec<Option<Saved>> = saves.buffered(PACKS_AT_ONCE).try_collect().await?;
         let (packs, entries): (Vec<_>, Vec<_>) = saved.into_iter().flatten().unzip();
-        let segments = cairn_index::write_segments(&output, entries.concat()).await?;
+        let segments = cairn_index::write_segments(&output, entries.concat(), IdRange::ALL).await?;
         env.step("salvage.segments_written").await;
 
         let (count, batch) = (packs.len(), Batch { packs, segments });

@@ -19,8 +19,8 @@ use cairn_ledger::{
 };
 use cairn_store::Objects;
 use parking_lot::Mutex;
-pub use plan::Job;
 pub(crate) use plan::delta_backlog_limit;
+pub use plan::{Job, range_bits};
 use tokio::sync::Notify;
 
 use self::{planner::Planner, worker::Worker};

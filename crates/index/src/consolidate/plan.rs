@@ -41,8 +41,8 @@ pub(crate) fn delta_backlog_limit(range_bits: u8) -> usize {
     ((16 * GATHER_DELTAS) >> range_bits).max(32)
 }
 
-/// How many bits the servers' ranges should have.
-pub(super) fn range_bits(entries: u64, nodes: usize) -> u8 {
+/// How many bits the servers' ranges should have, for an index of this size.
+pub fn range_bits(entries: u64, nodes: usize) -> u8 {
     let ranges = entries.div_ceil(RANGE_ENTRIES).min((nodes * RANGES_PER_NODE) as u64);
     ranges.next_power_of_two().ilog2() as u8
 }

@@ -8,8 +8,8 @@ use futures::{StreamExt, stream};
 use super::{plan::NODE_ENTRIES, worker::Worker};
 use crate::{
     read::is_damage,
-    segment::{self, Draft, MAX_SEGMENT_ENTRIES, in_lots},
-    write::put,
+    segment::{MAX_SEGMENT_ENTRIES, in_lots},
+    write_segments,
 };
 
 const HEADERS_AT_ONCE: usize = 32;
@@ -116,15 +116,11 @@ impl Worker<'_> {
         }
     }
 
-    async fn write_ranges(&self, mut entries: Vec<Entry>, ranges: &[IdRange]) -> Result<Vec<SegmentRef>> {
-        let ranges = ranges.to_vec();
-        let draft = move || -> Vec<Draft> {
-            segment::normalise(&mut entries);
-            ranges.into_iter().flat_map(|range| Draft::cut(segment::within(&entries, range), range)).collect()
-        };
+    async fn write_ranges(&self, entries: Vec<Entry>, ranges: &[IdRange]) -> Result<Vec<SegmentRef>> {
         let mut outputs = Vec::new();
-        for draft in self.segments.env.compute(draft).await {
-            outputs.push(put(&self.writer, &draft, 1).await?);
+        for &range in ranges {
+            let part = entries.iter().filter(|entry| range.contains(&entry.chunk)).copied().collect();
+            outputs.extend(write_segments(&self.writer, part, range).await?);
         }
         Ok(outputs)
     }

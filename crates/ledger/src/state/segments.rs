@@ -26,6 +26,7 @@ pub struct Segments {
     /// Swapped out but pinned, each with the positions at which it was listed.
     pinned: BTreeMap<ObjectId, (SegmentRef, std::ops::Range<Position>)>,
     last_swap: Position,
+    rewritten_entries: u64,
 }
 
 impl Segments {
@@ -56,6 +57,11 @@ impl Segments {
     /// The last position at which a segment left the list.
     pub fn last_swap(&self) -> Position {
         self.last_swap
+    }
+
+    /// How many entries the outputs of all swaps have held.
+    pub fn rewritten_entries(&self) -> u64 {
+        self.rewritten_entries
     }
 
     pub(super) fn is_kept(&self, id: ObjectId) -> bool {
@@ -128,6 +134,7 @@ impl Ledger {
         for output in outputs {
             if let Some((listing, inherited)) = self.segments.listed.get_mut(&output).zip(inherited) {
                 (listing.newest, listing.first_writer) = inherited;
+                self.segments.rewritten_entries += u64::from(listing.segment.entries);
             }
         }
         self.last_removal = self.position;

@@ -2,6 +2,7 @@
 
 mod aging;
 mod faults;
+mod index;
 mod prune;
 mod repair;
 mod shelf;
@@ -44,6 +45,9 @@ enum Command {
     Prune(prune::Args),
     /// Time a restore after many nights, with a node down, against the first night's
     Aging(aging::Args),
+    /// Fill, load and time the index alone
+    #[command(subcommand)]
+    Index(index::Command),
 }
 
 fn main() -> Result<()> {
@@ -57,6 +61,7 @@ fn main() -> Result<()> {
         Command::Window(args) => window::run(&args),
         Command::Faults(command) => faults::run(&command),
         Command::Transport(args) => transport::run(&args),
+        Command::Index(command) => index::run(&command),
         Command::Single(args) => single::run(&args),
         Command::Prune(args) => prune::run(args),
         Command::Aging(args) => aging::run(&args),

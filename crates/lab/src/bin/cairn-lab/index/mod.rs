@@ -1,0 +1,100 @@
+//! Benchmarks of the index alone. Its entries are made up: no chunk data lies behind them.
+
+mod feed;
+mod fill;
+mod load;
+mod serve;
+
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use cairn_client::Cluster;
+use cairn_core::{ChunkId, Entry, IdRange, ObjectRef, Place};
+use cairn_env::{Endpoint, Env, OsRuntime};
+use cairn_ledger::messages::GetStatus;
+use cairn_net::{Identity, TcpNetwork};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add entries to a running cluster's index. `cairn check` fails on it from then on
+    Fill(fill::Args),
+    /// Look ids up in an index that was filled, check each answer, and time the batches
+    Load(load::Args),
+    /// Measure one index server: lookups for each core, RAM for each chunk, and its start
+    Serve(serve::Args),
+    /// Feed deltas through the ledger while lookups go on, and time their consolidation
+    Feed(feed::Args),
+}
+
+pub fn run(command: &Command) -> Result<()> {
+    tokio::runtime::Builder::new_multi_thread().enable_all().build()?.block_on(async {
+        match command {
+            Command::Fill(args) => fill::run(args).await,
+            Command::Load(args) => load::run(args).await,
+            Command::Serve(args) => serve::run(args).await,
+            Command::Feed(args) => feed::run(args).await,
+        }
+    })
+}
+
+fn connect(config: &Path) -> Result<Cluster> {
+    #[derive(serde::Deserialize)]
+    struct Credential {
+        nodes: Vec<String>,
+        identity: Identity,
+    }
+    let text = std::fs::read_to_string(config).with_context(|| format!("can't read {}", config.display()))?;
+    let Credential { nodes, identity } = toml::from_str(&text)?;
+    let seeds = nodes.into_iter().map(|address| Endpoint { address: address.into(), node: None }).collect();
+    Ok(Cluster::connect(Env::new(OsRuntime::current(), TcpNetwork::new(&identity)?), seeds))
+}
+
+/// The id of chunk `number`. Its first 16 bits are the number's last, reversed, so [`numbers_in`] can list a
+/// range. The rest looks random.
+fn id_of(number: u64) -> ChunkId {
+    let mut id = [0; 32];
+    fastrand::Rng::with_seed(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)).fill(&mut id);
+    id[..2].copy_from_slice(&(number as u16).reverse_bits().to_be_bytes());
+    ChunkId(id)
+}
+
+/// The numbers below `count` whose ids lie in a range of at most 16 bits.
+fn numbers_in(range: IdRange, count: u64) -> impl Iterator<Item = u64> {
+    let first = u64::from(range.index.reverse_bits().unbounded_shr(32 - u32::from(range.bits)));
+    (first..count).step_by(1 << range.bits)
+}
+
+/// An entry for chunk `number`, with an offset and a length as varied as real ones.
+fn entry_of(number: u64, pack: ObjectRef) -> Entry {
+    let chunk = id_of(number);
+    let word = |at: usize| u32::from_le_bytes(*chunk.0[at..].first_chunk().expect("an id has 32 bytes"));
+    Entry { chunk, place: Place { pack, offset: word(24) % (8 << 20), len: word(28) % (256 << 10) } }
+}
+
+/// Waits until the cluster is healthy and has no deltas and no job. Returns when it last had any.
+async fn until_consolidated(cluster: &Cluster) -> Result<Instant> {
+    /// Longer than the planner's pause for any list that fits this benchmark.
+    const QUIET: Duration = Duration::from_secs(2);
+    let (mut position, mut changed) = (None, Instant::now());
+    loop {
+        let status = cluster.ledger.ask(GetStatus).await?;
+        let summary = &status.summary;
+        let is_moving = position.replace(summary.position) != Some(summary.position);
+        if is_moving || summary.deltas > 0 || summary.open_jobs > 0 {
+            changed = Instant::now();
+        } else if changed.elapsed() > QUIET && status.is_healthy() {
+            return Ok(changed);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[test]
+fn a_range_lists_exactly_the_numbers_whose_ids_it_holds() {
+    for range in [IdRange::ALL, IdRange { bits: 5, index: 19 }, IdRange { bits: 16, index: 40_000 }] {
+        assert!(numbers_in(range, 200_000).eq((0..200_000).filter(|&number| range.contains(&id_of(number)))));
+    }
+}
