@@ -1,5 +1,6 @@
 //! Tests that run the `cairn` binary against clusters of real processes.
 
+mod backup;
 mod client_crashes;
 mod faults;
 mod fleet;

@@ -3,7 +3,6 @@
 //! The pass is a [`walk`] or a [`stream`]. It takes what is unchanged from the [`parent`] snapshot, whose
 //! trees the [`cache`] keeps at hand, cuts the rest into chunks ([`section`]), and gives those to the session.
 
-mod assembly;
 mod cache;
 mod chunker;
 mod clock;
@@ -12,11 +11,9 @@ mod file;
 mod filter;
 mod folder;
 mod inspect;
-mod names;
 mod outbox;
 mod parent;
 mod pass;
-mod pool;
 mod section;
 mod selection;
 mod stream;
@@ -95,7 +92,7 @@ impl Source {
         let SourceKind::Files(selection, filter) = &self.kind else { return None };
         let counters = Counters::default();
         let pass = Pass::new(HostKeys { fleet: Key([0; 32]), host: Key([0; 32]) }, 1 << 16, &counters);
-        walk::walk(&pass, &Scope { selection, filter, own_cache: None, most_threads: 2 }).ok()?;
+        walk::walk(&pass, &Scope { selection, filter, own_cache: None }, 2).ok()?;
         Some(counters.bytes.load(Relaxed))
     }
 
@@ -106,7 +103,7 @@ impl Source {
                 let own_cache =
                     cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
                 let most_threads = cores.clamp(2, MOST_THREADS) as u32;
-                walk::walk(pass, &Scope { selection, filter, own_cache, most_threads })
+                walk::walk(pass, &Scope { selection, filter, own_cache }, most_threads)
             }
             SourceKind::Stream(stream) => stream::save(pass, &self.paths[0], &mut **stream.lock()),
         }

@@ -14,7 +14,7 @@ use cairn_core::ChunkId;
 use cairn_format::{chunk::ChunkRef, keys::HostKeys};
 use parking_lot::Mutex;
 
-use super::outbox::Outbox;
+use crate::backup::outbox::Outbox;
 use crate::tree::{DirectoryBuilder, Entry, Kind};
 
 /// How far the runs of a directory may get ahead of one that is slow. It bounds what waits in memory.
@@ -148,8 +148,8 @@ impl<C> Assembly<C> {
 }
 
 impl<C> OpenRun<C> {
-    pub fn push(&mut self, entry: Entry) {
-        self.entries.push(Some(entry));
+    pub fn push(&mut self, entry: Option<Entry>) {
+        self.entries.push(entry);
     }
 
     /// Keeps the next place for an entry that another job will finish.

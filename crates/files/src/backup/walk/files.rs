@@ -1,0 +1,106 @@
+//! Jobs that read what is new or changed, other than directories.
+
+use std::{
+    io, mem,
+    ops::Range,
+    os::{fd::BorrowedFd, unix::ffi::OsStringExt},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+
+use super::{Found, Job, Slot, Worker};
+use crate::{
+    backup::{
+        file::{OpenFile, Part},
+        inspect,
+    },
+    tree::{Entry, Kind},
+};
+
+/// Rough costs with a warm page cache, by which the pool grows.
+const FILE_NANOSECONDS: u64 = 5000;
+const BYTES_PER_NANOSECOND: u64 = 2;
+
+pub struct BigFile<'a> {
+    file: OpenFile,
+    state: Mutex<Sections<'a>>,
+}
+
+struct Sections<'a> {
+    read: Vec<io::Result<Part>>,
+    unread_bytes: u64,
+    slot: Option<Slot<'a>>,
+}
+
+impl<'a> Worker<'_, 'a> {
+    /// A symlink or a special file.
+    pub fn read_other(&self, found: Found, directory: BorrowedFd) -> Option<Entry> {
+        let Found { folder, name, status, standing, .. } = found;
+        let full_path = || folder.path_of(&name).into_os_string().into_vec();
+        let (xattrs, stamped) = self
+            .read_xattrs(&folder, &name, &status, true, || inspect::xattrs_at(directory, &name, full_path));
+        let kind = match status.special() {
+            Some(special) => Ok(Kind::Special(special)),
+            None => inspect::link_target(directory, &name).map(Kind::Symlink),
+        };
+        let kind = kind.map_err(|cause| self.unreadable(&folder, &name, standing, cause)).ok()?;
+        Some(status.entry(name, kind, xattrs, stamped))
+    }
+
+    fn open_file(&self, found: Found) -> Option<OpenFile> {
+        let old = found.old.as_ref().and_then(|old| old.kind.extent());
+        if self.pass.is_stopped() {
+            return None;
+        }
+        OpenFile::open(self.pass, &found.folder, found.name.clone(), found.standing.follows_symlink, old)
+            .map_err(|cause| self.unreadable(&found.folder, &found.name, found.standing, cause))
+            .ok()
+    }
+
+    fn read_part(&mut self, file: &OpenFile, range: Range<u64>) -> io::Result<Part> {
+        let content = file.read(self.pass, Some(&mut self.outbox), &mut self.buffer, range.clone())?;
+        self.pass.count(0, content.size());
+        Ok((range, content))
+    }
+
+    pub fn read_small_file(&mut self, found: Found) -> Option<Entry> {
+        let file = self.open_file(found)?;
+        self.hand.expect(FILE_NANOSECONDS + file.size() / BYTES_PER_NANOSECOND);
+        let part = self.read_part(&file, 0..file.size());
+        file.finish(self.pass, &mut self.outbox, &mut self.buffer, part.map(|part| vec![part]))
+    }
+
+    pub fn open_big_file(&mut self, slot: Slot<'a>, found: Found) {
+        let Some(file) = self.open_file(found) else {
+            return self.with_tools(|tools| slot.fill(None, tools));
+        };
+        let state = Mutex::new(Sections { read: Vec::new(), unread_bytes: file.size(), slot: Some(slot) });
+        self.read_section(Arc::new(BigFile { file, state }), 0);
+    }
+
+    pub fn read_section(&mut self, big: Arc<BigFile<'a>>, offset: u64) {
+        let file = &big.file;
+        let is_futile =
+            self.pass.is_stopped() || big.state.lock().read.last().is_some_and(|part| part.is_err());
+        let range = if is_futile { offset..file.size() } else { file.range_from(self.pass, offset) };
+        let len = range.end - range.start;
+        self.hand.expect(len.min(self.pass.chunker.section_bytes()) / BYTES_PER_NANOSECOND);
+        if range.end < file.size() {
+            self.hand.push(Job::Section(big.clone(), range.end));
+        }
+        let part = (!is_futile).then(|| self.read_part(file, range));
+        let mut state = big.state.lock();
+        state.read.extend(part);
+        state.unread_bytes -= len;
+        if state.unread_bytes > 0 {
+            return;
+        }
+        let (slot, read) = (state.slot.take().expect("one section is the last"), mem::take(&mut state.read));
+        drop(state);
+        let mut parts: io::Result<Vec<Part>> = read.into_iter().collect();
+        parts.iter_mut().for_each(|parts| parts.sort_by_key(|(range, _)| range.start));
+        let entry = file.finish(self.pass, &mut self.outbox, &mut self.buffer, parts);
+        self.with_tools(|tools| slot.fill(entry, tools));
+    }
+}

@@ -1,0 +1,84 @@
+//! Which names belong in the snapshot.
+
+use std::{
+    ffi::OsStr,
+    os::{fd::AsFd, unix::ffi::OsStrExt},
+    path::Path,
+    sync::Arc,
+};
+
+use rustix::{fs::FileType, io::Result};
+
+use super::names::Page;
+use crate::backup::{
+    filter::{self, CACHE_TAG_NAME, Filter},
+    folder::Folder,
+    inspect::Status,
+    selection::Selection,
+};
+
+pub struct Scope<'a> {
+    pub selection: &'a Selection,
+    pub filter: &'a Filter,
+    /// The identity of the cache's folder, which changes during every backup and holds keys.
+    pub own_cache: Option<(u64, u64)>,
+}
+
+/// Where a name stands to the paths asked for.
+#[derive(Clone, Copy)]
+pub struct Standing<'a> {
+    /// Set if it is one of them, or on the way to one.
+    pub selection: Option<&'a Selection>,
+    /// Whether it is wanted for itself, with all that is below it.
+    pub is_wanted: bool,
+    pub follows_symlink: bool,
+}
+
+impl<'a> Standing<'a> {
+    pub fn is_named(self) -> bool {
+        self.selection.is_some_and(|selection| selection.named)
+    }
+
+    pub fn child(self, name: &[u8]) -> Self {
+        let selection = self.selection.and_then(|selection| selection.children.get(name));
+        let is_wanted = self.is_wanted || selection.is_none_or(|selection| selection.named);
+        Self { selection, is_wanted, follows_symlink: selection.is_some() && !self.is_wanted }
+    }
+
+    /// What is left of a name that a filter rejects: only the way to named paths.
+    pub fn excluded(self) -> Self {
+        Self { is_wanted: self.is_named(), ..self }
+    }
+}
+
+impl<'a> Scope<'a> {
+    pub(super) fn root(&self) -> Standing<'a> {
+        Standing { selection: Some(self.selection), is_wanted: self.selection.named, follows_symlink: true }
+    }
+
+    /// The names to look at in a directory that was just opened.
+    pub(super) fn list(&self, folder: &Arc<Folder>, standing: Standing) -> Result<Page> {
+        let descriptor = folder.descriptor()?;
+        let is_cache = self.filter.skip_caches
+            && standing.is_wanted
+            && !standing.is_named()
+            && filter::is_tagged_as_cache(descriptor.as_fd());
+        if standing.is_wanted && !is_cache {
+            return Page::first(descriptor.as_fd());
+        }
+        let on_the_way = standing.selection.iter().flat_map(|selection| selection.children.keys());
+        let mut names: Vec<&[u8]> = on_the_way.map(Vec::as_slice).collect();
+        names.extend(is_cache.then_some(CACHE_TAG_NAME));
+        names.sort();
+        names.dedup();
+        Ok(Page::of(names.into_iter()))
+    }
+
+    /// `status` is absent if it couldn't be read.
+    pub(super) fn excludes(&self, folder_path: &Path, name: &[u8], status: Option<&Status>) -> bool {
+        let is_directory = status.is_none_or(|status| status.file_type == FileType::Directory);
+        let path = || folder_path.join(OsStr::from_bytes(name));
+        status.is_some_and(|status| self.own_cache == Some(status.identity()))
+            || self.filter.patterns.as_ref().is_some_and(|patterns| patterns.exclude(&path(), is_directory))
+    }
+}
