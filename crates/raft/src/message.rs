@@ -16,7 +16,7 @@ pub struct Message<B> {
     pub body: B,
 }
 
-/// A voter's promise to consider one candidacy. It lapses when the voter restarts or is surveyed.
+/// Comes with a voter's promise, and is random for each start. So no promise outlives a restart.
 pub type Ticket = u64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -193,3 +193,48 @@ fn split_record(bytes: &[u8], ledger: LedgerId) -> Option<(Record, &[u8])> {
     let (owner, record): (LedgerId, Record) = RECORD.decode(frame).ok()?;
     (owner == ledger).then_some((record, rest))
 }
+
+#[cfg(test)]
+mod tests {
+    use cairn_world::Drive;
+    use proptest::{prelude::*, sample::Index as Pick};
+
+    use super::*;
+    use crate::log::{Content, Entry};
+
+    const LEDGER: LedgerId = LedgerId(1);
+
+    /// A founded disk with a record for each command.
+    fn drive_with(commands: &[Vec<u8>]) -> Drive {
+        let drive = Drive::new(0);
+        let voters = [(NodeId(1), "a".into())].into();
+        let genesis = Genesis { ledger: LEDGER, voters, index: 1, state: "state".into() };
+        genesis.found(drive.mount(), NodeId(1)).unwrap();
+        let Loaded { storage, saved, .. } = Storage::load(drive.mount()).unwrap();
+        for (index, command) in (1..).zip(commands) {
+            let entries = vec![Entry { term: 0, content: Content::Command(command.clone().into()) }];
+            let record =
+                Record { standing: saved.standing, commit: 1, previous: EntryId { term: 0, index }, entries };
+            storage.write(LEDGER, &Write { snapshot: None, is_afresh: index == 1, record }).unwrap();
+        }
+        drive
+    }
+
+    proptest! {
+        #[test]
+        fn damage_leaves_a_prefix_and_only_a_torn_tail_goes_unremarked(
+            commands in prop::collection::vec(any::<Vec<u8>>(), 1..6), file: Pick, offset: Pick,
+        ) {
+            let drive = drive_with(&commands);
+            let whole = Storage::load(drive.mount()).unwrap().saved;
+            assert_eq!(whole.log.last().index, 1 + commands.len() as u64);
+            let (path, size) = file.get(&drive.files()).clone();
+            drive.rot(&path, offset.index(size as usize) as u64);
+
+            let Loaded { saved, ledger, .. } = Storage::load(drive.mount()).unwrap();
+            assert_eq!(ledger, Some(LEDGER));
+            assert!(saved.log.entries_from(2).zip(whole.log.entries_from(2)).all(|(kept, written)| kept == written));
+            assert!(!saved.standing.is_witness || saved.log.last().index + 1 >= whole.log.last().index);
+        }
+    }
+}

@@ -9,6 +9,8 @@ mod follower;
 mod leader;
 mod recovery;
 mod saving;
+#[cfg(test)]
+mod tests;
 
 use cairn_core::NodeId;
 pub use saving::{Barrier, Record, Saved, Standing, Write};

@@ -3,11 +3,12 @@
 //! It may have forgotten votes and acknowledgements, and others may still be counting them. Every quorum
 //! that they could complete holds one of its witnesses (see `Voters::is_witnessed`), so it goes through these:
 //!
-//! 1. **Survey.** A witness shows its term and lets its ticket lapse. A candidate asks for votes only with
-//!    tickets that it got beforehand, so the witness has either shown that candidate's term, or will never
-//!    vote for it. No forgotten vote or acknowledgement can count in a term above the highest shown.
-//! 2. **Fence.** The voter moves one term higher, and has witnesses do so too. They now refuse every leader
-//!    that knows its forgotten acknowledgements, so their logs hold all that such a leader can ever commit.
+//! 1. **Survey** the witnesses' terms. A candidate for term `t` asks for votes only from those who promised it
+//!    theirs in term `t - 1`, and haven't restarted since. So if a forgotten vote can still count, a witness
+//!    shows `t - 1` or more.
+//! 2. **Fence:** move one term past the highest shown, and have witnesses do so too. This voter's next vote
+//!    will be in a later term still. The witnesses now refuse every leader that knows its forgotten
+//!    acknowledgements, so their logs hold all that such a leader can ever commit.
 //! 3. **Catch up** with the best of those logs. It needs no leader, so that a whole cluster can restart.
 
 use std::{
@@ -73,7 +74,6 @@ impl Protocol {
         if let Some(summoner) = summoner {
             self.note_summons(summoner);
         }
-        self.ticket = self.ticket.wrapping_add(1);
         let (is_witness, voters) = (self.standing.is_witness, self.log.voters().clone());
         Response::Surveyed(Report { is_witness, last: self.log.last(), voters })
     }

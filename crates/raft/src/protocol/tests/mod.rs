@@ -1,0 +1,48 @@
+//! Steps the protocol and its real storage through hostile schedules. `SEEDS=FIRST..END` sets the seeds.
+
+mod checker;
+mod cluster;
+
+use cluster::{Cluster, Weakening};
+
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    std::env::var("SEEDS").map_or(0..usual, |text| {
+        let (first, end) = text.split_once("..").expect("SEEDS reads like 0..100");
+        first.parse().unwrap()..end.parse().unwrap()
+    })
+}
+
+#[test]
+fn no_schedule_breaks_safety_or_progress() {
+    let (mut elections, mut commits) = (0, 0);
+    for seed in seeds(2000) {
+        let mut cluster = Cluster::new(seed, Weakening::None);
+        if let Err(violation) = cluster.storm().and_then(|()| cluster.calm()) {
+            panic!("{violation}\nreplay: SEEDS={seed}..{} cargo test -p cairn-raft no_schedule", seed + 1);
+        }
+        let milestones = cluster.checker.milestones();
+        (elections, commits) = (elections + milestones.0, commits + milestones.1);
+    }
+    println!("{elections} elections, {commits} commits");
+}
+
+#[test]
+fn plain_raft_is_safe_on_honest_disks() {
+    for seed in seeds(200) {
+        assert_eq!(
+            Cluster::new(seed, Weakening::NoRule20).with_honest_disks().storm(),
+            Ok(()),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn each_weakening_is_caught() {
+    for weakening in [Weakening::NoRule20, Weakening::NoFence, Weakening::EmptyWitnesses, Weakening::NoSync] {
+        let violations = (0..20_000).map(|seed| (seed, Cluster::new(seed, weakening).storm()));
+        let first = violations.filter_map(|(seed, verdict)| Some((seed, verdict.err()?))).next();
+        println!("{weakening:?}: {first:?}");
+        assert!(first.is_some(), "{weakening:?} went unnoticed");
+    }
+}
