@@ -11,7 +11,7 @@ mod storage;
 mod transfer;
 mod voters;
 
-pub use driver::{Machine, Raft, Settings, Status};
+pub use driver::{Machine, Raft, Settings, Status, StatusBoard};
 pub use log::{Index, Term};
 pub use storage::Genesis;
 pub use voters::{Members, Voters};

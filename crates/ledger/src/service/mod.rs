@@ -65,7 +65,7 @@ pub struct LedgerService {
     env: Env,
     settings: Settings,
     raft: Arc<Raft<Replica>>,
-    status: watch::Receiver<cairn_raft::Status>,
+
     replica: Replica,
     liveness: Mutex<Liveness>,
     voters_down_since: Mutex<BTreeMap<NodeId, Instant>>,
@@ -84,9 +84,8 @@ impl LedgerService {
         let Settings { node, address, seeds, log_bytes, .. } = settings.clone();
         let raft_settings = cairn_raft::Settings { node, address, seeds, log_bytes };
         let raft = Raft::start(env.clone(), raft_settings, disk, replica.clone(), router).await?;
-        let (status, (liveness, voters_down_since, caught_up)) = (raft.status(), Default::default());
-        let service =
-            Arc::new(Self { env, settings, raft, status, replica, liveness, voters_down_since, caught_up });
+        let (liveness, voters_down_since, caught_up) = Default::default();
+        let service = Arc::new(Self { env, settings, raft, replica, liveness, voters_down_since, caught_up });
         service.route(router);
         service.env.spawn(service.clone().keep_supervising()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();
@@ -100,7 +99,11 @@ impl LedgerService {
 
     /// The node that leads, as far as this one knows.
     pub fn leader(&self) -> Option<Endpoint> {
-        self.status.borrow().leader.clone()
+        self.status().leader
+    }
+
+    fn status(&self) -> cairn_raft::Status {
+        self.raft.status().now()
     }
 
     async fn propose(&self, by: Principal, command: Command) -> Result<Result<Outcome>> {
@@ -111,28 +114,28 @@ impl LedgerService {
     async fn keep_reporting(self: Arc<Self>) {
         self.raft.catch_up().await;
         self.caught_up.send_replace(true);
-        let mut status = self.status.clone();
+
         loop {
             self.note_down_voters();
-            let cairn_raft::Status { leader, is_sidelined, .. } = status.borrow_and_update().clone();
+            let status = self.status();
             let (ledger, position) = {
                 let ledger = self.replica.read();
                 (Some(ledger.id()), ledger.position())
             };
             let report = self.replica.report(|report| {
-                (report.position, report.caught_up) = (position, !is_sidelined);
+                (report.position, report.caught_up) = (position, !status.is_sidelined);
                 report.clone()
             });
             let reporting = async {
-                if let Some(leader) = leader {
+                if let Some(leader) = &status.leader {
                     // A report that is lost is made good by the next.
                     let request = ToLeader { ledger, request: Report(report) };
-                    let _ = timeout(REPORT_INTERVAL * 2, self.env.call(&leader, &request)).await;
+                    let _ = timeout(REPORT_INTERVAL * 2, self.env.call(leader, &request)).await;
                 }
             };
             tokio::select! {
                 biased;
-                _ = status.changed() => {}
+                _ = self.raft.status().until(|now| *now != status) => {}
                 _ = futures::future::join(reporting, sleep(REPORT_INTERVAL)) => {}
             }
         }

@@ -28,7 +28,7 @@ impl LedgerService {
         self.on_leader(router, Self::heartbeat);
         self.on_leader(router, Self::supersede);
         self.on_leader(router, Self::report);
-        self.on_leader(router, Self::status);
+        self.on_leader(router, Self::get_status);
         self.on_leader(router, Self::query::<GetMap>);
         self.on_leader(router, Self::query::<GetPosition>);
         self.on_leader(router, Self::query::<ListHosts>);
@@ -67,15 +67,15 @@ impl LedgerService {
     }
 
     async fn is_leading(&self) -> bool {
-        if self.status.borrow().leading.is_some() {
+        if self.status().leading.is_some() {
             return true;
         }
         let is_other = |leader: &cairn_env::Endpoint| leader.node != Some(self.settings.node);
         let is_clear = |status: &cairn_raft::Status| {
             status.leading.is_some() || status.leader.as_ref().is_some_and(is_other)
         };
-        let mut status = self.status.clone();
-        matches!(timeout(ELECTION_WAIT, status.wait_for(is_clear)).await, Ok(Ok(status)) if status.leading.is_some())
+
+        matches!(timeout(ELECTION_WAIT, self.raft.status().until(is_clear)).await, Ok(status) if status.leading.is_some())
     }
 
     fn redirect<T>(&self) -> Result<Routed<T>> {
@@ -83,7 +83,7 @@ impl LedgerService {
         match self.raft.disk_failure().filter(|_| leader.is_none()) {
             None => Ok(Routed::Redirect(leader)),
             // No other node can take over, so waiting won't help.
-            Some(failure) if failure.is(ErrorKind::Full) && self.status.borrow().voters.is_only(node) => Err(
+            Some(failure) if failure.is(ErrorKind::Full) && self.status().voters.is_only(node) => Err(
                 error!(Full, "the disk of node {node} is full, so the ledger can't commit; free some space"),
             ),
             Some(failure) => Err(error!(Unavailable, "the disk of node {node} fails: {failure}")),
@@ -127,7 +127,7 @@ impl LedgerService {
         };
         let deadline = Instant::now() + notice + SALVAGE_WAIT;
         while Instant::now() < deadline {
-            ensure!(self.status.borrow().leading.is_some(), Unavailable, "the ledger's leader has changed");
+            ensure!(self.status().leading.is_some(), Unavailable, "the ledger's leader has changed");
             let is_over = |ledger: &crate::Ledger| {
                 let mut unsettled = writers.iter().filter_map(|&id| ledger.writer(id));
                 unsettled.all(|writer| writer.closed.is_none() && !self.liveness.lock().is_doubted(writer.id))
@@ -147,9 +147,9 @@ impl LedgerService {
         Ok(())
     }
 
-    async fn status(self: Arc<Self>, _: Principal, _: GetStatus) -> Result<Status> {
+    async fn get_status(self: Arc<Self>, _: Principal, _: GetStatus) -> Result<Status> {
         self.raft.confirm().await?;
-        let voters = self.status.borrow().voters.nodes().collect();
+        let voters = self.status().voters.nodes().collect();
         let ledger = self.replica.read();
         let summary = Summary::of(&ledger);
         let liveness = self.liveness.lock();

@@ -34,14 +34,13 @@ enum Chore {
 
 impl LedgerService {
     pub(super) async fn keep_supervising(self: Arc<Self>) {
-        let mut status = self.status.clone();
         loop {
-            let term = status.borrow_and_update().leading;
+            let term = self.status().leading;
             *self.liveness.lock() = Default::default();
             self.replica.set_leader(term.is_some());
             tokio::select! {
                 biased;
-                () = status.wait_for(|status| status.leading != term).map(drop) => {}
+                _ = self.raft.status().until(|status| status.leading != term) => {}
                 () = self.supervise(), if term.is_some() => {}
             }
         }
@@ -80,7 +79,7 @@ impl LedgerService {
 
     /// `is_just_seated` says that no older wish for voters is left, which might yet seat a drained node.
     fn plan_chores(&self, is_just_seated: bool) -> Vec<(Subject, Chore)> {
-        let voters = self.status.borrow().voters.clone();
+        let voters = self.status().voters;
         let ledger = self.replica.read();
         let mut liveness = self.liveness.lock();
         let expired = liveness.expired(&ledger).into_iter();
@@ -142,7 +141,7 @@ impl LedgerService {
 
     /// Every node keeps this record, since seating a new voter takes an election, and so may change the leader.
     pub(super) fn note_down_voters(&self) {
-        let voters = self.status.borrow().voters.clone();
+        let voters = self.status().voters;
         let ledger = self.replica.read();
         let down = voters.nodes().filter(|&node| ledger.map().node(node).is_some_and(|node| !node.up));
         let mut since = self.voters_down_since.lock();
@@ -150,7 +149,7 @@ impl LedgerService {
     }
 
     fn seat_voters(&self) {
-        let voters: BTreeSet<_> = self.status.borrow().voters.current.keys().copied().collect();
+        let voters: BTreeSet<_> = self.status().voters.current.keys().copied().collect();
         let mut absent = self.voters_down_since.lock().clone();
         absent.retain(|_, since| since.elapsed() > self.settings.voter_patience);
         let absent = absent.into_keys().collect();

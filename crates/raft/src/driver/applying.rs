@@ -25,7 +25,7 @@ pub(super) enum Committed {
 
 impl<M: Machine> Raft<M> {
     pub(super) async fn keep_applying(self: Arc<Self>) {
-        let (mut commit, mut status) = (self.commit.subscribe(), self.status());
+        let mut commit = self.commit.subscribe();
         let mut observer = Observer::default();
         let (mut bytes_since_snapshot, mut compaction) = (0, None::<Task<()>>);
         loop {
@@ -33,7 +33,7 @@ impl<M: Machine> Raft<M> {
             let committed = tokio::select! {
                 biased;
                 () = commit.wait_for(|&commit| commit > applied).map(drop) => self.committed_after(applied),
-                committed = self.observe(&mut observer, &mut status, applied) => committed,
+                committed = self.observe(&mut observer, applied) => committed,
             };
             let applying = match committed {
                 Committed::Entries { first, entries } => {
@@ -104,7 +104,9 @@ impl<M: Machine> Raft<M> {
     }
 
     async fn compact(self: Arc<Self>) {
-        if *self.applied.borrow() > *self.commit.borrow() {
+        let applied = *self.applied.borrow();
+        // An observer has no log to shorten.
+        if applied > *self.commit.borrow() {
             return;
         }
         let raft = self.clone();

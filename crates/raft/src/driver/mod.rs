@@ -3,6 +3,7 @@
 mod applying;
 mod observing;
 mod peers;
+mod status;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -19,6 +20,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+pub use self::status::{Status, StatusBoard};
 use crate::{
     log::{EntryId, Index, Term},
     protocol::{Barrier, Protocol, TICK},
@@ -54,16 +56,6 @@ pub struct Settings {
     pub log_bytes: usize,
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Status {
-    pub leader: Option<Endpoint>,
-    /// The term in which this node leads, once its machine has all that earlier leaders committed.
-    pub leading: Option<Term>,
-    pub voters: Arc<Voters>,
-    /// It is one of the voters, but has restarted or has a failed disk, and doesn't count yet.
-    pub is_sidelined: bool,
-}
-
 /// One node's Raft. A node that isn't a voter observes what the voters commit.
 pub struct Raft<M: Machine> {
     env: Env,
@@ -75,7 +67,7 @@ pub struct Raft<M: Machine> {
     has_write: Notify,
     commit: watch::Sender<Index>,
     applied: watch::Sender<Index>,
-    status: watch::Sender<Status>,
+    status: StatusBoard,
 }
 
 struct State<O> {
@@ -147,7 +139,7 @@ impl<M: Machine> Raft<M> {
             has_write: Notify::new(),
             commit: watch::Sender::default(),
             applied: watch::Sender::default(),
-            status: watch::Sender::default(),
+            status: StatusBoard::default(),
         });
         router.on(&raft, Self::serve_peer);
         router.on(&raft, Self::serve_read_index);
@@ -158,8 +150,8 @@ impl<M: Machine> Raft<M> {
         Ok(raft)
     }
 
-    pub fn status(&self) -> watch::Receiver<Status> {
-        self.status.subscribe()
+    pub fn status(&self) -> &StatusBoard {
+        &self.status
     }
 
     /// Commits and applies a command. After `Unavailable` it may or may not commit later.
@@ -266,12 +258,10 @@ impl<M: Machine> Raft<M> {
             voters: voters.clone(),
             is_sidelined: voters.contains(me) && (!protocol.is_voting() || state.disk_failure.is_some()),
         };
-        self.status.send_if_modified(|published| {
-            if published.leading.is_none() && status.leading.is_some() {
-                tracing::info!(term = protocol.term(), "this node leads the ledger");
-            }
-            std::mem::replace(published, status) != *published
-        });
+        let is_leading = status.leading.is_some();
+        if self.status.post(status).leading.is_none() && is_leading {
+            tracing::info!(term = protocol.term(), "this node leads the ledger");
+        }
     }
 
     async fn keep_time(self: Arc<Self>) {
@@ -279,7 +269,7 @@ impl<M: Machine> Raft<M> {
             self.drive(|state| {
                 // It was dismissed while it was away, and would stand for election for ever.
                 let is_dismissed = state.protocol.is_voting()
-                    && !self.status.borrow().voters.contains(self.settings.node)
+                    && !self.status.now().voters.contains(self.settings.node)
                     && state.protocol.leader().is_none();
                 if state.disk_failure.is_none() && !is_dismissed {
                     state.protocol.tick();

@@ -6,10 +6,7 @@ use std::{sync::Arc, time::Duration};
 use cairn_core::{LedgerId, NodeId, Principal, Result, error};
 use cairn_env::{Endpoint, rpc};
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Machine, Raft, Status, applying::Committed};
 use crate::{
@@ -58,17 +55,13 @@ pub(super) struct Observer {
 
 impl<M: Machine> Raft<M> {
     /// Waits for steps after `applied` from another node. A voter that has a leader waits for ever.
-    pub(super) async fn observe(
-        self: &Arc<Self>,
-        observer: &mut Observer,
-        status: &mut watch::Receiver<Status>,
-        applied: Index,
-    ) -> Committed {
+    pub(super) async fn observe(self: &Arc<Self>, observer: &mut Observer, applied: Index) -> Committed {
         loop {
-            status.mark_unchanged();
+            let before = self.status.now();
             if !self.state.lock().is_observing() {
-                (self.state.lock().hearsay.0, *observer) = Default::default();
-                let _ = status.changed().await;
+                self.drive(|state| state.hearsay.0 = None);
+                *observer = Observer::default();
+                self.status.until(|status| *status != before).await;
             } else if let Some(piece) = self.ask_for_news(observer, applied).await {
                 match piece {
                     Piece::Entries { previous, entries, .. }
@@ -155,7 +148,7 @@ impl<M: Machine> Raft<M> {
             }
         }
         let state = self.state.lock();
-        let Status { leader, voters, .. } = self.status.borrow().clone();
+        let Status { leader, voters, .. } = self.status.now();
         let commit = state.protocol.commit();
         let has_news = commit >= request.cursor.next;
         let piece = has_news.then(|| Piece::of(state.protocol.log(), request.cursor, commit, commit));

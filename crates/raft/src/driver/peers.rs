@@ -32,17 +32,19 @@ rpc!(GetReadIndex, "raft.read_index", Nodes, Index);
 impl<M: Machine> Raft<M> {
     /// On any node: waits until the machine has all that was committed before this call.
     pub async fn catch_up(self: &Arc<Self>) {
-        let mut status = self.status();
         loop {
-            let (leader, ledger) = (status.borrow_and_update().leader.clone(), self.state.lock().ledger);
-            let index = match (leader, ledger) {
+            let leader = self.status.now().leader;
+            let ledger = self.state.lock().ledger;
+            let index = match (&leader, ledger) {
                 (Some(leader), _) if leader.node == Some(self.settings.node) => self.read_index().await,
-                (Some(leader), Some(ledger)) => self.env.call(&leader, &GetReadIndex(ledger)).await,
+                (Some(leader), Some(ledger)) => self.env.call(leader, &GetReadIndex(ledger)).await,
                 _ => Err(self.not_leading()),
             };
             match index {
                 Ok(index) => return self.reach(index).await,
-                Err(_) => drop(timeout(CATCH_UP_RETRY_PAUSE, status.changed()).await),
+                Err(_) => drop(
+                    timeout(CATCH_UP_RETRY_PAUSE, self.status.until(|status| status.leader != leader)).await,
+                ),
             }
         }
     }
