@@ -4,6 +4,7 @@ mod backup;
 mod client_crashes;
 mod faults;
 mod fleet;
+mod reading;
 
 use anyhow::Result;
 use cairn_lab::harness::{ClusterSpec, LocalCluster};

@@ -113,7 +113,10 @@ async fn keep_pinned(current: Arc<Mutex<Lease>>, id: SnapshotId) {
         let lease = current.lock().clone();
         lease.lost().await;
         match Lease::open(lease.ledger(), Role::Reader { snapshot: Some(id) }).await {
-            Ok(renewed) => *current.lock() = renewed,
+            Ok(renewed) => {
+                *current.lock() = renewed;
+                lease.ledger().env().step("reader.pinned_again").await;
+            }
             Err(error) if error.is(ErrorKind::Unavailable) => {}
             Err(error) => {
                 tracing::warn!("snapshot {id} is no longer kept from collection: {error}");

@@ -1,0 +1,139 @@
+use std::{fs, os::unix::fs::FileExt, process::Command};
+
+use anyhow::Result;
+use cairn_lab::{
+    fleet::noise,
+    harness::{Process, Signal, wait_for},
+    manifest::Manifest,
+};
+use serde_json::{Value, json};
+
+use super::{Scene, assert_refused, menagerie, text};
+
+fn column(list: &Value, key: &str) -> Value {
+    list.as_array().into_iter().flatten().map(|item| item[key].clone()).collect()
+}
+
+#[test]
+fn snapshots_are_listed_oldest_first_and_filtered() -> Result<()> {
+    let scene = Scene::new()?;
+    scene.write("inner/file", b"")?;
+    let first = scene.host.start_backup(&scene.source, &["--tag", "weekly"])?.wait()?.snapshot()?;
+    let other = scene.cluster.host("db")?.snapshot(&scene.source.join("inner"))?;
+    let last = scene.back_up()?;
+    let own = scene.host.json(&["snapshots"])?;
+    assert_eq!((column(&own, "id"), &own[0]["paths"]), (json!([first, last]), &json!([scene.source])));
+    let filters: [(&[&str], _); 5] = [
+        (&[], json!([first, other, last])),
+        (&["--host", "db"], json!([other])),
+        (&["--tag", "weekly"], json!([first])),
+        (&["--latest", "1"], json!([other, last])),
+        (&["--path", &scene.name("elsewhere")], json!([first, last])),
+    ];
+    for (filter, expected) in filters {
+        assert_eq!(column(&scene.cluster.admin().json(&[&["snapshots"], filter].concat())?, "id"), expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn ls_lists_a_folder_or_all_beneath_it_and_disarms_names() -> Result<()> {
+    let scene = Scene::new()?;
+    ["a/inner", "a-b", "evil\x1b[2J"].iter().try_for_each(|name| scene.write(name, b"four"))?;
+    scene.back_up()?;
+    let names = |names: &[&str]| names.iter().map(|name| scene.name(name)).collect::<Value>();
+    let list = |options: &[&str]| scene.host.json(&[&["ls", "latest"], options].concat());
+    assert_eq!(column(&list(&[&scene.name("")])?, "path"), names(&["a", "a-b", "evil\x1b[2J"]));
+    assert_eq!(
+        column(&list(&["-r", &scene.name("")])?, "path"),
+        names(&["a", "a/inner", "a-b", "evil\x1b[2J"])
+    );
+    assert_eq!(column(&list(&[&scene.name("a/inner")])?, "size"), json!([4]));
+    let long = scene.host.run(&["ls", "--long", "latest"])?.ok()?.stdout;
+    assert!(long.ends_with("/evil\\u{1b}[2J\n") && long.starts_with('d'), "{long}");
+    assert_refused(scene.host.run(&["ls", "latest", &scene.name("a-b/below")])?, "is not a folder");
+    Ok(())
+}
+
+#[test]
+fn diff_names_each_change_in_a_huge_folder() -> Result<()> {
+    let scene = Scene::new()?;
+    (0..3000).try_for_each(|number| scene.write(&format!("{number:04}"), b"same"))?;
+    scene.write("gone/file", b"")?;
+    let old = scene.back_up()?;
+    scene.write("0100", b"else")?;
+    scene.write("1500-new/file", b"")?;
+    fs::remove_file(scene.source.join("2000"))?;
+    fs::create_dir(scene.source.join("2000"))?;
+    fs::File::open(scene.source.join("2999"))?.set_modified(std::time::UNIX_EPOCH)?;
+    fs::remove_dir_all(scene.source.join("gone"))?;
+    scene.back_up()?;
+    let expected = [
+        ("M", "0100"),
+        ("+", "1500-new"),
+        ("+", "1500-new/file"),
+        ("T", "2000"),
+        ("-", "gone"),
+        ("-", "gone/file"),
+    ];
+    let expected = expected.map(|(mark, name)| format!("{mark} {}\n", scene.name(name))).concat();
+    assert_eq!(scene.host.run(&["diff", &old, "latest"])?.ok()?.stdout, expected);
+    assert!(
+        scene
+            .host
+            .run(&["diff", &old, "latest", "--metadata"])?
+            .ok()?
+            .stdout
+            .contains(&format!("U {}", scene.name("2999")))
+    );
+    assert_eq!(scene.host.json(&["diff", &old, &old, "--metadata"])?, json!([]));
+    Ok(())
+}
+
+#[test]
+fn dump_gives_a_files_bytes_or_an_archive_that_tar_unpacks_in_full() -> Result<()> {
+    let scene = Scene::new()?;
+    menagerie::populate(&scene.source)?;
+    fs::remove_file(scene.source.join("socket"))?;
+    scene.back_up()?;
+    let dump = |name| scene.host.command(&["dump", "latest", &scene.name(name)]).output();
+    for name in ["empty", "tiny", "a/b/large", "sparse-small", "all-hole"] {
+        let output = dump(name)?;
+        assert!(output.status.success() && output.stdout == fs::read(scene.source.join(name))?, "{name}");
+    }
+    let (archive, target) = (scene.cluster.path("archive.tar"), scene.cluster.path("target"));
+    fs::write(&archive, dump("")?.stdout)?;
+    fs::create_dir(&target)?;
+    let options = ["-xpf", text(&archive), "-C", text(&target), "--xattrs", "--xattrs-include=*", "--acls"];
+    Process::run(Command::new("tar").args(options).arg("--delay-directory-restore"))?.ok()?;
+    Manifest::of(&scene.source)?.expect_same(&Manifest::of(&scene.beneath(&target))?)
+}
+
+#[test]
+fn a_mounted_snapshot_looks_like_its_source() -> Result<()> {
+    if fs::File::options().read(true).write(true).open("/dev/fuse").is_err() {
+        eprintln!("skipped: this machine has no FUSE");
+        return Ok(());
+    }
+    let scene = Scene::new()?;
+    menagerie::populate(&scene.source)?;
+    scene.back_up()?;
+    let mountpoint = scene.cluster.path("mountpoint");
+    assert_refused(scene.host.run(&["mount", "latest", text(&mountpoint)])?, "can't mount");
+    fs::create_dir(&mountpoint)?;
+    let mount = Process::start(&mut scene.host.command(&["mount", "latest", text(&mountpoint)]))?;
+    let mounted = scene.beneath(&mountpoint);
+    wait_for("the mount", || Ok(mounted.exists().then_some(())))?;
+    let look = || {
+        let (mut middle, offset) = (vec![0; 10_000], (3 << 20) - 5000);
+        fs::File::open(mounted.join("a/b/large"))?.read_exact_at(&mut middle, offset as u64)?;
+        anyhow::ensure!(middle == noise(4, 5_000_000)[offset..][..10_000], "a read at an offset differs");
+        anyhow::ensure!(fs::write(mounted.join("tiny"), "").is_err(), "the mount is writable");
+        Manifest::of(&mounted)
+    };
+    let found = look();
+    mount.signal(Signal::INT);
+    mount.wait()?.ok()?;
+    assert!(!mounted.exists());
+    Manifest::of(&scene.source)?.expect_same(&found?)
+}

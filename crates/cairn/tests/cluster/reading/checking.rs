@@ -1,0 +1,191 @@
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+use anyhow::{Result, ensure};
+use cairn_files::tree::{Content, Extent, Kind};
+use cairn_format::chunk::Chunk;
+use cairn_lab::{
+    fleet::noise,
+    harness::{Client, ClusterSpec},
+    manifest::Manifest,
+};
+use serde_json::{Value, json};
+
+use super::{
+    Scene,
+    rogue::{self, Rogue},
+};
+
+/// Flips a bit wherever the files beneath `folder` hold `needle`, and counts those places.
+fn rot(folder: &Path, needle: &[u8]) -> Result<usize> {
+    let mut count = 0;
+    for path in fs::read_dir(folder)?.map(|entry| Ok::<_, anyhow::Error>(entry?.path())) {
+        let path = path?;
+        if path.is_dir() {
+            count += rot(&path, needle)?;
+        } else if let Some(at) =
+            fs::read(&path).unwrap_or_default().windows(needle.len()).position(|bytes| bytes == needle)
+        {
+            fs::File::options().write(true).open(path)?.write_all_at(&[needle[0] ^ 1], at as u64)?;
+            count += 1;
+        }
+    }
+    Ok(count)
+}
+
+/// Damages the only copy of the chunk that holds exactly `content`. Equal chunks are stored as equal bytes.
+fn rot_chunk(scene: &Scene, content: &[u8]) -> Result<()> {
+    let mut stored = Vec::new();
+    Chunk::data(&Rogue::new(&scene.host)?.keys, content.to_vec().into()).seal_into(&mut stored)?;
+    // A block's checksum may lie across one of these.
+    let rotten = |needle| rot(scene.cluster.node_dir(0), needle);
+    ensure!(rotten(&stored[100..116])? + rotten(&stored[200..216])? > 0, "the chunk isn't on the node");
+    Ok(())
+}
+
+fn failed_check(client: &Client, options: &[&str]) -> Result<Value> {
+    let finished = client.run(&[&["check", "--json"], options].concat())?;
+    assert_eq!(finished.code, Some(1), "{}{}", finished.stdout, finished.stderr);
+    finished.json()
+}
+
+#[test]
+fn damage_is_named_and_a_restore_saves_all_the_rest() -> Result<()> {
+    let scene = Scene::new()?;
+    // Damage takes a whole block of a shard with it, so the victim has a pack to itself. Between holes, the same
+    // bytes are a chunk of the large file too.
+    let victim = noise(1, 16 << 10);
+    scene.write("victim", &victim)?;
+    let first = scene.back_up()?;
+    fs::hard_link(scene.source.join("victim"), scene.source.join("victim-link"))?;
+    let large = fs::File::create(scene.source.join("large"))?;
+    large.write_all_at(&victim, 0)?;
+    large.write_all_at(&noise(2, 3 << 20), 4 << 20)?;
+    scene.write("sound/file", &noise(3, 100_000))?;
+    let second = scene.back_up()?;
+    let bystander = scene.cluster.host("bystander")?;
+    bystander.snapshot(&scene.source.join("sound"))?;
+    rot_chunk(&scene, &victim)?;
+
+    let (restored, finished) = scene.restore("target", &["--json"])?;
+    assert_eq!((finished.code, &finished.json()?["failed"]), (Some(1), &json!(3)), "{}", finished.stderr);
+    for name in ["large", "victim", "victim-link"] {
+        assert!(
+            finished.stderr.contains(&format!("{}: ", scene.name(name))) && !restored.join(name).exists()
+        );
+    }
+    Manifest::of(&scene.source.join("sound"))?.expect_same(&Manifest::of(&restored.join("sound"))?)?;
+    let mut left: Vec<_> = fs::read_dir(&restored)?.flatten().map(|entry| entry.path()).collect();
+    left.sort();
+    assert!(left.len() == 2 && super::text(&left[0]).contains("large.damaged-"), "{left:?}");
+    assert!(fs::read(&left[0])?[victim.len()..] == fs::read(scene.source.join("large"))?[victim.len()..]);
+    assert_eq!(scene.host.run(&["dump", "latest", &scene.name("large")])?.code, Some(1));
+
+    bystander.run(&["check", "--read-data"])?.ok()?;
+    for client in [&scene.host, scene.cluster.admin()] {
+        let report = failed_check(client, &["--read-data"])?;
+        let hit = |id, names: &[&str]| {
+            let paths: Vec<_> = names.iter().map(|name| scene.name(name)).collect();
+            json!({ "id": id, "host": "web", "path_count": paths.len(), "paths": paths })
+        };
+        let expected = json!([hit(&first, &["victim"]), hit(&second, &["large", "victim", "victim-link"])]);
+        assert_eq!(report["damaged_snapshots"], expected);
+    }
+    failed_check(scene.cluster.admin(), &[])?;
+
+    scene.back_up()?;
+    scene.cluster.admin().run(&["check", "--read-data"])?.ok()?;
+    scene.host.expect_restores(&second, &scene.source)
+}
+
+#[test]
+fn a_host_that_publishes_wrong_bytes_is_named_and_the_next_backup_heals_them() -> Result<()> {
+    let (scene, content) = (Scene::on(ClusterSpec::nodes(3))?, noise(1, 10_000));
+    let admin = scene.cluster.admin();
+    let mut rogue = Rogue::new(&scene.cluster.host("rogue")?)?;
+    let honest = Chunk::data(&rogue.keys, content.clone().into());
+    rogue.chunks.push(Chunk { content: noise(2, content.len()).into(), ..honest });
+    let root = rogue.folder([]);
+    rogue.commit(root)?;
+    scene.write("popular", &content)?;
+    let poisoned = scene.back_up()?;
+    let (restored, finished) = scene.restore("target", &[])?;
+    assert!(finished.code == Some(1) && !restored.join("popular").exists());
+
+    let report = failed_check(admin, &["--read-data"])?;
+    assert_eq!(report["bad_packs"][0]["published_by"], json!(["rogue"]), "{report}");
+    assert_eq!(report["damaged_snapshots"][0]["paths"], json!([scene.name("popular")]));
+    // The pack's shards are sound, and repair mustn't take that for a recovery.
+    admin.wait_for_status("the loss to be assessed", |status| {
+        status["damaged_snapshots"].as_u64() > Some(0)
+    })?;
+    scene.back_up()?;
+    scene.host.expect_restores(&poisoned, &scene.source)?;
+    admin.run(&["check", "--read-data"])?.ok().map(drop)
+}
+
+#[test]
+fn a_host_that_names_a_chunk_with_a_wrong_key_gets_nobody_blamed() -> Result<()> {
+    let (scene, content) = (Scene::new()?, noise(1, 10_000));
+    scene.write("file", &content)?;
+    scene.back_up()?;
+    let mut rogue = Rogue::new(&scene.cluster.host("rogue")?)?;
+    let mut reference = Chunk::data(&rogue.keys, content.into()).reference;
+    reference.key.0[0] ^= 1;
+    let wrong = Kind::File(Content::Extent(Extent { len: 10_000, chunk: Some(reference) }));
+    let root = rogue.folder([rogue::entry("file", wrong)]);
+    rogue.commit(root)?;
+    let report = failed_check(scene.cluster.admin(), &["--read-data"])?;
+    let hosts: Vec<_> =
+        report["damaged_snapshots"].as_array().into_iter().flatten().map(|hit| &hit["host"]).collect();
+    assert!(report["bad_packs"] == json!([]) && hosts == ["rogue"], "{report}");
+    Ok(())
+}
+
+#[test]
+fn packs_without_their_shards_fail_a_check_that_reads_no_data() -> Result<()> {
+    let mut scene = Scene::new()?;
+    scene.write("large", &noise(1, 20 << 20))?;
+    scene.back_up()?;
+    assert_eq!(scene.cluster.admin().json(&["check"])?["bytes_read"], 0);
+    assert!(
+        scene.cluster.admin().json(&["check", "--read-data-subset", "100%"])?["bytes_read"].as_u64()
+            > Some(20 << 20)
+    );
+    scene.cluster.kill(0)?;
+    let mut find = std::process::Command::new("find");
+    find.arg(scene.cluster.node_dir(0).join("data/store")).args(["-type", "f", "-size", "+7M", "-delete"]);
+    cairn_lab::harness::Process::run(&mut find)?.ok()?;
+    scene.cluster.restart(0)?;
+    assert_eq!(failed_check(scene.cluster.admin(), &[])?["damaged_snapshots"][0]["host"], "web");
+    Ok(())
+}
+
+#[test]
+fn a_check_raises_no_alarm_while_backups_expire_and_collection_runs() -> Result<()> {
+    let (scene, is_done) = (Scene::on(ClusterSpec::nodes(3))?, AtomicBool::new(false));
+    let admin = scene.cluster.admin();
+    let churn = || {
+        let (mut previous, mut retired) = (scene.back_up()?, 0);
+        for night in 0..8 {
+            for file in (0..30).filter(|file| night == 0 || file % 3 != night % 3) {
+                scene.write(&file.to_string(), &noise(night * 100 + file, 50_000))?;
+            }
+            admin.run(&["forget", &std::mem::replace(&mut previous, scene.back_up()?)])?.ok()?;
+            retired += admin.json(&["gc", "--grace", "0s"])?["packs_retired"].as_u64().unwrap_or(0);
+        }
+        anyhow::Ok(retired)
+    };
+    std::thread::scope(|threads| {
+        let churning = threads.spawn(|| (churn(), is_done.store(true, Ordering::Relaxed)).0);
+        while !is_done.load(Ordering::Relaxed) {
+            admin.run(&["check", "--read-data"])?.ok()?;
+        }
+        assert!(churning.join().expect("it doesn't panic")? >= 4);
+        Ok(())
+    })
+}

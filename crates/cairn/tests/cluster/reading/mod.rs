@@ -1,0 +1,74 @@
+//! Everything that reads a snapshot: restore, ls, diff, dump, mount and check.
+
+mod browsing;
+mod checking;
+mod menagerie;
+mod restoring;
+mod rogue;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use cairn_lab::harness::{Client, ClusterSpec, Finished, LocalCluster};
+
+/// A cluster, one of its hosts, and the folder that it backs up.
+struct Scene {
+    cluster: LocalCluster,
+    host: Client,
+    source: PathBuf,
+}
+
+impl Scene {
+    fn new() -> Result<Self> {
+        Self::on(ClusterSpec::nodes(1))
+    }
+
+    fn on(spec: ClusterSpec) -> Result<Self> {
+        let cluster = crate::start(spec)?;
+        let (host, source) = (cluster.host("web")?, cluster.path("source"));
+        std::fs::create_dir(&source)?;
+        Ok(Self { cluster, host, source })
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        cairn_lab::fleet::write(&self.source.join(name), bytes)
+    }
+
+    fn back_up(&self) -> Result<String> {
+        self.host.snapshot(&self.source)
+    }
+
+    /// The path that something in the source has in a snapshot.
+    fn name(&self, name: &str) -> String {
+        text(&self.source.join(name)).trim_end_matches('/').to_owned()
+    }
+
+    /// Where the source ends up beneath a target.
+    fn beneath(&self, target: &Path) -> PathBuf {
+        target.join(self.source.strip_prefix("/").expect("the source's path is absolute"))
+    }
+
+    /// Restores the latest snapshot, whatever the exit code. Returns where the source now is.
+    fn restore(&self, target: &str, options: &[&str]) -> Result<(PathBuf, Finished)> {
+        let target = self.cluster.path(target);
+        Ok((
+            self.beneath(&target),
+            self.host.run(&[&["restore", "latest", text(&target)], options].concat())?,
+        ))
+    }
+}
+
+fn text(path: &Path) -> &str {
+    path.to_str().expect("the tests' own folders have plain names")
+}
+
+fn is_root() -> bool {
+    rustix::process::geteuid().is_root()
+}
+
+/// Asserts exit code 1, and one line that says `expected`.
+#[track_caller]
+fn assert_refused(finished: Finished, expected: &str) {
+    let said = finished.stderr;
+    assert!(finished.code == Some(1) && said.contains(expected) && said.lines().count() == 1, "{said}");
+}

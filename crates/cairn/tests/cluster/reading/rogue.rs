@@ -1,0 +1,84 @@
+//! A host that runs code of its own in place of `cairn backup`.
+
+use std::os::unix::ffi::OsStrExt;
+
+use anyhow::Result;
+use cairn_client::{Cluster, Offer, Options, Session};
+use cairn_env::{Endpoint, Env, OsRuntime};
+use cairn_files::tree::{Content, DirectoryBuilder, Entry, Kind, Time};
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    keys::{HostKeys, Key},
+    snapshot::Details,
+};
+use cairn_lab::harness::Client;
+use cairn_net::{Identity, TcpNetwork};
+
+pub struct Rogue {
+    pub keys: HostKeys,
+    credential: toml::Table,
+    /// What the next snapshot uploads.
+    pub chunks: Vec<Chunk>,
+}
+
+impl Rogue {
+    pub fn new(host: &Client) -> Result<Self> {
+        let credential: toml::Table = std::fs::read_to_string(&host.config)?.parse()?;
+        let key = |name| -> Result<Key> {
+            Ok(Key(hex::FromHex::from_hex(credential["keys"]["host"][name].as_str().unwrap_or_default())?))
+        };
+        Ok(Self {
+            keys: HostKeys { fleet: key("fleet")?, host: key("own")? },
+            credential,
+            chunks: Vec::new(),
+        })
+    }
+
+    /// A listing of the entries as given, valid or not.
+    pub fn folder(&mut self, entries: impl IntoIterator<Item = Entry>) -> ChunkRef {
+        let mut builder = DirectoryBuilder::default();
+        entries.into_iter().for_each(|entry| builder.push(&self.keys, entry, &mut self.chunks));
+        builder.finish(&self.keys, &mut self.chunks)
+    }
+
+    pub fn commit(&mut self, root: ChunkRef) -> Result<()> {
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let identity: Identity = self.credential["identity"].clone().try_into()?;
+            let addresses: Vec<String> = self.credential["nodes"].clone().try_into()?;
+            let seeds = addresses.into_iter().map(|address| Endpoint { address: address.into(), node: None });
+            let cluster = Cluster::connect(
+                Env::new(OsRuntime::current(), TcpNetwork::new(&identity)?),
+                seeds.collect(),
+            );
+            let paths = vec![b"/".to_vec()];
+            let session = Session::open(&cluster, self.keys, Options::new(self.keys.source(&paths))).await?;
+            session.store(self.chunks.drain(..).map(Offer::from).collect()).await?;
+            session
+                .commit(&Details { root, paths, tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 })
+                .await?;
+            Ok(())
+        })
+    }
+}
+
+pub fn entry(name: &str, kind: Kind) -> Entry {
+    Entry {
+        name: name.into(),
+        kind,
+        permissions: 0o755,
+        uid: 0,
+        gid: 0,
+        mtime: Time::default(),
+        xattrs: Vec::new(),
+        hard_link: None,
+        stamp: None,
+    }
+}
+
+pub fn file(name: &str) -> Entry {
+    entry(name, Kind::File(Content::Inline(b"planted".to_vec())))
+}
+
+pub fn symlink(name: &str, target: &std::path::Path) -> Entry {
+    entry(name, Kind::Symlink(target.as_os_str().as_bytes().to_vec()))
+}
