@@ -8,6 +8,7 @@ mod fleet;
 mod logging;
 mod node;
 mod output;
+mod progress;
 mod settings_file;
 mod snapshot_choice;
 mod units;

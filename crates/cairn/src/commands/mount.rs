@@ -6,9 +6,8 @@ use cairn_files::{
     read::Pinned,
 };
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{Exit, context::Context, output, snapshot_choice::Whose};
+use crate::{Exit, context::Context, node::process::stop_signal, output, snapshot_choice::Whose};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,7 +25,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
 }
 
 async fn serve(args: &Args, context: &Context, pinned: &Pinned) -> Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stop = stop_signal()?;
     let (id, place) = (pinned.snapshot.id, output::path(&args.mountpoint));
     let Mounted { mut unmounter, serving } =
         mount(pinned.tree.clone(), format!("cairn:{id}"), &args.mountpoint)?;
@@ -36,8 +35,7 @@ async fn serve(args: &Args, context: &Context, pinned: &Pinned) -> Result<()> {
     })?;
     tokio::select! {
         served = serving => return served.context(|| format!("serving {place} failed")),
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
+        () = stop => {}
     }
     unmounter.unmount().context(|| format!("can't unmount {place}; run `umount --lazy` on it"))
 }

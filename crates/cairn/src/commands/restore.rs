@@ -1,11 +1,12 @@
 use std::{
     path::PathBuf,
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use cairn_core::Result;
 use cairn_files::{
-    read::SnapshotPath,
+    read::{Pinned, SnapshotPath},
     restore::{Problem, Progress, restore},
 };
 use serde_json::json;
@@ -13,13 +14,17 @@ use serde_json::json;
 use crate::{
     Exit,
     context::Context,
+    node::process::stop_signal,
     output,
+    progress::Meter,
     snapshot_choice::{Whose, path_parser},
     units,
 };
 
 /// Bounds the JSON result. Standard error names every problem.
 const LISTED_PROBLEMS: usize = 1000;
+/// How long an interrupted restore may take to remove its drafts.
+const WIND_DOWN: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,29 +35,45 @@ pub struct Args {
     /// Restore only this file or folder. May be repeated
     #[arg(long, value_parser = path_parser())]
     path: Vec<SnapshotPath>,
+    /// Show no progress
+    #[arg(short, long)]
+    quiet: bool,
     #[command(flatten)]
     whose: Whose,
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
-    let progress = Arc::new(Progress::default());
+    let (progress, meter) = (Arc::new(Progress::default()), Meter::new(args.quiet));
     let (mut listed, mut failed) = (Vec::new(), 0u64);
     let report = |Problem { path, error }| {
-        output::note(&format!("{path}: {}", output::escape(&error.message)));
+        meter.note(&format!("{path}: {}", output::escape(&error.message)));
         failed += 1;
         if listed.len() < LISTED_PROBLEMS {
             listed.push(json!({ "path": path.to_lossy(), "error": error.message }));
         }
     };
-    let id = args
-        .whose
-        .read(context, &args.snapshot, async |pinned| {
-            restore(&pinned.tree, &args.path, &args.target, progress.clone(), report).await?;
-            Ok(pinned.snapshot.id)
-        })
-        .await?;
+    let restore_pinned = async |pinned: &Pinned| {
+        let watched = progress.clone();
+        let done = move || (format!("{} files", watched.files.load(Relaxed)), watched.bytes.load(Relaxed));
+        let _shown = meter.show(&pinned.tree.env, done);
+        if args.path.is_empty() {
+            meter.set_total(pinned.details.bytes);
+        }
+        let stop = stop_signal()?;
+        let wind_down = async {
+            stop.await;
+            progress.is_interrupted.store(true, Relaxed);
+            tokio::time::sleep(WIND_DOWN).await;
+        };
+        tokio::select! {
+            restored = restore(&pinned.tree, &args.path, &args.target, progress.clone(), report) => restored?,
+            () = wind_down => progress.ensure_wanted()?,
+        }
+        Ok(pinned.snapshot.id)
+    };
+    let id = args.whose.read(context, &args.snapshot, restore_pinned).await?;
 
-    let (files, bytes) = (progress.files.load(Ordering::Relaxed), progress.bytes.load(Ordering::Relaxed));
+    let (files, bytes) = (progress.files.load(Relaxed), progress.bytes.load(Relaxed));
     let value = json!({ "snapshot": id.to_string(), "files": files, "bytes": bytes, "failed": failed, "problems": listed });
     context.print(&value, || {
         let (size, target) = (units::bytes(bytes), output::path(&args.target));

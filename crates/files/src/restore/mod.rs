@@ -13,10 +13,13 @@ mod write;
 
 use std::{
     path::Path,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
 };
 
-use cairn_core::{Context, Error, ErrorKind, Result, error};
+use cairn_core::{Context, Error, ErrorKind, Result, ensure, error};
 use cairn_env::Task;
 use tokio::sync::mpsc;
 
@@ -38,6 +41,15 @@ pub struct Progress {
     /// Everything but folders.
     pub files: AtomicU64,
     pub bytes: AtomicU64,
+    /// Set this to have the restore finish the files that it is writing, remove its drafts, and fail.
+    pub is_interrupted: AtomicBool,
+}
+
+impl Progress {
+    pub fn ensure_wanted(&self) -> Result<()> {
+        ensure!(!self.is_interrupted.load(Ordering::Relaxed), Io, "interrupted; the restore is incomplete");
+        Ok(())
+    }
 }
 
 /// Something that wasn't restored, or not in full.

@@ -94,8 +94,9 @@ pub struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    /// Fails as a whole only if the target is full, as everything after that would fail too.
+    /// Fails as a whole only if interrupted, or if the target is full, as everything after that would fail too.
     pub fn run(site: &'a Site, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<Vec<Problem>> {
+        site.progress.ensure_wanted()?;
         let mut worker = Self { site, last_folder: None, problems: Vec::new() };
         work(&mut worker).map(|()| worker.problems)
     }
