@@ -4,6 +4,7 @@ mod aging;
 mod faults;
 mod index;
 mod prune;
+mod reads;
 mod repair;
 mod shelf;
 mod single;
@@ -30,6 +31,8 @@ enum Command {
     Window(window::Args),
     /// Time one client: first, unchanged and changed backups, and a restore
     Single(single::Args),
+    /// Time every command that reads a snapshot
+    Reads(reads::Args),
     /// Back up the same new content from many hosts at once, and count what is uploaded
     Stampede(stampede::Args),
     /// Time the nodes' disks alone, under the writes of many backups
@@ -62,6 +65,7 @@ fn main() -> Result<()> {
         Command::Faults(command) => faults::run(&command),
         Command::Transport(args) => transport::run(&args),
         Command::Index(command) => index::run(&command),
+        Command::Reads(args) => reads::run(&args),
         Command::Single(args) => single::run(&args),
         Command::Prune(args) => prune::run(args),
         Command::Aging(args) => aging::run(&args),

@@ -12,7 +12,7 @@ use cairn_lab::{
     manifest::Detail,
 };
 
-use super::{Backup, Source, Tool};
+use super::{Backup, Reading, Source, Tool};
 
 pub struct Cairn {
     admin: Client,
@@ -63,6 +63,21 @@ impl Tool for Cairn {
 
     fn restore(&self, source: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)> {
         self.host(source.host).restore(snapshot, source.path, folder)
+    }
+
+    fn reading(&self, what: Reading, [old, new]: [&str; 2], part: &str, folder: &Path) -> Option<Command> {
+        let target = folder.join("target");
+        let words: &[&str] = match what {
+            Reading::RestorePart => &["restore", new, target.to_str()?, "--path", part],
+            Reading::Snapshots => &["snapshots", "--json"],
+            Reading::ListAll => &["ls", new],
+            Reading::ListPart => &["ls", new, part],
+            Reading::Diff => &["diff", old, new],
+            Reading::DumpAll => &["dump", new, "/"],
+            Reading::Check => &["check"],
+            Reading::CheckData => &["check", "--read-data"],
+        };
+        Some(Client { cache: folder.join("cache"), ..self.admin.clone() }.command(words))
     }
 
     fn expire(&self, _: u64, snapshots: &[String]) -> Result<()> {

@@ -6,6 +6,7 @@ mod restic;
 
 use std::{
     path::{Path, PathBuf},
+    process::Command,
     time::Duration,
 };
 
@@ -27,6 +28,32 @@ pub struct Backup {
     pub process: Finished,
 }
 
+/// A command that reads, other than a whole restore.
+#[derive(Clone, Copy, Debug)]
+pub enum Reading {
+    RestorePart,
+    Snapshots,
+    ListAll,
+    ListPart,
+    Diff,
+    DumpAll,
+    Check,
+    CheckData,
+}
+
+impl Reading {
+    pub const ALL: [Self; 8] = [
+        Self::RestorePart,
+        Self::Snapshots,
+        Self::ListAll,
+        Self::ListPart,
+        Self::Diff,
+        Self::DumpAll,
+        Self::Check,
+        Self::CheckData,
+    ];
+}
+
 pub trait Tool: Sync {
     /// Untimed set-up, such as credentials.
     fn enrol(&self, _hosts: &[&str]) -> Result<()> {
@@ -45,6 +72,11 @@ pub trait Tool: Sync {
 
     /// Restores below `folder` with an empty cache, and returns where the source's files are.
     fn restore(&self, source: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)>;
+
+    /// The command, as the admin, for an older and a newer snapshot. Its cache and target lie below `folder`.
+    fn reading(&self, _: Reading, _snapshots: [&str; 2], _part: &str, _folder: &Path) -> Option<Command> {
+        None
+    }
 
     /// Drops the snapshots of one night, and frees their space.
     fn expire(&self, night: u64, snapshots: &[String]) -> Result<()>;
