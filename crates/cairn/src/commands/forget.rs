@@ -9,6 +9,7 @@ use std::{
 
 use cairn_collect::retention::{self, Verdict};
 use cairn_core::{Result, ensure, error};
+use cairn_files::read::Choice;
 use cairn_ledger::{LedgerClient, Policy, Wholeness};
 use serde_json::json;
 
@@ -68,7 +69,9 @@ async fn by_id(ids: &[String], ledger: &LedgerClient) -> Result<Vec<Verdict>> {
     let mut verdicts = BTreeMap::new();
     for text in ids {
         let unknown = || error!(NotFound, "there is no snapshot {text:?}; give an id from `cairn snapshots`");
-        let id = u64::from_str_radix(text, 16).map(cairn_core::SnapshotId).map_err(|_| unknown())?;
+        let choice: Choice =
+            text.parse().ok().filter(|choice| *choice != Choice::Latest).ok_or_else(unknown)?;
+        let id = choice.find(ledger, None).await?;
         let (snapshot, wholeness) = ledger.snapshots(None, id..=id).await?.pop().ok_or_else(unknown)?;
         verdicts.insert(snapshot.id, Verdict { snapshot, wholeness, reasons: Vec::new() });
     }
