@@ -2,6 +2,7 @@
 
 mod backup;
 mod client_crashes;
+mod collection;
 mod faults;
 mod fleet;
 mod reading;

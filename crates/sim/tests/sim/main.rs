@@ -1,5 +1,6 @@
 //! The quick share of the simulation. `docs/testing.md` says how to run more.
 
+mod collection;
 mod salvage;
 
 use cairn_sim::{Blueprint, TestCluster, Tree, World, simulate};

@@ -1,0 +1,96 @@
+//! Lost packs and broken snapshots.
+
+use cairn_client::{Options, Session};
+use cairn_core::{Result, SnapshotId};
+use cairn_format::{chunk::Chunk, snapshot::Details};
+use cairn_ledger::Command;
+use cairn_sim::{Blueprint, Host, TestCluster, Tree};
+
+use super::{places_of_file, plant, scenario, sealed, start_collection};
+
+/// A snapshot whose root lists a tree that was never stored.
+async fn commit_broken(host: &Host) -> Result<SnapshotId> {
+    let (_process, connection) = host.connect();
+    let paths = vec![b"/broken".to_vec()];
+    let session = Session::open(&connection, host.keys, Options::new(host.keys.source(&paths))).await?;
+    let absent = Chunk::tree(&host.keys, Vec::new(), "never stored".into());
+    let root = Chunk::tree(&host.keys, vec![absent.reference], "root".into());
+    let details =
+        Details { root: root.reference, paths, tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };
+    session.store(vec![root.into()]).await?;
+    session.commit(&details).await
+}
+
+async fn until_damaged_are(cluster: &TestCluster, expected: &[SnapshotId]) {
+    let is_assessed = async || {
+        let ledger = cluster.ledger();
+        let snapshots = ledger.snapshots();
+        snapshots.assessed_loss() == snapshots.last_loss()
+            && *snapshots.damaged() == expected.iter().copied().collect()
+    };
+    cluster.until("the damage is known", is_assessed).await;
+}
+
+#[test]
+fn a_broken_snapshot_stops_either_mark_and_is_named() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let (faulty, sound) = (cluster.enrol("faulty").await, host.back_up(&Tree::of(0..8)).await?);
+        let dead = plant(cluster, &host, &[sealed(&host, 16)]).await?;
+        let mut stop = cluster.world.stop_at("collect.copied");
+        let collection = start_collection(cluster);
+        stop.reached().await;
+        let broken = commit_broken(&faulty).await?;
+        drop(stop);
+        for error in [collection.await.unwrap_err(), cluster.collect().await.unwrap_err()] {
+            assert!(error.message.contains(&format!("snapshot {broken} of host faulty")), "{error}");
+            assert!(!error.message.contains(&sound.to_string()), "{error}");
+        }
+        assert!(cluster.ledger().packs().is_offered(dead));
+        cluster.forget(vec![broken]).await?;
+        assert_eq!(cluster.collect().await?.packs_retired, 2);
+        Ok(())
+    });
+}
+
+/// duplicacy 335.
+#[test]
+fn a_loss_is_pinned_on_its_snapshots_until_a_backup_heals_them_and_then_the_pack_goes() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let (sharer, bystander, tree) =
+            (cluster.enrol("sharer").await, cluster.enrol("bystander").await, Tree::of(0..20));
+        let pack = plant(cluster, &host, &[sealed(&host, 8), sealed(&host, 9)]).await?;
+        let hit = [host.back_up(&tree).await?, sharer.back_up(&Tree::of(9..13)).await?];
+        bystander.back_up(&Tree::of(10..30)).await?;
+        cluster.admin.ledger.submit(Command::Reject(vec![pack])).await?;
+        until_damaged_are(cluster, &hit).await;
+        cluster.collect().await?;
+        assert!(cluster.ledger().packs().is_live(pack));
+
+        sharer.back_up(&Tree::of(9..13)).await?;
+        until_damaged_are(cluster, &hit[..1]).await;
+        host.back_up(&tree).await?;
+        until_damaged_are(cluster, &[]).await;
+        cluster.collect().await?;
+        assert!(!cluster.ledger().packs().is_live(pack));
+        host.restore(hit[0], &tree).await
+    });
+}
+
+/// The rescue finds a new mark whose only copy is in a victim that can't be read, and must spare it.
+#[test]
+fn a_victim_that_the_rescue_cannot_empty_stays_and_the_others_go() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let needed = plant(cluster, &host, &[sealed(&host, 8)]).await?;
+        plant(cluster, &host, &[sealed(&host, 16)]).await?;
+        let mut stop = cluster.world.stop_at("collect.copied");
+        let collection = start_collection(cluster);
+        stop.reached().await;
+        host.back_up(&Tree::of([8])).await?;
+        cluster.admin.ledger.submit(Command::Reject(vec![needed])).await?;
+        drop(stop);
+        let done = collection.await?;
+        assert_eq!((done.packs_retired, done.packs_unreadable), (1, 1));
+        assert_eq!(places_of_file(cluster, &host, 8).await?[0].pack.id, needed);
+        Ok(())
+    });
+}
