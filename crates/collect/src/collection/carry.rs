@@ -43,6 +43,8 @@ impl Step for Carry {
     type Report = Carried;
 
     async fn run(self, share: Arc<Share>) -> Result<Carried> {
+        // The replica says which host wrote each victim.
+        share.replica.reach(self.0).await;
         let reader = ChunkReader::new(&share.cluster, self.0);
         let mut carrier = Carrier::new(share.clone());
         let mut wave = Wave::take(&share, |share| &share.moves).await;

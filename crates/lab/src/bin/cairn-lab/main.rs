@@ -8,6 +8,7 @@ mod reads;
 mod repair;
 mod shelf;
 mod single;
+mod spanning;
 mod stampede;
 mod tools;
 mod transport;
@@ -48,6 +49,8 @@ enum Command {
     Prune(prune::Args),
     /// Time a restore after many nights, with a node down, against the first night's
     Aging(aging::Args),
+    /// Run a collection in the middle of slow backups that reuse its victims
+    Spanning(spanning::Args),
     /// Fill, load and time the index alone
     #[command(subcommand)]
     Index(index::Command),
@@ -69,6 +72,7 @@ fn main() -> Result<()> {
         Command::Single(args) => single::run(&args),
         Command::Prune(args) => prune::run(args),
         Command::Aging(args) => aging::run(&args),
+        Command::Spanning(args) => spanning::run(args),
         Command::Stampede(args) => stampede::run(&args),
         Command::Shelf(args) => shelf::run(&args),
         Command::Repair(args) => repair::run(&args),
