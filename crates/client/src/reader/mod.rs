@@ -128,7 +128,7 @@ impl ChunkReader {
         while !searches.is_empty() {
             self.locate(&mut searches).await?;
             self.0.cluster.env.step("reader.located").await;
-            let had_copies = searches.iter().any(|search| !search.untried.is_empty());
+            let had_copies = searches.iter().any(|search| search.is_open() && !search.untried.is_empty());
             self.try_copies(&mut searches, &open).await;
             if !searches.iter().any(Search::is_open) {
                 if has_waited {
