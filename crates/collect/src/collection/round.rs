@@ -130,7 +130,10 @@ impl Round<'_> {
         let nominees = self.crew.perform(nominate).await?;
         let bytes_live = nominees.iter().map(|part| part.live_bytes).sum();
         let target = nominate.target;
-        let victims = self.cluster.env.compute(move || victims::choose(nominees, target)).await;
+        let mut victims = self.cluster.env.compute(move || victims::choose(nominees, target)).await;
+        let chosen: PackSet = victims.iter().map(|victim| victim.pack.id).collect();
+        let losses = nominate.needless_losses(&self.replica.read());
+        victims.splice(..0, losses.into_iter().filter(|loss| !chosen.contains(&loss.pack.id)));
         self.progress.send_modify(|progress| {
             (progress.bytes_live, progress.packs_chosen) =
                 (bytes_live, progress.packs_retired + victims.len() as u64);

@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{Code, HostId, ObjectRef, Result, Timestamp, WriterId};
-use cairn_ledger::View;
+use cairn_ledger::{Ledger, View};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -86,8 +86,22 @@ pub struct Nominate {
 }
 
 impl Nominate {
-    fn candidate(&self, share: &Share, usage: &Usage) -> Option<Candidate> {
-        let (pack, writer, ledger) = (usage.pack, usage.pack.id.writer(), share.replica.read());
+    /// The lost packs, once it is known that no snapshot needs them. The tally misses those whose entries went
+    /// with a segment that had to be rebuilt, and they would keep the cluster unhealthy for ever.
+    pub fn needless_losses(&self, ledger: &Ledger) -> Vec<Candidate> {
+        let (packs, snapshots) = (ledger.packs(), ledger.snapshots());
+        if snapshots.assessed_loss() < snapshots.last_loss() || !snapshots.damaged().is_empty() {
+            return Vec::new();
+        }
+        let candidate = |&id| {
+            let pack = ObjectRef { id, group: packs.group_of(id)?, len: 0 };
+            self.candidate(ledger, &Usage { pack, listed_bytes: 0, kept_bytes: 0 })
+        };
+        packs.lost().iter().filter_map(candidate).collect()
+    }
+
+    fn candidate(&self, ledger: &Ledger, usage: &Usage) -> Option<Candidate> {
+        let (pack, writer) = (usage.pack, usage.pack.id.writer());
         let written = ledger.packs().of_writer(writer)?;
         let is_in_grace = written.salvaged.is_some_and(|time| self.now.since(time) < self.grace);
         if writer >= self.collector || self.unsettled.contains(&writer) || is_in_grace {
@@ -115,7 +129,7 @@ impl Step for Nominate {
         let nominate = move |share: &Share| {
             let usage = std::mem::take(&mut *share.usage.lock());
             let live_bytes = usage.values().map(Usage::live_bytes).sum();
-            let candidates = usage.values().filter_map(|usage| self.candidate(share, usage));
+            let candidates = usage.values().filter_map(|usage| self.candidate(&share.replica.read(), usage));
             Nominees::new(candidates.collect(), live_bytes, self.target)
         };
         Ok(share.compute(nominate).await)
