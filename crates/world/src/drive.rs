@@ -185,6 +185,15 @@ impl Drive {
         self.state.lock().files().map(|(path, inode)| (path, inode.lock().cached.len)).collect()
     }
 
+    /// Makes a file vanish, as a repair of the file system might.
+    pub fn lose_file(&self, path: &str) {
+        let (folder, name) = path.split_at(path.rfind('/').map_or(0, |slash| slash + 1));
+        let mut state = self.state.lock();
+        let folder = state.folder(folder);
+        folder.durable.remove(name);
+        folder.relink(Relink { remove: Some(name.to_owned()), add: None });
+    }
+
     /// Silently inverts one byte of a file.
     pub fn rot(&self, path: &str, offset: u64) {
         let state = self.state.lock();

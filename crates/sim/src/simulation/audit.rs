@@ -7,7 +7,7 @@ use cairn_ledger::{Command, Policy, messages::GetStatus};
 use cairn_store::Redundancy;
 use futures::future::join_all;
 
-use super::{Run, watch::read_index};
+use super::{Run, disaster, watch::read_index};
 use crate::{TestCluster, Tree};
 
 /// A pack that a closing writer pinned may take a second round.
@@ -21,13 +21,11 @@ pub async fn audit(run: &Run) {
         assert_eq!(passes, run.backups.lock().len(), "P5: collection made a backup start over");
     }
     cluster.admin.ledger.submit(Command::SetPolicy(Policy::default())).await.expect("P6: the ledger is back");
-    until_idle(cluster).await;
-    cluster.until("every object has all its shards", async || is_sound(cluster).await).await;
-
-    let indexed = check_index(cluster).await.expect("P2: the index and every pack that it lists can be read");
-    for host in run.hosts.iter().filter(|_| !run.scenario.collects) {
-        let missing = &host.stored_chunks() - &indexed;
-        assert!(missing.is_empty(), "P3: {} stored {missing:?}, which the index lacks", host.name);
+    until_settled(cluster).await;
+    if run.is_ruined() {
+        disaster::audit(run).await;
+    } else {
+        check_that_nothing_is_lost(run).await;
     }
 
     // With the caches as the storm left them.
@@ -47,8 +45,18 @@ pub async fn audit(run: &Run) {
     check_that_garbage_goes(cluster).await;
 }
 
-async fn until_idle(cluster: &TestCluster) {
-    cluster.until_healthy().await;
+async fn check_that_nothing_is_lost(run: &Run) {
+    let cluster = &run.cluster;
+    cluster.until("every object has all its shards", async || is_sound(cluster).await).await;
+
+    let indexed = check_index(cluster).await.expect("P2: the index and every pack that it lists can be read");
+    for host in run.hosts.iter().filter(|_| !run.scenario.collects) {
+        let missing = &host.stored_chunks() - &indexed;
+        assert!(missing.is_empty(), "P3: {} stored {missing:?}, which the index lacks", host.name);
+    }
+}
+
+async fn until_settled(cluster: &TestCluster) {
     cluster.until("every writer is settled", async || cluster.ledger().writers().next().is_none()).await;
 }
 
@@ -57,7 +65,7 @@ fn kept_objects(cluster: &TestCluster) -> Vec<(ObjectId, GroupId)> {
     ledger.kept_listings().map(|(_, id, group)| (id, group)).chain(ledger.packs().iter()).collect()
 }
 
-async fn survey(cluster: &TestCluster, verify: bool) -> Result<Vec<(ObjectId, Redundancy)>> {
+pub async fn survey(cluster: &TestCluster, verify: bool) -> Result<Vec<(ObjectId, Redundancy)>> {
     let kept = kept_objects(cluster);
     let states = cluster.admin.objects.survey(&kept, verify).await?;
     Ok(kept.into_iter().map(|(id, _)| id).zip(states).collect())
@@ -92,7 +100,7 @@ async fn check_index(cluster: &TestCluster) -> Result<BTreeSet<ChunkId>> {
 
 /// With every snapshot forgotten, no pack stays live, and the nodes hold nothing but what the ledger keeps.
 async fn check_that_garbage_goes(cluster: &TestCluster) {
-    until_idle(cluster).await;
+    until_settled(cluster).await;
     let snapshots = cluster.ledger().snapshots().iter().map(|snapshot| snapshot.id).collect();
     cluster.forget(snapshots).await.expect("a healed cluster forgets");
     for _ in 0..MAX_FINAL_ROUNDS {

@@ -4,7 +4,7 @@
 //! or rotten disk, a node gone for good) come one at a time, each after the cluster has mended the last:
 //! that is what rule 20, and a code narrowed to two copies, promise to bear.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::NodeId;
 use cairn_ledger::{Command, NodeState};
@@ -13,7 +13,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::{Run, audit::is_sound};
+use super::{Run, audit::is_sound, disaster};
 use crate::{Machine, cluster::POLL_INTERVAL};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -94,12 +94,15 @@ pub async fn storm(run: &Arc<Run>) {
     storm.heal();
 }
 
-/// Kills or freezes processes just after durable steps. Each kind of step is about as likely to be hit.
+/// Kills or freezes processes just after durable steps. Each run picks some kinds of step, and frequent kinds
+/// don't crowd out the rare.
 fn strike_at_steps(run: &Arc<Run>) {
-    let (eagerness, world, run) = ([0.0, 0.02, 0.1][run.dice.below(3)], &run.cluster.world, run.clone());
+    let (share, world, run) = ([0.0, 0.1, 0.3][run.dice.below(3)], &run.cluster.world, run.clone());
+    let picked = Mutex::new(BTreeMap::new());
     world.on_step(move |process, step| {
-        let reached = run.cluster.world.steps()[step] as f64;
-        if !run.is_stormy() || !run.dice.chance(eagerness / reached.sqrt()) {
+        let is_picked = *picked.lock().entry(step).or_insert_with(|| run.dice.chance(share));
+        let chance = || 0.3 / (run.cluster.world.steps()[step] as f64).powf(0.6);
+        if !(run.is_stormy() && is_picked && run.dice.chance(chance())) {
             return;
         }
         run.count("fault: struck at a step");
@@ -149,7 +152,7 @@ impl Storm {
 
     async fn inject(&self, fault: Fault) {
         let (run, dice, net) = (&self.run, &self.run.dice, self.run.cluster.world.net());
-        let Machine { drive, process: node, .. } = self.victim();
+        let Machine { id, drive, process: node, .. } = self.victim();
         let client = dice.pick(run.clients.lock().clone());
         let end = run.fault_end();
         tracing::info!(node = %node.name(), client = ?client.as_ref().map(Process::name), time = ?end - Instant::now(), "fault: {fault:?}");
@@ -158,7 +161,10 @@ impl Storm {
         match (fault, client) {
             (Fault::Kill, _) => node.crash(),
             (Fault::PowerLoss, _) => node.lose_power(),
-            (Fault::PowerLossInMidWrite, _) => drive.after_changes(dice.below(12), move || node.lose_power()),
+            (Fault::PowerLossInMidWrite, _) => {
+                let cluster = run.cluster.clone();
+                drive.after_changes(dice.below(12), move || cluster.machine(id).process.lose_power());
+            }
             (Fault::ClusterPowerLoss, _) => {
                 self.machines().iter().for_each(|machine| machine.process.lose_power())
             }
@@ -261,6 +267,10 @@ impl Storm {
 
     async fn keep_destroying(&self) {
         let (run, dice, cluster) = (&self.run, &self.run.dice, &self.run.cluster);
+        if run.scenario.has_disaster {
+            sleep(dice.up_to(run.scenario.storm_time - SECOND)).await;
+            return disaster::strike(run);
+        }
         // With fewer nodes the ledger has one voter, whose disk only `cairn recover` can replace.
         if run.scenario.nodes < 3 || dice.chance(0.25) {
             return;
@@ -275,16 +285,8 @@ impl Storm {
             self.destroy(&machine, &images[machine.id.0 as usize - 1]).await;
             // A writer that was open may yet commit objects that lack the destroyed shards.
             let exposed = async {
-                let last = cluster
-                    .admin
-                    .ledger
-                    .ask(cairn_ledger::messages::GetStatus)
-                    .await
-                    .ok()
-                    .map(|_| cluster.ledger().last_writer());
-                while last.is_none_or(|last| cluster.ledger().writers().any(|writer| writer.id <= last))
-                    || !is_sound(cluster).await
-                {
+                let last = cluster.ledger().last_writer();
+                while cluster.ledger().writers().any(|writer| writer.id <= last) || !is_sound(cluster).await {
                     sleep(SECOND).await;
                 }
             };

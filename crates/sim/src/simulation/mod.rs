@@ -1,11 +1,19 @@
 //! One seed: draw a cluster, run a workload under a storm of faults, heal, and audit.
 
 mod audit;
+mod disaster;
 mod faults;
 mod watch;
 mod workload;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use cairn_core::Code;
 use cairn_ledger::{Command, Policy, Settings};
@@ -34,6 +42,8 @@ struct Scenario {
     collects: bool,
     /// The stored policy's count, if the cluster also expires and collects by itself.
     keep_last: Option<u32>,
+    /// Whether the storm brings more damage than the code bears.
+    has_disaster: bool,
     log_bytes: usize,
     voter_patience: Duration,
 }
@@ -66,6 +76,7 @@ impl Scenario {
             fault_gap: dice.chance(0.95).then(|| Duration::from_secs(one_of(&[1, 3, 6]))),
             collects,
             keep_last: (collects && dice.chance(0.25)).then(|| 1 + dice.below(3) as u32),
+            has_disaster: dice.chance(0.2),
             log_bytes: one_of(&[1 << 10, 16 << 10, 8 << 20]) as usize,
             voter_patience: Duration::from_secs(one_of(&[3, 120])),
         }
@@ -94,12 +105,18 @@ struct Run {
     clients: Mutex<Vec<Process>>,
     /// Every backup that was started, in order.
     backups: Mutex<Vec<Saved>>,
+    is_ruined: AtomicBool,
     tally: Mutex<Tally>,
 }
 
 impl Run {
     fn is_stormy(&self) -> bool {
         Instant::now() < self.storm_ends
+    }
+
+    /// Whether data may rightly have been lost by now.
+    fn is_ruined(&self) -> bool {
+        self.is_ruined.load(Ordering::Relaxed)
     }
 
     fn count(&self, event: &'static str) {
@@ -139,6 +156,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
             storm_ends: Instant::now() + scenario.storm_time,
             clients: Mutex::default(),
             backups: Mutex::default(),
+            is_ruined: false.into(),
             tally: Mutex::default(),
         });
         let story = async {

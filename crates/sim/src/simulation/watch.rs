@@ -27,7 +27,7 @@ pub async fn replicas(run: &Run) {
                 assert!(*agreed == *ledger, "P6: nodes {first} and {node} differ at position {position}");
                 let lost = ledger.packs().lost();
                 assert!(
-                    lost.is_empty(),
+                    lost.is_empty() || run.is_ruined(),
                     "P1: packs {lost:?} were declared lost, though the code bears the faults"
                 );
             }
@@ -71,6 +71,7 @@ pub async fn index(run: &Run) {
     while run.is_stormy() {
         sleep(run.dice.up_to(Duration::from_secs(8))).await;
         match read_index(&run.cluster.admin).await {
+            Ok(_) if run.is_ruined() => {}
             Ok(index) => {
                 for (pack, entries) in index {
                     assert!(!entries.is_empty(), "P4: live pack {pack} has no entries");

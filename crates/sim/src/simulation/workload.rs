@@ -35,8 +35,9 @@ pub async fn work(run: &Run) {
 impl Run {
     /// Faults may make a command fail, but only by saying that it couldn't be done.
     pub(super) fn bear(&self, what: &str, error: &Error) {
-        use ErrorKind::{Fenced, Full, Io, Stale, Unavailable};
-        let is_excused = matches!(error.kind, Unavailable | Fenced | Stale | Full | Io);
+        use ErrorKind::{Corrupt, Fenced, Full, Invalid, Io, NotFound, Stale, Unavailable};
+        let is_excused = matches!(error.kind, Unavailable | Fenced | Stale | Full | Io)
+            || self.is_ruined() && matches!(error.kind, NotFound | Corrupt | Invalid);
         assert!(is_excused && self.scenario.fault_gap.is_some(), "{what} failed: {error:?}");
     }
 

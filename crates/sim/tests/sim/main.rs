@@ -16,7 +16,7 @@ fn the_first_seeds_keep_every_promise() {
 /// `journal/simulation.md` says what each found.
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [232] {
+    for seed in [6, 232, 407, 409] {
         simulate(seed);
     }
 }
