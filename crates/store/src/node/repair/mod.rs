@@ -117,7 +117,9 @@ impl Pass<'_> {
             store.env.step("store.filled").await;
         }
         let lost = self.duties.packs.lost();
+        // A rotten shard that is no duty yet becomes one when its writer commits it, which prompts no pass.
         Ok(self.pending == 0
+            && store.rotten.lock().is_empty()
             && self.gone.is_empty()
             && !lost.iter().any(|&id| self.duties.packs.may_be_found(id)))
     }
