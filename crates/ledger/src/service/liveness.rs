@@ -61,8 +61,11 @@ impl Liveness {
         open.filter(|&writer| self.deadlines.entry(writer).or_insert_with(first).at < now).collect()
     }
 
+    /// A report that others have overtaken is passed over. It might call a node full that no longer is.
     pub fn hear(&mut self, node: NodeId, report: NodeReport) {
-        self.nodes.insert(node, Heard { at: self.now, report });
+        if self.nodes.get(&node).is_none_or(|heard| heard.report.position <= report.position) {
+            self.nodes.insert(node, Heard { at: self.now, report });
+        }
     }
 
     /// How long the node has failed to report while this leader listened.
