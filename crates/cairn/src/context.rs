@@ -7,7 +7,7 @@ use cairn_core::{Result, error};
 use cairn_ledger::LedgerClient;
 use serde::Serialize;
 
-use crate::{credential::Credential, output};
+use crate::{credential::Credential, known_nodes::KnownNodes, output};
 
 /// Where the credential is looked for when none is named.
 const SYSTEM_CREDENTIAL: &str = "/etc/cairn/credential.toml";
@@ -30,11 +30,12 @@ pub struct Options {
 pub struct Context {
     options: Options,
     credential: OnceLock<Result<Credential>>,
+    connected: OnceLock<(LedgerClient, KnownNodes)>,
 }
 
 impl Context {
     pub fn new(options: Options) -> Self {
-        Self { options, credential: OnceLock::new() }
+        Self { options, credential: OnceLock::new(), connected: OnceLock::new() }
     }
 
     pub fn json(&self) -> bool {
@@ -67,17 +68,27 @@ impl Context {
         })
     }
 
-    /// A fresh network that calls as the credential's owner.
-    pub fn env(&self) -> Result<cairn_env::Env> {
-        self.credential()?.env()
-    }
-
     pub fn cluster(&self) -> Result<Cluster> {
         Ok(Cluster::over(self.ledger()?))
     }
 
     /// For commands that need only the ledger.
     pub fn ledger(&self) -> Result<LedgerClient> {
-        self.credential()?.ledger()
+        if let Some((ledger, _)) = self.connected.get() {
+            return Ok(ledger.clone());
+        }
+        let credential = self.credential()?;
+        let known = KnownNodes(self.cache_dir().join(format!("nodes-{}", credential.fingerprint())));
+        let ledger = LedgerClient::new(credential.env()?, known.before(credential.seeds()));
+        Ok(self.connected.get_or_init(|| (ledger, known)).0.clone())
+    }
+
+    /// Keeps what the command has learnt of the cluster, for the next one.
+    pub fn finish(&self) {
+        if let Some((ledger, known)) = self.connected.get()
+            && let Some(map) = ledger.known_map()
+        {
+            known.save(&map, ledger.known_leader());
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use cairn_core::{Context, Principal, Result, ensure, error};
 use cairn_env::{Endpoint, Env, OsRuntime};
 use cairn_format::keys::{HostKeys, Key};
-use cairn_ledger::{Hosts, LedgerClient};
+use cairn_ledger::Hosts;
 use cairn_net::{Authority, Identity, TcpNetwork};
 use serde::{Deserialize, Serialize};
 
@@ -85,8 +85,7 @@ impl Credential {
         let Identity { authority, certificate, private_key } = &self.identity;
         // Editors change line ends and indentation, which PEM doesn't mind.
         let pem = [authority, certificate, private_key].map(|pem| pem.split_whitespace().collect::<String>());
-        let covered = cairn_core::envelope::encode(&(&self.name, &self.keys, pem));
-        hex::encode(&blake3::hash(&covered).as_bytes()[..8])
+        short_hash(&(&self.name, &self.keys, pem))
     }
 
     /// The file's text.
@@ -107,8 +106,9 @@ impl Credential {
         Ok(Env::new(OsRuntime::current(), TcpNetwork::new(&self.identity)?))
     }
 
-    pub fn ledger(&self) -> Result<LedgerClient> {
-        Ok(LedgerClient::new(self.env()?, self.seeds()))
+    /// Changes when the credential is another one, or its addresses are edited.
+    pub fn fingerprint(&self) -> String {
+        short_hash(&(&self.checksum, &self.nodes))
     }
 
     pub fn seeds(&self) -> Vec<Endpoint> {
@@ -154,6 +154,10 @@ pub fn random_secret() -> [u8; 32] {
     let mut secret = [0; 32];
     getrandom::fill(&mut secret).expect("the system has a source of randomness");
     secret
+}
+
+fn short_hash(value: &impl Serialize) -> String {
+    hex::encode(&blake3::hash(&cairn_core::envelope::encode(value)).as_bytes()[..8])
 }
 
 fn authority_of(admin_key: &Key) -> Authority {

@@ -30,7 +30,7 @@ impl Options {
     pub fn start(&self, is_server: bool) {
         let level = self.log_level.unwrap_or(if is_server { LevelFilter::INFO } else { LevelFilter::WARN });
         let logs = tracing_subscriber::fmt().with_max_level(level).log_internal_errors(false);
-        let logs = logs.with_writer(std::io::stderr);
+        let logs = logs.with_ansi(false).with_writer(std::io::stderr);
         match FORMAT.get_or_init(|| self.log_format) {
             Format::Json => logs.json().flatten_event(true).init(),
             Format::Text if is_server => logs.init(),

@@ -5,6 +5,7 @@ mod commands;
 mod context;
 mod credential;
 mod fleet;
+mod known_nodes;
 mod logging;
 mod node;
 mod output;
@@ -73,7 +74,9 @@ fn run(cli: Cli) -> Result<Exit> {
         .enable_all()
         .build()
         .context(|| "can't start threads")?;
-    let exit = runtime.block_on(cli.command.run(&Context::new(cli.options)));
+    let context = Context::new(cli.options);
+    let exit = runtime.block_on(cli.command.run(&context));
+    context.finish();
     // Everything that matters is durable by now, so don't wait for work that is stuck on a disk.
     runtime.shutdown_background();
     exit

@@ -1,4 +1,4 @@
-//! Quantities as people type and read them.
+//! Quantities and names as people type and read them.
 
 use std::time::Duration;
 
@@ -13,6 +13,11 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
 /// For clap: `65536`, `64KiB`, `10MB`.
 pub fn parse_bytes(text: &str) -> Result<u64, String> {
     text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "write a size such as 65536, 64KiB or 10MB".into())
+}
+
+/// For clap: the name of a host, node or failure domain.
+pub fn parse_name(text: &str) -> cairn_core::Result<String> {
+    cairn_core::check_name(text).map(|()| text.into())
 }
 
 pub fn bytes(bytes: u64) -> String {

@@ -92,6 +92,10 @@ impl LedgerClient {
         }
     }
 
+    pub fn known_leader(&self) -> Option<Endpoint> {
+        self.known.lock().leader.clone()
+    }
+
     pub fn known_map(&self) -> Option<Arc<ClusterMap>> {
         self.known.lock().map.clone()
     }

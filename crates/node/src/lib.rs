@@ -17,7 +17,7 @@ use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router};
 use cairn_index::{Consolidator, IndexServer};
 pub use cairn_ledger::service::genesis;
 use cairn_ledger::{
-    Command, Ledger, LedgerClient, NodeSpec, NodeState, Replica,
+    ClusterMap, Command, Ledger, LedgerClient, NodeSpec, NodeState, Replica,
     service::{self, LedgerService},
 };
 use cairn_store::Store;
@@ -64,7 +64,8 @@ pub struct Node {
     replica: Replica,
     ledger: LedgerClient,
     ledger_service: Arc<LedgerService>,
-    ledger_routes: Router,
+    /// What is served from the start, since it doesn't answer from a replica that may be behind.
+    early_routes: Router,
     /// Everything else, from when the replica has caught up (P6).
     other_routes: OnceLock<Router>,
 }
@@ -74,18 +75,19 @@ impl Node {
     pub async fn start(env: Env, disk: Arc<dyn Disk>, config: Config) -> Result<Arc<Self>> {
         let replica = Replica::new(config.ledger.node);
         let ledger = LedgerClient::new(env.clone(), config.ledger.seeds.clone());
-        let mut ledger_routes = Router::default();
+        let mut early_routes = Router::default();
+        Invitations::serve(&mut early_routes);
         let folder = folder(&env, &disk, LEDGER_FOLDER).await?;
         let ledger_service = LedgerService::start(
             env.clone(),
             config.ledger.clone(),
             folder,
             replica.clone(),
-            &mut ledger_routes,
+            &mut early_routes,
         )
         .await?;
         let other_routes = OnceLock::new();
-        Ok(Arc::new(Self { env, disk, config, replica, ledger, ledger_service, ledger_routes, other_routes }))
+        Ok(Arc::new(Self { env, disk, config, replica, ledger, ledger_service, early_routes, other_routes }))
     }
 
     /// Catches up, opens the other services and runs their jobs. It ends only if the disk can't be loaded.
@@ -95,7 +97,6 @@ impl Node {
 
         let cluster = Cluster::over(ledger.clone());
         let mut routes = Router::default();
-        Invitations::serve(&mut routes);
         let store_folder = folder(env, disk, STORE_FOLDER).await?;
         let store = Store::open(
             env.clone(),
@@ -131,11 +132,14 @@ impl Node {
         // Keeps this node's own calls on a current map, without asking the leader for it.
         let mut version = 0;
         loop {
-            replica.until(|ledger| ledger.map().version != version).await;
-            let map = replica.read().map().clone();
-            version = map.version;
-            ledger.learn_map(map);
+            version = ledger.learn_map(self.map_after(version).await).version;
         }
+    }
+
+    /// Waits until the replica's map is newer than `version`.
+    pub async fn map_after(&self, version: u64) -> ClusterMap {
+        self.replica.until(|ledger| ledger.map().version > version).await;
+        self.replica.read().map().clone()
     }
 
     pub fn replica(&self) -> &Replica {
@@ -148,7 +152,7 @@ impl Node {
 
     /// The method of that name, if this node serves it by now.
     pub fn method(&self, name: &str) -> Option<&'static str> {
-        self.ledger_routes.method(name).or_else(|| self.other_routes.get()?.method(name))
+        self.early_routes.method(name).or_else(|| self.other_routes.get()?.method(name))
     }
 
     async fn keep_registering(self: Arc<Self>) {
@@ -174,8 +178,8 @@ impl Node {
     /// The gate. Revoked hosts and removed nodes get no further, whatever they ask.
     fn routes_for(&self, peer: Principal, method: &str) -> Result<&Router> {
         self.replica.read().admit(peer)?;
-        if self.ledger_routes.method(method).is_some() {
-            return Ok(&self.ledger_routes);
+        if self.early_routes.method(method).is_some() {
+            return Ok(&self.early_routes);
         }
         self.other_routes
             .get()

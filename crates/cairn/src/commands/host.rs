@@ -22,6 +22,7 @@ pub struct Args {
 enum Action {
     /// Write a host's credential. For a known name, write another one to the same backups
     Add {
+        #[arg(value_parser = units::parse_name)]
         name: String,
         /// Where to write the credential
         #[arg(long, value_name = "FILE")]

@@ -12,12 +12,13 @@ use crate::{
         founding::{self, Shape},
         settings::Placement,
     },
-    output,
+    output, units,
 };
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The first node's name
+    #[arg(value_parser = units::parse_name)]
     name: String,
     #[command(flatten)]
     placement: Placement,

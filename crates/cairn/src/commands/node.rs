@@ -44,6 +44,7 @@ pub struct Args {
 enum Action {
     /// Print a token that lets one new node join (admin only)
     Invite {
+        #[arg(value_parser = units::parse_name)]
         name: String,
         #[command(flatten)]
         placement: Placement,

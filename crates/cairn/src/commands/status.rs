@@ -76,7 +76,9 @@ pub async fn fetch(ledger: &LedgerClient) -> Result<Status> {
             "the cluster has no leader; start the nodes that are down, or see \"Disaster recovery\" in the operations guide"
         )
     };
-    tokio::time::timeout(PATIENCE, ledger.ask(GetStatus)).await.map_err(no_leader)?
+    let status = tokio::time::timeout(PATIENCE, ledger.ask(GetStatus)).await.map_err(no_leader)??;
+    ledger.learn_map(status.map.clone());
+    Ok(status)
 }
 
 /// Of the nodes that are up.

@@ -12,7 +12,7 @@ use std::{
 use cairn_core::{Context, Result, ensure, error};
 use cairn_env::{OsRuntime, Runtime};
 use cairn_ledger::{
-    NodeSpec, Settings,
+    LedgerClient, NodeSpec, Settings,
     messages::{GetStatus, Status},
 };
 use futures::future;
@@ -79,7 +79,8 @@ impl LocalCluster {
 
     /// Waits until every node serves, and writes `nodes.json`. Fails if a node ends first.
     pub async fn ready(&mut self) -> Result<Status> {
-        let ledger = Credential::load(&self.admin_file)?.ledger()?;
+        let admin = Credential::load(&self.admin_file)?;
+        let ledger = LedgerClient::new(admin.env()?, admin.seeds());
         let is_new = self.is_new;
         let serving = async {
             loop {

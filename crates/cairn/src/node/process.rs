@@ -1,6 +1,6 @@
 //! Running one node as this process.
 
-use std::{fs, path::Path, sync::Arc, time::Duration};
+use std::{convert::Infallible, fs, path::Path, sync::Arc, time::Duration};
 
 use cairn_core::{Context, ErrorKind, Result, error};
 use cairn_env::{Env, OsRuntime};
@@ -12,7 +12,7 @@ use super::{
     metrics::Metrics,
     settings::{self, NodeSettings},
 };
-use crate::{output, settings_file::Address};
+use crate::{known_nodes::KnownNodes, output, settings_file::Address};
 
 /// A node that was just killed keeps its lock and ports until the kernel has ended its writes.
 const TAKEOVER_ATTEMPTS: u32 = 100;
@@ -28,7 +28,9 @@ pub async fn run(dir: &Path) -> Result<()> {
 
     let env = Env::new(OsRuntime::current(), TcpNetwork::new(&settings.identity)?);
     let id = settings.id()?;
-    let mut config = Config::new(id, settings.spec(), settings.nodes.iter().map(Address::endpoint).collect());
+    let known = KnownNodes(dir.join("known-nodes"));
+    let seeds = known.before(settings.nodes.iter().map(Address::endpoint).collect());
+    let mut config = Config::new(id, settings.spec(), seeds);
     config.store.capacity_bytes = settings.capacity.map(|capacity| capacity.0);
     if let Some(rate) = settings.repair_rate {
         config.store.repair_bytes_per_second = rate.0;
@@ -42,10 +44,20 @@ pub async fn run(dir: &Path) -> Result<()> {
     };
     let _serving = env.spawn(server.serve(metrics));
     tokio::select! {
-        ended = node.run() => match ended? {},
+        ended = node.clone().run() => match ended? {},
+        never = keep_known(&node, &known) => match never {},
         () = stop => tracing::info!("stopping"),
     }
     Ok(())
+}
+
+async fn keep_known(node: &Node, known: &KnownNodes) -> Infallible {
+    let mut version = 0;
+    loop {
+        let map = node.map_after(version).await;
+        known.save(&map, None);
+        version = map.version;
+    }
 }
 
 /// Keeps other nodes out of the folder while the file stays open.

@@ -44,7 +44,7 @@ pub struct Placement {
     #[arg(long, value_name = "HOST:PORT")]
     pub address: Address,
     /// Nodes that may fail together, such as those of a rack, share a domain [default: the node's name]
-    #[arg(long)]
+    #[arg(long, value_parser = crate::units::parse_name)]
     pub domain: Option<String>,
 }
 

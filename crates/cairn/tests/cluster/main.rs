@@ -3,9 +3,13 @@
 mod backup;
 mod client_crashes;
 mod collection;
+mod confinement;
 mod faults;
 mod fleet;
+mod mistakes;
+mod operations;
 mod reading;
+mod readme;
 
 use anyhow::Result;
 use cairn_lab::harness::{ClusterSpec, LocalCluster};

@@ -1,0 +1,38 @@
+//! The nodes last seen. With them a backup goes straight to the leader, and a credential or an emptied node
+//! still finds the cluster after every node that its file names has been replaced.
+
+use std::{fs, path::PathBuf};
+
+use cairn_core::envelope::Envelope;
+use cairn_env::{Endpoint, OsDisk};
+use cairn_ledger::ClusterMap;
+
+use crate::settings_file::SEEDS;
+
+const KNOWN_NODES: Envelope = Envelope { name: "list of known nodes", magic: *b"CRNK", version: 1 };
+
+/// The file is a hint and no more: one that is damaged or can't be written is passed over.
+pub struct KnownNodes(pub PathBuf);
+
+impl KnownNodes {
+    fn read(&self) -> Vec<Endpoint> {
+        fs::read(&self.0).ok().and_then(|bytes| KNOWN_NODES.decode(&bytes).ok()).unwrap_or_default()
+    }
+
+    /// The known nodes, and then those of `seeds` that add an address.
+    pub fn before(&self, mut seeds: Vec<Endpoint>) -> Vec<Endpoint> {
+        let known = self.read();
+        seeds.retain(|seed| known.iter().all(|known| known.address != seed.address));
+        [known, seeds].concat()
+    }
+
+    pub fn save(&self, map: &ClusterMap, leader: Option<Endpoint>) {
+        let mut endpoints: Vec<_> = map.members().map(|node| node.endpoint()).collect();
+        endpoints.sort_by_key(|node| leader.as_ref().is_none_or(|leader| leader.address != node.address));
+        endpoints.truncate(SEEDS);
+        if endpoints != self.read() {
+            let folder = OsDisk::at(self.0.with_file_name(""));
+            let _ = folder.and_then(|_| fs::write(&self.0, KNOWN_NODES.encode(&endpoints)));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+# Example Prometheus alerts. Scrape every node under the job name "cairn".
+# Only the ledger's leader reports the series that describe the whole cluster.
+groups:
+  - name: cairn
+    rules:
+      - alert: CairnDataLost
+        expr: cairn_lost_packs > 0 or cairn_damaged_snapshots > 0
+        labels: { severity: page }
+        annotations:
+          summary: Some packs can't be read. Bring missing nodes back, and run `cairn check` to see what is hit.
+      - alert: CairnNoLeader
+        expr: absent(cairn_healthy)
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The ledger has no leader, so no backup can run. Start the nodes that are down.
+      - alert: CairnNodeDown
+        expr: up{job="cairn"} == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} doesn't answer."
+      - alert: CairnDegraded
+        expr: max(cairn_healthy) == 0
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster has lacked a node or full redundancy for 6 hours. See `cairn status`.
+      - alert: CairnNodeFillingUp
+        expr: cairn_node_free_bytes / (cairn_node_free_bytes + cairn_node_used_bytes) < 0.15
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its space left. Add a node, or keep fewer snapshots."
+      - alert: CairnNodeFull
+        expr: cairn_node_full == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} takes no more backups."
+      - alert: CairnDiskErrors
+        expr: sum by (instance) (increase(cairn_request_failures_total{kind="Io"}[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} fails requests with I/O errors. Check its disk."
+      - alert: CairnHostsNotBackedUp
+        expr: max(cairn_hosts_failed) + max(cairn_hosts_old) > 0
+        for: 2h
+        labels: { severity: warning }
+        annotations:
+          summary: The last backup of some hosts failed, or is over 26 hours old. `cairn status` names them.
+      - alert: CairnSalvageStuck
+        expr: max(cairn_backups_awaiting_salvage) > 0
+        for: 2h
+        labels: { severity: warning }
+        annotations:
+          summary: Crashed backups aren't being settled, most likely because a node that they wrote to is down.
+      - alert: CairnIndexBacklog
+        expr: max(cairn_deltas) > 20000
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Consolidation is falling behind.
+      - alert: CairnCollectionOverdue
+        expr: time() - max(cairn_last_collection_timestamp_seconds) > 7 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: No collection has finished for a week. See `cairn policy`.
