@@ -10,13 +10,13 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use cairn_client::Cluster;
-use cairn_core::{HostId, IdRange, ObjectRef};
+use cairn_core::{IdRange, ObjectRef};
 use cairn_index::{MAX_SEGMENT_ENTRIES, write_segments};
 use cairn_lab::{
     fleet::{noise, write},
     harness::Client,
 };
-use cairn_ledger::{Batch, Command, Lease, Role, messages::GetStatus};
+use cairn_ledger::{Batch, Command, Lease, Role, messages::GetStatus, queries::ListHosts};
 use cairn_store::ObjectWriter;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -123,18 +123,20 @@ async fn wait_for_consolidation(cluster: &Cluster, most_jobs: u64) -> cairn_core
     Ok(())
 }
 
-/// Backs up a mebibyte as the admin, and finds the pack that it went to.
+/// Backs up a mebibyte as a new host, and finds the pack that it went to.
 async fn anchor(cluster: &Cluster, config: &Path) -> Result<ObjectRef> {
     let scratch = tempfile::tempdir()?;
     write(&scratch.path().join("anchor/data"), &noise(fastrand::u64(..), 1 << 20))?;
-    Client::new(&crate::cairn_binary()?, config, scratch.path()).backup(&scratch.path().join("anchor"))?;
+    let name = format!("filler-{:08x}", fastrand::u32(..));
+    let filler = Client::new(&crate::cairn_binary()?, config, scratch.path()).add_host(&name)?;
+    filler.backup(&scratch.path().join("anchor"))?;
+    let host = cluster.ledger.ask(ListHosts).await?.into_iter().find(|host| host.name == name);
+    let host = host.context("the host that was just added isn't listed")?.id;
     let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: None }).await?;
     let packs = lease.pin(false).await?.packs;
     lease.close().await?;
-    let is_admins = |writer| packs.of_writer(writer).is_some_and(|packs| packs.host == Some(HostId(0)));
-    let newest = packs.iter().map(|(id, _)| id.writer()).filter(|&writer| is_admins(writer)).last();
-    let candidates: Vec<_> =
-        packs.written_by(newest.context("the credential must be the admin's")?).collect();
+    let is_fillers = |writer| packs.of_writer(writer).is_some_and(|packs| packs.host == Some(host));
+    let candidates: Vec<_> = packs.iter().filter(|(id, _)| is_fillers(id.writer())).collect();
     let headers =
         cluster.objects.survey(&candidates, false).await?.into_iter().filter_map(|shards| shards.header);
     headers.map(|header| header.object).max_by_key(|pack| pack.len).context("the backup's pack is missing")

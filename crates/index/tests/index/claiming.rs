@@ -1,0 +1,70 @@
+use cairn_index::Answer::{Absent, Claimed, Present};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+#[test]
+fn one_writer_gets_a_new_chunk_and_hears_that_others_wait() {
+    on_cluster(async |cluster| {
+        let (first, second) = (Writer::backup(cluster, "first").await, Writer::backup(cluster, "second").await);
+        assert_eq!(first.lookup(0..2, true).await.answers, [Absent; 2]);
+        let again = first.lookup(0..2, true).await;
+        assert!(again.answers == [Absent; 2] && !again.contended);
+        assert_eq!(second.lookup(1..3, true).await.answers, [Claimed, Absent]);
+        assert!(first.cluster.index.is_contended(first.lease.writer()).await);
+        assert!(!second.cluster.index.is_contended(second.lease.writer()).await);
+
+        let entries = first.store(0..2).await;
+        sleep(SECOND / 20).await;
+        assert_eq!(second.lookup(1..2, true).await.answers, [Present(entries[1].place)]);
+    });
+}
+
+#[test]
+fn a_claim_lapses_with_silence_and_lasts_without() {
+    on_cluster(async |cluster| {
+        let (first, second) = (Writer::backup(cluster, "first").await, Writer::backup(cluster, "second").await);
+        first.lookup(0..1, true).await;
+        for _ in 0..10 {
+            sleep(SECOND).await;
+            first.cluster.index.is_contended(first.lease.writer()).await;
+            assert_eq!(second.lookup(0..1, true).await.answers, [Claimed]);
+        }
+        sleep(6 * SECOND).await;
+        assert_eq!(second.lookup(0..1, true).await.answers, [Absent]);
+        assert_eq!(first.lookup(0..1, true).await.answers, [Claimed]);
+    });
+}
+
+#[test]
+fn a_claim_ends_with_its_writer_but_not_before_its_last_delta_is_seen() {
+    on_cluster(async |cluster| {
+        for round in 0..20 {
+            let (first, second) = (Writer::job(cluster).await, Writer::job(cluster).await);
+            let (stored, dropped) = (2 * round, 2 * round + 1);
+            first.lookup(stored..dropped + 1, true).await;
+            let finishing = async {
+                first.store(stored..dropped).await;
+                first.lease.close().await.unwrap();
+            };
+            let waiting = async {
+                let mut answers = vec![Claimed; 2];
+                while answers.contains(&Claimed) {
+                    answers = second.lookup(stored..dropped + 1, true).await.answers;
+                    assert_ne!(answers[0], Absent);
+                }
+                assert_eq!(answers[1], Absent);
+            };
+            tokio::time::timeout(SECOND, async { tokio::join!(biased; finishing, waiting) }).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_host_cannot_claim_as_another() {
+    on_cluster(async |cluster| {
+        let (honest, other) = (Writer::backup(cluster, "honest").await, Writer::backup(cluster, "other").await);
+        other.cluster.index.lookup(honest.lease.writer(), honest.lease.epoch().unwrap(), &ids(0..1), true).await;
+        assert_eq!(Writer::job(cluster).await.lookup(0..1, true).await.answers, [Absent]);
+    });
+}

@@ -1,0 +1,7 @@
+//! The index on whole simulated clusters.
+
+mod claiming;
+mod consolidating;
+mod damage;
+mod serving;
+mod support;

@@ -1,0 +1,192 @@
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use cairn_index::Answer;
+use cairn_ledger::{Command, Outcome};
+use cairn_world::Weather;
+use tokio::time::{Instant, sleep};
+
+use crate::support::*;
+
+#[test]
+fn a_backup_sees_all_that_was_committed_before_it_opened_however_far_consolidation_is() {
+    on_cluster(async |cluster| {
+        let (first, mut entries) = (Writer::backup(cluster, "first").await, Vec::new());
+        for round in 0..40 {
+            entries.extend(first.store(round * 100..round * 100 + 100).await);
+            let (second, began) = (Writer::job(cluster).await, Instant::now());
+            second.assert_finds(&entries).await;
+            assert!(began.elapsed() < SECOND / 5, "a swap made the server stall");
+            assert_eq!(second.lookup(10_000..10_100, false).await.answers, [Answer::Absent; 100]);
+            sleep(SECOND * (round % 7) / 3).await;
+        }
+        assert!(cluster.world.steps()["consolidate.swapped"] >= 10);
+    });
+}
+
+#[test]
+fn only_an_offered_pack_is_present_but_any_live_one_is_located() {
+    on_cluster(async |cluster| {
+        let entries = populate(cluster, 0, 3, 10).await;
+        let [condemned, lost, _] = [0, 10, 20].map(|at| entries[at].place.pack.id);
+        let copies = populate(cluster, 10, 1, 5).await;
+        let job = Writer::job(cluster).await;
+        job.submit(Command::Condemn { collector: job.lease.writer(), victims: [condemned].into() }).await;
+        job.submit(Command::Reject(vec![lost])).await;
+
+        let answers = job.lookup(0..30, false).await.answers;
+        let present = |entry: &cairn_core::Entry| Answer::Present(entry.place);
+        assert_eq!(answers[..10], [Answer::Absent; 10]);
+        assert_eq!(answers[10..15], copies.iter().map(present).collect::<Vec<_>>());
+        assert_eq!(answers[15..20], [Answer::Absent; 5]);
+        assert_eq!(answers[20..], entries[20..].iter().map(present).collect::<Vec<_>>());
+        let places = job.cluster.index.locate(job.cluster.ledger.position(), &[id_of(0), id_of(10)]).await.unwrap();
+        assert_eq!(places, [vec![entries[0].place], vec![copies[0].place, entries[10].place]]);
+    });
+}
+
+/// Rule 9.
+#[test]
+fn a_server_that_has_not_applied_the_callers_epoch_says_nothing() {
+    on_cluster(async |cluster| {
+        let entries = populate(cluster, 0, 1, 10).await;
+        let early = Writer::job(cluster).await;
+        early.assert_finds(&entries).await;
+        let name = |node| format!("node{node}");
+        let behind = servers(cluster)[0];
+        let others = cluster.machines().into_iter().map(|machine| machine.id).filter(|&id| id != behind);
+        cluster.world.net().partition(&[name(behind)], &others.map(name).collect::<Vec<_>>());
+        let job = Writer::job(cluster).await;
+        let victims = [entries[0].place.pack.id].into();
+        let Outcome::Epoch(epoch) = job.submit(Command::Condemn { collector: job.lease.writer(), victims }).await else {
+            panic!("condemning begins an epoch")
+        };
+        // This client's position is older than the epoch, and its map still puts the lagging server first.
+        let lookups = early.cluster.index.lookup(early.lease.writer(), epoch, &ids(0..10), false).await;
+        assert_eq!(lookups.answers, [Answer::Absent; 10]);
+    });
+}
+
+#[test]
+fn losing_one_server_costs_a_moment() {
+    for freezes in [false, true] {
+        on_cluster(async |cluster| {
+            let mut entries = populate(cluster, 0, 3, 100).await;
+            until_consolidated(cluster).await;
+            entries.extend(populate(cluster, 300, 3, 100).await);
+            let (job, first) = (Writer::job(cluster).await, cluster.machine(servers(cluster)[0]));
+            if freezes { first.process.pause() } else { first.process.crash() }
+            let began = Instant::now();
+            for _ in 0..10 {
+                job.assert_finds(&entries).await;
+            }
+            assert!(began.elapsed() < 3 * SECOND, "{:?}", began.elapsed());
+        });
+    }
+}
+
+#[test]
+fn without_any_server_a_backup_goes_on_and_a_restore_reads_the_segments() {
+    on_cluster(async |cluster| {
+        let mut entries = populate(cluster, 0, 2, 20_000).await;
+        until_consolidated(cluster).await;
+        entries.extend(populate(cluster, 40_000, 3, 10).await);
+        let (reader, servers) = (Writer::job(cluster).await, servers(cluster));
+        let leader = cluster.leader().unwrap().id;
+        if servers.contains(&leader) {
+            // Cut off from the ledger too, the client could do nothing. So lose them for good.
+            servers.iter().for_each(|&node| cluster.machine(node).process.crash());
+        } else {
+            servers.iter().for_each(|node| cluster.world.net().cut(reader.process.name(), &format!("node{node}")));
+        }
+        assert_eq!(reader.lookup(0..50, true).await.answers, [Answer::Absent; 50]);
+        reader.assert_locates(&entries).await;
+        reader.assert_locates(&entries[39_995..]).await;
+    });
+}
+
+#[test]
+fn a_third_server_stands_in_while_both_are_down() {
+    on_cluster(async |cluster| {
+        let entries = populate(cluster, 0, 3, 100).await;
+        servers(cluster).into_iter().for_each(|node| cluster.machine(node).process.crash());
+        cluster.until("a third server is named", async || servers(cluster).len() == 3).await;
+        Writer::job(cluster).await.assert_finds(&entries).await;
+    });
+}
+
+#[test]
+fn a_chunk_that_keeps_moving_is_always_located() {
+    on_cluster(async |cluster| {
+        let mut pack = populate(cluster, 0, 1, 50).await[0].place.pack.id;
+        cluster.world.net().set_weather(Weather { jitter: SECOND / 20, ..Weather::default() });
+        let (reader, is_done) = (Writer::job(cluster).await, Arc::new(AtomicBool::new(false)));
+        let (position, moving_is_done) = (reader.cluster.ledger.position(), is_done.clone());
+        let moving = async {
+            for _ in 0..20 {
+                let copy = populate(cluster, 0, 1, 50).await[0].place.pack.id;
+                Writer::job(cluster).await.retire([std::mem::replace(&mut pack, copy)]).await;
+            }
+            moving_is_done.store(true, Relaxed);
+        };
+        let locating = async {
+            while !is_done.load(Relaxed) {
+                let places = reader.cluster.index.locate(position, &ids(0..50)).await.unwrap();
+                assert!(places.iter().all(|places| (1..=2).contains(&places.len())));
+                // Long pauses let the server stop reading deltas, so that its ledger runs ahead of them.
+                sleep(SECOND * [0, 0, 0, 6][cluster.world.dice().roll() as usize % 4]).await;
+            }
+        };
+        tokio::join!(biased; moving, locating);
+    });
+}
+
+#[test]
+fn answers_outlast_splits_of_the_ranges_and_old_tables_are_removed() {
+    on_cluster(async |cluster| {
+        let mut entries = populate(cluster, 0, 2, 5_000).await;
+        let table_bytes = || -> u64 {
+            let files = cluster.machines().into_iter().flat_map(|machine| machine.drive.files());
+            files.filter(|(path, _)| path.starts_with("index/")).map(|(_, size)| size).sum()
+        };
+        until_consolidated(cluster).await;
+        let (job, before) = (Writer::job(cluster).await, table_bytes());
+        for bits in [1, 3, 4] {
+            entries.extend(populate(cluster, 10_000 + 10 * u32::from(bits), 1, 10).await);
+            cluster.admin.ledger.submit(Command::SplitRanges { bits }).await.unwrap();
+            // The job has yet to hear of the new map.
+            job.cluster.ledger.learn_position(cluster.admin.ledger.position());
+            job.assert_finds(&entries).await;
+        }
+        until_consolidated(cluster).await;
+        assert!(table_bytes() < before * 3 / 2, "{} after {before}", table_bytes());
+    });
+}
+
+#[test]
+fn a_restarted_server_uses_its_own_disk() {
+    on_cluster(async |cluster| {
+        let entries = populate(cluster, 0, 3, 1_000).await;
+        until_consolidated(cluster).await;
+        let reads = calls(cluster, "store.read");
+        for node in servers(cluster) {
+            cluster.restart(node);
+            sleep(5 * SECOND).await;
+            cluster.until_healthy().await;
+        }
+        Writer::job(cluster).await.assert_finds(&entries).await;
+        assert_eq!(calls(cluster, "store.read"), reads);
+    });
+}
+
+#[test]
+fn servers_that_nobody_asks_read_no_deltas() {
+    on_cluster(async |cluster| {
+        let reads = calls(cluster, "store.read");
+        populate(cluster, 0, 10, 10).await;
+        assert!(segments(cluster).iter().all(|segment| segment.level == 0));
+        assert_eq!(calls(cluster, "store.read"), reads);
+    });
+}
