@@ -4,6 +4,7 @@ mod backup;
 mod client_crashes;
 mod collection;
 mod confinement;
+mod consolidation;
 mod faults;
 mod fleet;
 mod mistakes;

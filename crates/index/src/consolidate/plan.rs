@@ -61,11 +61,11 @@ pub enum Job {
 
 impl Job {
     pub(super) fn inputs(&self) -> impl Iterator<Item = ObjectId> {
-        let inputs: &[SegmentRef] = match self {
-            Self::Merge { inputs, .. } | Self::Purge(inputs) | Self::Rebuild(inputs) => inputs,
-            Self::Reindex(_) => &[],
+        let (segments, packs): (&[SegmentRef], &[ObjectId]) = match self {
+            Self::Merge { inputs, .. } | Self::Purge(inputs) | Self::Rebuild(inputs) => (inputs, &[]),
+            Self::Reindex(packs) => (&[], packs),
         };
-        inputs.iter().map(|segment| segment.object.id)
+        segments.iter().map(|segment| segment.object.id).chain(packs.iter().copied())
     }
 
     fn merge(inputs: &[SegmentRef], range: IdRange) -> Self {

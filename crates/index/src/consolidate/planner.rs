@@ -6,7 +6,7 @@ use std::{
 };
 
 use cairn_core::{ErrorKind, NodeId, ObjectId, Position, Result, SegmentRef};
-use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, NodeState, PackSet};
+use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, NodeState};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -55,6 +55,7 @@ struct Situation {
     position: Position,
     map: ClusterMap,
     segments: Vec<SegmentRef>,
+    unindexed: Vec<ObjectId>,
 }
 
 pub(super) struct Planner<'a> {
@@ -62,7 +63,7 @@ pub(super) struct Planner<'a> {
     jobs: FuturesUnordered<BoxFuture<'static, Ended>>,
     running: BTreeMap<Lane, usize>,
     load: BTreeMap<NodeId, usize>,
-    /// The inputs of the jobs.
+    /// The segments and packs that jobs are working on.
     busy: BTreeSet<ObjectId>,
     rest: Duration,
     gather_at: Option<Instant>,
@@ -70,21 +71,12 @@ pub(super) struct Planner<'a> {
     /// Segments that may have entries of packs that were retired after they were last looked at.
     unsampled: BTreeSet<ObjectId>,
     cleared: BTreeMap<ObjectId, Instant>,
-    lost: PackSet,
-    found: PackSet,
 }
 
 /// Differs whenever there may be something new to plan.
 fn stamp(ledger: &Ledger) -> impl PartialEq + use<> {
-    let (segments, lost) = (ledger.segments(), ledger.packs().lost().len());
-    (
-        segments.count(),
-        segments.last_swap(),
-        ledger.last_retirement(),
-        lost,
-        ledger.epoch(),
-        ledger.map().version,
-    )
+    let (segments, unindexed) = (ledger.segments(), ledger.packs().unindexed().next());
+    (segments.count(), segments.last_swap(), ledger.last_retirement(), unindexed, ledger.map().version)
 }
 
 impl<'a> Planner<'a> {
@@ -100,8 +92,6 @@ impl<'a> Planner<'a> {
             last_retirement: Position(0),
             unsampled: BTreeSet::new(),
             cleared: BTreeMap::new(),
-            lost: PackSet::new(),
-            found: PackSet::new(),
         };
         loop {
             let seen = stamp(&consolidator.replica.read());
@@ -133,14 +123,11 @@ impl<'a> Planner<'a> {
         self.cleared.retain(|_, at| at.elapsed() < CLEARED_FOR);
         let is_open = |id: &ObjectId| segments.get(*id).is_some() && !self.cleared.contains_key(id);
         self.consolidator.suspects.lock().retain(is_open);
-        if self.lost != *packs.lost() {
-            self.found.extend(self.lost.difference(packs.lost()).filter(|&&pack| packs.is_live(pack)));
-            self.lost.clone_from(packs.lost());
-        }
         Situation {
             position: ledger.position(),
             map: ledger.map().clone(),
             segments: segments.iter().copied().collect(),
+            unindexed: packs.unindexed().collect(),
         }
     }
 
@@ -157,10 +144,9 @@ impl<'a> Planner<'a> {
         for (lane, suspects) in [(Lane::Mend, suspect_deltas), (Lane::Rebuild, suspect_others)] {
             self.start(situation, lane, suspects.chunks(MAX_INPUTS).map(|lot| Job::Rebuild(lot.to_vec())));
         }
-        if !self.found.is_empty() && self.has_room(Lane::Mend, &situation.map) {
-            let found = std::mem::take(&mut self.found).into_iter().collect();
-            self.start(situation, Lane::Mend, [Job::Reindex(found)]);
-        }
+        let unindexed: Vec<_> =
+            situation.unindexed.iter().copied().filter(|id| !self.busy.contains(id)).collect();
+        self.start(situation, Lane::Mend, unindexed.chunks(MAX_INPUTS).map(|lot| Job::Reindex(lot.to_vec())));
 
         let (deltas, mut others) = by_level(sound);
         let is_overdue = self.gather_at.is_some_and(|at| at <= Instant::now());
@@ -224,12 +210,8 @@ impl<'a> Planner<'a> {
             job.inputs().for_each(|input| _ = self.unsampled.remove(&input));
         }
         self.rest = if outcome.is_ok() { FIRST_REST } else { LONGEST_REST.min(2 * self.rest) };
-        match (job, &outcome) {
-            (job @ Job::Rebuild(_), Ok(())) => {
-                self.cleared.extend(job.inputs().map(|id| (id, Instant::now())))
-            }
-            (Job::Reindex(packs), Err(_)) => self.found.extend(packs),
-            _ => {}
+        if matches!(job, Job::Rebuild(_)) && outcome.is_ok() {
+            self.cleared.extend(job.inputs().map(|id| (id, Instant::now())));
         }
         match outcome {
             Err(error)

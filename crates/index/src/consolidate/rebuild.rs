@@ -1,6 +1,6 @@
 //! Making entries again from the headers of packs.
 
-use cairn_core::{Entry, GroupId, IdRange, ObjectId, Result, SegmentRef, WriterId, ensure};
+use cairn_core::{Entry, GroupId, IdRange, ObjectId, Result, SegmentRef, WriterId, error};
 use cairn_ledger::{Command, Ledger, Listing};
 use cairn_store::{Redundancy, messages::MAX_BATCH};
 use futures::{StreamExt, stream};
@@ -60,9 +60,9 @@ impl Worker<'_> {
 
     pub async fn reindex(&self, packs: Vec<ObjectId>) -> Result<()> {
         let with_group = |pack| Some((pack, self.replica.read().packs().group_of(pack)?));
-        let packs: Vec<_> = packs.into_iter().filter_map(with_group).collect();
-        let outputs = self.index_packs(&packs, &[IdRange::ALL]).await?;
-        self.swap(&[], outputs).await
+        let live: Vec<_> = packs.iter().copied().filter_map(with_group).collect();
+        self.swap(&[], self.index_packs(&live, &[IdRange::ALL]).await?).await?;
+        self.segments.ledger.submit(Command::Reindexed(packs)).await.map(drop)
     }
 
     /// Writes segments with all that the packs hold in the ranges, which are in order and apart.
@@ -94,26 +94,25 @@ impl Worker<'_> {
 
     /// A pack's entries, or none if it is beyond reading.
     async fn read_pack(&self, id: ObjectId, shards: Redundancy) -> Result<Vec<Entry>> {
-        let is_expected = || {
+        let read = match shards.header {
+            Some(header) => self.segments.objects.read_pack_header(header.object).await,
+            None => Err(error!(Unavailable, "no node that answers has a shard of pack {id}")),
+        };
+        let error = match read {
+            Ok(listed) => return Ok(listed.into_iter().map(|listed| listed.entry).collect()),
+            Err(error) => error,
+        };
+        let (is_live, is_lost) = {
             let ledger = self.replica.read();
-            ledger.packs().is_live(id) && !ledger.packs().lost().contains(&id)
+            (ledger.packs().is_live(id), ledger.packs().lost().contains(&id))
         };
-        let Some(header) = shards.header.filter(|_| !shards.is_gone()) else {
-            if is_expected() {
-                ensure!(shards.is_gone(), Unavailable, "the nodes that hold pack {id} don't answer");
-                // Should it turn up again, that is noticed and its entries are added then.
-                self.segments.ledger.submit(Command::MarkLost(vec![id])).await?;
-            }
-            return Ok(Vec::new());
-        };
-        match self.segments.objects.read_pack_header(header.object).await {
-            Ok(listed) => Ok(listed.into_iter().map(|listed| listed.entry).collect()),
-            Err(error) if is_damage(&error) || !is_expected() => {
-                tracing::warn!(%error, pack = %id, "leaving a pack out of a rebuilt segment");
-                Ok(Vec::new())
-            }
-            Err(error) => Err(error),
+        if is_lost || is_live && shards.is_gone() {
+            self.segments.ledger.submit(Command::Omit(vec![id])).await?;
+        } else if is_live && !is_damage(&error) {
+            return Err(error);
         }
+        tracing::warn!(%error, pack = %id, "leaving a pack out of a rebuilt segment");
+        Ok(Vec::new())
     }
 
     async fn write_ranges(&self, entries: Vec<Entry>, ranges: &[IdRange]) -> Result<Vec<SegmentRef>> {

@@ -34,7 +34,7 @@ impl<'a> Worker<'a> {
         ensure!(reached.is_ok(), Unavailable, "this node lags behind the ledger");
         let is_listed = |input| replica.read().segments().get(input).is_some();
         ensure!(
-            job.inputs().all(is_listed),
+            matches!(job, Job::Reindex(_)) || job.inputs().all(is_listed),
             Stale,
             "another consolidation has replaced some of these segments"
         );

@@ -6,7 +6,8 @@ use crate::support::*;
 #[test]
 fn one_writer_gets_a_new_chunk_and_hears_that_others_wait() {
     on_cluster(async |cluster| {
-        let (first, second) = (Writer::backup(cluster, "first").await, Writer::backup(cluster, "second").await);
+        let (first, second) =
+            (Writer::backup(cluster, "first").await, Writer::backup(cluster, "second").await);
         assert_eq!(first.lookup(0..2, true).await.answers, [Absent; 2]);
         let again = first.lookup(0..2, true).await;
         assert!(again.answers == [Absent; 2] && !again.contended);
@@ -23,7 +24,8 @@ fn one_writer_gets_a_new_chunk_and_hears_that_others_wait() {
 #[test]
 fn a_claim_lapses_with_silence_and_lasts_without() {
     on_cluster(async |cluster| {
-        let (first, second) = (Writer::backup(cluster, "first").await, Writer::backup(cluster, "second").await);
+        let (first, second) =
+            (Writer::backup(cluster, "first").await, Writer::backup(cluster, "second").await);
         first.lookup(0..1, true).await;
         for _ in 0..10 {
             sleep(SECOND).await;
@@ -63,8 +65,13 @@ fn a_claim_ends_with_its_writer_but_not_before_its_last_delta_is_seen() {
 #[test]
 fn a_host_cannot_claim_as_another() {
     on_cluster(async |cluster| {
-        let (honest, other) = (Writer::backup(cluster, "honest").await, Writer::backup(cluster, "other").await);
-        other.cluster.index.lookup(honest.lease.writer(), honest.lease.epoch().unwrap(), &ids(0..1), true).await;
+        let (honest, other) =
+            (Writer::backup(cluster, "honest").await, Writer::backup(cluster, "other").await);
+        other
+            .cluster
+            .index
+            .lookup(honest.lease.writer(), honest.lease.epoch().unwrap(), &ids(0..1), true)
+            .await;
         assert_eq!(Writer::job(cluster).await.lookup(0..1, true).await.answers, [Absent]);
     });
 }

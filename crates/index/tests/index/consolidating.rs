@@ -29,7 +29,10 @@ fn a_power_cut_at_any_step_loses_no_entry_and_leaves_no_garbage() {
             Writer::job(cluster).await.assert_finds(&entries).await;
             let is_tidy = async || cluster.ledger().writers().next().is_none();
             cluster.until("every writer is settled", is_tidy).await;
-            assert_eq!(cluster.ledger().kept_listings().filter(|object| object.0 == ObjectKind::Segment).count(), 1);
+            assert_eq!(
+                cluster.ledger().kept_listings().filter(|object| object.0 == ObjectKind::Segment).count(),
+                1
+            );
         });
     }
 }
@@ -66,7 +69,12 @@ fn of_consolidations_that_share_an_input_one_wins() {
         };
         let outcomes = join_all([&deltas[..3], &deltas[2..], &deltas].into_iter().enumerate().map(run)).await;
         assert_eq!(outcomes.iter().flatten().count(), 1);
-        assert!(outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).all(|error| error.is(ErrorKind::Stale)));
+        assert!(
+            outcomes
+                .iter()
+                .filter_map(|outcome| outcome.as_ref().err())
+                .all(|error| error.is(ErrorKind::Stale))
+        );
         assert_eq!(union(cluster).await.unwrap(), set(&entries));
     });
 }

@@ -22,7 +22,8 @@ fn a_host_cannot_plant_entries_for_the_packs_of_others() {
         let host = Writer::backup(cluster, "host").await;
         let own = host.pack(10..20).await;
         let planted = (0..30).map(|number| Entry { chunk: id_of(number), place: theirs[9].place });
-        host.commit(&own, write_delta(&host.objects, planted.chain(own.clone()).collect()).await.unwrap()).await;
+        host.commit(&own, write_delta(&host.objects, planted.chain(own.clone()).collect()).await.unwrap())
+            .await;
         for _ in 0..2 {
             host.assert_finds(&[&theirs[..], &own].concat()).await;
             assert_eq!(host.lookup(20..30, false).await.answers, [Answer::Absent; 10]);
@@ -43,7 +44,9 @@ fn a_malformed_delta_delays_nobody_and_is_rebuilt() {
             host.commit(&own, delta).await;
             let others = populate(cluster, 100, 3, 10).await;
             let (job, began) = (Writer::job(cluster).await, Instant::now());
-            assert!(job.lookup(100..130, false).await.answers.iter().all(|a| matches!(a, Answer::Present(_))));
+            assert!(
+                job.lookup(100..130, false).await.answers.iter().all(|a| matches!(a, Answer::Present(_)))
+            );
             assert!(began.elapsed() < SECOND / 2);
             until_consolidated(cluster).await;
             assert_eq!(union(cluster).await.unwrap(), set(&[&own[..], &others].concat()));
@@ -68,7 +71,8 @@ async fn spoil_half(cluster: &TestCluster, entries: &[Entry], spoil: fn(&mut Seg
 fn half_an_index_never_passes_for_the_whole_and_is_rebuilt() {
     for spoil in &SPOILERS[..2] {
         on_cluster(async |cluster| {
-            let entries = [populate(cluster, 0, 3, 1_000).await, populate(cluster, 3_000, 3, 1_000).await].concat();
+            let entries =
+                [populate(cluster, 0, 3, 1_000).await, populate(cluster, 3_000, 3, 1_000).await].concat();
             until_consolidated(cluster).await;
             let mut stop = cluster.world.stop_at("consolidate.written");
             spoil_half(cluster, &entries, *spoil).await;
@@ -109,11 +113,12 @@ fn a_pack_that_turns_up_again_gets_its_entries_back() {
         let entries = job.pack(0..100).await;
         // The state that a rebuild leaves while a pack is away.
         job.commit(&entries, write_delta(&job.objects, Vec::new()).await.unwrap()).await;
-        job.submit(Command::MarkLost(vec![entries[0].place.pack.id])).await;
-        sleep(SECOND).await;
+        job.submit(Command::Omit(vec![entries[0].place.pack.id])).await;
+        cluster.restart(cluster.leader().unwrap().id);
         job.submit(Command::MarkFound(vec![entries[0].place.pack.id])).await;
         until_consolidated(cluster).await;
         assert_eq!(union(cluster).await.unwrap(), set(&entries));
+        assert_eq!(cluster.ledger().packs().unindexed().count(), 0);
     });
 }
 

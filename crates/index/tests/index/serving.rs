@@ -42,7 +42,8 @@ fn only_an_offered_pack_is_present_but_any_live_one_is_located() {
         assert_eq!(answers[10..15], copies.iter().map(present).collect::<Vec<_>>());
         assert_eq!(answers[15..20], [Answer::Absent; 5]);
         assert_eq!(answers[20..], entries[20..].iter().map(present).collect::<Vec<_>>());
-        let places = job.cluster.index.locate(job.cluster.ledger.position(), &[id_of(0), id_of(10)]).await.unwrap();
+        let places =
+            job.cluster.index.locate(job.cluster.ledger.position(), &[id_of(0), id_of(10)]).await.unwrap();
         assert_eq!(places, [vec![entries[0].place], vec![copies[0].place, entries[10].place]]);
     });
 }
@@ -60,7 +61,9 @@ fn a_server_that_has_not_applied_the_callers_epoch_says_nothing() {
         cluster.world.net().partition(&[name(behind)], &others.map(name).collect::<Vec<_>>());
         let job = Writer::job(cluster).await;
         let victims = [entries[0].place.pack.id].into();
-        let Outcome::Epoch(epoch) = job.submit(Command::Condemn { collector: job.lease.writer(), victims }).await else {
+        let Outcome::Epoch(epoch) =
+            job.submit(Command::Condemn { collector: job.lease.writer(), victims }).await
+        else {
             panic!("condemning begins an epoch")
         };
         // This client's position is older than the epoch, and its map still puts the lagging server first.
@@ -77,7 +80,11 @@ fn losing_one_server_costs_a_moment() {
             until_consolidated(cluster).await;
             entries.extend(populate(cluster, 300, 3, 100).await);
             let (job, first) = (Writer::job(cluster).await, cluster.machine(servers(cluster)[0]));
-            if freezes { first.process.pause() } else { first.process.crash() }
+            if freezes {
+                first.process.pause()
+            } else {
+                first.process.crash()
+            }
             let began = Instant::now();
             for _ in 0..10 {
                 job.assert_finds(&entries).await;
@@ -99,7 +106,9 @@ fn without_any_server_a_backup_goes_on_and_a_restore_reads_the_segments() {
             // Cut off from the ledger too, the client could do nothing. So lose them for good.
             servers.iter().for_each(|&node| cluster.machine(node).process.crash());
         } else {
-            servers.iter().for_each(|node| cluster.world.net().cut(reader.process.name(), &format!("node{node}")));
+            servers
+                .iter()
+                .for_each(|node| cluster.world.net().cut(reader.process.name(), &format!("node{node}")));
         }
         assert_eq!(reader.lookup(0..50, true).await.answers, [Answer::Absent; 50]);
         reader.assert_locates(&entries).await;

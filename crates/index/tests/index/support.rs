@@ -1,7 +1,9 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use cairn_client::Cluster;
-use cairn_core::{ChunkId, Entry, HostId, IdRange, NodeId, ObjectId, ObjectKind, Result, SegmentRef, SourceId};
+use cairn_core::{
+    ChunkId, Entry, HostId, IdRange, NodeId, ObjectId, ObjectKind, Result, SegmentRef, SourceId,
+};
 use cairn_format::pack::PackBuilder;
 use cairn_index::{Answer, Lookups, Union, write_delta};
 use cairn_ledger::{Batch, Command, Lease, Outcome, Role};
@@ -41,7 +43,8 @@ impl Writer {
     }
 
     pub async fn job(cluster: &TestCluster) -> Self {
-        let process = cluster.world.start(&format!("job{}", cluster.world.dice().roll()), cairn_core::Principal::Admin);
+        let process =
+            cluster.world.start(&format!("job{}", cluster.world.dice().roll()), cairn_core::Principal::Admin);
         let seeds = cluster.machines().iter().map(|machine| machine.process.endpoint()).collect();
         Self::open(process.clone(), Cluster::connect(process.env(), seeds), Role::Maintenance).await
     }
@@ -60,7 +63,8 @@ impl Writer {
     }
 
     pub async fn commit(&self, pack_of: &[Entry], segment: SegmentRef) {
-        let batch = Batch { packs: Vec::from_iter(pack_of.first().map(|e| e.place.pack)), segments: vec![segment] };
+        let batch =
+            Batch { packs: Vec::from_iter(pack_of.first().map(|e| e.place.pack)), segments: vec![segment] };
         self.submit(Command::Checkpoint { writer: self.lease.writer(), batch, acknowledge: None }).await;
     }
 
@@ -76,12 +80,16 @@ impl Writer {
     }
 
     pub async fn lookup(&self, numbers: Range<u32>, claim: bool) -> Lookups {
-        self.cluster.index.lookup(self.lease.writer(), self.lease.epoch().unwrap(), &ids(numbers), claim).await
+        self.cluster
+            .index
+            .lookup(self.lease.writer(), self.lease.epoch().unwrap(), &ids(numbers), claim)
+            .await
     }
 
     pub async fn assert_finds(&self, entries: &[Entry]) {
         let ids: Vec<_> = entries.iter().map(|entry| entry.chunk).collect();
-        let lookups = self.cluster.index.lookup(self.lease.writer(), self.lease.epoch().unwrap(), &ids, false).await;
+        let lookups =
+            self.cluster.index.lookup(self.lease.writer(), self.lease.epoch().unwrap(), &ids, false).await;
         assert!(lookups.answers.into_iter().eq(entries.iter().map(|entry| Answer::Present(entry.place))));
         self.assert_locates(entries).await;
     }
@@ -95,7 +103,8 @@ impl Writer {
     /// Takes packs through the fence, as a collector would.
     pub async fn retire(&self, packs: impl IntoIterator<Item = ObjectId>) {
         let collector = self.lease.writer();
-        let Outcome::Epoch(epoch) = self.submit(Command::Condemn { collector, victims: packs.into_iter().collect() }).await
+        let Outcome::Epoch(epoch) =
+            self.submit(Command::Condemn { collector, victims: packs.into_iter().collect() }).await
         else {
             panic!("condemning begins an epoch")
         };

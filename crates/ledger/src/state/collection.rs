@@ -46,6 +46,8 @@ impl Ledger {
         self.open_writer(by, collector)?;
         // A writer that isn't settled refers to its own packs without pinning them.
         victims.retain(|&pack| self.packs.is_live(pack) && self.is_settled(pack.writer()));
+        // With no entries it looks dead, and it may hold the only copy of a chunk.
+        self.packs.unindexed().for_each(|pack| _ = victims.remove(&pack));
         if let Some(round) = &self.collection
             && round.collector == collector
             && *self.packs.condemned() == victims

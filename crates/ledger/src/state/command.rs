@@ -129,6 +129,10 @@ pub enum Command {
     Reject(Vec<ObjectId>),
     /// Ends a drain, if the node's slots are filled elsewhere. The leader asks once the node no longer votes.
     Remove(NodeId),
+    /// Marks packs as lost, and notes that a rebuilt segment lacks their entries.
+    Omit(Vec<ObjectId>),
+    /// The entries of these omitted packs are in the index again.
+    Reindexed(Vec<ObjectId>),
 }
 
 impl Command {

@@ -103,6 +103,11 @@ impl Ledger {
                 return self.retire(by, time, collector, epoch).map(Outcome::Retired);
             }
             Command::MarkLost(packs) => self.mark_lost(&packs),
+            Command::Omit(packs) => {
+                self.mark_lost(&packs);
+                self.packs.omit(&packs);
+            }
+            Command::Reindexed(packs) => self.packs.note_reindexed(&packs),
             Command::Reject(packs) => {
                 self.mark_lost(&packs);
                 self.packs.reject(&packs);

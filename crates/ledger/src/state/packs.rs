@@ -25,6 +25,8 @@ pub struct Packs {
     lost: PackSet,
     /// The lost packs that can never be found again.
     rejected: PackSet,
+    /// Packs that were lost while a segment was rebuilt, so that the index may lack their entries.
+    omitted: PackSet,
 }
 
 impl Packs {
@@ -54,6 +56,11 @@ impl Packs {
     /// Whether the pack is lost, and would count again if its shards came back.
     pub fn may_be_found(&self, pack: ObjectId) -> bool {
         self.lost.contains(&pack) && !self.rejected.contains(&pack)
+    }
+
+    /// The packs that have been found again, and whose entries are yet to be put back in the index.
+    pub fn unindexed(&self) -> impl Iterator<Item = ObjectId> {
+        self.omitted.difference(&self.lost).copied()
     }
 
     pub fn of_writer(&self, writer: WriterId) -> Option<&WriterPacks> {
@@ -105,6 +112,7 @@ impl Packs {
     pub(super) fn retire(&mut self, pack: ObjectId) {
         self.lost.remove(&pack);
         self.rejected.remove(&pack);
+        self.omitted.remove(&pack);
         let Some(packs) = self.live.get_mut(&pack.writer()) else { return };
         packs.sequences.retain_mut(|(_, live)| {
             live.remove(pack.sequence());
@@ -122,6 +130,16 @@ impl Packs {
 
     pub(super) fn reject(&mut self, packs: &[ObjectId]) {
         self.rejected.extend(packs.iter().filter(|pack| self.lost.contains(pack)));
+    }
+
+    pub(super) fn omit(&mut self, packs: &[ObjectId]) {
+        self.omitted.extend(packs.iter().filter(|pack| self.lost.contains(pack)));
+    }
+
+    pub(super) fn note_reindexed(&mut self, packs: &[ObjectId]) {
+        for pack in packs.iter().filter(|pack| !self.lost.contains(pack)) {
+            self.omitted.remove(pack);
+        }
     }
 
     pub(super) fn mark_found(&mut self, packs: &[ObjectId]) {
