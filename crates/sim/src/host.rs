@@ -185,7 +185,7 @@ impl Host {
         backup: &Backup,
     ) -> Result<SnapshotId> {
         let inherited = self.inherited(connection, session).await;
-        let is_new = |chunk: &Chunk| !inherited.contains(&chunk.reference);
+        let is_new = |chunk: &Chunk| !inherited.contains(&chunk.id());
         let folders = backup.tree.folders(&self.keys);
         let root = parent_of(&self.keys, folders.iter().map(|(folder, _)| folder));
         for (folder, files) in folders {
@@ -218,16 +218,16 @@ impl Host {
     }
 
     /// The folders and files that a whole parent vouches for (rule 7), as far as it can be read just now.
-    async fn inherited(&self, connection: &Cluster, session: &Session) -> Vec<ChunkRef> {
+    async fn inherited(&self, connection: &Cluster, session: &Session) -> BTreeSet<ChunkId> {
         let Some(parent) = session.parent().filter(|parent| parent.wholeness == Wholeness::Whole) else {
-            return Vec::new();
+            return BTreeSet::new();
         };
         let reader =
             ChunkReader::with_patience(connection, session.lease().opened().position, Duration::ZERO);
         let root = parent.snapshot.record.open(&self.keys).expect("a host can read its own snapshot").root;
         let folders = reader.read_one(&self.keys, root).await.map(|root| root.children).unwrap_or_default();
         let listings = reader.read(&self.keys, &folders).await.into_iter().flatten().flatten();
-        listings.flat_map(|folder| folder.children).chain(folders).collect()
+        listings.flat_map(|folder| folder.children).chain(folders).map(|chunk| chunk.id).collect()
     }
 }
 

@@ -8,6 +8,9 @@ use cairn_world::Dice;
 pub struct Tree(pub Vec<Vec<u64>>);
 
 impl Tree {
+    /// Files from this number on hold a few bytes, so that thousands of them cost little.
+    pub const FIRST_TINY_FILE: u64 = 1 << 40;
+
     /// These files, four to a folder.
     pub fn of(files: impl IntoIterator<Item = u64>) -> Self {
         Self(files.into_iter().collect::<Vec<_>>().chunks(4).map(<[u64]>::to_vec).collect())
@@ -15,6 +18,9 @@ impl Tree {
 
     /// Every eighth file is large enough for its pack to be erasure-coded, and every third is compressible.
     pub fn file(keys: &HostKeys, number: u64) -> Chunk {
+        if number >= Self::FIRST_TINY_FILE {
+            return Chunk::data(keys, number.to_le_bytes().to_vec().into());
+        }
         let dice = Dice::new(number);
         let len = if number.is_multiple_of(8) { 66_000 } else { 100 } + dice.below(2000);
         let mut content = dice.bytes(len);

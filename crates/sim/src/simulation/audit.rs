@@ -92,8 +92,11 @@ async fn check_index(cluster: &TestCluster) -> Result<BTreeSet<ChunkId>> {
             header.iter().all(|listed| chunks.contains(&listed.entry.chunk)),
             "P4: pack {pack} lacks entries"
         );
-        let is_listed = |entry| header.iter().any(|listed| listed.entry == entry);
-        assert!(entries.iter().copied().all(is_listed), "P2: the index misplaces a chunk in pack {pack}");
+        let listed: BTreeSet<_> = header.iter().map(|listed| listed.entry).collect();
+        assert!(
+            entries.iter().all(|entry| listed.contains(entry)),
+            "P2: the index misplaces a chunk in pack {pack}"
+        );
     }
     Ok(index.values().flatten().map(|entry| entry.chunk).collect())
 }

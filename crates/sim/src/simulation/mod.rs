@@ -44,6 +44,8 @@ struct Scenario {
     keep_last: Option<u32>,
     /// Whether the storm brings more damage than the code bears.
     has_disaster: bool,
+    /// Whether hosts also have thousands of tiny files, so that segments are read in parts and merged by size.
+    has_crowds: bool,
     log_bytes: usize,
     voter_patience: Duration,
 }
@@ -77,6 +79,7 @@ impl Scenario {
             collects,
             keep_last: (collects && dice.chance(0.25)).then(|| 1 + dice.below(3) as u32),
             has_disaster: dice.chance(0.2),
+            has_crowds: dice.chance(0.06),
             log_bytes: one_of(&[1 << 10, 16 << 10, 8 << 20]) as usize,
             voter_patience: Duration::from_secs(one_of(&[3, 120])),
         }

@@ -13,6 +13,7 @@ use crate::{Backup, Tree, cluster::PATIENCE};
 
 /// Few enough that hosts keep meeting each other's files, and files that were just collected.
 const FILES: usize = 48;
+const CROWD_FILES: usize = 2000;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// A backup that was started.
@@ -103,8 +104,13 @@ async fn keep_backing_up(run: &Run, host: usize) {
             folder.retain(|_| dice.chance(0.4));
             folder.extend((0..=dice.below(3)).map(|_| run.random_file()));
         }
+        let mut tree = tree.clone();
+        if run.scenario.has_crowds && dice.chance(0.3) {
+            let first = Tree::FIRST_TINY_FILE + dice.below(3 * CROWD_FILES) as u64;
+            tree.0.push((first..).take(CROWD_FILES).collect());
+        }
         let backup = Backup {
-            tree: tree.clone(),
+            tree,
             folder_time: dice.up_to(if dice.chance(0.3) { SECOND / 50 } else { SECOND * 2 }),
             checkpoint_interval: if dice.chance(0.5) { SECOND / 2 } else { SECOND * 30 },
             limit_bytes_per_second: dice.chance(0.15).then_some(200_000),

@@ -1,6 +1,7 @@
 //! The quick share of the simulation. `docs/testing.md` says how to run more.
 
 mod collection;
+mod regressions;
 mod salvage;
 
 use cairn_sim::{Blueprint, TestCluster, Tree, World, simulate};
@@ -10,15 +11,6 @@ const QUICK_SEEDS: u64 = 20;
 #[test]
 fn the_first_seeds_keep_every_promise() {
     (0..QUICK_SEEDS).for_each(|seed| drop(simulate(seed)));
-}
-
-/// A seed tells the same story only on the commit that it failed on, so these are worth less with every change.
-/// `journal/simulation.md` says what each found.
-#[test]
-fn seeds_that_once_failed_pass() {
-    for seed in [6, 232, 407, 409] {
-        simulate(seed);
-    }
 }
 
 #[test]

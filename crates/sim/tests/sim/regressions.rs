@@ -1,0 +1,114 @@
+//! What the simulation has found. A seed tells the same story only until the code changes, so each finding is
+//! also written out.
+
+use std::time::Duration;
+
+use cairn_core::{ErrorKind, NodeId};
+use cairn_ledger::{Command, NodeState, messages::GetStatus};
+use cairn_node::STORE_FOLDER;
+use cairn_sim::{Backup, Blueprint, TestCluster, Tree, World, simulate};
+use tokio::time::{sleep, timeout};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [6, 232, 407, 409, 3131, 5190] {
+        simulate(seed);
+    }
+}
+
+/// Destroys every shard stored so far.
+async fn lose_the_store(cluster: &TestCluster) {
+    for machine in cluster.machines() {
+        let shards = machine.drive.files().into_iter().filter(|(path, _)| path.starts_with(STORE_FOLDER));
+        shards.for_each(|(path, _)| machine.drive.lose_file(&path));
+        cluster.restart(machine.id);
+    }
+    cluster.until("the loss is known", async || !cluster.ledger().packs().lost().is_empty()).await;
+}
+
+#[test]
+fn a_drained_voter_is_removed_only_once_it_has_lost_its_seat() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let (leaving, successor) = (NodeId(1), cluster.add_node().await.unwrap());
+        cluster.until("it has joined", async || cluster.ledger().map().members().count() == 4).await;
+        cluster.machine(successor).process.pause();
+        cluster.admin.ledger.submit(Command::Drain(leaving)).await.unwrap();
+        sleep(MINUTE).await;
+        let state = || cluster.ledger().map().node(leaving).unwrap().state;
+        assert_eq!(state(), NodeState::Draining);
+
+        cluster.machine(successor).process.resume();
+        cluster.until("it is removed", async || state() == NodeState::Removed).await;
+        assert!(!cluster.admin.ledger.ask(GetStatus).await.unwrap().voters.contains(&leaving));
+    });
+}
+
+#[test]
+fn a_restore_of_a_lost_chunk_and_a_doubled_one_ends() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let host = cluster.enrol("web1").await;
+        host.back_up(&Tree::of([1])).await.unwrap();
+        let lost = cluster.ledger().packs().iter().map(|(pack, _)| pack).collect::<Vec<_>>();
+        let shards: Vec<_> = cluster.machines().iter().map(|machine| machine.drive.files()).collect();
+        // The ledger stops offering the packs for a while, so the next backup stores file 2 again.
+        let tree = Tree::of([1, 2]);
+        let snapshot = host.back_up(&tree).await.unwrap();
+        let doubled = cluster
+            .ledger()
+            .packs()
+            .iter()
+            .map(|(pack, _)| pack)
+            .filter(|pack| !lost.contains(pack))
+            .collect();
+        cluster.admin.ledger.submit(Command::MarkLost(doubled)).await.unwrap();
+        cluster.enrol("web2").await.back_up(&Tree::of([2])).await.unwrap();
+        for (machine, files) in cluster.machines().iter().zip(shards) {
+            for (path, size) in files.into_iter().filter(|(path, _)| path.starts_with(STORE_FOLDER)) {
+                machine.drive.rot(&path, size / 2);
+            }
+        }
+        let restored = timeout(MINUTE, host.restore(snapshot, &tree)).await.expect("the restore ends");
+        assert_eq!(restored.unwrap_err().kind, ErrorKind::Corrupt);
+    });
+}
+
+#[test]
+fn a_lost_pack_goes_even_if_its_segment_went_with_it() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let snapshot = cluster.enrol("web1").await.back_up(&Tree::of(0..4)).await.unwrap();
+        lose_the_store(&cluster).await;
+        cluster.forget(vec![snapshot]).await.unwrap();
+        sleep(MINUTE).await;
+        cluster.collect().await.unwrap();
+        assert_eq!(cluster.ledger().packs().count(), 0);
+        cluster.until_healthy().await;
+    });
+}
+
+#[test]
+fn rot_that_is_found_before_its_pack_is_committed_is_mended() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let mut stop = world.stop_at("backup.pack_stored");
+        let (_, backup) = cluster.enrol("web1").await.start_backup(Backup::from(Tree::of([1])));
+        stop.reached().await;
+        let drive = cluster.machine(NodeId(1)).drive;
+        for (path, size) in drive.files().into_iter().filter(|(path, _)| path.starts_with(STORE_FOLDER)) {
+            drive.rot(&path, size / 2);
+        }
+        let writer = cluster.ledger().writers().next().unwrap().clone();
+        let pack = [(cairn_core::ObjectId::new(writer.id, 0), writer.groups[0].id)];
+        let survey = async || cluster.admin.objects.survey(&pack, true).await.unwrap()[0];
+        assert_eq!(survey().await.rotten, 1);
+        sleep(MINUTE).await;
+
+        drop(stop);
+        backup.await.unwrap().unwrap();
+        cluster.until("the shard is mended", async || survey().await.is_complete()).await;
+    });
+}
