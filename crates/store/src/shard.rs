@@ -219,12 +219,12 @@ fn append_range(output: &mut Vec<u8>, parts: &[Bytes], mut offset: usize, mut le
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use proptest::{prelude::*, sample::Index};
 
     use super::*;
 
-    fn header(data: u8, parity: u8, len: usize) -> ShardHeader {
+    pub fn header(data: u8, parity: u8, len: usize) -> ShardHeader {
         let object = ObjectRef { id: ObjectId(12345), group: GroupId(7), len: len as u32 };
         ShardHeader {
             ledger: LedgerId(9),
@@ -235,7 +235,7 @@ mod tests {
         }
     }
 
-    fn content(len: usize) -> Bytes {
+    pub fn content(len: usize) -> Bytes {
         (0..len as u32).map(|at| checksum(&at.to_le_bytes()) as u8).collect()
     }
 

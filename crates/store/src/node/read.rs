@@ -84,12 +84,12 @@ impl Store {
 
     /// Reads pieces, and has any damage that turns up mended.
     async fn read_shelf(&self, pieces: Vec<(ShardHeader, Range<u32>)>) -> Vec<Result<Bytes>> {
-        let mut results = self.shelf.read(pieces.clone()).await;
-        for ((header, _), result) in pieces.iter().zip(&mut results) {
-            let Err(error) = result else { continue };
-            if self.shelf.header(header.object.id).is_none() {
-                *error = error!(NotFound, "node {} has just removed {header}", self.replica.node());
-            } else if error.is(ErrorKind::Corrupt) && self.rotten.lock().insert(header.object.id) {
+        let results = self.shelf.read(pieces.clone()).await;
+        for ((header, _), result) in pieces.iter().zip(&results) {
+            if let Err(error) = result
+                && error.is(ErrorKind::Corrupt)
+                && self.rotten.lock().insert(header.object.id)
+            {
                 tracing::warn!(%error, "found a rotten shard");
                 self.rot_found.notify_one();
             }

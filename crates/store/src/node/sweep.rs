@@ -171,7 +171,7 @@ impl Store {
     }
 
     async fn remove(&self, ids: Vec<ObjectId>) -> Result<()> {
-        if !ids.is_empty() {
+        if !ids.is_empty() || self.shelf.is_untidy() {
             self.shelf.remove(ids).await?;
             self.env.step("store.swept").await;
             self.space.measure().await?;

@@ -3,5 +3,6 @@
 mod cluster;
 mod reading;
 mod repairing;
+mod shelf;
 mod sweeping;
 mod writing;

@@ -1,0 +1,236 @@
+//! Small shards, appended to volumes many to a sync. Every call blocks.
+
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+use cairn_env::{Disk, Env, File};
+use parking_lot::Mutex;
+
+use super::{
+    catalog::{Catalog, Home},
+    is_damage, remove_if_there,
+    volume::{PREFIX_BYTES, Record, Table, VolumeName, record_bytes},
+};
+use crate::ShardHeader;
+
+/// A volume is closed at this size. It bounds what a restart scans and what one compaction copies.
+const VOLUME_BYTES: u32 = 64 << 20;
+/// Or at this many records, which bounds its table.
+const VOLUME_RECORDS: usize = 8192;
+/// Above this, copying a body into a buffer costs more than a write of its own.
+const BUFFERED_BYTES: usize = 16 << 10;
+/// Compaction moves this much at a time. That is what a put may wait behind, and the room that it needs.
+const MOVED_AT_ONCE_BYTES: u32 = 2 << 20;
+
+pub struct Append {
+    pub header: ShardHeader,
+    pub body: Bytes,
+    /// Set by compaction. The copy is void if the shard has left there meanwhile.
+    pub from: Option<Home>,
+}
+
+pub struct Log {
+    env: Env,
+    folder: Arc<dyn Disk>,
+    catalog: Arc<Mutex<Catalog>>,
+    /// Taken before `catalog`, and held across a sync.
+    head: Mutex<Head>,
+    /// Held by whoever compacts or writes tables.
+    tidying: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Head {
+    last_number: u32,
+    open: Option<Open>,
+}
+
+struct Open {
+    name: VolumeName,
+    file: Arc<dyn File>,
+    len: u32,
+    records: usize,
+}
+
+impl Log {
+    /// Loads the volumes into the catalog. None of them is appended to again, since its tail may be torn.
+    pub fn open(env: Env, disk: &dyn Disk, catalog: Arc<Mutex<Catalog>>) -> io::Result<Self> {
+        let log = Self {
+            env,
+            folder: disk.folder("volumes")?,
+            catalog,
+            head: Mutex::default(),
+            tidying: Mutex::new(()),
+        };
+        let files = log.folder.list()?;
+        let volumes: Vec<_> = files.iter().filter_map(|file| VolumeName::parse(file)).collect();
+        for &name in &volumes {
+            log.load(name)?;
+            log.head.lock().last_number = name.number;
+        }
+        let is_orphan = |file: &str| {
+            file.strip_suffix(".table")
+                .is_some_and(|stem| files.binary_search(&format!("{stem}.volume")).is_err())
+        };
+        for file in files.iter().filter(|file| file.ends_with(".new") || is_orphan(file)) {
+            log.folder.remove(file)?;
+        }
+        Ok(log)
+    }
+
+    fn load(&self, name: VolumeName) -> io::Result<()> {
+        let file = self.folder.open(&name.file())?;
+        let len = u32::try_from(file.size()?).unwrap_or(u32::MAX);
+        let table =
+            self.folder.read(&name.table_file()).ok().flatten().and_then(|bytes| Table::decode(&bytes).ok());
+        let Table { covered, mut records } = table.filter(|table| table.covered <= len).unwrap_or_default();
+        if covered < len {
+            // The last process may have died before its sync, and only durable shards may be listed.
+            file.sync()?;
+            let mut tail = vec![0; (len - covered) as usize];
+            read_around_damage(&*file, &mut tail, covered.into())?;
+            records.extend(name.scan(&tail, covered));
+        }
+        let mut catalog = self.catalog.lock();
+        catalog.extend_volume(name, len);
+        catalog.outdated_tables.extend((covered < len).then_some(name));
+        for Record { header, offset } in records {
+            catalog.insert(header, Home::Volume { name, offset });
+        }
+        Ok(())
+    }
+
+    /// Makes the shards durable with one sync, and then lists them.
+    pub fn append(&self, batch: &[Append]) -> io::Result<()> {
+        let mut head = self.head.lock();
+        let mut open = match head.open.take() {
+            Some(open) => open,
+            None => self.create(&mut head.last_number)?,
+        };
+        let name = open.name;
+        if let Err(error) = write(&open, batch).and_then(|()| open.file.sync()) {
+            // After a failed sync the bytes can still be read, but will never reach the disk. They are cut off
+            // so that a restart doesn't list them.
+            let _ = open.file.set_size(open.len.into());
+            self.catalog.lock().outdated_tables.insert(name);
+            return Err(error);
+        }
+        let mut catalog = self.catalog.lock();
+        catalog.extend_volume(
+            name,
+            open.len + batch.iter().map(|append| record_bytes(&append.header)).sum::<u32>(),
+        );
+        for &Append { header, from, .. } in batch {
+            if from.is_none_or(|from| catalog.get(header.object.id) == Some((header, from))) {
+                catalog.insert(header, Home::Volume { name, offset: open.len });
+            } else {
+                catalog.outdated_tables.insert(name);
+            }
+            open.len += record_bytes(&header);
+        }
+        open.records += batch.len();
+        if open.len < VOLUME_BYTES && open.records < VOLUME_RECORDS {
+            head.open = Some(open);
+        } else {
+            catalog.outdated_tables.insert(name);
+        }
+        Ok(())
+    }
+
+    fn create(&self, last_number: &mut u32) -> io::Result<Open> {
+        *last_number += 1;
+        let name = VolumeName { number: *last_number, mark: self.env.random() };
+        let file = self.folder.open_or_create(&name.file())?;
+        self.catalog.lock().extend_volume(name, 0);
+        self.folder.sync_dir()?;
+        Ok(Open { name, file, len: 0, records: 0 })
+    }
+
+    /// Reads from `offset` of the body of the record at `record_offset`.
+    pub fn read(
+        &self,
+        name: VolumeName,
+        record_offset: u32,
+        buffer: &mut [u8],
+        offset: usize,
+    ) -> io::Result<()> {
+        self.folder
+            .open(&name.file())?
+            .read_at(buffer, u64::from(record_offset) + (PREFIX_BYTES + offset) as u64)
+    }
+
+    /// Gives garbage's space back, if there is enough of it, and brings the tables up to date.
+    pub fn tidy(&self) -> io::Result<()> {
+        let _tidying = self.tidying.lock();
+        while let Some(name) = { self.catalog.lock().next_to_compact() } {
+            self.compact(name)?;
+        }
+        while let Some(name) = { self.catalog.lock().outdated_tables.pop_first() } {
+            let table = self.catalog.lock().table(name);
+            let written = match table.covered {
+                0 => self.compact(name),
+                _ => self.folder.replace(&name.table_file(), &table.encode()),
+            };
+            if written.is_err() {
+                self.catalog.lock().outdated_tables.insert(name);
+                return written;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves a volume's shards to the open one, and removes it. A crash in between leaves two copies.
+    fn compact(&self, name: VolumeName) -> io::Result<()> {
+        self.head.lock().open.take_if(|open| open.name == name);
+        let records = self.catalog.lock().table(name).records;
+        let file = self.folder.open(&name.file());
+        for step in records.chunk_by(|a, b| a.offset / MOVED_AT_ONCE_BYTES == b.offset / MOVED_AT_ONCE_BYTES)
+        {
+            // Hands back what has been moved, so that compaction works on a full disk. Not every file system can.
+            if let Ok(file) = &file {
+                let _ = file.punch_hole(0, step[0].offset.into());
+            }
+            let copy = |&Record { header, offset }: &Record| {
+                let mut body = vec![0; header.body_len()];
+                // A shard that can't be read stays listed, and fails its checksums until it is mended.
+                match self.read(name, offset, &mut body, 0) {
+                    Err(error) if !is_damage(&error) => Err(error),
+                    _ => Ok(Append { header, body: body.into(), from: Some(Home::Volume { name, offset }) }),
+                }
+            };
+            self.append(&step.iter().map(copy).collect::<io::Result<Vec<_>>>()?)?;
+        }
+        remove_if_there(&*self.folder, &name.file())?;
+        self.catalog.lock().drop_volume(name);
+        // The volume goes first. Without its table, it would bring removed shards back.
+        self.folder.sync_dir()?;
+        remove_if_there(&*self.folder, &name.table_file())
+    }
+}
+
+fn write(open: &Open, batch: &[Append]) -> io::Result<()> {
+    let (mut buffer, mut offset) = (Vec::new(), u64::from(open.len));
+    let mut write = |bytes: &[u8]| {
+        offset += bytes.len() as u64;
+        open.file.write_at(bytes, offset - bytes.len() as u64)
+    };
+    for Append { header, body, .. } in batch {
+        buffer.extend(open.name.record_prefix(header));
+        if body.len() <= BUFFERED_BYTES {
+            buffer.extend_from_slice(body);
+        } else {
+            write(&std::mem::take(&mut buffer))?;
+            write(body)?;
+        }
+    }
+    if buffer.is_empty() { Ok(()) } else { write(&buffer) }
+}
+
+/// Leaves zeros for the stretches that the medium has lost, so that one bad sector doesn't stop the node.
+fn read_around_damage(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    const STRETCH_BYTES: usize = 256 << 10;
+    for (stretch, offset) in buffer.chunks_mut(STRETCH_BYTES).zip((offset..).step_by(STRETCH_BYTES)) {
+        file.read_at(stretch, offset).or_else(|error| if is_damage(&error) { Ok(()) } else { Err(error) })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,171 @@
+//! What any layout of a node's disk must do.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cairn_core::{Code, GroupId, LedgerId, ObjectId, ObjectKind, ObjectRef, Principal, Result};
+use cairn_store::{ShardHeader, Shelf};
+use cairn_world::{Drive, Process, World};
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use crate::cluster::content;
+
+/// The shards that were acknowledged (`true`), or whose removal was (`false`).
+type Promises = Arc<Mutex<BTreeMap<u32, bool>>>;
+
+/// A shard is known by its length.
+fn header(len: u32) -> ShardHeader {
+    let object = ObjectRef { id: ObjectId(len.into()), group: GroupId(0), len };
+    ShardHeader {
+        ledger: LedgerId(1),
+        object,
+        kind: ObjectKind::Pack,
+        code: Code { data: 1, parity: 0 },
+        slot: 0,
+    }
+}
+
+async fn put(shelf: &Arc<Shelf>, len: u32) -> Result<()> {
+    shelf.put(header(len), header(len).frame(&content(len as usize))).await
+}
+
+async fn remove(shelf: &Arc<Shelf>, lens: &[u32]) -> Result<()> {
+    shelf.remove(lens.iter().map(|&len| header(len).object.id).collect()).await
+}
+
+async fn open(world: &World, drive: &Drive) -> (Process, Arc<Shelf>) {
+    let process = world.start("node", Principal::Admin);
+    let shelf = Shelf::open(&process.env(), process.mount(drive)).await.unwrap();
+    (process, shelf)
+}
+
+/// Every shard that is listed, each checked against what was put.
+async fn sound_shards(shelf: &Arc<Shelf>) -> Vec<u32> {
+    let lens: Vec<u32> = shelf.list(.., usize::MAX).iter().map(|header| header.object.len).collect();
+    for (len, read) in
+        lens.iter().zip(shelf.read(lens.iter().map(|&len| (header(len), 0..len)).collect()).await)
+    {
+        assert!(read.unwrap() == content(*len as usize));
+    }
+    lens
+}
+
+/// Puts and removes shards of all sizes, some at once, and carries on after errors.
+async fn work(shelf: Arc<Shelf>, promises: Promises) {
+    for round in 0..3 {
+        let lens = [1, 700, 20_000, 150_000, 160_000, 1_100_000].map(|len| len + round);
+        let keep = async |len| {
+            if put(&shelf, len).await.is_ok() {
+                promises.lock().insert(len, true);
+            }
+        };
+        join_all(lens.map(keep)).await;
+        keep(lens[1]).await;
+        let doomed = [lens[0], lens[3], lens[3 + round as usize]];
+        doomed.iter().for_each(|len| _ = promises.lock().remove(len));
+        if remove(&shelf, &doomed).await.is_ok() {
+            promises.lock().extend(doomed.map(|len| (len, false)));
+        }
+    }
+}
+
+/// Runs the work once for each change that it makes to the disk, with `fault` striking before that change.
+/// Then the node restarts, and after that it loses power.
+fn at_every_change(fault: fn(&Process, &Drive)) {
+    for changes in 0.. {
+        let has_struck = World::run(changes as u64, async |world| {
+            let (drive, promises, struck) = (world.drive(), Promises::default(), Arc::new(Mutex::new(false)));
+            let (process, shelf) = open(&world, &drive).await;
+            let (victim, faulty, note) = (process.clone(), drive.clone(), struck.clone());
+            drive.after_changes(changes, move || {
+                *note.lock() = true;
+                fault(&victim, &faulty);
+            });
+            process.run(work(shelf, promises.clone())).await;
+            if !*struck.lock() {
+                return false;
+            }
+            process.crash();
+            drive.fail_syncs(0);
+            let (process, shelf) = open(&world, &drive).await;
+            let listed = sound_shards(&shelf).await;
+            for (len, is_kept) in promises.lock().clone() {
+                assert!(listed.contains(&len) == is_kept, "shard {len}, change {changes}");
+            }
+            process.lose_power();
+            let relisted = sound_shards(&open(&world, &drive).await.1).await;
+            assert!(listed.iter().all(|len| relisted.contains(len)), "only durable shards are listed");
+            true
+        });
+        if !has_struck {
+            return assert!(changes > 30);
+        }
+    }
+}
+
+#[test]
+fn promises_outlast_a_power_cut_at_any_point() {
+    at_every_change(|process, _| process.lose_power());
+}
+
+#[test]
+fn promises_outlast_a_crash_at_any_point() {
+    at_every_change(|process, _| process.crash());
+}
+
+#[test]
+fn promises_outlast_a_failed_sync_at_any_point() {
+    at_every_change(|_, drive| drive.fail_syncs(1));
+}
+
+#[test]
+fn promises_outlast_a_disk_that_fills_at_any_point() {
+    at_every_change(|_, drive| drive.fill());
+}
+
+#[test]
+fn one_rotten_byte_in_any_file_costs_at_most_one_shard() {
+    for seed in 0..100 {
+        World::run(seed, async |world| {
+            let (drive, dice, lens) = (world.drive(), world.dice(), [1, 2, 3, 40, 50, 60]);
+            let (process, shelf) = open(&world, &drive).await;
+            for len in lens {
+                put(&shelf, len).await.unwrap();
+                if len == 3 {
+                    remove(&shelf, &[2]).await.unwrap();
+                }
+            }
+            process.crash();
+            let (path, size) = dice.pick(drive.files()).unwrap();
+            drive.rot(&path, dice.below(size as usize) as u64);
+            let (_, shelf) = open(&world, &drive).await;
+            let kept = [1, 3, 40, 50, 60];
+            let reads = shelf.read(kept.map(|len| (header(len), 0..len)).into()).await;
+            let sound = kept.iter().zip(reads).filter_map(|(&len, read)| Some((len, read.ok()?)));
+            assert!(sound.inspect(|(len, bytes)| assert_eq!(*bytes, content(*len as usize))).count() >= 4);
+        });
+    }
+}
+
+#[test]
+fn space_comes_back_on_a_nearly_full_disk_while_reads_go_on() {
+    World::run(1, async |world| {
+        let drive = world.drive();
+        let (_process, shelf) = open(&world, &drive).await;
+        let (kept, doomed): (Vec<u32>, Vec<u32>) = (100_000..100_300).partition(|len| len % 2 == 0);
+        join_all((100_000..100_300).map(|len| put(&shelf, len))).await;
+        drive.set_capacity(Some(drive.used_bytes() + (3 << 20)));
+        let read = async {
+            for &len in &kept {
+                assert!(
+                    shelf.read(vec![(header(len), 0..len)]).await.remove(0).unwrap() == content(len as usize)
+                );
+            }
+        };
+        tokio::join!(remove(&shelf, &doomed), read).0.unwrap();
+        assert_eq!(sound_shards(&shelf).await, kept);
+        assert!(
+            drive.used_bytes() < 150 * 106_000 && shelf.used_bytes().abs_diff(drive.used_bytes()) < 100_000
+        );
+    });
+}
