@@ -11,19 +11,19 @@ use serde_json::Value;
 
 const MEBIBYTE: u64 = 1 << 20;
 
-fn source(cluster: &LocalCluster, seed: u64, mebibytes: u64) -> Result<PathBuf> {
+pub fn source(cluster: &LocalCluster, seed: u64, mebibytes: u64) -> Result<PathBuf> {
     let path = cluster.path(&format!("source{seed}"));
     (0..mebibytes)
         .try_for_each(|file| write(&path.join(file.to_string()), &noise(seed << 32 | file, 1 << 20)))?;
     Ok(path)
 }
 
-fn indexed(client: &Client) -> Result<BTreeSet<String>> {
+pub fn indexed(client: &Client) -> Result<BTreeSet<String>> {
     Ok(client.run(&["index", "dump"])?.ok()?.stdout.lines().map(String::from).collect())
 }
 
 /// Backs up, restores, and returns how many bytes were new.
-fn bytes_new(client: &Client, path: &std::path::Path) -> Result<u64> {
+pub fn bytes_new(client: &Client, path: &std::path::Path) -> Result<u64> {
     expect_good(client, path, client.backup(path)?)
 }
 

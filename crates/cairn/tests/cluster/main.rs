@@ -11,6 +11,7 @@ mod mistakes;
 mod operations;
 mod reading;
 mod readme;
+mod storage;
 
 use anyhow::Result;
 use cairn_lab::harness::{ClusterSpec, LocalCluster};
