@@ -25,6 +25,9 @@ use tokio::sync::Notify;
 use self::{lanes::Lanes, space::Space, staging::Staging, sweep::Sweeper};
 use crate::{Objects, Shelf};
 
+/// How long a request waits for the replica. A node that lags further is as good as down.
+const REPLICA_PATIENCE: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The most that shards may take. The default is the whole disk.
@@ -115,7 +118,7 @@ impl Store {
             self.env.spawn(self.clone().scrub()),
             self.env.spawn(self.clone().evacuate()),
         ];
-        self.space.report(&self.replica).await;
+        self.space.keep_reporting(&self.replica).await;
     }
 
     /// Refuses every request until the node has caught up (P6), and those of revoked peers.

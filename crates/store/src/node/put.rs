@@ -1,20 +1,17 @@
 //! Taking shards from writers, and the seal that ends that (rule 5).
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_core::{Error, NodeId, ObjectId, Principal, Result, ensure, error};
 use cairn_ledger::{Ledger, Role};
 use tokio::{sync::oneshot, time::timeout};
 
-use super::Store;
+use super::{REPLICA_PATIENCE, Store};
 use crate::{
     ShardHeader,
     messages::{MAX_BATCH, Put, Seal, Sealed, Stage},
 };
-
-/// How long a request waits for the replica. A node that lags further is as good as down.
-const REPLICA_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Store {
     pub(super) async fn put(

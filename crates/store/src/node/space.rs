@@ -73,14 +73,17 @@ impl Space {
         Ok(promise)
     }
 
-    /// Keeps the node's report up to date, for ever.
-    pub async fn report(&self, replica: &Replica) {
+    /// Updates the node's report, and says whether it is full.
+    pub fn report(&self, replica: &Replica) -> bool {
+        let ((free, reserve), used) = (self.free_and_reserve(), self.shelf.used_bytes());
+        let is_full = free <= reserve;
+        replica.report(|report| (report.used_bytes, report.free_bytes, report.full) = (used, free, is_full));
+        is_full
+    }
+
+    pub async fn keep_reporting(&self, replica: &Replica) {
         loop {
-            let (free, reserve) = self.free_and_reserve();
-            let used = self.shelf.used_bytes();
-            replica.report(|report| {
-                (report.used_bytes, report.free_bytes, report.full) = (used, free, free <= reserve)
-            });
+            self.report(replica);
             tokio::time::sleep(MEASURE_EVERY).await;
             if let Err(error) = self.measure().await {
                 tracing::warn!(%error, "can't measure the free space");

@@ -16,9 +16,12 @@ use cairn_core::{
 };
 use cairn_ledger::Ledger;
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
-use super::Store;
+use super::{REPLICA_PATIENCE, Store};
 use crate::{
     ShardHeader,
     messages::{AwaitSweep, MAX_BATCH},
@@ -91,6 +94,12 @@ impl Store {
     ) -> Result<()> {
         self.admit(peer)?;
         let _ = self.sweeper.swept.subscribe().wait_for(|&swept| swept >= position).await;
+        // A backup that follows a collection mustn't be refused on old news.
+        if !self.space.report(&self.replica) {
+            let has_room =
+                |ledger: &Ledger| ledger.map().node(self.replica.node()).is_some_and(|node| !node.full);
+            let _ = timeout(REPLICA_PATIENCE, self.replica.until(has_room)).await;
+        }
         Ok(())
     }
 
