@@ -161,9 +161,15 @@ impl LocalCluster {
     /// Kills a node with SIGKILL, and waits until it is gone.
     pub fn kill(&self, node: usize) -> Result<()> {
         let pid = self.nodes[node].pid;
-        signal(pid, Signal::KILL);
+        // The id of a node that died earlier may belong to some other process by now.
+        let is_ours =
+            |fields: &Vec<String>| self.children.iter().any(|child| child.id().to_string() == fields[2]);
+        if process_stat(pid).filter(is_ours).is_some() {
+            signal(pid, Signal::KILL);
+        }
         // A zombie whose other threads are still ending may yet hold its port and locks.
-        let is_gone = || process_stat(pid).is_none_or(|fields| fields[0] == "Z" && fields[17] == "1");
+        let is_gone =
+            || process_stat(pid).filter(is_ours).is_none_or(|fields| fields[0] == "Z" && fields[17] == "1");
         wait_for("a killed node to end", || Ok(is_gone().then_some(())))
     }
 
