@@ -14,6 +14,7 @@ pub struct Options {
     /// off, error, warn, info or debug [default: info for a node, otherwise warn]
     #[arg(long, global = true, env = "CAIRN_LOG", value_name = "LEVEL")]
     log_level: Option<LevelFilter>,
+    /// How to write logs
     #[arg(long, global = true, env = "CAIRN_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     log_format: Format,
 }

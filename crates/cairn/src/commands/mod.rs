@@ -26,14 +26,8 @@ use crate::{Exit, context::Context};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Drop snapshots, by id or by retention rules (admin only)
-    Forget(forget::Args),
-    /// Free the space that no snapshot needs, and wait for that (admin only)
-    Gc(gc::Args),
-    /// Show or set what the cluster expires and collects by itself (admin only)
-    Policy(policy::Args),
-    /// Show the cluster's health, capacity and backlog, and the hosts that need a look
-    Status(status::Args),
+    /// Back up files and folders, or the output of a command
+    Backup(backup::Args),
     /// Recreate a snapshot's files beneath a folder
     Restore(restore::Args),
     /// List snapshots, oldest first
@@ -52,8 +46,15 @@ pub enum Command {
     #[command(subcommand)]
     Index(index::Args),
 
-    /// Back up files and folders, or the output of a command
-    Backup(backup::Args),
+    /// Drop snapshots, by id or by retention rules (admin only)
+    Forget(forget::Args),
+    /// Free the space that no snapshot needs, and wait for that (admin only)
+    Gc(gc::Args),
+    /// Show or set what the cluster expires and collects by itself (admin only)
+    Policy(policy::Args),
+
+    /// Show the cluster's health, capacity and backlog, and the hosts that need a look
+    Status(status::Args),
     /// Enrol, list and revoke hosts (admin only)
     Host(host::Args),
     /// Run a node, or add, list and remove nodes
@@ -64,7 +65,6 @@ pub enum Command {
     Dev(dev::Args),
     /// Start a throwaway cluster, back up from several hosts at once, restore and compare
     Demo(demo::Args),
-
     /// Print a completion script for a shell
     Completions(completions::Args),
 }
@@ -72,10 +72,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self, context: &Context) -> Result<Exit> {
         match self {
-            Self::Forget(args) => forget::run(args, context).await,
-            Self::Gc(args) => gc::run(args, context).await,
-            Self::Policy(args) => policy::run(args, context).await,
-            Self::Status(args) => status::run(args, context).await,
+            Self::Backup(args) => backup::run(args, context).await,
             Self::Restore(args) => restore::run(args, context).await,
             Self::Snapshots(args) => snapshots::run(args, context).await,
             Self::Ls(args) => ls::run(args, context).await,
@@ -85,13 +82,16 @@ impl Command {
             Self::Check(args) => check::run(args, context).await,
             Self::Index(args) => index::run(args, context).await,
 
-            Self::Backup(args) => backup::run(args, context).await,
+            Self::Forget(args) => forget::run(args, context).await,
+            Self::Gc(args) => gc::run(args, context).await,
+            Self::Policy(args) => policy::run(args, context).await,
+
+            Self::Status(args) => status::run(args, context).await,
             Self::Host(args) => host::run(args, context).await,
             Self::Node(args) => node::run(args, context).await,
             Self::Init(args) => init::run(args, context),
             Self::Dev(args) => dev::run(args).await,
             Self::Demo(args) => demo::run(args, context).await,
-
             Self::Completions(args) => completions::run(args),
         }
     }

@@ -106,16 +106,18 @@ async fn invite(context: &Context, spec: NodeSpec, valid_for: Duration) -> Resul
     let ledger = context.ledger()?;
     let status = status::fetch(&ledger).await?;
     // Two live processes under one id would each answer for the other's shards and votes.
-    if let Some(node) =
-        status.map.members().find(|node| node.spec.name == spec.name || node.spec.address == spec.address)
-    {
+    for node in status.map.members() {
         let NodeSpec { name, address, .. } = &node.spec;
         ensure!(
             *name != spec.name,
             Invalid,
             "there is a node called {name} already; give the new one another name"
         );
-        ensure!(!node.up, Invalid, "node {name} is running at {address} already");
+        ensure!(!node.up || *address != spec.address, Invalid, "node {name} is running at {address} already");
+    }
+    // Someone else may have used the earlier token. A new id voids the certificate that they got.
+    if let Some(invited) = status.map.named(&spec.name) {
+        ledger.submit(Command::Drain(invited.id)).await?;
     }
     let Outcome::Node(id) = ledger.submit(Command::InviteNode(spec.clone())).await? else {
         return Err(error!(Corrupt, "the ledger gave no node id"));

@@ -157,6 +157,17 @@ fn a_token_works_once_and_not_after_its_time() -> Result<()> {
     expect_failure(site.join("again", &token)?, &["expired or was used"]);
     expect_failure(site.join("c", &site.invite("c", "1ns")?)?, &["expired or was used"]);
 
+    site.invite("b", "1h")?;
+    assert_eq!(
+        site.admin.json(&["node", "list"])?[2]["id"],
+        4,
+        "the id that the first token gave is retired"
+    );
+    expect_failure(
+        site.admin.run(&["node", "invite", "a", "--address", "127.0.0.1:1"])?,
+        &["called a already"],
+    );
+
     // Nodes that never started neither count against health nor have to stay.
     assert_eq!(site.admin.json(&["status"])?["healthy"], true);
     for name in ["b", "c"] {
