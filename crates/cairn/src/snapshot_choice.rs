@@ -3,7 +3,7 @@
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 
 use cairn_client::Cluster;
-use cairn_core::{Context as _, Result};
+use cairn_core::{Result, ensure};
 use cairn_files::read::{Choice, Pinned, SnapshotPath};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 
@@ -11,7 +11,7 @@ use crate::context::Context;
 
 #[derive(clap::Args)]
 pub struct Whose {
-    /// Whose snapshot `latest` or a short id means [default: the credential's own host]
+    /// For the admin: whose snapshot `latest` means
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
 }
@@ -20,12 +20,9 @@ impl Whose {
     /// Finds and pins the snapshot that a user named.
     async fn pin(&self, context: &Context, cluster: &Cluster, name: &str) -> Result<Pinned> {
         let (credential, choice): (_, Choice) = (context.credential()?, name.parse()?);
-        let id = if choice == Choice::Latest && self.host.is_none() && credential.admin().is_ok() {
-            let own = choice.find(&cluster.ledger, Some(credential.name().to_owned())).await;
-            own.context(|| "say whose latest snapshot with --host")?
-        } else {
-            choice.find(&cluster.ledger, self.host.clone()).await?
-        };
+        let is_vague = choice == Choice::Latest && self.host.is_none() && credential.admin().is_ok();
+        ensure!(!is_vague, Invalid, "say whose latest snapshot with --host");
+        let id = choice.find(&cluster.ledger, self.host.clone()).await?;
         Pinned::open(cluster, id, |host| credential.keys_of(host)).await
     }
 

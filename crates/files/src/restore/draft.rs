@@ -6,23 +6,24 @@ use std::{
     os::fd::{AsFd, OwnedFd},
 };
 
-use cairn_core::{Error, Result, error, escape};
+use cairn_core::{Error, ErrorKind, Result, error, escape};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode};
 
 use super::{
     attributes::{Made, Restorer},
+    filling::Filling,
     plan::Destination,
     target::Folder,
-    write::Filling,
 };
-use crate::tree::Kind;
 
 /// Leaves room for a suffix within the 255 bytes that a name may have.
 const KEPT_NAME_BYTES: usize = 200;
 
 pub struct Draft {
     pub destination: Destination,
+    /// Its batches queue for memory one at a time, so long files take turns and several are written at once.
+    pub turnstile: tokio::sync::Mutex<()>,
     /// The kernel lets one thread at a time write to a file, and has the others spin. Here they sleep.
     state: Mutex<State>,
 }
@@ -30,6 +31,7 @@ pub struct Draft {
 #[derive(Default)]
 struct State {
     file: Option<Unnamed>,
+    covered_bytes: u64,
     has_bytes: bool,
     /// Why the first of the missing bytes couldn't be read, and how many are missing.
     damage: Option<(Error, u64)>,
@@ -66,24 +68,24 @@ impl State {
 
 impl Draft {
     pub fn new(destination: Destination) -> Self {
-        Self { destination, state: Mutex::default() }
+        Self { destination, turnstile: ().into(), state: Mutex::default() }
     }
 
-    /// What goes wrong is kept for [`Draft::finish`].
-    pub fn write(&self, folder: Result<&Folder>, filling: Filling) {
+    /// Whether that was the last stretch to arrive. Any failure but a full target is kept for [`Draft::finish`].
+    pub fn write(&self, folder: Result<&Folder>, filling: Filling) -> Result<bool> {
         let mut state = self.state.lock();
         if state.failure.is_none() {
-            state.failure = folder.and_then(|folder| Ok(filling.write_to(&state.open(folder)?.file)?)).err();
+            match folder.and_then(|folder| Ok(filling.write_to(&state.open(folder)?.file)?)) {
+                Err(error) if error.is(ErrorKind::Full) => return Err(error),
+                written => state.failure = written.err(),
+            }
         }
         state.has_bytes |= filling.data_bytes() > 0;
         if let Some((error, bytes)) = filling.damage {
             state.damage.get_or_insert((error, 0)).1 += bytes;
         }
-    }
-
-    /// Why writing failed, if it has.
-    pub fn failure(&self) -> Option<Error> {
-        self.state.lock().failure.clone()
+        state.covered_bytes += filling.len;
+        Ok(state.covered_bytes == self.destination.entry.size())
     }
 
     /// Call this once every piece is written. A damaged file is kept under a name that says so.
@@ -99,9 +101,7 @@ impl Draft {
             _ => {}
         }
         let unnamed = state.open(folder)?;
-        if let Kind::File(content) = &entry.kind {
-            unnamed.file.set_len(content.size())?;
-        }
+        unnamed.file.set_len(entry.size())?;
         let draft = unnamed.name.take().expect("a draft is finished once");
         if let Some((cause, missing_bytes)) = damage {
             let stem = &entry.name[..entry.name.len().min(KEPT_NAME_BYTES)];

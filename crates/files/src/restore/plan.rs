@@ -70,7 +70,6 @@ pub enum Write {
 
 /// Work that must wait for all the writes before it.
 pub enum Closing {
-    Draft(Arc<Draft>),
     Link(Destination, Arc<Original>),
     /// Adding to a folder changes its time, and its own mode or default ACL may get in the way.
     Folder(Destination),
@@ -84,8 +83,23 @@ pub struct Batch {
     pub chunks: Vec<ChunkRef>,
     pub writes: Vec<Write>,
     pub closings: Vec<Closing>,
-    bytes: u64,
+    content_bytes: u64,
+    entry_bytes: usize,
     steps: usize,
+}
+
+impl Batch {
+    /// About how much memory it takes before its chunks are read.
+    pub fn planned_bytes(&self) -> usize {
+        let writes =
+            self.writes.capacity() * size_of::<Write>() + self.closings.capacity() * size_of::<Closing>();
+        writes + self.entry_bytes + self.chunks.capacity() * (size_of::<ChunkRef>() + size_of::<Piece>())
+    }
+
+    /// The long file that goes on in the next batch, or else ends this one.
+    pub fn last_draft(&self) -> Option<Arc<Draft>> {
+        if let Write::Part(draft, ..) = self.writes.last()? { Some(draft.clone()) } else { None }
+    }
 }
 
 /// The file whose pieces are arriving.
@@ -134,7 +148,9 @@ impl Planner {
                 self.batch.closings.push(Closing::LostEntries(self.folder.clone(), error))
             }
         }
-        if self.batch.bytes < BATCH_BYTES && self.batch.steps < BATCH_STEPS {
+        if self.batch.content_bytes + (self.batch.entry_bytes as u64) < BATCH_BYTES
+            && self.batch.steps < BATCH_STEPS
+        {
             return None;
         }
         match &mut self.current {
@@ -153,7 +169,7 @@ impl Planner {
     }
 
     fn push_entry(&mut self, entry: Entry) {
-        self.batch.bytes += entry.weight() as u64;
+        self.batch.entry_bytes += entry.weight();
         let mut destination = Destination { folder: self.folder.clone(), entry, original: None };
         let size = match destination.entry.kind {
             Kind::Directory(_) => {
@@ -193,8 +209,10 @@ impl Planner {
         if let Some(Write::Whole(_, pieces) | Write::Part(_, _, pieces)) = &mut current.write {
             if let Piece::Data(extent) = &piece {
                 self.batch.chunks.extend(extent.chunk);
-                self.batch.bytes += len;
+                self.batch.content_bytes += len;
             }
+            // Most files have one piece, and a vector would make room for four.
+            pieces.reserve_exact(usize::from(pieces.is_empty()));
             pieces.push(piece);
         }
         current.offset += len;
@@ -204,11 +222,8 @@ impl Planner {
     fn advance(&mut self, current: Current) {
         if current.offset < current.size {
             self.current = Some(current);
-        } else if let Some(write) = current.write {
-            if let Write::Part(draft, ..) = &write {
-                self.batch.closings.push(Closing::Draft(draft.clone()));
-            }
-            self.batch.writes.push(write);
+        } else {
+            self.batch.writes.extend(current.write);
         }
     }
 }

@@ -2,88 +2,27 @@
 
 use std::{
     fs::File,
-    io::{self, IoSlice},
+    io,
     os::fd::AsFd,
     sync::{Arc, atomic::Ordering},
 };
 
-use bytes::Bytes;
 use cairn_core::{Error, ErrorKind, Result, ensure, error};
 use cairn_format::chunk::Chunk;
 use rustix::fs::{self, AtFlags, FileType, Mode};
 
 use super::{
-    Problem, Progress,
-    attributes::{Made, Restorer},
+    Problem, Site,
+    attributes::Made,
     draft::Draft,
-    plan::{Closing, Destination, Original, Piece, Write},
-    target::{Folder, Target},
+    filling::Filling,
+    plan::{Closing, Destination, Original, Write},
+    target::Folder,
 };
 use crate::{
-    read::{SnapshotPath, bytes_of},
+    read::SnapshotPath,
     tree::{Content, Entry, Kind, Special},
 };
-
-/// The bytes for a stretch of a file.
-pub struct Filling {
-    /// Runs of bytes without a gap, each with its offset.
-    runs: Vec<(u64, Vec<Bytes>)>,
-    ends_in_gap: bool,
-    /// Why the first of the missing bytes couldn't be read, and how many are missing.
-    pub damage: Option<(Error, u64)>,
-}
-
-impl Filling {
-    fn gather(mut offset: u64, pieces: Vec<Piece>, chunks: &mut impl Iterator<Item = Result<Chunk>>) -> Self {
-        let mut filling = Self { runs: Vec::new(), ends_in_gap: false, damage: None };
-        for piece in pieces {
-            let (len, bytes) = match piece {
-                Piece::Hole(len) => (len, None),
-                Piece::Lost(len, error) => (len, Some(Err(error))),
-                Piece::Data(extent) => (
-                    extent.len,
-                    Some(bytes_of(&extent, chunks.next().expect("each piece's chunk was asked for"))),
-                ),
-            };
-            let follows_gap = std::mem::replace(&mut filling.ends_in_gap, !matches!(bytes, Some(Ok(_))));
-            match (bytes, filling.runs.last_mut()) {
-                (Some(Ok(bytes)), Some((_, run))) if !follows_gap => run.push(bytes),
-                (Some(Ok(bytes)), _) => filling.runs.push((offset, vec![bytes])),
-                (Some(Err(error)), _) => filling.damage.get_or_insert((error, 0)).1 += len,
-                (None, _) => {}
-            }
-            offset += len;
-        }
-        filling
-    }
-
-    pub fn data_bytes(&self) -> u64 {
-        self.runs.iter().flat_map(|(_, run)| run).map(|bytes| bytes.len() as u64).sum()
-    }
-
-    pub fn write_to(&self, file: &File) -> io::Result<()> {
-        for (start, run) in &self.runs {
-            let mut slices: Vec<_> = run.iter().map(|bytes| IoSlice::new(bytes)).collect();
-            let (mut rest, mut offset) = (&mut slices[..], *start);
-            while !rest.is_empty() {
-                let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, rest, offset))?;
-                if written == 0 {
-                    return Err(io::ErrorKind::WriteZero.into());
-                }
-                IoSlice::advance_slices(&mut rest, written);
-                offset += written as u64;
-            }
-        }
-        Ok(())
-    }
-}
-
-/// What all the threads of a restore share.
-pub struct Site {
-    pub target: Target,
-    pub restorer: Restorer,
-    pub progress: Arc<Progress>,
-}
 
 /// One thread's turn at a batch.
 pub struct Worker<'a> {
@@ -108,14 +47,16 @@ impl<'a> Worker<'a> {
         })
     }
 
-    pub fn write(&mut self, writes: Vec<Write>, chunks: Vec<Result<Chunk>>) -> Result<()> {
-        let mut chunks = chunks.into_iter();
+    pub fn write(
+        &mut self,
+        writes: Vec<Write>,
+        mut chunks: impl Iterator<Item = Result<Chunk>>,
+    ) -> Result<()> {
         writes.into_iter().try_for_each(|write| match write {
             Write::Whole(destination, pieces) => {
                 let filling = Filling::gather(0, pieces, &mut chunks);
                 if filling.damage.is_some() {
-                    let draft = Draft::new(destination);
-                    return self.write_part(&draft, filling).and_then(|()| self.finish_draft(&draft));
+                    return self.write_part(&Draft::new(destination), filling);
                 }
                 let written = self.write_whole(&destination, &filling);
                 self.note_file(&destination, written)
@@ -128,7 +69,6 @@ impl<'a> Worker<'a> {
 
     pub fn close(&mut self, closings: Vec<Closing>) -> Result<()> {
         closings.into_iter().try_for_each(|closing| match closing {
-            Closing::Draft(draft) => self.finish_draft(&draft),
             Closing::Link(destination, original) => {
                 let linked = self.link(&destination, &original);
                 self.note_file(&destination, linked)
@@ -169,12 +109,10 @@ impl<'a> Worker<'a> {
 
     fn write_part(&mut self, draft: &Draft, filling: Filling) -> Result<()> {
         self.site.progress.bytes.fetch_add(filling.data_bytes(), Ordering::Relaxed);
-        draft.write(self.folder(&draft.destination.folder).as_deref().map_err(Error::clone), filling);
-        draft.failure().filter(|failure| failure.is(ErrorKind::Full)).map_or(Ok(()), Err)
-    }
-
-    fn finish_draft(&mut self, draft: &Draft) -> Result<()> {
         let folder = self.folder(&draft.destination.folder);
+        if !draft.write(folder.as_deref().map_err(Error::clone), filling)? {
+            return Ok(());
+        }
         let finished = folder.and_then(|folder| draft.finish(&folder, &self.site.restorer));
         self.note_file(&draft.destination, finished)
     }

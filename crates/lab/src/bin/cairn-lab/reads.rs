@@ -56,10 +56,9 @@ pub fn run(args: &Args) -> Result<()> {
         tools.push((label, Manifest::with(&tree, tool.detail())?, tool, snapshots));
     }
 
-    let mut figures: BTreeMap<String, [Vec<f64>; 3]> = BTreeMap::new();
+    let mut figures: BTreeMap<String, [Vec<f64>; 2]> = BTreeMap::new();
     let mut note = |what: String, finished: Finished| {
-        let values =
-            [finished.elapsed.as_secs_f64(), finished.cpu.as_secs_f64(), (finished.peak_bytes >> 20) as f64];
+        let values = [finished.elapsed.as_secs_f64(), finished.cpu.as_secs_f64()];
         figures.entry(what).or_default().iter_mut().zip(values).for_each(|(all, value)| all.push(value));
     };
     let fresh = || {
@@ -84,7 +83,7 @@ pub fn run(args: &Args) -> Result<()> {
             }
         }
     }
-    println!("command: seconds; the client's processor seconds; its peak MiB");
+    println!("command: seconds; the client's processor seconds");
     for (what, values) in figures {
         println!("{what}: {}", values.map(|values| spread(&values)).join("; "));
     }
