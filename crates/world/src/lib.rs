@@ -9,11 +9,11 @@
 //!
 //! World::run(7, async |world| {
 //!     let drive = world.drive();
-//!     let node = world.start("node1:1", Principal::Node(NodeId(1)));
+//!     let node = world.start("server:1", Principal::Node(NodeId(1)));
 //!     node.mount(&drive).replace("greeting", b"hello").unwrap();
 //!     node.lose_power();
 //!
-//!     let node = world.start("node1:1", Principal::Node(NodeId(1)));
+//!     let node = world.start("server:1", Principal::Node(NodeId(1)));
 //!     assert_eq!(node.mount(&drive).read("greeting").unwrap().unwrap(), b"hello");
 //! });
 //! ```

@@ -3,8 +3,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{ChunkId, Result, error};
-use cairn_format::chunk::Chunk;
+use cairn_core::{Result, error};
+use cairn_format::chunk::{Chunk, ChunkRef};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -13,7 +13,7 @@ use tokio::{
 
 use super::{Origin, Shared, dedup::Verdict, work::Unfinished};
 
-/// About 5 MB of bookkeeping, for 4 GB of content. Past this, claims are ignored.
+/// About 7 MB of bookkeeping, for 4 GB of content. Past this, claims are ignored.
 const MAX_PUT_OFF: usize = 65_536;
 /// How long to wait while no claim at all is honoured. Index servers void a stalled claim sooner.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -38,7 +38,7 @@ struct Queue {
 }
 
 struct PutOff {
-    id: ChunkId,
+    reference: ChunkRef,
     len: usize,
     origin: Origin,
     unfinished: Arc<Unfinished>,
@@ -53,7 +53,7 @@ impl Shared {
         }
         let unfinished = self.work.begin();
         queue.arrivals.extend(chunks.into_iter().map(|(chunk, origin)| PutOff {
-            id: chunk.id(),
+            reference: chunk.reference,
             len: chunk.content.len(),
             origin,
             unfinished: unfinished.clone(),
@@ -93,7 +93,8 @@ impl Shared {
             let mut verdicts = Vec::with_capacity(waiting.len());
             for batch in waiting.chunks(LOOKUP_BATCH) {
                 verdicts.extend(
-                    self.look_up(&batch.iter().map(|chunk| chunk.id).collect::<Vec<_>>(), true).await?,
+                    self.look_up(&batch.iter().map(|chunk| chunk.reference).collect::<Vec<_>>(), true)
+                        .await?,
                 );
             }
             if verdicts.iter().any(|&verdict| verdict != Verdict::Claimed) {
@@ -120,12 +121,12 @@ impl Shared {
         let memory = self.reserve(chunks.iter().map(|chunk| chunk.len).sum()).await;
         let (shared, keys) = (self.clone(), self.keys);
         self.work.start(async move {
-            let reread = move |PutOff { id, len, origin, unfinished }| {
+            let reread = move |PutOff { reference, len, origin, unfinished }| {
                 // This task now stands for the chunk.
                 drop(unfinished);
                 let content =
                     origin.source.reread(origin.offset, len).filter(|content| content.len() == len)?;
-                Some(Chunk::data(&keys, content)).filter(|chunk| chunk.id() == id)
+                Some(Chunk::data(&keys, content)).filter(|chunk| chunk.reference == reference)
             };
             let chunks = shared
                 .cluster

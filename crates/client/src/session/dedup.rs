@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use cairn_core::{ChunkId, Epoch, ObjectId, Result};
+use cairn_core::{ChunkId, Epoch, ErrorKind, ObjectId, Place, Result};
+use cairn_format::chunk::{Chunk, ChunkRef};
 use cairn_index::Answer;
 use cairn_ledger::{PackSet, queries::WhichOffered};
 use tokio::sync::OwnedSemaphorePermit;
@@ -51,8 +52,8 @@ impl Shared {
     }
 
     async fn sort_out(self: Arc<Self>, offers: Vec<Offer>, memory: OwnedSemaphorePermit) -> Result<()> {
-        let ids: Vec<ChunkId> = offers.iter().map(|offer| offer.chunk.id()).collect();
-        let verdicts = self.look_up(&ids, !self.options.dry_run).await?;
+        let chunks: Vec<ChunkRef> = offers.iter().map(|offer| offer.chunk.reference).collect();
+        let verdicts = self.look_up(&chunks, !self.options.dry_run).await?;
         let (mut missing, mut claimed) = (Vec::new(), Vec::new());
         for (Offer { chunk, origin }, verdict) in offers.into_iter().zip(verdicts) {
             match (verdict, origin) {
@@ -69,15 +70,17 @@ impl Shared {
         Ok(())
     }
 
-    pub(super) async fn holds(&self, ids: &[ChunkId]) -> Result<Vec<bool>> {
-        Ok(self.look_up(ids, false).await?.into_iter().map(|verdict| verdict.pack().is_some()).collect())
+    pub(super) async fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
+        Ok(self.look_up(chunks, false).await?.into_iter().map(|verdict| verdict.pack().is_some()).collect())
     }
 
     /// Asks the cached index, then the index servers, and takes up the packs that they name.
-    pub(super) async fn look_up(&self, ids: &[ChunkId], claim: bool) -> Result<Vec<Verdict>> {
+    pub(super) async fn look_up(&self, chunks: &[ChunkRef], claim: bool) -> Result<Vec<Verdict>> {
+        let ids: Vec<ChunkId> = chunks.iter().map(|chunk| chunk.id).collect();
         loop {
             let epoch = self.reuse.lock().epoch();
-            let mut verdicts = self.ask_cache(ids, epoch).await?;
+            let mut verdicts = self.ask_cache(&ids, epoch).await?;
+            let mut found = Vec::new();
             let open: Vec<usize> = (0..ids.len()).filter(|&at| verdicts[at] == Verdict::Missing).collect();
             if !open.is_empty() {
                 let asked: Vec<ChunkId> = open.iter().map(|&at| ids[at]).collect();
@@ -87,17 +90,43 @@ impl Shared {
                 }
                 for (&at, answer) in open.iter().zip(lookups.answers) {
                     verdicts[at] = match answer {
-                        Answer::Present(place) => Verdict::Held(place.pack.id),
+                        Answer::Present(place) => {
+                            found.push((at, place));
+                            Verdict::Held(place.pack.id)
+                        }
                         Answer::Claimed => Verdict::Claimed,
                         Answer::Absent => Verdict::Missing,
                     };
                 }
             }
             if self.reuse.lock().adopt(epoch, verdicts.iter().filter_map(|verdict| verdict.pack())) {
-                self.cache.note(epoch, open.iter().filter_map(|&at| Some((ids[at], verdicts[at].pack()?))));
+                if self.options.verify_reuse {
+                    for at in self.unverified(chunks, &found).await {
+                        verdicts[at] = Verdict::Missing;
+                    }
+                }
+                self.cache
+                    .note(epoch, found.iter().filter_map(|&(at, _)| Some((ids[at], verdicts[at].pack()?))));
                 return Ok(verdicts);
             }
         }
+    }
+
+    /// Reads the copies that other writers stored, and returns the numbers of those that aren't known to be
+    /// right. Any host can publish any bytes under a data chunk's id, and nodes can't tell.
+    async fn unverified(&self, chunks: &[ChunkRef], found: &[(usize, Place)]) -> Vec<usize> {
+        let others = found.iter().filter(|(_, place)| place.pack.id.writer() != self.lease.writer());
+        let (numbers, places): (Vec<usize>, Vec<Place>) = others.copied().unzip();
+        let (keys, wanted): (_, Vec<ChunkRef>) = (self.keys, numbers.iter().map(|&at| chunks[at]).collect());
+        let open =
+            move |number: usize, stored: bytes::Bytes| Chunk::open(&keys, &wanted[number], &stored).map(drop);
+        let outcomes = self.reader.read_places_with(&places, open).await;
+        if let Some(error) =
+            outcomes.iter().filter_map(|read| read.as_ref().err()).find(|error| error.is(ErrorKind::Corrupt))
+        {
+            tracing::warn!(%error, "uploading a good copy of a stored chunk; have the admin run `cairn check --read-data`");
+        }
+        numbers.into_iter().zip(outcomes).filter_map(|(at, read)| read.is_err().then_some(at)).collect()
     }
 
     /// Rule 8. The epoch rises whenever a pack stops being offered, so only entries from another epoch need

@@ -15,9 +15,13 @@ mod work;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{ChunkId, Result, SnapshotId, SourceId, error};
+use cairn_core::{Result, SnapshotId, SourceId, error};
 use cairn_env::Disk;
-use cairn_format::{chunk::Chunk, keys::HostKeys, snapshot::Details};
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    keys::HostKeys,
+    snapshot::Details,
+};
 use cairn_ledger::{Lease, LedgerClient, Parent, Role, messages::Supersede};
 use cairn_store::ObjectWriter;
 use parking_lot::Mutex;
@@ -26,7 +30,7 @@ use tokio::sync::Semaphore;
 use self::{
     cache::CachedIndex, checkpoint::Checkpoints, claims::Claims, packer::Packer, reuse::Reuse, work::Work,
 };
-use crate::Cluster;
+use crate::{ChunkReader, Cluster};
 
 #[derive(Clone)]
 pub struct Options {
@@ -39,6 +43,8 @@ pub struct Options {
     /// Whether to put off chunks that another host is uploading. That needs a second read of the source, so
     /// turn it off when making a pass again.
     pub honour_claims: bool,
+    /// Whether to read and verify another writer's copy of a chunk before relying on it.
+    pub verify_reuse: bool,
     /// Counts what would be uploaded, and writes nothing.
     pub dry_run: bool,
 }
@@ -55,6 +61,7 @@ impl Options {
             limit_bytes_per_second: None,
             cache: None,
             honour_claims: true,
+            verify_reuse: false,
             dry_run: false,
         }
     }
@@ -115,6 +122,7 @@ struct Shared {
     options: Options,
     lease: Lease,
     objects: ObjectWriter,
+    reader: ChunkReader,
     work: Work,
     /// A permit for each byte of content that waits in memory.
     memory: Arc<Semaphore>,
@@ -148,6 +156,7 @@ impl Session {
         let memory_bytes = (cluster.env.cores() * MEMORY_BYTES_PER_CORE).min(MAX_MEMORY_BYTES);
         let shared = Arc::new(Shared {
             objects: ObjectWriter::new(&cluster.objects, &lease, options.limit_bytes_per_second),
+            reader: ChunkReader::new(cluster, opened.position),
             work: Work::new(cluster.env.clone()),
             memory: Arc::new(Semaphore::new(memory_bytes)),
             memory_bytes,
@@ -187,8 +196,8 @@ impl Session {
 
     /// Which of these chunks the snapshot may refer to without storing them. A tree chunk being held says
     /// nothing about its children (rule 6).
-    pub async fn holds(&self, ids: &[ChunkId]) -> Result<Vec<bool>> {
-        self.0.work.unless_failed(self.0.holds(ids)).await
+    pub async fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
+        self.0.work.unless_failed(self.0.holds(chunks)).await
     }
 
     /// Waits until every chunk given so far is durable.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_client::{ChunkReader, Cluster, Offer, Session};
-use cairn_core::{ChunkId, Result};
+use cairn_core::Result;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
@@ -17,7 +17,7 @@ pub trait Destination: Sync {
     /// See [`Session::store`].
     fn store(&self, offers: Vec<Offer>) -> Result<()>;
     /// See [`Session::holds`].
-    fn holds(&self, ids: &[ChunkId]) -> Result<Vec<bool>>;
+    fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>>;
     /// Those of the parent's tree chunks that can be read.
     fn fetch(&self, references: &[ChunkRef]) -> Vec<Chunk>;
 }
@@ -41,8 +41,8 @@ impl Destination for Remote {
         self.runtime.block_on(self.session.store(offers))
     }
 
-    fn holds(&self, ids: &[ChunkId]) -> Result<Vec<bool>> {
-        self.runtime.block_on(self.session.holds(ids))
+    fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
+        self.runtime.block_on(self.session.holds(chunks))
     }
 
     fn fetch(&self, references: &[ChunkRef]) -> Vec<Chunk> {

@@ -119,6 +119,8 @@ pub struct Request {
     pub limit_bytes_per_second: Option<u64>,
     /// Reads the source and asks the index, but writes nothing to the cluster.
     pub dry_run: bool,
+    /// See [`Options::verify_reuse`].
+    pub verify_reuse: bool,
     /// Reads every file, whatever its timestamps say.
     pub reread: bool,
 }
@@ -149,6 +151,7 @@ pub async fn backup(
         limit_bytes_per_second: request.limit_bytes_per_second,
         cache: cache_disk.map(|disk| disk as _),
         dry_run: request.dry_run,
+        verify_reuse: request.verify_reuse,
         ..Options::new(request.keys.source(&paths))
     };
     let attempt = Attempt { cluster, request, observer, paths, cache_folder };

@@ -153,33 +153,34 @@ impl Pass<'_> {
                 continue;
             };
             if chunk.kind == ChunkKind::Data {
-                single_chunks.push((chunk.id, entry));
+                single_chunks.push((chunk, entry));
             } else if !self.holds_all_of(extent) {
                 entry.stamp = None;
             }
         }
-        let held = self.held(&single_chunks.iter().map(|(id, _)| *id).collect::<Vec<_>>());
+        let held = self.held(&single_chunks.iter().map(|(chunk, _)| *chunk).collect::<Vec<_>>());
         for ((_, entry), held) in single_chunks.into_iter().zip(held) {
             entry.stamp = entry.stamp.filter(|_| held);
         }
     }
 
     fn holds_all_of(&self, file: Extent) -> bool {
-        let (mut ids, mut held) = (Vec::new(), true);
+        let (mut chunks, mut held) = (Vec::new(), true);
         let complete = self.visit_extents(file, 0..file.len, |_, extent| {
-            ids.extend(extent.chunk.map(|chunk| chunk.id));
-            if ids.len() >= FETCH_BATCH {
-                held = held && !self.held(&ids).contains(&false);
-                ids.clear();
+            chunks.extend(extent.chunk);
+            if chunks.len() >= FETCH_BATCH {
+                held = held && !self.held(&chunks).contains(&false);
+                chunks.clear();
             }
         });
-        complete && held && !self.held(&ids).contains(&false)
+        complete && held && !self.held(&chunks).contains(&false)
     }
 
-    fn held(&self, ids: &[ChunkId]) -> Vec<bool> {
-        let answer = self.destination.filter(|_| !ids.is_empty()).map(|destination| destination.holds(ids));
+    fn held(&self, chunks: &[ChunkRef]) -> Vec<bool> {
+        let answer =
+            self.destination.filter(|_| !chunks.is_empty()).map(|destination| destination.holds(chunks));
         answer
             .and_then(|answer| answer.map_err(|error| self.fail(error)).ok())
-            .unwrap_or_else(|| vec![false; ids.len()])
+            .unwrap_or_else(|| vec![false; chunks.len()])
     }
 }

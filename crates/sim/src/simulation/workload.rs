@@ -150,7 +150,7 @@ async fn probe(run: &Run) -> Option<Result<()>> {
     let wait = run.dice.up_to(SECOND * 3);
     let outcome = process.run_to_exit(async move {
         let session = Session::open(&connection, keys, Options::new(SourceId(0))).await?;
-        let held = session.holds(&files.iter().map(|file| file.id).collect::<Vec<_>>()).await?;
+        let held = session.holds(&files).await?;
         let present: Vec<_> =
             files.into_iter().zip(held).filter_map(|(file, held)| held.then_some(file)).collect();
         sleep(wait).await;

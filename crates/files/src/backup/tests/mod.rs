@@ -40,8 +40,8 @@ impl Destination for Store {
         Ok(())
     }
 
-    fn holds(&self, ids: &[ChunkId]) -> Result<Vec<bool>> {
-        Ok(ids.iter().map(|id| self.chunks.lock().contains_key(id)).collect())
+    fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
+        Ok(chunks.iter().map(|chunk| self.chunks.lock().contains_key(&chunk.id)).collect())
     }
 
     fn fetch(&self, references: &[ChunkRef]) -> Vec<Chunk> {
