@@ -9,6 +9,7 @@ mod clock;
 mod collection;
 mod collector;
 mod crew;
+pub mod recovery;
 pub mod retention;
 pub mod salvage;
 pub mod sorter;

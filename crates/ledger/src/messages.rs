@@ -52,6 +52,11 @@ impl<R: LeaderRpc> Rpc for ToLeader<R> {
 pub struct WhoLeads;
 rpc!(WhoLeads, "ledger.who_leads", Members, Option<Endpoint>);
 
+/// Has a node leave its ledger for the one whose first state this is.
+#[derive(Serialize, Deserialize)]
+pub struct Succeed(pub bytes::Bytes);
+rpc!(Succeed, "ledger.succeed", Admin, ());
+
 /// Commits a command.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Submit {
@@ -134,5 +139,6 @@ impl Status {
             && self.map.groups.iter().all(|group| group.code().parity >= parity)
             && slots().all(|slot| slot.filling.is_none())
             && self.summary.lost_packs == 0
+            && !self.summary.recovering
     }
 }

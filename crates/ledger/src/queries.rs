@@ -7,7 +7,8 @@ use cairn_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterMap, Host, Hosts, Ledger, PackSet, Role, Snapshot, Wholeness, leader_rpc, messages::LeaderRpc,
+    ClusterMap, Host, Hosts, Ledger, Lineage, PackSet, Recovery, Role, Snapshot, Wholeness, leader_rpc,
+    messages::LeaderRpc,
 };
 
 pub trait Query: LeaderRpc {
@@ -137,6 +138,17 @@ impl Query for GetLosses {
     }
 }
 
+/// How far the recovery has come, if one is under way.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetRecovery;
+leader_rpc!(GetRecovery, "ledger.recovery", Admin, Option<(Lineage, Recovery)>);
+
+impl Query for GetRecovery {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Option<(Lineage, Recovery)>> {
+        Ok(ledger.recovery().map(|recovery| (ledger.lineage().clone(), recovery)))
+    }
+}
+
 /// The ledger in figures.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -161,6 +173,8 @@ pub struct Summary {
     /// Consolidations, salvages and collections under way.
     pub open_jobs: u64,
     pub collecting: bool,
+    /// `cairn recover` has yet to finish, and nothing is deleted until it has.
+    pub recovering: bool,
     pub last_collected: Option<Timestamp>,
 }
 
@@ -188,6 +202,7 @@ impl Summary {
             open_backups: backups(false),
             awaiting_salvage: backups(true),
             open_jobs: ledger.writers().filter(|writer| writer.role == Role::Maintenance).count() as u64,
+            recovering: ledger.recovery().is_some(),
             collecting: ledger.collection().is_some(),
             last_collected: ledger.last_collected(),
         }

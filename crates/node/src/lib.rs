@@ -11,7 +11,7 @@ use std::{
 };
 
 use cairn_client::Cluster;
-use cairn_collect::{Collector, salvage};
+use cairn_collect::{Collector, recovery::Witness, salvage};
 use cairn_core::{Context, NodeId, Principal, Result, error};
 use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router};
 use cairn_index::{Consolidator, IndexServer};
@@ -66,6 +66,8 @@ pub struct Node {
     ledger_service: Arc<LedgerService>,
     /// What is served from the start, since it doesn't answer from a replica that may be behind.
     early_routes: Router,
+    /// What `cairn recover` asks, from when the shards are loaded.
+    recovery_routes: OnceLock<Router>,
     /// Everything else, from when the replica has caught up (P6).
     other_routes: OnceLock<Router>,
 }
@@ -86,8 +88,18 @@ impl Node {
             &mut early_routes,
         )
         .await?;
-        let other_routes = OnceLock::new();
-        Ok(Arc::new(Self { env, disk, config, replica, ledger, ledger_service, early_routes, other_routes }))
+        let (recovery_routes, other_routes) = Default::default();
+        Ok(Arc::new(Self {
+            env,
+            disk,
+            config,
+            replica,
+            ledger,
+            ledger_service,
+            early_routes,
+            recovery_routes,
+            other_routes,
+        }))
     }
 
     /// Catches up, opens the other services and runs their jobs. It ends only if the disk can't be loaded.
@@ -107,6 +119,13 @@ impl Node {
             &mut routes,
         )
         .await?;
+
+        self.recovery_routes.get_or_init(|| {
+            let mut routes = Router::default();
+            Witness { spec: config.spec.clone(), replica: replica.clone(), shelf: store.shelf().clone() }
+                .serve(&mut routes);
+            routes
+        });
 
         self.ledger_service.caught_up().await;
         Collector::start(
@@ -142,6 +161,11 @@ impl Node {
         self.replica.read().map().clone()
     }
 
+    /// Waits until `cairn recover` has given this node a new ledger. Its process must then start again.
+    pub async fn succeeded(&self) {
+        self.ledger_service.succeeded().await;
+    }
+
     pub fn replica(&self) -> &Replica {
         &self.replica
     }
@@ -152,7 +176,7 @@ impl Node {
 
     /// The method of that name, if this node serves it by now.
     pub fn method(&self, name: &str) -> Option<&'static str> {
-        self.early_routes.method(name).or_else(|| self.other_routes.get()?.method(name))
+        self.served_early().chain(self.other_routes.get()).find_map(|routes| routes.method(name))
     }
 
     async fn keep_registering(self: Arc<Self>) {
@@ -175,11 +199,15 @@ impl Node {
         Ok(())
     }
 
+    fn served_early(&self) -> impl Iterator<Item = &Router> {
+        std::iter::once(&self.early_routes).chain(self.recovery_routes.get())
+    }
+
     /// The gate. Revoked hosts and removed nodes get no further, whatever they ask.
     fn routes_for(&self, peer: Principal, method: &str) -> Result<&Router> {
         self.replica.read().admit(peer)?;
-        if self.early_routes.method(method).is_some() {
-            return Ok(&self.early_routes);
+        if let Some(routes) = self.served_early().find(|routes| routes.method(method).is_some()) {
+            return Ok(routes);
         }
         self.other_routes
             .get()

@@ -37,18 +37,20 @@ pub struct Genesis {
 
 impl Genesis {
     /// Makes the node on `disk` belong to this ledger, in place of any other, from its next start. Do it on
-    /// every founding voter, and only once.
+    /// every founding voter.
     ///
     /// No log begins in any other way: a node with an empty disk waits for the others.
     pub fn found(&self, disk: Arc<dyn Disk>, node: NodeId) -> Result<()> {
-        let storage = Storage::new(disk, None, 0);
-        if self.voters.contains_key(&node) {
-            let last = EntryId { term: 0, index: self.index };
-            let standing = Standing { is_witness: true, ..Standing::default() };
-            let record = Record { standing, commit: last.index, previous: last, entries: Vec::new() };
-            let snapshot = Snapshot::new(last, Voters::settled(self.voters.clone()), self.state.clone());
-            storage.write(self.ledger, &Write { snapshot: Some(snapshot), is_afresh: true, record })?;
+        // The identity is written last, so it shows that all this has been done, and perhaps built upon.
+        if read_intact(&*disk, IDENTITY_FILE, &IDENTITY)? == Some(self.ledger) {
+            return Ok(());
         }
+        let last = EntryId { term: 0, index: self.index };
+        let standing = Standing { is_witness: self.voters.contains_key(&node), ..Standing::default() };
+        let record = Record { standing, commit: last.index, previous: last, entries: Vec::new() };
+        let snapshot = Snapshot::new(last, Voters::settled(self.voters.clone()), self.state.clone());
+        let storage = Storage::new(disk, None, 0);
+        storage.write(self.ledger, &Write { snapshot: Some(snapshot), is_afresh: true, record })?;
         storage.adopt(self.ledger).map(drop)
     }
 }

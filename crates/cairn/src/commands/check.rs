@@ -1,3 +1,4 @@
+use cairn_client::Cluster;
 use cairn_core::{Context as _, Result};
 use cairn_env::OsDisk;
 use cairn_files::check::{BadPack, DamagedSnapshot, Options, Report, check};
@@ -6,6 +7,7 @@ use serde_json::{Value, json};
 use crate::{Exit, context::Context, output, units};
 
 #[derive(clap::Args)]
+#[group(skip)]
 #[command(
     after_help = "A host's credential checks that host's snapshots. The admin's checks all, and the whole index."
 )]
@@ -25,6 +27,12 @@ fn parse_share(text: &str) -> Result<f64, &'static str> {
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
+    let report = examine(&args, context, &context.cluster()?).await?;
+    context.print(&value(&report), || text(&report))?;
+    Ok(if report.is_clean() { Exit::Complete } else { Exit::Failed })
+}
+
+pub async fn examine(args: &Args, context: &Context, cluster: &Cluster) -> Result<Report> {
     let credential = context.credential()?;
     let cache = context.cache_dir();
     let scratch =
@@ -37,12 +45,10 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         keys_of: &|host| credential.keys_of(host),
         scratch: OsDisk::at(scratch.path())?,
     };
-    let report = check(&context.cluster()?, options).await?;
-    context.print(&value(&report), || text(&report))?;
-    Ok(if report.is_clean() { Exit::Complete } else { Exit::Failed })
+    check(cluster, options).await
 }
 
-fn value(report: &Report) -> Value {
+pub fn value(report: &Report) -> Value {
     let pack = |bad: &BadPack| {
         json!({
             "pack": bad.pack.to_string(),
@@ -72,7 +78,7 @@ fn value(report: &Report) -> Value {
     })
 }
 
-fn text(report: &Report) -> String {
+pub fn text(report: &Report) -> String {
     let Report { snapshots, chunks, packs, degraded_packs, .. } = report;
     let read = if report.bytes_read > 0 {
         format!(", and read {}", units::bytes(report.bytes_read))

@@ -16,6 +16,7 @@ mod ls;
 mod mount;
 mod node;
 mod policy;
+mod recover;
 mod restore;
 mod snapshots;
 mod status;
@@ -61,6 +62,8 @@ pub enum Command {
     Node(node::Args),
     /// Make a new cluster: the admin's credential and the first node's folder
     Init(init::Args),
+    /// Make a new ledger from the nodes' disks, after most of its voters are gone for good (admin only)
+    Recover(recover::Args),
     /// Run a cluster on this machine, with a process for each node
     Dev(dev::Args),
     /// Start a throwaway cluster, back up from several hosts at once, restore and compare
@@ -90,6 +93,7 @@ impl Command {
             Self::Host(args) => host::run(args, context).await,
             Self::Node(args) => node::run(args, context).await,
             Self::Init(args) => init::run(args, context),
+            Self::Recover(args) => recover::run(args, context).await,
             Self::Dev(args) => dev::run(args).await,
             Self::Demo(args) => demo::run(args, context).await,
             Self::Completions(args) => completions::run(args),

@@ -60,6 +60,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         "damaged_snapshots": summary.damaged_snapshots,
         "deltas": summary.deltas,
         "index_entries": summary.index_entries,
+        "recovering": summary.recovering,
         "collecting": summary.collecting,
         "last_collected": summary.last_collected.map(units::rfc3339),
         "nodes": nodes,
@@ -109,6 +110,9 @@ fn describe(status: &Status, space: &Space, hosts: Option<&Attention>) -> String
     let mut text = String::new();
     let mut line = |label: &str, value: String| text += &format!("{label:<12}{value}\n");
     line("Cluster", if status.is_healthy() { "healthy" } else { "NOT HEALTHY" }.into());
+    if summary.recovering {
+        line("RECOVERING", "nothing is deleted until `cairn recover` has ended well".into());
+    }
     line("Redundancy", redundancy(status));
     if summary.lost_packs > 0 {
         let (packs, snapshots) = (summary.lost_packs, summary.damaged_snapshots);

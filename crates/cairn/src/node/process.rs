@@ -1,8 +1,11 @@
 //! Running one node as this process.
 
-use std::{convert::Infallible, fs, path::Path, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible, fs, os::unix::process::CommandExt, path::Path, process::Command, sync::Arc,
+    time::Duration,
+};
 
-use cairn_core::{Context, ErrorKind, Result, error};
+use cairn_core::{Context, Error, ErrorKind, Result, error};
 use cairn_env::{Env, OsRuntime};
 use cairn_net::{Server, TcpNetwork};
 use cairn_node::{Config, Node};
@@ -46,6 +49,7 @@ pub async fn run(dir: &Path) -> Result<()> {
     tokio::select! {
         ended = node.clone().run() => match ended? {},
         never = keep_known(&node, &known) => match never {},
+        () = node.succeeded() => return Err(start_again()),
         () = stop => tracing::info!("stopping"),
     }
     Ok(())
@@ -58,6 +62,17 @@ async fn keep_known(node: &Node, known: &KnownNodes) -> Infallible {
         known.save(&map, None);
         version = map.version;
     }
+}
+
+/// Replaces this process with a fresh one, so that nothing of the old ledger stays in memory. It returns only if
+/// that fails.
+fn start_again() -> Error {
+    tracing::warn!("starting again, with the ledger that `cairn recover` has made");
+    let mut arguments = std::env::args_os();
+    // Unlike its path, this names the running program even after an upgrade.
+    let cause =
+        Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    error!(Io, "can't start again ({cause}); start this node by hand")
 }
 
 /// Keeps other nodes out of the folder while the file stays open.

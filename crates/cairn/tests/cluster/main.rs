@@ -7,10 +7,12 @@ mod confinement;
 mod consolidation;
 mod faults;
 mod fleet;
+mod membership;
 mod mistakes;
 mod operations;
 mod reading;
 mod readme;
+mod recovery;
 mod storage;
 
 use anyhow::Result;

@@ -48,6 +48,7 @@ pub async fn collect(
     is_cramped: bool,
     progress: &watch::Sender<Progress>,
 ) -> Result<()> {
+    replica.read().check_not_recovering()?;
     let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
     let outcome = tokio::select! {
         biased;

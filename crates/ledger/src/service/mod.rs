@@ -3,10 +3,15 @@
 mod liveness;
 mod machine;
 mod requests;
+mod succession;
 mod supervision;
 mod voters;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use cairn_core::{LedgerId, NodeId, Position, Principal, Result, Timestamp, envelope};
 use cairn_env::{Disk, Endpoint, Env, Router};
@@ -70,6 +75,12 @@ pub struct LedgerService {
     liveness: Mutex<Liveness>,
     voters_down_since: Mutex<BTreeMap<NodeId, Instant>>,
     caught_up: watch::Sender<bool>,
+    /// The lock keeps two recoveries from writing one draft.
+    disk: Mutex<Arc<dyn Disk>>,
+    /// A ledger that has replaced this node's without it.
+    successor: OnceLock<LedgerId>,
+    /// This node has been given a new ledger.
+    has_successor: watch::Sender<bool>,
 }
 
 impl LedgerService {
@@ -83,9 +94,22 @@ impl LedgerService {
     ) -> Result<Arc<Self>> {
         let Settings { node, address, seeds, log_bytes, .. } = settings.clone();
         let raft_settings = cairn_raft::Settings { node, address, seeds, log_bytes };
-        let raft = Raft::start(env.clone(), raft_settings, disk, replica.clone(), router).await?;
-        let (liveness, voters_down_since, caught_up) = Default::default();
-        let service = Arc::new(Self { env, settings, raft, replica, liveness, voters_down_since, caught_up });
+        let folder = disk.clone();
+        env.blocking(move || succession::take_up_successor(folder, node)).await?;
+        let raft = Raft::start(env.clone(), raft_settings, disk.clone(), replica.clone(), router).await?;
+        let (liveness, voters_down_since, caught_up, successor, has_successor) = Default::default();
+        let service = Arc::new(Self {
+            env,
+            settings,
+            raft,
+            replica,
+            liveness,
+            voters_down_since,
+            caught_up,
+            disk: Mutex::new(disk),
+            successor,
+            has_successor,
+        });
         service.route(router);
         service.env.spawn(service.clone().keep_supervising()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();

@@ -12,7 +12,9 @@ use crate::{
         GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit, Submitted, Supersede,
         ToLeader, WhoLeads,
     },
-    queries::{GetLosses, GetMap, GetPosition, ListHosts, ListSnapshots, Query, Summary, WhichOffered},
+    queries::{
+        GetLosses, GetMap, GetPosition, GetRecovery, ListHosts, ListSnapshots, Query, Summary, WhichOffered,
+    },
 };
 
 /// How long a request waits at a node that knows no leader, or is about to lead. Most elections end sooner.
@@ -24,6 +26,9 @@ const SUPERSEDE_POLL: Duration = Duration::from_millis(50);
 impl LedgerService {
     pub(super) fn route(self: &Arc<Self>, router: &mut Router) {
         router.on(self, |service, _, WhoLeads| std::future::ready(Ok(service.leader())));
+        router.on(self, Self::succeed);
+        router.on(self, Self::greet);
+        self.on_leader(router, Self::query::<GetRecovery>);
         self.on_leader(router, Self::submit);
         self.on_leader(router, Self::heartbeat);
         self.on_leader(router, Self::supersede);
@@ -44,6 +49,10 @@ impl LedgerService {
         serve: fn(Arc<Self>, Principal, R) -> F,
     ) {
         router.on(self, move |service, peer, ToLeader { ledger, request }| async move {
+            if service.successor.get().is_some() || *service.has_successor.borrow() {
+                let node = service.settings.node;
+                return Err(error!(Unavailable, "node {node} belongs to a ledger that has been replaced"));
+            }
             if !service.is_leading().await {
                 return service.redirect();
             }

@@ -17,6 +17,7 @@ const STALL: Duration = Duration::from_millis(500);
 pub(super) const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(650);
 /// A node that answers calls but doesn't report, because it can't catch up, is down after this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+const GREETING_PAUSE: Duration = Duration::from_secs(1);
 const ROUNDS_PER_SEATING: u64 = 4;
 
 /// What a chore is about. Each has at most one under way.
@@ -24,11 +25,13 @@ const ROUNDS_PER_SEATING: u64 = 4;
 enum Subject {
     Writer(WriterId),
     Node(NodeId),
+    Greeting(NodeId),
 }
 
 enum Chore {
     Evict(WriterId),
     Examine(Endpoint, Command),
+    Greet(Endpoint),
     Record(Command),
 }
 
@@ -97,6 +100,10 @@ impl LedgerService {
                 None if node.up && liveness.silence(node.id) > SUSPICIOUS_SILENCE => {
                     Chore::Examine(node.endpoint(), health(false, node.full))
                 }
+                None if !node.up => {
+                    chores.push((Subject::Greeting(node.id), Chore::Greet(node.endpoint())));
+                    continue;
+                }
                 _ => continue,
             };
             chores.push((Subject::Node(node.id), chore));
@@ -108,6 +115,10 @@ impl LedgerService {
     async fn carry_out(&self, chore: Chore) {
         let command = match chore {
             Chore::Record(command) => command,
+            Chore::Greet(endpoint) => {
+                let _ = self.env.call(&endpoint, &self.greeting()).await;
+                return sleep(GREETING_PAUSE).await;
+            }
             Chore::Evict(writer) => {
                 if !self.is_in_touch().await {
                     return;

@@ -44,6 +44,7 @@ impl Ledger {
         mut victims: PackSet,
     ) -> Result<Epoch> {
         self.open_writer(by, collector)?;
+        self.check_not_recovering()?;
         // A writer that isn't settled refers to its own packs without pinning them.
         victims.retain(|&pack| self.packs.is_live(pack) && self.is_settled(pack.writer()));
         // With no entries it looks dead, and it may hold the only copy of a chunk.

@@ -10,7 +10,7 @@ use cairn_env::Access;
 use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
-use super::{Group, NodeSpec, PackSet, Packs, Policy, Settings, Snapshot, Wholeness};
+use super::{Adoption, Group, NodeSpec, PackSet, Packs, Policy, Settings, Snapshot, Wholeness};
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,6 +133,13 @@ pub enum Command {
     Omit(Vec<ObjectId>),
     /// The entries of these omitted packs are in the index again.
     Reindexed(Vec<ObjectId>),
+    /// Lists objects of a lost ledger in its successor. It does nothing unless it is the next in turn.
+    Adopt {
+        writer: WriterId,
+        adoption: Adoption,
+    },
+    /// Says that a check has passed since the last adoption, and so allows deletion.
+    EndRecovery,
 }
 
 impl Command {
@@ -145,6 +152,7 @@ impl Command {
             | Self::Finish { .. }
             | Self::Close(_)
             | Self::Pin { .. } => Access::Members,
+            Self::Adopt { .. } | Self::EndRecovery => Access::Admin,
             _ => Access::Trusted,
         }
     }

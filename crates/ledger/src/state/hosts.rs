@@ -19,8 +19,9 @@ pub struct Host {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hosts {
-    /// Host `n` is at index `n - 1`.
-    hosts: Vec<Host>,
+    hosts: BTreeMap<HostId, Host>,
+    /// A lost ledger may have issued any id or credential number up to this one.
+    floor: u32,
     by_name: BTreeMap<String, HostId>,
 }
 
@@ -29,7 +30,7 @@ impl Hosts {
     pub const ADMIN: &str = "admin";
 
     pub fn get(&self, id: HostId) -> Option<&Host> {
-        self.hosts.get((id.0 as usize).checked_sub(1)?)
+        self.hosts.get(&id)
     }
 
     pub fn named(&self, name: &str) -> Option<&Host> {
@@ -41,17 +42,22 @@ impl Hosts {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Host> {
-        self.hosts.iter()
+        self.hosts.values()
     }
 
     pub(super) fn get_mut(&mut self, id: HostId) -> Option<&mut Host> {
-        self.hosts.get_mut((id.0 as usize).checked_sub(1)?)
+        self.hosts.get_mut(&id)
     }
 
     /// A host or credential that is newer than this state is let in: its certificate proves that the admin
     /// enrolled it, and a replica may lag.
     pub(super) fn admit(&self, id: HostId, credential: u32) -> Result<()> {
         let revoked = self.get(id).is_some_and(|host| credential < host.credential);
+        ensure!(
+            id.0 > self.floor || self.get(id).is_some(),
+            Denied,
+            "this host's enrolment was lost with the old ledger; ask the admin to run `cairn host add` again"
+        );
         ensure!(!revoked, Denied, "this credential was revoked; ask the admin to run `cairn host add` again");
         Ok(())
     }
@@ -64,17 +70,29 @@ impl Hosts {
         Ok(names.into_iter().map(|name| self.enrol(name)).collect())
     }
 
+    pub(super) fn skip_to(&mut self, floor: u32) {
+        self.floor = floor;
+    }
+
+    /// The host of a snapshot from before a recovery, enrolled if it was forgotten. `None` for a bad name.
+    pub(super) fn recall(&mut self, name: &str, backed_up: Timestamp) -> Option<HostId> {
+        if name == Self::ADMIN {
+            return Some(HostId(0));
+        }
+        check_name(name).ok()?;
+        let id = self.by_name.get(name).copied().unwrap_or_else(|| self.enrol(name.into()).0);
+        let host = self.get_mut(id)?;
+        host.last_success = host.last_success.max(Some(backed_up));
+        Some(id)
+    }
+
     fn enrol(&mut self, name: String) -> (HostId, u32) {
         let id = *self.by_name.entry(name.clone()).or_insert_with(|| {
-            let id = HostId(self.hosts.len() as u32 + 1);
-            self.hosts.push(Host {
+            let id = HostId(self.hosts.keys().next_back().map_or(0, |last| last.0).max(self.floor) + 1);
+            self.hosts.insert(
                 id,
-                name,
-                credential: 0,
-                revoked: false,
-                last_success: None,
-                last_failure: None,
-            });
+                Host { id, name, credential: 0, revoked: false, last_success: None, last_failure: None },
+            );
             id
         });
         let host = self.get_mut(id).expect("every name has its host");
@@ -83,10 +101,11 @@ impl Hosts {
     }
 
     pub(super) fn revoke(&mut self, name: &str) -> Result<()> {
+        let floor = self.floor;
         let host = self.by_name.get(name).copied().and_then(|id| self.get_mut(id));
         let host =
             host.ok_or_else(|| error!(NotFound, "no host is called {name:?}; see `cairn host list`"))?;
-        host.credential += u32::from(!host.revoked);
+        host.credential = host.credential.max(floor) + u32::from(!host.revoked);
         host.revoked = true;
         Ok(())
     }

@@ -8,6 +8,7 @@ mod hosts;
 mod map;
 mod packs;
 mod placement;
+mod recovery;
 mod segments;
 mod settings;
 mod snapshots;
@@ -29,6 +30,7 @@ pub use self::{
     hosts::{Host, Hosts},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     packs::{PackSet, Packs, WriterPacks},
+    recovery::{Adoption, Lineage, Recovery, Remnant},
     segments::{Listing, Segments},
     settings::{Policy, Settings},
     snapshots::{Snapshot, Snapshots, Wholeness},
@@ -54,6 +56,8 @@ pub struct Ledger {
     last_collected: Option<Timestamp>,
     last_retirement: Position,
     last_removal: Position,
+    lineage: Lineage,
+    recovery: Option<Recovery>,
 }
 
 impl Ledger {
@@ -112,6 +116,8 @@ impl Ledger {
                 self.mark_lost(&packs);
                 self.packs.reject(&packs);
             }
+            Command::Adopt { writer, adoption } => self.adopt(by, writer, adoption)?,
+            Command::EndRecovery => self.end_recovery()?,
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }

@@ -7,7 +7,9 @@ use cairn_core::{
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::{Acknowledgement, Batch, Grant, Group, Ledger, Opened, Outcome, PackSet, Parent, Role, View};
+use super::{
+    Acknowledgement, Batch, Grant, Group, Ledger, Opened, Outcome, PackSet, Parent, Recovery, Role, View,
+};
 
 /// Keeps one faulty host from filling the ledger with writers.
 const MAX_WRITERS_PER_HOST: usize = 1024;
@@ -148,6 +150,11 @@ impl Ledger {
     }
 
     fn issue(&mut self, owner: Principal, time: Timestamp, nonce: u64, role: Role) -> Result<WriterId> {
+        ensure!(
+            !matches!((role, self.recovery), (Role::Backup { .. }, Some(Recovery::Adopting { .. }))),
+            Unavailable,
+            "the cluster is being recovered; try again once `cairn recover` has ended"
+        );
         // Rule 7: only a listed snapshot can be pinned. One that is merely pinned may be half collected.
         let parent = match role {
             Role::Backup { source } => {

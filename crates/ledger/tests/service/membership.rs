@@ -93,15 +93,13 @@ fn observers_keep_up_without_a_disk() {
         let cluster = Cluster::found(world, 60).await;
         let voters = cluster.status().await.voters;
         let observers = || cluster.ids().filter(|node| !voters.contains(node)).map(|node| cluster.node(node));
+        let files: Vec<_> = observers().map(|node| node.drive.files()).collect();
         observers().for_each(|node| node.drive.fail_syncs(usize::MAX));
         for fact in 0..100 {
             cluster.commit(&format!("fact{fact}")).await;
         }
         cluster.assert_replicas_agree().await;
-        assert!(
-            observers().all(|node| node.drive.files().len() == 1),
-            "an observer keeps only the ledger's id"
-        );
+        assert!(observers().map(|node| node.drive.files()).eq(files), "an observer wrote to its disk");
     });
 }
 

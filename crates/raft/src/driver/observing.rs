@@ -54,6 +54,13 @@ pub(super) struct Observer {
 }
 
 impl<M: Machine> Raft<M> {
+    /// Gives a node that is observing somewhere to turn, in case all the nodes that it knows of are gone.
+    pub async fn hear_of_leader(self: &Arc<Self>, ledger: LedgerId, leader: Endpoint) -> Result<()> {
+        self.meet(ledger).await?;
+        self.drive(|state| state.hearsay.0 = state.is_observing().then_some(leader));
+        Ok(())
+    }
+
     /// Waits for steps after `applied` from another node. A voter that has a leader waits for ever.
     pub(super) async fn observe(self: &Arc<Self>, observer: &mut Observer, applied: Index) -> Committed {
         loop {

@@ -106,6 +106,10 @@ impl Store {
         Ok(store)
     }
 
+    pub fn shelf(&self) -> &Arc<Shelf> {
+        &self.shelf
+    }
+
     /// Serves, sweeps, repairs and scrubs, for ever. The replica must have caught up since this process
     /// started: that is what keeps a seal across restarts.
     pub async fn run(self: Arc<Self>) {

@@ -51,12 +51,12 @@ struct Seen {
     groups: BTreeSet<GroupId>,
 }
 
-/// Whether `node` may remove this shard. Shards of another ledger are never removed.
+/// Whether `node` may remove this shard.
 fn is_unwanted(ledger: &Ledger, node: NodeId, header: &ShardHeader) -> bool {
     let id = header.object.id;
     let has_moved =
         || ledger.map().group(header.object.group).is_some_and(|group| group.slot_of(node).is_none());
-    header.ledger == ledger.id()
+    ledger.has_say_over(header.ledger, id.writer())
         && ledger.is_settled(id.writer())
         && (ledger.is_garbage(header.kind, id) || has_moved())
 }

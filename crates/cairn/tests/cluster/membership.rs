@@ -1,0 +1,103 @@
+//! Nodes are added, drained and replaced, and return with old or empty disks, while backups go on (P6).
+
+use std::{
+    net::TcpListener,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+};
+
+use anyhow::{Context, Result};
+use cairn_lab::{
+    fleet::{noise, write},
+    harness::{Client, ClusterSpec, LocalCluster, Process},
+    manifest::Manifest,
+};
+use serde_json::Value;
+
+/// Backs up new data again and again during `change`. No backup may fail, and all must restore afterwards.
+fn under_load<T>(
+    cluster: &mut LocalCluster,
+    change: impl FnOnce(&mut LocalCluster) -> Result<T>,
+) -> Result<()> {
+    let (host, path, is_over) = (cluster.host("busy")?, cluster.path("source"), AtomicBool::new(false));
+    let load = || {
+        let mut made = Vec::new();
+        while !is_over.load(Ordering::Relaxed) {
+            write(&path.join((made.len() % 3).to_string()), &noise(made.len() as u64, 300_000))?;
+            made.push((host.snapshot(&path)?, Manifest::of(&path)?));
+            thread::sleep(std::time::Duration::from_millis(100));
+        }
+        anyhow::Ok(made)
+    };
+    let (changed, made) = thread::scope(|scope| {
+        let load = scope.spawn(load);
+        let changed = change(cluster);
+        is_over.store(true, Ordering::Relaxed);
+        (changed, load.join().expect("the load doesn't panic"))
+    });
+    let (_still_running, made) = (changed?, made?);
+    assert!(made.len() > 1);
+    made.iter()
+        .try_for_each(|(snapshot, manifest)| manifest.expect_same(&host.restored(snapshot, &path)?))?;
+    cluster.admin().run(&["check", "--read-data"])?.ok().map(drop)
+}
+
+fn add_node(cluster: &LocalCluster, name: &str) -> Result<Process> {
+    let (admin, dir) = (cluster.admin(), cluster.path(name));
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+    let invitation = admin.json(&["node", "invite", name, "--address", &address])?;
+    let token = invitation["token"].as_str().context("no token")?;
+    Process::run(admin.command(&["node", "join", token, "--dir"]).arg(&dir))?.ok()?;
+    Process::start(admin.command(&["node", "--dir"]).arg(&dir))
+}
+
+fn await_health(admin: &Client, nodes: usize, voters: usize) -> Result<()> {
+    let fits = |status: &Value| {
+        let rows = status["nodes"].as_array().map_or(&[][..], Vec::as_slice);
+        let seated = rows.iter().filter(|row| row["role"] == "voter" || row["role"] == "leader").count();
+        status["healthy"] == true && (rows.len(), seated) == (nodes, voters)
+    };
+    admin.wait_for_status(&format!("{nodes} healthy nodes with {voters} voters"), fits).map(drop)
+}
+
+#[test]
+fn nodes_are_added_drained_and_replaced_under_load_and_voters_follow() -> Result<()> {
+    under_load(&mut crate::start(ClusterSpec::nodes(3))?, |cluster| {
+        let admin = cluster.admin();
+        let added = [add_node(cluster, "fourth")?, add_node(cluster, "fifth")?];
+        await_health(admin, 5, 5)?;
+
+        admin.run(&["node", "drain", cluster.node_name(0)])?.ok()?;
+        await_health(admin, 4, 3)?;
+        cluster.kill(0)?;
+
+        cluster.kill(1)?;
+        let replacement = add_node(cluster, "sixth")?;
+        admin.run(&["node", "drain", cluster.node_name(1)])?.ok()?;
+        await_health(admin, 4, 3)?;
+        Ok((added, replacement))
+    })
+}
+
+#[test]
+fn the_leader_returns_with_an_old_and_then_an_empty_disk_under_load() -> Result<()> {
+    under_load(&mut crate::start(ClusterSpec::nodes(6))?, |cluster| {
+        let victim = cluster.leader()?;
+        for treat in [LocalCluster::save_disk, LocalCluster::roll_back, LocalCluster::wipe] {
+            let before = cluster.admin().wait_healthy()?["snapshots"].as_u64().context("no count")?;
+            cluster
+                .admin()
+                .wait_for_status("more backups", |status| status["snapshots"].as_u64() > Some(before + 2))?;
+            cluster.kill(victim)?;
+            treat(cluster, victim)?;
+            cluster
+                .admin()
+                .wait_for_status("the death to be noticed", |status| status["healthy"] == false)?;
+            cluster.restart(victim)?;
+        }
+        await_health(cluster.admin(), 6, 5)?;
+        // At 4+2 every shard that is left is now needed, the victim's too.
+        cluster.kill((victim + 1) % 6)?;
+        cluster.kill((victim + 2) % 6)
+    })
+}

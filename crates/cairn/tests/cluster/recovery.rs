@@ -1,0 +1,123 @@
+//! `cairn recover`, after the ledger's majority is gone for good.
+
+use std::fs;
+
+use anyhow::Result;
+use cairn_lab::{
+    fleet::write,
+    harness::{Client, ClusterSpec, LocalCluster, Process, wait_for},
+};
+
+use crate::client_crashes::source;
+
+/// Restarts the nodes without their copies of the ledger.
+fn lose_ledger(cluster: &mut LocalCluster, nodes: impl Iterator<Item = usize> + Clone) -> Result<()> {
+    nodes.clone().try_for_each(|node| cluster.kill(node))?;
+    for node in nodes {
+        fs::remove_dir_all(cluster.node_dir(node).join("data/ledger"))?;
+        cluster.restart(node)?;
+    }
+    Ok(())
+}
+
+/// Waits until only this many nodes are missing from the plan, which changes nothing.
+fn await_plan(admin: &Client, silent: usize) -> Result<()> {
+    wait_for("the nodes to answer", || {
+        let plan = admin.run(&["recover", "--json", "--anew"])?.stdout;
+        let plan: serde_json::Value = serde_json::from_str(&plan).unwrap_or_default();
+        Ok((plan["silent_nodes"].as_array().map(Vec::len) == Some(silent)).then_some(()))
+    })
+}
+
+fn expect_refusal(client: &Client, args: &[&str], cause: &str) -> Result<()> {
+    let refusal = client.run(args)?;
+    assert!(refusal.code == Some(1) && refusal.stderr.contains(cause), "{}", refusal.stderr);
+    Ok(())
+}
+
+#[test]
+fn snapshots_hosts_and_deduplication_survive_the_loss_of_the_majority() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(6))?;
+    let (admin, host, revoked) = (cluster.admin().clone(), cluster.host("web")?, cluster.host("stolen")?);
+    let (kept, dropped) = (source(&cluster, 1, 3)?, source(&cluster, 2, 3)?);
+    let (snapshot, unwanted) = (host.snapshot(&kept)?, host.snapshot(&dropped)?);
+    admin.run(&["host", "revoke", "stolen"])?.ok()?;
+    expect_refusal(&admin, &["recover", "--yes"], "nothing to recover")?;
+    expect_refusal(&host, &["recover", "--yes"], "only the admin")?;
+
+    cluster.kill(0)?;
+    cluster.kill(1)?;
+    lose_ledger(&mut cluster, 2..3)?;
+    await_plan(&admin, 2)?;
+    assert_eq!(admin.run(&["recover"])?.code, Some(1));
+    cluster.hooks().arm("recovery.adopted")?;
+    let interrupted = Process::start(&mut admin.command(&["recover", "--yes"]))?;
+    cluster.hooks().reached("recovery.adopted")?;
+    drop(interrupted);
+
+    expect_refusal(&admin, &["gc", "--grace", "0s"], "until a check has passed")?;
+    admin.run(&["recover", "--read-data"])?.ok()?;
+    host.expect_restores(&snapshot, &kept)?;
+    expect_refusal(&revoked, &["snapshots"], "revoked")?;
+    assert_eq!(
+        cluster.host("new")?.backup(&kept)?["bytes_new"].as_u64().map(|bytes| bytes < 4096),
+        Some(true)
+    );
+
+    let before = cluster.stored_bytes();
+    admin.run(&["forget", &unwanted])?.ok()?;
+    admin.run(&["gc", "--grace", "0s"])?.ok()?;
+    assert!(cluster.stored_bytes() + (2 << 20) < before, "the old ledger's shards were not deleted");
+
+    // One node returns with the old ledger, and can do nothing with it. Emptied, it joins the new one.
+    cluster.restart(0)?;
+    await_plan(&admin, 1)?;
+    expect_refusal(&admin, &["recover"], "belong to another")?;
+    cluster.kill(0)?;
+    for node in 0..2 {
+        cluster.wipe(node)?;
+        cluster.restart(node)?;
+    }
+    admin.wait_healthy()?;
+    host.expect_restores(&host.snapshot(&dropped)?, &dropped)?;
+    admin.run(&["check", "--read-data"])?.ok().map(drop)
+}
+
+#[test]
+fn pack_headers_and_snapshot_records_are_enough_and_old_credentials_name_nobody() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (admin, old, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 3)?);
+    old.snapshot(&path)?;
+    write(&path.join("second"), b"night")?;
+    let newest = old.snapshot(&path)?;
+    for _ in 0..2 {
+        lose_ledger(&mut cluster, 0..3)?;
+        wait_for("all three to be recovered", || {
+            let plan = admin.run(&["recover", "--anew"])?.stdout;
+            Ok((0..3).all(|node| plan.contains(cluster.node_name(node))).then_some(()))
+        })?;
+        admin.run(&["recover", "--yes"])?.ok()?;
+        expect_refusal(&old, &["snapshots"], "cairn host add")?;
+    }
+    fs::remove_file(&old.config)?;
+    let host = cluster.host("web")?;
+    assert_eq!(host.json(&["snapshots"])?[1]["id"], newest);
+    host.expect_restores("latest", &path)?;
+    admin.wait_healthy().map(drop)
+}
+
+#[test]
+fn damage_blocks_deletion_until_the_missing_nodes_are_taken_in() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(6))?;
+    let (admin, host, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 3)?);
+    // Successive writers put their records on different nodes, so some record outlives any three.
+    let snapshots = (0..3).map(|_| host.snapshot(&path)).collect::<Result<Vec<_>>>()?;
+    (0..3).try_for_each(|node| cluster.kill(node))?;
+    assert_eq!(admin.run(&["recover", "--yes"])?.code, Some(1));
+    expect_refusal(&admin, &["gc", "--grace", "0s"], "until a check has passed")?;
+
+    (0..3).try_for_each(|node| cluster.restart(node))?;
+    await_plan(&admin, 0)?;
+    admin.run(&["recover", "--yes", "--read-data"])?.ok()?;
+    snapshots.iter().try_for_each(|snapshot| host.expect_restores(snapshot, &path))
+}

@@ -1,0 +1,147 @@
+//! Listing, in the new ledger, every pack and snapshot that can still be read. It goes through the objects in
+//! the order of their ids, and the ledger remembers how far it has come.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cairn_client::Cluster;
+use cairn_core::{Context, Entry, ErrorKind, IdRange, ObjectId, ObjectKind, ObjectRef, Result};
+use cairn_format::snapshot::SnapshotRecord;
+use cairn_ledger::{Adoption, Batch, Command, Lease, Lineage, Recovery, Role, queries::GetRecovery};
+use cairn_store::{ObjectWriter, ShardHeader};
+use futures::{StreamExt, future::try_join_all, stream};
+use tokio::time::sleep;
+
+use super::inquest::{ListShards, PAGE_SHARDS};
+
+const READS_AT_ONCE: usize = 64;
+/// About 60 MB of entries.
+const ENTRIES_PER_ADOPTION: usize = 1 << 20;
+/// Keeps a command to a few MB as a rule.
+const RECORD_BYTES_PER_ADOPTION: usize = 4 << 20;
+/// Nodes have just restarted, and take a while to serve.
+const ATTEMPTS: u32 = 8;
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Adopted {
+    pub packs: u64,
+    pub snapshots: u64,
+    /// Objects of which too little is left. Some were never whole.
+    pub unreadable: u64,
+}
+
+enum Find {
+    Pack(Vec<Entry>),
+    Snapshot(SnapshotRecord),
+    Unreadable,
+}
+
+/// Finishes the adoption, if one is under way. The figures are of this call alone. `size_of` gives the
+/// size of a snapshot's files, which only a key reveals.
+pub async fn adopt(
+    cluster: &Cluster,
+    size_of: impl Fn(&SnapshotRecord) -> u64,
+    mut show: impl FnMut(Adopted),
+) -> Result<Adopted> {
+    let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
+    let output = ObjectWriter::new(&cluster.objects, &lease, None);
+    let mut adopted = Adopted::default();
+    while let Some((lineage, Recovery::Adopting { next: first })) = cluster.ledger.ask(GetRecovery).await? {
+        let (objects, mut next) = list(cluster, &lineage, first).await?;
+        let (mut packs, mut entries, mut snapshots, mut record_bytes) =
+            (Vec::new(), Vec::new(), Vec::new(), 0);
+        let finds =
+            stream::iter(objects).map(async |(kind, object)| (object, read(cluster, kind, object).await));
+        let mut finds = std::pin::pin!(finds.buffered(READS_AT_ONCE));
+        while let Some((object, find)) = finds.next().await {
+            if entries.len() >= ENTRIES_PER_ADOPTION || record_bytes >= RECORD_BYTES_PER_ADOPTION {
+                next = Some(object.id);
+                break;
+            }
+            match find? {
+                Find::Pack(listed) => {
+                    packs.push(object);
+                    entries.extend(listed);
+                }
+                Find::Snapshot(record) => {
+                    record_bytes += record.sealed.len();
+                    let bytes = size_of(&record);
+                    snapshots.push((record, object, bytes));
+                }
+                Find::Unreadable => adopted.unreadable += 1,
+            }
+        }
+        adopted.packs += packs.len() as u64;
+        adopted.snapshots += snapshots.len() as u64;
+        let batch =
+            Batch { packs, segments: cairn_index::write_segments(&output, entries, IdRange::ALL).await? };
+        let adoption = Adoption { batch, snapshots, first, next };
+        cluster.ledger.submit(Command::Adopt { writer: lease.writer(), adoption }).await?;
+        cluster.env.step("recovery.adopted").await;
+        show(adopted);
+    }
+    lease.close().await?;
+    Ok(adopted)
+}
+
+/// The next packs and snapshot records that have shards enough, and where the ones after them start.
+async fn list(
+    cluster: &Cluster,
+    lineage: &Lineage,
+    first: ObjectId,
+) -> Result<(Vec<(ObjectKind, ObjectRef)>, Option<ObjectId>)> {
+    let map = cluster.ledger.map().await?;
+    // Every node that the groups were drawn from must answer, or its snapshots would be passed over unnoticed.
+    let witnesses = map.members().filter(|node| lineage.witnesses.contains(&node.id));
+    let pages = try_join_all(witnesses.map(async |node| {
+        let page = persist(async || cluster.env.call(&node.endpoint(), &ListShards(first)).await).await;
+        page.context(|| format!("node {} must be up, or else use --anew", node.spec.name))
+    }))
+    .await?;
+    let next = pages.iter().filter_map(|page| page.get(PAGE_SHARDS - 1)).map(|last| last.object.id).min();
+    let mut slots: BTreeMap<_, BTreeSet<u8>> = BTreeMap::new();
+    for ShardHeader { object, kind, code, slot, .. } in pages.into_iter().flatten().filter(|header| {
+        next.is_none_or(|next| header.object.id < next)
+            && header.kind != ObjectKind::Segment
+            && lineage.has_inherited(header.object.id.writer())
+            && (header.ledger == map.ledger || lineage.predecessors.contains(&header.ledger))
+            && map.group(header.object.group).is_some_and(|group| group.data_shards == header.code.data)
+    }) {
+        slots.entry((object, kind, code.data)).or_default().insert(slot);
+    }
+    slots.retain(|&(.., needed), slots| slots.len() >= needed.into());
+    Ok((slots.into_keys().map(|(object, kind, _)| (kind, object)).collect(), next))
+}
+
+async fn read(cluster: &Cluster, kind: ObjectKind, object: ObjectRef) -> Result<Find> {
+    let attempt = async || {
+        if kind == ObjectKind::Pack {
+            let listed = cluster.objects.read_pack_header(object).await?;
+            return Ok(Find::Pack(listed.iter().map(|listed| listed.entry).collect()));
+        }
+        Ok(Find::Snapshot(SnapshotRecord::decode(&cluster.objects.read(object, 0..object.len).await?)?))
+    };
+    match persist(attempt).await {
+        Ok(Find::Snapshot(record)) if record.writer != object.id.writer() => Ok(Find::Unreadable),
+        Err(error) => match error.kind {
+            ErrorKind::NotFound | ErrorKind::Corrupt | ErrorKind::Invalid => Ok(Find::Unreadable),
+            // If a snapshot needs this pack, the check will say so. Nothing would notice a missing snapshot.
+            ErrorKind::Unavailable if kind == ObjectKind::Pack => Ok(Find::Unreadable),
+            _ => Err(error),
+        },
+        found => found,
+    }
+}
+
+async fn persist<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    for doubling in 0..ATTEMPTS {
+        match attempt().await {
+            Err(error) if error.is(ErrorKind::Unavailable) => sleep(FIRST_PAUSE * (1 << doubling)).await,
+            settled => return settled,
+        }
+    }
+    attempt().await
+}

@@ -1,0 +1,130 @@
+//! Asking the nodes what they have left. They answer without a working ledger.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    sync::Arc,
+};
+
+use cairn_core::{Code, ErrorKind, GroupId, LedgerId, NodeId, ObjectId, Principal, Result, WriterId, ensure};
+use cairn_env::{Endpoint, Env, Router, rpc};
+use cairn_ledger::{NodeSpec, Remnant, Replica};
+use cairn_store::{ShardHeader, Shelf};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+/// About 120 KiB of headers.
+pub(super) const PAGE_SHARDS: usize = if cfg!(test) { 3 } else { 4096 };
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Examine;
+rpc!(Examine, "recovery.examine", Admin, Testimony);
+
+/// [`PAGE_SHARDS`] shards from this id on, or all that are left.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ListShards(pub ObjectId);
+rpc!(ListShards, "recovery.list_shards", Admin, Vec<ShardHeader>);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Testimony {
+    pub node: NodeId,
+    pub spec: NodeSpec,
+    pub remnant: Option<Remnant>,
+    pub holdings: BTreeMap<Holding, Tally>,
+}
+
+/// What some of a node's shards have in common.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Holding {
+    pub ledger: LedgerId,
+    pub group: GroupId,
+    pub code: Code,
+    pub slot: u8,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Tally {
+    pub shards: u64,
+    pub last_writer: WriterId,
+}
+
+/// A node's side.
+pub struct Witness {
+    pub spec: NodeSpec,
+    pub replica: Replica,
+    pub shelf: Arc<Shelf>,
+}
+
+impl Witness {
+    pub fn serve(self, router: &mut Router) {
+        let witness = Arc::new(self);
+        router.on(&witness, Self::examine);
+        router.on(&witness, async |witness: Arc<Self>, _, ListShards(first)| {
+            Ok(witness.shelf.list(first.., PAGE_SHARDS))
+        });
+    }
+
+    async fn examine(self: Arc<Self>, _: Principal, _: Examine) -> Result<Testimony> {
+        let (mut holdings, mut after) = (BTreeMap::<_, Tally>::new(), Bound::Unbounded);
+        while let page = self.shelf.list((after, Bound::Unbounded), PAGE_SHARDS)
+            && let Some(last) = page.last()
+        {
+            after = Bound::Excluded(last.object.id);
+            for ShardHeader { ledger, object, code, slot, .. } in page {
+                let tally = holdings.entry(Holding { ledger, group: object.group, code, slot }).or_default();
+                *tally = Tally { shards: tally.shards + 1, last_writer: object.id.writer() };
+            }
+            tokio::task::yield_now().await;
+        }
+        let ledger = self.replica.read();
+        let remnant = ledger.is_initialised().then(|| ledger.remnant());
+        Ok(Testimony { node: self.replica.node(), spec: self.spec.clone(), remnant, holdings })
+    }
+}
+
+/// What the nodes that answer have said.
+pub struct Inquest {
+    pub(super) testimonies: BTreeMap<NodeId, Testimony>,
+}
+
+impl Inquest {
+    /// Asks the seeds, and every node that any answer names.
+    pub async fn hold(env: &Env, seeds: Vec<Endpoint>) -> Result<Self> {
+        let (mut testimonies, mut asked, mut unasked) = (BTreeMap::new(), BTreeSet::new(), seeds);
+        while !unasked.is_empty() {
+            let round = unasked.drain(..).filter(|endpoint| asked.insert(endpoint.address.clone()));
+            for answer in join_all(round.map(async |endpoint| env.call(&endpoint, &Examine).await)).await {
+                match answer {
+                    Ok(testimony) => {
+                        let named = testimony.remnant.iter().flat_map(|remnant| remnant.map.members());
+                        unasked.extend(named.map(|node| node.endpoint()));
+                        testimonies.insert(testimony.node, testimony);
+                    }
+                    Err(error) if error.is(ErrorKind::Unavailable) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        ensure!(
+            !testimonies.is_empty(),
+            Unavailable,
+            "no node answers; start those that are left, and name any that the credential lacks with --node"
+        );
+        Ok(Self { testimonies })
+    }
+
+    pub fn endpoints(&self) -> Vec<Endpoint> {
+        let endpoint =
+            |said: &Testimony| Endpoint { address: said.spec.address.clone(), node: Some(said.node) };
+        self.testimonies.values().map(endpoint).collect()
+    }
+
+    /// The names of the nodes that don't belong to `ledger`.
+    pub fn strays(&self, ledger: LedgerId) -> Vec<&str> {
+        let is_stray = |said: &&Testimony| match &said.remnant {
+            Some(remnant) => remnant.map.ledger != ledger,
+            None => said.holdings.keys().any(|holding| holding.ledger != ledger),
+        };
+        self.testimonies.values().filter(is_stray).map(|said| said.spec.name.as_str()).collect()
+    }
+}

@@ -1,0 +1,171 @@
+//! The new ledger's nodes and groups, worked out from what the nodes hold.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cairn_core::{Code, Context, ErrorKind, GroupId, LedgerId, NodeId, Position, Result, ensure};
+use cairn_env::Env;
+use cairn_ledger::{
+    ClusterMap, Group, Ledger, Node, NodeSpec, NodeState, Remnant, Settings, Slot, messages::Succeed,
+};
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use super::inquest::{Holding, Inquest, Tally};
+
+/// A node restarts once it has the new ledger, and its answer may be lost with the old process.
+const HANDOVER_ATTEMPTS: u32 = 100;
+const HANDOVER_PAUSE: Duration = Duration::from_millis(200);
+/// Stands for the address of a node that nobody remembers. Nothing can listen there.
+const NO_ADDRESS: &str = "127.0.0.1:0";
+
+pub struct Plan {
+    /// Its nodes are up if they answered.
+    pub ledger: Ledger,
+    /// How many snapshots the lost ledger listed, if any node remembers it.
+    pub listed_snapshots: Option<u64>,
+    pub shards: u64,
+}
+
+/// A node holds this many shards of one slot.
+struct Claim {
+    node: NodeId,
+    holding: Holding,
+    shards: u64,
+}
+
+impl Plan {
+    /// `settle` is given the settings as far as they are remembered or can be seen, and has the last word.
+    pub fn draw(inquest: &Inquest, id: LedgerId, settle: impl FnOnce(&Settings) -> Settings) -> Result<Self> {
+        let remnants = || inquest.testimonies.values().flat_map(|said| &said.remnant);
+        let newest = remnants().max_by_key(|remnant| remnant.position);
+        let mut remnant = newest.cloned().unwrap_or_default();
+        let tallies = || inquest.testimonies.values().flat_map(|said| &said.holdings);
+        // Shards of any other ledger came with a disk from another cluster, and are left alone.
+        let is_kin =
+            |(_, tally): &(&Holding, &Tally)| newest.is_none_or(|newest| newest.predates(tally.last_writer));
+        remnant.predecessors.extend(remnants().map(|remnant| remnant.map.ledger));
+        remnant.predecessors.extend(tallies().filter(is_kin).map(|(holding, _)| holding.ledger));
+
+        let mut claims: BTreeMap<GroupId, Vec<Claim>> = BTreeMap::new();
+        let Remnant { map, predecessors, .. } = &mut remnant;
+        enrol_nodes(map, inquest);
+        for said in
+            inquest.testimonies.values().filter(|said| map.node(said.node).is_some_and(|node| node.up))
+        {
+            for (&holding, tally) in
+                said.holdings.iter().filter(|(held, _)| predecessors.contains(&held.ledger))
+            {
+                let claim = Claim { node: said.node, holding, shards: tally.shards };
+                claims.entry(holding.group).or_default().push(claim);
+            }
+        }
+        ensure!(map.members().any(|node| node.up), Invalid, "only removed nodes answer; start the others");
+        if newest.is_none() {
+            let widest =
+                claims.values().flatten().map(|claim| claim.holding.code).max_by_key(|code| code.width());
+            map.settings.code = widest.unwrap_or(Code::default_for(inquest.testimonies.len()));
+        }
+        (map.ledger, map.settings) = (id, settle(&map.settings));
+
+        let shards = claims.values().flatten().map(|claim| claim.shards).sum();
+        let remembered = std::mem::take(&mut map.groups);
+        let count = claims.keys().last().map_or(0, |last| last.0 + 1).max(remembered.len() as u32);
+        for id in (0..count).map(GroupId) {
+            let group =
+                regroup(map, id, remembered.get(id.0 as usize), claims.remove(&id).unwrap_or_default());
+            map.groups.push(group);
+        }
+        let last_writer = tallies().map(|(_, tally)| tally.last_writer).max().unwrap_or_default();
+        let listed_snapshots = newest.map(|remnant| remnant.snapshots);
+        Ok(Self { ledger: Ledger::succeeding(remnant, last_writer)?, listed_snapshots, shards })
+    }
+
+    /// Gives the new ledger to every node that answered.
+    pub async fn carry_out(&self, env: &Env) -> Result<()> {
+        let request = &Succeed(self.ledger.encode().into());
+        let hand_over = async |node: &Node| {
+            for _ in 0..HANDOVER_ATTEMPTS {
+                match env.call(&node.endpoint(), request).await {
+                    Err(error) if error.is(ErrorKind::Unavailable) => sleep(HANDOVER_PAUSE).await,
+                    answer => return answer,
+                }
+            }
+            env.call(&node.endpoint(), request).await
+        };
+        let nodes = self.ledger.map().members().filter(|node| node.up);
+        try_join_all(
+            nodes.map(async |node| hand_over(node).await.context(|| format!("node {}", node.spec.name))),
+        )
+        .await?;
+        env.step("recovery.founded").await;
+        Ok(())
+    }
+}
+
+/// Leaves exactly the nodes that answered up. The others stay members, to be drained or brought back.
+fn enrol_nodes(map: &mut ClusterMap, inquest: &Inquest) {
+    let last = inquest.testimonies.keys().last().map_or(0, |node| node.0);
+    while map.nodes.len() < last as usize {
+        add_forgotten_node(map);
+    }
+    for node in map.nodes.iter_mut().filter(|node| node.state != NodeState::Removed) {
+        let said = inquest.testimonies.get(&node.id);
+        (node.up, node.full) = (said.is_some(), false);
+        if let Some(said) = said {
+            node.spec = said.spec.clone();
+        }
+        // A drain that was under way relied on groups that are about to be drawn anew.
+        if said.is_some() || node.state == NodeState::Draining {
+            node.state = NodeState::Active;
+        }
+    }
+    map.nodes.iter_mut().filter(|node| node.state == NodeState::Removed).for_each(|node| node.up = false);
+}
+
+/// A node that must have existed, though no remnant names it.
+fn add_forgotten_node(map: &mut ClusterMap) -> NodeId {
+    let id = NodeId(map.nodes.len() as u32 + 1);
+    let name = format!("forgotten-{id}");
+    let spec = NodeSpec { domain: name.clone(), name, address: NO_ADDRESS.into() };
+    map.nodes.push(Node { id, spec, state: NodeState::Active, up: false, full: false });
+    id
+}
+
+/// Gives each slot to the node that has most of its shards. Other nodes that have some keep serving them until
+/// that node is filled.
+fn regroup(map: &mut ClusterMap, id: GroupId, remembered: Option<&Group>, mut claims: Vec<Claim>) -> Group {
+    claims.sort_by_key(|claim| Reverse(claim.shards));
+    let copies = Code { data: 1, parity: map.settings.code.parity };
+    let code =
+        claims.first().map(|claim| claim.holding.code).or(remembered.map(Group::code)).unwrap_or(copies);
+    claims.retain(|claim| claim.holding.code.data == code.data);
+    let remembered = remembered.filter(|group| group.data_shards == code.data);
+    let widths = claims.iter().map(|claim| claim.holding.code.width());
+    let width = widths.chain(remembered.map(|group| group.slots.len())).fold(code.width(), usize::max);
+
+    let (mut holders, mut seated) = (vec![None; width], BTreeSet::new());
+    let claimed = claims.iter().map(|claim| (usize::from(claim.holding.slot), claim.node));
+    let members = || map.members().map(|node| node.id);
+    let recalled = remembered.into_iter().flat_map(|group| group.nodes().enumerate());
+    let mut spares: Vec<_> = map.members().collect();
+    spares.sort_by_key(|node| !node.up);
+    let anywhere = spares.iter().flat_map(|node| (0..width).map(|slot| (slot, node.id)));
+    for (slot, node) in
+        claimed.chain(recalled.filter(|(_, node)| members().any(|id| id == *node))).chain(anywhere)
+    {
+        if holders[slot].is_none() && seated.insert(node) {
+            holders[slot] = Some(node);
+        }
+    }
+    let slot = |(slot, node): (usize, Option<NodeId>)| {
+        let node = node.unwrap_or_else(|| add_forgotten_node(map));
+        let claimants = claims.iter().filter(|claim| usize::from(claim.holding.slot) == slot);
+        let others: BTreeSet<_> = claimants.map(|claim| claim.node).filter(|&other| other != node).collect();
+        Slot { node, filling: (!others.is_empty()).then_some(Position(0)), previous: Vec::from_iter(others) }
+    };
+    Group { id, data_shards: code.data, slots: holders.into_iter().enumerate().map(slot).collect() }
+}

@@ -1,0 +1,75 @@
+//! Moving a node from a lost ledger to its successor, and stopping a ledger that wasn't lost after all.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use cairn_core::{Context, LedgerId, NodeId, Principal, Result, ensure};
+use cairn_env::{Disk, Endpoint, rpc};
+use serde::{Deserialize, Serialize};
+
+use super::LedgerService;
+use crate::{Ledger, messages::Succeed};
+
+/// The first state of the ledger that this node is to join when it next starts.
+const SUCCESSOR_FILE: &str = "successor";
+
+/// The leader's call to a member that is down. That node may know no live address, or still serve a ledger that
+/// has been succeeded.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Greet {
+    ledger: LedgerId,
+    leader: Endpoint,
+    predecessors: BTreeSet<LedgerId>,
+}
+rpc!(Greet, "ledger.greet", Nodes, ());
+
+/// Call it before Raft opens the folder. A crash at any point leaves it to be done again.
+pub(super) fn take_up_successor(disk: Arc<dyn Disk>, node: NodeId) -> Result<()> {
+    if let Some(state) = disk.read(SUCCESSOR_FILE)? {
+        super::found(disk.clone(), &Ledger::decode(&state)?, node)?;
+        disk.remove(SUCCESSOR_FILE)?;
+        disk.sync_dir()?;
+    }
+    Ok(())
+}
+
+impl LedgerService {
+    /// Waits until `cairn recover` has given this node a new ledger. The node must then be started again.
+    pub async fn succeeded(&self) {
+        self.has_successor.subscribe().wait_for(|&has| has).await.expect("this service holds the sender");
+    }
+
+    pub(super) async fn succeed(self: Arc<Self>, _: Principal, Succeed(state): Succeed) -> Result<()> {
+        let successor = Ledger::decode(&state)?;
+        let (id, position) = {
+            let ledger = self.replica.read();
+            (ledger.id(), ledger.position())
+        };
+        if successor.id() == id {
+            return Ok(());
+        }
+        ensure!(position < successor.position(), Stale, "another `cairn recover` has made a newer ledger");
+        let service = self.clone();
+        self.env.blocking(move || service.save_successor(&state)).await
+    }
+
+    fn save_successor(&self, state: &Bytes) -> Result<()> {
+        self.disk.lock().replace(SUCCESSOR_FILE, state).context(|| "saving the new ledger")?;
+        self.has_successor.send_replace(true);
+        Ok(())
+    }
+
+    pub(super) fn greeting(&self) -> Greet {
+        let leader = Endpoint { address: self.settings.address.clone(), node: Some(self.settings.node) };
+        let ledger = self.replica.read();
+        Greet { ledger: ledger.id(), leader, predecessors: ledger.lineage().predecessors.clone() }
+    }
+
+    pub(super) async fn greet(self: Arc<Self>, _: Principal, greeting: Greet) -> Result<()> {
+        let ours = self.replica.read().id();
+        if greeting.predecessors.contains(&ours) && self.successor.set(greeting.ledger).is_ok() {
+            tracing::error!(ledger = %ours, "this node's ledger has been replaced; see `cairn recover --help`");
+        }
+        self.raft.hear_of_leader(greeting.ledger, greeting.leader).await
+    }
+}

@@ -1,0 +1,196 @@
+//! A ledger that succeeds a lost one. It adopts what the nodes hold, and deletes none of that until a check has
+//! passed.
+//!
+//! Nobody knows which numbers the lost ledger issued last. So each recovery begins a new *generation*, whose
+//! writers, epochs, positions and hosts are numbered far above any that the one before could have reached.
+
+use std::collections::BTreeSet;
+
+use cairn_core::{
+    Epoch, LedgerId, NodeId, ObjectId, ObjectRef, Position, Principal, Result, WriterId, ensure, error,
+};
+use cairn_format::snapshot::SnapshotRecord;
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, ClusterMap, Hosts, Ledger, Snapshot};
+
+const WRITER_BITS: u32 = 32;
+const POSITION_BITS: u32 = 40;
+const HOST_BITS: u32 = 24;
+
+/// How far a recovery has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recovery {
+    /// The objects before `next` have been dealt with. No backup may start, since its parent might be missing
+    /// chunks.
+    Adopting {
+        next: ObjectId,
+    },
+    AwaitingCheck,
+}
+
+/// Where a ledger came from. The default is that of a cluster's first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage {
+    generation: u8,
+    /// The ledgers that this one took over from.
+    pub predecessors: BTreeSet<LedgerId>,
+    /// The nodes whose disks it was made from.
+    pub witnesses: BTreeSet<NodeId>,
+}
+
+impl Lineage {
+    /// Whether a predecessor issued `writer`.
+    pub fn has_inherited(&self, writer: WriterId) -> bool {
+        writer.0 >> WRITER_BITS < self.generation.into()
+    }
+}
+
+/// What is worth keeping of a lost ledger's last known state.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Remnant {
+    pub position: Position,
+    pub map: ClusterMap,
+    pub hosts: Hosts,
+    pub predecessors: BTreeSet<LedgerId>,
+    pub snapshots: u64,
+}
+
+impl Remnant {
+    /// Whether `writer` belongs to a later generation than this remnant.
+    pub fn predates(&self, writer: WriterId) -> bool {
+        self.position.0 >> POSITION_BITS < writer.0 >> WRITER_BITS
+    }
+}
+
+/// Objects of earlier ledgers, in a range of ids.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Adoption {
+    /// The packs are the earlier ledgers'. The segments that list them are the adopting writer's.
+    pub batch: Batch,
+    /// Each record, where it lies, and the size of its files.
+    pub snapshots: Vec<(SnapshotRecord, ObjectRef, u64)>,
+    pub first: ObjectId,
+    /// Where the next adoption starts, unless this is the last.
+    pub next: Option<ObjectId>,
+}
+
+impl Ledger {
+    pub fn remnant(&self) -> Remnant {
+        Remnant {
+            position: self.position,
+            map: self.map.clone(),
+            hosts: self.hosts.clone(),
+            predecessors: self.lineage.predecessors.clone(),
+            snapshots: self.snapshots.count() as u64,
+        }
+    }
+
+    /// The first state of a successor. `remnant.map` must already have the new id, and the nodes and groups as
+    /// they were found. `last_writer` is the highest on any disk.
+    pub fn succeeding(remnant: Remnant, last_writer: WriterId) -> Result<Self> {
+        let Remnant { position, mut map, mut hosts, predecessors, .. } = remnant;
+        map.settings.check()?;
+        // Half a generation of slack, for the writers that left nothing on the disks.
+        let of_writers = (last_writer.0 + (1 << (WRITER_BITS - 1))) >> WRITER_BITS;
+        let generation = u8::try_from(of_writers.max(position.0 >> POSITION_BITS) + 1).map_err(|_| {
+            error!(Invalid, "a cluster can be recovered only 255 times; restore into a new one")
+        })?;
+        hosts.skip_to(u32::from(generation) << HOST_BITS);
+        let first = u64::from(generation) << WRITER_BITS;
+        let position = Position(u64::from(generation) << POSITION_BITS);
+        map.version = first;
+        map.widen(position);
+        let witnesses = map.members().filter(|node| node.up).map(|node| node.id).collect();
+        Ok(Self {
+            position,
+            epoch: Epoch(first),
+            last_writer: WriterId(first),
+            recovery: Some(Recovery::Adopting { next: ObjectId(0) }),
+            lineage: Lineage { generation, predecessors, witnesses },
+            map,
+            hosts,
+            ..Self::default()
+        })
+    }
+
+    /// `None` unless a recovery is under way.
+    pub fn recovery(&self) -> Option<Recovery> {
+        self.recovery
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
+    /// Whether this ledger decides what becomes of the shards that `writer` wrote under `ledger` (rule 16).
+    pub fn has_say_over(&self, ledger: LedgerId, writer: WriterId) -> bool {
+        (ledger == self.id() || self.lineage.predecessors.contains(&ledger))
+            && !(self.recovery.is_some() && self.lineage.has_inherited(writer))
+    }
+
+    pub fn check_not_recovering(&self) -> Result<()> {
+        ensure!(
+            self.recovery.is_none(),
+            Invalid,
+            "the ledger was recovered, and deletes nothing until a check has passed; run `cairn recover`"
+        );
+        Ok(())
+    }
+
+    pub(super) fn adopt(&mut self, by: Principal, writer: WriterId, adoption: Adoption) -> Result<()> {
+        let Adoption { batch: Batch { packs, segments }, snapshots, first, next } = adoption;
+        let own = Batch { packs: Vec::new(), segments };
+        self.open_writer(by, writer)?.check(&own)?;
+        // A repeat mustn't list again a snapshot that has been forgotten since.
+        if self.recovery != Some(Recovery::Adopting { next: first }) {
+            return Ok(());
+        }
+        let is_sound = |object: &ObjectRef| {
+            self.lineage.has_inherited(object.id.writer()) && self.map.group(object.group).is_some()
+        };
+        ensure!(
+            packs.iter().chain(snapshots.iter().map(|(_, object, _)| object)).all(is_sound),
+            Invalid,
+            "only objects of an earlier ledger can be adopted"
+        );
+        packs.into_iter().for_each(|pack| self.packs.commit(pack, None));
+        self.commit(writer, own);
+        snapshots.into_iter().for_each(|(record, object, bytes)| self.adopt_snapshot(record, object, bytes));
+        self.recovery = Some(next.map_or(Recovery::AwaitingCheck, |next| Recovery::Adopting { next }));
+        if next.is_none() {
+            // As after any loss, no snapshot serves as a parent until it has been assessed (rule 18).
+            self.epoch.0 += 1;
+            self.snapshots.note_loss(self.epoch);
+        }
+        Ok(())
+    }
+
+    fn adopt_snapshot(&mut self, record: SnapshotRecord, object: ObjectRef, bytes: u64) {
+        let Some(host) = self.hosts.recall(&record.host, record.time) else { return };
+        // Writers opened in order, and their numbers are below every position of this generation.
+        let committed = Position(object.id.writer().0);
+        let newest = self.snapshots.newest(host, record.source);
+        // Of the records that one writer left, only the last can have been committed.
+        if let Some(attempt) = newest.filter(|newest| newest.committed == committed).map(|newest| newest.id) {
+            self.forget(&[attempt]);
+        }
+        let snapshot = Snapshot { host, committed, ..Snapshot::new(record, object, Epoch(0), bytes) };
+        if self.snapshots.get_kept(snapshot.id).is_none() {
+            self.snapshots.list(snapshot);
+        }
+    }
+
+    pub(super) fn end_recovery(&mut self) -> Result<()> {
+        ensure!(
+            !matches!(self.recovery, Some(Recovery::Adopting { .. })),
+            Stale,
+            "the adoption hasn't ended"
+        );
+        if self.recovery.take().is_some() {
+            // Has the nodes look at every shard.
+            (self.last_retirement, self.last_removal) = (self.position, self.position);
+        }
+        Ok(())
+    }
+}
