@@ -33,6 +33,7 @@ impl Filter {
         }
     }
 
+    #[inline]
     pub fn may_hold(&self, key: Key) -> bool {
         let (block, bits) = self.probe(key);
         self.0[block]

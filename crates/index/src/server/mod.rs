@@ -30,7 +30,7 @@ use crate::{
     Answer, live_places,
     messages::{Answers, Locate, Lookup, MAX_BATCH, Question},
     read::Segments,
-    segment::{self, Key, prefix_of},
+    segment::Key,
 };
 
 /// How long a request waits for the replica to reach the caller's position. A node that lags more is cut off.
@@ -190,7 +190,7 @@ impl IndexServer {
 
     /// Waits until no range that has one of the keys lags, or else marks those as stalled.
     async fn wait_for_ranges(&self, keys: &[Key], deadline: Instant, lags: impl Fn(&Served) -> bool) {
-        let is_awaited = |served: &Served| lags(served) && !stretch_in(served, keys).is_empty();
+        let is_awaited = |served: &Served| lags(served) && !served.stretch(keys).is_empty();
         let mut progress = self.progress.subscribe();
         while self.state.read().ranges.iter().any(is_awaited) {
             if timeout_at(deadline, progress.changed()).await.is_err() {
@@ -206,7 +206,7 @@ impl IndexServer {
     async fn find(&self, keys: &Arc<[Key]>, reach: impl Fn(&Served) -> Option<Position>) -> Result<Findings> {
         let (mut probe, mut searched) = (Probe::default(), Vec::new());
         for served in &self.state.read().ranges {
-            let stretch = stretch_in(served, keys);
+            let stretch = served.stretch(keys);
             if let Some(position) = reach(served).filter(|_| !stretch.is_empty()) {
                 served.probe(keys, &mut probe);
                 searched.push((stretch, position));
@@ -239,8 +239,4 @@ impl IndexServer {
             }
         }
     }
-}
-
-fn stretch_in(served: &Served, keys: &[Key]) -> Range<usize> {
-    segment::stretch(keys, served.range, |&key| prefix_of(key))
 }

@@ -1,6 +1,6 @@
 //! What a server has in RAM for the ranges that it serves.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use cairn_core::{Entry, IdRange, ObjectId, Place, Position};
 use cairn_ledger::Listing;
@@ -70,15 +70,18 @@ impl Served {
         any
     }
 
+    /// The indexes of those of the sorted keys that lie in this range.
+    pub fn stretch(&self, keys: &[Key]) -> Range<usize> {
+        segment::stretch(keys, self.range, |&key| prefix_of(key))
+    }
+
     /// Looks up those of the sorted keys that lie in this range.
     pub fn probe(&self, keys: &[Key], probe: &mut Probe) {
-        let stretch = |range| segment::stretch(keys, range, |&key| prefix_of(key));
-        for at in stretch(self.range) {
+        for at in self.stretch(keys) {
             probe.found.extend(self.recent.places_of(keys[at]).map(|place| (at, place)));
         }
         for table in self.tables.values() {
-            let candidates: Vec<usize> =
-                stretch(table.range).filter(|&at| table.may_hold(keys[at])).collect();
+            let candidates = table.candidates(keys);
             if !candidates.is_empty() {
                 probe.to_read.push((table.clone(), candidates));
             }

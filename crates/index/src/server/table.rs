@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::filter::Filter;
 use crate::{
     read::Segments,
-    segment::{BLOCK_ENTRIES, Key, Layout, prefix_of},
+    segment::{self, BLOCK_ENTRIES, Key, Layout, prefix_of},
 };
 
 const TRAILER: Envelope = Envelope { name: "index table", magic: *b"CRNT", version: 1 };
@@ -31,7 +31,7 @@ struct Trailer {
 
 pub(super) struct Table {
     /// It has all that the segment has in this range.
-    pub range: IdRange,
+    range: IdRange,
     trailer: Trailer,
     file: Arc<dyn File>,
 }
@@ -98,8 +98,17 @@ impl Table {
         &self.trailer.name
     }
 
-    pub fn may_hold(&self, key: Key) -> bool {
-        self.trailer.filter.may_hold(key)
+    /// The indexes of those of the sorted keys that it may hold.
+    pub fn candidates(&self, keys: &[Key]) -> Vec<usize> {
+        let stretch = segment::stretch(keys, self.range, |&key| prefix_of(key));
+        let (mut candidates, mut count) = (vec![0; stretch.len()], 0);
+        // Without a branch on the verdict, the processor waits for several cache misses at once.
+        for at in stretch {
+            candidates[count] = at;
+            count += usize::from(self.trailer.filter.may_hold(keys[at]));
+        }
+        candidates.truncate(count);
+        candidates
     }
 
     /// Reads the places of a key from disk. `buffer` is scratch space.
@@ -107,7 +116,7 @@ impl Table {
         let Trailer { layout, first_block, fences, .. } = &self.trailer;
         let (prefix, first) = (prefix_of(key), *first_block as usize);
         // A run of equal keys may begin in the block before the first that starts with it.
-        let after = fences.partition_point(|&fence| fence < prefix);
+        let after = count_below(fences, prefix, self.range);
         let equal = fences[after..].iter().take_while(|&&fence| fence == prefix).count();
         let blocks = first + after.saturating_sub(1)..first + after + equal;
         buffer.resize(layout.heads(blocks.clone()).len(), 0);
@@ -116,6 +125,20 @@ impl Table {
             block?.places_of(key).for_each(&mut found);
         }
         Ok(())
+    }
+}
+
+/// How many of the sorted fences are below a prefix in `range`. Ids are uniform, so the search starts from a
+/// guess, and touches two or three cache lines where bisection would miss ten times.
+fn count_below(fences: &[u64], prefix: u64, range: IdRange) -> usize {
+    let guess = ((u128::from(prefix << range.bits) * fences.len() as u128) >> 64) as usize;
+    let mut reach = 8;
+    loop {
+        let (start, end) = (guess.saturating_sub(reach), fences.len().min(guess + reach));
+        if (start == 0 || fences[start] < prefix) && (end == fences.len() || fences[end - 1] >= prefix) {
+            return start + fences[start..end].partition_point(|&fence| fence < prefix);
+        }
+        reach *= 4;
     }
 }
 
@@ -168,7 +191,7 @@ mod tests {
         let (table, mut found) = (Table::open(disk, source)?, Vec::new());
         let mut chunks: Vec<_> = within(&entries(), source.range).iter().map(|entry| entry.chunk).collect();
         chunks.dedup();
-        for chunk in chunks.into_iter().filter(|chunk| table.may_hold(key_of(chunk))) {
+        for chunk in chunks.into_iter().filter(|chunk| table.candidates(&[key_of(chunk)]) == [0]) {
             table.read(key_of(&chunk), &mut Vec::new(), |place| found.push(Entry { chunk, place }))?;
         }
         Ok(found)
@@ -179,6 +202,15 @@ mod tests {
         fn a_table_gives_every_place_in_its_range(bits in 0..6u8, index: u32) {
             let (disk, range) = (Drive::new(1).mount(), IdRange { bits, index: index % (1 << bits) });
             assert_eq!(read_all(&*disk, write(&*disk, range)).unwrap(), within(&entries(), range));
+        }
+
+        #[test]
+        fn the_search_is_right_for_skewed_fences(mut fences: Vec<u64>, shift in 0..64u32, prefix: u64) {
+            fences.iter_mut().for_each(|fence| *fence >>= shift);
+            fences.sort_unstable();
+            for prefix in fences.iter().copied().chain([prefix]) {
+                assert_eq!(count_below(&fences, prefix, IdRange::ALL), fences.partition_point(|&fence| fence < prefix));
+            }
         }
 
         #[test]
