@@ -5,11 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use cairn_core::{Entry, Epoch, ErrorKind, ObjectKind, ObjectRef, Result, SnapshotId, ensure};
 use cairn_format::snapshot::{Details, SnapshotRecord};
-use cairn_ledger::{
-    Batch, Command, Wholeness,
-    messages::GetStatus,
-    queries::{GetLosses, WhichOffered},
-};
+use cairn_ledger::{Batch, Command, Wholeness, queries::GetLosses};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -120,22 +116,19 @@ impl Shared {
         self.cache.save().await;
     }
 
-    /// Ends the session when the lease is lost.
+    /// Rule 10. It waits for no upload, so a slow backup doesn't hold up collection. It also ends the session
+    /// when the lease is lost.
     pub(super) async fn follow_epochs(self: Arc<Self>) -> Result<()> {
-        Err(self.lease.lost().await)
-    }
-
-    /// The present epoch, if every pack that this backup has reused is still offered in it.
-    async fn check_again(&self, checked: Epoch) -> Result<Epoch> {
-        let ledger = &self.cluster.ledger;
-        let summary = ledger.ask(GetStatus).await?.summary;
-        let reused = self.reuse.lock().reused(self.lease.writer());
-        let offered = ledger.ask(WhichOffered(reused.clone())).await?;
-        ensure!(offered.len() == reused.len(), Stale, "a pack that this backup reused was condemned");
-        if ledger.ask(GetLosses { parent: None }).await?.last_loss > checked {
-            self.check_losses_after(checked).await?;
+        loop {
+            let current = self.reuse.lock().epoch();
+            let epoch = self.lease.epoch_after(current).await?;
+            let acknowledge = Some(self.reuse.lock().move_to(epoch));
+            let writer = self.lease.writer();
+            self.cluster
+                .ledger
+                .submit(Command::Checkpoint { writer, batch: Batch::default(), acknowledge })
+                .await?;
         }
-        Ok(summary.epoch)
     }
 
     /// Every chunk must be durable by now.
@@ -150,7 +143,7 @@ impl Shared {
         let ((batch, entries), record) =
             self.work.unless_failed(futures::future::try_join(self.write_delta(), put_record)).await?;
         self.cluster.env.step("backup.record_stored").await;
-        let mut checked_loss = opened.epoch;
+        let mut checked_loss = opened.last_loss;
         loop {
             // Only the ledger's answer counts from here: a heartbeat can't tell a finished writer from an
             // evicted one.
@@ -162,7 +155,7 @@ impl Shared {
                 .await
             {
                 Err(error) if error.is(ErrorKind::Stale) => {
-                    checked_loss = self.check_again(checked_loss).await?
+                    checked_loss = self.check_losses_after(checked_loss).await?
                 }
                 Err(error) => return Err(error),
                 Ok(_) => break,

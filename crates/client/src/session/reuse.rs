@@ -55,11 +55,6 @@ impl Reuse {
         Acknowledgement { epoch, pins: std::mem::take(&mut self.unpinned) }
     }
 
-    /// The packs of other writers that `own` relies on.
-    pub(super) fn reused(&self, own: cairn_core::WriterId) -> Vec<ObjectId> {
-        self.relied_on.iter().copied().filter(|pack| pack.writer() != own).collect()
-    }
-
     pub(super) fn relies_on_any(&self, packs: &PackSet) -> bool {
         !self.relied_on.is_disjoint(packs)
     }

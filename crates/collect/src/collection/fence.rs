@@ -1,7 +1,8 @@
 //! The collector's dealings with the ledger: condemn, drain, mark, retire (rules 12-15).
 
-use cairn_core::{Epoch, Result, ensure};
+use cairn_core::{Epoch, Result, WriterId, ensure};
 use cairn_ledger::{Command, Lease, Outcome, PackSet, Replica, View, unexpected};
+use futures::future::try_join_all;
 
 /// Victims that are condemned. They are offered again if the collector's writer closes first.
 pub struct Fence<'a> {
@@ -16,6 +17,21 @@ impl<'a> Fence<'a> {
         let condemn = Command::Condemn { collector: lease.writer(), victims: victims.clone() };
         let Outcome::Epoch(epoch) = lease.ledger().submit(condemn).await? else { return Err(unexpected()) };
         Ok(Self { lease, replica, victims, epoch })
+    }
+
+    /// Gives every open backup a lease's time to acknowledge the epoch, and says how many it then evicted.
+    pub async fn drain(&self) -> Result<u64> {
+        self.replica.reach(self.lease.ledger().position()).await;
+        let patience = self.replica.read().settings().lease;
+        let drained = self.replica.until(|ledger| ledger.undrained(self.epoch).next().is_none());
+        let _ = tokio::time::timeout(patience, drained).await;
+        let laggards: Vec<WriterId> =
+            self.replica.read().undrained(self.epoch).map(|writer| writer.id).collect();
+        let evictions = laggards.iter().map(|&writer| {
+            tracing::warn!(%writer, epoch = %self.epoch, "evicting a backup that didn't acknowledge the epoch");
+            self.lease.ledger().submit(Command::Close(writer))
+        });
+        Ok(try_join_all(evictions).await?.len() as u64)
     }
 
     /// Fixes the position of the second mark.

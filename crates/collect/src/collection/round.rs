@@ -162,8 +162,10 @@ impl Round<'_> {
             let victims = batch.iter().map(|victim| victim.pack.id).collect();
             let fence = Fence::condemn(self.lease, self.replica, victims).await?;
             env.step("collect.condemned").await;
+            let evicted = fence.drain().await?;
             self.progress.send_modify(|progress| {
                 (progress.phase, progress.epoch) = (Phase::Rescuing, fence.epoch);
+                progress.backups_evicted += evicted;
             });
             env.step("collect.drained").await;
             let view = Arc::new(fence.mark(&relied_on).await?);

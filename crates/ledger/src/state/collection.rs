@@ -70,6 +70,7 @@ impl Ledger {
 
     pub(super) fn mark(&mut self, by: Principal, collector: WriterId, epoch: Epoch) -> Result<View> {
         self.round_of(by, collector, epoch)?;
+        ensure!(self.undrained(epoch).next().is_none(), Stale, "a backup hasn't acknowledged epoch {epoch}");
         // Pins and roots are read at one position. A backup that finishes later is in neither list.
         let pins = self.writers().flat_map(|writer| writer.pins.intersection(self.packs.condemned()));
         let pinned: PackSet = pins.copied().collect();

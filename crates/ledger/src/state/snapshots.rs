@@ -172,9 +172,9 @@ impl Ledger {
             "too many paths or tags; back up a parent folder"
         );
         ensure!(
-            snapshot.checked_loss == self.epoch,
+            snapshot.checked_loss == self.snapshots.last_loss,
             Stale,
-            "a pack was condemned or lost during this backup, so its references must be checked again"
+            "a pack was lost during this backup, so its references must be checked again"
         );
         (snapshot.host, snapshot.committed) = (by.host(), self.position);
         self.commit(id, batch);
