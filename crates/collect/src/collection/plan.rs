@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{ChunkId, Entry, GroupId, ObjectId, ObjectRef, Place, Result};
+use cairn_core::{ChunkId, Entry, ObjectId, Result};
 use cairn_ledger::View;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::copies::{Fate, Standing, fates};
 use crate::{
-    crew::{Parcel, Share, Slice, Step, for_each_slice},
+    crew::{FlatPlace, Parcel, Share, Slice, Step, for_each_slice},
     sorter::Record,
 };
 
@@ -27,24 +27,6 @@ pub struct Move {
     from: FlatPlace,
     fate: u64,
     other: FlatPlace,
-}
-
-#[derive(
-    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, FromBytes, IntoBytes, Immutable,
-)]
-#[repr(C)]
-struct FlatPlace(u64, [u32; 4]);
-
-impl From<Place> for FlatPlace {
-    fn from(Place { pack, offset, len }: Place) -> Self {
-        Self(pack.id.0, [pack.group.0, pack.len, offset, len])
-    }
-}
-
-impl From<FlatPlace> for Place {
-    fn from(FlatPlace(id, [group, pack_len, offset, len]): FlatPlace) -> Self {
-        Self { pack: ObjectRef { id: ObjectId(id), group: GroupId(group), len: pack_len }, offset, len }
-    }
 }
 
 impl Record for Move {

@@ -21,7 +21,7 @@ use super::{
     fence::Fence,
     plan::{Plan, Scope},
     survey::{Nominate, Tally},
-    victims::{self, Candidate},
+    victims::{self, Candidate, Condition},
 };
 use crate::{assessment, clock::agreed_time, crew::Crew};
 
@@ -200,6 +200,12 @@ impl Round<'_> {
             return Ok(());
         }
         let (position, chosen) = (view.position, batch.len());
+        // The join can't see the chunks of a pack that the index has omitted. Only one that was chosen as a
+        // needless loss, and that no backup can have reused since, may go.
+        batch.retain(|&Candidate { pack, condition, .. }| {
+            !view.packs.is_omitted(pack.id)
+                || (condition == Condition::Lost && view.packs.lost().contains(&pack.id))
+        });
         self.crew.perform(&Plan { view, victims: share_out(batch, self.crew.size()), scope }).await?;
         for carried in self.crew.perform(&Carry(position)).await? {
             relied_on.extend(carried.relied_on);

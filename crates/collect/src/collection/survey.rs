@@ -64,8 +64,7 @@ impl Step for Tally {
                 }
             }
             for (pack, usage) in packs {
-                let tallier = (pack.writer().0 + u64::from(pack.sequence())) as usize % parcels.len();
-                parcels[tallier].usage.push(usage);
+                parcels[share.roster().keeper(pack)].usage.push(usage);
             }
             Ok(())
         };
@@ -129,7 +128,10 @@ impl Step for Nominate {
         let nominate = move |share: &Share| {
             let usage = std::mem::take(&mut *share.usage.lock());
             let live_bytes = usage.values().map(Usage::live_bytes).sum();
-            let candidates = usage.values().filter_map(|usage| self.candidate(&share.replica.read(), usage));
+            // The tally of a pack that the index has omitted is too low.
+            let tallied =
+                usage.values().filter(|usage| !share.replica.read().packs().is_omitted(usage.pack.id));
+            let candidates = tallied.filter_map(|usage| self.candidate(&share.replica.read(), usage));
             Nominees::new(candidates.collect(), live_bytes, self.target)
         };
         Ok(share.compute(nominate).await)

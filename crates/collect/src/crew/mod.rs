@@ -7,6 +7,7 @@
 
 mod blame;
 mod join;
+mod records;
 mod share;
 mod walk;
 mod worker;
@@ -15,7 +16,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_client::Cluster;
-use cairn_core::{Context, ErrorKind, IdRange, NodeId, Result, WriterId, ensure, envelope};
+use cairn_core::{Context, ErrorKind, IdRange, NodeId, ObjectId, Result, WriterId, ensure, envelope};
 use cairn_env::{Endpoint, Env, Rpc};
 use cairn_ledger::View;
 use futures::future::{join_all, try_join_all};
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use self::worker::{Address, Deliver, Enlist, Perform};
 pub(crate) use self::{
     join::{Slice, for_each_slice},
+    records::FlatPlace,
     share::{Parcel, Share, Wave},
     worker::Worker,
 };
@@ -61,6 +63,11 @@ impl Roster {
     /// The member that owns the ids with this prefix.
     pub fn owner(&self, prefix: u64) -> usize {
         ((prefix >> 32 >> (32 - self.range_bits)) as usize * self.members.len()) >> self.range_bits
+    }
+
+    /// The member that reads this pack's trees, and tallies it.
+    pub fn keeper(&self, pack: ObjectId) -> usize {
+        (pack.writer().0 + u64::from(pack.sequence())) as usize % self.members.len()
     }
 
     fn ranges_of(&self, node: NodeId) -> Vec<IdRange> {

@@ -10,46 +10,32 @@ use std::{
 };
 
 use cairn_client::Cluster;
-use cairn_core::{ChunkId, ObjectId, Result};
+use cairn_core::{ObjectId, Result};
 use cairn_env::{Disk, Env};
 use cairn_ledger::Replica;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::Roster;
+use super::{
+    Roster,
+    records::{Located, Reference, TreeId},
+};
 use crate::{
     collection::{Move, Usage},
     sorter::{Record, Sorter},
 };
 
-/// What each set may hold in RAM before it spills. A share has eight.
+/// What each set may hold in RAM before it spills. A share has nine.
 const BUFFER_BYTES: usize = 32 << 20;
-/// How many records are taken out of a set at a time. The more trees at once, the more reads merge.
+/// How many records are taken out of a set at a time.
 pub const PAGE_RECORDS: usize = 1 << 16;
-
-/// The bytes of a [`ChunkId`].
-pub type TreeId = [u8; 32];
-
-impl Record for TreeId {
-    fn key(&self) -> u64 {
-        ChunkId(*self).prefix()
-    }
-}
-
-/// The prefixes of a chunk and of a tree that refers to it.
-pub type Reference = [u64; 2];
-
-impl Record for Reference {
-    fn key(&self) -> u64 {
-        self[0]
-    }
-}
 
 /// Records for the member that owns them.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Parcel {
     pub trees: Vec<TreeId>,
+    pub located: Vec<Located>,
     pub marks: Vec<u64>,
     pub references: Vec<Reference>,
     pub hits: Vec<u64>,
@@ -113,6 +99,8 @@ pub struct Share {
     /// What became of each parcel, by its number.
     parcels: Mutex<BTreeMap<u64, Result<()>>>,
     pub trees: Search<TreeId>,
+    /// The trees to read, in the packs that this member is keeper of.
+    pub located: Mutex<Sorter<Located>>,
     /// The marks that have arrived since [`Share::absorb_new_marks`].
     pub new_marks: RwLock<Sorter<u64>>,
     pub marks: RwLock<Sorter<u64>>,
@@ -120,7 +108,7 @@ pub struct Share {
     pub references: Mutex<Sorter<Reference>>,
     /// Chunks that are missing, and the trees above them.
     pub hits: Search<u64>,
-    /// For the packs that this member tallies.
+    /// For the packs that this member is keeper of.
     pub usage: Mutex<FxHashMap<ObjectId, Usage>>,
     /// For the victims that this member empties.
     pub moves: Mutex<Sorter<Move>>,
@@ -141,6 +129,7 @@ impl Share {
                 arrived: set(scratch, name, "trees").into(),
                 seen: set(scratch, name, "visited").into(),
             },
+            located: set(scratch, name, "located").into(),
             new_marks: set(scratch, name, "new-marks").into(),
             marks: set(scratch, name, "marks").into(),
             references: set(scratch, name, "references").into(),
@@ -194,6 +183,7 @@ impl Share {
 
     fn unpack(&self, parcel: Parcel) -> Result<()> {
         self.trees.arrived.lock().add(&parcel.trees)?;
+        self.located.lock().add(&parcel.located)?;
         // A join reads the marks while other parcels arrive, and mustn't hold those up.
         if !parcel.marks.is_empty() {
             self.new_marks.write().add(&parcel.marks)?;

@@ -1,5 +1,6 @@
-//! The walk down from the roots, a level of the trees at a time. A tree is read only by the member that owns
-//! its id, and only once, however many snapshots share it.
+//! The walk down from the roots, a level of the trees at a time. The member that owns a tree's id
+//! sees to it that the tree is visited once, however many snapshots share it. The keeper of its pack reads it,
+//! so that neighbouring trees cost one read and not one for each member.
 
 use std::sync::Arc;
 
@@ -10,13 +11,17 @@ use cairn_ledger::View;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{Crew, Share, Step, share::Wave};
+use super::{Crew, Share, Step, records::Located, share::Wave};
 use crate::batches::by_bytes;
 
 /// Bounds the tree chunks in RAM at once, and so a parcel, which is smaller.
 const BATCH_BYTES: u64 = 4 << 20;
 
-/// One wave: visits the trees that have arrived, and routes their children.
+/// The first half of a wave: marks the trees that have arrived, and sends the new ones to be read.
+#[derive(Serialize, Deserialize)]
+pub struct Locate(Position);
+
+/// The second half: reads them, and routes their children.
 #[derive(Serialize, Deserialize)]
 pub struct Walk(Position);
 
@@ -50,6 +55,7 @@ impl Crew {
         let mut total = Walked::default();
         loop {
             let mut wave = Walked::default();
+            self.perform(&Locate(view.position)).await?;
             self.perform(&Walk(view.position)).await?.into_iter().for_each(|report| wave.add(report));
             on_wave(&wave);
             let is_last = wave.subtrees == 0;
@@ -62,12 +68,11 @@ impl Crew {
     }
 }
 
-impl Step for Walk {
-    const METHOD: &'static str = "collect.walk";
-    type Report = Walked;
+impl Step for Locate {
+    const METHOD: &'static str = "collect.locate";
+    type Report = ();
 
-    async fn run(self, share: Arc<Share>) -> Result<Walked> {
-        let (Self(position), mut walked) = (self, Walked::default());
+    async fn run(self, share: Arc<Share>) -> Result<()> {
         let mut wave = Wave::take(&share, |share| &share.trees.arrived).await;
         while let Some(page) = wave.next_page(&share.cluster.env).await? {
             let trees = share.compute(|share| share.trees.unseen(page)).await?;
@@ -75,14 +80,37 @@ impl Step for Walk {
             if trees.is_empty() {
                 continue;
             }
-            let places = share.cluster.index.locate(position, &trees).await?;
-            let mut located: Vec<_> =
-                places.iter().map(|places| places.first().copied()).zip(trees).collect();
-            located.sort_unstable();
-            let batches =
-                by_bytes(located, BATCH_BYTES, |(place, _)| place.map_or(0, |place| place.len.into()));
-            let visits = batches.into_iter().map(|batch| visit(share.clone(), position, batch));
-            let mut visits = stream::iter(visits).buffered(share.lanes() + 1);
+            let places = share.cluster.index.locate(self.0, &trees).await?;
+            assert_eq!(places.len(), trees.len(), "the index answers for every id");
+            let routing = share.route(|share, parcels| {
+                share.new_marks.write().add(&trees.iter().map(ChunkId::prefix).collect::<Vec<_>>())?;
+                for (tree, places) in trees.into_iter().zip(places) {
+                    let (keeper, place) = match places.first() {
+                        Some(&place) => (share.roster().keeper(place.pack.id), place.into()),
+                        None => (share.roster().owner(tree.prefix()), Default::default()),
+                    };
+                    parcels[keeper].located.push(Located { place, tree: tree.0 });
+                }
+                Ok(())
+            });
+            routing.await?;
+        }
+        Ok(())
+    }
+}
+
+impl Step for Walk {
+    const METHOD: &'static str = "collect.walk";
+    type Report = Walked;
+
+    async fn run(self, share: Arc<Share>) -> Result<Walked> {
+        let (reader, mut walked) = (ChunkReader::new(&share.cluster, self.0), Walked::default());
+        let mut wave = Wave::take(&share, |share| &share.located).await;
+        while let Some(page) = wave.next_page(&share.cluster.env).await? {
+            let located = page.into_iter().map(|Located { place, tree }| (Place::from(place), ChunkId(tree)));
+            let batches = by_bytes(located.collect(), BATCH_BYTES, |(place, _)| place.len.into());
+            let visits = batches.into_iter().map(|batch| visit(&share, &reader, batch));
+            let mut visits = stream::iter(visits.collect::<Vec<_>>()).buffered(share.lanes() + 1);
             while let Some(report) = visits.try_next().await? {
                 walked.add(report);
             }
@@ -93,23 +121,17 @@ impl Step for Walk {
 
 type Children = Result<Vec<(ChunkKind, ChunkId)>>;
 
-async fn visit(
-    share: Arc<Share>,
-    position: Position,
-    batch: Vec<(Option<Place>, ChunkId)>,
-) -> Result<Walked> {
-    let trees = read(&share, position, batch).await?;
+async fn visit(share: &Arc<Share>, reader: &ChunkReader, batch: Vec<(Place, ChunkId)>) -> Result<Walked> {
+    let trees = read(reader, batch).await?;
     let routing = share.route(|share, parcels| {
         let (roster, mut walked) = (share.roster(), Walked::default());
         for (tree, children) in trees {
             walked.trees += 1;
-            let own = &mut parcels[roster.owner(tree.prefix())];
-            own.marks.push(tree.prefix());
             let children = match children {
                 Ok(children) => children,
                 Err(error) if error.is(ErrorKind::Unavailable) => return Err(error),
                 Err(error) => {
-                    own.hits.push(tree.prefix());
+                    parcels[roster.owner(tree.prefix())].hits.push(tree.prefix());
                     walked.unreadable.get_or_insert(error);
                     continue;
                 }
@@ -135,25 +157,15 @@ async fn visit(
 }
 
 /// Reads each tree at the place given, and leaves it to the reader to try the other copies of any that fail.
-async fn read(
-    share: &Arc<Share>,
-    position: Position,
-    batch: Vec<(Option<Place>, ChunkId)>,
-) -> Result<Vec<(ChunkId, Children)>> {
-    let reader = ChunkReader::new(&share.cluster, position);
-    let stored = reader.read_places(&batch.iter().filter_map(|(place, _)| *place).collect::<Vec<_>>()).await;
-    let (mut trees, failed) = share
-        .compute(|_| {
-            let (mut stored, mut trees, mut failed) = (stored.into_iter(), Vec::new(), Vec::new());
-            for (place, tree) in batch {
-                match place.and_then(|_| children_of(&tree, &stored.next()?.ok()?).ok()) {
-                    Some(children) => trees.push((tree, Ok(children))),
-                    None => failed.push(tree),
-                }
-            }
-            (trees, failed)
-        })
-        .await;
+async fn read(reader: &ChunkReader, mut batch: Vec<(Place, ChunkId)>) -> Result<Vec<(ChunkId, Children)>> {
+    let mut failed: Vec<_> =
+        batch.extract_if(.., |(place, _)| place.len == 0).map(|(_, tree)| tree).collect();
+    let (places, ids): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+    let named = ids.clone();
+    let read =
+        reader.read_places_with(&places, move |number, stored| children_of(&named[number], &stored)).await;
+    let mut trees: Vec<_> = ids.into_iter().zip(read).collect();
+    failed.extend(trees.extract_if(.., |(_, children)| children.is_err()).map(|(tree, _)| tree));
     if !failed.is_empty() {
         trees.extend(failed.iter().copied().zip(reader.read_children(&failed).await?));
     }

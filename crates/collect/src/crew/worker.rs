@@ -87,6 +87,7 @@ impl Worker {
         router.on(&worker, Self::enlist);
         router.on_bulk(&worker, Self::take_delivery);
         worker.serve::<Roster>(router);
+        worker.serve::<walk::Locate>(router);
         worker.serve::<walk::Walk>(router);
         worker.serve::<blame::FindMissing>(router);
         worker.serve::<blame::Climb>(router);

@@ -58,6 +58,11 @@ impl Packs {
         self.lost.contains(&pack) && !self.rejected.contains(&pack)
     }
 
+    /// Whether the index may lack some of this pack's entries.
+    pub fn is_omitted(&self, pack: ObjectId) -> bool {
+        self.omitted.contains(&pack)
+    }
+
     /// The packs that have been found again, and whose entries are yet to be put back in the index.
     pub fn unindexed(&self) -> impl Iterator<Item = ObjectId> {
         self.omitted.difference(&self.lost).copied()

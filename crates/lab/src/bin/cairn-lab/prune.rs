@@ -18,6 +18,7 @@ use crate::{
 };
 
 const HOSTS: u64 = 16;
+const HOSTS_A_ROUND: u64 = 4;
 const FILE_BYTES: u64 = 64 << 10;
 /// The least that Cairn allows.
 const CHUNK_BYTES: u32 = 128;
@@ -30,8 +31,8 @@ pub struct Args {
     /// How many real chunks of 128 bytes to store
     #[arg(long, default_value_t = 16 << 20)]
     chunks: u64,
-    /// Before each, one of 16 hosts rewrites every second file, and its old snapshot expires
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=HOSTS))]
+    /// Before each, 4 of the 16 hosts rewrite every second file, and their old snapshots expire
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=HOSTS / HOSTS_A_ROUND))]
     rounds: u64,
     /// Where to put the stores [default: the temporary folder]
     #[arg(long)]
@@ -58,11 +59,14 @@ pub fn run(mut args: Args) -> Result<()> {
         measure_marking(&mut *tool)?;
 
         let mut seconds = Vec::new();
-        for host in 0..args.rounds {
-            fill(path, seed | host << 32, files, 1)?;
-            let snapshot = tool.backup(source(host), 1)?.snapshot;
+        for (round, expired) in (0..args.rounds).zip(first.chunks(HOSTS_A_ROUND as usize)) {
+            let (mut host, mut snapshot) = Default::default();
+            for changed in round * HOSTS_A_ROUND..(round + 1) * HOSTS_A_ROUND {
+                fill(path, seed | changed << 32, files, 1)?;
+                (host, snapshot) = (changed, tool.backup(source(changed), 1)?.snapshot);
+            }
             let (stored_bytes, cpu, began) = (tool.stored_bytes(), tool.server_cpu(), Instant::now());
-            tool.expire(0, &first[host as usize..][..1])?;
+            tool.expire(0, expired)?;
             seconds.push(began.elapsed().as_secs_f64());
             let cpu = tool.server_cpu() - cpu;
             println!(

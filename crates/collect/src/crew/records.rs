@@ -1,0 +1,71 @@
+//! The fixed-size records that a member sorts and spills.
+
+use cairn_core::{ChunkId, GroupId, ObjectId, ObjectRef, Place};
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::sorter::Record;
+
+/// The bytes of a [`ChunkId`].
+pub type TreeId = [u8; 32];
+
+impl Record for TreeId {
+    fn key(&self) -> u64 {
+        ChunkId(*self).prefix()
+    }
+}
+
+/// The prefixes of a chunk and of a tree that refers to it.
+pub type Reference = [u64; 2];
+
+impl Record for Reference {
+    fn key(&self) -> u64 {
+        self[0]
+    }
+}
+
+/// A [`Place`], which sorts by pack and then by offset.
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+)]
+#[repr(C)]
+pub struct FlatPlace(u64, [u32; 4]);
+
+impl From<Place> for FlatPlace {
+    fn from(Place { pack, offset, len }: Place) -> Self {
+        Self(pack.id.0, [pack.group.0, pack.len, offset, len])
+    }
+}
+
+impl From<FlatPlace> for Place {
+    fn from(FlatPlace(id, [group, pack_len, offset, len]): FlatPlace) -> Self {
+        Self { pack: ObjectRef { id: ObjectId(id), group: GroupId(group), len: pack_len }, offset, len }
+    }
+}
+
+/// A tree to read, and its best copy. A tree without one has the default place, which is empty.
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, FromBytes, IntoBytes, Immutable,
+)]
+#[repr(C)]
+pub struct Located {
+    pub place: FlatPlace,
+    pub tree: TreeId,
+}
+
+impl Record for Located {
+    fn key(&self) -> u64 {
+        self.place.0
+    }
+}
