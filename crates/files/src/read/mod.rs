@@ -3,6 +3,8 @@
 mod archive;
 mod content;
 mod diff;
+mod frontier;
+mod node;
 mod path;
 mod pin;
 mod walk;
@@ -14,13 +16,16 @@ use cairn_format::{
     keys::HostKeys,
 };
 
-pub(crate) use self::content::{Identity, bytes_of};
 pub use self::{
     archive::{write_file, write_tar},
     diff::{Change, Difference, diff},
     path::SnapshotPath,
     pin::{Choice, Pinned},
     walk::{Depth, Step, Walk},
+};
+pub(crate) use self::{
+    content::{Identity, bytes_of},
+    node::Node,
 };
 use crate::tree::{Branch, DirectoryNode, Entry, Kind};
 

@@ -31,12 +31,13 @@ pub enum Made<'a> {
 /// Who is restoring, which decides what can be restored.
 pub struct Restorer {
     is_root: bool,
+    uid: u32,
     gid: u32,
 }
 
 impl Restorer {
     pub fn current() -> Self {
-        Self { is_root: geteuid().is_root(), gid: getegid().as_raw() }
+        Self { is_root: geteuid().is_root(), uid: geteuid().as_raw(), gid: getegid().as_raw() }
     }
 
     /// The mode to create a file with. It is the final one only if that shows the file to nobody who shouldn't
@@ -57,8 +58,11 @@ impl Restorer {
     }
 
     /// Gives a full folder the attributes of `entry`, in place of the ACLs and user xattrs that it had or
-    /// inherited. Labels that the system gave it stay.
+    /// inherited. Labels that the system gave it stay, and so does all of a folder that isn't ours to change.
     pub fn adorn_folder(&self, folder: &Folder, entry: &Entry) -> io::Result<()> {
+        if !self.is_root && fs::fstat(folder)?.st_uid != self.uid {
+            return Ok(());
+        }
         let made = Made::Open(folder.as_fd());
         let mut names = Vec::with_capacity(XATTR_LIST_BYTES);
         let cleared = match fs::flistxattr(folder, rustix::buffer::spare_capacity(&mut names)) {

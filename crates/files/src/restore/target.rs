@@ -102,7 +102,7 @@ impl Folder<'_> {
         if FileType::from_raw_mode(stat.st_mode) != FileType::Directory {
             fs::unlinkat(self, name, AtFlags::empty())?;
             fs::mkdirat(self, name, Mode::RWXU)?;
-        } else if !mode.contains(Mode::RWXU) && !rustix::process::geteuid().is_root() {
+        } else if !mode.contains(Mode::RWXU) && stat.st_uid == rustix::process::geteuid().as_raw() {
             fs::chmod(path_of(found.as_fd()), mode | Mode::RWXU)?;
         }
         Ok(())
