@@ -100,7 +100,7 @@ impl Loader {
                 state.ranges.push(kept.unwrap_or_else(|| Served::new(range, server.segments.env.random())));
             }
         }
-        state.position = ledger.position();
+        state.map_version = self.map_version;
         state.ranges.iter_mut().for_each(|served| served.coverage.follow(&ledger));
         drop(ledger);
         for served in &mut state.ranges {

@@ -8,7 +8,7 @@ mod recent;
 mod served;
 mod table;
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, Place, Position, Principal, Result, ensure};
 use cairn_env::{Disk, Router};
@@ -42,8 +42,8 @@ const LOCATE_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct State {
-    /// The position at which `ranges` were this node's.
-    position: Position,
+    /// The version of the map that gave this node `ranges`. Zero until the server runs.
+    map_version: u64,
     ranges: Vec<Served>,
 }
 
@@ -109,7 +109,7 @@ impl IndexServer {
             is_eligible(served) && served.coverage.visible < question.position && !served.is_stalled()
         };
         self.wait_for_ranges(&keys, deadline, lags).await;
-        let findings =
+        let mut findings =
             self.find(&keys, |served| is_eligible(served).then_some(served.coverage.visible)).await?;
 
         let mut answers = vec![None; keys.len()];
@@ -118,6 +118,8 @@ impl IndexServer {
             Err(error) if error.is(ErrorKind::Denied) => return Err(error),
             open => (claim && open.is_ok()).then(|| self.claims.lock()),
         };
+        // Newest pack first. That is the copy that collection keeps, so no backup pins one that is on its way out.
+        findings.places.sort_unstable_by_key(|&(at, place)| (at, Reverse(place.pack.id)));
         for (at, place) in findings.places {
             if answers[at].is_none() && ledger.packs().is_offered(place.pack.id) {
                 answers[at] = Some(Answer::Present(place));
@@ -176,7 +178,7 @@ impl IndexServer {
             Invalid,
             "ask for up to {MAX_BATCH} ids, in order"
         );
-        ensure!(self.state.read().position > Position(0), Unavailable, "this node is still catching up");
+        ensure!(self.state.read().map_version > 0, Unavailable, "this node is still catching up");
         *self.last_asked.lock() = Some(Instant::now());
         if self.state.read().ranges.iter().any(|served| served.coverage.missing_deltas().len() > 0) {
             self.attention.notify_one();
@@ -192,7 +194,10 @@ impl IndexServer {
     async fn wait_for_ranges(&self, keys: &[Key], deadline: Instant, lags: impl Fn(&Served) -> bool) {
         let is_awaited = |served: &Served| lags(served) && !served.stretch(keys).is_empty();
         let mut progress = self.progress.subscribe();
-        while self.state.read().ranges.iter().any(is_awaited) {
+        let map_version = self.replica.read().map().version;
+        let must_wait =
+            |state: &State| state.map_version < map_version || state.ranges.iter().any(is_awaited);
+        while must_wait(&self.state.read()) {
             if timeout_at(deadline, progress.changed()).await.is_err() {
                 for served in self.state.write().ranges.iter_mut().filter(|served| is_awaited(served)) {
                     served.gave_up_at = Some(served.coverage.visible);

@@ -31,6 +31,7 @@ fn only_an_offered_pack_is_present_but_any_live_one_is_located() {
     on_cluster(async |cluster| {
         let entries = populate(cluster, 0, 3, 10).await;
         let [condemned, lost, _] = [0, 10, 20].map(|at| entries[at].place.pack.id);
+        populate(cluster, 10, 1, 5).await;
         let copies = populate(cluster, 10, 1, 5).await;
         let job = Writer::job(cluster).await;
         job.submit(Command::Condemn { collector: job.lease.writer(), victims: [condemned].into() }).await;
@@ -44,7 +45,8 @@ fn only_an_offered_pack_is_present_but_any_live_one_is_located() {
         assert_eq!(answers[20..], entries[20..].iter().map(present).collect::<Vec<_>>());
         let places =
             job.cluster.index.locate(job.cluster.ledger.position(), &[id_of(0), id_of(10)]).await.unwrap();
-        assert_eq!(places, [vec![entries[0].place], vec![copies[0].place, entries[10].place]]);
+        assert_eq!(places[0], [entries[0].place]);
+        assert_eq!(places[1][1..], [copies[0].place, entries[10].place]);
     });
 }
 

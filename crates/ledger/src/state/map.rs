@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Code, GroupId, IdRange, LedgerId, NodeId, Position, Result, check_name, ensure, error};
+use cairn_core::{Code, GroupId, LedgerId, NodeId, Position, Result, check_name, ensure, error};
 use cairn_env::Endpoint;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub struct ClusterMap {
     pub groups: Vec<Group>,
     /// Index servers split the id space into `2^range_bits` ranges.
     pub range_bits: u8,
+    /// The index servers of each of those ranges.
+    pub(super) range_servers: Vec<Vec<NodeId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,23 +110,6 @@ impl ClusterMap {
         self.nodes.iter().filter(|node| matches!(node.state, NodeState::Active | NodeState::Draining))
     }
 
-    /// The nodes that serve a range of the index, in the order to ask them.
-    ///
-    /// Two are chosen whether they are up or not, so that losing one makes nobody reload. A third stands in
-    /// only while both are down. The choice hangs on the range's first id, so half of a split range stays put.
-    pub fn index_servers(&self, range: IdRange) -> Vec<&Node> {
-        let mut ranked: Vec<&Node> =
-            self.nodes.iter().filter(|node| node.state == NodeState::Active).collect();
-        let start = *range.prefixes().start();
-        ranked.sort_by_cached_key(|node| scramble(start ^ u64::from(node.id.0)));
-        let others = ranked.split_off(ranked.len().min(2));
-        if !ranked.iter().any(|node| node.up) {
-            ranked.extend(others.into_iter().find(|node| node.up));
-        }
-        ranked.sort_by_key(|node| !node.up);
-        ranked
-    }
-
     pub(super) fn node_mut(&mut self, id: NodeId) -> Result<&mut Node> {
         self.node(id).ok_or_else(|| error!(NotFound, "the cluster has no node {id}"))?;
         self.version += 1;
@@ -178,6 +163,7 @@ impl ClusterMap {
         if node.state == NodeState::Invited {
             (node.state, node.up) = (NodeState::Active, true);
             self.widen(at);
+            self.assign_ranges();
         }
         Ok(id)
     }
@@ -188,18 +174,4 @@ impl ClusterMap {
         self.widen(at);
         Ok(())
     }
-
-    pub(super) fn split_ranges(&mut self, bits: u8) -> Result<()> {
-        ensure!(bits <= IdRange::MAX_BITS, Invalid, "the index can't have 2^{bits} ranges");
-        self.range_bits = self.range_bits.max(bits);
-        self.version += 1;
-        Ok(())
-    }
-}
-
-/// SplitMix64's finaliser. Every node must rank alike, so this can't be a library's unspecified hash.
-fn scramble(mut x: u64) -> u64 {
-    x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    x ^ x >> 31
 }

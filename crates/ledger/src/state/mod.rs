@@ -8,6 +8,7 @@ mod hosts;
 mod map;
 mod packs;
 mod placement;
+mod ranges;
 mod recovery;
 mod segments;
 mod settings;

@@ -141,6 +141,7 @@ impl Ledger {
             node.state = NodeState::Draining;
         }
         map.evacuate(id, self.position)?;
+        map.assign_ranges();
         let remaining = map.members().filter(|node| node.state == NodeState::Active).count();
         ensure!(
             remaining >= map.settings.code.width()

@@ -101,6 +101,7 @@ impl Ledger {
         let position = Position(u64::from(generation) << POSITION_BITS);
         map.version = first;
         map.widen(position);
+        map.assign_ranges();
         let witnesses = map.members().filter(|node| node.up).map(|node| node.id).collect();
         Ok(Self {
             position,
