@@ -26,8 +26,8 @@ impl Run<'_> {
             }
             // Collection with no grace may rightly remove what a crashed backup left, so it waits for that to
             // be seen, and a crash is staged only when no round is under way.
-            if awaited.is_empty() && self.collect(false)? && fastrand::u8(..3) == 0 {
-                awaited = self.probe(&crasher, Some(Duration::from_millis(fastrand::u64(300..1500))))?;
+            if awaited.is_empty() && self.collect(false)? && fastrand::bool() {
+                awaited = self.probe(&crasher, Some(Duration::from_millis(fastrand::u64(1500..4000))))?;
             }
             awaited = &awaited - &self.dump(&(&anchored | &awaited), false)?;
             sleep(Duration::from_millis(300));
@@ -43,7 +43,7 @@ impl Run<'_> {
     /// Backs up new bytes, and returns the chunks that nodes acknowledged, as the client's log gives them.
     fn probe(&self, host: &Client, kill_after: Option<Duration>) -> Result<Chunks> {
         let (path, began) = (self.admin.scratch.join("probe"), self.recorder.now());
-        write(&path, &noise(fastrand::u64(..), 3 << 20))?;
+        write(&path, &noise(fastrand::u64(..), 5 << 20))?;
         let mut command = host.command(&["backup", "--checkpoint-interval=10m", "--limit-upload=1500000"]);
         let backup = Process::start(command.arg(&path).env("CAIRN_LOG", "debug"))?;
         if let Some(delay) = kill_after {
