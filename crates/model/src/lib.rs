@@ -34,6 +34,9 @@ pub struct Size {
     /// Commands of a collector that the network may deliver again, at any later time
     #[arg(long, default_value_t = 0)]
     pub repeats: u8,
+    /// Leave out evictions, which makes room for a second backup
+    #[arg(long)]
+    pub no_evictions: bool,
 }
 
 /// A rule that the ledger's callers must keep. Those that the ledger enforces are removed from its source

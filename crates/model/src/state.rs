@@ -150,7 +150,7 @@ impl State {
             consolidator::steps(self, index, &mut |step| actions.push(Action::Consolidator(index, step)));
         }
         let open = (BACKUP..CONSOLIDATOR).filter(|&actor| self.life(actor) == Life::Open);
-        actions.extend(open.map(|actor| Action::Evict { actor }));
+        actions.extend(open.filter(|_| !size.no_evictions).map(|actor| Action::Evict { actor }));
         let listed = (FOUNDER..COLLECTOR).filter(|&actor| summary.snapshots[actor].is_some_and(|s| s.listed));
         actions.extend(listed.map(|actor| Action::Forget { actor }));
         if self.losses < size.losses {

@@ -4,7 +4,8 @@ use cairn_model::{Rule, Size, check};
 use clap::ValueEnum;
 
 const THREADS: usize = 2;
-const NOTHING: Size = Size { backups: 0, collections: 0, consolidations: 0, losses: 0, repeats: 0 };
+const NOTHING: Size =
+    Size { backups: 0, collections: 0, consolidations: 0, losses: 0, repeats: 0, no_evictions: false };
 const BACKUP_AND_COLLECTION: Size = Size { backups: 1, collections: 1, ..NOTHING };
 const RIVAL_COLLECTORS: Size = Size { collections: 2, repeats: 1, ..NOTHING };
 const MAINTENANCE_AND_LOSS: Size = Size { collections: 1, consolidations: 2, losses: 1, ..NOTHING };
