@@ -1,6 +1,9 @@
 //! Synthetic sources.
 
-use cairn_format::{chunk::Chunk, keys::HostKeys};
+use cairn_format::{
+    chunk::{Chunk, MAX_CONTENT_BYTES},
+    keys::HostKeys,
+};
 use cairn_world::Dice;
 
 /// Folders of files. A file is one chunk, and its number gives its content, alike on every host.
@@ -8,6 +11,8 @@ use cairn_world::Dice;
 pub struct Tree(pub Vec<Vec<u64>>);
 
 impl Tree {
+    /// The one file that is as large as a chunk can be, so that its shards get files of their own.
+    pub const HUGE_FILE: u64 = Self::FIRST_TINY_FILE - 1;
     /// Files from this number on hold a few bytes, so that thousands of them cost little.
     pub const FIRST_TINY_FILE: u64 = 1 << 40;
 
@@ -22,6 +27,9 @@ impl Tree {
             return Chunk::data(keys, number.to_le_bytes().to_vec().into());
         }
         let dice = Dice::new(number);
+        if number == Self::HUGE_FILE {
+            return Chunk::data(keys, dice.bytes(MAX_CONTENT_BYTES).into());
+        }
         let len = if number.is_multiple_of(8) { 66_000 } else { 100 } + dice.below(2000);
         let mut content = dice.bytes(len);
         if number.is_multiple_of(3) {

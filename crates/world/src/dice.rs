@@ -48,6 +48,9 @@ impl Dice {
     }
 
     pub fn bytes(&self, len: usize) -> Vec<u8> {
-        std::iter::repeat_with(|| self.roll().to_le_bytes()).flatten().take(len).collect()
+        let words: Vec<_> = (0..len.div_ceil(8)).map(|_| self.roll().to_le_bytes()).collect();
+        let mut bytes = words.into_flattened();
+        bytes.truncate(len);
+        bytes
     }
 }

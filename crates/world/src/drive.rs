@@ -130,11 +130,22 @@ impl Drive {
     }
 
     pub fn image(&self) -> Image {
-        let durable = |names: &Names| {
-            names.iter().map(|(name, inode)| (name.clone(), inode.lock().durable.clone())).collect()
+        self.image_of(|folder| &folder.durable, |inode| &inode.durable)
+    }
+
+    /// Another drive that holds what can be read from this one now.
+    pub fn copy(&self) -> Self {
+        let copy = Self::new(0);
+        copy.roll_back(&self.image_of(|folder| &folder.cached, |inode| &inode.cached));
+        copy
+    }
+
+    fn image_of(&self, names: fn(&Folder) -> &Names, content: fn(&Inode) -> &Content) -> Image {
+        let files = |folder: &Folder| {
+            names(folder).iter().map(|(name, inode)| (name.clone(), content(&inode.lock()).clone())).collect()
         };
         let state = self.state.lock();
-        Image(state.folders.iter().map(|(path, folder)| (path.clone(), durable(&folder.durable))).collect())
+        Image(state.folders.iter().map(|(path, folder)| (path.clone(), files(folder))).collect())
     }
 
     /// Turns this into an old disk.

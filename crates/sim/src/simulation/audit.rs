@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{ChunkId, GroupId, ObjectId, Result};
-use cairn_ledger::{Command, Policy, messages::GetStatus};
-use cairn_store::Redundancy;
+use cairn_core::{ChunkId, GroupId, NodeId, ObjectId, Result};
+use cairn_ledger::{Command, Policy};
+use cairn_node::STORE_FOLDER;
+use cairn_store::{Redundancy, ShardHeader, Shelf};
 use futures::future::join_all;
 
 use super::{Run, disaster, watch::read_index};
@@ -12,6 +13,8 @@ use crate::{TestCluster, Tree};
 
 /// A pack that a closing writer pinned may take a second round.
 const MAX_FINAL_ROUNDS: usize = 3;
+/// A node lets 64 KiB of removed shards lie in its volumes. The rest is for their tables.
+const SLACK_BYTES: u64 = 68 << 10;
 
 pub async fn audit(run: &Run) {
     let cluster = &run.cluster;
@@ -112,21 +115,26 @@ async fn check_that_garbage_goes(cluster: &TestCluster) {
         }
     }
     assert_eq!(cluster.ledger().packs().count(), 0, "packs stay live with no snapshot left");
-    let holds_no_garbage = async || {
-        let (Ok(kept), Ok(status)) =
-            (survey(cluster, false).await, cluster.admin.ledger.ask(GetStatus).await)
-        else {
-            return false;
-        };
-        let bytes =
-            |state: &Redundancy| state.header.map_or(0, |header| header.stored_bytes() * state.sound as u64);
-        let used_bytes: u64 = status
-            .map
-            .members()
-            .filter_map(|node| status.reports.get(&node.id))
-            .map(|report| report.used_bytes)
-            .sum();
-        status.is_healthy() && used_bytes == kept.iter().map(|(_, state)| bytes(state)).sum::<u64>()
+    cluster.until_healthy().await;
+    let ledger = cluster.ledger();
+    for node in ledger.map().members() {
+        let is_clean = async || holds_no_garbage(cluster, node.id).await;
+        cluster.until(&format!("node {} has removed all garbage", node.id), is_clean).await;
+    }
+}
+
+/// Looks at the disk itself: it lists no shard but those that the node should keep, and the space has come back.
+async fn holds_no_garbage(cluster: &TestCluster, node: NodeId) -> bool {
+    let (ledger, drive) = (cluster.ledger(), cluster.machine(node).drive.copy());
+    let store_files = drive.files().into_iter().filter(|(path, _)| path.starts_with(STORE_FOLDER));
+    let used_bytes: u64 = store_files.map(|(_, size)| size).sum();
+    let folder = drive.mount().folder(STORE_FOLDER).expect("the copy works");
+    let shards = Shelf::open(&cluster.admin.env, folder).await.expect("the copy works").list(.., usize::MAX);
+    let is_wanted = |shard: &ShardHeader| {
+        let group = ledger.map().group(shard.object.group);
+        ledger.is_kept(shard.kind, shard.object.id)
+            && group.is_some_and(|group| group.slot_of(node).is_some())
     };
-    cluster.until("the nodes have removed all garbage", holds_no_garbage).await;
+    shards.iter().all(is_wanted)
+        && used_bytes <= shards.iter().map(ShardHeader::stored_bytes).sum::<u64>() + SLACK_BYTES
 }

@@ -22,7 +22,7 @@ pub fn strike(run: &Run) {
         }
         for (path, size) in drive.files() {
             match path.starts_with(STORE_FOLDER) && dice.chance(share) {
-                true if rots => drive.rot(&path, dice.below(size as usize) as u64),
+                true if rots => run.rot(&drive, &path, size),
                 true => drive.lose_file(&path),
                 false => {}
             }

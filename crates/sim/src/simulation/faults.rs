@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::NodeId;
 use cairn_ledger::{Command, NodeState};
-use cairn_world::{Image, Process, Weather};
+use cairn_world::{Drive, Image, Process, Weather};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -123,6 +123,14 @@ fn strike_at_steps(run: &Arc<Run>) {
 }
 
 impl Run {
+    /// Inverts a few bytes of a file, or many. Half of them lie near its start, since a log ends in padding.
+    pub(super) fn rot(&self, drive: &Drive, path: &str, size: u64) {
+        for number in 0..[1, 4, 100][self.dice.below(3)] {
+            let within = if number % 2 == 0 { size.min(20_000) } else { size };
+            drive.rot(path, self.dice.below(within as usize) as u64);
+        }
+    }
+
     /// Some faults are blips, and some outlast a lease.
     fn fault_end(&self) -> Instant {
         let longest = [SECOND / 2, SECOND * 4, SECOND * 15][self.dice.below(3)];
@@ -219,7 +227,7 @@ impl Storm {
             (Fault::CacheDamage, _) => {
                 let drive = &run.hosts[dice.below(run.hosts.len())].drive;
                 if let Some((path, size)) = dice.pick(drive.files()) {
-                    drive.rot(&path, dice.below(size as usize) as u64);
+                    run.rot(drive, &path, size);
                 }
             }
             (Fault::SplitRanges, _) => {
@@ -316,7 +324,7 @@ impl Storm {
             2 => {
                 note("fault: rotten disk");
                 for (path, size) in drive.files().into_iter().filter(|_| dice.chance(0.3)) {
-                    drive.rot(&path, dice.below((size as usize).min(20_000)) as u64);
+                    run.rot(drive, &path, size);
                 }
                 // Rot in the ledger's files is found only at a start, and would otherwise lie in wait.
                 process.crash();

@@ -44,7 +44,8 @@ struct Scenario {
     keep_last: Option<u32>,
     /// Whether the storm brings more damage than the code bears.
     has_disaster: bool,
-    /// Whether hosts also have thousands of tiny files, so that segments are read in parts and merged by size.
+    /// Whether hosts also have thousands of tiny files and a huge one, which take other paths through the
+    /// index and the store.
     has_crowds: bool,
     log_bytes: usize,
     voter_patience: Duration,

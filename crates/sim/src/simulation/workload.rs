@@ -109,6 +109,9 @@ async fn keep_backing_up(run: &Run, host: usize) {
             let first = Tree::FIRST_TINY_FILE + dice.below(3 * CROWD_FILES) as u64;
             tree.0.push((first..).take(CROWD_FILES).collect());
         }
+        if run.scenario.has_crowds && dice.chance(0.1) {
+            tree.0.push(vec![Tree::HUGE_FILE]);
+        }
         let backup = Backup {
             tree,
             folder_time: dice.up_to(if dice.chance(0.3) { SECOND / 50 } else { SECOND * 2 }),

@@ -7,6 +7,7 @@ use cairn_core::{ErrorKind, NodeId};
 use cairn_ledger::{Command, NodeState, messages::GetStatus};
 use cairn_node::STORE_FOLDER;
 use cairn_sim::{Backup, Blueprint, TestCluster, Tree, World, simulate};
+use cairn_world::Drive;
 use tokio::time::{sleep, timeout};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -15,6 +16,13 @@ const MINUTE: Duration = Duration::from_secs(60);
 fn seeds_that_once_failed_pass() {
     for seed in [6, 232, 407, 409, 3131, 5190] {
         simulate(seed);
+    }
+}
+
+/// Damages every shard in those of these files that are the store's, up to the sizes given.
+fn rot_shards(drive: &Drive, files: Vec<(String, u64)>) {
+    for (path, size) in files.into_iter().filter(|(path, _)| path.starts_with(STORE_FOLDER)) {
+        (0..size).step_by(50).for_each(|offset| drive.rot(&path, offset));
     }
 }
 
@@ -67,9 +75,7 @@ fn a_restore_of_a_lost_chunk_and_a_doubled_one_ends() {
         cluster.admin.ledger.submit(Command::MarkLost(doubled)).await.unwrap();
         cluster.enrol("web2").await.back_up(&Tree::of([2])).await.unwrap();
         for (machine, files) in cluster.machines().iter().zip(shards) {
-            for (path, size) in files.into_iter().filter(|(path, _)| path.starts_with(STORE_FOLDER)) {
-                machine.drive.rot(&path, size / 2);
-            }
+            rot_shards(&machine.drive, files);
         }
         let restored = timeout(MINUTE, host.restore(snapshot, &tree)).await.expect("the restore ends");
         assert_eq!(restored.unwrap_err().kind, ErrorKind::Corrupt);
@@ -98,9 +104,7 @@ fn rot_that_is_found_before_its_pack_is_committed_is_mended() {
         let (_, backup) = cluster.enrol("web1").await.start_backup(Backup::from(Tree::of([1])));
         stop.reached().await;
         let drive = cluster.machine(NodeId(1)).drive;
-        for (path, size) in drive.files().into_iter().filter(|(path, _)| path.starts_with(STORE_FOLDER)) {
-            drive.rot(&path, size / 2);
-        }
+        rot_shards(&drive, drive.files());
         let writer = cluster.ledger().writers().next().unwrap().clone();
         let pack = [(cairn_core::ObjectId::new(writer.id, 0), writer.groups[0].id)];
         let survey = async || cluster.admin.objects.survey(&pack, true).await.unwrap()[0];
