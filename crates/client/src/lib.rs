@@ -5,5 +5,5 @@ mod reader;
 mod session;
 
 pub use cluster::Cluster;
-pub use reader::{ChunkReader, Open};
+pub use reader::{ChunkReader, MAX_GAP_BYTES, Open};
 pub use session::{Offer, Options, Origin, Reread, Session, Totals};

@@ -1,8 +1,27 @@
-/// Cuts `items` into runs that weigh at most `limit_bytes`, or hold a single item.
-pub fn by_bytes<T>(items: Vec<T>, limit_bytes: u64, bytes_of: impl Fn(&T) -> u64) -> Vec<Vec<T>> {
+//! Cutting reads of stored chunks into batches.
+
+use cairn_client::MAX_GAP_BYTES;
+use cairn_core::Place;
+
+/// What a jump to another pack, or far into the same, counts for. It keeps a batch to a few dozen requests:
+/// hundreds at once cost a node more in threads than in reading, and crowd out restores.
+const JUMP_BYTES: u64 = 128 << 10;
+
+/// Cuts `items`, which are in the order of their places, into runs that cost at most `limit_bytes` to read, or
+/// hold a single item.
+pub fn cut<T>(items: Vec<T>, limit_bytes: u64, place_of: impl Fn(&T) -> Place) -> Vec<Vec<T>> {
     let (mut batches, mut filled_bytes) = (Vec::<Vec<T>>::new(), 0);
+    let mut previous: Option<Place> = None;
     for item in items {
-        let bytes = bytes_of(&item);
+        let place = place_of(&item);
+        let gap_bytes = match previous.replace(place) {
+            Some(previous) if previous.pack == place.pack => {
+                place.offset.saturating_sub(previous.range().end).into()
+            }
+            _ => JUMP_BYTES,
+        };
+        let bytes =
+            u64::from(place.len) + if gap_bytes > MAX_GAP_BYTES.into() { JUMP_BYTES } else { gap_bytes };
         filled_bytes += bytes;
         match batches.last_mut() {
             Some(batch) if filled_bytes <= limit_bytes => batch.push(item),

@@ -19,6 +19,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+pub use self::plan::MAX_GAP_BYTES;
 use self::{outage::Outage, plan::Read};
 use crate::Cluster;
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use cairn_core::{ObjectRef, Place};
 
 /// A request costs about as much as carrying this many unwanted bytes.
-const MAX_GAP_BYTES: u32 = 16 << 10;
+pub const MAX_GAP_BYTES: u32 = 16 << 10;
 /// Chunks are decoded once their whole read has arrived, so longer reads would leave cores idle.
 const MAX_READ_BYTES: u32 = 2 << 20;
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Move, copies::Fate};
 use crate::{
-    batches::by_bytes,
+    batches,
     crew::{Share, Step, Wave},
 };
 
@@ -49,7 +49,7 @@ impl Step for Carry {
         let mut carrier = Carrier::new(share.clone());
         let mut wave = Wave::take(&share, |share| &share.moves).await;
         while let Some(moves) = wave.next_page(&share.cluster.env).await? {
-            let batches = by_bytes(moves, TARGET_BYTES as u64, |step| step.entry().place.len.into());
+            let batches = batches::cut(moves, TARGET_BYTES as u64, |step| step.entry().place);
             let reads = batches.into_iter().map(|batch| {
                 let (share, reader) = (share.clone(), reader.clone());
                 share.cluster.env.clone().spawn(async move { fetch(&share, &reader, batch).await })

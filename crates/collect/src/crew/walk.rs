@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::{Crew, Share, Step, records::Located, share::Wave};
-use crate::batches::by_bytes;
+use crate::batches;
 
 /// Bounds the tree chunks in RAM at once, and so a parcel, which is smaller.
 const BATCH_BYTES: u64 = 4 << 20;
@@ -108,9 +108,9 @@ impl Step for Walk {
         let mut wave = Wave::take(&share, |share| &share.located).await;
         while let Some(page) = wave.next_page(&share.cluster.env).await? {
             let located = page.into_iter().map(|Located { place, tree }| (Place::from(place), ChunkId(tree)));
-            let batches = by_bytes(located.collect(), BATCH_BYTES, |(place, _)| place.len.into());
+            let batches = batches::cut(located.collect(), BATCH_BYTES, |(place, _)| *place);
             let visits = batches.into_iter().map(|batch| visit(&share, &reader, batch));
-            let mut visits = stream::iter(visits.collect::<Vec<_>>()).buffered(share.lanes() + 1);
+            let mut visits = stream::iter(visits.collect::<Vec<_>>()).buffered(share.lanes());
             while let Some(report) = visits.try_next().await? {
                 walked.add(report);
             }
