@@ -44,6 +44,7 @@ pub fn run(args: &Args) -> Result<()> {
     let source = &hosts[largest];
 
     let (mut kept, mut subjects) = (VecDeque::new(), Vec::new());
+    let (mut sent_bytes, mut collections) = (0, Vec::new());
     for night in 0..=args.nights {
         parallel::map(&hosts, cores(), |host| host.advance(night))?;
         let back_up = |cluster: &LocalCluster| {
@@ -56,13 +57,21 @@ pub fn run(args: &Args) -> Result<()> {
         if night == args.nights {
             subjects.push((&aged, reports[largest].clone(), Manifest::of(&source.path)?));
         }
+        sent_bytes += reports.iter().filter_map(|report| report["bytes_sent"].as_u64()).sum::<u64>();
         kept.push_back(reports);
         if let Some(expired) = (kept.len() > args.keep).then(|| kept.pop_front()).flatten() {
             let ids = expired.iter().filter_map(|report| report["snapshot"].as_str());
             Process::run(aged.admin().command(&["forget"]).args(ids))?.ok()?;
         }
-        aged.admin().json(&["gc", "--grace", "0s"])?;
+        collections.push(aged.admin().json(&["gc", "--grace", "0s"])?);
     }
+    let figures = |name| collections.iter().filter_map(move |report| report[name].as_u64());
+    println!(
+        "backups sent {sent_bytes} bytes and the nodes hold {}; before parity, {} are live and collection copied {}",
+        aged.stored_bytes(),
+        figures("bytes_live").next_back().unwrap_or(0),
+        figures("bytes_copied").sum::<u64>(),
+    );
     aged.kill((aged.leader()? + 1) % aged.node_count())?;
 
     let (mut speeds, mut costs) = ([vec![], vec![]], [vec![], vec![]]);

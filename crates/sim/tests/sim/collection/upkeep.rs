@@ -70,7 +70,11 @@ fn over_sixty_nights_the_store_the_index_and_the_ledger_level_off() {
             );
             let (stored, ledger) = (stored_bytes(cluster).await?, cluster.ledger());
             sizes.push([stored, Summary::of(&ledger).index_entries, ledger.encode().len() as u64]);
-            println!("{:?} {live} {:.3}", sizes.last().unwrap(), stored as f64 / 1.5 / live as f64);
+            println!(
+                "{:?}, {:.3} times live data",
+                sizes[sizes.len() - 1],
+                stored as f64 / 1.5 / live as f64
+            );
             assert!(stored * 4 / 6 * 100 <= live * 115, "{stored} bytes at 4+2 for {live} live ones");
             skip_a_day(cluster);
         }
