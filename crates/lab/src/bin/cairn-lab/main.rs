@@ -3,6 +3,7 @@
 mod aging;
 mod faults;
 mod index;
+mod ledger;
 mod prune;
 mod reads;
 mod repair;
@@ -40,6 +41,8 @@ enum Command {
     Shelf(shelf::Args),
     /// Time the rebuilding of a node that lost its disk
     Repair(repair::Args),
+    /// Time the ledger's commits, and its changes of leader
+    Ledger(ledger::Args),
     /// Time the transport alone, over loopback
     Transport(transport::Args),
     /// Record a fleet's load under faults, and check the record against the promises
@@ -68,6 +71,7 @@ fn main() -> Result<()> {
         Command::Faults(command) => faults::run(&command),
         Command::Transport(args) => transport::run(&args),
         Command::Index(command) => index::run(&command),
+        Command::Ledger(args) => ledger::run(&args),
         Command::Reads(args) => reads::run(&args),
         Command::Single(args) => single::run(&args),
         Command::Prune(args) => prune::run(args),

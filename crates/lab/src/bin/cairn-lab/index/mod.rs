@@ -40,7 +40,7 @@ pub fn run(command: &Command) -> Result<()> {
     })
 }
 
-fn connect(config: &Path) -> Result<Cluster> {
+pub fn connect(config: &Path) -> Result<Cluster> {
     #[derive(serde::Deserialize)]
     struct Credential {
         nodes: Vec<String>,

@@ -1,0 +1,86 @@
+# Our own Raft, because of rule 20
+
+## The problem
+
+A voter may come back with an old or empty disk, and can't tell. Raft's proof assumes that this never happens.
+The fix has to reach into elections and replication, so the first question was whether a library lets it.
+
+## openraft 0.10.2
+
+Read, not built. What its source says:
+
+- By default a follower whose log went back makes the leader panic (its FAQ, "Can I wipe out the data of ONE
+  node"). `Config::allow_log_reversion` and `Trigger::allow_next_revert` only reset the leader's progress. The
+  former's documentation says that it "adds no quorum-safety check and no recovery", and the FAQ walks through
+  the lost commit.
+- The application delivers `vote`, `pre_vote` and `append_entries` itself, and `RuntimeConfigHandle::elect`
+  turns elections off. So keeping a restarted voter silent can be expressed.
+- The rest has no call. Ending a term on the *other* voters would take a forged vote request. Catching up with no
+  leader, which a whole cluster must do after a power cut, would take writing its log store behind its back
+  before `Raft::new`, while answering others' surveys from that same store.
+
+So it can be done only by building half a Raft beside it, against internals that may change before 1.0. We wrote
+the protocol instead, without I/O, and the simulator steps the code that ships.
+
+## What a restart must undo
+
+A survey of three other voters isn't enough, since others may still be *counting* what the voter forgot.
+
+| Interleaving, with five voters | Answer |
+|---|---|
+| The leader has R's acknowledgement of entry 9. R forgets it and surveys A, B and C, who lack it. The leader then reaches A, and commits. R, B and C elect B | R first moves the witnesses to a new term. A then refuses the leader, or had entry 9 when it answered |
+| A candidate has R's vote for term 7. R forgets it, sees only term 6, and votes for another in 7 | R enters term 7 itself, and a vote in 7 needs a promise made in 6 by the same process |
+| The candidate's term is far above what any witness shows | A pre-vote carries the real term, and only those who promised are asked to vote. So a quorum had reached the term before |
+| All five restart, so nobody leads, and nobody may vote | Each copies the best log that it was shown, straight from its holder |
+
+For the last row the other option was to keep the best log's last id as a floor under one's votes, and copy
+nothing. It is less code, but if the holder of that log dies, nobody can satisfy the floor. It also leaves three
+voters stuck after a power cut with one empty disk, since that one never becomes a witness.
+
+The price is an election whenever a voter restarts or is seated. The deposed leader stands again at once.
+
+## What stays stuck
+
+A restarted voter needs three of the other four. With two dead and a third restarted, the two that remain can't
+rule out that the third and the two dead ones committed something. No safe rule does better without trusting a
+disk. What shrinks the window is moving a dead voter's seat, which happens after two minutes. An only voter has
+no witness, so its old disk is undetectable; it waits five ticks and asks its seeds, in case the cluster has grown
+since that disk was copied.
+
+## Joint consensus, not single steps
+
+Single steps pass through two, four and six voters. With two, A's only witness is B, yet A and a newcomer C make
+a quorum of the next three that B never hears of. Under joint consensus every change is committed by a majority of
+the old voters, so the old voters' witnesses always know of it. It cost one more list in `Voters`.
+
+## Testing
+
+`cargo test -p cairn-raft` steps the protocol and its real storage through delayed, lost and repeated messages,
+pauses, torn writes, failed syncs, changes of voters, and old and empty disks. 100,000 seeds passed
+(`SEEDS=0..50000` and `100000..150000`), with 988,000 elections and 4.75 million commits.
+
+| Left out | First seed that shows it |
+|---|---|
+| Rule 20 | 0 |
+| Waiting for the sync | 599 |
+| Refusing empty witnesses | 883 |
+| The new term | 5,352 |
+| Promises that lapse at a restart | none in 4,000. It rests on the argument above |
+
+Plain Raft passes the same schedules when the disks are honest, so the first row is about the disks.
+
+## Wrong guesses
+
+- Leaving out the new term went unnoticed for 20,000 seeds. A lost commit shows only if a later election happens
+  to profit from it. The checker now asks, at each commit and election, whether the quorum still remembers, and
+  the schedule takes a disk back just after its answer was counted.
+- A survey first voided the witness's promises too. Removing that broke no test, and the argument turned out not
+  to need it, so it went.
+- With syncs of up to 5 s, no leader was ever elected: voters grew impatient 0.75 s after their own sync, while
+  the candidate waited for the slowest. A voter now backs its candidate for as long as it answers a probe.
+- A node with an empty disk waited to be called by a leader. After a power cut with three voters there was none.
+  A survey now wakes it.
+- How long a voter had been down was the leader's memory. Seating its successor takes an election, which wiped
+  that memory, and with it the wish. Every node now keeps the record.
+- The driver deadlocked with real threads, which the simulator doesn't have: a watch channel's guard lived to the
+  end of a statement that took the driver's lock. The status is now handed out only by copy.

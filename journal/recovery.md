@@ -1,0 +1,37 @@
+# Recovering a lost ledger
+
+## The problem
+
+With most voters gone, rule 20 rightly keeps the rest from ever electing a leader. The shards are still there.
+
+## Options
+
+Compared on paper. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Force the best surviving log to be the ledger | It may lack commits. It would issue writer numbers again, list packs that were retired, and have nodes delete packs that it never heard of |
+| An offline tool over the data folders | The disks are on many machines, and reading a pack header takes shards from several |
+| A new ledger, filled from the running nodes | Chosen. Reading, repair and the check are the ordinary code |
+
+A surviving copy of the old state is used only for what no shard says: hosts, settings and the addresses of nodes.
+Packs and snapshots always come from the disks, so there is one path, and it works when no copy survives.
+
+## Decisions
+
+- **Generations.** The highest writer number on the disks isn't the highest issued. Each recovery jumps writers to
+  the next multiple of 2^32, and positions, epochs, map versions and host ids likewise. Without the jump in host
+  ids, a certificate for a forgotten host 7 would have spoken for whoever became host 7 next.
+- **Adoption ends with a loss.** An adopted snapshot may lack chunks. A backup that took it as its parent would
+  skip those subtrees and report success. Backups are refused during adoption, and afterwards rule 18 makes every
+  snapshot unassessed, which needed no new rule in the client.
+- **Returning nodes mean a new ledger, not a second adoption.** Their old shards could revive a pack that the new
+  ledger has retired, and retirement is for ever within one ledger.
+- **The old ledger is stopped, not converted.** If its majority was only cut off, it may have taken backups since.
+  Switching its nodes over unasked would have those swept as garbage.
+- **A node replaces its own process.** Its replica, index tables and sweeper all assume one ledger for life.
+
+## Known limits
+
+One process reads every pack's header. An old majority that can reach clients but not the new leader serves on
+until it is stopped. Snapshots whose records were only on lost nodes vanish, and only their number is shown.
