@@ -28,6 +28,11 @@ use crate::{
     messages::{Report, ToLeader},
 };
 
+/// With many writers at work, a few milliseconds more for each commit cost less than the processor time of many
+/// small batches. The spacing of batches grows from nothing to 10 ms between these two numbers of writers.
+const SMALL_CROWD: usize = 32;
+const LARGE_CROWD: usize = 232;
+const SPACING_PER_WRITER: Duration = Duration::from_micros(50);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
@@ -132,7 +137,8 @@ impl LedgerService {
 
     async fn propose(&self, by: Principal, command: Command) -> Result<Result<Outcome>> {
         let proposal = Proposal { by, time: self.env.wall_clock(), command };
-        self.raft.propose(envelope::encode(&proposal).into()).await
+        let crowd = self.replica.read().writers().take(LARGE_CROWD).count().saturating_sub(SMALL_CROWD);
+        self.raft.propose(envelope::encode(&proposal).into(), SPACING_PER_WRITER * crowd as u32).await
     }
 
     async fn keep_reporting(self: Arc<Self>) {

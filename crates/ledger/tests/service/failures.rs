@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_core::{ErrorKind, NodeId};
-use cairn_ledger::Command;
+use cairn_ledger::{Command, messages::Status};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -174,5 +174,25 @@ fn an_only_voter_with_a_full_disk_refuses_clearly_and_then_recovers() {
         cluster.nodes[0].drive.set_capacity(None);
         sleep(SECOND * 3).await;
         cluster.commit("fact").await;
+    });
+}
+
+/// It must see what to sweep, or its disk would stay full.
+#[test]
+fn a_voter_that_cannot_write_still_follows_the_ledger() {
+    for_each_seed(20, async |world| {
+        let cluster = Cluster::found(world, 3).await;
+        let broken = cluster.world.dice().pick(cluster.ids()).unwrap();
+        cluster.node(broken).drive.fail_syncs(usize::MAX);
+        for fact in ["first", "second", "third"] {
+            cluster.commit(fact).await;
+            let replica = &cluster.node(broken).replica;
+            timeout(SECOND * 2, replica.reach(cluster.admin.position())).await.expect("it follows");
+        }
+        let is_sidelined =
+            |status: &Status| status.reports.get(&broken).is_some_and(|report| !report.caught_up);
+        cluster.until("it said that it can't vote", is_sidelined).await;
+        cluster.node(broken).drive.fail_syncs(0);
+        cluster.assert_replicas_agree().await;
     });
 }

@@ -1,9 +1,9 @@
 //! Voters follow the list of nodes, and no node mixes two ledgers.
 
-use cairn_core::{ErrorKind, LedgerId, NodeId};
+use cairn_core::{ErrorKind, LedgerId, NodeId, WriterId};
 use cairn_ledger::{
-    Command, NodeSpec, Settings,
-    messages::{GetStatus, Status, ToLeader},
+    Command, Ledger, NodeSpec, Settings,
+    messages::{GetStatus, Routed, Status, Succeed, ToLeader},
     service,
 };
 use tokio::time::sleep;
@@ -122,5 +122,56 @@ fn nodes_and_clients_of_another_ledger_are_refused() {
         assert!(
             cluster.admin.env().call(&leader, &request).await.is_err_and(|error| error.is(ErrorKind::Denied))
         );
+    });
+}
+
+#[test]
+fn an_emptied_node_whose_seeds_are_all_gone_is_found_by_the_leader() {
+    for_each_seed(5, async |world| {
+        let mut cluster = Cluster::found(world, 12).await;
+        for seed in (1..=6).map(NodeId) {
+            cluster.admin.submit(Command::Drain(seed)).await.unwrap();
+            cluster.until("it was removed", |status| status.map.members().all(|node| node.id != seed)).await;
+            cluster.node(seed).process.crash();
+        }
+        let voters = cluster.status().await.voters;
+        let observer = cluster.ids().skip(6).find(|node| !voters.contains(node)).unwrap();
+        cluster.node(observer).process.crash();
+        cluster.node(observer).drive.wipe();
+        cluster.restart(observer);
+        sleep(SECOND * 10).await;
+        cluster.assert_replicas_agree().await;
+    });
+}
+
+#[test]
+fn a_majority_that_was_only_cut_off_stops_serving_once_it_meets_its_successor() {
+    for_each_seed(10, async |world| {
+        let mut cluster = Cluster::found(world, 5).await;
+        let names: Vec<_> = cluster.nodes.iter().map(|node| node.process.name().clone()).collect();
+        cluster.world.net().partition(&names[..2], &names[2..]);
+        let mut remnant = cluster.nodes[0].replica.read().remnant();
+        remnant.predecessors.insert(std::mem::replace(&mut remnant.map.ledger, LedgerId(8)));
+        remnant.map.nodes[2..].iter_mut().for_each(|node| node.up = false);
+        let successor = Succeed(Ledger::succeeding(remnant, WriterId(0)).unwrap().encode().into());
+        let env = cluster.admin.env().clone();
+        for node in [NodeId(1), NodeId(2)] {
+            env.call(&cluster.node(node).process.endpoint(), &successor).await.unwrap();
+            cluster.restart(node);
+        }
+        let served = async || {
+            sleep(SECOND * 5).await;
+            let mut ledgers = Vec::new();
+            for node in &cluster.nodes {
+                let request = ToLeader { ledger: None, request: GetStatus };
+                if let Ok(Routed::Served(status)) = env.call(&node.process.endpoint(), &request).await {
+                    ledgers.push(status.map.ledger);
+                }
+            }
+            ledgers
+        };
+        assert_eq!(served().await, [LedgerId(8), LedgerId(7)]);
+        cluster.world.net().heal();
+        assert_eq!(served().await, [LedgerId(8)]);
     });
 }

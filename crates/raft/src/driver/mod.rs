@@ -3,6 +3,7 @@
 mod applying;
 mod observing;
 mod peers;
+mod proposing;
 mod status;
 
 use std::{
@@ -28,10 +29,6 @@ use crate::{
     voters::{Members, Voters},
 };
 
-/// Further proposals wait their turn, so overload slows callers and doesn't swell the log.
-const MAX_PROPOSALS_UNDER_WAY: usize = 4096;
-/// A command must fit in one message, with room to spare.
-const MAX_COMMAND_BYTES: usize = 32 << 20;
 const DISK_RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// The state that the log's commands change.
@@ -78,6 +75,8 @@ struct State<O> {
     addresses: Members,
     /// The term that `proposals` and `reads` were made in, while this node still leads in it.
     leading: Option<Term>,
+    gathered: Vec<(Bytes, oneshot::Sender<O>)>,
+    last_batch: Instant,
     proposals: VecDeque<(EntryId, oneshot::Sender<O>)>,
     reads: VecDeque<(u64, oneshot::Sender<Index>)>,
     responses: Vec<(Barrier, oneshot::Sender<()>)>,
@@ -122,6 +121,8 @@ impl<M: Machine> Raft<M> {
             ledger,
             addresses,
             leading: None,
+            gathered: Vec::new(),
+            last_batch: Instant::now(),
             proposals: VecDeque::new(),
             reads: VecDeque::new(),
             responses: Vec::new(),
@@ -135,7 +136,7 @@ impl<M: Machine> Raft<M> {
             storage: Arc::new(storage),
             machine,
             state: Mutex::new(state),
-            room: Semaphore::new(MAX_PROPOSALS_UNDER_WAY),
+            room: Semaphore::new(proposing::MAX_UNDER_WAY),
             has_write: Notify::new(),
             commit: watch::Sender::default(),
             applied: watch::Sender::default(),
@@ -152,19 +153,6 @@ impl<M: Machine> Raft<M> {
 
     pub fn status(&self) -> &StatusBoard {
         &self.status
-    }
-
-    /// Commits and applies a command. After `Unavailable` it may or may not commit later.
-    pub async fn propose(self: &Arc<Self>, command: Bytes) -> Result<M::Output> {
-        ensure!(command.len() <= MAX_COMMAND_BYTES, Invalid, "the command is too large; split it");
-        let _room = self.room.acquire().await;
-        let (tell, output) = oneshot::channel();
-        self.drive(|state| {
-            if let Some(index) = state.protocol.propose(command) {
-                state.proposals.push_back((EntryId { term: state.protocol.term(), index }, tell));
-            }
-        });
-        output.await.map_err(|_| self.not_leading())
     }
 
     /// On the leader: waits until the machine has all that was committed before this call.

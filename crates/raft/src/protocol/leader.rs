@@ -1,7 +1,7 @@
 //! Leading: replication, commits, reads and changes of voters.
 //!
 //! Each follower has at most one append and one beat under way. Appends wait for its disk, so entries gather
-//! into batches by themselves. Beats don't, so a slow disk costs no election and delays no news of a commit.
+//! into batches by themselves. Beats don't, so a slow disk costs no election.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -57,12 +57,6 @@ impl Protocol {
         self.role = Role::Leader(Leader { followers: BTreeMap::new(), first_index, read_round: 0, wanted });
         self.append(Content::Blank);
         self.enlist_followers();
-    }
-
-    pub(super) fn abdicate(&mut self) {
-        if matches!(self.role, Role::Leader(_)) {
-            self.follow(None);
-        }
     }
 
     /// Returns where the command will be if it commits in this term, or `None` if this node doesn't lead.
@@ -144,7 +138,7 @@ impl Protocol {
         }
         let Role::Leader(leader) = &self.role else { return };
         if self.reached(leader, 1, |progress| (progress.ticks_since_answer < ISOLATION_TICKS).into()) == 0 {
-            return self.abdicate();
+            return self.follow(None);
         }
         self.enlist_followers();
     }
@@ -166,7 +160,9 @@ impl Protocol {
                 let piece = Piece::of(&self.log, progress.cursor, last, commit);
                 calls.push((node, Purpose::Append, Request::Append(piece)));
             }
-            let has_news = progress.commit_sent < commit || progress.read_round_sent < leader.read_round;
+            // While an append is under way, news of a commit waits: the next append most likely brings it.
+            let has_commit_news = progress.commit_sent < commit && progress.appends != Lane::Busy;
+            let has_news = has_commit_news || progress.read_round_sent < leader.read_round;
             if progress.beats == Lane::Free && (has_news || progress.ticks_since_beat >= BEAT_TICKS) {
                 (progress.beats, progress.ticks_since_beat) = (Lane::Busy, 0);
                 (progress.commit_sent, progress.read_round_sent) = (commit, leader.read_round);
@@ -235,7 +231,7 @@ impl Protocol {
         let next = if voters.is_changing() {
             Voters::settled(voters.current.clone())
         } else if !voters.contains(self.me) {
-            return self.abdicate();
+            return self.follow(None);
         } else if leader.wanted != voters.current && leader.wanted.keys().all(is_ready) {
             Arc::new(Voters { current: leader.wanted.clone(), outgoing: voters.current.clone() })
         } else {

@@ -4,7 +4,7 @@
 use cairn_core::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::Protocol;
+use super::{Protocol, Role};
 use crate::log::{Entry, EntryId, Index, Log, Snapshot, Term};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +178,8 @@ impl Protocol {
         self.saving.is_writing = false;
         self.saving.has_new_snapshot = true;
         self.saving.start_afresh();
-        self.abdicate();
+        if !matches!(self.role, Role::Restarted(_)) {
+            self.follow(None);
+        }
     }
 }

@@ -19,6 +19,9 @@ pub struct Args {
     /// For each number of callers
     #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// How long each writer stays open, on average, as a backup would
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    work: Duration,
     /// How often to kill the leader, and to freeze it
     #[arg(long, default_value_t = 0)]
     failovers: usize,
@@ -30,7 +33,7 @@ pub fn run(args: &Args) -> Result<()> {
         let ledger = connect(&cluster.admin().config)?.ledger;
         for &callers in &args.callers {
             let (began, cpu) = (Instant::now(), cluster.cpu());
-            let millis = try_join_all((0..callers).map(|_| call(&ledger, began + args.duration))).await?.concat();
+            let millis = try_join_all((0..callers).map(|_| call(&ledger, args.work, began + args.duration))).await?.concat();
             let (count, seconds) = (millis.len() as f64, began.elapsed().as_secs_f64());
             let [median, p99] = [0.5, 0.99].map(|share| percentile(millis.iter().copied(), share));
             let micros = (cluster.cpu() - cpu).as_secs_f64() * 1e6 / count;
@@ -64,15 +67,19 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 /// Returns each commit's milliseconds.
-async fn call(ledger: &LedgerClient, until: Instant) -> Result<Vec<f64>> {
+async fn call(ledger: &LedgerClient, work: Duration, until: Instant) -> Result<Vec<f64>> {
     let mut millis = Vec::new();
     while let began = Instant::now()
         && began < until
     {
         let lease = Lease::open(ledger, Role::Maintenance).await?;
-        let opened = Instant::now();
+        let opening = began.elapsed();
+        if !work.is_zero() {
+            tokio::time::sleep(work.mul_f64(2.0 * fastrand::f64())).await;
+        }
+        let worked = Instant::now();
         lease.close().await?;
-        millis.extend([opened - began, opened.elapsed()].map(|took| took.as_secs_f64() * 1e3));
+        millis.extend([opening, worked.elapsed()].map(|took| took.as_secs_f64() * 1e3));
     }
     Ok(millis)
 }
