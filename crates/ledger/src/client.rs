@@ -6,7 +6,7 @@ use cairn_core::{ErrorKind, Position, Result, SnapshotId, error};
 use cairn_env::{Endpoint, Env};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     ClusterMap, Command, Outcome, Snapshot, Wholeness,
@@ -131,7 +131,7 @@ impl LedgerClient {
     /// Sends a request to the leader, again and again until one serves or refuses it.
     pub async fn ask<R: LeaderRpc>(&self, request: R) -> Result<R::Reply> {
         let request = ToLeader { ledger: self.known_map().map(|map| map.ledger), request };
-        let (mut waited, mut failures) = (Duration::ZERO, 0);
+        let (mut waited, mut failures, mut was_redirected) = (Duration::ZERO, 0, false);
         loop {
             let began = Instant::now();
             let target = {
@@ -158,9 +158,11 @@ impl LedgerClient {
                 }
                 Err(error) => return Err(error),
             };
-            // The first redirect is the usual way to the leader. Later ones may go round in circles.
-            if leader.is_none() || failures > 0 {
-                sleep((Duration::from_millis(5) * (1 << failures.min(6))).min(LONGEST_PAUSE)).await;
+            // One redirect is the usual way to the leader. Two in a row may be going round in circles.
+            if std::mem::replace(&mut was_redirected, leader.is_some()) || leader.is_none() {
+                // A node holds a request during an election, and that counts towards the pause.
+                sleep_until(began + (Duration::from_millis(5) * (1 << failures.min(6))).min(LONGEST_PAUSE))
+                    .await;
             }
             failures += 1;
             // Capped, so that time in which this process was frozen doesn't count as the cluster's outage.

@@ -100,6 +100,8 @@ impl LedgerService {
     }
 
     async fn submit(self: Arc<Self>, peer: Principal, request: Submit) -> Result<Submitted> {
+        // The state machine would refuse it too, but only after every voter had stored it.
+        request.command.check_access(peer)?;
         let outcome = self.propose(peer, request.command).await?;
         let ledger = self.replica.read();
         let map = (request.map_version < ledger.map().version).then(|| ledger.map().clone());

@@ -3,8 +3,8 @@
 //! Commands are stored in the log by their order here, so new ones go at the end.
 
 use cairn_core::{
-    ChunkId, Epoch, HostId, LedgerId, NodeId, ObjectId, ObjectRef, Position, Principal, SegmentRef,
-    SnapshotId, SourceId, Timestamp, WriterId,
+    ChunkId, Epoch, HostId, LedgerId, NodeId, ObjectId, ObjectRef, Position, Principal, Result, SegmentRef,
+    SnapshotId, SourceId, Timestamp, WriterId, ensure,
 };
 use cairn_env::Access;
 use cairn_format::snapshot::SnapshotRecord;
@@ -143,6 +143,11 @@ pub enum Command {
 }
 
 impl Command {
+    pub fn check_access(&self, by: Principal) -> Result<()> {
+        ensure!(self.access().admits(by), Denied, "this credential may not do that; use the admin's");
+        Ok(())
+    }
+
     pub fn access(&self) -> Access {
         match self {
             Self::Open { role: Role::Maintenance, .. } => Access::Trusted,

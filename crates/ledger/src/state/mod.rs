@@ -68,7 +68,7 @@ impl Ledger {
         self.position = position;
         let Proposal { by, time, command } = proposal;
         self.admit(by)?;
-        ensure!(command.access().admits(by), Denied, "this credential may not do that; use the admin's");
+        command.check_access(by)?;
         ensure!(
             self.is_initialised() || matches!(command, Command::Init { .. }),
             Unavailable,

@@ -114,6 +114,10 @@ impl Protocol {
     }
 
     pub(super) fn handle_pre_vote(&mut self, from: NodeId, last: EntryId) -> Response {
+        if self.backed() == Some(from) {
+            // It has given up that candidacy or term.
+            self.lose_leader();
+        }
         if self.backed().is_some_and(|node| node == self.me || self.silent_ticks < LOYAL_TICKS) {
             return Response::Refused;
         }
