@@ -3,6 +3,7 @@
 use std::{
     convert::Infallible,
     io,
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
+    net::{TcpStream, lookup_host},
     sync::{Notify, mpsc, oneshot},
 };
 use tokio_rustls::TlsConnector;
@@ -29,6 +30,8 @@ use crate::{
 /// A peer that owes an answer is given up after this many silent [`ALIVE_INTERVAL`]s. Counting our own
 /// wake-ups, and not time, keeps a pause of this process from being blamed on the peer.
 const SILENT_INTERVALS: u32 = 6;
+/// A slow name server is not a silent peer. The resolver takes 5 s to pass over each one that is dead.
+const LOOKUP_LIMIT: Duration = Duration::from_secs(12);
 
 pub(crate) struct Request {
     /// The node that must answer, if that matters.
@@ -115,10 +118,13 @@ impl Connection {
         });
         let this = connection.clone();
         let drive = async move {
-            let ending = tokio::select! {
-                biased;
-                Err(error) = this.converse(connector, queue, on_ready) => error.into(),
-                () = this.silence() => Ending::Silent,
+            let ending = match this.resolve().await {
+                Err(error) => error.into(),
+                Ok(addresses) => tokio::select! {
+                    biased;
+                    Err(error) = this.converse(&addresses, connector, queue, on_ready) => error.into(),
+                    () = this.silence() => Ending::Silent,
+                },
             };
             on_end(&ending);
             let mut calls = this.calls.lock();
@@ -151,13 +157,19 @@ impl Connection {
         }
     }
 
+    async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
+        let lookup = tokio::time::timeout(LOOKUP_LIMIT, lookup_host(&*self.address)).await;
+        Ok(lookup.map_err(|_| io::Error::other("looking up its name takes too long"))??.collect())
+    }
+
     async fn converse(
         &self,
+        addresses: &[SocketAddr],
         connector: TlsConnector,
         queue: mpsc::UnboundedReceiver<(Kind, u64)>,
         on_ready: impl FnOnce(),
     ) -> io::Result<Infallible> {
-        let socket = TcpStream::connect(&*self.address).await?;
+        let socket = TcpStream::connect(addresses).await?;
         let (stream, peer) = tls::connect(&connector, socket).await?;
         self.hear();
         on_ready();

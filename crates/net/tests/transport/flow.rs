@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_core::ErrorKind;
-use cairn_env::{Network, Payload};
+use cairn_env::{Endpoint, Network, Payload};
 use futures::future::try_join_all;
 
 use crate::{HOST, NODE, Peer, bulk, network};
@@ -18,6 +18,14 @@ async fn calls_of_every_size_get_their_own_replies() {
     for (reply, request) in try_join_all(calls).await.unwrap().iter().zip(&requests) {
         assert!(reply.head == request.head && reply.bulk == request.bulk);
     }
+}
+
+#[tokio::test]
+async fn a_node_can_be_called_by_name() {
+    let peer = Peer::start().await;
+    let named =
+        Endpoint { address: peer.endpoint.address.replace("127.0.0.1", "localhost").into(), node: None };
+    network(HOST).call(&named, "echo", bulk(1)).await.unwrap();
 }
 
 #[tokio::test]
