@@ -16,6 +16,8 @@ use tokio::time::sleep;
 
 use super::inquest::{ListShards, PAGE_SHARDS};
 
+/// Pages grow from this size, so that progress and trouble both show at once.
+const FIRST_PAGE_SHARDS: usize = 4;
 const READS_AT_ONCE: usize = 64;
 /// About 60 MB of entries.
 const ENTRIES_PER_ADOPTION: usize = 1 << 20;
@@ -48,9 +50,10 @@ pub async fn adopt(
 ) -> Result<Adopted> {
     let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
     let output = ObjectWriter::new(&cluster.objects, &lease, None);
-    let mut adopted = Adopted::default();
+    let (mut adopted, mut count) = (Adopted::default(), FIRST_PAGE_SHARDS);
     while let Some((lineage, Recovery::Adopting { next: first })) = cluster.ledger.ask(GetRecovery).await? {
-        let (objects, mut next) = list(cluster, &lineage, first).await?;
+        let (objects, mut next) = list(cluster, &lineage, ListShards { first, count }).await?;
+        count = PAGE_SHARDS.min(count * 4);
         let (mut packs, mut entries, mut snapshots, mut record_bytes) =
             (Vec::new(), Vec::new(), Vec::new(), 0);
         let finds =
@@ -91,17 +94,18 @@ pub async fn adopt(
 async fn list(
     cluster: &Cluster,
     lineage: &Lineage,
-    first: ObjectId,
+    page: ListShards,
 ) -> Result<(Vec<(ObjectKind, ObjectRef)>, Option<ObjectId>)> {
     let map = cluster.ledger.map().await?;
     // Every node that the groups were drawn from must answer, or its snapshots would be passed over unnoticed.
     let witnesses = map.members().filter(|node| lineage.witnesses.contains(&node.id));
     let pages = try_join_all(witnesses.map(async |node| {
-        let page = persist(async || cluster.env.call(&node.endpoint(), &ListShards(first)).await).await;
-        page.context(|| format!("node {} must be up, or else use --anew", node.spec.name))
+        let listed = persist(async || cluster.env.call(&node.endpoint(), &page).await).await;
+        listed.context(|| format!("node {} must be up, or else use --anew", node.spec.name))
     }))
     .await?;
-    let next = pages.iter().filter_map(|page| page.get(PAGE_SHARDS - 1)).map(|last| last.object.id).min();
+    let next = pages.iter().filter_map(|listed| listed.get(page.count - 1)).map(|last| last.object.id).min();
+    let next = next.filter(|next| lineage.has_inherited(next.writer()));
     let mut slots: BTreeMap<_, BTreeSet<u8>> = BTreeMap::new();
     for ShardHeader { object, kind, code, slot, .. } in pages.into_iter().flatten().filter(|header| {
         next.is_none_or(|next| header.object.id < next)

@@ -14,15 +14,18 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 /// About 120 KiB of headers.
-pub(super) const PAGE_SHARDS: usize = if cfg!(test) { 3 } else { 4096 };
+pub(super) const PAGE_SHARDS: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Examine;
 rpc!(Examine, "recovery.examine", Admin, Testimony);
 
-/// [`PAGE_SHARDS`] shards from this id on, or all that are left.
+/// Lists `count` shards, at most [`PAGE_SHARDS`], from `first` on.
 #[derive(Serialize, Deserialize)]
-pub(super) struct ListShards(pub ObjectId);
+pub(super) struct ListShards {
+    pub first: ObjectId,
+    pub count: usize,
+}
 rpc!(ListShards, "recovery.list_shards", Admin, Vec<ShardHeader>);
 
 #[derive(Serialize, Deserialize)]
@@ -59,8 +62,8 @@ impl Witness {
     pub fn serve(self, router: &mut Router) {
         let witness = Arc::new(self);
         router.on(&witness, Self::examine);
-        router.on(&witness, async |witness: Arc<Self>, _, ListShards(first)| {
-            Ok(witness.shelf.list(first.., PAGE_SHARDS))
+        router.on(&witness, async |witness: Arc<Self>, _, ListShards { first, count }| {
+            Ok(witness.shelf.list(first.., count.min(PAGE_SHARDS)))
         });
     }
 

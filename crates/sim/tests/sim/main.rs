@@ -1,6 +1,7 @@
 //! The quick share of the simulation. `docs/testing.md` says how to run more.
 
 mod collection;
+mod recovery;
 mod regressions;
 mod salvage;
 

@@ -1,0 +1,100 @@
+//! The ledger is lost in the middle of backups, collection and a drain, and is made again from the disks.
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_client::Cluster;
+use cairn_collect::recovery::{Inquest, Plan, adopt};
+use cairn_core::{LedgerId, Principal, Result, SnapshotId};
+use cairn_ledger::Command;
+use cairn_node::LEDGER_FOLDER;
+use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The snapshots that were reported complete, and that nobody has begun to forget.
+type Promised = Arc<Mutex<Vec<(SnapshotId, Tree)>>>;
+
+async fn work(cluster: &TestCluster, host: &Host, promised: &Promised) -> Result<()> {
+    let dice = cluster.world.dice();
+    let backups = async {
+        for night in 0.. {
+            let tree = Tree::of(night * 5..night * 5 + 12);
+            let snapshot = host.back_up(&tree).await?;
+            promised.lock().push((snapshot, tree));
+        }
+        Result::<()>::Ok(())
+    };
+    let upkeep = async {
+        for round in 0.. {
+            sleep(dice.up_to(SECOND / 2)).await;
+            let expired = promised.lock().extract_if(.., |_| dice.chance(0.3)).map(|(id, _)| id).collect();
+            cluster.forget(expired).await?;
+            cluster.collect().await?;
+            if round == 0 && dice.chance(0.5) {
+                cluster
+                    .admin
+                    .ledger
+                    .submit(Command::Drain(dice.pick(cluster.machines()).unwrap().id))
+                    .await?;
+            }
+        }
+        Result::<()>::Ok(())
+    };
+    tokio::try_join!(backups, upkeep).map(drop)
+}
+
+/// Returns how many snapshots it had to save.
+async fn lose_and_recover(world: World) -> Result<usize> {
+    let (cluster, dice) = (TestCluster::start(&world, Blueprint::new(7)).await, world.dice());
+    let (host, promised) = (cluster.enrol("web").await, Promised::default());
+    if let Ok(ended) = timeout(SECOND + dice.up_to(SECOND * 3), work(&cluster, &host, &promised)).await {
+        ended?;
+    }
+    let (machines, last_writer) = (cluster.machines(), cluster.ledger().last_writer());
+    let (destroyed, remembering) = (dice.pick(&machines).unwrap().id, cluster.leader().unwrap().id);
+    for machine in &machines {
+        machine.process.lose_power();
+        if machine.id != remembering {
+            let folder = machine.drive.mount().folder(LEDGER_FOLDER)?;
+            folder.list()?.iter().try_for_each(|name| folder.remove(name))?;
+        }
+    }
+    let left: Vec<_> = machines.iter().filter(|m| m.id != destroyed || m.id == remembering).collect();
+    left.iter().for_each(|machine| cluster.restart(machine.id));
+    sleep(SECOND).await;
+
+    let env = world.start("rescuer", Principal::Admin).env();
+    let inquest =
+        Inquest::hold(&env, machines.iter().map(|machine| machine.process.endpoint()).collect()).await?;
+    let plan = Plan::draw(&inquest, LedgerId(99), Clone::clone)?;
+    assert!(plan.ledger.last_writer() > last_writer);
+    plan.carry_out(&env).await?;
+    left.iter().for_each(|machine| cluster.restart(machine.id));
+    let admin = Cluster::connect(env, inquest.endpoints());
+    let _interrupted = timeout(dice.up_to(SECOND), adopt(&admin, |_| 0, drop)).await;
+    adopt(&admin, |_| 0, drop).await?;
+
+    let promised = promised.lock().clone();
+    let listed = admin.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+    let revenants = listed.iter().map(|(s, _)| s.id).filter(|id| promised.iter().all(|(kept, _)| kept != id));
+    admin.ledger.submit(Command::Forget(revenants.collect())).await?;
+    admin.ledger.submit(Command::EndRecovery).await?;
+    let options = cairn_collect::Options { grace: Some(Duration::ZERO), dry_run: false };
+    cairn_collect::collect(&admin.ledger, options, |_| {}).await?;
+    sleep(SECOND * 5).await;
+    for (snapshot, tree) in &promised {
+        host.restore(*snapshot, tree).await?;
+    }
+    let tree = Tree::of(0..40);
+    host.restore(host.back_up(&tree).await?, &tree).await?;
+    Ok(promised.len())
+}
+
+#[test]
+fn every_promised_snapshot_outlives_the_ledger_and_the_next_collection() {
+    let seeds = std::env::var("SEEDS").map_or(20, |count| count.parse().expect("SEEDS is a number"));
+    let saved = (0..seeds).map(|seed| World::run(seed, async |world| lose_and_recover(world).await.unwrap()));
+    assert!(saved.sum::<usize>() as u64 > seeds);
+}
