@@ -31,6 +31,7 @@ pub struct Backup {
     pub limit_bytes_per_second: Option<u64>,
     /// Whether to wait after each folder until it is stored. See [`Host::stored_chunks`].
     pub flushes: bool,
+    pub verify_reuse: bool,
 }
 
 impl From<Tree> for Backup {
@@ -42,6 +43,7 @@ impl From<Tree> for Backup {
             checkpoint_interval,
             limit_bytes_per_second: None,
             flushes: false,
+            verify_reuse: false,
         }
     }
 }
@@ -119,6 +121,7 @@ impl Host {
         let options = Options {
             checkpoint_interval: backup.checkpoint_interval,
             limit_bytes_per_second: backup.limit_bytes_per_second,
+            verify_reuse: backup.verify_reuse,
             cache: Some(process.mount(&self.drive)),
             ..Options::new(self.keys.source(&paths()))
         };

@@ -55,6 +55,17 @@ impl Folder {
 #[derive(Clone, Default)]
 pub struct Image(BTreeMap<String, BTreeMap<String, Content>>);
 
+impl Image {
+    /// This image, but with a top folder as it is in `other`.
+    #[must_use]
+    pub fn with_folder_of(mut self, other: &Self, name: &str) -> Self {
+        let is_inside = |path: &str| path.split('/').next() == Some(name);
+        self.0.retain(|path, _| !is_inside(path));
+        self.0.extend(other.0.clone().into_iter().filter(|(path, _)| is_inside(path)));
+        self
+    }
+}
+
 #[derive(Default)]
 struct State {
     /// By path, which is empty or ends in a slash.

@@ -49,6 +49,8 @@ struct Shared {
 pub struct Process(Arc<Shared>);
 
 impl Process {
+    pub const USUAL_WORK_DELAY: Duration = Duration::from_millis(1);
+
     pub(crate) fn new(world: World, name: &str, principal: Principal) -> Self {
         Self(Arc::new(Shared {
             dice: world.dice().fork(),
@@ -56,7 +58,7 @@ impl Process {
             name: name.into(),
             principal: Mutex::new(principal),
             span: tracing::error_span!(parent: None, "at", message = %name),
-            state: Mutex::new(State { work_delay: Duration::from_millis(1), ..State::default() }),
+            state: Mutex::new(State { work_delay: Self::USUAL_WORK_DELAY, ..State::default() }),
         }))
     }
 
@@ -159,7 +161,7 @@ impl Process {
         self.0.state.lock().clock_skew_millis += millis;
     }
 
-    /// Makes each piece of blocking work wait up to this long (1 ms at first): a slow disk or a busy machine.
+    /// Makes each piece of blocking work wait up to this long: a slow disk or a busy machine.
     pub fn set_work_delay(&self, most: Duration) {
         self.0.state.lock().work_delay = most;
     }

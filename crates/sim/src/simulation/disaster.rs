@@ -5,18 +5,23 @@ use std::sync::atomic::Ordering;
 
 use cairn_ledger::Wholeness;
 use cairn_node::STORE_FOLDER;
+use tokio::time::sleep_until;
 
 use super::{Run, audit::survey};
 use crate::Machine;
 
 /// Removes or rots a share of the store's files on any number of nodes. The ledger's files are spared.
-pub fn strike(run: &Run) {
+/// Sometimes the stores then return as they were, so that packs that were lost are found.
+pub async fn strike(run: &Run) {
     let dice = &run.dice;
     run.is_ruined.store(true, Ordering::Relaxed);
     run.count("fault: damage beyond the code");
     tracing::info!("fault: damage beyond the code");
     let (share, rots) = ([0.3, 0.7, 1.0][dice.below(3)], dice.chance(0.5));
-    for Machine { drive, process, .. } in run.cluster.machines().into_iter().filter(|_| dice.chance(0.8)) {
+    let mut struck = Vec::new();
+    for Machine { id, drive, process, .. } in run.cluster.machines().into_iter().filter(|_| dice.chance(0.8))
+    {
+        struck.push((id, drive.image()));
         if !rots {
             process.crash();
         }
@@ -26,6 +31,16 @@ pub fn strike(run: &Run) {
                 true => drive.lose_file(&path),
                 false => {}
             }
+        }
+    }
+    if dice.chance(0.4) {
+        sleep_until(run.fault_end()).await;
+        run.count("fault: lost stores return");
+        tracing::info!("fault: lost stores return");
+        for (id, before) in struck {
+            let Machine { drive, process, .. } = run.cluster.machine(id);
+            process.crash();
+            drive.roll_back(&drive.image().with_folder_of(&before, STORE_FOLDER));
         }
     }
 }

@@ -36,11 +36,12 @@ enum Fault {
     ClientKill,
     ClientPause,
     ClientCutOff,
+    Evictions,
     CacheDamage,
     SplitRanges,
 }
 
-const FAULTS: [(Fault, &str); 17] = [
+const FAULTS: [(Fault, &str); 18] = [
     (Fault::Kill, "fault: node killed"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::PowerLossInMidWrite, "fault: power loss in mid-write"),
@@ -56,6 +57,7 @@ const FAULTS: [(Fault, &str); 17] = [
     (Fault::ClientKill, "fault: client killed"),
     (Fault::ClientPause, "fault: client paused"),
     (Fault::ClientCutOff, "fault: client cut off"),
+    (Fault::Evictions, "fault: writers evicted in mid-write"),
     (Fault::CacheDamage, "fault: cache damaged"),
     (Fault::SplitRanges, "index ranges split"),
 ];
@@ -132,7 +134,7 @@ impl Run {
     }
 
     /// Some faults are blips, and some outlast a lease.
-    fn fault_end(&self) -> Instant {
+    pub(super) fn fault_end(&self) -> Instant {
         let longest = [SECOND / 2, SECOND * 4, SECOND * 15][self.dice.below(3)];
         (Instant::now() + self.dice.up_to(longest)).min(self.storm_ends)
     }
@@ -206,7 +208,7 @@ impl Storm {
             (Fault::SlowMachine, _) => {
                 node.set_work_delay(dice.up_to(SECOND * 2));
                 sleep_until(end).await;
-                node.set_work_delay(Duration::from_millis(1));
+                node.set_work_delay(Process::USUAL_WORK_DELAY);
             }
             (Fault::FullDisk, _) => {
                 drive.fill();
@@ -224,6 +226,7 @@ impl Storm {
                     .filter(|&name| leader.as_ref().is_none_or(|leader| leader.process.name() == name));
                 return self.cut(&peers.map(|peer| (client.name(), peer)).collect::<Vec<_>>(), end).await;
             }
+            (Fault::Evictions, _) => self.keep_evicting(end).await,
             (Fault::CacheDamage, _) => {
                 let drive = &run.hosts[dice.below(run.hosts.len())].drive;
                 if let Some((path, size)) = dice.pick(drive.files()) {
@@ -245,6 +248,22 @@ impl Storm {
         links.iter().for_each(|(from, to)| net.cut(from, to));
         sleep_until(end).await;
         links.iter().for_each(|(from, to)| net.mend(from, to));
+    }
+
+    /// Any writer may be evicted at any time. Slow disks everywhere make that land among its writes.
+    async fn keep_evicting(&self, end: Instant) {
+        let (dice, cluster, machines) = (&self.run.dice, &self.run.cluster, self.machines());
+        machines.iter().for_each(|machine| machine.process.set_work_delay(SECOND / 5));
+        let evicting = async {
+            loop {
+                sleep(dice.up_to(SECOND / 2)).await;
+                if let Some(writer) = dice.pick(cluster.ledger().writers().map(|writer| writer.id)) {
+                    let _ = cluster.admin.ledger.submit(Command::Close(writer)).await;
+                }
+            }
+        };
+        let _ = timeout_at(end, evicting).await;
+        machines.iter().for_each(|machine| machine.process.set_work_delay(Process::USUAL_WORK_DELAY));
     }
 
     async fn keep_restarting(&self) {
@@ -277,7 +296,7 @@ impl Storm {
         let (run, dice, cluster) = (&self.run, &self.run.dice, &self.run.cluster);
         if run.scenario.has_disaster {
             sleep(dice.up_to(run.scenario.storm_time - SECOND)).await;
-            return disaster::strike(run);
+            return disaster::strike(run).await;
         }
         // With fewer nodes the ledger has one voter, whose disk only `cairn recover` can replace.
         if run.scenario.nodes < 3 || dice.chance(0.25) {

@@ -117,6 +117,7 @@ async fn keep_backing_up(run: &Run, host: usize) {
             folder_time: dice.up_to(if dice.chance(0.3) { SECOND / 50 } else { SECOND * 2 }),
             checkpoint_interval: if dice.chance(0.5) { SECOND / 2 } else { SECOND * 30 },
             limit_bytes_per_second: dice.chance(0.15).then_some(200_000),
+            verify_reuse: dice.chance(0.2),
             flushes: dice.chance(if run.scenario.collects { 0.3 } else { 0.8 }),
         };
         match run.back_up(host, backup).await {
