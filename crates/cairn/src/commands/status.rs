@@ -169,7 +169,8 @@ fn redundancy(status: &Status) -> String {
     let code = map.settings.code;
     match map.groups.iter().map(spare).min() {
         None => format!("code {code}, nothing stored yet"),
-        Some(Some(nodes)) => format!("code {code}; all data outlives the loss of {nodes} more of the nodes"),
+        Some(Some(0)) => format!("code {code}; losing one more node may lose data"),
+        Some(Some(nodes)) => format!("code {code}; all data outlives the loss of any {nodes} of the nodes"),
         Some(None) => format!("code {code}; some data may be unreadable until nodes return or repair ends"),
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, Permissions},
     os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
 use anyhow::Result;
@@ -13,6 +13,8 @@ use cairn_lab::{
 };
 use serde_json::Value;
 
+use crate::text;
+
 fn host_with_files() -> Result<(LocalCluster, Client, PathBuf)> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (host, source) = (cluster.host("web")?, cluster.path("source"));
@@ -20,10 +22,6 @@ fn host_with_files() -> Result<(LocalCluster, Client, PathBuf)> {
         write(&source.join(format!("{}/file-{number}", number % 3)), &noise(number, 100_000))?;
     }
     Ok((cluster, host, source))
-}
-
-fn text(path: &Path) -> &str {
-    path.to_str().expect("the scratch folder has a plain name")
 }
 
 fn numbers<const N: usize>(report: &Value, fields: [&str; N]) -> [u64; N] {

@@ -5,6 +5,7 @@ mod client_crashes;
 mod collection;
 mod confinement;
 mod consolidation;
+mod dev;
 mod faults;
 mod fleet;
 mod membership;
@@ -20,4 +21,8 @@ use cairn_lab::harness::{ClusterSpec, LocalCluster};
 
 fn start(spec: ClusterSpec) -> Result<LocalCluster> {
     LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), spec)
+}
+
+fn text(path: &std::path::Path) -> &str {
+    path.to_str().expect("the scratch folder has a plain name")
 }

@@ -1,9 +1,11 @@
 //! Each common mistake gives one message that names it, and the right exit code.
 
-use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt, path::Path};
+use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt};
 
 use anyhow::Result;
 use cairn_lab::harness::{Client, ClusterSpec, Finished, Process};
+
+use crate::text;
 
 #[track_caller]
 pub fn expect_failure(finished: Finished, phrases: &[&str]) {
@@ -22,10 +24,6 @@ fn edited(client: &Client, edit: impl Fn(String) -> String) -> Result<Client> {
 
 fn line<'a>(text: &'a str, start: &str) -> &'a str {
     text.lines().find(|line| line.starts_with(start)).expect("the file has that line")
-}
-
-fn text(path: &Path) -> &str {
-    path.to_str().expect("the scratch folder has a plain name")
 }
 
 #[test]

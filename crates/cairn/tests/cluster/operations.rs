@@ -17,11 +17,7 @@ use cairn_lab::{
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::mistakes::expect_failure;
-
-fn text(path: &Path) -> &str {
-    path.to_str().expect("the scratch folder has a plain name")
-}
+use crate::{mistakes::expect_failure, text};
 
 /// On a loopback address from which nothing connects, so no other test's connection can take the port.
 fn free_address() -> Result<String> {

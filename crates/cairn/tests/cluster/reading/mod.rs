@@ -11,6 +11,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use cairn_lab::harness::{Client, ClusterSpec, Finished, LocalCluster};
 
+use crate::text;
+
 /// A cluster, one of its hosts, and the folder that it backs up.
 struct Scene {
     cluster: LocalCluster,
@@ -56,10 +58,6 @@ impl Scene {
             self.host.run(&[&["restore", "latest", text(&target)], options].concat())?,
         ))
     }
-}
-
-fn text(path: &Path) -> &str {
-    path.to_str().expect("the tests' own folders have plain names")
 }
 
 fn is_root() -> bool {
