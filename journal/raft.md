@@ -57,17 +57,22 @@ the old voters, so the old voters' witnesses always know of it. It cost one more
 
 `cargo test -p cairn-raft` steps the protocol and its real storage through delayed, lost and repeated messages,
 pauses, torn writes, failed syncs, changes of voters, and old and empty disks. 100,000 seeds passed
-(`SEEDS=0..50000` and `100000..150000`), with 988,000 elections and 4.75 million commits.
+(`SEEDS=0..100000`), with 985,000 elections and 4.75 million commits.
 
 | Left out | First seed that shows it |
 |---|---|
 | Rule 20 | 0 |
-| Waiting for the sync | 599 |
-| Refusing empty witnesses | 883 |
-| The new term | 5,352 |
+| Waiting for the sync | 358 |
+| The new term | 4,439 |
+| Refusing empty witnesses | 4,798 |
 | Promises that lapse at a restart | none in 4,000. It rests on the argument above |
 
 Plain Raft passes the same schedules when the disks are honest, so the first row is about the disks.
+
+The service's 20 tests (`cargo test -p cairn-ledger --test service`) passed 500 seeds each. Once, with 1,000
+simulated nodes, 500 commits in a row took 3.1 s of virtual time, and the last observer had them 61 ms later. Once,
+six real nodes with a 3 s lease shared two cores with 150 backups and 40 busy loops, and saw no election, no
+eviction and no node marked down.
 
 ## Wrong guesses
 
@@ -82,5 +87,9 @@ Plain Raft passes the same schedules when the disks are honest, so the first row
   A survey now wakes it.
 - How long a voter had been down was the leader's memory. Seating its successor takes an election, which wiped
   that memory, and with it the wish. Every node now keeps the record.
+- A killed leader sometimes cost over a second. After a split vote each voter stayed loyal to a candidate that had
+  given up, and the client then slept 200 ms before it followed a good redirect. Both are gone.
+- A voter whose disk failed kept its leader, and so never turned to observing. Its replica stood still, and it
+  could not have swept the disk that had filled.
 - The driver deadlocked with real threads, which the simulator doesn't have: a watch channel's guard lived to the
   end of a statement that took the driver's lock. The status is now handed out only by copy.
