@@ -3,6 +3,7 @@
 mod aging;
 mod faults;
 mod index;
+mod ingest;
 mod ledger;
 mod prune;
 mod reads;
@@ -37,6 +38,8 @@ enum Command {
     Reads(reads::Args),
     /// Back up the same new content from many hosts at once, and count what is uploaded
     Stampede(stampede::Args),
+    /// Be one of many machines that fill a running cluster at once
+    Ingest(ingest::Args),
     /// Time the nodes' disks alone, under the writes of many backups
     Shelf(shelf::Args),
     /// Time the rebuilding of a node that lost its disk
@@ -73,6 +76,7 @@ fn main() -> Result<()> {
         Command::Index(command) => index::run(&command),
         Command::Ledger(args) => ledger::run(&args),
         Command::Reads(args) => reads::run(&args),
+        Command::Ingest(args) => ingest::run(&args),
         Command::Single(args) => single::run(&args),
         Command::Prune(args) => prune::run(args),
         Command::Aging(args) => aging::run(&args),
