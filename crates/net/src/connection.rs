@@ -134,6 +134,10 @@ impl Connection {
         (connection, drive)
     }
 
+    pub fn open_calls(&self) -> usize {
+        self.calls.lock().open.len()
+    }
+
     pub fn call(self: Arc<Self>, request: Request) -> impl Future<Output = Result<Payload>> {
         let node = request.node;
         let (reply, replied) = oneshot::channel();

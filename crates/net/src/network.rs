@@ -23,7 +23,15 @@ use crate::{
 /// A silent peer is probed until nobody has asked for it for this long.
 const PROBE_SPAN: Duration = Duration::from_secs(30);
 
-/// Keeps up to two connections to each peer, one for each [`Lane`], and opens them on first use.
+/// One core decrypts all that a connection brings, so a long read from one node takes up to this many.
+const READ_STRANDS: u8 = 4;
+/// How many calls a strand must have open before the next is used. It spares short reads the handshakes.
+const CALLS_A_STRAND: usize = 6;
+
+/// One of the connections to a peer: its lane, and its number in that lane.
+type Strand = (Lane, u8);
+
+/// Keeps a connection to each peer for each [`Lane`], and more for heavy reading. It opens them on first use.
 pub struct TcpNetwork {
     this: Weak<Self>,
     runtime: Handle,
@@ -33,7 +41,7 @@ pub struct TcpNetwork {
 
 #[derive(Default)]
 struct State {
-    connections: FxHashMap<(Arc<str>, Lane), (Arc<Connection>, AbortHandle)>,
+    connections: FxHashMap<(Arc<str>, Strand), (Arc<Connection>, AbortHandle)>,
     /// Peers that fell silent, and when each was last asked for. Calls to them fail at once. A connection
     /// attempt is always under way meanwhile, so a peer leaves this list as soon as it is back.
     silent: FxHashMap<Arc<str>, Instant>,
@@ -69,20 +77,27 @@ impl TcpNetwork {
             *last_asked = Instant::now();
             return Err(Ending::Silent.error(&to.address, to.node));
         }
-        let lane =
-            if state.bulk_methods.contains(method) { Lane::Bulk } else { Lane::of(request.bulk.len()) };
-        Ok((self.connection(&mut state, &to.address, lane), lane))
+        let strand = if state.bulk_methods.contains(method) {
+            let load = |strand: &Strand| {
+                let open = state.connections.get(&(to.address.clone(), *strand));
+                open.map_or(0, |(connection, _)| connection.open_calls() / CALLS_A_STRAND)
+            };
+            (0..READ_STRANDS).map(|number| (Lane::Bulk, number)).min_by_key(load).expect("there are strands")
+        } else {
+            (Lane::of(request.bulk.len()), 0)
+        };
+        Ok((self.connection(&mut state, &to.address, strand), strand.0))
     }
 
-    fn connection(&self, state: &mut State, address: &Arc<str>, lane: Lane) -> Arc<Connection> {
-        let (connection, _) = state.connections.entry((address.clone(), lane)).or_insert_with(|| {
+    fn connection(&self, state: &mut State, address: &Arc<str>, strand: Strand) -> Arc<Connection> {
+        let (connection, _) = state.connections.entry((address.clone(), strand)).or_insert_with(|| {
             let (network, peer) = (self.this.clone(), address.clone());
             let on_ready = move || {
                 network.upgrade().and_then(|this| this.state.lock().silent.remove(&peer));
             };
             let (network, peer) = (self.this.clone(), address.clone());
             let on_end = move |ending: &Ending| {
-                network.upgrade().inspect(|this| this.ended(peer, lane, ending));
+                network.upgrade().inspect(|this| this.ended(peer, strand, ending));
             };
             let (connection, drive) =
                 Connection::open(self.connector.clone(), address.clone(), on_ready, on_end);
@@ -91,13 +106,13 @@ impl TcpNetwork {
         connection.clone()
     }
 
-    fn ended(&self, address: Arc<str>, lane: Lane, ending: &Ending) {
+    fn ended(&self, address: Arc<str>, strand: Strand, ending: &Ending) {
         let mut state = self.state.lock();
-        state.connections.remove(&(address.clone(), lane));
+        state.connections.remove(&(address.clone(), strand));
         if matches!(ending, Ending::Silent)
             && state.silent.entry(address.clone()).or_insert_with(Instant::now).elapsed() < PROBE_SPAN
         {
-            self.connection(&mut state, &address, lane);
+            self.connection(&mut state, &address, strand);
         } else {
             state.silent.remove(&address);
         }
