@@ -2,6 +2,7 @@
 
 mod browsing;
 mod checking;
+mod fixture;
 mod menagerie;
 mod restoring;
 mod rogue;
