@@ -10,7 +10,7 @@ use cairn_core::Principal;
 use cairn_env::Payload;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Which of a peer's two connections a call takes, so that small calls never queue behind shards.
+/// Which kind of connection a call takes, so that small calls never queue behind shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Lane {
     Control,

@@ -13,6 +13,9 @@ use crate::tree::{Content, Entry, Extent, Kind};
 
 /// How far ahead to read, in bytes of steps: some 30,000 entries.
 pub const WINDOW_BYTES: usize = 8 << 20;
+/// Each level of a wide tree leaves a window's worth of steps waiting. So the window halves, three times at most,
+/// for each so many items in the list.
+const CROWD_ITEMS: usize = 40_000;
 /// What an unread tree chunk is expected to grow into.
 const UNREAD_BYTES: usize = 6 << 10;
 
@@ -87,6 +90,7 @@ impl Frontier {
     /// What to read in the next round.
     pub fn wanted(&self) -> Vec<Node> {
         let (mut bytes, mut nodes) = (0, Vec::new());
+        let window_bytes = WINDOW_BYTES >> (self.items.len() / CROWD_ITEMS).min(3);
         for item in &self.items {
             bytes += match item {
                 Item::Step(step) => {
@@ -97,7 +101,7 @@ impl Frontier {
                     UNREAD_BYTES
                 }
             };
-            if bytes >= WINDOW_BYTES {
+            if bytes >= window_bytes {
                 break;
             }
         }
