@@ -349,15 +349,13 @@ impl Storm {
                 process.crash();
             }
             kind => {
-                note(if kind == 3 {
-                    "fault: node destroyed and replaced"
-                } else {
-                    "node drained and replaced"
-                });
                 // Three voters can't restart after losing one (rule 20), so there a node is only ever drained.
                 if kind == 3 && run.scenario.nodes >= 5 {
+                    note("fault: node destroyed and replaced");
                     self.destroyed.lock().push(*id);
                     process.crash();
+                } else {
+                    note("node drained and replaced");
                 }
                 cluster.until("a node is added", async || cluster.add_node().await.is_ok()).await;
                 let drain = async || cluster.admin.ledger.submit(Command::Drain(*id)).await.is_ok();
