@@ -21,6 +21,21 @@ fn a_seed_replays_exactly() {
     }
 }
 
+/// The example in `docs/testing.md`.
+#[test]
+fn a_backup_that_loses_power_can_be_made_again() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        let (host, tree) = (cluster.enrol("web1").await, Tree::of(0..20));
+        let mut stop = world.stop_at("backup.pack_stored");
+        let _ = host.start_backup(tree.clone().into());
+        stop.reached().await.lose_power();
+
+        let snapshot = host.back_up(&tree).await.unwrap();
+        host.restore(snapshot, &tree).await.unwrap();
+    });
+}
+
 #[test]
 fn a_backup_survives_a_power_cut_just_after_its_commit() {
     World::run(1, async |world| {

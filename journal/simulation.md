@@ -1,0 +1,84 @@
+# Simulation and model check
+
+## The problem
+
+The promises are about rare orders of events: a crash between a write and its sync, a backup that sleeps through
+a collection, a voter with last week's disk. Real processes reach such cases slowly, and can't repeat one. We wanted
+the code that ships under very many of them, and a failure that replays.
+
+## Our own world, on plain tokio
+
+`Env` and `Disk` were already the only way out of the logic, so the simulator had only three traits to implement.
+turmoil simulates sockets and a file system below that seam, which would have put TLS into every seed. We
+didn't build on it or measure it. The world is about 1,300 lines.
+
+A paused current-thread runtime is not deterministic by itself: `watch` puts each waiter on one of eight lists at
+random, so the order of wake-ups differs from run to run. A scheduler of our own would have hidden that between
+tasks, but not inside a `FuturesUnordered`. So the workspace builds with `tokio_unstable`, which allows a seed.
+
+Blocking work runs as a task up to a millisecond later, not at once, so that two pieces can swap as they do on
+threads. A power cut inside one piece comes from the disk, which counts changes and pulls the plug.
+
+A seed is about 38 virtual seconds and costs 0.2 s of CPU.
+
+## What it found
+
+Expected: a flood of lost data. The first 100 seeds passed on the first run of the assembled system, which looked
+like a blind checker until the planted bugs fell within a few seeds each. No seed has lost data or given a wrong
+answer. All five findings are failures to make progress, and three came only once seeds did more damage than the
+code bears.
+
+| Seed | What happened | Cause | Fix, by subject |
+|---|---|---|---|
+| 232 | The ledger never had a leader again | A drained node was removed, and switched off, while it was still one of three voters. Another restarted, and rule 20 needs both others | Remove a drained node only once it no longer votes |
+| 407 | A restore called the index for ever | A spare copy of a chunk already read counted as a reason to try a lost chunk again | Stop a read from spinning when one of its chunks is lost |
+| 6 | Packs stayed lost, and the cluster unhealthy, with no snapshot left | Collection finds victims through the index, and a rebuilt segment leaves out unreadable packs | Retire lost packs that have no index entries left |
+| 409 | A rotten shard was never mended | It was found before its pack was committed, and a commit prompts no repair | Mend rot that was found before its object was committed |
+| 5190 | A backup was refused as full ten seconds after the disk had room | A late copy of a node's report | Pass over a node's report once a newer one has come |
+
+Those seeds meant something else a few commits later, so the first four are also written out as scenarios.
+
+It missed one real bug: the deadlock between two locks in `baseline.md`, which takes two threads.
+
+One check was wrong. It demanded that nodes report exactly the bytes of the kept shards, which stopped being true
+when small shards went into volumes. It now lists a copy of each disk, and bounds the files' sizes.
+
+## Planted bugs
+
+The first seed, counting from zero, that caught each:
+
+| Bug | Seed | Seen as |
+|---|---|---|
+| No sync of a volume; of its name; of a large shard's file | 7; 20; 234 | Packs lost; a restore finds damage |
+| No sync of the Raft log | 7 | Two ledgers at one position |
+| No drain | 0 | A snapshot's tree is gone |
+| No fence at commit | 15 | The same |
+| The cached index isn't filtered by epoch | 5 | A restore misses a chunk |
+| A snapshot is committed before its pack | 5 | The same |
+| Whole packs aren't salvaged | 25 | P3 |
+| A restarted voter needs one witness fewer | 145 | Two ledgers at one position |
+| A shard is acknowledged after the seal | 563 | P3 |
+
+The last was missed at first, in over six CPU-minutes of seeds: it takes an eviction while a shard is being synced
+on every node. Evicting busy writers while all disks are slow is now a fault of its own.
+
+## The model
+
+The design's model had a ledger of its own. This one drives the real one, whose states differ in positions and
+writer numbers that depend on the order of steps, and would make almost every history a new state. So each actor
+has fixed slots for its objects, and states are compared by a summary in those terms. The price is about 20 µs a
+state, and trust that the summary leaves out nothing that matters.
+
+Breadth-first search gives the shortest history, but its frontier holds whole ledgers and outgrew 25 GB of address
+space with two collectors or two backups. Depth-first needs about 1 GB. Two backups with evictions were stopped
+after 36 CPU-minutes; without evictions they take 46 million states.
+
+Rules that callers keep are dropped by a flag of the model. Rules that the ledger enforces are cut from its source
+by a script, so that it needs no switch. All 27 removals are caught. One was a surprise: with one collector and
+no loss, forgetting the first mark is harmless, because its chunks were already copied forward. It takes a second
+collector, or a lost copy, to show why the rule is there.
+
+## Fuzzing
+
+A fuzzer can't forge a CRC. A `cfg(fuzzing)` in the product would have done, but replacing the checksum crate in
+the fuzzers' own workspace leaves the product untouched.
