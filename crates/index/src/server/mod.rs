@@ -224,11 +224,10 @@ impl IndexServer {
         let keys = keys.clone();
         let read = move || {
             let mut buffer = Vec::new();
-            for (table, candidates) in to_read {
-                for at in candidates {
-                    let read = table.read(keys[at], &mut buffer, |place| found.push((at, place)));
-                    read.map_err(|error| (table.clone(), error))?;
-                }
+            to_read.iter().for_each(|(table, at)| table.prefetch(keys[*at]));
+            for (table, at) in to_read {
+                let read = table.read(keys[at], &mut buffer, |place| found.push((at, place)));
+                read.map_err(|error| (table, error))?;
             }
             Ok(found)
         };

@@ -22,8 +22,8 @@ pub(super) struct Served {
 #[derive(Default)]
 pub(super) struct Probe {
     pub found: Vec<(usize, Place)>,
-    /// The keys that each table may hold.
-    pub to_read: Vec<(Arc<Table>, Vec<usize>)>,
+    /// Tables that may hold a key.
+    pub to_read: Vec<(Arc<Table>, usize)>,
 }
 
 impl Served {
@@ -80,11 +80,16 @@ impl Served {
         for at in self.stretch(keys) {
             probe.found.extend(self.recent.places_of(keys[at]).map(|place| (at, place)));
         }
-        for table in self.tables.values() {
-            let candidates = table.candidates(keys);
-            if !candidates.is_empty() {
-                probe.to_read.push((table.clone(), candidates));
-            }
+        // Each test is a cache miss. In one loop, with no branch on the verdict, the processor overlaps them.
+        let stretch = |table: &Table| segment::stretch(keys, table.range, |&key| prefix_of(key));
+        let mut tests = Vec::with_capacity(keys.len());
+        self.tables.values().for_each(|table| tests.extend(stretch(table).map(|at| (table, at))));
+        let mut hits = 0;
+        for test in 0..tests.len() {
+            let (table, at) = tests[test];
+            tests[hits] = (table, at);
+            hits += usize::from(table.may_hold(keys[at]));
         }
+        probe.to_read.extend(tests[..hits].iter().map(|&(table, at)| (table.clone(), at)));
     }
 }

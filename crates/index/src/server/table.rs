@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::filter::Filter;
 use crate::{
     read::Segments,
-    segment::{self, BLOCK_ENTRIES, Key, Layout, prefix_of},
+    segment::{BLOCK_ENTRIES, Key, Layout, prefix_of},
 };
 
 const TRAILER: Envelope = Envelope { name: "index table", magic: *b"CRNT", version: 1 };
@@ -31,7 +31,7 @@ struct Trailer {
 
 pub(super) struct Table {
     /// It has all that the segment has in this range.
-    range: IdRange,
+    pub range: IdRange,
     trailer: Trailer,
     file: Arc<dyn File>,
 }
@@ -98,17 +98,16 @@ impl Table {
         &self.trailer.name
     }
 
-    /// The indexes of those of the sorted keys that it may hold.
-    pub fn candidates(&self, keys: &[Key]) -> Vec<usize> {
-        let stretch = segment::stretch(keys, self.range, |&key| prefix_of(key));
-        let (mut candidates, mut count) = (vec![0; stretch.len()], 0);
-        // Without a branch on the verdict, the processor waits for several cache misses at once.
-        for at in stretch {
-            candidates[count] = at;
-            count += usize::from(self.trailer.filter.may_hold(keys[at]));
-        }
-        candidates.truncate(count);
-        candidates
+    #[inline]
+    pub fn may_hold(&self, key: Key) -> bool {
+        self.trailer.filter.may_hold(key)
+    }
+
+    /// Brings the fence where [`Self::read`] will start its search into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self, key: Key) {
+        let fences = &self.trailer.fences;
+        std::hint::black_box(fences.get(guess(fences, prefix_of(key), self.range)).copied());
     }
 
     /// Reads the places of a key from disk. `buffer` is scratch space.
@@ -128,11 +127,14 @@ impl Table {
     }
 }
 
+fn guess(fences: &[u64], prefix: u64, range: IdRange) -> usize {
+    ((u128::from(prefix << range.bits) * fences.len() as u128) >> 64) as usize
+}
+
 /// How many of the sorted fences are below a prefix in `range`. Ids are uniform, so the search starts from a
 /// guess, and touches two or three cache lines where bisection would miss ten times.
 fn count_below(fences: &[u64], prefix: u64, range: IdRange) -> usize {
-    let guess = ((u128::from(prefix << range.bits) * fences.len() as u128) >> 64) as usize;
-    let mut reach = 8;
+    let (guess, mut reach) = (guess(fences, prefix, range), 4);
     loop {
         let (start, end) = (guess.saturating_sub(reach), fences.len().min(guess + reach));
         if (start == 0 || fences[start] < prefix) && (end == fences.len() || fences[end - 1] >= prefix) {
@@ -191,7 +193,7 @@ mod tests {
         let (table, mut found) = (Table::open(disk, source)?, Vec::new());
         let mut chunks: Vec<_> = within(&entries(), source.range).iter().map(|entry| entry.chunk).collect();
         chunks.dedup();
-        for chunk in chunks.into_iter().filter(|chunk| table.candidates(&[key_of(chunk)]) == [0]) {
+        for chunk in chunks.into_iter().filter(|chunk| table.may_hold(key_of(chunk))) {
             table.read(key_of(&chunk), &mut Vec::new(), |place| found.push(Entry { chunk, place }))?;
         }
         Ok(found)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Code, GroupId, LedgerId, NodeId, Position, Result, check_name, ensure, error};
+use cairn_core::{Code, GroupId, LedgerId, NodeId, Position, Result, check_name, error};
 use cairn_env::Endpoint;
 use serde::{Deserialize, Serialize};
 
