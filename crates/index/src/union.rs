@@ -37,10 +37,15 @@ pub struct Union {
     pub(crate) void_entries: u64,
 }
 
+/// How many of a segment's entries to expect in a range that it overlaps.
+fn share(segment: &SegmentRef, range: IdRange) -> u64 {
+    weight(segment) >> range.bits.saturating_sub(segment.range.bits)
+}
+
 /// How narrow the parts of `range` must be for the segments to have about `limit` entries in each, at most.
 fn bits_for(segments: &[SegmentRef], range: IdRange, limit: u64) -> u8 {
-    let share = |segment: &SegmentRef| weight(segment) >> range.bits.saturating_sub(segment.range.bits);
-    let parts = segments.iter().map(share).sum::<u64>().div_ceil(limit).next_power_of_two();
+    let parts =
+        segments.iter().map(|segment| share(segment, range)).sum::<u64>().div_ceil(limit).next_power_of_two();
     (range.bits + parts.ilog2() as u8).min(IdRange::MAX_BITS)
 }
 
@@ -111,7 +116,9 @@ impl Union {
         self.pool = None;
         let wanted: Vec<_> =
             self.small.iter().copied().filter(|segment| segment.range.overlaps(range)).collect();
-        let (reader, mut pool) = (&self.reader, Vec::<Entry>::new());
+        let expected: u64 = wanted.iter().map(|segment| share(segment, range)).sum();
+        let (reader, mut pool) =
+            (&self.reader, Vec::<Entry>::with_capacity(expected.min(POOL_ENTRIES) as usize));
         let fetches = segment::in_lots(&wanted, FETCH_ENTRIES);
         let reads: Vec<_> = fetches.map(|lot| async move { (lot, reader.read_whole(lot).await) }).collect();
         let mut reads = stream::iter(reads).buffered(READS_AT_ONCE / 2);

@@ -80,16 +80,14 @@ impl Served {
         for at in self.stretch(keys) {
             probe.found.extend(self.recent.places_of(keys[at]).map(|place| (at, place)));
         }
-        // Each test is a cache miss. In one loop, with no branch on the verdict, the processor overlaps them.
-        let stretch = |table: &Table| segment::stretch(keys, table.range, |&key| prefix_of(key));
         let mut tests = Vec::with_capacity(keys.len());
-        self.tables.values().for_each(|table| tests.extend(stretch(table).map(|at| (table, at))));
-        let mut hits = 0;
-        for test in 0..tests.len() {
-            let (table, at) = tests[test];
-            tests[hits] = (table, at);
-            hits += usize::from(table.may_hold(keys[at]));
+        for table in self.tables.values() {
+            let stretch = segment::stretch(keys, table.range, |&key| prefix_of(key));
+            tests.extend(stretch.map(|at| (table, at, table.filter_block(keys[at]))));
         }
-        probe.to_read.extend(tests[..hits].iter().map(|&(table, at)| (table.clone(), at)));
+        // Each block is a cache miss. In a loop this short, the processor waits for dozens at once.
+        std::hint::black_box(tests.iter().fold(0, |sum, (.., block)| sum ^ block.first_word()));
+        tests.retain(|&(_, at, block)| block.may_hold(keys[at]));
+        probe.to_read.extend(tests.into_iter().map(|(table, at, _)| (table.clone(), at)));
     }
 }

@@ -8,7 +8,7 @@ use cairn_core::{IdRange, Place, Result, SegmentRef, ensure, envelope::Envelope,
 use cairn_env::{Disk, File};
 use serde::{Deserialize, Serialize};
 
-use super::filter::Filter;
+use super::filter::{Block, Filter};
 use crate::{
     read::Segments,
     segment::{BLOCK_ENTRIES, Key, Layout, prefix_of},
@@ -99,8 +99,8 @@ impl Table {
     }
 
     #[inline]
-    pub fn may_hold(&self, key: Key) -> bool {
-        self.trailer.filter.may_hold(key)
+    pub fn filter_block(&self, key: Key) -> &Block {
+        self.trailer.filter.block(key)
     }
 
     /// Brings the fence where [`Self::read`] will start its search into the processor's cache.
@@ -193,7 +193,9 @@ mod tests {
         let (table, mut found) = (Table::open(disk, source)?, Vec::new());
         let mut chunks: Vec<_> = within(&entries(), source.range).iter().map(|entry| entry.chunk).collect();
         chunks.dedup();
-        for chunk in chunks.into_iter().filter(|chunk| table.may_hold(key_of(chunk))) {
+        for chunk in
+            chunks.into_iter().filter(|chunk| table.filter_block(key_of(chunk)).may_hold(key_of(chunk)))
+        {
             table.read(key_of(&chunk), &mut Vec::new(), |place| found.push(Entry { chunk, place }))?;
         }
         Ok(found)
