@@ -12,8 +12,9 @@ use crate::{
     segment::{self, Header, weight},
 };
 
-/// The most that a batch is expected to hold: 21 MiB of entries, which also fit one segment.
-const BATCH_ENTRIES: u64 = 3 << 17;
+/// The most that a batch is expected to hold: 28 MiB. Consolidation writes a segment for each batch, so with
+/// less it would cut in two what the planner means to be one, and merge the halves again for ever.
+const BATCH_ENTRIES: u64 = segment::MAX_SEGMENT_ENTRIES as u64;
 /// The most that is kept of segments that are read whole: 170 MiB. With more, they are read several times.
 pub(crate) const POOL_ENTRIES: u64 = 3 << 20;
 /// How much of those is fetched and decoded in one go.

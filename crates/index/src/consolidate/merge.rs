@@ -14,7 +14,7 @@ use crate::{
     write::put,
 };
 
-/// How many ranges are merged and written while the next is read. Each takes up to 60 MiB.
+/// How many ranges are merged and written while the next is read. Each takes up to 80 MiB.
 const RANGES_AT_ONCE: usize = 2;
 
 impl Worker<'_> {

@@ -1,6 +1,6 @@
 use cairn_core::{ErrorKind, IdRange, ObjectKind};
 use cairn_index::{
-    Union,
+    MAX_SEGMENT_ENTRIES, Union,
     messages::{Consolidate, Job},
     write_delta,
 };
@@ -155,5 +155,20 @@ fn a_large_index_is_pushed_down_into_ranges() {
         sorted.sort_unstable();
         assert!(union(cluster).await.unwrap() == sorted);
         Writer::job(cluster).await.assert_finds(&entries.into_iter().step_by(100).collect::<Vec<_>>()).await;
+    });
+}
+
+/// The union of these just fits one segment. Were it cut in two, those would be merged again for ever.
+#[test]
+fn merging_comes_to_an_end() {
+    World::run(0, async |world| {
+        let cluster = &TestCluster::start(&world, Blueprint::new(1)).await;
+        let each = MAX_SEGMENT_ENTRIES as u32 / 2;
+        for first in [0, each] {
+            populate(cluster, first, 1, each).await;
+            tokio::time::sleep(4 * SECOND).await;
+        }
+        assert_eq!(segments(cluster).len(), 1);
+        assert_eq!(cluster.world.steps()["consolidate.swapped"], 3);
     });
 }
