@@ -99,7 +99,7 @@ pub async fn run(args: &Args) -> Result<()> {
         let ended = until_consolidated(cluster).await?;
         let summary = cluster.ledger.ask(GetStatus).await?.summary;
         println!(
-            "{} entries in {} segments after {:.1} s; {} entries were rewritten",
+            "{} entries in {} segments, consolidated after {:.1} s; {} entries were rewritten",
             summary.index_entries,
             summary.segments,
             (ended - began).as_secs_f64(),

@@ -109,7 +109,7 @@ pub async fn until_stopped(cluster: &Cluster, shape: Shape, stored: Arc<AtomicU6
 }
 
 async fn client(cluster: Cluster, shape: Shape, stored: Arc<AtomicU64>) -> Result<Figures> {
-    let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
+    let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: None }).await?;
     let mut figures = Figures::default();
     while let stored @ 1.. = stored.load(Relaxed) {
         let draw = |at| if at % 2 == 0 { fastrand::u64(..stored) } else { fastrand::u64(ABSENT) };

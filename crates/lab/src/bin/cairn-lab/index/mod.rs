@@ -14,7 +14,10 @@ use anyhow::{Context, Result};
 use cairn_client::Cluster;
 use cairn_core::{ChunkId, Entry, IdRange, ObjectRef, Place};
 use cairn_env::{Endpoint, Env, OsRuntime};
-use cairn_ledger::messages::GetStatus;
+use cairn_ledger::{
+    messages::{GetStatus, Status},
+    queries::Summary,
+};
 use cairn_net::{Identity, TcpNetwork};
 
 #[derive(clap::Subcommand)]
@@ -74,19 +77,29 @@ fn entry_of(number: u64, pack: ObjectRef) -> Entry {
     Entry { chunk, place: Place { pack, offset: word(24) % (8 << 20), len: word(28) % (256 << 10) } }
 }
 
-/// Waits until the cluster is healthy and has no deltas and no job. Returns when it last had any.
+/// Waits until there are no deltas and no jobs, and every server that is up has loaded its ranges. Returns
+/// when consolidation ended.
 async fn until_consolidated(cluster: &Cluster) -> Result<Instant> {
     /// Longer than the planner's pause for any list that fits this benchmark.
     const QUIET: Duration = Duration::from_secs(2);
-    let (mut position, mut changed) = (None, Instant::now());
+    const NOTE_INTERVAL: Duration = Duration::from_secs(10);
+    let (mut last_rewritten, mut changed, mut noted) = (None, Instant::now(), Instant::now());
     loop {
-        let status = cluster.ledger.ask(GetStatus).await?;
-        let summary = &status.summary;
-        let is_moving = position.replace(summary.position) != Some(summary.position);
-        if is_moving || summary.deltas > 0 || summary.open_jobs > 0 {
+        let Status { summary, reports, .. } = cluster.ledger.ask(GetStatus).await?;
+        let Summary { deltas, open_jobs, segments, rewritten_entries, .. } = summary;
+        let loading = reports.values().filter(|report| !report.index_loaded).count();
+        if last_rewritten.replace(rewritten_entries) != Some(rewritten_entries) || deltas > 0 || open_jobs > 0
+        {
             changed = Instant::now();
-        } else if changed.elapsed() > QUIET && status.is_healthy() {
+        } else if changed.elapsed() > QUIET && loading == 0 {
             return Ok(changed);
+        }
+        if noted.elapsed() > NOTE_INTERVAL {
+            noted = Instant::now();
+            eprintln!(
+                "waiting: {deltas} deltas, {open_jobs} jobs, {segments} segments, {rewritten_entries} entries \
+                 rewritten, {loading} servers loading"
+            );
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
