@@ -2,6 +2,7 @@
 
 pub mod founding;
 pub mod local;
+mod memory;
 mod metrics;
 pub mod process;
 pub mod settings;
