@@ -14,11 +14,13 @@ mod settings_file;
 mod snapshot_choice;
 mod units;
 
-use std::{num::NonZero, process::ExitCode};
+use std::process::ExitCode;
 
 use cairn_core::{Context as _, Result};
+use cairn_env::OsRuntime;
 use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Builder;
 
 use crate::{commands::Command, context::Context};
 
@@ -68,8 +70,13 @@ fn run(cli: Cli) -> Result<Exit> {
     let files = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
 
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
+    let mut runtime = match cli.command {
+        // Hundreds of small backups may share a machine, and threads would be much of their cost.
+        Command::Backup(_) => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    let cores = OsRuntime::count_cores();
+    let runtime = runtime
         .worker_threads(if cli.command.is_server() { cores } else { cores.min(CLIENT_WORKERS) })
         .enable_all()
         .build()

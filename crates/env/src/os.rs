@@ -5,7 +5,7 @@ use std::{
     num::NonZero,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::SystemTime,
 };
 
@@ -23,8 +23,14 @@ pub struct OsRuntime {
 impl OsRuntime {
     /// Runs on the tokio runtime that the caller is in.
     pub fn current() -> Arc<Self> {
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Arc::new(Self { tokio: tokio::runtime::Handle::current(), cores })
+        Arc::new(Self { tokio: tokio::runtime::Handle::current(), cores: Self::count_cores() })
+    }
+
+    /// Asked once, since it reads several files.
+    pub fn count_cores() -> usize {
+        static CORES: LazyLock<usize> =
+            LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
+        *CORES
     }
 }
 
