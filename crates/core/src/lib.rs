@@ -5,6 +5,7 @@ mod error;
 mod ids;
 mod placement;
 mod principal;
+mod spares;
 mod text;
 mod time;
 
@@ -15,5 +16,6 @@ pub use ids::{
 };
 pub use placement::{Code, Entry, ObjectKind, ObjectRef, Place, SegmentRef};
 pub use principal::{Principal, check_name};
+pub use spares::Spares;
 pub use text::escape;
 pub use time::Timestamp;

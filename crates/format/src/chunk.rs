@@ -15,7 +15,10 @@ use aws_lc_rs::aead::{Aad, NONCE_LEN, Nonce};
 use bytes::Bytes;
 use cairn_core::{ChunkId, Error, Result, ensure, error};
 use serde::{Deserialize, Serialize};
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::{
+    bulk::{Compressor, Decompressor},
+    zstd_safe::CParameter,
+};
 
 use crate::keys::{HostKeys, Key};
 
@@ -28,7 +31,8 @@ const FLAG_TREE: u8 = 1;
 const FLAG_COMPRESSED: u8 = 2;
 const TAG_BYTES: usize = 16;
 const CHILD_BYTES: usize = 33;
-const ZSTD_LEVEL: i32 = 3;
+/// Less than this hardly ever repays a frame's header and a nonce.
+const MIN_COMPRESSED_BYTES: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ChunkKind {
@@ -74,11 +78,31 @@ pub struct Chunk {
     pub content: Bytes,
 }
 
+/// How hard to compress. `journal/compression.md` has the figures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    /// zstd's level 3 with smaller tables, which stay in a core's cache and cost a new process few page faults.
+    Quick,
+    /// Level 5: a twentieth smaller, at twice the time.
+    Thorough,
+}
+
+impl Effort {
+    fn compressor(self) -> Compressor<'static> {
+        let (level, tables): (_, &[_]) = match self {
+            Self::Quick => (3, &[CParameter::HashLog(14), CParameter::ChainLog(13)]),
+            Self::Thorough => (5, &[]),
+        };
+        let mut compressor = Compressor::new(level).expect("zstd has this level");
+        tables.iter().for_each(|&size| compressor.set_parameter(size).expect("the size is in range"));
+        compressor
+    }
+}
+
 thread_local! {
-    static ZSTD: RefCell<(Compressor<'static>, Decompressor<'static>)> = RefCell::new((
-        Compressor::new(ZSTD_LEVEL).expect("zstd has this level"),
-        Decompressor::new().expect("zstd needs no settings to decompress"),
-    ));
+    static COMPRESSORS: RefCell<[Option<Compressor<'static>>; 2]> = const { RefCell::new([None, None]) };
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> =
+        RefCell::new(Decompressor::new().expect("zstd needs no settings to decompress"));
 }
 
 impl Chunk {
@@ -102,7 +126,16 @@ impl Chunk {
 
     /// Appends the stored form to `out`. Equal chunks give equal bytes.
     pub fn seal_into(&self, out: &mut Vec<u8>) -> Result<()> {
-        let compressed = ZSTD.with_borrow_mut(|(zstd, _)| zstd.compress(&self.content))?;
+        self.seal_with(Effort::Quick, out)
+    }
+
+    pub fn seal_with(&self, effort: Effort, out: &mut Vec<u8>) -> Result<()> {
+        if self.content.len() < MIN_COMPRESSED_BYTES {
+            return self.seal_as(None, out);
+        }
+        let compressed = COMPRESSORS.with_borrow_mut(|kept| {
+            kept[effort as usize].get_or_insert_with(|| effort.compressor()).compress(&self.content)
+        })?;
         let worthwhile = compressed.len() + NONCE_LEN < self.content.len();
         self.seal_as(worthwhile.then_some(&compressed), out)
     }
@@ -199,7 +232,7 @@ fn decompress(compressed: &[u8]) -> Result<Vec<u8>> {
     let declared = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten();
     let len = declared.filter(|&len| len <= MAX_CONTENT_BYTES as u64);
     let len = len.ok_or_else(|| error!(Corrupt, "the compressed size is missing or too large"))?;
-    Ok(ZSTD.with_borrow_mut(|(_, zstd)| zstd.decompress(compressed, len as usize))?)
+    Ok(DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, len as usize))?)
 }
 
 /// The clear part of a tree chunk.
@@ -323,7 +356,7 @@ mod tests {
     #[test]
     fn a_compressor_that_damages_data_is_caught_before_upload() {
         let chunk = Chunk::data(&keys("a"), vec![1; 1000].into());
-        let wrong = zstd::bulk::compress(&[2; 1000], ZSTD_LEVEL).unwrap();
+        let wrong = zstd::bulk::compress(&[2; 1000], 3).unwrap();
         assert!(chunk.seal_as(Some(&wrong), &mut Vec::new()).is_err());
     }
 }

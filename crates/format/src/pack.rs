@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 use cairn_core::{
-    ChunkId, Entry, HostId, ObjectId, ObjectRef, Place, Result, ensure, envelope::Envelope, error,
+    ChunkId, Entry, HostId, ObjectId, ObjectRef, Place, Result, Spares, ensure, envelope::Envelope, error,
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32};
 
@@ -39,10 +39,16 @@ pub struct Listed {
 #[derive(Clone, Default)]
 pub struct PackBuilder {
     body: Vec<u8>,
+    spares: Spares,
     records: Vec<Record>,
 }
 
 impl PackBuilder {
+    /// Builds in a buffer of `spares`, with room for `len` bytes.
+    pub fn within(spares: &Spares, len: usize) -> Self {
+        Self { body: spares.take(len), spares: spares.clone(), records: Vec::new() }
+    }
+
     pub fn push(&mut self, id: ChunkId, stored: &[u8], origin: HostId) {
         self.body.extend_from_slice(stored);
         self.records.push(Record { id: id.0, len: (stored.len() as u32).into(), origin: origin.0.into() });
@@ -63,7 +69,7 @@ impl PackBuilder {
     }
 
     pub fn finish(self) -> Pack {
-        Pack { body: self.body.into(), records: self.records }
+        Pack { body: self.spares.lend(self.body), records: self.records }
     }
 }
 

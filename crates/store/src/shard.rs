@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cairn_core::{
-    Code, GroupId, LedgerId, ObjectId, ObjectKind, ObjectRef, Result, ensure,
+    Code, GroupId, LedgerId, ObjectId, ObjectKind, ObjectRef, Result, Spares, ensure,
     envelope::{Envelope, checksum},
     error,
 };
@@ -181,10 +181,15 @@ impl std::fmt::Display for ShardHeader {
 
 /// The bodies of all shards of the object that `parts` make up, by slot. `header` may name any slot.
 pub fn encode(header: ShardHeader, parts: &[Bytes]) -> Vec<Bytes> {
+    encode_in(&Spares::default(), header, parts)
+}
+
+/// Like [`encode`], into buffers that go back to `spares`.
+pub(crate) fn encode_in(spares: &Spares, header: ShardHeader, parts: &[Bytes]) -> Vec<Bytes> {
     let Code { data, .. } = header.code;
     let distinct = if data == 1 { 1 } else { header.code.width() };
     let parity = (data > 1).then(|| Parity::new(header.code));
-    let mut bodies: Vec<_> = (0..distinct).map(|_| Vec::with_capacity(header.body_len())).collect();
+    let mut bodies: Vec<_> = (0..distinct).map(|_| spares.take(header.body_len())).collect();
     let payload_len = header.payload_len() as usize;
     // Block by block, so that parity and checksums are computed while the bytes are in the cache.
     for offset in (0..payload_len).step_by(BLOCK_BYTES) {
@@ -203,7 +208,7 @@ pub fn encode(header: ShardHeader, parts: &[Bytes]) -> Vec<Bytes> {
             ShardHeader { slot, ..header }.close_block(body, block_len);
         }
     }
-    let bodies: Vec<_> = bodies.into_iter().map(Bytes::from).collect();
+    let bodies: Vec<_> = bodies.into_iter().map(|body| spares.lend(body)).collect();
     bodies.iter().cycle().take(header.code.width()).cloned().collect()
 }
 

@@ -57,6 +57,7 @@ impl Shared {
         let (mut missing, mut claimed) = (Vec::new(), Vec::new());
         for (Offer { chunk, origin }, verdict) in offers.into_iter().zip(verdicts) {
             match (verdict, origin) {
+                _ if self.distrusted.lock().contains(&chunk.id()) => missing.push(chunk),
                 (Verdict::Held(_), _) => {}
                 (Verdict::Claimed, Some(origin)) if self.options.honour_claims => {
                     claimed.push((chunk, origin))

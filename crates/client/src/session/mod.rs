@@ -15,7 +15,7 @@ mod work;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Result, SnapshotId, SourceId, error};
+use cairn_core::{ChunkId, Result, SnapshotId, SourceId, error};
 use cairn_env::Disk;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
@@ -25,6 +25,7 @@ use cairn_format::{
 use cairn_ledger::{Lease, LedgerClient, Parent, Role, messages::Supersede};
 use cairn_store::ObjectWriter;
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
 use self::{
@@ -128,6 +129,7 @@ struct Shared {
     memory: Arc<Semaphore>,
     memory_bytes: usize,
     reuse: Mutex<Reuse>,
+    distrusted: Mutex<FxHashSet<ChunkId>>,
     cache: CachedIndex,
     claims: Claims,
     packer: Packer,
@@ -137,8 +139,8 @@ struct Shared {
 
 /// Content in memory, for each core and in all. It must cover a lookup's round trip at full speed, and stay
 /// well inside a client's 128 MiB on two cores and 256 MiB on many.
-const MEMORY_BYTES_PER_CORE: usize = 12 << 20;
-const MAX_MEMORY_BYTES: usize = 48 << 20;
+const MEMORY_BYTES_PER_CORE: usize = 4 << 20;
+const MAX_MEMORY_BYTES: usize = 16 << 20;
 
 impl Session {
     pub async fn open(cluster: &Cluster, keys: HostKeys, options: Options) -> Result<Self> {
@@ -162,6 +164,7 @@ impl Session {
             memory_bytes,
             reuse: Mutex::new(Reuse::new(opened.epoch)),
             cache: CachedIndex::new(cluster.env.clone(), options.cache.clone(), ledger.map().await?.ledger),
+            distrusted: Mutex::default(),
             claims: Claims::default(),
             packer: Packer::new(cluster.env.cores(), options.limit_bytes_per_second),
             checkpoints: Checkpoints::default(),
@@ -198,6 +201,11 @@ impl Session {
     /// nothing about its children (rule 6).
     pub async fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
         self.0.work.unless_failed(self.0.holds(chunks)).await
+    }
+
+    /// Says that the stored copies of a chunk were found unreadable. If it is offered, it is uploaded.
+    pub fn distrust(&self, id: ChunkId) {
+        self.0.distrusted.lock().insert(id);
     }
 
     /// Waits until every chunk given so far is durable.

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use cairn_core::{HostId, ObjectKind, Result};
+use cairn_core::{HostId, ObjectKind, Result, Spares};
 use cairn_format::{
-    chunk::{Chunk, ChunkKind},
+    chunk::{Chunk, ChunkKind, Effort},
     pack::{PackBuilder, TARGET_BYTES},
 };
 use parking_lot::Mutex;
@@ -14,9 +14,16 @@ use super::Shared;
 
 /// Below this, a pack's requests and syncs cost more than its bytes.
 const MIN_TARGET_BYTES: usize = 256 << 10;
+/// Sealing this much takes under a millisecond, which doesn't repay another thread and its compressor.
+const INLINE_BYTES: usize = 256 << 10;
+/// A large upload fills the store, and with this many cores it waits for disk and network, so it compresses
+/// harder. A small one is quick, since its time is mostly processor time.
+const THOROUGH_AFTER_BYTES: u64 = 64 << 20;
+const THOROUGH_CORES: usize = 8;
 
 pub(super) struct Packer {
     open: Mutex<OpenPacks>,
+    spares: Spares,
     target_bytes: usize,
     /// A permit for each full pack that may be in memory.
     uploads: Arc<Semaphore>,
@@ -37,10 +44,11 @@ impl Packer {
         let (target_bytes, uploads) = match limit_bytes_per_second {
             Some(limit) if limit < TARGET_BYTES as u64 => ((limit as usize).max(MIN_TARGET_BYTES), 1),
             Some(_) => (TARGET_BYTES, 2),
-            None => (TARGET_BYTES, cores.clamp(2, 6)),
+            None => (TARGET_BYTES, cores.clamp(2, 4)),
         };
         Self {
             open: Mutex::default(),
+            spares: Spares::default(),
             target_bytes,
             uploads: Arc::new(Semaphore::new(uploads)),
             max_uploads: uploads,
@@ -53,17 +61,20 @@ impl Packer {
     }
 
     /// Adds chunks to the open packs, and returns those that this fills.
-    fn add(&self, chunks: &[Chunk]) -> Result<Vec<PackBuilder>> {
-        let (mut sealed, mut ends) = (Vec::new(), Vec::with_capacity(chunks.len()));
+    fn add(&self, chunks: &[Chunk], effort: Effort) -> Result<Vec<PackBuilder>> {
+        let (mut sealed, mut full, mut last_shrank) = (Vec::new(), Vec::new(), false);
         for chunk in chunks {
-            chunk.seal_into(&mut sealed)?;
-            ends.push(sealed.len());
-        }
-        let (mut open, mut full, mut start) = (self.open.lock(), Vec::new(), 0);
-        for (chunk, end) in chunks.iter().zip(ends) {
-            let pack = if chunk.reference.kind == ChunkKind::Tree { &mut open.trees } else { &mut open.data };
-            pack.push(chunk.id(), &sealed[start..end], HostId(0));
-            start = end;
+            sealed.clear();
+            // Effort is wasted on media, and neighbours tend to be alike.
+            chunk.seal_with(if last_shrank { effort } else { Effort::Quick }, &mut sealed)?;
+            last_shrank = sealed.len() < chunk.content.len();
+            let open = &mut *self.open.lock();
+            let is_tree = chunk.reference.kind == ChunkKind::Tree;
+            let pack = if is_tree { &mut open.trees } else { &mut open.data };
+            if pack.is_empty() && !is_tree {
+                *pack = PackBuilder::within(&self.spares, self.target_bytes);
+            }
+            pack.push(chunk.id(), &sealed, HostId(0));
             if pack.len() >= self.target_bytes {
                 full.push(std::mem::take(pack));
             }
@@ -74,16 +85,23 @@ impl Packer {
 
 impl Shared {
     pub(super) async fn pack(self: &Arc<Self>, chunks: Vec<Chunk>) -> Result<()> {
-        {
+        let bytes: usize = chunks.iter().map(|chunk| chunk.content.len()).sum();
+        let effort = {
             let mut totals = self.totals.lock();
             totals.chunks_new += chunks.len() as u64;
-            totals.bytes_new += chunks.iter().map(|chunk| chunk.content.len() as u64).sum::<u64>();
-        }
+            totals.bytes_new += bytes as u64;
+            let has_time =
+                totals.bytes_new > THOROUGH_AFTER_BYTES && self.cluster.env.cores() >= THOROUGH_CORES;
+            if has_time { Effort::Thorough } else { Effort::Quick }
+        };
         if chunks.is_empty() || self.options.dry_run {
             return Ok(());
         }
+        // While no upload can start, sealing would only move bytes out of the memory that is accounted for.
+        drop(self.upload_turn().await);
         let shared = self.clone();
-        for pack in self.cluster.env.compute(move || shared.packer.add(&chunks)).await? {
+        let add = move || shared.packer.add(&chunks, effort);
+        for pack in if bytes <= INLINE_BYTES { add()? } else { self.cluster.env.compute(add).await? } {
             let turn = self.upload_turn().await;
             self.work.start(self.clone().upload(pack, turn));
         }

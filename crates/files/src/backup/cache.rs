@@ -39,7 +39,7 @@ const BLOCK_BYTES: usize = 256 << 10;
 /// Above any chunk that we write. It caps what a damaged length can make us allocate.
 const MAX_RECORD_BYTES: u32 = 8 << 20;
 /// The log is compacted when it has grown to twice what is live, and this much more.
-const SLACK_BYTES: u64 = 1 << 20;
+const SLACK_BYTES: u64 = 128 << 10;
 
 pub struct FileCache {
     path: PathBuf,

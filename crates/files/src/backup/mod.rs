@@ -56,7 +56,7 @@ pub use self::{
 /// Each pass keeps what the last one uploaded, so only a cluster in deep trouble uses these up.
 const MOST_PASSES: u64 = 8;
 /// Each walking thread holds about 2 MB of buffers.
-const MOST_THREADS: usize = 24;
+const MOST_THREADS: usize = 16;
 
 /// What to back up.
 pub struct Source {
@@ -215,13 +215,14 @@ impl Attempt<'_> {
             Some(Parent { root, is_whole: parent.wholeness == Wholeness::Whole })
         });
         let chunk_bytes = self.cluster.ledger.map().await?.settings.chunk_bytes;
-        let (source, observer, remote) = (self.request.source.clone(), self.observer.clone(), remote.clone());
+        let (source, observer, destination) =
+            (self.request.source.clone(), self.observer.clone(), remote.clone());
         let (folder, source_id, cores) =
             (self.cache_folder.clone(), keys.source(&self.paths), self.cluster.env.cores());
         let pass = move || -> Result<ChunkRef> {
             let cache = FileCache::of(&folder, source_id).ok();
             let mut pass = Pass::new(keys, chunk_bytes, &*observer);
-            (pass.destination, pass.parent, pass.cache) = (Some(&*remote as _), parent, cache.as_ref());
+            (pass.destination, pass.parent, pass.cache) = (Some(&*destination as _), parent, cache.as_ref());
             let root = source.read(&pass, Some(&folder), cores)?;
             if let Some(Err(error)) = cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root)) {
                 tracing::debug!(%error, "the file cache wasn't compacted");
@@ -229,6 +230,7 @@ impl Attempt<'_> {
             Ok(root)
         };
         let root = self.cluster.env.blocking(pass).await?;
+        remote.store_last_batch().await?;
         if dry_run {
             return session.flush().await.map(|()| None);
         }

@@ -2,11 +2,12 @@
 
 use std::mem;
 
-use cairn_client::Offer;
-use cairn_core::ChunkId;
-use cairn_format::chunk::Chunk;
+use bytes::Bytes;
+use cairn_client::{Offer, Origin};
+use cairn_core::{ChunkId, Result};
+use cairn_format::chunk::{Chunk, ChunkRef};
 
-use super::{cache::Block, pass::Pass};
+use super::{cache::Block, destination::Destination, pass::Pass};
 
 /// A batch is one lookup, and then one piece of work for a core.
 const BATCH_BYTES: usize = 1 << 20;
@@ -17,19 +18,39 @@ pub struct Outbox<'a> {
     pass: &'a Pass<'a>,
     offers: Vec<Offer>,
     offered_bytes: usize,
+    /// The content of the data chunks in `offers`, with the number and length of each.
+    content: Vec<u8>,
+    lengths: Vec<(usize, usize)>,
     block: Block,
 }
 
 impl<'a> Outbox<'a> {
     pub fn new(pass: &'a Pass<'a>) -> Self {
-        Self { pass, offers: Vec::new(), offered_bytes: 0, block: Block::default() }
+        Self {
+            pass,
+            offers: Vec::new(),
+            offered_bytes: 0,
+            content: Vec::new(),
+            lengths: Vec::new(),
+            block: Block::default(),
+        }
     }
 
-    pub fn push(&mut self, offer: Offer) {
-        self.offered_bytes += offer.chunk.content.len() + size_of_val(&offer.chunk.children[..]);
+    pub fn push_data(&mut self, reference: ChunkRef, content: &[u8], origin: Option<Origin>) {
+        if self.content.capacity() == 0 {
+            self.content = self.pass.spares.take(BATCH_BYTES + self.pass.chunker.max_bytes() / 2);
+        }
+        self.content.extend_from_slice(content);
+        self.lengths.push((self.offers.len(), content.len()));
+        let chunk = Chunk { reference, children: Vec::new(), content: Bytes::new() };
+        self.push(Offer { chunk, origin }, content.len());
+    }
+
+    fn push(&mut self, offer: Offer, bytes: usize) {
+        self.offered_bytes += bytes;
         self.offers.push(offer);
         if self.offered_bytes >= BATCH_BYTES || self.offers.len() >= BATCH_CHUNKS {
-            self.send();
+            self.send(Destination::store);
         }
     }
 
@@ -42,16 +63,21 @@ impl<'a> Outbox<'a> {
                     cache.append(&mut self.block);
                 }
             }
-            self.push(node.into());
+            let bytes = node.content.len() + size_of_val(&node.children[..]);
+            self.push(node.into(), bytes);
         }
     }
 
-    fn send(&mut self) {
-        let offers = mem::take(&mut self.offers);
+    fn send(&mut self, store: fn(&(dyn Destination + 'a), Vec<Offer>) -> Result<()>) {
+        let mut offers = mem::take(&mut self.offers);
+        let mut content = self.pass.spares.lend(mem::take(&mut self.content));
+        for (number, len) in self.lengths.drain(..) {
+            offers[number].chunk.content = content.split_to(len);
+        }
         self.offered_bytes = 0;
         if let Some(destination) =
             self.pass.destination.filter(|_| !offers.is_empty() && !self.pass.is_stopped())
-            && let Err(error) = destination.store(offers)
+            && let Err(error) = store(destination, offers)
         {
             self.pass.fail(error);
         }
@@ -60,7 +86,7 @@ impl<'a> Outbox<'a> {
 
 impl Drop for Outbox<'_> {
     fn drop(&mut self) {
-        self.send();
+        self.send(Destination::store_last);
         self.pass.cache.inspect(|cache| cache.append(&mut self.block));
     }
 }

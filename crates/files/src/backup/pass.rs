@@ -12,7 +12,7 @@ use std::{
     },
 };
 
-use cairn_core::{Error, Result, error};
+use cairn_core::{Error, Result, Spares, error};
 use cairn_format::{chunk::ChunkRef, keys::HostKeys};
 
 use super::{cache::FileCache, chunker::Chunker, clock::Clock, destination::Destination};
@@ -91,6 +91,8 @@ pub struct Pass<'a> {
     pub parent: Option<Parent>,
     pub cache: Option<&'a FileCache>,
     pub observer: &'a dyn Observer,
+    /// For batches of chunks.
+    pub spares: Spares,
     failure: OnceLock<Error>,
 }
 
@@ -106,6 +108,7 @@ impl<'a> Pass<'a> {
             parent: None,
             cache: None,
             observer,
+            spares: Spares::default(),
             failure: OnceLock::new(),
         }
     }

@@ -6,8 +6,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use bytes::Bytes;
-use cairn_client::{Offer, Origin, Reread};
+use cairn_client::{Origin, Reread};
 use cairn_format::chunk::{Chunk, ChunkRef};
 
 use super::{outbox::Outbox, parent::OldContent, pass::Pass};
@@ -59,10 +58,8 @@ impl Section<'_, '_> {
             });
             in_step = self.old.reusable.contains(&reference.id);
             if let Some(outbox) = self.outbox.as_mut().filter(|_| !in_step) {
-                let chunk =
-                    Chunk { reference, children: Vec::new(), content: Bytes::copy_from_slice(&ahead[..len]) };
                 let origin = self.source.clone().map(|source| Origin { source, offset: self.offset });
-                outbox.push(Offer { chunk, origin });
+                outbox.push_data(reference, &ahead[..len], origin);
             }
             self.add(Extent { len: len as u64, chunk: Some(reference) });
             start += len;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Error, ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef, Result, ensure, error};
+use cairn_core::{Error, ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef, Result, Spares, ensure, error};
 use cairn_env::Env;
 use cairn_ledger::{ClusterMap, Group, Lease};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -54,6 +54,7 @@ struct Shared {
     pace: Option<Pace>,
     /// Under a limit, packs go one after another, so that a crash leaves one unfinished and not all.
     pack_turn: Mutex<()>,
+    spares: Spares,
     next_sequence: AtomicU32,
     bytes_sent: AtomicU64,
     retries: AtomicU64,
@@ -71,6 +72,7 @@ impl ObjectWriter {
             route: Mutex::new(Route::new(lease)),
             pace: limit_bytes_per_second.map(Pace::new),
             pack_turn: Mutex::new(()),
+            spares: Spares::default(),
             next_sequence: 0.into(),
             bytes_sent: 0.into(),
             retries: 0.into(),
@@ -154,7 +156,8 @@ impl Shared {
             len,
             "an object's length is known beforehand"
         );
-        let encode = move || shard::encode(header, &parts);
+        let spares = self.spares.clone();
+        let encode = move || shard::encode_in(&spares, header, &parts);
         let bodies = if len <= INLINE_BYTES { encode() } else { self.env.compute(encode).await };
 
         let failures = self.send(&map, &group, header, &bodies, attempt).await;
