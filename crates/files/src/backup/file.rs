@@ -29,7 +29,7 @@ use super::{
 use crate::tree::{Content, Entry, Extent, FileBuilder, Kind};
 
 /// Files up to this size go inside their directory's node. See `journal/tiny-files.md`.
-const INLINE_BYTES: u64 = 1024;
+const INLINE_BYTES: u64 = 256;
 /// The kernel's limit on a path, with its NUL.
 const PATH_MAX: usize = 4096;
 
