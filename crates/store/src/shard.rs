@@ -180,12 +180,7 @@ impl std::fmt::Display for ShardHeader {
 }
 
 /// The bodies of all shards of the object that `parts` make up, by slot. `header` may name any slot.
-pub fn encode(header: ShardHeader, parts: &[Bytes]) -> Vec<Bytes> {
-    encode_in(&Spares::default(), header, parts)
-}
-
-/// Like [`encode`], into buffers that go back to `spares`.
-pub(crate) fn encode_in(spares: &Spares, header: ShardHeader, parts: &[Bytes]) -> Vec<Bytes> {
+pub fn encode(spares: &Spares, header: ShardHeader, parts: &[Bytes]) -> Vec<Bytes> {
     let Code { data, .. } = header.code;
     let distinct = if data == 1 { 1 } else { header.code.width() };
     let parity = (data > 1).then(|| Parity::new(header.code));
@@ -247,7 +242,7 @@ pub(crate) mod tests {
     fn payloads(header: ShardHeader, parts: &[Bytes]) -> Vec<Bytes> {
         let whole = 0..header.payload_len();
         let unframe = |(slot, body): (u8, Bytes)| ShardHeader { slot, ..header }.unframe(body.into(), &whole);
-        (0..).zip(encode(header, parts)).map(unframe).collect::<Result<_>>().unwrap()
+        (0..).zip(encode(&Spares::default(), header, parts)).map(unframe).collect::<Result<_>>().unwrap()
     }
 
     proptest! {
@@ -274,14 +269,14 @@ pub(crate) mod tests {
 
         #[test]
         fn more_parity_leaves_the_other_shards_as_they_were(data in 1u8..10, parity in 0u8..4) {
-            let narrow = encode(header(data, parity, 5000), &[content(5000)]);
-            assert!(encode(header(data, parity + 1, 5000), &[content(5000)]).starts_with(&narrow));
+            let narrow = encode(&Spares::default(), header(data, parity, 5000), &[content(5000)]);
+            assert!(encode(&Spares::default(), header(data, parity + 1, 5000), &[content(5000)]).starts_with(&narrow));
         }
 
         #[test]
         fn any_range_reads_back(data in 1u8..6, len in 1usize..200_000, ends: [Index; 2]) {
             let (header, object) = (header(data, 1, len), content(len));
-            let bodies = encode(header, std::slice::from_ref(&object));
+            let bodies = encode(&Spares::default(), header, std::slice::from_ref(&object));
             let [a, b] = ends.map(|end| end.index(len + 1));
             let mut read = Vec::new();
             for (slot, part) in erasure::locate(header.code, len as u32, a.min(b) as u32..a.max(b) as u32) {
@@ -294,7 +289,7 @@ pub(crate) mod tests {
         #[test]
         fn damaged_or_misplaced_bytes_are_refused(len in 1usize..100_000, at: Index, flip in 1u8..) {
             let header = header(2, 1, len);
-            let mut body = encode(header, &[content(len)])[0].to_vec();
+            let mut body = encode(&Spares::default(), header, &[content(len)])[0].to_vec();
             header.verify(&body).unwrap();
             assert!(ShardHeader { slot: 1, ..header }.verify(&body).is_err());
             assert!(header.verify(&body[..at.index(body.len())]).is_err());

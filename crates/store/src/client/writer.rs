@@ -157,7 +157,7 @@ impl Shared {
             "an object's length is known beforehand"
         );
         let spares = self.spares.clone();
-        let encode = move || shard::encode_in(&spares, header, &parts);
+        let encode = move || shard::encode(&spares, header, &parts);
         let bodies = if len <= INLINE_BYTES { encode() } else { self.env.compute(encode).await };
 
         let failures = self.send(&map, &group, header, &bodies, attempt).await;
