@@ -221,6 +221,8 @@ impl Session {
 
     /// Ends the writer without a snapshot. What it has packed is kept for the next run.
     pub async fn abandon(&self) -> Result<()> {
+        // Chunks that are still being looked up get a moment to reach a pack.
+        let _ = tokio::time::timeout(Duration::from_secs(2), self.0.work.finished()).await;
         // If this fails, salvage does the same later.
         let _ = self.0.work.unless_failed(self.0.checkpoint(Duration::from_secs(5))).await;
         self.0.work.fail(error!(Fenced, "the backup was abandoned"));
