@@ -79,16 +79,20 @@ pub fn run(args: &Args) -> Result<()> {
         for (age, (cluster, report, manifest)) in subjects.iter().enumerate() {
             let (snapshot, bytes) =
                 report["snapshot"].as_str().zip(report["bytes_total"].as_f64()).context("no snapshot")?;
-            let (target, cpu) = (tempfile::tempdir_in(folder.path())?, cluster.cpu());
-            let (restored, process) =
-                cluster.host(&source.name)?.restore(snapshot, &source.path, target.path())?;
+            // Kept to the end, since ext4 is slow to create files just after many were removed.
+            let (target, cpu) = (tempfile::tempdir_in(folder.path())?.keep(), cluster.cpu());
+            let (restored, process) = cluster.host(&source.name)?.restore(snapshot, &source.path, &target)?;
             speeds[age].push(bytes / 1e6 / process.elapsed.as_secs_f64());
-            costs[age].push((process.cpu + cluster.cpu() - cpu).as_secs_f64() / (bytes / 1e9));
+            costs[age].push((cluster.cpu() - cpu).as_secs_f64() / (bytes / 1e9));
             manifest.expect_same(&Manifest::of(&restored)?)?;
         }
     }
     for (age, label) in ["night 0".into(), format!("night {}, a node down", args.nights)].iter().enumerate() {
-        println!("{label}: {} MB/s, {} processor seconds a GB", spread(&speeds[age]), spread(&costs[age]));
+        println!(
+            "{label}: {} MB/s, {} processor seconds a GB on the nodes",
+            spread(&speeds[age]),
+            spread(&costs[age])
+        );
     }
     Ok(())
 }
