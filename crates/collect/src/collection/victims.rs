@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// Sparse packs are rewritten until waste is at most this share of what live data needs.
 const TOLERATED_WASTE_PERCENT: u64 = 5;
-/// Packs whose only waste is that they are stored as copies wait until this many can be merged.
+/// Packs whose only waste is that they are stored as copies are merged along with other work. On their own, it
+/// takes this many to be worth an epoch.
 const MIN_SMALL_PACKS: usize = 32;
 /// The most packs that one member nominates: 4 TB a round, in a report of about 10 MB.
 const MAX_NOMINEES: usize = 500_000;
@@ -77,7 +78,9 @@ pub fn choose(nominees: Vec<Nominees>, target: Code) -> Vec<Candidate> {
     let mut packs: Vec<_> = nominees.into_iter().flat_map(|part| part.packs).collect();
     let is_only_small =
         |pack: &Candidate| pack.condition == Condition::Sound && pack.live_bytes == pack.pack.len.into();
-    if packs.iter().filter(|pack| is_only_small(pack)).count() < MIN_SMALL_PACKS {
+    let small_packs = packs.iter().filter(|pack| is_only_small(pack)).count();
+    let has_garbage = small_packs < packs.len();
+    if small_packs < if has_garbage { 2 } else { MIN_SMALL_PACKS } {
         packs.retain(|pack| !is_only_small(pack));
     }
     packs.sort_by_cached_key(|pack| pack.rank(target));
@@ -164,10 +167,12 @@ mod tests {
     }
 
     #[test]
-    fn small_packs_are_merged_only_when_there_are_many() {
+    fn small_packs_are_merged_when_there_are_many_or_there_is_garbage_too() {
         let small = |count| (0..count).map(|id| Candidate { code: COPIES, ..pack(id, 1000, 1000) }).collect();
         assert!(choose(small(31), WIDE).is_empty());
         assert!(choose(small(40), WIDE).len() > 35);
+        let with_garbage = |count| [small(count), vec![pack(99, 10, 0)]].concat();
+        assert_eq!([1, 2].map(|count| choose(with_garbage(count), WIDE).len()), [1, 3]);
     }
 
     #[test]

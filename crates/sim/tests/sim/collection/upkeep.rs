@@ -60,7 +60,7 @@ fn over_sixty_nights_the_store_the_index_and_the_ledger_level_off() {
                 for _ in 0..10 {
                     // A host's own file changes, and stays about as large, so that live data is level too.
                     let file = &mut tree.0[10 + dice.below(40)][dice.below(4)];
-                    *file = dice.roll() / 8 * 8 + *file % 8;
+                    *file += 8000;
                 }
                 history.push((host, tree.clone(), host.back_up(tree).await?));
             }
