@@ -49,7 +49,9 @@ itself paused would blame every node.
 - **Keeping freed buffers.** I took the cipher for the cost of bulk, but it was under a tenth of the profile, and page
   faults more: glibc handed each shard's buffer back to the kernel. With its thresholds raised, writes fell from 1.3-1.7 to
   1.1-1.2 CPU s per GB and reads from 1.7-2.0 to 1.0-1.1 (gRPC: 1.8 and 1.7). On six real nodes, taking in 800 MB cost
-  2.7-3.0 CPU s in place of 3.3-3.5, for 32 MB more RAM on each. Nodes run so.
+  2.7-3.0 CPU s in place of 3.3-3.5, for 32 MB more RAM on each. It was not kept: a nightly backup's shards
+  are too small to gain, and on a node with many threads the memory that each arena then holds would count against the
+  index's 2 bytes a chunk. A pool of shard buffers could have the gain without that.
 - **Remembering the leader.** A client keeps the nodes that it last saw in its cache, leader first, which spares it a
   connection and a redirect: three round trips. This was counted and not timed.
 

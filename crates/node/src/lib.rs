@@ -143,7 +143,7 @@ impl Node {
             env.spawn(index.run()),
             env.spawn(consolidator.run()),
             env.spawn(store.run()),
-            env.spawn(salvage::run(cluster.objects.clone(), replica.clone(), ledger.clone())),
+            env.spawn(salvage::run(objects.clone(), replica.clone(), ledger.clone())),
         ];
         assert!(self.other_routes.set(routes).is_ok(), "a node runs once");
         tracing::info!(position = replica.read().position().0, "caught up and serving");
