@@ -1,6 +1,7 @@
 //! The `cairn` command. Each subcommand is a file in [`commands`], and reaches the cluster through a
 //! [`context::Context`].
 
+mod allocator;
 mod commands;
 mod context;
 mod credential;
@@ -76,6 +77,9 @@ fn run(cli: Cli) -> Result<Exit> {
         _ => Builder::new_multi_thread(),
     };
     let cores = OsRuntime::count_cores();
+    if cli.command.reads_snapshots() {
+        allocator::share_arenas(cores);
+    }
     let runtime = runtime
         .worker_threads(if cli.command.is_server() { cores } else { cores.min(CLIENT_WORKERS) })
         .enable_all()
