@@ -74,9 +74,12 @@ space with two collectors or two backups. Depth-first needs about 1 GB. Two back
 after 36 CPU-minutes; without evictions they take 46 million states.
 
 Rules that callers keep are dropped by a flag of the model. Rules that the ledger enforces are cut from its source
-by a script, so that it needs no switch. All 27 removals are caught. One was a surprise: with one collector and
-no loss, forgetting the first mark is harmless, because its chunks were already copied forward. It takes a second
-collector, or a lost copy, to show why the rule is there.
+by a script, so that it needs no switch. All 27 removals are caught.
+
+The model's first collector rescued every marked chunk at the second mark, as rule 14 reads. The real one rescues
+only new marks, and checks that the copies it relied on earlier are still offered, so the model now does that. With
+one collector and no loss the check is idle. It takes two collectors, each relying on the other's victim, or a lost
+copy, to show why it is there.
 
 ## Fuzzing
 

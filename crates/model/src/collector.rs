@@ -6,7 +6,7 @@ use cairn_ledger::{Command, Outcome, Role, View};
 use crate::{
     Fence, Rule,
     book::{COLLECTOR, Life, Listing, first_slot, pack_slots},
-    chunks::{Chunks, DATA, Slots, highest, subsets},
+    chunks::{Chunks, DATA, Slots, highest, members, subsets},
     state::State,
 };
 
@@ -28,6 +28,8 @@ pub struct Collector {
     victims: Slots,
     epoch: u8,
     marked: Chunks,
+    /// The packs that hold the copies that make its victims needless.
+    relied_on: Slots,
     /// The view that it is still reading.
     pub view: Listing,
     /// The victims that it was told are spared, and those that the ledger spared in all.
@@ -104,10 +106,13 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
             round.spared_by_ledger = pack_slots(&view.spared);
             round.loss_at_mark.get_or_insert(view.last_loss.0 as u8);
             if step == Step::MarkAgain {
-                if fence.keeps(Rule::MarkNewRoots) {
-                    let new = mark(state, fence, &view, round.marked)?;
-                    round.marked = if fence.keeps(Rule::KeepFirstMark) { round.marked | new } else { new };
+                let relied_on = std::mem::take(&mut round.relied_on);
+                if relied_on & !copies(fence, Listing::of(&view)) != 0 && fence.keeps(Rule::CheckSurvivors) {
+                    return None;
                 }
+                // Copying forward has dealt with the first mark, so only new marks are rescued.
+                let walks = fence.keeps(Rule::MarkNewRoots);
+                round.marked = if walks { mark(state, fence, &view, round.marked)? } else { 0 };
                 (round.phase, round.view, round.spared) =
                     (Phase::Marked, Listing::of(&view), round.spared_by_ledger);
             }
@@ -116,7 +121,7 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
             if fence.keeps(Rule::Rescue) {
                 copy_out(state, fence, actor, first_slot(actor) + 1, &mut round)?;
             }
-            (round.phase, round.marked, round.spared) = (Phase::Rescued, 0, 0);
+            (round.phase, round.marked, round.spared, round.relied_on) = (Phase::Rescued, 0, 0, 0);
         }
         Step::Retire => {
             let before = state.readable();
@@ -153,7 +158,12 @@ fn mark(state: &State, fence: &Fence, view: &View, visited: Chunks) -> Option<Ch
     Some(marked)
 }
 
-/// Copies the victims' marked chunks that have no other offered copy in the view, and commits them.
+/// The packs whose chunks count as copies.
+fn copies(fence: &Fence, listing: Listing) -> Slots {
+    if fence.keeps(Rule::IgnoreLostCopies) { listing } else { Listing { lost: 0, ..listing } }.offered()
+}
+
+/// Copies the victims' marked chunks that have no other copy in the view, and commits them.
 fn copy_out(
     state: &mut State,
     fence: &Fence,
@@ -164,19 +174,23 @@ fn copy_out(
     let view = std::mem::take(&mut round.view);
     let indexed = state.indexed(view) & view.live;
     let doomed = round.victims & !round.spared & indexed;
-    let mut survivors = indexed & !view.condemned & !round.victims;
-    if fence.keeps(Rule::IgnoreLostCopies) {
-        survivors &= !view.lost;
-    }
+    let mut survivors = indexed & !round.victims & copies(fence, Listing { condemned: 0, ..view });
     if !fence.keeps(Rule::SurviveOutsideVictims) {
         survivors |= doomed & doomed.wrapping_sub(1);
     }
-    let chunks = round.marked & state.chunks(doomed) & !state.chunks(survivors);
+    let mut chunks = round.marked & state.chunks(doomed);
+    for pack in members(survivors) {
+        if state.holds[pack] & chunks != 0 {
+            round.relied_on |= 1 << pack & !round.victims;
+            chunks &= !state.holds[pack];
+        }
+    }
     if chunks & !state.readable() != 0 {
         return None;
     }
     if chunks != 0 {
         let pack = state.write(slot, chunks);
+        round.relied_on |= pack;
         let book = state.book.change();
         let (writer, batch) = (book.writer(actor), book.batch(pack, pack));
         book.submit(Command::Checkpoint { writer, batch, acknowledge: None })?;

@@ -57,8 +57,8 @@ pub enum Rule {
     PinReused,
     /// 14: walk the roots that are new since the first mark
     MarkNewRoots,
-    /// 14: keep the first mark, whose trees the second doesn't walk again
-    KeepFirstMark,
+    /// 14: at the second mark, the copies that the first relied on must still be offered
+    CheckSurvivors,
     /// 14: walk the snapshots that are pinned but forgotten
     MarkPinnedRoots,
     /// 14: rescue at the second mark, even after copying forward

@@ -25,7 +25,7 @@ fn every_rule_is_needed() {
     for &rule in Rule::value_variants() {
         // Each of these sizes is safe with all the rules, as the test above shows.
         let size = match rule {
-            Rule::KeepFirstMark | Rule::SurviveOutsideVictims => RIVAL_COLLECTORS,
+            Rule::CheckSurvivors | Rule::SurviveOutsideVictims => RIVAL_COLLECTORS,
             Rule::StopAtUnreadableTree
             | Rule::IgnoreLostCopies
             | Rule::KeepCondemnedEntries
