@@ -3,17 +3,13 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
-use cairn_core::{Error, ErrorKind, NodeId, ObjectRef, Result, ensure, error};
+use cairn_core::{Error, ErrorKind, ObjectRef, Result, error};
 use cairn_ledger::{ClusterMap, Group};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Objects;
-use crate::{
-    erasure,
-    messages::{Piece, Read},
-    shard::BLOCK_BYTES,
-};
+use crate::{erasure, messages::Piece, shard::BLOCK_BYTES};
 
 /// An object, and its group according to one version of the map.
 #[derive(Clone, Copy)]
@@ -102,7 +98,7 @@ impl Objects {
     }
 
     /// All slots, in the order to ask them.
-    pub(super) fn preference(&self, at: Located<'_>, wanted: &[u8]) -> Vec<u8> {
+    fn preference(&self, at: Located<'_>, wanted: &[u8]) -> Vec<u8> {
         let (width, id) = (at.group.slots.len(), at.object.id);
         let mut slots: Vec<u8> = (0..width as u8).collect();
         // Spreads the reads of copies and of parity over the group.
@@ -123,35 +119,12 @@ impl Objects {
         holders.sort_by_key(|&node| self.health.is_suspect(at.map, node));
         let mut failure: Option<Error> = None;
         for node in holders {
-            match self.read_from(at.map, node, vec![piece.clone()]).await.and_then(|mut read| read.remove(0))
-            {
+            match self.read_piece(at.map, node, piece.clone()).await {
                 Ok(bytes) => return Ok(bytes),
                 Err(error) => failure = failure.filter(|worst| hope(worst) >= hope(&error)).or(Some(error)),
             }
         }
         Err(failure.expect("a slot has a holder"))
-    }
-
-    /// One request to one node, with a result for each piece.
-    pub(super) async fn read_from(
-        &self,
-        map: &ClusterMap,
-        node: NodeId,
-        pieces: Vec<Piece>,
-    ) -> Result<Vec<Result<Bytes>>> {
-        let (request, began) = (Read(pieces), Instant::now());
-        let reply = self.env.call_bulk(&super::objects::endpoint(map, node)?, &request, Bytes::new()).await;
-        let (results, mut bulk) = reply.inspect_err(|_| self.health.suspect(node))?;
-        self.health.note_latency(began.elapsed());
-        let served = || request.0.iter().zip(&results);
-        let expected: usize =
-            served().filter(|(_, read)| read.is_ok()).map(|(piece, _)| piece.range.len()).sum();
-        ensure!(
-            results.len() == request.0.len() && bulk.len() == expected,
-            Unavailable,
-            "the answer of node {node} doesn't fit the request"
-        );
-        Ok(served().map(|(piece, read)| read.clone().map(|()| bulk.split_to(piece.range.len()))).collect())
     }
 }
 

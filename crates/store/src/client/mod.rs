@@ -1,5 +1,6 @@
 //! The side of the store that talks to nodes. Backups, restores and the nodes' own jobs all use it.
 
+mod batches;
 mod gather;
 mod health;
 mod objects;

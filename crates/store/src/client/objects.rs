@@ -1,6 +1,6 @@
 //! Reading objects.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use cairn_core::{ErrorKind, GroupId, NodeId, ObjectRef, Result, ensure, error};
@@ -8,18 +8,14 @@ use cairn_env::{Endpoint, Env};
 use cairn_format::pack::{self, Listed};
 use cairn_ledger::{ClusterMap, LedgerClient};
 use futures::{StreamExt, future::try_join_all, stream};
-use tokio::time::timeout;
+use tokio::sync::{Mutex, Semaphore};
 
-use super::{gather::Located, health::Health};
-use crate::{
-    MAX_OBJECT_BYTES, erasure,
-    messages::{MAX_BATCH, Piece},
-};
+use super::{batches::Batches, gather::Located, health::Health};
+use crate::{MAX_OBJECT_BYTES, erasure};
 
-/// Objects up to this size are read many to a request, which then stays within a few MiB as a rule.
-const BATCHED_OBJECT_BYTES: u32 = 32 << 10;
-/// Enough requests in flight to hide round trips.
-const READS_AT_ONCE: usize = 16;
+/// What [`Objects::read_many`] keeps in flight: enough to fill requests and hide round trips.
+const READ_AT_ONCE_OBJECTS: usize = 1024;
+const READ_AT_ONCE_BYTES: u32 = 32 << 20;
 /// Holds the header of a full pack of ordinary chunks, so that one read is usually enough.
 const PACK_TAIL_BYTES: u32 = 16 << 10;
 
@@ -32,11 +28,14 @@ pub struct Objects {
     pub(super) env: Env,
     pub(super) ledger: LedgerClient,
     pub(super) health: Arc<Health>,
+    pub(super) batches: Arc<Batches>,
+    /// Of many reads that meet a new group, one fetches the map.
+    map_turn: Arc<Mutex<()>>,
 }
 
 impl Objects {
     pub fn new(env: Env, ledger: LedgerClient) -> Self {
-        Self { env, ledger, health: Arc::default() }
+        Self { env, ledger, health: Arc::default(), batches: Arc::default(), map_turn: Arc::default() }
     }
 
     /// A range of an object. Every byte has passed its writer's checksum.
@@ -54,18 +53,18 @@ impl Objects {
 
     /// Whole objects, in the order asked, with few requests for the small ones.
     pub async fn read_many(&self, objects: &[ObjectRef]) -> Vec<Result<Bytes>> {
-        let mut found = self.read_batched(objects).await;
-        let reads = objects.iter().enumerate().map(|(index, &object)| (object, found.remove(&index)));
-        stream::iter(reads.collect::<Vec<_>>())
-            .map(|(object, found)| async move {
-                match found {
-                    Some(bytes) => Ok(bytes),
-                    None => self.read(object, 0..object.len).await,
-                }
-            })
-            .buffered(READS_AT_ONCE)
-            .collect()
-            .await
+        // Spares each read from fetching the map. If this fails, they will too.
+        if let Some(newest) = objects.iter().map(|object| object.group).max() {
+            let _ = self.map_with(newest).await;
+        }
+        let room = &Semaphore::new(READ_AT_ONCE_BYTES as usize);
+        let read = |object: ObjectRef| async move {
+            let _room = room.acquire_many(object.len.min(READ_AT_ONCE_BYTES)).await;
+            let objects = self.clone();
+            // As tasks they all reach their requests before the first one leaves. As futures they would take turns.
+            self.env.spawn(async move { objects.read(object, 0..object.len).await }).await
+        };
+        stream::iter(objects.to_vec()).map(read).buffered(READ_AT_ONCE_OBJECTS).collect().await
     }
 
     /// The chunks that a pack holds.
@@ -133,45 +132,19 @@ impl Objects {
         Ok(try_join_all(reads).await?.concat())
     }
 
-    /// Those small objects that their first choice of node serves promptly, by index.
-    async fn read_batched(&self, objects: &[ObjectRef]) -> BTreeMap<usize, Bytes> {
-        let mut found = BTreeMap::new();
-        let Some(newest) = objects.iter().map(|object| object.group).max() else { return found };
-        let Ok(map) = &self.map_with(newest).await else { return found };
-        let mut by_node: BTreeMap<NodeId, Vec<(usize, Piece)>> = BTreeMap::new();
-        for (index, &object) in objects.iter().enumerate() {
-            let group = map.group(object.group).expect("groups are numbered in order");
-            if group.data_shards == 1 && object.len <= BATCHED_OBJECT_BYTES {
-                let slot = self.preference(Located { map, group, object }, &[0])[0];
-                let piece = Piece { object, slot, range: 0..object.len };
-                by_node.entry(group.slots[usize::from(slot)].node).or_default().push((index, piece));
-            }
-        }
-        let mut requests = Vec::new();
-        for (&node, pieces) in &by_node {
-            for batch in pieces.chunks(MAX_BATCH / 4) {
-                let (indexes, pieces): (Vec<usize>, Vec<Piece>) = batch.iter().cloned().unzip();
-                requests.push(async move {
-                    let patience = self.health.hedge_after(pieces.len() * BATCHED_OBJECT_BYTES as usize);
-                    let reply = timeout(patience, self.read_from(map, node, pieces)).await;
-                    let reads =
-                        reply.inspect_err(|_| self.health.suspect(node)).into_iter().flatten().flatten();
-                    indexes.into_iter().zip(reads).filter_map(|(index, read)| Some((index, read.ok()?)))
-                });
-            }
-        }
-        let mut replies = stream::iter(requests).buffer_unordered(READS_AT_ONCE);
-        while let Some(reads) = replies.next().await {
-            found.extend(reads);
-        }
-        found
-    }
-
     /// A map that has this group, and so all earlier ones.
     pub(super) async fn map_with(&self, group: GroupId) -> Result<Arc<ClusterMap>> {
-        let map = match self.ledger.known_map() {
-            Some(map) if map.group(group).is_some() => map,
-            _ => self.ledger.refresh_map().await?,
+        let known = || self.ledger.known_map().filter(|map| map.group(group).is_some());
+        if let Some(map) = known() {
+            return Ok(map);
+        }
+        let turn = self.map_turn.try_lock();
+        if turn.is_err() {
+            drop(self.map_turn.lock().await);
+        }
+        let map = match known() {
+            Some(map) => map,
+            None => self.ledger.refresh_map().await?,
         };
         ensure!(map.group(group).is_some(), NotFound, "the cluster has no group {group}");
         Ok(map)
