@@ -11,7 +11,7 @@ use super::volume::{Record, Table, VolumeName, record_bytes};
 use crate::ShardHeader;
 
 /// Volumes are compacted once the garbage in them is this share of all that is stored.
-const GARBAGE_DIVISOR: u64 = 20;
+const GARBAGE_DIVISOR: u64 = 32;
 /// Less than this isn't worth the syncs.
 const NEGLIGIBLE_GARBAGE_BYTES: u64 = 64 << 10;
 
