@@ -46,8 +46,10 @@ first, once garbage is 3% of all that the node stores. On a big node volumes are
 get nearly empty before they are copied. In a small store of only small packs, the copying can reach 30 times the
 bytes freed. Compaction does punch out what it has already moved, so it needs about 2 MiB free, not a volume.
 
-The limit was 5% at first. Added to collection's own slack, it took sixty simulated nights to 1.151 times the
-live data, just past the goal of 1.15.
+The limit was at first 5%, and at least 64 KiB. Added to collection's own slack, that took sixty simulated nights
+to 1.151 times the live data, just past the goal of 1.15. Going to 3% alone changed nothing, since in a store that
+small the floor decides. With a floor of 16 KiB it still touched 1.150. Most of the excess was collection's, and
+once that had been tightened too, the peak was 1.104.
 
 ## Things that had to be got right
 

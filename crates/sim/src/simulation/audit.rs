@@ -13,7 +13,7 @@ use crate::{TestCluster, Tree};
 
 /// A pack that a closing writer pinned may take a second round.
 const MAX_FINAL_ROUNDS: usize = 3;
-/// A node lets 64 KiB of removed shards lie in its volumes. The rest is for their tables.
+/// Covers the 3% of removed shards that a node of this size lets lie in its volumes, and their tables.
 const SLACK_BYTES: u64 = 68 << 10;
 
 pub async fn audit(run: &Run) {

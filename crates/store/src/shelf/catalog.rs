@@ -13,7 +13,7 @@ use crate::ShardHeader;
 /// Volumes are compacted once the garbage in them is this share of all that is stored.
 const GARBAGE_DIVISOR: u64 = 32;
 /// Less than this isn't worth the syncs.
-const NEGLIGIBLE_GARBAGE_BYTES: u64 = 64 << 10;
+const NEGLIGIBLE_GARBAGE_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Home {
