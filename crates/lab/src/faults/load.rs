@@ -111,7 +111,8 @@ impl Machine<'_> {
         let (files, began) = (Manifest::of(&self.files.path)?.digest(), self.run.recorder.now());
         let options: &[&str] = match rng.u8(..3) {
             0 => &[],
-            1 => &["--checkpoint-interval=50ms"],
+            // Verifying would hide an index that lies.
+            1 => &["--checkpoint-interval=50ms", "--no-verify-reuse"],
             _ => &["--checkpoint-interval=200ms", "--limit-upload=2000000"],
         };
         let backup = self.client.start_backup(&self.files.path, options)?;

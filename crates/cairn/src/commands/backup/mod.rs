@@ -51,9 +51,9 @@ pub struct Args {
     /// Read every file, whatever its timestamps say
     #[arg(long, short)]
     force: bool,
-    /// Read and verify what other hosts stored before relying on it
-    #[arg(long, env = "CAIRN_VERIFY_REUSE")]
-    verify_reuse: bool,
+    /// Rely on what other hosts stored without reading it back first
+    #[arg(long)]
+    no_verify_reuse: bool,
     /// Name each new or changed file on standard error
     #[arg(long, short)]
     verbose: bool,
@@ -124,7 +124,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         limit_bytes_per_second: args.limit_upload,
         dry_run: args.dry_run,
         reread: args.force,
-        verify_reuse: args.verify_reuse,
+        verify_reuse: !args.no_verify_reuse,
     };
     let watcher = Arc::new(Watcher::new(args.verbose, args.quiet));
     let listen = |kind| signal(kind).context(|| "can't listen for signals");

@@ -102,17 +102,33 @@ fn damage_is_named_and_a_restore_saves_all_the_rest() -> Result<()> {
     scene.host.expect_restores(&second, &scene.source)
 }
 
-#[test]
-fn a_host_that_publishes_wrong_bytes_is_named_and_the_next_backup_heals_them() -> Result<()> {
+/// A source with a file called "popular", whose chunk a rogue host has published with other bytes.
+fn poisoned_scene() -> Result<Scene> {
     let (scene, content) = (Scene::on(ClusterSpec::nodes(3))?, noise(1, 10_000));
-    let admin = scene.cluster.admin();
     let mut rogue = Rogue::new(&scene.cluster.host("rogue")?)?;
     let honest = Chunk::data(&rogue.keys, content.clone().into());
     rogue.chunks.push(Chunk { content: noise(2, content.len()).into(), ..honest });
     let root = rogue.folder([]);
     rogue.commit(root)?;
     scene.write("popular", &content)?;
-    let poisoned = scene.back_up()?;
+    Ok(scene)
+}
+
+#[test]
+fn wrong_bytes_from_another_host_are_noticed_at_first_reuse() -> Result<()> {
+    let scene = poisoned_scene()?;
+    let backup = scene.host.start_backup(&scene.source, &[])?.wait()?;
+    assert!(backup.stderr.contains("cairn check --read-data"), "{backup:?}");
+    let snapshot = backup.snapshot()?;
+    scene.cluster.admin().json(&["gc", "--grace=0s"])?;
+    scene.host.expect_restores(&snapshot, &scene.source)
+}
+
+#[test]
+fn a_host_that_publishes_wrong_bytes_is_named_and_the_next_backup_heals_them() -> Result<()> {
+    let scene = poisoned_scene()?;
+    let admin = scene.cluster.admin();
+    let poisoned = scene.host.start_backup(&scene.source, &["--no-verify-reuse"])?.wait()?.snapshot()?;
     let (restored, finished) = scene.restore("target", &[])?;
     assert!(finished.code == Some(1) && !restored.join("popular").exists());
 
