@@ -1,0 +1,39 @@
+# How a check works
+
+## The problem
+
+A check must cost in proportion to distinct chunks, in bounded memory, and stay silent while collection retires the
+very packs that it is looking at. It must also name a host that lies, and never an honest one.
+
+## Choices
+
+**Join by pack, on disk.** Trees give chunks in the order of files, the index in the order of ids, and headers and
+data come by pack. So the needs and the index's entries go into one external sort by pack, and each pack is examined
+once. A counter and a hash for each pack would be cheaper, but take memory for 50 million packs, and can't say which
+entry is wrong.
+
+**Remember visits for one host at a time.** Trees are keyed by host, so no two hosts share one. A bounded set that
+is cleared when full is enough, since forgetting costs only time. A snapshot of 10.2 million files, made of 34
+copies of one folder, checks in 0.25 s and 35 MB.
+
+**Suspect first, then confirm.** Pinning packs would hold collection up for as long as a check runs. Instead a fault
+counts only if a later view of the ledger still lists the pack, and a chunk is missing only if the reader that a
+restore uses fails on it. Taking that later view fails if the lease has run out, and the check then starts again.
+
+**Trace upwards.** Every edge from a tree chunk to a child goes to disk as 16 bytes. Damage is followed up those
+edges, and only the parts of snapshots above it are walked again to find names.
+
+## What we got wrong at first
+
+- Marking a forged pack as lost wasn't enough. Repair finds a lost pack again once its shards are sound, and a
+  forged pack's always are. The ledger gained `Reject`, which can't be undone.
+- A chunk that fails to open doesn't convict its uploader: a hostile tree may name an honest chunk with a wrong key.
+  A data chunk convicts only if its key leads to its id. For a tree chunk that can't be shown when the stored bytes
+  are a data chunk's, so that case names the damaged snapshot and blames nobody.
+- The reader counted the spare copies of chunks that it had already found as work still to do, and looped for ever
+  when another chunk of the batch was lost. The whole-cluster simulation found that.
+
+## Limits
+
+Wrong bytes that no snapshot refers to yet can't be found, since nobody has shown their key. The set of damaged
+chunks, and of the tree chunks above them, is held in memory.

@@ -1,0 +1,75 @@
+# How a restore reads and writes
+
+All figures come from a shared 32-core virtual machine whose load average was 60 to 250, with one node on loopback
+and the target on tmpfs. Wall times there vary by a factor of two, so each comparison alternates its runs, and
+memory and processor time are the firmer figures. The tree is Linux 6.1 (78,655 files, 1.2 GiB) unless named.
+
+## The problem
+
+A restore has four limits that pull apart: round trips (a folder's listing is known only once its parent has been
+read), scattered chunks after many nights, the kernel's cost of creating files, and 128 to 256 MiB of memory for
+any snapshot.
+
+## Order of the tree, not order of the packs
+
+Sorting all of a snapshot's chunks by pack reads each pack once, but it needs memory for every chunk, writes files
+in random order, and must keep each one unnamed until its last chunk arrives. We cut the walk into batches of 2 MiB
+and merge reads only within a batch. A night's changes lie in its packs in the order of the tree, and collection
+copies forward in that order too, so a batch costs at most one read for each night. A small file is then verified
+in full before it is created, and needs no rename. We didn't build the other order; `cairn-lab aging` measures what
+scattering costs this one.
+
+## Round trips
+
+The walk keeps one list of finished entries and unread tree chunks, and reads all that are near its front in one
+batch. Through a proxy that adds an 80 ms round trip:
+
+| Command | Seconds |
+|---|---|
+| `ls` of all 5,000 folders | 5.7 (a locate and a read for each folder, one at a time, would take 800) |
+| `restore` | 8.8 |
+| `restore --path drivers/usb` | 3.1 |
+| `check`; with `--read-data` | 5.1; 11.2 |
+
+A lookup by path still costs two round trips for each level: 1.8 s for a folder five deep.
+
+## Memory: mostly the allocator
+
+| Attempt | Peak, MB, on 32 cores | Outcome |
+|---|---|---|
+| Decode in the reader, write later ("Restore, list, compare, dump and check snapshots") | 317-416 | replaced |
+| Keep chunks compressed, and decode on the thread that writes ("Decode a restore's chunks on the thread that writes them") | 291-307 | kept: 6.5 s of processor time against 7.2-8.0 |
+| The same with `MALLOC_ARENA_MAX=1` | 94 | showed what was really in use; 11.3 s of processor time |
+| Decode tree nodes as they arrive, and box the walk's items | 210 | kept |
+| mimalloc | 357-479 | dropped: it too keeps a heap for each thread |
+| Fixed mmap and trim thresholds | 136 | dropped: `ls` of 10 million files stayed at 279 |
+| A smaller window for a crowded walk | `ls` of 10 million: 267, against 238-279 | kept as a bound, but the guess that the list was the cause was wrong |
+| Eight arenas | 85; `ls` of 10 million: 132 | kept, at about 15% more processor time |
+
+The first guess was that 96 MiB of decoded content in flight was the cost. Most of it was glibc: any of 50 threads
+may decode a whole round, and each thread's arena then keeps that much.
+
+What still grows with a snapshot is the table of files that have several names, at about 130 bytes each by the
+size of its records. A tree doesn't record link counts, so no entry can be dropped early.
+
+## Large files
+
+Buffered writes to one file take its inode's lock, so threads gain only on different files. The planner runs some
+4 GB ahead, and each long file queues for memory one batch at a time, which makes them take turns.
+
+With one node, the next limit was the single task that decrypts a connection. Four files of 300 MiB, in seconds:
+
+| | Runs |
+|---|---|
+| One connection | 2.04, 2.42, 1.93, 1.62 |
+| Up to four | 1.55, 1.48, 1.06, 0.83 |
+| `cp -a` | 1.06, 1.00, 1.02, 1.07 |
+
+It takes 3.4 s of processor time to `cp`'s 1.0, so on two cores it can't match that floor: two decryptions, a hash
+and the socket's copies come on top of the write.
+
+## Confinement without a descriptor for each folder
+
+Holding each open folder's descriptor would tie depth and parallelism to the limit on open files. Each batch
+instead opens its folder from the target with `openat2`, which refuses symlinks and `..` in one call, in pieces if
+the path is longer than the kernel takes.
