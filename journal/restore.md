@@ -15,7 +15,7 @@ any snapshot.
 Sorting all of a snapshot's chunks by pack reads each pack once, but it needs memory for every chunk, writes files
 in random order, and must keep each one unnamed until its last chunk arrives. We cut the walk into batches of 2 MiB
 and merge reads only within a batch. A night's changes lie in its packs in the order of the tree, and collection
-copies forward in that order too, so a batch costs at most one read for each night. A small file is then verified
+keeps their order, so a batch costs at most one read for each night. A small file is then verified
 in full before it is created, and needs no rename. We didn't build the other order; `cairn-lab aging` measures what
 scattering costs this one.
 

@@ -145,6 +145,25 @@ fn a_host_that_publishes_wrong_bytes_is_named_and_the_next_backup_heals_them() -
 }
 
 #[test]
+fn a_restore_goes_past_a_bad_copy_to_a_good_one() -> Result<()> {
+    let (scene, content) = (Scene::new()?, noise(1, 10_000));
+    scene.write("popular", &content)?;
+    let mut rogue = Rogue::new(&scene.cluster.host("rogue")?)?;
+    let honest = Chunk::data(&rogue.keys, content.into());
+    rogue.chunks.push(Chunk { content: noise(2, 10_000).into(), ..honest });
+    let root = rogue.folder([]);
+    // The rogue's pack is the older, and so is tried first.
+    rogue.commit_after(root, || scene.back_up().map(drop))?;
+    scene.host.expect_restores("latest", &scene.source)?;
+    let report = failed_check(scene.cluster.admin(), &["--read-data"])?;
+    assert_eq!(
+        (&report["bad_packs"][0]["published_by"], &report["damaged_snapshots"]),
+        (&json!(["rogue"]), &json!([]))
+    );
+    Ok(())
+}
+
+#[test]
 fn a_host_that_names_a_chunk_with_a_wrong_key_gets_nobody_blamed() -> Result<()> {
     let (scene, content) = (Scene::new()?, noise(1, 10_000));
     scene.write("file", &content)?;

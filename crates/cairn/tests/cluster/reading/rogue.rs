@@ -42,7 +42,13 @@ impl Rogue {
     }
 
     pub fn commit(&mut self, root: ChunkRef) -> Result<()> {
-        tokio::runtime::Runtime::new()?.block_on(async {
+        self.commit_after(root, || Ok(()))
+    }
+
+    /// Runs `meanwhile` when the chunks are stored, but not yet in the index.
+    pub fn commit_after(&mut self, root: ChunkRef, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+        // With one thread, `meanwhile` also keeps the session from answering a contested claim.
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let identity: Identity = self.credential["identity"].clone().try_into()?;
             let addresses: Vec<String> = self.credential["nodes"].clone().try_into()?;
             let seeds = addresses.into_iter().map(|address| Endpoint { address: address.into(), node: None });
@@ -53,6 +59,8 @@ impl Rogue {
             let paths = vec![b"/".to_vec()];
             let session = Session::open(&cluster, self.keys, Options::new(self.keys.source(&paths))).await?;
             session.store(self.chunks.drain(..).map(Offer::from).collect()).await?;
+            session.flush().await?;
+            meanwhile()?;
             session
                 .commit(&Details { root, paths, tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 })
                 .await?;
