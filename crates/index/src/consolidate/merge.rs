@@ -10,6 +10,7 @@ use rustc_hash::FxBuildHasher;
 use super::worker::{Worker, remove_dead};
 use crate::{
     Union,
+    read::is_damage,
     segment::{self, Draft},
     write::put,
 };
@@ -54,7 +55,14 @@ impl Worker<'_> {
             Corrupt,
             "consolidation read {found} entries from segments that list {listed}"
         );
-        self.swap(&inputs, outputs).await
+        self.swap(&inputs, outputs).await?;
+        // Damage is mended elsewhere. For the rest, failing makes the planner pause before it tries again.
+        union
+            .unreadable
+            .into_iter()
+            .map(|(_, error)| error)
+            .find(|error| !is_damage(error))
+            .map_or(Ok(()), Err)
     }
 }
 

@@ -22,8 +22,10 @@ use crate::{
 /// Planning reads the whole list, so the pause between plans grows with it. This keeps it to about 2% of a core.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_PER_SEGMENT: Duration = Duration::from_micros(4);
-/// Each lane runs a job for every node, and at least this many.
+/// Each lane runs a job for every node. In a small cluster it runs one for every other core of a node, within
+/// these bounds, as a job takes up to 300 MiB.
 const FEWEST_JOBS: usize = 2;
+const MOST_JOBS_FOR_CORES: usize = 6;
 /// After a failure a job's inputs rest. The time doubles for as long as no job succeeds.
 const FIRST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(8);
@@ -166,7 +168,8 @@ impl<'a> Planner<'a> {
     }
 
     fn has_room(&self, lane: Lane, map: &ClusterMap) -> bool {
-        let limit = if lane == Lane::Rebuild { 1 } else { map.members().count().max(FEWEST_JOBS) };
+        let for_cores = (self.consolidator.segments.env.cores() / 2).clamp(FEWEST_JOBS, MOST_JOBS_FOR_CORES);
+        let limit = if lane == Lane::Rebuild { 1 } else { map.members().count().max(for_cores) };
         self.running.get(&lane).is_none_or(|&running| running < limit)
     }
 
