@@ -70,11 +70,11 @@ fn numbers_in(range: IdRange, count: u64) -> impl Iterator<Item = u64> {
     (first..count).step_by(1 << range.bits)
 }
 
-/// An entry for chunk `number`, with an offset and a length as varied as real ones.
+/// An entry for chunk `number`. It has no length, or collection would take the pack for nearly all garbage.
 fn entry_of(number: u64, pack: ObjectRef) -> Entry {
     let chunk = id_of(number);
-    let word = |at: usize| u32::from_le_bytes(*chunk.0[at..].first_chunk().expect("an id has 32 bytes"));
-    Entry { chunk, place: Place { pack, offset: word(24) % (8 << 20), len: word(28) % (256 << 10) } }
+    let offset = u32::from_le_bytes(*chunk.0.last_chunk().expect("an id has 32 bytes"));
+    Entry { chunk, place: Place { pack, offset, len: 0 } }
 }
 
 /// Waits until there are no deltas and no jobs, and every server that is up has loaded its ranges. Returns
