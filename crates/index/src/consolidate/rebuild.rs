@@ -1,6 +1,7 @@
 //! Making entries again from the headers of packs.
 
 use cairn_core::{Entry, GroupId, IdRange, ObjectId, Result, SegmentRef, WriterId, error};
+use cairn_format::pack::decode_header;
 use cairn_ledger::{Command, Ledger, Listing};
 use cairn_store::{Redundancy, messages::MAX_BATCH};
 use futures::{StreamExt, stream};
@@ -92,12 +93,22 @@ impl Worker<'_> {
         Ok(outputs)
     }
 
-    /// A pack's entries, or none if it is beyond reading.
+    /// A pack's entries, or none if it is beyond reading. The ledger hears of every live pack that is left out,
+    /// or its snapshots would pass for whole while the index has lost their chunks (P4).
     async fn read_pack(&self, id: ObjectId, shards: Redundancy) -> Result<Vec<Entry>> {
-        let read = match shards.header {
-            Some(header) => self.segments.objects.read_pack_header(header.object).await,
-            None => Err(error!(Unavailable, "no node that answers has a shard of pack {id}")),
-        };
+        let objects = &self.segments.objects;
+        let mut read = Err(error!(Unavailable, "no node that answers has a shard of pack {id}"));
+        let mut is_malformed = false;
+        if let Some(pack) = shards.header.map(|header| header.object) {
+            read = objects.read_pack_header(pack).await;
+            // If the shards are sound, the host wrote it so, and repair would keep finding it again.
+            if read.as_ref().is_err_and(is_damage)
+                && let Ok(bytes) = objects.read(pack, 0..pack.len).await
+            {
+                read = decode_header(pack, &bytes);
+                is_malformed = read.is_err();
+            }
+        }
         let error = match read {
             Ok(listed) => return Ok(listed.into_iter().map(|listed| listed.entry).collect()),
             Err(error) => error,
@@ -106,10 +117,12 @@ impl Worker<'_> {
             let ledger = self.replica.read();
             (ledger.packs().is_live(id), ledger.packs().lost().contains(&id))
         };
-        if is_lost || is_live && shards.is_gone() {
-            self.segments.ledger.submit(Command::Omit(vec![id])).await?;
-        } else if is_live && !is_damage(&error) {
-            return Err(error);
+        if is_live {
+            if !(is_lost || shards.is_gone() || is_damage(&error)) {
+                return Err(error);
+            }
+            let note = if is_malformed { Command::Reject } else { Command::Omit };
+            self.segments.ledger.submit(note(vec![id])).await?;
         }
         tracing::warn!(%error, pack = %id, "leaving a pack out of a rebuilt segment");
         Ok(Vec::new())

@@ -14,7 +14,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [6, 232, 407, 409, 3131, 5190] {
+    for seed in [6, 232, 407, 409, 3131, 5190, 103_380] {
         simulate(seed);
     }
 }
@@ -114,5 +114,24 @@ fn rot_that_is_found_before_its_pack_is_committed_is_mended() {
         drop(stop);
         backup.await.unwrap().unwrap();
         cluster.until("the shard is mended", async || survey().await.is_complete()).await;
+    });
+}
+
+#[test]
+fn a_pack_that_is_rotten_while_its_segment_is_rebuilt_counts_again_when_it_returns() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let (host, tree) = (cluster.enrol("web1").await, Tree::of(1..4));
+        let snapshot = host.back_up(&tree).await.unwrap();
+        let machine = cluster.machine(NodeId(1));
+        let sound = machine.drive.image();
+
+        // The segment is swapped out before the node's own repair can call the pack lost.
+        let mut stop = world.stop_at("consolidate.swapped");
+        rot_shards(&machine.drive, machine.drive.files());
+        stop.reached().await.crash();
+        machine.drive.roll_back(&machine.drive.image().with_folder_of(&sound, STORE_FOLDER));
+        cluster.restart(machine.id);
+        cluster.until("the snapshot restores", async || host.restore(snapshot, &tree).await.is_ok()).await;
     });
 }
