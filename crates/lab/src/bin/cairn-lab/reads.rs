@@ -78,7 +78,11 @@ pub fn run(args: &Args) -> Result<()> {
             for what in Reading::ALL {
                 let folder = tempfile::tempdir_in(scratch.path())?;
                 if let Some(command) = tool.reading(what, [old, new], part, folder.path()) {
-                    note(format!("{what:?}: {label}"), Process::run(&mut without_output(&command))?.ok()?);
+                    // One tool's crash shouldn't cost all the other figures.
+                    match Process::run(&mut without_output(&command))?.ok() {
+                        Ok(finished) => note(format!("{what:?}: {label}"), finished),
+                        Err(failure) => println!("{what:?}: {label} FAILED: {failure}"),
+                    }
                 }
             }
         }
