@@ -44,7 +44,7 @@ A lookup by path still costs two round trips for each level: 1.8 s for a folder 
 | mimalloc | 357-479 | dropped: it too keeps a heap for each thread |
 | Fixed mmap and trim thresholds | 136 | dropped: `ls` of 10 million files stayed at 279 |
 | A smaller window for a crowded walk | `ls` of 10 million: 267, against 238-279 | kept as a bound, but the guess that the list was the cause was wrong |
-| Eight arenas | 85; `ls` of 10 million: 132 | kept, at about 15% more processor time |
+| Eight arenas | 85; `ls` of 10 million: 132 | kept, at 18% more processor time, and more when the machine is overloaded |
 
 The first guess was that 96 MiB of decoded content in flight was the cost. Most of it was glibc: any of 50 threads
 may decode a whole round, and each thread's arena then keeps that much.
