@@ -24,9 +24,8 @@ A seed is about 38 virtual seconds and costs 0.2 s of CPU.
 ## What it found
 
 Expected: a flood of lost data. The first 100 seeds passed on the first run of the assembled system, which looked
-like a blind checker until the planted bugs fell within a few seeds each. No seed has lost data or given a wrong
-answer. All five findings are failures to make progress, and three came only once seeds did more damage than the
-code bears.
+like a blind checker until the planted bugs fell within a few seeds each. Five of the six findings are failures to
+make progress, and four came only once seeds did more damage than the code bears.
 
 | Seed | What happened | Cause | Fix, by subject |
 |---|---|---|---|
@@ -35,17 +34,27 @@ code bears.
 | 6 | Packs stayed lost, and the cluster unhealthy, with no snapshot left | Collection finds victims through the index, and a rebuilt segment leaves out unreadable packs | Retire lost packs that have no index entries left |
 | 409 | A rotten shard was never mended | It was found before its pack was committed, and a commit prompts no repair | Mend rot that was found before its object was committed |
 | 5190 | A backup was refused as full ten seconds after the disk had room | A late copy of a node's report | Pass over a node's report once a newer one has come |
+| 103380 | A snapshot that was said to be whole didn't restore | A rebuilt segment left out a pack with a rotten header without telling the ledger, and then the shards came back | Tell the ledger of a rotten pack that a rebuilt segment leaves out |
 
-Those seeds meant something else a few commits later, so the first four are also written out as scenarios.
+Those seeds meant something else a few commits later, so all but 5190 are also written out as scenarios.
 
-It missed one real bug: the deadlock between two locks in `baseline.md`, which takes two threads.
+## What it missed
+
+The deadlock between two locks in `baseline.md`, which takes two threads.
+
+Worse, it passed 20,000 seeds over a loss of data that real machines showed. A pack that was acknowledged and not
+yet committed wasn't repaired, while the cluster called itself healthy, so three disks emptied in turn destroyed
+it. The simulation's author had seen that gap, and made the storm wait for open writers to settle between destroyed
+disks: a limit of the code had been written into the fault model as if it were a limit of the promise. The storm now
+waits only for the cluster's own word. That alone found nothing in 1,000 seeds. Holding one backup just after its
+pack is stored, and then emptying every disk in turn, failed 11 of the first 156.
 
 One check was wrong. It demanded that nodes report exactly the bytes of the kept shards, which stopped being true
 when small shards went into volumes. It now lists a copy of each disk, and bounds the files' sizes.
 
 ## Planted bugs
 
-The first seed, counting from zero, that caught each:
+The first seed, counting from zero, that caught each when it was first planted. The numbers move with every commit.
 
 | Bug | Seed | Seen as |
 |---|---|---|
@@ -71,7 +80,7 @@ state, and trust that the summary leaves out nothing that matters.
 
 Breadth-first search gives the shortest history, but its frontier holds whole ledgers and outgrew 25 GB of address
 space with two collectors or two backups. Depth-first needs about 1 GB. Two backups with evictions were stopped
-after 36 CPU-minutes; without evictions they take 46 million states.
+after 36 CPU-minutes; without evictions they take 47 million states.
 
 Rules that callers keep are dropped by a flag of the model. Rules that the ledger enforces are cut from its source
 by a script, so that it needs no switch. All 27 removals are caught.
@@ -85,3 +94,7 @@ copy, to show why it is there.
 
 A fuzzer can't forge a CRC. A `cfg(fuzzing)` in the product would have done, but replacing the checksum crate in
 the fuzzers' own workspace leaves the product untouched.
+
+They found nothing, in five to fifteen minutes a target under a cap of 512 MB: 86 million inputs for `pack`, 11
+million each for `chunk`, `shard` and `tree`, 5 million each for `frame` and `ledger`, 1.5 million for `segment`.
+`raft_log` had 390,000 and `request` only 73,000, since each input starts a node; that is shallow.
