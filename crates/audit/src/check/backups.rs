@@ -1,0 +1,79 @@
+//! P1, P2 and P5: what became of each backup, and how each command ended.
+
+use super::{
+    facts::Facts,
+    verdict::{Claim, Verdict},
+};
+use crate::record::{Ending, Event, Record, Saved};
+
+pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
+    let mut epoch_before = None;
+    for (position, event) in record.iter().enumerate() {
+        match event {
+            Event::Sending { .. } => epoch_before = epoch_of(position.checked_sub(1).map(|at| &record[at])),
+            Event::BackedUp { tag, ending, saved } => {
+                judge_ending("backup", ending, verdict);
+                if let Some(saved) = saved {
+                    judge_complete(tag, saved, facts, verdict);
+                }
+                let epochs = epoch_before.zip(epoch_of(record.get(position + 1)));
+                if epochs.is_some_and(|(before, after)| after > before) && *ending != Ending::Killed {
+                    let restores = saved.as_ref().is_some_and(|saved| facts.restores(&saved.snapshot));
+                    let is_safe = restores || matches!(ending, Ending::Failed(_));
+                    verdict.expect(Claim::SpanningIsSafe, is_safe, || format!("backup {tag}: {ending:?}"));
+                }
+            }
+            Event::Restored { snapshot, ending, digest, failed_files } => {
+                judge_ending("restore", ending, verdict);
+                // One that failed without naming a file found no cluster, or no such snapshot any more.
+                if *ending == Ending::Succeeded || *failed_files > 0 {
+                    let is_exact = *failed_files == 0 && facts.is_exact(snapshot, digest.as_deref());
+                    verdict.expect(Claim::RestoreIsExact, is_exact, || format!("{snapshot}: {ending:?}"));
+                }
+            }
+            Event::Collected { ending, packs_retired } => {
+                judge_ending("gc", ending, verdict);
+                verdict.count("packs retired", *packs_retired);
+            }
+            Event::Fault(what) => verdict.count(format!("fault: {what}"), 1),
+            _ => {}
+        }
+    }
+}
+
+fn epoch_of(event: Option<&Event>) -> Option<u64> {
+    match event? {
+        Event::Status(status) => Some(status.epoch),
+        _ => None,
+    }
+}
+
+fn judge_complete(tag: &str, saved: &Saved, facts: &Facts, verdict: &mut Verdict) {
+    let restores = facts.restores(&saved.snapshot);
+    verdict.expect(Claim::CompleteRestores, restores, || saved.snapshot.clone());
+    verdict.count("passes that backups made again", saved.retries);
+    let spared_bytes = saved.bytes_read.saturating_sub(saved.bytes_new);
+    if spared_bytes > 0 && facts.sent_by_tag.get(tag).is_some_and(|sent| sent.cold) {
+        verdict.expect(Claim::PresentIsReadable, restores, || saved.snapshot.clone());
+        verdict.count("bytes that backups without cache or parent didn't upload", spared_bytes);
+    }
+}
+
+fn judge_ending(command: &str, ending: &Ending, verdict: &mut Verdict) {
+    verdict.expect(Claim::EndsExplicitly, !matches!(ending, Ending::Broke(_)), || {
+        format!("{command}: {ending:?}")
+    });
+    let outcome = match ending {
+        Ending::Succeeded => "succeeded".into(),
+        Ending::Killed => "killed".into(),
+        Ending::Broke(_) => "broke".into(),
+        Ending::Failed(message) => format!("failed: {}", without_numbers(message)),
+    };
+    verdict.count(format!("{command} {outcome}"), 1);
+}
+
+/// So that like failures are counted together.
+fn without_numbers(message: &str) -> String {
+    let words = message.split(' ').map(|word| if word.contains(char::is_numeric) { "N" } else { word });
+    words.take(20).collect::<Vec<_>>().join(" ")
+}

@@ -1,0 +1,74 @@
+//! What holds across records, whatever their order.
+
+use std::collections::{HashMap, HashSet};
+
+use crate::{
+    manifest::Manifest,
+    record::{Ending, Event, Record},
+};
+
+pub struct Sent<'a> {
+    pub host: &'a str,
+    pub manifest: &'a Manifest,
+    pub cold: bool,
+}
+
+#[derive(Default)]
+pub struct Facts<'a> {
+    pub sent_by_tag: HashMap<&'a str, Sent<'a>>,
+    /// The snapshots that a backup reported as complete.
+    pub confirmed: HashSet<&'a str>,
+    /// Those that the keeper asked to forget at any time.
+    pub expired: HashSet<&'a str>,
+    pub snapshots_by_tag: HashMap<&'a str, HashSet<&'a str>>,
+    tag_by_snapshot: HashMap<&'a str, &'a str>,
+    /// The digests of each snapshot's successful restores.
+    restores: HashMap<&'a str, Vec<Option<&'a str>>>,
+}
+
+impl<'a> Facts<'a> {
+    pub fn gather(records: &'a [Record]) -> Self {
+        let mut facts = Self::default();
+        for event in records.iter().flatten() {
+            match event {
+                Event::Sending { tag, host, manifest, cold } => {
+                    facts.sent_by_tag.insert(tag, Sent { host, manifest, cold: *cold });
+                }
+                Event::BackedUp { tag, saved: Some(saved), .. } => {
+                    facts.confirmed.insert(&saved.snapshot);
+                    facts.link(&saved.snapshot, tag);
+                }
+                Event::Listed { snapshots, .. } => {
+                    for snapshot in snapshots {
+                        snapshot.tags.iter().for_each(|tag| facts.link(&snapshot.id, tag));
+                    }
+                }
+                Event::Restored { snapshot, ending: Ending::Succeeded, digest, .. } => {
+                    facts.restores.entry(snapshot).or_default().push(digest.as_deref());
+                }
+                Event::Forgetting(ids) => facts.expired.extend(ids.iter().map(String::as_str)),
+                _ => {}
+            }
+        }
+        facts
+    }
+
+    fn link(&mut self, snapshot: &'a str, tag: &'a str) {
+        self.tag_by_snapshot.insert(snapshot, tag);
+        self.snapshots_by_tag.entry(tag).or_default().insert(snapshot);
+    }
+
+    pub fn sent_as(&self, snapshot: &str) -> Option<&Sent<'a>> {
+        self.sent_by_tag.get(self.tag_by_snapshot.get(snapshot)?)
+    }
+
+    pub fn is_exact(&self, snapshot: &str, digest: Option<&str>) -> bool {
+        self.sent_as(snapshot).is_some_and(|sent| Some(sent.manifest.digest.as_str()) == digest)
+    }
+
+    /// Whether it was restored at least once, and never wrongly.
+    pub fn restores(&self, snapshot: &str) -> bool {
+        let digests = self.restores.get(snapshot);
+        digests.is_some_and(|digests| digests.iter().all(|&digest| self.is_exact(snapshot, digest)))
+    }
+}

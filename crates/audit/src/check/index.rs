@@ -1,0 +1,80 @@
+//! P3 and P4: what the keeper's dumps of the index held.
+
+use std::collections::HashSet;
+
+use super::{
+    facts::Facts,
+    verdict::{Claim, Verdict},
+};
+use crate::{
+    manifest::ChunkPrefix,
+    record::{Event, Record},
+};
+
+#[derive(PartialEq)]
+enum Collection {
+    MayRun,
+    Over,
+    OverSinceLastDump,
+}
+
+pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
+    let mut dump = HashSet::<ChunkPrefix>::new();
+    let mut collection = Collection::MayRun;
+    let mut listed = HashSet::<&str>::new();
+    // A `forget` that failed may still take effect later.
+    let mut expired = HashSet::<&str>::new();
+    let mut segments = 0;
+    for event in record {
+        match event {
+            Event::Started => (dump, collection) = (HashSet::new(), Collection::MayRun),
+            Event::Collecting => collection = Collection::MayRun,
+            Event::Quiet => collection = Collection::Over,
+            Event::Listed { host: None, snapshots } => {
+                listed = snapshots.iter().map(|s| s.id.as_str()).collect()
+            }
+            Event::Forgetting(ids) => expired.extend(ids.iter().map(String::as_str)),
+            Event::Dumped { added, removed } => {
+                dump.extend(added);
+                removed.iter().for_each(|chunk| _ = dump.remove(chunk));
+                verdict.count("index dumps", 1);
+                if collection == Collection::OverSinceLastDump {
+                    verdict.expect(Claim::IndexOnlyGrows, removed.is_empty(), || describe(removed));
+                } else if collection == Collection::Over {
+                    collection = Collection::OverSinceLastDump;
+                }
+                for snapshot in listed.difference(&expired) {
+                    judge_snapshot(snapshot, &dump, facts, verdict);
+                }
+            }
+            Event::AwaitedSalvage { stored } => {
+                verdict.count("backups crashed after storing a pack", u64::from(!stored.is_empty()));
+                for chunk in stored {
+                    verdict.expect(Claim::StoredIsIndexed, dump.contains(chunk), || describe(&[*chunk]));
+                }
+            }
+            Event::Emptied => {
+                verdict.expect(Claim::GarbageGoes, dump.is_empty(), || format!("{} chunks stay", dump.len()));
+            }
+            Event::Status(status) => {
+                if collection == Collection::OverSinceLastDump && status.segments < segments {
+                    verdict.count("consolidations seen between collections", 1);
+                }
+                segments = status.segments;
+            }
+            _ => {}
+        }
+    }
+}
+
+fn judge_snapshot(snapshot: &str, dump: &HashSet<ChunkPrefix>, facts: &Facts, verdict: &mut Verdict) {
+    let Some(sent) = facts.sent_as(snapshot) else { return };
+    let missing: Vec<_> =
+        sent.manifest.chunks.iter().copied().filter(|chunk| !dump.contains(chunk)).collect();
+    verdict
+        .expect(Claim::NeededIsIndexed, missing.is_empty(), || format!("{snapshot}: {}", describe(&missing)));
+}
+
+fn describe(missing: &[ChunkPrefix]) -> String {
+    format!("{} missing, such as {:016x}", missing.len(), missing[0])
+}

@@ -1,0 +1,33 @@
+//! Judges records against the promises in `docs/promises.md`. It runs no command.
+
+mod backups;
+mod facts;
+mod index;
+mod ledger;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use self::{facts::Facts, verdict::Verdict};
+use crate::record::{self, Record};
+
+/// Prints the verdict, and says whether every promise was tested and kept.
+pub fn run(folders: &[PathBuf]) -> Result<bool> {
+    let verdict = judge(&record::read_all(folders)?);
+    print!("{verdict}");
+    Ok(verdict.passed())
+}
+
+fn judge(records: &[Record]) -> Verdict {
+    let (facts, mut verdict) = (Facts::gather(records), Verdict::default());
+    for record in records {
+        backups::judge(record, &facts, &mut verdict);
+        index::judge(record, &facts, &mut verdict);
+        ledger::judge(record, &facts, &mut verdict);
+    }
+    verdict
+}

@@ -1,0 +1,102 @@
+//! A record that keeps every promise, and for each claim a change to it that must be caught.
+
+use super::{judge, verdict::Claim};
+use crate::{
+    manifest::Manifest,
+    record::{Ending, Event, Record, Saved, Snapshot, Status},
+};
+
+fn status(epoch: u64) -> Status {
+    Status { healthy: true, epoch, collecting: false, lost_packs: 0, unsettled_writers: 0, segments: 1 }
+}
+
+fn listed(id: &str, tag: &str) -> Event {
+    let row =
+        Snapshot { id: id.into(), host: "web".into(), paths: vec![], tags: vec![tag.into()], damaged: false };
+    Event::Listed { host: None, snapshots: vec![row] }
+}
+
+fn nothing_listed() -> Event {
+    Event::Listed { host: None, snapshots: vec![] }
+}
+
+fn dumped(added: &[u64], removed: &[u64]) -> Event {
+    Event::Dumped { added: added.into(), removed: removed.into() }
+}
+
+fn restored(ending: Ending, digest: &str, failed_files: u64) -> Event {
+    Event::Restored { snapshot: "s".into(), ending, digest: Some(digest.into()), failed_files }
+}
+
+/// Each event that a test replaces has a label.
+fn sound_record() -> Vec<(&'static str, Event)> {
+    let manifest = Manifest { digest: "right".into(), chunks: vec![1] };
+    let saved = Some(Saved { snapshot: "s".into(), bytes_read: 9, bytes_new: 4, retries: 0 });
+    vec![
+        ("", Event::Status(status(1))),
+        ("", Event::Sending { tag: "t".into(), host: "web".into(), manifest, cold: true }),
+        ("", Event::BackedUp { tag: "t".into(), ending: Ending::Succeeded, saved }),
+        ("", Event::Status(status(2))),
+        ("listing", listed("s", "t")),
+        ("", Event::Quiet),
+        ("first dump", dumped(&[1, 2], &[])),
+        ("second dump", dumped(&[3], &[])),
+        ("", Event::AwaitedSalvage { stored: vec![3] }),
+        ("overstep", Event::Overstepped(Ending::Failed("refused".into()))),
+        ("status", Event::Status(status(2))),
+        ("", Event::Closing),
+        ("restore", restored(Ending::Succeeded, "right", 0)),
+        ("", Event::Forgetting(vec!["s".into()])),
+        ("", Event::Forgot(vec!["s".into()])),
+        ("", Event::Collecting),
+        ("collection", Event::Collected { ending: Ending::Succeeded, packs_retired: 1 }),
+        ("last listing", nothing_listed()),
+        ("last dump", dumped(&[], &[1, 2, 3])),
+        ("", Event::Emptied),
+    ]
+}
+
+fn with(label: &str, replacement: &Event) -> Record {
+    sound_record()
+        .into_iter()
+        .map(|(at, event)| if at == label { replacement.clone() } else { event })
+        .collect()
+}
+
+#[test]
+fn a_sound_record_passes_and_an_empty_one_does_not() {
+    assert!(judge(&[sound_record().into_iter().map(|(_, event)| event).collect()]).passed());
+    assert!(!judge(&[]).passed());
+}
+
+#[test]
+fn each_claim_can_fail() {
+    let wrong_bytes = || restored(Ending::Succeeded, "wrong", 0);
+    for (claim, label, replacement) in [
+        (Claim::CompleteRestores, "restore", restored(Ending::Failed("no cluster".into()), "", 0)),
+        (Claim::RestoreIsExact, "restore", wrong_bytes()),
+        (Claim::RestoreIsExact, "restore", restored(Ending::Failed("damaged".into()), "right", 1)),
+        (Claim::NothingLost, "status", Event::Status(Status { lost_packs: 1, ..status(2) })),
+        (Claim::PresentIsReadable, "restore", wrong_bytes()),
+        (Claim::StoredIsIndexed, "second dump", dumped(&[], &[])),
+        (Claim::IndexOnlyGrows, "second dump", dumped(&[3], &[2])),
+        (Claim::NeededIsIndexed, "first dump", dumped(&[2], &[])),
+        (Claim::SpanningIsSafe, "restore", wrong_bytes()),
+        (
+            Claim::EndsExplicitly,
+            "collection",
+            Event::Collected { ending: Ending::Broke("hung".into()), packs_retired: 0 },
+        ),
+        (Claim::ConfirmedStays, "listing", nothing_listed()),
+        (Claim::ForgottenStaysGone, "last listing", listed("s", "t")),
+        (Claim::ListedWasSent, "last listing", listed("twin", "t")),
+        (Claim::ListedWasSent, "last listing", listed("phantom", "unknown")),
+        (Claim::EpochNeverFalls, "status", Event::Status(status(1))),
+        (Claim::Heals, "status", Event::Status(Status { healthy: false, ..status(2) })),
+        (Claim::HostsAreConfined, "overstep", Event::Overstepped(Ending::Succeeded)),
+        (Claim::GarbageGoes, "last dump", dumped(&[], &[1, 2])),
+    ] {
+        let verdict = judge(&[with(label, &replacement)]);
+        assert!(verdict.violations.contains_key(&claim) && !verdict.passed(), "{claim:?}\n{verdict}");
+    }
+}

@@ -1,0 +1,76 @@
+//! The claims that are checked, how often each was, and what broke them.
+
+use std::{collections::BTreeMap, fmt};
+
+const VIOLATIONS_SHOWN: usize = 5;
+
+macro_rules! claims {
+    ($($name:ident: $text:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Claim { $($name,)* }
+        const CLAIMS: &[(Claim, &str)] = &[$((Claim::$name, $text),)*];
+    };
+}
+
+claims! {
+    CompleteRestores: "P1 a backup reported complete was restored from an empty cache",
+    RestoreIsExact: "P1 a restore gives the tree that was sent, and misses no file",
+    NothingLost: "P1 no pack is called lost and no snapshot damaged",
+    PresentIsReadable: "P2 a backup that only the index spared uploads restores",
+    StoredIsIndexed: "P3 a chunk that a crashed backup had stored enters the index",
+    IndexOnlyGrows: "P4 between collections, a dump holds all of the one before",
+    NeededIsIndexed: "P4 a dump holds the chunks of a listed snapshot",
+    SpanningIsSafe: "P5 a backup during which the epoch rose restores, or said that it failed",
+    EndsExplicitly: "P5 a command succeeds, or exits with 1 and a message",
+    ConfirmedStays: "P6 a listing has each snapshot confirmed or listed before",
+    ForgottenStaysGone: "P6 a listing has no snapshot forgotten before",
+    ListedWasSent: "P6 a listed snapshot is the only one of a backup that its host ran",
+    EpochNeverFalls: "P6 the epoch never falls",
+    Heals: "P6 after the faults the cluster is healthy, and passes its own check",
+    HostsAreConfined: "-- a host lists only its own snapshots, and can't forget any",
+    GarbageGoes: "-- with every snapshot forgotten, collection empties the index",
+}
+
+#[derive(Default)]
+pub struct Verdict {
+    trials: BTreeMap<Claim, u64>,
+    pub violations: BTreeMap<Claim, Vec<String>>,
+    counts: BTreeMap<String, u64>,
+}
+
+impl Verdict {
+    pub fn expect(&mut self, claim: Claim, holds: bool, describe: impl FnOnce() -> String) {
+        *self.trials.entry(claim).or_default() += 1;
+        if !holds {
+            self.violations.entry(claim).or_default().push(describe());
+        }
+    }
+
+    /// Adds to a figure that describes the run.
+    pub fn count(&mut self, what: impl Into<String>, amount: u64) {
+        *self.counts.entry(what.into()).or_default() += amount;
+    }
+
+    /// A claim that was never put to the test doesn't pass.
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.trials.len() == CLAIMS.len()
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for (what, amount) in &self.counts {
+            writeln!(out, "{amount:>12}  {what}")?;
+        }
+        writeln!(out, "\n{:>12}  {:>8}  claim", "checked", "broken")?;
+        for (claim, text) in CLAIMS {
+            let violations = self.violations.get(claim).map_or(&[][..], Vec::as_slice);
+            let trials = self.trials.get(claim).map_or("NEVER".into(), u64::to_string);
+            writeln!(out, "{trials:>12}  {:>8}  {text}", violations.len())?;
+            for violation in violations.iter().take(VIOLATIONS_SHOWN) {
+                writeln!(out, "{:>27} {violation}", "!")?;
+            }
+        }
+        writeln!(out, "{}", if self.passed() { "PASSED" } else { "FAILED" })
+    }
+}

@@ -1,0 +1,100 @@
+//! Runs one `cairn` command, signals it, and classifies how it ended.
+
+use std::{
+    fs,
+    process::{Child, Command, Stdio},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
+
+use crate::record::Ending;
+
+/// A command waits out an outage of five minutes. One that takes much longer hangs.
+const HANG_AFTER: Duration = Duration::from_secs(400);
+pub const POLL: Duration = Duration::from_millis(20);
+
+/// A child that is killed when dropped.
+pub struct Process(Child);
+
+impl Process {
+    pub fn start(command: &mut Command) -> Result<Self> {
+        let child = command.stdin(Stdio::null()).spawn();
+        Ok(Self(child.with_context(|| format!("can't run {:?}", command.get_program()))?))
+    }
+
+    pub fn has_ended(&mut self) -> Result<bool> {
+        Ok(self.0.try_wait()?.is_some())
+    }
+
+    pub fn signal(&mut self, signal: Signal) -> Result<()> {
+        // Once the child is reaped, its number may be another process's.
+        if !self.has_ended()? {
+            kill_process(Pid::from_child(&self.0), signal)?;
+        }
+        Ok(())
+    }
+
+    /// Says whether it ended in time.
+    pub fn wait_for(&mut self, limit: Duration) -> Result<bool> {
+        let started = Instant::now();
+        while !self.has_ended()? && started.elapsed() < limit {
+            sleep(POLL);
+        }
+        self.has_ended()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+pub struct Running {
+    pub process: Process,
+    output: NamedTempFile,
+    log: NamedTempFile,
+    was_killed: bool,
+}
+
+impl Running {
+    pub fn start(command: &mut Command) -> Result<Self> {
+        let (output, log) = (NamedTempFile::new()?, NamedTempFile::new()?);
+        let process = Process::start(command.stdout(output.reopen()?).stderr(log.reopen()?))?;
+        Ok(Self { process, output, log, was_killed: false })
+    }
+
+    pub fn stop_with(&mut self, signal: Signal) -> Result<()> {
+        self.was_killed = true;
+        self.process.signal(signal)
+    }
+
+    /// Its standard error so far.
+    pub fn log(&self) -> Result<String> {
+        Ok(String::from_utf8_lossy(&fs::read(self.log.path())?).into_owned())
+    }
+
+    /// Waits for the end. A failed command may have printed its JSON too.
+    pub fn finish<T: DeserializeOwned>(mut self) -> Result<(Ending, Option<T>)> {
+        if !self.process.wait_for(HANG_AFTER)? {
+            return Ok((Ending::Broke(format!("it hung: {}", self.log()?)), None));
+        }
+        let (status, log) = (self.process.0.wait()?, self.log()?);
+        let output = serde_json::from_slice(&fs::read(self.output.path())?);
+        let message = log.lines().last().unwrap_or_default().to_owned();
+        let ending = match (status.code(), &output) {
+            (Some(0), Ok(_)) => Ending::Succeeded,
+            (Some(0), Err(error)) => Ending::Broke(format!("its output isn't as documented: {error}")),
+            (Some(1), _) if !message.is_empty() => Ending::Failed(message),
+            (None, _) if self.was_killed => Ending::Killed,
+            _ => Ending::Broke(format!("{status}: {log}")),
+        };
+        Ok((ending, output.ok()))
+    }
+}

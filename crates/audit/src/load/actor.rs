@@ -1,0 +1,136 @@
+//! The commands that hosts and the keeper share, each run and recorded.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, de::DeserializeOwned};
+use tempfile::TempDir;
+
+use super::Places;
+use crate::{
+    command::Running,
+    manifest::FleetSecret,
+    record::{Ending, Event, Recorder, Saved, Snapshot, Status},
+};
+
+pub struct Actor {
+    pub host: String,
+    pub recorder: Recorder,
+    pub work: PathBuf,
+    cairn: PathBuf,
+    credential: PathBuf,
+    /// If present, everything but backups runs under this credential.
+    admin: Option<PathBuf>,
+    secret: FleetSecret,
+}
+
+pub struct Backup {
+    pub running: Running,
+    tag: String,
+    _empty_cache: TempDir,
+}
+
+#[derive(Deserialize)]
+struct RestoreReport {
+    failed: u64,
+}
+
+impl Actor {
+    pub fn new(places: &Places, credential: &Path, admin: Option<&Path>) -> Result<Self> {
+        let (host, secret) =
+            read_credential(credential).with_context(|| format!("{credential:?} is no host's credential"))?;
+        let work = std::path::absolute(places.work.join(&host))?;
+        fs::create_dir_all(&work)?;
+        Ok(Self {
+            recorder: Recorder::open(&places.records, &host)?,
+            host,
+            work,
+            cairn: places.cairn.clone(),
+            credential: credential.to_owned(),
+            admin: admin.map(Path::to_owned),
+            secret,
+        })
+    }
+
+    pub fn scratch(&self) -> Result<TempDir> {
+        Ok(TempDir::new_in(&self.work)?)
+    }
+
+    fn command(&self, credential: &Path, cache: &Path) -> Command {
+        let mut command = Command::new(&self.cairn);
+        command.arg("--json").arg("--config").arg(credential).arg("--cache-dir").arg(cache);
+        command
+    }
+
+    /// Runs a command with an empty cache.
+    pub fn ask<T: DeserializeOwned>(&self, arguments: &[&str]) -> Result<(Ending, Option<T>)> {
+        let (credential, cache) = (self.admin.as_ref().unwrap_or(&self.credential), self.scratch()?);
+        Running::start(self.command(credential, cache.path()).args(arguments))?.finish()
+    }
+
+    /// Without a `cache`, `source` must be new to the store, so that only the index can spare an upload.
+    pub fn start_backup(&self, source: &Path, cache: Option<&Path>, options: &[&str]) -> Result<Backup> {
+        let (tag, empty_cache) = (format!("{:016x}", fastrand::u64(..)), self.scratch()?);
+        let (host, manifest) = (self.host.clone(), self.secret.manifest(source)?);
+        self.recorder.note(Event::Sending { tag: tag.clone(), host, manifest, cold: cache.is_none() })?;
+        let mut command = self.command(&self.credential, cache.unwrap_or(empty_cache.path()));
+        let running = Running::start(command.args(["backup", "--tag", &tag]).args(options).arg(source))?;
+        Ok(Backup { running, tag, _empty_cache: empty_cache })
+    }
+
+    pub fn finish_backup(&self, backup: Backup) -> Result<()> {
+        let (ending, saved) = backup.running.finish::<Saved>()?;
+        let saved = saved.filter(|_| ending == Ending::Succeeded);
+        self.recorder.note(Event::BackedUp { tag: backup.tag, ending, saved })
+    }
+
+    /// Says whether the command succeeded, not whether its result is right.
+    pub fn restore(&self, snapshot: &Snapshot) -> Result<bool> {
+        let target = self.scratch()?;
+        let (ending, report) =
+            self.ask::<RestoreReport>(&["restore", &snapshot.id, &target.path().to_string_lossy()])?;
+        let root = snapshot.paths.first().and_then(|path| path.strip_prefix("/").ok());
+        let manifest = root.and_then(|root| self.secret.manifest(&target.path().join(root)).ok());
+        let succeeded = ending == Ending::Succeeded;
+        self.recorder.note(Event::Restored {
+            snapshot: snapshot.id.clone(),
+            ending,
+            digest: manifest.map(|manifest| manifest.digest),
+            failed_files: report.map_or(0, |report| report.failed),
+        })?;
+        Ok(succeeded)
+    }
+
+    /// Empty if the cluster didn't answer.
+    pub fn list(&self) -> Result<Vec<Snapshot>> {
+        let (Ending::Succeeded, Some(snapshots)) = self.ask::<Vec<Snapshot>>(&["snapshots"])? else {
+            return Ok(Vec::new());
+        };
+        let host = self.admin.is_none().then(|| self.host.clone());
+        self.recorder.note(Event::Listed { host, snapshots: snapshots.clone() })?;
+        Ok(snapshots)
+    }
+
+    pub fn status(&self) -> Result<Option<Status>> {
+        let (_, status) = self.ask::<Status>(&["status"])?;
+        if let Some(status) = &status {
+            self.recorder.note(Event::Status(status.clone()))?;
+        }
+        Ok(status)
+    }
+}
+
+fn read_credential(path: &Path) -> Result<(String, FleetSecret)> {
+    let credential: toml::Value = toml::from_str(&fs::read_to_string(path)?)?;
+    let text = |keys: &[&str]| {
+        let value = keys.iter().try_fold(&credential, |value, key| value.get(key));
+        value.and_then(toml::Value::as_str).with_context(|| format!("it lacks {}", keys.join(".")))
+    };
+    let mut secret = [0; 32];
+    hex::decode_to_slice(text(&["keys", "host", "fleet"])?, &mut secret)?;
+    Ok((text(&["name"])?.to_owned(), FleetSecret(secret)))
+}

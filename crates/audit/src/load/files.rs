@@ -1,0 +1,81 @@
+//! Makes and changes the files that are backed up. A file's content follows from a seed, and seeds recur, within
+//! a host and across hosts, so chunks are met again while they are being uploaded or collected.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::Write,
+    os::unix::fs::{PermissionsExt, symlink},
+    path::Path,
+    time::SystemTime,
+};
+
+use anyhow::Result;
+
+use crate::manifest::ONE_CHUNK_BYTES;
+
+/// The fleet's common content is replaced this often, so that the old dies.
+const FASHION_SECONDS: u64 = 20;
+const SEEDS_A_POOL: u64 = 300;
+const FOLDERS: usize = 7;
+
+fn content(seed: u64) -> Vec<u8> {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let len = match random.u8(..20) {
+        0 => random.usize(..200),
+        1 => random.usize(100 << 10..900 << 10),
+        _ => random.usize(ONE_CHUNK_BYTES),
+    };
+    let mut bytes = vec![b'.'; len];
+    let incompressible = if random.bool() { len } else { len / 2 };
+    random.fill(&mut bytes[..incompressible]);
+    bytes
+}
+
+fn recurring_seed(folder: &Path) -> u64 {
+    let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let pool = match fastrand::u8(..4) {
+        0 => return fastrand::u64(..),
+        1 => folder.display().to_string(),
+        _ => (seconds / FASHION_SECONDS).saturating_sub(fastrand::u64(..3)).to_string(),
+    };
+    let hash = blake3::hash(format!("{pool} {}", fastrand::u64(..SEEDS_A_POOL)).as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Fills a folder with content that no one has stored.
+pub fn make_unique(root: &Path, files: usize) -> Result<()> {
+    (0..files).try_for_each(|file| Ok(fs::write(root.join(file.to_string()), content(fastrand::u64(..)))?))
+}
+
+/// Makes `changes` random changes to a tree that has up to `names` files.
+pub fn change(root: &Path, names: usize, changes: usize) -> Result<()> {
+    for _ in 0..changes {
+        let name = fastrand::usize(..names);
+        let folder = root.join(format!("folder {}", name % FOLDERS));
+        fs::create_dir_all(&folder)?;
+        let path = folder.join(format!("fïle-{name}"));
+        let old = fs::symlink_metadata(&path).ok();
+        match (fastrand::u8(..12), &old) {
+            (0, Some(_)) => fs::remove_file(&path)?,
+            (1, Some(old)) if old.is_file() => {
+                fs::set_permissions(&path, Permissions::from_mode(0o600 | fastrand::u32(..0o100)))?;
+            }
+            (2, Some(old)) if old.is_file() => {
+                // An edit that leaves the length and the modification time as they were.
+                let mut bytes = vec![0; old.len().min(2000) as usize];
+                fastrand::fill(&mut bytes);
+                let mut file = File::options().write(true).open(&path)?;
+                file.write_all(&bytes)?;
+                file.set_modified(old.modified()?)?;
+            }
+            (3, None) => symlink(format!("../target {}", fastrand::u32(..)), &path)?,
+            _ => {
+                if old.is_some() {
+                    fs::remove_file(&path)?;
+                }
+                fs::write(&path, content(recurring_seed(root)))?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,209 @@
+//! The admin. Only it forgets and collects, so its record alone says what may be gone at each point.
+
+use std::{
+    collections::HashSet,
+    path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use serde::{Deserialize, de::IgnoredAny};
+use tempfile::TempDir;
+
+use super::{Places, actor::Actor, both, crash::Crash, each_at_once, random_time};
+use crate::{
+    manifest::{ChunkPrefix, parse_prefix},
+    record::{Ending, Event, Snapshot, Status},
+};
+
+/// For salvage and repair, which may have to wait for a fault to end.
+const PATIENCE: Duration = Duration::from_secs(180);
+const RESTORES_AT_ONCE: usize = 8;
+const CRASHES_AT_ONCE: usize = 3;
+const COLLECTIONS_A_CYCLE: usize = 3;
+/// So that a backlog of restores doesn't make collections rare.
+const MAX_EXPIRED_AT_ONCE: usize = 96;
+
+#[derive(clap::Args)]
+pub struct KeeperOptions {
+    #[command(flatten)]
+    pub places: Places,
+    /// The admin's credential
+    #[arg(long)]
+    pub admin: PathBuf,
+    /// The credential of a host that is the keeper's alone
+    #[arg(long)]
+    pub host: PathBuf,
+}
+
+pub struct Keeper {
+    actor: Actor,
+    last_dump: Mutex<HashSet<ChunkPrefix>>,
+}
+
+#[derive(Deserialize)]
+struct CollectionReport {
+    packs_retired: u64,
+}
+
+impl Keeper {
+    pub fn new(options: &KeeperOptions) -> Result<Self> {
+        let actor = Actor::new(&options.places, &options.host, Some(&options.admin))?;
+        Ok(Self { actor, last_dump: Mutex::default() })
+    }
+
+    pub fn run(&self, duration: Duration) -> Result<()> {
+        let started = Instant::now();
+        while started.elapsed() < duration {
+            // A collection without grace may rightly remove what a crashed backup stored.
+            let mut sources = if self.is_quiet()? { self.crash_backups()? } else { Vec::new() };
+            for _ in 0..COLLECTIONS_A_CYCLE {
+                self.expire()?;
+                let source = sources.pop();
+                both(|| self.collect_and_watch(), || source.map_or(Ok(()), |source| self.reuse(&source)))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn close(&self) -> Result<()> {
+        let is_settled =
+            |status: Status| status.healthy && status.unsettled_writers == 0 && !status.collecting;
+        wait_until(|| Ok(self.actor.status()?.is_some_and(is_settled)))?;
+        self.actor.recorder.note(Event::Closing)?;
+        let snapshots = self.actor.list()?;
+        self.dump()?;
+        let restored = self.restore_all(&snapshots)?;
+        let (ending, _) = self.actor.ask::<IgnoredAny>(&["check", "--read-data"])?;
+        self.actor.recorder.note(Event::Checked(ending))?;
+        self.forget(restored)?;
+        // The first round may find victims that the restores and the check still pin.
+        self.collect("0s")?;
+        self.collect("0s")?;
+        self.actor.list()?;
+        self.dump()?;
+        self.actor.recorder.note(Event::Emptied)
+    }
+
+    /// A round outlives a `gc` command that failed, so only one that succeeds shows that the last round is over.
+    fn is_quiet(&self) -> Result<bool> {
+        let is_quiet = self.collect("0s")? && self.actor.status()?.is_some_and(|status| !status.collecting);
+        if is_quiet {
+            self.actor.recorder.note(Event::Quiet)?;
+        }
+        Ok(is_quiet)
+    }
+
+    /// Crashes backups, watches the index until it has what they stored, and returns their files.
+    fn crash_backups(&self) -> Result<Vec<TempDir>> {
+        self.dump()?;
+        let crashes = each_at_once(0..CRASHES_AT_ONCE, |_| Crash::cause(&self.actor))?;
+        wait_until(|| {
+            self.actor.status()?;
+            self.dump()?;
+            let dump = self.last_dump.lock();
+            Ok(crashes.iter().flat_map(|crash| &crash.stored).all(|chunk| dump.contains(chunk)))
+        })?;
+        // The grace period must spare them.
+        if fastrand::u8(..3) == 0 {
+            self.collect("24h")?;
+            self.dump()?;
+        }
+        let bury = |crash: Crash| {
+            self.actor.recorder.note(Event::AwaitedSalvage { stored: crash.stored.clone() })?;
+            crash.bury(&self.actor)
+        };
+        crashes.into_iter().map(bury).collect()
+    }
+
+    /// Backs up content that the index has and no snapshot needs, while it is being collected.
+    fn reuse(&self, source: &TempDir) -> Result<()> {
+        sleep(random_time(0..600));
+        let limit = if fastrand::bool() { "2MB" } else { "1GB" };
+        self.actor.finish_backup(self.actor.start_backup(source.path(), None, &["--limit-upload", limit])?)
+    }
+
+    /// Forgets snapshots, the parents of running backups too, but each only once it has been restored.
+    fn expire(&self) -> Result<()> {
+        let mut snapshots = self.actor.list()?;
+        // One in sixteen stays to the end, through every collection.
+        snapshots.retain(|snapshot| !snapshot.id.ends_with('0') && fastrand::u8(..3) > 0);
+        fastrand::shuffle(&mut snapshots);
+        snapshots.truncate(MAX_EXPIRED_AT_ONCE);
+        self.forget(self.restore_all(&snapshots)?)?;
+        self.actor.list().map(drop)
+    }
+
+    /// Returns the ids of those that were restored.
+    fn restore_all(&self, snapshots: &[Snapshot]) -> Result<Vec<String>> {
+        let (queue, restored) = (Mutex::new(snapshots.iter()), Mutex::new(Vec::new()));
+        let next = || queue.lock().next();
+        each_at_once(0..RESTORES_AT_ONCE, |_| {
+            while let Some(snapshot) = next() {
+                if self.actor.restore(snapshot)? {
+                    restored.lock().push(snapshot.id.clone());
+                }
+            }
+            Ok(())
+        })?;
+        Ok(restored.into_inner())
+    }
+
+    fn forget(&self, ids: Vec<String>) -> Result<()> {
+        if ids.is_empty() {
+            return Ok(());
+        }
+        self.actor.recorder.note(Event::Forgetting(ids.clone()))?;
+        let arguments: Vec<&str> = ["forget"].into_iter().chain(ids.iter().map(String::as_str)).collect();
+        if self.actor.ask::<IgnoredAny>(&arguments)?.0 == Ending::Succeeded {
+            self.actor.recorder.note(Event::Forgot(ids))?;
+        }
+        Ok(())
+    }
+
+    /// Says whether it succeeded.
+    fn collect(&self, grace: &str) -> Result<bool> {
+        self.actor.recorder.note(Event::Collecting)?;
+        let (ending, report) = self.actor.ask::<CollectionReport>(&["gc", "--grace", grace])?;
+        let (succeeded, packs_retired) = (ending == Ending::Succeeded, report.map_or(0, |r| r.packs_retired));
+        self.actor.recorder.note(Event::Collected { ending, packs_retired })?;
+        Ok(succeeded)
+    }
+
+    fn collect_and_watch(&self) -> Result<()> {
+        let is_over = AtomicBool::new(false);
+        // Noted before the first dump can be, which might otherwise pass for one of a quiet time.
+        self.actor.recorder.note(Event::Collecting)?;
+        let collect = || {
+            let outcome = self.collect("0s");
+            is_over.store(true, Ordering::Relaxed);
+            outcome
+        };
+        both(collect, || wait_until(|| self.dump().map(|()| is_over.load(Ordering::Relaxed))))?;
+        self.dump()
+    }
+
+    fn dump(&self) -> Result<()> {
+        let (Ending::Succeeded, Some(ids)) = self.actor.ask::<Vec<String>>(&["index", "dump"])? else {
+            return Ok(());
+        };
+        let dump = ids.iter().map(|id| parse_prefix(id)).collect::<Result<HashSet<_>>>()?;
+        let mut last = self.last_dump.lock();
+        let (added, removed) =
+            (dump.difference(&last).copied().collect(), last.difference(&dump).copied().collect());
+        *last = dump;
+        self.actor.recorder.note(Event::Dumped { added, removed })
+    }
+}
+
+/// Gives up quietly: the check finds in the record what never happened.
+fn wait_until(mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
+    let started = Instant::now();
+    while !is_done()? && started.elapsed() < PATIENCE {
+        sleep(Duration::from_millis(400));
+    }
+    Ok(())
+}

@@ -1,0 +1,56 @@
+//! The actors that use the cluster. They never talk to each other, and judge nothing.
+
+mod actor;
+mod crash;
+mod files;
+mod host;
+mod keeper;
+
+use std::{path::PathBuf, thread, time::Duration};
+
+use anyhow::Result;
+pub use keeper::{Keeper, KeeperOptions};
+
+#[derive(Clone, clap::Args)]
+pub struct Places {
+    /// The binary under test
+    #[arg(long)]
+    pub cairn: PathBuf,
+    /// Where the records go. Like --work, it must outlast the faults
+    #[arg(long)]
+    pub records: PathBuf,
+    /// Where files are made and restored
+    #[arg(long)]
+    pub work: PathBuf,
+    /// Where the hosts keep their caches, which may lose power
+    #[arg(long)]
+    pub caches: PathBuf,
+}
+
+pub fn hosts(places: &Places, credentials: &[PathBuf], duration: Duration) -> Result<()> {
+    each_at_once(credentials, |credential| host::run(places, credential, duration)).map(drop)
+}
+
+/// Gives each item a thread.
+pub fn each_at_once<I: Send, T: Send>(
+    items: impl IntoIterator<Item = I>,
+    job: impl Fn(I) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| job(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a job panicked")).collect()
+    })
+}
+
+/// Runs both, the second on a thread of its own.
+pub fn both<T>(first: impl FnOnce() -> Result<T>, second: impl FnOnce() -> Result<()> + Send) -> Result<T> {
+    thread::scope(|scope| {
+        let second = scope.spawn(second);
+        let first = first();
+        second.join().expect("a job panicked").and(first)
+    })
+}
+
+pub fn random_time(millis: std::ops::Range<u64>) -> Duration {
+    Duration::from_millis(fastrand::u64(millis))
+}

@@ -1,0 +1,60 @@
+//! The whole check on one machine.
+
+mod cluster;
+mod faults;
+mod relay;
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+
+use self::cluster::Cluster;
+use crate::{
+    check,
+    load::{self, Keeper, KeeperOptions, Places, both},
+    record::Recorder,
+};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The binary under test
+    #[arg(long, default_value = "target/release/cairn")]
+    cairn: PathBuf,
+    /// A new folder for the cluster, its logs and the records. By default a temporary one
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    #[arg(long, default_value_t = 12)]
+    hosts: usize,
+    /// Ends by removing more shards than the code bears, so the check must fail
+    #[arg(long)]
+    plant_loss: bool,
+}
+
+pub fn run(options: &Options) -> Result<bool> {
+    let temporary = tempfile::tempdir()?;
+    let dir = options.dir.clone().unwrap_or_else(|| temporary.path().join("audit"));
+    fs::create_dir(&dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
+    let mut cluster = Cluster::create(&options.cairn, &dir.join("cluster"))?;
+    let places = Places {
+        cairn: options.cairn.clone(),
+        records: dir.join("records"),
+        work: dir.join("work"),
+        caches: dir.join("caches"),
+    };
+    let hosts =
+        (0..options.hosts).map(|host| cluster.enrol(&format!("host{host}"))).collect::<Result<Vec<_>>>()?;
+    let keeper =
+        KeeperOptions { places: places.clone(), admin: cluster.admin(), host: cluster.enrol("keeper")? };
+    let (keeper, recorder) = (Keeper::new(&keeper)?, Recorder::open(&places.records, "faults")?);
+    both(
+        || faults::inject(&mut cluster, &recorder, options.duration),
+        || both(|| keeper.run(options.duration), || load::hosts(&places, &hosts, options.duration)),
+    )?;
+    if options.plant_loss {
+        faults::plant_loss(&mut cluster)?;
+    }
+    keeper.close()?;
+    check::run(&[places.records])
+}

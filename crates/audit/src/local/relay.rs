@@ -1,0 +1,65 @@
+//! Stands at a node's address and passes bytes on, so that the node can be cut off without privileges.
+
+use std::{
+    io::{self, Read, Write},
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+};
+
+use crate::command::POLL;
+
+#[derive(Clone, Default)]
+pub struct Relay {
+    is_cut: Arc<AtomicBool>,
+}
+
+impl Relay {
+    /// It runs until the process ends.
+    pub fn start(listener: TcpListener, node: SocketAddr) -> Self {
+        let relay = Self::default();
+        let accepting = relay.clone();
+        thread::spawn(move || {
+            for caller in listener.incoming().flatten() {
+                // If the node is dead, the caller sees its connection close.
+                let _ = accepting.connect(caller, node);
+            }
+        });
+        relay
+    }
+
+    /// While cut, calls to the node and its answers are held back, and arrive late. Its own calls get through.
+    pub fn set_cut(&self, is_cut: bool) {
+        self.is_cut.store(is_cut, Ordering::Relaxed);
+    }
+
+    fn connect(&self, caller: TcpStream, node: SocketAddr) -> io::Result<()> {
+        let node = TcpStream::connect(node)?;
+        for (mut from, mut to) in [(caller.try_clone()?, node.try_clone()?), (node, caller)] {
+            to.set_nodelay(true)?;
+            let relay = self.clone();
+            thread::spawn(move || {
+                let _ = relay.pass_on(&mut from, &mut to);
+                let _ = to.shutdown(Shutdown::Both);
+            });
+        }
+        Ok(())
+    }
+
+    fn pass_on(&self, from: &mut TcpStream, to: &mut TcpStream) -> io::Result<()> {
+        let mut buffer = vec![0; 64 << 10];
+        loop {
+            let len = from.read(&mut buffer)?;
+            while self.is_cut.load(Ordering::Relaxed) {
+                thread::sleep(POLL);
+            }
+            if len == 0 {
+                return Ok(());
+            }
+            to.write_all(&buffer[..len])?;
+        }
+    }
+}

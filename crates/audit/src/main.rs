@@ -1,0 +1,69 @@
+//! An independent check of Cairn's promises. It shares no code with the product: it runs the `cairn` binary's
+//! documented commands (`load`), writes down what went in and came back (`record`), and judges that afterwards
+//! (`check`). `local` does all three on one machine, under faults.
+
+mod check;
+mod command;
+mod load;
+mod local;
+mod manifest;
+mod record;
+
+use std::{path::PathBuf, process::ExitCode, time::Duration};
+
+use anyhow::Result;
+use clap::Parser;
+
+#[derive(Parser)]
+#[command(about)]
+enum Job {
+    /// Runs a cluster, the load, faults and the check on this machine
+    Local(local::Options),
+    /// Acts as some hosts of the fleet. Run it on any number of machines, and again after a crash
+    Hosts {
+        #[command(flatten)]
+        places: load::Places,
+        #[arg(long, value_parser = humantime::parse_duration)]
+        duration: Duration,
+        /// A credential for each host
+        #[arg(required = true)]
+        credentials: Vec<PathBuf>,
+    },
+    /// Restores, expires, collects and crashes backups. Run exactly one, on a cluster that has no policy
+    Keeper {
+        #[command(flatten)]
+        keeper: load::KeeperOptions,
+        #[arg(long, value_parser = humantime::parse_duration)]
+        duration: Duration,
+    },
+    /// Once load and faults have ended: restores every snapshot, then FORGETS THEM ALL and collects
+    Close(load::KeeperOptions),
+    /// Judges the records in these folders, and exits with 1 if a promise was broken or never tested
+    Check {
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+    },
+}
+
+fn run(job: Job) -> Result<bool> {
+    match job {
+        Job::Local(options) => local::run(&options),
+        Job::Hosts { places, duration, credentials } => {
+            load::hosts(&places, &credentials, duration).map(|()| true)
+        }
+        Job::Keeper { keeper, duration } => load::Keeper::new(&keeper)?.run(duration).map(|()| true),
+        Job::Close(keeper) => load::Keeper::new(&keeper)?.close().map(|()| true),
+        Job::Check { records } => check::run(&records),
+    }
+}
+
+fn main() -> ExitCode {
+    match run(Job::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! What each actor sent and got back, as one JSON event a line. Events carry no times, since clocks may be wrong:
+//! the check relies only on the order within one record.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::manifest::{ChunkPrefix, Manifest};
+
+/// How a command ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    Succeeded,
+    /// With exit code 1 and this message.
+    Failed(String),
+    /// By a signal that the audit sent.
+    Killed,
+    /// In a way that no fault excuses: another exit code, no message, a crash or a hang.
+    Broke(String),
+}
+
+/// A row of `cairn snapshots`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: String,
+    pub host: String,
+    pub paths: Vec<PathBuf>,
+    pub tags: Vec<String>,
+    pub damaged: bool,
+}
+
+/// What a complete backup printed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Saved {
+    pub snapshot: String,
+    pub bytes_read: u64,
+    pub bytes_new: u64,
+    pub retries: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub healthy: bool,
+    pub epoch: u64,
+    pub collecting: bool,
+    pub lost_packs: u64,
+    pub unsettled_writers: u64,
+    pub segments: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// The actor started, or started again. Its next dump is given in full.
+    Started,
+    /// A backup with this unique tag is about to start. A `cold` one has no cache and no parent.
+    Sending {
+        tag: String,
+        host: String,
+        manifest: Manifest,
+        cold: bool,
+    },
+    BackedUp {
+        tag: String,
+        ending: Ending,
+        saved: Option<Saved>,
+    },
+    /// `digest` is that of the restored tree, and `failed_files` is how many the command named as not restored.
+    Restored {
+        snapshot: String,
+        ending: Ending,
+        digest: Option<String>,
+        failed_files: u64,
+    },
+    /// `host` is absent for the admin.
+    Listed {
+        host: Option<String>,
+        snapshots: Vec<Snapshot>,
+    },
+    Status(Status),
+    Forgetting(Vec<String>),
+    Forgot(Vec<String>),
+    /// A host tried to forget a snapshot.
+    Overstepped(Ending),
+    Collecting,
+    Collected {
+        ending: Ending,
+        packs_retired: u64,
+    },
+    /// No collection runs from here until the next `Collecting`.
+    Quiet,
+    /// `cairn index dump`, as its difference from the one before.
+    Dumped {
+        added: Vec<ChunkPrefix>,
+        removed: Vec<ChunkPrefix>,
+    },
+    /// A crashed backup had been told that these chunks were stored, and the wait for them is over.
+    AwaitedSalvage {
+        stored: Vec<ChunkPrefix>,
+    },
+    /// The load has ended, and the cluster has had its time to become healthy.
+    Closing,
+    Checked(Ending),
+    /// Every snapshot was forgotten and collected before the last dump.
+    Emptied,
+    Fault(String),
+}
+
+pub struct Recorder(Mutex<File>);
+
+impl Recorder {
+    pub fn open(folder: &Path, actor: &str) -> Result<Self> {
+        fs::create_dir_all(folder)?;
+        let path = folder.join(format!("{actor}.jsonl"));
+        let recorder = Self(Mutex::new(File::options().create(true).append(true).open(path)?));
+        recorder.note(Event::Started)?;
+        Ok(recorder)
+    }
+
+    pub fn note(&self, event: Event) -> Result<()> {
+        // The newline comes first, so that an event never joins a line that a kill cut short.
+        let line = format!("\n{}", serde_json::to_string(&event)?);
+        Ok(self.0.lock().write_all(line.as_bytes())?)
+    }
+}
+
+pub type Record = Vec<Event>;
+
+pub fn read_all(folders: &[PathBuf]) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    for folder in folders {
+        for entry in fs::read_dir(folder).with_context(|| format!("can't list {folder:?}"))? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "jsonl") {
+                records.push(read(&path).with_context(|| format!("can't read {path:?}"))?);
+            }
+        }
+    }
+    Ok(records)
+}
+
+fn read(path: &Path) -> Result<Record> {
+    let text = fs::read_to_string(path)?;
+    let is_cut_short = |event: &serde_json::Result<Event>| event.as_ref().is_err_and(|error| error.is_eof());
+    Ok(text
+        .lines()
+        .map(serde_json::from_str)
+        .filter(|event| !is_cut_short(event))
+        .collect::<Result<_, _>>()?)
+}
