@@ -34,16 +34,17 @@ figure is one run, on a 32-core machine with a load average of 75 to 150 from ot
 
 | | `index feed`: 6 nodes, 4+2 | `index feed --backlog --nodes 1`, 2 jobs at once | The same, 6 jobs |
 |---|---|---|---|
-| Committed in | 82 s | 2.2 s | @1 |
-| Consolidated by | 85 s | 84 s | @2 |
-| Backlog, median and most | 1,825 and 3,884 | 150,238 and 287,856 | @3 |
-| Times an entry was rewritten | 4.0 | 2.2 | @4 |
-| Lookup batch, median and p99 | 88 and 362 ms | 15 and 410 ms | @5 |
-| Stored chunks reported absent | 0 | 0 | @6 |
-| All ranges served after a kill | 0.3 s | 0.7 s | @7 |
+| Committed in | 82 s | 2.2 s | 3.8 s |
+| Consolidated by | 85 s | 84 s | 49 s |
+| Backlog, median and most | 1,825 and 3,884 | 150,238 and 287,856 | 126,695 and 286,533 |
+| Times an entry was rewritten | 4.0 | 2.2 | 2.3 |
+| Lookup batch, median and p99 | 88 and 362 ms | 15 and 410 ms | 33 and 2,059 ms |
+| Chunks reported absent, of those committed before the backlog or by finished writers | 0 | 0 | 0 |
+| All ranges served after a kill | 0.3 s | 0.7 s | 0.6 s |
 
 The lookups share their connection with the writers, so each waits for the very latest commit to be loaded. A
-backup waits only for its own last one.
+backup waits only for its own last one. While a server faces a backlog of over 16,384 deltas, a lookup may wait
+its full 2 s, and chunks that are only in the backlog may be reported absent.
 
 ## What went wrong
 
@@ -52,6 +53,9 @@ between was written as two halves, which the planner merged again. The model of 
 assumption, the simulated indexes were too small, and the first two long runs happened to miss the window. It
 showed as a benchmark that never ended, first taken for a fault of the benchmark. There is now one constant,
 and the test `merging_comes_to_an_end`.
+
+**A filled index that vanished.** The benchmark's entries hang on one live pack. They had lengths, so collection
+took the pack for garbage and retired it, and the index with it. Their length is now zero.
 
 **Noticing a found pack.** A rebuild can't read a lost pack, so its entries must be added if it returns. The
 leader compared lists of lost packs, and a test showed it missing one that returned between two looks. The

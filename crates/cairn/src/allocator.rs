@@ -1,12 +1,19 @@
 //! Settings for the C library's allocator.
 
+use std::time::Duration;
+
+use cairn_env::Env;
+
+/// Rare enough that a busy node loses little by faulting its buffers in again.
+const TRIM_INTERVAL: Duration = Duration::from_secs(5);
 /// Enough that threads seldom wait for one another.
 const MAX_ARENAS: usize = 8;
 
 /// Has all threads share a few arenas. Call it before any thread starts.
 ///
 /// glibc otherwise gives each thread its own, which keeps the most that the thread ever held. Reading a snapshot
-/// passes buffers among many threads, and peaks at twice the memory that way.
+/// passes buffers among many threads, and peaks at twice the memory that way. A node that has consolidated
+/// keeps gigabytes.
 #[allow(unsafe_code)]
 pub fn share_arenas(cores: usize) {
     let arenas = cores.clamp(2, MAX_ARENAS);
@@ -15,4 +22,21 @@ pub fn share_arenas(cores: usize) {
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, arenas as i32)
     };
+}
+
+/// Returns freed memory that lies below something long-lived, such as an index filter, which glibc would keep.
+pub async fn keep_trimming(env: Env) {
+    loop {
+        tokio::time::sleep(TRIM_INTERVAL).await;
+        env.blocking(trim).await;
+    }
+}
+
+#[allow(unsafe_code)]
+fn trim() {
+    // SAFETY: it takes an integer, and locks each arena while it works on it.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
 }

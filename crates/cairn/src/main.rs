@@ -77,7 +77,7 @@ fn run(cli: Cli) -> Result<Exit> {
         _ => Builder::new_multi_thread(),
     };
     let cores = OsRuntime::count_cores();
-    if cli.command.reads_snapshots() {
+    if cli.command.reads_snapshots() || cli.command.is_server() {
         allocator::share_arenas(cores);
     }
     let runtime = runtime

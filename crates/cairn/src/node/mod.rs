@@ -2,7 +2,6 @@
 
 pub mod founding;
 pub mod local;
-mod memory;
 mod metrics;
 pub mod process;
 pub mod settings;

@@ -45,7 +45,7 @@ pub async fn run(dir: &Path) -> Result<()> {
         Some(address) => Some(env.spawn(metrics.clone().export(address).await?)),
         None => None,
     };
-    let _trimming = env.spawn(super::memory::keep_trimming(env.clone()));
+    let _trimming = env.spawn(crate::allocator::keep_trimming(env.clone()));
     let _serving = env.spawn(server.serve(metrics));
     tokio::select! {
         ended = node.clone().run() => match ended? {},

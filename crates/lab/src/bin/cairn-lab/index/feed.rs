@@ -138,7 +138,7 @@ pub async fn run(args: &Args) -> Result<()> {
     let [median, most] = [0.5, 1.0].map(|share| crate::percentile(backlog.iter().copied(), share));
     println!("backlog: median {median} deltas, at most {most}; {} segments in the end", summary.segments);
     println!("write amplification: {:.2}", summary.rewritten_entries as f64 / total as f64);
-    println!("nodes' processor time, lookups included: {:.0?} a delta", (local.cpu() - cpu) / deltas as u32);
+    println!("nodes' processor time, lookups included: {:.2?} a delta", (local.cpu() - cpu) / deltas as u32);
     println!("meanwhile: {figures}");
     ensure!(count_union(cluster).await? == total, "the union doesn't hold exactly what was committed");
     let all: Vec<_> = (0..local.node_count()).collect();

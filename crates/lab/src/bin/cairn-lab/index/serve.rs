@@ -28,6 +28,8 @@ pub async fn run(args: &Args) -> Result<()> {
     let (cluster, empty_bytes) = (&connect(&config)?, resident_bytes(local.node_pid(0))?);
     fill::run(&fill::Args { config, entries: args.entries, part: (0, 1), unsorted: args.unsorted }).await?;
     let per_chunk = |pid| Ok::<_, anyhow::Error>((resident_bytes(pid)? - empty_bytes) / args.entries as f64);
+    // A node returns freed memory every few seconds.
+    tokio::time::sleep(Duration::from_secs(6)).await;
     println!("RAM after filling: {:.2} bytes a chunk", per_chunk(local.node_pid(0))?);
     for _ in 0..args.runs {
         let start_seconds = time_restart(&mut local, cluster, &[0]).await?;
