@@ -1,6 +1,7 @@
 //! One seed: draw a cluster, run a workload under a storm of faults, heal, and audit.
 
 mod audit;
+mod destruction;
 mod disaster;
 mod faults;
 mod watch;

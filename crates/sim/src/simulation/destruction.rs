@@ -1,0 +1,135 @@
+//! Faults that destroy data: an old, empty or rotten disk, or a node gone for good. They come one at a time, each
+//! after the cluster has mended the last. That is what rule 20, and a code narrowed to two copies, promise to bear.
+
+use cairn_core::NodeId;
+use cairn_ledger::{Command, NodeState, Replica};
+use cairn_world::Image;
+use tokio::time::{sleep, timeout_at};
+
+use super::{
+    audit::is_sound,
+    disaster,
+    faults::{SECOND, Storm},
+};
+use crate::{Machine, cluster::POLL_INTERVAL};
+
+impl Storm {
+    pub async fn keep_destroying(&self) {
+        let (run, dice, cluster) = (&self.run, &self.run.dice, &self.run.cluster);
+        if run.scenario.has_disaster {
+            sleep(dice.up_to(run.scenario.storm_time - SECOND)).await;
+            return disaster::strike(run).await;
+        }
+        // With fewer nodes the ledger has one voter, whose disk only `cairn recover` can replace.
+        if run.scenario.nodes < 3 || dice.chance(0.25) {
+            return;
+        }
+        if dice.chance(0.2) {
+            return self.besiege().await;
+        }
+        let gap = if dice.chance(0.3) { SECOND / 2 } else { SECOND * 15 };
+        loop {
+            let images: Vec<Image> = cluster.machines().iter().map(|machine| machine.drive.image()).collect();
+            sleep(dice.up_to(gap)).await;
+            if !run.is_stormy() {
+                return;
+            }
+            let machine = self.victim();
+            let is_hidden = self.destroy(&machine, &images[machine.id.0 as usize - 1]).await;
+            if timeout_at(run.storm_ends, self.until_mended(machine.id, is_hidden)).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Empties every disk in turn, while a backup holds a pack that is acknowledged and not committed.
+    async fn besiege(&self) {
+        let (run, cluster) = (&self.run, &self.run.cluster);
+        let siege = async {
+            let mut stop = cluster.world.stop_at("backup.pack_stored");
+            stop.reached().await;
+            for id in self.machines().iter().map(|machine| machine.id) {
+                tracing::info!(node = %id, "fault: empty disk");
+                run.count("fault: empty disk");
+                cluster.machine(id).process.crash();
+                cluster.machine(id).drive.wipe();
+                self.until_mended(id, false).await;
+            }
+        };
+        let _ = timeout_at(run.storm_ends, siege).await;
+    }
+
+    /// Goes by the cluster's own word, as an operator would, whatever writers are open. Only rot is hidden from
+    /// the cluster, until the objects that it hit are committed and read.
+    async fn until_mended(&self, node: NodeId, is_hidden: bool) {
+        let cluster = &self.run.cluster;
+        let last = cluster.ledger().last_writer();
+        while is_hidden
+            && (cluster.ledger().writers().any(|writer| writer.id <= last) || !is_sound(cluster).await)
+        {
+            sleep(SECOND).await;
+        }
+        // The leader may still have a report from the node's last life.
+        let has_looked = || {
+            let machine = cluster.machine(node);
+            let is_whole = |replica: &Replica| {
+                replica.report(|report| report.caught_up && report.missing_shards == Some(0))
+            };
+            self.destroyed.lock().contains(&node)
+                || !machine.process.is_crashed() && machine.replica().is_some_and(is_whole)
+        };
+        while !(has_looked() && cluster.is_healthy().await) {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether the damage is rot.
+    async fn destroy(&self, Machine { id, drive, process, .. }: &Machine, old: &Image) -> bool {
+        let (run, dice, cluster) = (&self.run, &self.run.dice, &self.run.cluster);
+        let note = |name| {
+            tracing::info!(node = %id, "{name}");
+            run.count(name);
+        };
+        let kind = dice.below(5);
+        match kind {
+            0 => {
+                note("fault: old disk");
+                process.crash();
+                drive.roll_back(old);
+            }
+            1 => {
+                note("fault: empty disk");
+                process.crash();
+                drive.wipe();
+            }
+            2 => {
+                note("fault: rotten disk");
+                for (path, size) in drive.files().into_iter().filter(|_| dice.chance(0.3)) {
+                    run.rot(drive, &path, size);
+                }
+                // Rot in the ledger's files is found only at a start, and would otherwise lie in wait.
+                process.crash();
+            }
+            _ => {
+                // Three voters can't restart after losing one (rule 20), so there a node is only ever drained.
+                if kind == 3 && run.scenario.nodes >= 5 {
+                    note("fault: node destroyed and replaced");
+                    self.destroyed.lock().push(*id);
+                    process.crash();
+                } else {
+                    note("node drained and replaced");
+                }
+                cluster.until("a node is added", async || cluster.add_node().await.is_ok()).await;
+                let drain = async || cluster.admin.ledger.submit(Command::Drain(*id)).await.is_ok();
+                cluster.until("the drain begins", drain).await;
+                let is_removed = async || {
+                    cluster.ledger().map().node(*id).is_some_and(|node| node.state == NodeState::Removed)
+                };
+                cluster.until("the drained node is removed", is_removed).await;
+                self.destroyed.lock().push(*id);
+                cluster.machine(*id).process.crash();
+            }
+        }
+        kind == 2
+    }
+}
