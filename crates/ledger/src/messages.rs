@@ -99,6 +99,11 @@ leader_rpc!(Supersede, "ledger.supersede", Members, Position);
 pub struct Report(pub NodeReport);
 leader_rpc!(Report, "ledger.report", Nodes, ());
 
+/// Asks a node how it stands now.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetReport;
+rpc!(GetReport, "ledger.get_report", Nodes, NodeReport);
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
     pub position: Position,

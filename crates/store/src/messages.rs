@@ -17,8 +17,14 @@ pub struct Put {
     pub header: ShardHeader,
     pub staged: u32,
 }
-rpc!(Put, "store.put", Members, ());
+rpc!(Put, "store.put", Members, Stored);
 
+#[derive(Serialize, Deserialize)]
+pub struct Stored {
+    /// Another node may have acknowledged its shard, lost its disk, and looked for things to rebuild before this
+    /// shard arrived. So once all nodes have answered, the writer must ask whether they still have theirs.
+    pub needs_confirming: bool,
+}
 /// Sends part of a body ahead, so that a limited upload is smooth. The node promises nothing about it.
 #[derive(Serialize, Deserialize)]
 pub struct Stage {
@@ -74,6 +80,15 @@ pub struct Sealed {
     /// or rolled back, and it never acknowledged a shard that it lacks.
     pub is_witness: bool,
 }
+
+/// Rule 19: lists a writer's shards from sequence number `from` on, a page of [`MAX_BATCH`] at a time. Any that
+/// the node acknowledges without having listed it is marked [`Stored::needs_confirming`].
+#[derive(Serialize, Deserialize)]
+pub struct ListWritten {
+    pub writer: WriterId,
+    pub from: u32,
+}
+rpc!(ListWritten, "store.list_written", Trusted, Vec<ShardHeader>);
 
 /// Answered once the node has removed what was garbage at this position.
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectKind, ObjectRef, Result, WriterId, error};
 use cairn_format::pack::{self, PackBuilder};
-use cairn_ledger::{Batch, Command, Lease, Ledger, LedgerClient, NodeState, Replica, Role, Writer};
+use cairn_ledger::{Batch, Command, Group, Lease, Ledger, LedgerClient, NodeState, Replica, Role, Writer};
 use cairn_store::{Listing, ObjectWriter, Objects};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{sync::Semaphore, time::sleep};
@@ -106,7 +106,15 @@ impl Salvager {
     }
 
     async fn plan(&self, writer: &Writer) -> Result<Plan> {
-        let mut listings = self.objects.seal(writer).await?;
+        // Nodes that have taken over a slot since it was granted may have rebuilt its shards.
+        let mut writer = writer.clone();
+        let moved: Vec<Group> = {
+            let ledger = self.replica.read();
+            let current = writer.groups.iter().filter_map(|granted| ledger.map().group(granted.id));
+            current.filter(|group| !writer.groups.contains(group)).cloned().collect()
+        };
+        writer.groups.extend(moved);
+        let mut listings = self.objects.seal(&writer).await?;
         let ledger = self.replica.read();
         // A dead node that the admin has drained will never answer, and its drain waits for this writer.
         for node in ledger.map().nodes.iter().filter(|node| node.state != NodeState::Active && !node.up) {

@@ -16,7 +16,7 @@ pub struct Plan {
     pub copy_if_room: Vec<ObjectRef>,
 }
 
-/// `groups` are those that the writer was given, as they were then. A node without a listing is silent.
+/// `groups` are those that the writer was given, as they were then and as they are now. A node without a listing is silent.
 /// `None` if silent nodes could change the fate of a pack that may have been acknowledged.
 ///
 /// A pack is acknowledged only once every node of its group has it. So one witness that lacks it settles the

@@ -4,13 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, Position, Principal, Result, ensure, error};
 use cairn_env::Router;
+use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
 use super::{LedgerService, supervision::SUSPICIOUS_SILENCE};
 use crate::{
     messages::{
-        GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit, Submitted, Supersede,
-        ToLeader, WhoLeads,
+        GetReport, GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit, Submitted,
+        Supersede, ToLeader, WhoLeads,
     },
     queries::{
         GetLosses, GetMap, GetPosition, GetRecovery, ListHosts, ListSnapshots, Query, Summary, WhichOffered,
@@ -21,11 +22,16 @@ use crate::{
 const ELECTION_WAIT: Duration = Duration::from_millis(200);
 /// How long a new backup waits for the salvage of the one that it supersedes, once that is evicted.
 const SALVAGE_WAIT: Duration = Duration::from_secs(5);
+/// The status shows no report for a node that has been silent for this long.
+const REPORT_LIFE: Duration = SUSPICIOUS_SILENCE.saturating_mul(2);
 const SUPERSEDE_POLL: Duration = Duration::from_millis(50);
 
 impl LedgerService {
     pub(super) fn route(self: &Arc<Self>, router: &mut Router) {
         router.on(self, |service, _, WhoLeads| std::future::ready(Ok(service.leader())));
+        router.on(self, |service, _, GetReport| {
+            std::future::ready(Ok(service.replica.report(|report| report.clone())))
+        });
         router.on(self, Self::succeed);
         router.on(self, Self::greet);
         self.on_leader(router, Self::query::<GetRecovery>);
@@ -160,13 +166,25 @@ impl LedgerService {
 
     async fn get_status(self: Arc<Self>, _: Principal, _: GetStatus) -> Result<Status> {
         self.raft.confirm().await?;
+        let mut status = self.status_as_reported();
+        // "Healthy" tells an operator that the next disk may go, so it mustn't rest on a dead process's last report.
+        if status.is_healthy() {
+            let ask = async |node: &crate::Node| {
+                let report = timeout(REPORT_LIFE, self.env.call(&node.endpoint(), &GetReport)).await;
+                Some((node.id, report.ok()?.ok()?))
+            };
+            status.reports = join_all(status.map.members().map(ask)).await.into_iter().flatten().collect();
+        }
+        Ok(status)
+    }
+
+    fn status_as_reported(&self) -> Status {
         let voters = self.status().voters.nodes().collect();
         let ledger = self.replica.read();
         let summary = Summary::of(&ledger);
         let liveness = self.liveness.lock();
-        let latest =
-            |node: &crate::Node| Some((node.id, liveness.report(node.id, SUSPICIOUS_SILENCE * 2)?.clone()));
+        let latest = |node: &crate::Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?.clone()));
         let reports = ledger.map().members().filter_map(latest).collect();
-        Ok(Status { summary, map: ledger.map().clone(), leader: self.settings.node, voters, reports })
+        Status { summary, map: ledger.map().clone(), leader: self.settings.node, voters, reports }
     }
 }

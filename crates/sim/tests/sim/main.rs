@@ -4,6 +4,7 @@ mod collection;
 mod recovery;
 mod regressions;
 mod salvage;
+mod uncommitted;
 
 use cairn_sim::{Blueprint, TestCluster, Tree, World, simulate};
 

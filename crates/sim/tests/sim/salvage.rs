@@ -11,13 +11,13 @@ use cairn_store::ObjectWriter;
 use tokio::time::sleep;
 
 /// A backup that stored a small and a large pack, and was killed before any checkpoint.
-struct Casualty {
-    writer: WriterId,
+pub struct Casualty {
+    pub writer: WriterId,
     packs: Vec<(ObjectRef, ChunkId, Vec<u8>)>,
 }
 
 impl Casualty {
-    async fn on(cluster: &TestCluster) -> Self {
+    pub async fn on(cluster: &TestCluster) -> Self {
         let (process, connection) = cluster.enrol("web").await.connect();
         let lease = Lease::open(&connection.ledger, Role::Backup { source: SourceId(1) }).await.unwrap();
         let (output, mut packs) = (ObjectWriter::new(&connection.objects, &lease, None), Vec::new());
@@ -43,7 +43,7 @@ impl Casualty {
     }
 
     /// Waits for the salvage, and gives the packs that the index then names.
-    async fn assert_salvaged(&self, cluster: &TestCluster) -> Vec<ObjectRef> {
+    pub async fn assert_salvaged(&self, cluster: &TestCluster) -> Vec<ObjectRef> {
         cluster.until("the writer is settled", async || cluster.ledger().is_settled(self.writer)).await;
         let (admin, position) = (&cluster.admin, cluster.ledger().position());
         admin.objects.wait_swept(position).await.unwrap();

@@ -1,15 +1,15 @@
-//! Sealing a closed writer on its nodes (rule 5).
+//! Asking nodes what they hold of a writer: to seal it (rule 5), or to repair its objects (rule 19).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{NodeId, ObjectId, Position, Result};
-use cairn_ledger::{ClusterMap, Group, Writer};
+use cairn_core::{NodeId, ObjectId, Position, Result, WriterId};
+use cairn_ledger::{ClusterMap, Group, Node, Writer};
 use futures::future::join_all;
 
 use super::{Objects, objects::endpoint};
 use crate::{
     ShardHeader,
-    messages::{MAX_BATCH, Seal},
+    messages::{ListWritten, MAX_BATCH, Seal},
 };
 
 /// All that one node holds of a sealed writer.
@@ -44,11 +44,27 @@ impl Objects {
         while let Some(start) = from {
             let request = Seal { ledger: map.ledger, writer: writer.id, closed, from: start };
             let page = self.env.call(&endpoint(map, node)?, &request).await?;
-            let next = page.shards.get(MAX_BATCH - 1).map(|last| last.object.id.sequence() + 1);
-            from = next.filter(|next| (start + 1..=ObjectId::MAX_SEQUENCE).contains(next));
+            from = next_page(start, &page.shards);
             listing.is_witness &= page.is_witness;
             listing.shards.extend(page.shards.into_iter().map(|header| (header.object.id, header)));
         }
         Ok(listing)
     }
+
+    /// The shards that `node` holds of a writer, which may still be open.
+    pub(crate) async fn list_written(&self, node: &Node, writer: WriterId) -> Result<Vec<ShardHeader>> {
+        let (mut shards, mut from) = (Vec::new(), Some(0));
+        while let Some(start) = from {
+            let page = self.env.call(&node.endpoint(), &ListWritten { writer, from: start }).await?;
+            from = next_page(start, &page);
+            shards.extend(page);
+        }
+        Ok(shards)
+    }
+}
+
+/// Where a listing goes on after the page that began at sequence number `start`.
+fn next_page(start: u32, page: &[ShardHeader]) -> Option<u32> {
+    let next = page.get(MAX_BATCH - 1)?.object.id.sequence() + 1;
+    (start + 1..=ObjectId::MAX_SEQUENCE).contains(&next).then_some(next)
 }

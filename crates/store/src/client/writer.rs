@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -22,7 +22,7 @@ use tokio::{
 use super::{Objects, objects::endpoint, route::Route};
 use crate::{
     MAX_OBJECT_BYTES, ShardHeader,
-    messages::{Put, Stage},
+    messages::{Put, Stage, Survey},
     pace::Pace,
     shard,
 };
@@ -196,7 +196,7 @@ impl Shared {
         let has_spare_node =
             map.members().filter(|node| node.up).count() > usize::from(map.settings.code.parity) + 1;
         let lag = (has_spare_node && attempt < 2).then_some(SHORTEST_LAG * (1 + 3 * attempt));
-        let mut offset = 0;
+        let (mut offset, needs_confirming) = (0, &AtomicBool::new(false));
         loop {
             let end = len.min(offset + step);
             if let Some(pace) = &self.pace {
@@ -207,18 +207,32 @@ impl Shared {
                 let (header, bulk) =
                     (ShardHeader { slot, ..header }, bodies[usize::from(slot)].slice(offset..end));
                 let to = endpoint(map, node)?;
-                let sent = match end == len {
-                    true => self.env.call_bulk(&to, &Put { header, staged: offset as u32 }, bulk).await,
-                    false => self.env.call_bulk(&to, &Stage { header, offset: offset as u32 }, bulk).await,
-                };
-                sent.map(drop)
+                if end == len {
+                    let (stored, _) =
+                        self.env.call_bulk(&to, &Put { header, staged: offset as u32 }, bulk).await?;
+                    needs_confirming.fetch_or(stored.needs_confirming, Relaxed);
+                } else {
+                    self.env.call_bulk(&to, &Stage { header, offset: offset as u32 }, bulk).await?;
+                }
+                Ok(())
             });
             let failures = await_all(group.nodes().zip(calls).collect(), lag).await;
+            if failures.is_empty() && needs_confirming.load(Relaxed) {
+                let calls = group.nodes().map(|node| (node, self.confirm(map, node, header.object.id)));
+                return await_all(calls.collect(), lag).await;
+            }
             if end == len || !failures.is_empty() {
                 return failures;
             }
             offset = end;
         }
+    }
+
+    /// Every node has had its shard by now. So one that loses it after this answer will find the object on the others.
+    async fn confirm(&self, map: &ClusterMap, node: NodeId, id: ObjectId) -> Result<()> {
+        let held = self.env.call(&endpoint(map, node)?, &Survey { objects: vec![id], verify: false }).await?;
+        ensure!(matches!(held[..], [Some(_)]), Unavailable, "it has lost a shard that it had just stored");
+        Ok(())
     }
 }
 

@@ -65,6 +65,8 @@ pub struct Store {
     sweeper: Sweeper,
     /// The last writer that had opened when this node began to serve. Until then, unset.
     last_earlier_writer: OnceLock<WriterId>,
+    /// The last writer whose shards another node has listed here.
+    last_listed_writer: Mutex<WriterId>,
     /// The shards that have failed a checksum since this node started.
     rotten: Mutex<BTreeSet<ObjectId>>,
     rot_found: Notify,
@@ -88,6 +90,7 @@ impl Store {
             lanes: Lanes::default(),
             sweeper: Sweeper::default(),
             last_earlier_writer: OnceLock::new(),
+            last_listed_writer: Mutex::default(),
             rotten: Mutex::default(),
             rot_found: Notify::new(),
             env,
@@ -102,6 +105,7 @@ impl Store {
         router.on_bulk(&store, Self::read);
         router.on(&store, Self::survey);
         router.on(&store, Self::seal);
+        router.on(&store, Self::list_written);
         router.on(&store, Self::await_sweep);
         Ok(store)
     }

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_core::{Error, NodeId, ObjectId, Principal, Result, ensure, error};
+use cairn_core::{Error, NodeId, ObjectId, Principal, Result, WriterId, ensure, error};
 use cairn_ledger::{Ledger, Role};
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{REPLICA_PATIENCE, Store};
 use crate::{
     ShardHeader,
-    messages::{MAX_BATCH, Put, Seal, Sealed, Stage},
+    messages::{ListWritten, MAX_BATCH, Put, Seal, Sealed, Stage, Stored},
 };
 
 impl Store {
@@ -19,14 +19,18 @@ impl Store {
         peer: Principal,
         request: Put,
         mut body: Bytes,
-    ) -> Result<((), Bytes)> {
+    ) -> Result<(Stored, Bytes)> {
         let Put { header, staged } = request;
         let id = header.object.id;
         let role = self.authorise(peer, &header).await?;
         ensure!(staged as usize + body.len() == header.body_len(), Invalid, "{header} has the wrong length");
         match self.shelf.header(id) {
-            // Objects are immutable, so a repeat changes nothing.
-            Some(held) => ensure!(held == header, Denied, "object {id} is stored already, as something else"),
+            // Objects are immutable, so a repeat changes nothing. Repair may have come first, in a wider group.
+            Some(held) => ensure!(
+                ShardHeader { code: header.code, ..held } == header,
+                Denied,
+                "object {id} is stored already, as something else"
+            ),
             None => {
                 let turn = self.lanes.enter(peer, header.body_len()).await;
                 let room = self.space.promise(header.stored_bytes(), role == Role::Maintenance)?;
@@ -48,7 +52,10 @@ impl Store {
         // The seal. The shard is listed by now, and the writer is still open. So a salvager, who is answered
         // only after the writer has closed, will see every shard that is acknowledged.
         self.replica.read().open_writer(peer, id.writer())?;
-        Ok(((), Bytes::new()))
+        // Read only now, for the same reason. What an earlier process listed is unknown.
+        let needs_confirming =
+            self.opened_earlier(id.writer()) || id.writer() <= *self.last_listed_writer.lock();
+        Ok((Stored { needs_confirming }, Bytes::new()))
     }
 
     pub(super) async fn stage(
@@ -75,9 +82,26 @@ impl Store {
         let awaits_salvage =
             |ledger: &Ledger| ledger.writer(writer).is_some_and(|writer| writer.closed.is_some());
         ensure!(awaits_salvage(&self.replica.read()), Stale, "writer {writer} doesn't await salvage");
+        Ok(Sealed { shards: self.page_of(writer, from)?, is_witness: !self.opened_earlier(writer) })
+    }
+
+    pub(super) async fn list_written(
+        self: Arc<Self>,
+        peer: Principal,
+        ListWritten { writer, from }: ListWritten,
+    ) -> Result<Vec<ShardHeader>> {
+        self.admit(peer)?;
+        {
+            let mut last = self.last_listed_writer.lock();
+            *last = writer.max(*last);
+        }
+        self.page_of(writer, from)
+    }
+
+    fn page_of(&self, writer: WriterId, from: u32) -> Result<Vec<ShardHeader>> {
         ensure!(from <= ObjectId::MAX_SEQUENCE, Invalid, "{from} is not a sequence number");
         let ids = ObjectId::new(writer, from)..=ObjectId::new(writer, ObjectId::MAX_SEQUENCE);
-        Ok(Sealed { shards: self.shelf.list(ids, MAX_BATCH), is_witness: !self.opened_earlier(writer) })
+        Ok(self.shelf.list(ids, MAX_BATCH))
     }
 
     /// Stores a verified shard durably.

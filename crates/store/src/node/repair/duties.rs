@@ -5,15 +5,23 @@ use std::collections::BTreeMap;
 use cairn_core::{GroupId, NodeId, ObjectId, ObjectKind, Position};
 use cairn_ledger::{Group, Ledger, Packs};
 
+use crate::ShardHeader;
+
 /// Some milliseconds of work, after which a scan lets other tasks run.
 const SCANNED_AT_ONCE: usize = 8192;
 
-/// An object that the ledger keeps in one of the node's groups.
+/// An object that the ledger keeps, or may come to keep, in one of the node's groups.
 #[derive(Clone, Copy)]
 pub struct Duty {
     pub kind: ObjectKind,
     pub id: ObjectId,
     pub group: GroupId,
+}
+
+impl From<ShardHeader> for Duty {
+    fn from(header: ShardHeader) -> Self {
+        Self { kind: header.kind, id: header.object.id, group: header.object.group }
+    }
 }
 
 /// A copy as of one position, since a pass can take days and the replica must move on.
@@ -23,6 +31,8 @@ pub struct Duties {
     /// The node's groups, each with its slot.
     groups: BTreeMap<GroupId, (Group, u8)>,
     listings: Vec<Duty>,
+    /// What the node lacks of the objects that weren't committed at that position.
+    pub uncommitted: BTreeMap<ObjectId, Duty>,
 }
 
 impl Duties {
@@ -36,12 +46,18 @@ impl Duties {
             packs: ledger.packs().clone(),
             groups: ledger.map().groups.iter().filter_map(slot).collect(),
             listings: ledger.kept_listings().map(|(kind, id, group)| Duty { kind, id, group }).collect(),
+            uncommitted: BTreeMap::new(),
         }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Duty> {
         let packs = self.packs.iter().map(|(id, group)| Duty { kind: ObjectKind::Pack, id, group });
-        self.listings.iter().copied().chain(packs).filter(|duty| self.groups.contains_key(&duty.group))
+        self.listings
+            .iter()
+            .chain(self.uncommitted.values())
+            .copied()
+            .chain(packs)
+            .filter(|duty| self.groups.contains_key(&duty.group))
     }
 
     pub async fn count(&self, counts: impl Fn(Duty) -> bool) -> u64 {
@@ -53,6 +69,15 @@ impl Duties {
             }
         }
         count
+    }
+
+    /// Adds those of `objects` that lie in the node's groups, and that are no duty yet.
+    pub fn add_uncommitted(&mut self, objects: impl Iterator<Item = Duty>) {
+        let is_new = |duty: &Duty| self.groups.contains_key(&duty.group) && !self.packs.is_live(duty.id);
+        self.uncommitted.extend(objects.filter(is_new).map(|duty| (duty.id, duty)));
+        for listing in &self.listings {
+            self.uncommitted.remove(&listing.id);
+        }
     }
 
     pub fn slot(&self, duty: Duty) -> (&Group, u8) {

@@ -3,10 +3,11 @@
 
 mod duties;
 mod rebuild;
+mod unsettled;
 
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
-use cairn_core::{GroupId, ObjectId, ObjectKind, Position, Result, WriterId};
+use cairn_core::{GroupId, ObjectId, Position, Result, WriterId};
 use cairn_ledger::{Command, Group, Ledger};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -14,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use self::{
     duties::{Duties, Duty},
     rebuild::Mending,
+    unsettled::Unsettled,
 };
 use super::Store;
 use crate::{Redundancy, messages::MAX_BATCH, pace::Pace};
@@ -30,7 +32,7 @@ const REST_PER_SCAN: u32 = 10;
 #[derive(PartialEq)]
 struct Prompt {
     filling: Vec<(GroupId, Position)>,
-    /// These may yet commit objects whose shards went with this node's old disk.
+    /// These may yet commit objects that went with more disks than their code bears, and must be marked lost.
     earlier_writers: Vec<WriterId>,
     lost_packs: usize,
 }
@@ -40,6 +42,7 @@ struct Pass<'a> {
     store: &'a Store,
     pace: &'a Pace,
     duties: Duties,
+    unsettled: &'a mut Unsettled,
     /// How many shards may yet be rebuilt.
     pending: u64,
     /// The objects that can't be, unless a lost disk returns.
@@ -50,17 +53,30 @@ impl Store {
     pub(super) async fn repair(self: Arc<Self>) {
         let pace = Pace::new(self.options.repair_bytes_per_second);
         let mut pause = SHORTEST_PAUSE;
+        let mut unsettled = Unsettled::at_start(&self.replica.read(), self.replica.node());
         loop {
-            let began = Instant::now();
-            let (prompt, duties) = {
+            let (prompt, mut duties) = {
                 let ledger = self.replica.read();
+                unsettled.follow(&ledger);
                 (self.prompt(&ledger), Duties::of(&ledger, self.replica.node()))
             };
+            unsettled.search(&self).await;
+            let began = Instant::now();
             self.rotten.lock().retain(|&id| self.shelf.header(id).is_some());
+            let rotten: Vec<_> = self.rotten.lock().iter().filter_map(|&id| self.shelf.header(id)).collect();
+            duties.add_uncommitted(unsettled.lacking().chain(rotten.into_iter().map(Duty::from)));
             let pending = duties.count(|duty| self.needs_mending(&duties, duty)).await;
             let rest = (began.elapsed() * REST_PER_SCAN).clamp(SHORTEST_PAUSE, LONGEST_PAUSE * REST_PER_SCAN);
-            let outcome =
-                Pass { store: &self, pace: &pace, duties, pending, gone: BTreeSet::new() }.run().await;
+            let outcome = Pass {
+                store: &self,
+                pace: &pace,
+                duties,
+                unsettled: &mut unsettled,
+                pending,
+                gone: BTreeSet::new(),
+            }
+            .run()
+            .await;
             let is_done =
                 outcome.inspect_err(|error| tracing::warn!(%error, "can't repair")).unwrap_or(false);
             sleep(rest).await;
@@ -104,7 +120,7 @@ impl Pass<'_> {
             }
             // Rounds may meet an object twice or never, as nodes come and go, so only a recount is exact.
             let is_owed = |duty: Duty| {
-                !self.gone.contains(&duty.id) && store.replica.read().is_kept(duty.kind, duty.id)
+                !self.gone.contains(&duty.id) && !store.replica.read().is_garbage(duty.kind, duty.id)
             };
             self.pending = self.duties.count(|duty| !store.holds(&self.duties, duty) && is_owed(duty)).await;
         }
@@ -117,8 +133,8 @@ impl Pass<'_> {
             store.env.step("store.filled").await;
         }
         let lost = self.duties.packs.lost();
-        // A rotten shard that is no duty yet becomes one when its writer commits it, which prompts no pass.
         Ok(self.pending == 0
+            && self.unsettled.is_searched()
             && store.rotten.lock().is_empty()
             && self.gone.is_empty()
             && !lost.iter().any(|&id| self.duties.packs.may_be_found(id)))
@@ -127,7 +143,7 @@ impl Pass<'_> {
     /// Mends the objects that could bear to lose `spares` more shards. Returns the fewest that any
     /// better protected one could. Asking again in each round is cheap beside rebuilding, and needs no queue.
     async fn round(&mut self, spares: RangeInclusive<usize>) -> Result<Option<usize>> {
-        let Self { store, pace, duties, pending, gone } = self;
+        let Self { store, pace, duties, unsettled, pending, gone } = self;
         let (store, pace, duties) = (*store, *pace, &*duties);
         let spare = |shards: usize, state: &Redundancy| shards.saturating_sub(state.code.data.into());
         let mut needy = duties.iter().filter(|&duty| store.needs_mending(duties, duty));
@@ -146,17 +162,18 @@ impl Pass<'_> {
             let (mut lost, mut found) = (Vec::new(), Vec::new());
             let mend = |(duty, state)| async move { (duty, store.mend(duties, duty, state, pace).await) };
             let mut mendings = stream::iter(due).map(mend).buffer_unordered(REBUILDS_AT_ONCE);
-            while let Some((Duty { kind, id, .. }, mending)) = mendings.next().await {
+            while let Some((Duty { id, .. }, mending)) = mendings.next().await {
                 match mending {
                     Mending::Later => continue,
                     Mending::Done => found.extend(duties.packs.may_be_found(id).then_some(id)),
                     Mending::Gone => {
                         gone.insert(id);
                         lost.extend(
-                            (kind == ObjectKind::Pack && !duties.packs.lost().contains(&id)).then_some(id),
+                            (duties.packs.is_live(id) && !duties.packs.lost().contains(&id)).then_some(id),
                         );
                     }
                 }
+                unsettled.forget(id);
                 *pending = pending.saturating_sub(1);
                 store.replica.report(|report| report.missing_shards = Some((*pending).max(1)));
             }
@@ -166,7 +183,8 @@ impl Pass<'_> {
     }
 
     fn report(&self) {
-        self.store.replica.report(|report| report.missing_shards = Some(self.pending));
+        let is_known = self.pending > 0 || self.unsettled.is_searched();
+        self.store.replica.report(|report| report.missing_shards = is_known.then_some(self.pending));
     }
 }
 

@@ -7,7 +7,7 @@ use super::duties::{Duties, Duty};
 use crate::{Redundancy, ShardHeader, Store, pace::Pace};
 
 pub enum Mending {
-    /// The object is readable and this node has its shard, or the ledger no longer keeps it.
+    /// The object is readable and this node has its shard, or it has become garbage.
     Done,
     /// Too few shards are left.
     Gone,
@@ -26,7 +26,7 @@ impl Store {
         let stored = match self.rebuild(duties, duty, state, pace).await {
             Ok(Some((header, payload))) => self.store_rebuilt(header, payload).await,
             Ok(None) => Ok(()),
-            Err(_) if !self.replica.read().is_kept(duty.kind, duty.id) => Ok(()),
+            Err(_) if self.replica.read().is_garbage(duty.kind, duty.id) => Ok(()),
             Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Corrupt) => {
                 return Mending::Gone;
             }

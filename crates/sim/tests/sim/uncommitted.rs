@@ -1,0 +1,124 @@
+//! Rule 19 for objects that are stored but not yet committed: disks may be lost one after another, as long as
+//! the cluster says in between that it is healthy.
+
+use std::time::Duration;
+
+use cairn_client::Cluster;
+use cairn_core::{NodeId, ObjectKind, ObjectRef, SourceId};
+use cairn_ledger::{Command, Lease, Role};
+use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use cairn_store::ObjectWriter;
+use cairn_world::Image;
+use tokio::time::sleep;
+
+use crate::salvage::Casualty;
+
+const BACKUP: Role = Role::Backup { source: SourceId(1) };
+
+/// No writer is evicted during a test. The images are of the disks before anything was stored.
+fn with_long_leases(test: impl AsyncFn(&TestCluster, &[Image])) {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let mut blueprint = Blueprint::new(6);
+            blueprint.settings.lease = Duration::from_secs(3600);
+            let cluster = TestCluster::start(&world, blueprint).await;
+            let images: Vec<_> = cluster.machines().iter().map(|machine| machine.drive.image()).collect();
+            test(&cluster, &images).await;
+        });
+    }
+}
+
+/// Gives each node an empty or an old disk, as soon as the cluster calls itself healthy.
+async fn lose_disks(cluster: &TestCluster, images: &[Image], nodes: impl IntoIterator<Item = NodeId>) {
+    for node in nodes {
+        let machine = cluster.machine(node);
+        machine.process.crash();
+        match node.0 % 2 {
+            0 => machine.drive.roll_back(&images[node.0 as usize - 1]),
+            _ => machine.drive.wipe(),
+        }
+        cluster.restart(node);
+        cluster.until_healthy().await;
+    }
+}
+
+async fn store(output: &ObjectWriter, kind: ObjectKind, len: usize) -> ObjectRef {
+    output.put(kind, len, |_| vec![vec![7; len].into()]).await.unwrap()
+}
+
+async fn assert_complete(admin: &Cluster, objects: &[ObjectRef]) {
+    for count in admin.objects.count_shards(objects, true).await.unwrap() {
+        assert!(count.is_complete(), "{count:?}");
+    }
+}
+
+#[test]
+fn a_paused_backup_commits_a_snapshot_that_restores() {
+    with_long_leases(async |cluster, images| {
+        let (host, tree) = (cluster.enrol("web").await, Tree::of(0..20));
+        let mut stop = cluster.world.stop_at("backup.pack_stored");
+        let (_, backup) = host.start_backup(tree.clone().into());
+        let process = stop.reached().await;
+        process.pause();
+        drop(stop);
+        lose_disks(cluster, images, (1..=6).map(NodeId)).await;
+        process.resume();
+        host.restore(backup.await.unwrap().unwrap(), &tree).await.unwrap();
+    });
+}
+
+#[test]
+fn a_dead_backup_that_awaits_eviction_is_salvaged() {
+    with_long_leases(async |cluster, images| {
+        let casualty = Casualty::on(cluster).await;
+        lose_disks(cluster, images, (1..=6).map(NodeId)).await;
+        cluster.admin.ledger.submit(Command::Close(casualty.writer)).await.unwrap();
+        casualty.assert_salvaged(cluster).await;
+    });
+}
+
+#[test]
+fn every_kind_of_object_and_writer_is_repaired() {
+    with_long_leases(async |cluster, images| {
+        let (_process, host) = cluster.enrol("web").await.connect();
+        let (mut outputs, mut objects) = (Vec::new(), Vec::new());
+        for (connection, role) in [(&host, BACKUP), (&cluster.admin, Role::Maintenance)] {
+            let lease = Lease::open(&connection.ledger, role).await.unwrap();
+            let output = ObjectWriter::new(&connection.objects, &lease, None);
+            for kind in [ObjectKind::Pack, ObjectKind::Segment, ObjectKind::SnapshotRecord] {
+                objects.extend([store(&output, kind, 100).await, store(&output, kind, 200_000).await]);
+            }
+            outputs.push(output);
+        }
+        for node in (1..=6).map(NodeId) {
+            lose_disks(cluster, images, [node]).await;
+            assert_complete(&cluster.admin, &objects).await;
+        }
+    });
+}
+
+#[test]
+fn a_writer_that_keeps_storing_leaves_the_cluster_healthy() {
+    with_long_leases(async |cluster, images| {
+        let lease = Lease::open(&cluster.admin.ledger, Role::Maintenance).await.unwrap();
+        let output = ObjectWriter::new(&cluster.admin.objects, &lease, None);
+        lose_disks(cluster, images, [NodeId(1)]).await;
+        for _ in 0..50 {
+            let (_, is_healthy) =
+                tokio::join!(biased; store(&output, ObjectKind::Pack, 100_000), cluster.is_healthy());
+            assert!(is_healthy);
+            sleep(Duration::from_millis(500)).await;
+        }
+        assert_eq!(output.retries(), 0);
+    });
+}
+
+#[test]
+fn a_node_that_has_just_died_is_not_called_healthy() {
+    with_long_leases(async |cluster, _| {
+        let leader = cluster.leader().unwrap().id;
+        let machine = cluster.machines().into_iter().find(|machine| machine.id != leader).unwrap();
+        machine.process.crash();
+        assert!(!cluster.is_healthy().await);
+    });
+}
