@@ -53,7 +53,7 @@ impl Shared {
 
     async fn sort_out(self: Arc<Self>, offers: Vec<Offer>, memory: OwnedSemaphorePermit) -> Result<()> {
         let chunks: Vec<ChunkRef> = offers.iter().map(|offer| offer.chunk.reference).collect();
-        let verdicts = self.look_up(&chunks, false).await?;
+        let verdicts = self.look_up(&chunks, !self.options.dry_run).await?;
         let (mut missing, mut claimed) = (Vec::new(), Vec::new());
         for (Offer { chunk, origin }, verdict) in offers.into_iter().zip(verdicts) {
             match (verdict, origin) {
