@@ -45,6 +45,35 @@ disks are lost.
 The weak spot: if a whole group restarted and one of its nodes never returns, a small pack could exist on that
 node alone. Salvage then waits until the node is drained or replaced.
 
+## Objects that are stored but not committed
+
+A run on real machines lost data. A backup crashed, and while it awaited eviction three nodes of its 4+2 group got
+an empty, an old and an empty disk, each after `cairn status` said healthy. Repair knew only what the ledger listed,
+so it skipped the backup's pack, and salvage found three shards (P3). In the simulator the same faults under a paused
+backup gave a committed snapshot that didn't restore (P1). The simulation had missed it because it waited for open
+writers to settle between disk faults: the test knew of the gap, and `healthy` didn't. With that wait gone, and every
+disk emptied in turn under an open backup, 11 of the first 156 seeds failed. With the fix, 400 of 400 pass.
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Stay unhealthy until writers from before the restart have settled | Safe, but a week-long backup would hold up a rolling upgrade for a week |
+| Evict those writers | Every restart would make 300 backups begin their pass again |
+| List their objects from the peers in every pass | Objects in flight look missing, so health flickers. It also leaves the race below |
+| List them once from each peer, and have writers confirm later objects | Chosen |
+
+Listing alone isn't enough. Three nodes can each acknowledge a shard, lose it and find nothing to rebuild, while the
+other three shards are still on their way from a paused writer, which then counts six acknowledgements. So a node
+that has been asked for a writer's shards, or has restarted since it opened, marks its later acknowledgements. A
+writer that sees the mark asks all nodes again once the last has answered. Either the listing shows an object, or its
+writer confirms it. That needs no clock and no ledger step, and costs nothing to writers that span no restart.
+
+Rebuilt shards leave the witness rule alone, since it argues only from a shard that is lacking. They may complete a
+pack that was never acknowledged, which is then adopted, harmlessly. Salvage also asks the nodes that have taken over
+slots since the grant, because they may hold the only shards.
+
+A second hole showed on the way: `healthy` came from reports up to 1.3 s old, so a node that had just lost its disk
+still counted as sound. The leader now asks each node before it says healthy.
+
 ## What the tests found, and wrong guesses
 
 - Narrow groups were widened only when a node's health changed. A writer can go round a node that is never marked

@@ -98,3 +98,28 @@ fn every_promised_snapshot_outlives_the_ledger_and_the_next_collection() {
     let saved = (0..seeds).map(|seed| World::run(seed, async |world| lose_and_recover(world).await.unwrap()));
     assert!(saved.sum::<usize>() as u64 > seeds);
 }
+
+/// The ledger holds each record too, and `cairn recover` needs it on the nodes.
+#[test]
+fn a_snapshot_record_that_lost_every_copy_is_written_again() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        let id = cluster.enrol("web").await.back_up(&Tree::of(0..20)).await.unwrap();
+        let snapshot = cluster.ledger().snapshots().get(id).unwrap().clone();
+        for machine in cluster.machines() {
+            machine.process.crash();
+            let files = machine.drive.files().into_iter().map(|(path, _)| path);
+            for path in files.filter(|path| path.starts_with(cairn_node::STORE_FOLDER)) {
+                machine.drive.lose_file(&path);
+            }
+        }
+        cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
+
+        let (objects, record) = (&cluster.admin.objects, snapshot.object);
+        cluster.until("the packs are lost", async || !cluster.ledger().packs().lost().is_empty()).await;
+        let is_complete =
+            async || objects.count_shards(&[record], true).await.is_ok_and(|counts| counts[0].is_complete());
+        cluster.until("the record has all its copies", is_complete).await;
+        assert_eq!(objects.read(record, 0..record.len).await.unwrap(), snapshot.record.encode());
+    });
+}

@@ -36,6 +36,11 @@ impl Casualty {
         Self { writer: lease.writer(), packs }
     }
 
+    /// The small one comes first.
+    pub fn packs(&self) -> Vec<ObjectRef> {
+        self.packs.iter().map(|(pack, ..)| *pack).collect()
+    }
+
     /// A node that has a shard of both packs, and doesn't lead.
     fn holder(&self, cluster: &TestCluster) -> NodeId {
         let (ledger, leader) = (cluster.ledger(), cluster.leader().unwrap().id);

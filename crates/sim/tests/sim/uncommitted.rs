@@ -1,15 +1,17 @@
 //! Rule 19 for objects that are stored but not yet committed: disks may be lost one after another, as long as
 //! the cluster says in between that it is healthy.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use cairn_client::Cluster;
-use cairn_core::{NodeId, ObjectKind, ObjectRef, SourceId};
+use cairn_core::{NodeId, ObjectKind, ObjectRef, Result, SourceId};
+use cairn_env::{Endpoint, Env, Network, Payload};
 use cairn_ledger::{Command, Lease, Role};
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
-use cairn_store::ObjectWriter;
-use cairn_world::Image;
-use tokio::time::sleep;
+use cairn_store::{ObjectWriter, Objects};
+use cairn_world::{Image, Process};
+use futures::future::BoxFuture;
+use tokio::{sync::watch, time::sleep};
 
 use crate::salvage::Casualty;
 
@@ -120,5 +122,71 @@ fn a_node_that_has_just_died_is_not_called_healthy() {
         let machine = cluster.machines().into_iter().find(|machine| machine.id != leader).unwrap();
         machine.process.crash();
         assert!(!cluster.is_healthy().await);
+    });
+}
+
+/// Holds back a client's shards for some nodes, until the gate opens.
+struct Gated {
+    process: Process,
+    late: Vec<NodeId>,
+    is_open: watch::Receiver<bool>,
+}
+
+impl Network for Gated {
+    fn call(
+        &self,
+        to: &Endpoint,
+        method: &'static str,
+        request: Payload,
+    ) -> BoxFuture<'static, Result<Payload>> {
+        let is_held = method == "store.put" && self.late.iter().any(|&node| to.node == Some(node));
+        let (call, mut is_open) = (self.process.call(to, method, request), self.is_open.clone());
+        Box::pin(async move {
+            is_open.wait_for(|&is_open| is_open || !is_held).await.unwrap();
+            call.await
+        })
+    }
+}
+
+/// The nodes that hear from the writer late may also have restarted, and forgotten who asked them what.
+#[test]
+fn shards_that_are_lost_while_the_others_are_on_their_way_do_not_count() {
+    for do_all_restart in [false, true] {
+        with_long_leases(async |cluster, images| {
+            let (process, host) = cluster.enrol("web").await.connect();
+            let lease = Lease::open(&host.ledger, BACKUP).await.unwrap();
+            let (gate, is_open) = watch::channel(false);
+            let network = Gated { process: process.clone(), late: (4..=6).map(NodeId).collect(), is_open };
+            let objects = Objects::new(Env::new(Arc::new(process), Arc::new(network)), host.ledger.clone());
+            let output = ObjectWriter::new(&objects, &lease, None);
+            let faults = async {
+                sleep(Duration::from_secs(1)).await;
+                lose_disks(cluster, images, (1..=if do_all_restart { 6 } else { 3 }).map(NodeId)).await;
+                gate.send_replace(true);
+            };
+            let (pack, ()) = tokio::join!(biased; store(&output, ObjectKind::Pack, 200_000), faults);
+            assert_complete(&cluster.admin, &[pack]).await;
+        });
+    }
+}
+
+#[test]
+fn salvage_finds_packs_on_the_nodes_that_replaced_dead_ones() {
+    with_long_leases(async |cluster, _| {
+        let casualty = Casualty::on(cluster).await;
+        let packs = casualty.packs();
+        let holders: Vec<_> = cluster.ledger().map().group(packs[0].group).unwrap().nodes().collect();
+        for node in holders {
+            cluster.add_node().await.unwrap();
+            cluster.machine(node).process.crash();
+            let drain = async || cluster.admin.ledger.submit(Command::Drain(node)).await.is_ok();
+            cluster.until("the drain begins", drain).await;
+            // Long enough for its seat among the voters to move, too.
+            sleep(Duration::from_secs(30)).await;
+            assert_complete(&cluster.admin, &packs).await;
+        }
+        cluster.admin.ledger.submit(Command::Close(casualty.writer)).await.unwrap();
+        casualty.assert_salvaged(cluster).await;
+        cluster.until_healthy().await;
     });
 }
