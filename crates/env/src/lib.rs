@@ -5,10 +5,12 @@
 
 mod disk;
 mod os;
+mod outage;
 mod rpc;
 mod runtime;
 
 pub use disk::{Disk, File, Space};
 pub use os::{OsDisk, OsRuntime};
+pub use outage::Outage;
 pub use rpc::{Access, Endpoint, Handler, Network, Payload, Router, Rpc};
 pub use runtime::{Env, Runtime, Task};

@@ -1,12 +1,12 @@
 //! Reading chunks by name, wherever they lie now.
 
-mod outage;
 mod plan;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{ChunkId, Error, ErrorKind, Place, Position, Result, error};
+use cairn_env::Outage;
 use cairn_format::{
     chunk::{self, Chunk, ChunkKind, ChunkRef},
     keys::HostKeys,
@@ -20,7 +20,7 @@ use tokio::{
 };
 
 pub use self::plan::MAX_GAP_BYTES;
-use self::{outage::Outage, plan::Read};
+use self::plan::Read;
 use crate::Cluster;
 
 /// Long enough for a node's process to be restarted.
@@ -170,7 +170,7 @@ impl ChunkReader {
     }
 
     /// Pauses, unless this outage has used up our patience.
-    async fn wait(&self) -> bool {
+    pub(crate) async fn wait(&self) -> bool {
         let Some(pause) = self.0.outage.lock().pause(Instant::now()) else { return false };
         sleep(pause).await;
         true

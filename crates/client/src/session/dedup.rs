@@ -117,17 +117,34 @@ impl Shared {
     /// right. Any host can publish any bytes under a data chunk's id, and nodes can't tell.
     async fn unverified(&self, chunks: &[ChunkRef], found: &[(usize, Place)]) -> Vec<usize> {
         let others = found.iter().filter(|(_, place)| place.pack.id.writer() != self.lease.writer());
-        let (numbers, places): (Vec<usize>, Vec<Place>) = others.copied().unzip();
-        let (keys, wanted): (_, Vec<ChunkRef>) = (self.keys, numbers.iter().map(|&at| chunks[at]).collect());
-        let open =
-            move |number: usize, stored: bytes::Bytes| Chunk::open(&keys, &wanted[number], &stored).map(drop);
-        let outcomes = self.reader.read_places_with(&places, open).await;
-        if let Some(error) =
-            outcomes.iter().filter_map(|read| read.as_ref().err()).find(|error| error.is(ErrorKind::Corrupt))
-        {
-            tracing::warn!(%error, "uploading a good copy of a stored chunk; have the admin run `cairn check --read-data`");
+        let (mut untried, mut unverified): (Vec<(usize, Place)>, _) = (others.copied().collect(), Vec::new());
+        loop {
+            let (wanted, places): (Vec<ChunkRef>, Vec<Place>) =
+                untried.iter().map(|&(at, place)| (chunks[at], place)).unzip();
+            let keys = self.keys;
+            let open = move |number: usize, stored: bytes::Bytes| {
+                Chunk::open(&keys, &wanted[number], &stored).map(drop)
+            };
+            let outcomes = self.reader.read_places_with(&places, open).await;
+            let mut forgery = None;
+            for (copy, outcome) in std::mem::take(&mut untried).into_iter().zip(outcomes) {
+                match outcome {
+                    Ok(()) => {}
+                    Err(error) if error.is(ErrorKind::Unavailable) => untried.push(copy),
+                    Err(error) => {
+                        unverified.push(copy.0);
+                        forgery = forgery.or(Some(error).filter(|error| error.is(ErrorKind::Corrupt)));
+                    }
+                }
+            }
+            if let Some(error) = forgery {
+                tracing::warn!(%error, "uploading a good copy of a stored chunk; have the admin run `cairn check --read-data`");
+            }
+            if untried.is_empty() || !self.reader.wait().await {
+                unverified.extend(untried.into_iter().map(|(at, _)| at));
+                return unverified;
+            }
         }
-        numbers.into_iter().zip(outcomes).filter_map(|(at, read)| read.is_err().then_some(at)).collect()
     }
 
     /// Rule 8. The epoch rises whenever a pack stops being offered, so only entries from another epoch need

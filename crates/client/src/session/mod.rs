@@ -142,6 +142,9 @@ struct Shared {
 const MEMORY_BYTES_PER_CORE: usize = 4 << 20;
 const MAX_MEMORY_BYTES: usize = 16 << 20;
 
+/// How long to wait for silent nodes that hold a copy to verify, before uploading another.
+const VERIFY_PATIENCE: Duration = Duration::from_secs(10);
+
 impl Session {
     pub async fn open(cluster: &Cluster, keys: HostKeys, options: Options) -> Result<Self> {
         let ledger = &cluster.ledger;
@@ -158,7 +161,7 @@ impl Session {
         let memory_bytes = (cluster.env.cores() * MEMORY_BYTES_PER_CORE).min(MAX_MEMORY_BYTES);
         let shared = Arc::new(Shared {
             objects: ObjectWriter::new(&cluster.objects, &lease, options.limit_bytes_per_second),
-            reader: ChunkReader::new(cluster, opened.position),
+            reader: ChunkReader::with_patience(cluster, opened.position, VERIFY_PATIENCE),
             work: Work::new(cluster.env.clone()),
             memory: Arc::new(Semaphore::new(memory_bytes)),
             memory_bytes,

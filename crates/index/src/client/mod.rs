@@ -3,13 +3,14 @@
 mod direct;
 mod routing;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use cairn_core::{ChunkId, Epoch, IdRange, Place, Position, Result, WriterId};
-use cairn_env::Env;
+use cairn_env::{Env, Outage};
 use cairn_ledger::LedgerClient;
 use cairn_store::Objects;
 use futures::future::join_all;
+use parking_lot::Mutex;
 
 use self::routing::Routing;
 use crate::{
@@ -21,6 +22,10 @@ use crate::{
 /// The pause before asking the servers again. They have already waited for their ranges to load, so this
 /// only has to outlast a change of the map.
 const LOCATE_PAUSE: Duration = Duration::from_millis(200);
+
+/// How long lookups wait for servers that are silent. Overloaded ones look dead for a few seconds, and if 300
+/// hosts then uploaded everything, they would stay overloaded.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Lookups {
     /// One for each id, in the order asked.
@@ -34,24 +39,51 @@ pub struct Lookups {
 pub struct IndexClient {
     routing: Routing,
     segments: Segments,
+    outage: Arc<Mutex<Outage>>,
 }
 
 impl IndexClient {
     pub fn new(env: Env, ledger: LedgerClient) -> Self {
         let segments = Segments::new(&ledger, &Objects::new(env, ledger.clone()));
-        Self { routing: Routing::new(ledger), segments }
+        Self {
+            routing: Routing::new(ledger),
+            segments,
+            outage: Arc::new(Outage::new(LOOKUP_PATIENCE).into()),
+        }
     }
 
     /// Says which chunks lie in packs that are offered as of `epoch` or later (rule 9). With `claim`, the
-    /// writer also claims the absent ones. A range that can't be reached is absent.
+    /// writer also claims the absent ones. A range that stays out of reach is absent.
     ///
     /// It sees whatever was committed before this client's last command, unless the servers lag by seconds.
     pub async fn lookup(&self, writer: WriterId, epoch: Epoch, ids: &[ChunkId], claim: bool) -> Lookups {
         let position = self.segments.ledger.position();
-        let asked =
-            self.routing.ask(position, ids, |question| Lookup { question, writer, epoch, claim }).await;
-        let answers = asked.answers.into_iter().map(|answer| answer.unwrap_or(Answer::Absent)).collect();
-        Lookups { answers, contended: asked.contended }
+        let mut lookups = Lookups { answers: ids.iter().map(|_| Answer::Absent).collect(), contended: false };
+        let (mut open, mut has_waited) = ((0..ids.len()).collect::<Vec<_>>(), false);
+        loop {
+            let unanswered: Vec<ChunkId> = open.iter().map(|&at| ids[at]).collect();
+            let asked = self
+                .routing
+                .ask(position, &unanswered, |question| Lookup { question, writer, epoch, claim })
+                .await;
+            lookups.contended |= asked.contended;
+            for (at, answer) in std::mem::take(&mut open).into_iter().zip(asked.answers) {
+                match answer {
+                    Some(answer) => lookups.answers[at] = answer,
+                    None => open.push(at),
+                }
+            }
+            if open.is_empty() {
+                if has_waited {
+                    self.outage.lock().end();
+                }
+                return lookups;
+            }
+            let Some(pause) = self.outage.lock().pause(tokio::time::Instant::now()) else { return lookups };
+            tokio::time::sleep(pause).await;
+            self.routing.stop_shunning();
+            has_waited = true;
+        }
     }
 
     /// [`Lookups::contended`] for a writer that has nothing to look up. It also keeps its claims in force.

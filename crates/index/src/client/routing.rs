@@ -37,6 +37,10 @@ impl Routing {
         Self { ledger, shunned_until: Arc::default() }
     }
 
+    pub fn stop_shunning(&self) {
+        self.shunned_until.lock().clear();
+    }
+
     /// Answers in the order of `ids`, with `None` where no server gave one.
     pub async fn ask<T, R>(
         &self,

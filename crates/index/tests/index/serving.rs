@@ -96,22 +96,41 @@ fn losing_one_server_costs_a_moment() {
     }
 }
 
+/// A writer that can reach the ledger but neither index server. The servers stay up, so none stands in.
+async fn cut_off_from_the_servers(cluster: &cairn_sim::TestCluster) -> Writer {
+    while let Some(leader) = cluster.leader().filter(|leader| servers(cluster).contains(&leader.id)) {
+        leader.process.pause();
+        tokio::time::sleep(SECOND * 5).await;
+        leader.process.resume();
+        tokio::time::sleep(SECOND * 5).await;
+    }
+    let writer = Writer::job(cluster).await;
+    for node in servers(cluster) {
+        cluster.world.net().cut(writer.process.name(), &format!("node{node}"));
+    }
+    writer
+}
+
+#[test]
+fn servers_that_are_silent_for_a_few_seconds_cost_no_upload() {
+    on_cluster(async |cluster| {
+        let entries = populate(cluster, 0, 1, 50).await;
+        let writer = cut_off_from_the_servers(cluster).await;
+        let heal = async {
+            tokio::time::sleep(SECOND * 6).await;
+            cluster.world.net().heal();
+        };
+        tokio::join!(writer.assert_finds(&entries), heal);
+    });
+}
+
 #[test]
 fn without_any_server_a_backup_goes_on_and_a_restore_reads_the_segments() {
     on_cluster(async |cluster| {
         let mut entries = populate(cluster, 0, 2, 20_000).await;
         until_consolidated(cluster).await;
         entries.extend(populate(cluster, 40_000, 3, 10).await);
-        let (reader, servers) = (Writer::job(cluster).await, servers(cluster));
-        let leader = cluster.leader().unwrap().id;
-        if servers.contains(&leader) {
-            // Cut off from the ledger too, the client could do nothing. So lose them for good.
-            servers.iter().for_each(|&node| cluster.machine(node).process.crash());
-        } else {
-            servers
-                .iter()
-                .for_each(|node| cluster.world.net().cut(reader.process.name(), &format!("node{node}")));
-        }
+        let reader = cut_off_from_the_servers(cluster).await;
         assert_eq!(reader.lookup(0..50, true).await.answers, [Answer::Absent; 50]);
         reader.assert_locates(&entries).await;
         reader.assert_locates(&entries[39_995..]).await;

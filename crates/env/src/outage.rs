@@ -1,4 +1,4 @@
-//! How long readers wait for nodes that are silent.
+//! How long to wait for nodes that are silent.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use tokio::time::Instant;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
-/// One for all of a reader's batches. If each had its own patience, a restore with a thousand batches on dead
+/// One for all of a client's batches. If each had its own patience, a restore with a thousand batches on dead
 /// nodes would wait a thousand times.
 pub struct Outage {
     patience: Duration,
