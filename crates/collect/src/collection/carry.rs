@@ -52,7 +52,11 @@ impl Step for Carry {
             let batches = batches::cut(moves, TARGET_BYTES as u64, |step| step.entry().place);
             let reads = batches.into_iter().map(|batch| {
                 let (share, reader) = (share.clone(), reader.clone());
-                share.cluster.env.clone().spawn(async move { fetch(&share, &reader, batch).await })
+                share
+                    .cluster
+                    .env
+                    .clone()
+                    .spawn(async move { share.pace.run(fetch(&share, &reader, batch)).await })
             });
             let mut reads = stream::iter(reads).buffered(READ_AHEAD);
             while let Some(batch) = reads.next().await {
@@ -159,7 +163,7 @@ impl Carrier {
             }
         };
         let (len, pack) = (pack.len(), pack.finish());
-        let stored = writer.put(ObjectKind::Pack, len, |id| pack.encode(id)).await?;
+        let stored = self.share.pace.run(writer.put(ObjectKind::Pack, len, |id| pack.encode(id))).await?;
         cluster.env.step("collect.copy_stored").await;
         self.report.copied_bytes += len as u64;
         self.rely_on(stored.id);

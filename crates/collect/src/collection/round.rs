@@ -12,7 +12,10 @@ use std::sync::Arc;
 
 use cairn_client::Cluster;
 use cairn_core::{Code, ObjectId, Result, error};
-use cairn_ledger::{Lease, PackSet, Replica, Role, View, messages::GetStatus};
+use cairn_ledger::{
+    Lease, PackSet, Replica, Role, View,
+    messages::{GetStatus, NodeReport},
+};
 use tokio::sync::watch;
 
 use super::{
@@ -23,10 +26,16 @@ use super::{
     survey::{Nominate, Tally},
     victims::{self, Candidate, Condition},
 };
-use crate::{assessment, clock::agreed_time, crew::Crew};
+use crate::{
+    assessment,
+    clock::agreed_time,
+    crew::{Crew, GiveWay},
+};
 
 /// A batch's copies may take this share of the free space. Backups go on meanwhile, and need the rest.
 const ROOM_DIVISOR: u64 = 4;
+/// A node with less than this share of its space free is nearly full, and collection no longer gives way.
+const NEARLY_FULL_DIVISOR: u64 = 10;
 /// Space comes back at least this often, however much is free.
 const MAX_BATCH_BYTES: u64 = 1 << 40;
 /// A member gets at least this much to empty, since each ends with a pack that isn't full.
@@ -80,6 +89,7 @@ async fn run(
     let crew = Crew::enlist(cluster, lease.writer(), &view, false).await?;
     let mut round = Round { cluster, replica, progress, lease, crew };
     progress.send_modify(|progress| (progress.phase, progress.epoch) = (Phase::Marking, view.epoch));
+    round.set_pace(is_cramped).await?;
     round.mark(&view).await?;
     cluster.env.step("collect.marked").await;
     let mut victims = round.choose(&view, &nominate).await?;
@@ -96,6 +106,7 @@ async fn run(
         if victims.is_empty() {
             return Ok(());
         }
+        round.set_pace(is_cramped).await?;
         view = Arc::new(lease.pin(false).await?);
     }
 }
@@ -103,6 +114,15 @@ async fn run(
 impl Round<'_> {
     fn enter(&self, phase: Phase) {
         self.progress.send_modify(|progress| progress.phase = phase);
+    }
+
+    async fn set_pace(&mut self, is_cramped: bool) -> Result<()> {
+        let reports = self.cluster.ledger.ask(GetStatus).await?.reports;
+        let is_nearly_full = |report: &NodeReport| {
+            report.free_bytes < report.used_bytes.saturating_add(report.free_bytes) / NEARLY_FULL_DIVISOR
+        };
+        let has_time = !is_cramped && !reports.values().any(is_nearly_full);
+        self.crew.perform(&GiveWay(has_time)).await.map(drop)
     }
 
     /// Rule 14: a tree that can't be read stops the round, since anything may lie below it.

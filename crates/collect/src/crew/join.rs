@@ -53,14 +53,17 @@ where
     let mut union = Union::new(&share.cluster.ledger, &share.cluster.objects, &view.segments, range);
     let (mut first, end) = range.prefixes().into_inner();
     loop {
-        let mut entries = union.next().await.context(|| "can't read the index")?.unwrap_or_default();
-        let last = entries.last().map_or(end, |entry| entry.chunk.prefix());
-        let (view, visit) = (view.clone(), visit.clone());
-        let visiting = share.route(move |share, parcels| {
-            entries.retain(|entry| view.packs.is_live(entry.place.pack.id));
-            visit(share, Slice { prefixes: first..=last, entries }, parcels)
-        });
-        visiting.await?;
+        let piece = async {
+            let mut entries = union.next().await.context(|| "can't read the index")?.unwrap_or_default();
+            let last = entries.last().map_or(end, |entry| entry.chunk.prefix());
+            let (view, visit) = (view.clone(), visit.clone());
+            let visiting = share.route(move |share, parcels| {
+                entries.retain(|entry| view.packs.is_live(entry.place.pack.id));
+                visit(share, Slice { prefixes: first..=last, entries }, parcels)
+            });
+            visiting.await.map(|()| last)
+        };
+        let last = share.pace.run(piece).await?;
         if last == end {
             return Ok(());
         }

@@ -7,6 +7,7 @@
 
 mod blame;
 mod join;
+mod pace;
 mod records;
 mod share;
 mod walk;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use self::worker::{Address, Deliver, Enlist, Perform};
 pub(crate) use self::{
     join::{Slice, for_each_slice},
+    pace::GiveWay,
     records::FlatPlace,
     share::{Parcel, Share, Wave},
     worker::Worker,

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Roster,
+    pace::Pace,
     records::{Located, Reference, TreeId},
 };
 use crate::{
@@ -95,6 +96,7 @@ pub struct Share {
     pub cluster: Cluster,
     pub replica: Replica,
     pub trace: bool,
+    pub pace: Pace,
     roster: OnceLock<Roster>,
     /// What became of each parcel, by its number.
     parcels: Mutex<BTreeMap<u64, Result<()>>>,
@@ -121,6 +123,7 @@ impl Share {
         }
         Self {
             cluster,
+            pace: Pace::new(replica.clone()),
             replica,
             trace,
             roster: OnceLock::new(),

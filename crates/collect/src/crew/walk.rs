@@ -11,7 +11,11 @@ use cairn_ledger::View;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{Crew, Share, Step, records::Located, share::Wave};
+use super::{
+    Crew, Share, Step,
+    records::{Located, TreeId},
+    share::Wave,
+};
 use crate::batches;
 
 /// Bounds the tree chunks in RAM at once, and so a parcel, which is smaller.
@@ -75,28 +79,32 @@ impl Step for Locate {
     async fn run(self, share: Arc<Share>) -> Result<()> {
         let mut wave = Wave::take(&share, |share| &share.trees.arrived).await;
         while let Some(page) = wave.next_page(&share.cluster.env).await? {
-            let trees = share.compute(|share| share.trees.unseen(page)).await?;
-            let trees: Vec<_> = trees.into_iter().map(ChunkId).collect();
-            if trees.is_empty() {
-                continue;
-            }
-            let places = share.cluster.index.locate(self.0, &trees).await?;
-            assert_eq!(places.len(), trees.len(), "the index answers for every id");
-            let routing = share.route(|share, parcels| {
-                share.new_marks.write().add(&trees.iter().map(ChunkId::prefix).collect::<Vec<_>>())?;
-                for (tree, places) in trees.into_iter().zip(places) {
-                    let (keeper, place) = match places.first() {
-                        Some(&place) => (share.roster().keeper(place.pack.id), place.into()),
-                        None => (share.roster().owner(tree.prefix()), Default::default()),
-                    };
-                    parcels[keeper].located.push(Located { place, tree: tree.0 });
-                }
-                Ok(())
-            });
-            routing.await?;
+            share.pace.run(locate(&share, self.0, page)).await?;
         }
         Ok(())
     }
+}
+
+async fn locate(share: &Arc<Share>, position: Position, page: Vec<TreeId>) -> Result<()> {
+    let trees = share.compute(|share| share.trees.unseen(page)).await?;
+    let trees: Vec<_> = trees.into_iter().map(ChunkId).collect();
+    if trees.is_empty() {
+        return Ok(());
+    }
+    let places = share.cluster.index.locate(position, &trees).await?;
+    assert_eq!(places.len(), trees.len(), "the index answers for every id");
+    let routing = share.route(|share, parcels| {
+        share.new_marks.write().add(&trees.iter().map(ChunkId::prefix).collect::<Vec<_>>())?;
+        for (tree, places) in trees.into_iter().zip(places) {
+            let (keeper, place) = match places.first() {
+                Some(&place) => (share.roster().keeper(place.pack.id), place.into()),
+                None => (share.roster().owner(tree.prefix()), Default::default()),
+            };
+            parcels[keeper].located.push(Located { place, tree: tree.0 });
+        }
+        Ok(())
+    });
+    routing.await
 }
 
 impl Step for Walk {
@@ -109,7 +117,7 @@ impl Step for Walk {
         while let Some(page) = wave.next_page(&share.cluster.env).await? {
             let located = page.into_iter().map(|Located { place, tree }| (Place::from(place), ChunkId(tree)));
             let batches = batches::cut(located.collect(), BATCH_BYTES, |(place, _)| *place);
-            let visits = batches.into_iter().map(|batch| visit(&share, &reader, batch));
+            let visits = batches.into_iter().map(|batch| share.pace.run(visit(&share, &reader, batch)));
             let mut visits = stream::iter(visits.collect::<Vec<_>>()).buffered(share.lanes());
             while let Some(report) = visits.try_next().await? {
                 walked.add(report);

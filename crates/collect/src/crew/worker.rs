@@ -11,7 +11,7 @@ use futures::{FutureExt, future::Shared};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Roster, Share, Step, blame, walk};
+use super::{GiveWay, Roster, Share, Step, blame, walk};
 
 /// Names one share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +87,7 @@ impl Worker {
         router.on(&worker, Self::enlist);
         router.on_bulk(&worker, Self::take_delivery);
         worker.serve::<Roster>(router);
+        worker.serve::<GiveWay>(router);
         worker.serve::<walk::Locate>(router);
         worker.serve::<walk::Walk>(router);
         worker.serve::<blame::FindMissing>(router);

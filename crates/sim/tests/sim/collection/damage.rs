@@ -4,16 +4,20 @@ use cairn_client::{Options, Session};
 use cairn_core::{Result, SnapshotId};
 use cairn_format::{chunk::Chunk, snapshot::Details};
 use cairn_ledger::Command;
-use cairn_sim::{Blueprint, Host, TestCluster, Tree};
+use cairn_sim::{Blueprint, Host, Machine, TestCluster, Tree};
 
-use super::{places_of_file, plant, scenario, sealed, start_collection};
+use super::{places_of_file, plant, plant_listing, scenario, sealed, start_collection};
 
 /// A snapshot whose root lists a tree that was never stored.
 async fn commit_broken(host: &Host) -> Result<SnapshotId> {
+    commit_without(host, &Chunk::tree(&host.keys, Vec::new(), "never stored".into())).await
+}
+
+/// A snapshot whose root lists `absent`, which it doesn't store.
+async fn commit_without(host: &Host, absent: &Chunk) -> Result<SnapshotId> {
     let (_process, connection) = host.connect();
     let paths = vec![b"/broken".to_vec()];
     let session = Session::open(&connection, host.keys, Options::new(host.keys.source(&paths))).await?;
-    let absent = Chunk::tree(&host.keys, Vec::new(), "never stored".into());
     let root = Chunk::tree(&host.keys, vec![absent.reference], "root".into());
     let details =
         Details { root: root.reference, paths, tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };
@@ -93,4 +97,37 @@ fn a_victim_that_the_rescue_cannot_empty_stays_and_the_others_go() {
         assert_eq!(places_of_file(cluster, &host, 8).await?[0].pack.id, needed);
         Ok(())
     });
+}
+
+/// The index shows only the dead chunk of a pack that has been found again, and a snapshot needs the other.
+#[test]
+fn a_pack_omitted_from_a_rebuilt_segment_stays_until_its_entries_are_back() {
+    for (omitted_at, victims_spared) in [("collect.marked", 0), ("collect.copied", 1)] {
+        scenario(Blueprint::new(3), async |cluster, host| {
+            let pack = plant_listing(cluster, &host, &[sealed(&host, 16), sealed(&host, 8)], 1).await?;
+            plant(cluster, &host, &[sealed(&host, 24)]).await?;
+            commit_without(&host, &Tree::file(&host.keys, 8)).await?;
+            let mut stop = cluster.world.stop_at(omitted_at);
+            let collection = start_collection(cluster);
+            stop.reached().await;
+            // Enough to hold the job that puts the entries back, whichever merges come first.
+            let reindexing: Vec<_> = (0..16).map(|_| cluster.world.stop_at("consolidate.written")).collect();
+            cluster.admin.ledger.submit(Command::Omit(vec![pack])).await?;
+            cluster.admin.ledger.submit(Command::MarkFound(vec![pack])).await?;
+            let is_known =
+                |machine: &Machine| machine.replica().unwrap().read().packs().unindexed().eq([pack]);
+            cluster.until("every node knows", async || cluster.machines().iter().all(is_known)).await;
+            drop(stop);
+            let done = collection.await?;
+            assert_eq!((done.packs_retired, done.packs_unreadable), (1, victims_spared));
+            assert!(cluster.ledger().packs().is_omitted(pack) && cluster.ledger().packs().is_offered(pack));
+
+            drop(reindexing);
+            cluster.until("the entries are back", async || !cluster.ledger().packs().is_omitted(pack)).await;
+            cluster.collect().await?;
+            assert!(!cluster.ledger().packs().is_live(pack));
+            assert_eq!(places_of_file(cluster, &host, 8).await?.len(), 1);
+            Ok(())
+        });
+    }
 }

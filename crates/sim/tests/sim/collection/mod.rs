@@ -2,6 +2,7 @@
 
 mod copies;
 mod damage;
+mod pace;
 mod races;
 mod upkeep;
 
@@ -57,13 +58,23 @@ fn sealed(host: &Host, file: u64) -> (ChunkId, Vec<u8>) {
 
 /// Commits a pack of exactly these chunks, as a backup that then crashes.
 async fn plant(cluster: &TestCluster, host: &Host, chunks: &[(ChunkId, Vec<u8>)]) -> Result<ObjectId> {
+    plant_listing(cluster, host, chunks, chunks.len()).await
+}
+
+/// The same, but the index hears of only the first `listed` chunks.
+async fn plant_listing(
+    cluster: &TestCluster,
+    host: &Host,
+    chunks: &[(ChunkId, Vec<u8>)],
+    listed: usize,
+) -> Result<ObjectId> {
     let (_process, connection) = host.connect();
     let lease = Lease::open(&connection.ledger, Role::Backup { source: SourceId(1) }).await?;
     let (objects, mut pack) = (ObjectWriter::new(&connection.objects, &lease, None), PackBuilder::default());
     chunks.iter().for_each(|(id, stored)| pack.push(*id, stored, Default::default()));
     let (len, pack) = (pack.len(), pack.finish());
     let stored = objects.put(ObjectKind::Pack, len, |id| pack.encode(id)).await?;
-    let segment = cairn_index::write_delta(&objects, pack.entries(stored).collect()).await?;
+    let segment = cairn_index::write_delta(&objects, pack.entries(stored).take(listed).collect()).await?;
     let batch = Batch { packs: vec![stored], segments: vec![segment] };
     connection
         .ledger

@@ -1,0 +1,32 @@
+//! Giving way to backups. Time is simulated, so it is the same in every run.
+
+use std::time::Duration;
+
+use cairn_collect::Options;
+use cairn_core::{Result, SourceId};
+use cairn_ledger::{Lease, Role};
+use cairn_sim::{Blueprint, TestCluster, Tree};
+use tokio::time::Instant;
+
+use super::scenario;
+
+async fn time_a_dry_run(cluster: &TestCluster) -> Result<Duration> {
+    let began = Instant::now();
+    cairn_collect::collect(&cluster.admin.ledger, Options { grace: None, dry_run: true }, |_| {}).await?;
+    Ok(began.elapsed())
+}
+
+#[test]
+fn a_round_slows_down_only_beside_more_backups_than_nodes_and_still_ends() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        host.back_up(&Tree::of(0..200)).await?;
+        let ((_process, connection), mut backups, mut times) = (host.connect(), Vec::new(), Vec::new());
+        for source in 0..4 {
+            backups.push(Lease::open(&connection.ledger, Role::Backup { source: SourceId(source) }).await?);
+            times.push(time_a_dry_run(cluster).await?);
+        }
+        let busy = times.pop().unwrap();
+        assert!(times.iter().all(|&quiet| quiet * 2 < busy && busy < quiet * 12), "{times:?}, then {busy:?}");
+        Ok(())
+    });
+}
