@@ -48,6 +48,13 @@ struct Shared {
 pub trait Open<T>: Fn(usize, Bytes) -> Result<T> + Send + Sync + 'static {}
 impl<T, F: Fn(usize, Bytes) -> Result<T> + Send + Sync + 'static> Open<T> for F {}
 
+/// Where chunks are opened. Handing a small read to another thread costs more than the read.
+#[derive(Clone, Copy)]
+enum Opening {
+    Inline,
+    Compute,
+}
+
 /// The search for one chunk.
 struct Search<T> {
     id: ChunkId,
@@ -155,7 +162,7 @@ impl ChunkReader {
 
     /// The stored bytes at these very places. It makes one attempt, and asks no index.
     pub async fn read_places(&self, places: &[Place]) -> Vec<Result<Bytes>> {
-        self.read_places_with(places, |_, stored| Ok(stored)).await
+        self.fetch_in_order(places, |_, stored| Ok(stored), Opening::Inline).await
     }
 
     /// Like [`ChunkReader::read_places`], passing `open` the number of each place and its bytes.
@@ -164,7 +171,17 @@ impl ChunkReader {
         places: &[Place],
         open: impl Open<T>,
     ) -> Vec<Result<T>> {
-        let mut outcomes = self.fetch_all(places.iter().copied().zip(0..).collect(), &Arc::new(open)).await;
+        self.fetch_in_order(places, open, Opening::Compute).await
+    }
+
+    async fn fetch_in_order<T: Send + 'static>(
+        &self,
+        places: &[Place],
+        open: impl Open<T>,
+        opening: Opening,
+    ) -> Vec<Result<T>> {
+        let mut outcomes =
+            self.fetch_all(places.iter().copied().zip(0..).collect(), &Arc::new(open), opening).await;
         outcomes.sort_unstable_by_key(|(_, number, _)| *number);
         outcomes.into_iter().map(|(_, _, outcome)| outcome).collect()
     }
@@ -203,7 +220,7 @@ impl ChunkReader {
             if copies.is_empty() {
                 return;
             }
-            for (place, number, outcome) in self.fetch_all(copies, open).await {
+            for (place, number, outcome) in self.fetch_all(copies, open, Opening::Compute).await {
                 searches[number].note(place, outcome);
             }
         }
@@ -214,11 +231,12 @@ impl ChunkReader {
         &self,
         places: Vec<(Place, usize)>,
         open: &Arc<impl Open<T>>,
+        opening: Opening,
     ) -> Vec<(Place, usize, Result<T>)> {
         let mut outcomes = Vec::with_capacity(places.len());
         let mut reads = plan::merge(places);
         while !reads.is_empty() {
-            let fetch = |read| self.0.cluster.env.spawn(self.clone().fetch(read, open.clone()));
+            let fetch = |read| self.0.cluster.env.spawn(self.clone().fetch(read, open.clone(), opening));
             for (read, fetched) in join_all(std::mem::take(&mut reads).into_iter().map(fetch)).await {
                 let chunks = read.chunks.iter().copied();
                 match fetched {
@@ -240,6 +258,7 @@ impl ChunkReader {
         self,
         read: Read,
         open: Arc<impl Open<T>>,
+        opening: Opening,
     ) -> (Read, Result<Vec<Result<T>>>) {
         let Shared { cluster, in_flight, .. } = &*self.0;
         let len = read.range.end - read.range.start;
@@ -260,6 +279,9 @@ impl ChunkReader {
             let opened = read.chunks.iter().map(open).collect();
             (read, Ok(opened))
         };
-        cluster.env.compute(open_all).await
+        match opening {
+            Opening::Inline => open_all(),
+            Opening::Compute => cluster.env.compute(open_all).await,
+        }
     }
 }

@@ -12,10 +12,7 @@ use std::sync::Arc;
 
 use cairn_client::Cluster;
 use cairn_core::{Code, ObjectId, Result, error};
-use cairn_ledger::{
-    Lease, PackSet, Replica, Role, View,
-    messages::{GetStatus, NodeReport},
-};
+use cairn_ledger::{Lease, PackSet, Replica, Role, View, messages::GetStatus};
 use tokio::sync::watch;
 
 use super::{
@@ -29,13 +26,11 @@ use super::{
 use crate::{
     assessment,
     clock::agreed_time,
-    crew::{Crew, GiveWay},
+    crew::{Crew, GiveWay, is_nearly_full},
 };
 
 /// A batch's copies may take this share of the free space. Backups go on meanwhile, and need the rest.
 const ROOM_DIVISOR: u64 = 4;
-/// A node with less than this share of its space free is nearly full, and collection no longer gives way.
-const NEARLY_FULL_DIVISOR: u64 = 10;
 /// Space comes back at least this often, however much is free.
 const MAX_BATCH_BYTES: u64 = 1 << 40;
 /// A member gets at least this much to empty, since each ends with a pack that isn't full.
@@ -118,9 +113,6 @@ impl Round<'_> {
 
     async fn set_pace(&mut self, is_cramped: bool) -> Result<()> {
         let reports = self.cluster.ledger.ask(GetStatus).await?.reports;
-        let is_nearly_full = |report: &NodeReport| {
-            report.free_bytes < report.used_bytes.saturating_add(report.free_bytes) / NEARLY_FULL_DIVISOR
-        };
         let has_time = !is_cramped && !reports.values().any(is_nearly_full);
         self.crew.perform(&GiveWay(has_time)).await.map(drop)
     }

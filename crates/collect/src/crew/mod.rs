@@ -7,6 +7,7 @@
 
 mod blame;
 mod join;
+mod memory;
 mod pace;
 mod records;
 mod share;
@@ -26,7 +27,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use self::worker::{Address, Deliver, Enlist, Perform};
 pub(crate) use self::{
     join::{Slice, for_each_slice},
-    pace::GiveWay,
+    pace::{GiveWay, is_nearly_full},
     records::FlatPlace,
     share::{Parcel, Share, Wave},
     worker::Worker,
@@ -127,10 +128,8 @@ impl Crew {
     /// Enlists the nodes that answer. With `trace` they remember who refers to what, for [`Crew::blame`].
     pub async fn enlist(cluster: &Cluster, run: WriterId, view: &View, trace: bool) -> Result<Self> {
         let (env, map) = (&cluster.env, cluster.ledger.refresh_map().await?);
-        let mut nodes: Vec<_> = map.members().filter(|node| node.up).collect();
-        let turn = run.0 as usize % nodes.len().max(1);
-        nodes.rotate_left(turn);
-        let answers = nodes.iter().take(MAX_MEMBERS).map(|node| async move {
+        // Always in the same order, so that a member owns the trees that it remembers.
+        let answers = map.members().filter(|node| node.up).take(MAX_MEMBERS).map(|node| async move {
             let address = env.call(&node.endpoint(), &Enlist { run, trace }).await.ok()?;
             Some(Member { node: node.id, endpoint: node.endpoint(), address })
         });

@@ -12,7 +12,7 @@ use std::{
 };
 
 use cairn_core::Result;
-use cairn_ledger::{Ledger, Replica};
+use cairn_ledger::{Ledger, Replica, messages::NodeReport};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::Mutex,
@@ -27,6 +27,13 @@ const REST_FACTOR: u32 = 9;
 const LONGEST_REST: Duration = Duration::from_secs(30);
 /// A shorter lull is only the gap between one backup and the next.
 const SHORTEST_LULL: Duration = Duration::from_millis(100);
+/// A node with less than this share of its space free is nearly full.
+const NEARLY_FULL_DIVISOR: u64 = 10;
+
+pub fn is_nearly_full(report: &NodeReport) -> bool {
+    report.full
+        || report.free_bytes < report.used_bytes.saturating_add(report.free_bytes) / NEARLY_FULL_DIVISOR
+}
 
 /// Says whether to give way from now on. A crew starts at full speed.
 #[derive(Serialize, Deserialize)]

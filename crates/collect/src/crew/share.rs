@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Roster,
+    memory::{Line, Memory},
     pace::Pace,
     records::{Located, Reference, TreeId},
 };
@@ -27,8 +28,8 @@ use crate::{
     sorter::{Record, Sorter},
 };
 
-/// What each set may hold in RAM before it spills. A share has nine.
-const BUFFER_BYTES: usize = 32 << 20;
+/// What each set may hold in RAM before it spills. A share has ten.
+pub(super) const BUFFER_BYTES: usize = 32 << 20;
 /// How many records are taken out of a set at a time.
 pub const PAGE_RECORDS: usize = 1 << 16;
 
@@ -37,6 +38,7 @@ pub const PAGE_RECORDS: usize = 1 << 16;
 pub struct Parcel {
     pub trees: Vec<TreeId>,
     pub located: Vec<Located>,
+    pub lines: Vec<Line>,
     pub marks: Vec<u64>,
     pub references: Vec<Reference>,
     pub hits: Vec<u64>,
@@ -97,6 +99,7 @@ pub struct Share {
     pub replica: Replica,
     pub trace: bool,
     pub pace: Pace,
+    pub memory: Memory,
     roster: OnceLock<Roster>,
     /// What became of each parcel, by its number.
     parcels: Mutex<BTreeMap<u64, Result<()>>>,
@@ -117,7 +120,14 @@ pub struct Share {
 }
 
 impl Share {
-    pub fn new(cluster: Cluster, replica: Replica, scratch: &Arc<dyn Disk>, name: &str, trace: bool) -> Self {
+    pub fn new(
+        cluster: Cluster,
+        replica: Replica,
+        scratch: &Arc<dyn Disk>,
+        name: &str,
+        trace: bool,
+        memory: Memory,
+    ) -> Self {
         fn set<T: Record>(scratch: &Arc<dyn Disk>, name: &str, part: &str) -> Sorter<T> {
             Sorter::new(scratch.clone(), format!("{name}-{part}"), BUFFER_BYTES)
         }
@@ -126,6 +136,7 @@ impl Share {
             pace: Pace::new(replica.clone()),
             replica,
             trace,
+            memory,
             roster: OnceLock::new(),
             parcels: Mutex::default(),
             trees: Search {
@@ -187,6 +198,7 @@ impl Share {
     fn unpack(&self, parcel: Parcel) -> Result<()> {
         self.trees.arrived.lock().add(&parcel.trees)?;
         self.located.lock().add(&parcel.located)?;
+        self.memory.note(&parcel.lines);
         // A join reads the marks while other parcels arrive, and mustn't hold those up.
         if !parcel.marks.is_empty() {
             self.new_marks.write().add(&parcel.marks)?;

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cairn_client::ChunkReader;
 use cairn_core::{ChunkId, Error, ErrorKind, Place, Position, Result};
 use cairn_format::chunk::{ChunkKind, children_of};
@@ -12,16 +13,20 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Crew, Share, Step,
+    Crew, Parcel, Share, Step,
+    memory::Children,
     records::{Located, TreeId},
     share::Wave,
 };
-use crate::batches;
+use crate::{batches, sorter::Record};
 
 /// Bounds the tree chunks in RAM at once, and so a parcel, which is smaller.
 const BATCH_BYTES: u64 = 4 << 20;
+/// Bounds the recalled lists in RAM at once, and what is done between two rests.
+const LOT_TREES: usize = 4096;
 
-/// The first half of a wave: marks the trees that have arrived, and sends the new ones to be read.
+/// The first half of a wave: marks the trees that have arrived. Of the new ones, it routes the children of those
+/// that the last round visited, and sends the others to be read.
 #[derive(Serialize, Deserialize)]
 pub struct Locate(Position);
 
@@ -59,7 +64,7 @@ impl Crew {
         let mut total = Walked::default();
         loop {
             let mut wave = Walked::default();
-            self.perform(&Locate(view.position)).await?;
+            self.perform(&Locate(view.position)).await?.into_iter().for_each(|report| wave.add(report));
             self.perform(&Walk(view.position)).await?.into_iter().for_each(|report| wave.add(report));
             on_wave(&wave);
             let is_last = wave.subtrees == 0;
@@ -74,27 +79,37 @@ impl Crew {
 
 impl Step for Locate {
     const METHOD: &'static str = "collect.locate";
-    type Report = ();
+    type Report = Walked;
 
-    async fn run(self, share: Arc<Share>) -> Result<()> {
-        let mut wave = Wave::take(&share, |share| &share.trees.arrived).await;
+    async fn run(self, share: Arc<Share>) -> Result<Walked> {
+        let (mut wave, mut walked) =
+            (Wave::take(&share, |share| &share.trees.arrived).await, Walked::default());
         while let Some(page) = wave.next_page(&share.cluster.env).await? {
-            share.pace.run(locate(&share, self.0, page)).await?;
+            let trees = share.pace.run(share.compute(|share| share.trees.unseen(page))).await?;
+            let lots =
+                trees.chunks(LOT_TREES).map(|lot| share.pace.run(locate(&share, self.0, lot.to_vec())));
+            walked.add(in_lanes(&share, lots.collect()).await?);
         }
-        Ok(())
+        Ok(walked)
     }
 }
 
-async fn locate(share: &Arc<Share>, position: Position, page: Vec<TreeId>) -> Result<()> {
-    let trees = share.compute(|share| share.trees.unseen(page)).await?;
-    let trees: Vec<_> = trees.into_iter().map(ChunkId).collect();
+async fn locate(share: &Arc<Share>, position: Position, lot: Vec<TreeId>) -> Result<Walked> {
+    let recalling = share.route(|share, parcels| {
+        let (mut trees, mut walked) = (lot, Walked::default());
+        share.new_marks.write().add(&trees.iter().map(Record::key).collect::<Vec<_>>())?;
+        let recalled = share.memory.recall(&trees);
+        trees.retain(|tree| recalled.binary_search_by_key(&tree, |(tree, _)| tree).is_err());
+        recalled.iter().for_each(|(tree, children)| walked.add(route(share, tree, children, parcels)));
+        Ok((trees.into_iter().map(ChunkId).collect::<Vec<_>>(), walked))
+    });
+    let (trees, walked) = recalling.await?;
     if trees.is_empty() {
-        return Ok(());
+        return Ok(walked);
     }
     let places = share.cluster.index.locate(position, &trees).await?;
     assert_eq!(places.len(), trees.len(), "the index answers for every id");
     let routing = share.route(|share, parcels| {
-        share.new_marks.write().add(&trees.iter().map(ChunkId::prefix).collect::<Vec<_>>())?;
         for (tree, places) in trees.into_iter().zip(places) {
             let (keeper, place) = match places.first() {
                 Some(&place) => (share.roster().keeper(place.pack.id), place.into()),
@@ -102,7 +117,7 @@ async fn locate(share: &Arc<Share>, position: Position, page: Vec<TreeId>) -> Re
             };
             parcels[keeper].located.push(Located { place, tree: tree.0 });
         }
-        Ok(())
+        Ok(walked)
     });
     routing.await
 }
@@ -118,44 +133,35 @@ impl Step for Walk {
             let located = page.into_iter().map(|Located { place, tree }| (Place::from(place), ChunkId(tree)));
             let batches = batches::cut(located.collect(), BATCH_BYTES, |(place, _)| *place);
             let visits = batches.into_iter().map(|batch| share.pace.run(visit(&share, &reader, batch)));
-            let mut visits = stream::iter(visits.collect::<Vec<_>>()).buffered(share.lanes());
-            while let Some(report) = visits.try_next().await? {
-                walked.add(report);
-            }
+            walked.add(in_lanes(&share, visits.collect()).await?);
         }
         Ok(walked)
     }
 }
 
-type Children = Result<Vec<(ChunkKind, ChunkId)>>;
+async fn in_lanes(share: &Share, pieces: Vec<impl Future<Output = Result<Walked>>>) -> Result<Walked> {
+    let (mut reports, mut walked) = (stream::iter(pieces).buffer_unordered(share.lanes()), Walked::default());
+    while let Some(report) = reports.try_next().await? {
+        walked.add(report);
+    }
+    Ok(walked)
+}
 
 async fn visit(share: &Arc<Share>, reader: &ChunkReader, batch: Vec<(Place, ChunkId)>) -> Result<Walked> {
-    let trees = read(reader, batch).await?;
+    let trees = read(share, reader, batch).await?;
     let routing = share.route(|share, parcels| {
-        let (roster, mut walked) = (share.roster(), Walked::default());
-        for (tree, children) in trees {
-            walked.trees += 1;
-            let children = match children {
-                Ok(children) => children,
+        let mut walked = Walked::default();
+        for (tree, listed) in trees {
+            let owner = share.roster().owner(tree.prefix());
+            match listed.map(Children::of) {
+                Ok(children) => {
+                    children.write(tree.0, &mut parcels[owner].lines);
+                    walked.add(route(share, &tree.0, &children, parcels));
+                }
                 Err(error) if error.is(ErrorKind::Unavailable) => return Err(error),
                 Err(error) => {
-                    parcels[roster.owner(tree.prefix())].hits.push(tree.prefix());
-                    walked.unreadable.get_or_insert(error);
-                    continue;
-                }
-            };
-            walked.references += children.len() as u64;
-            for (kind, child) in children {
-                let parcel = &mut parcels[roster.owner(child.prefix())];
-                match kind {
-                    ChunkKind::Data => parcel.marks.push(child.prefix()),
-                    ChunkKind::Tree => {
-                        parcel.trees.push(child.0);
-                        walked.subtrees += 1;
-                    }
-                }
-                if share.trace {
-                    parcel.references.push([child.prefix(), tree.prefix()]);
+                    parcels[owner].hits.push(tree.prefix());
+                    walked.add(Walked { trees: 1, unreadable: Some(error), ..Walked::default() });
                 }
             }
         }
@@ -164,15 +170,41 @@ async fn visit(share: &Arc<Share>, reader: &ChunkReader, batch: Vec<(Place, Chun
     routing.await
 }
 
+/// Addresses a tree's children to their owners.
+fn route(
+    share: &Share,
+    tree: &TreeId,
+    Children { marks, trees }: &Children,
+    parcels: &mut [Parcel],
+) -> Walked {
+    let roster = share.roster();
+    marks.iter().for_each(|&mark| parcels[roster.owner(mark)].marks.push(mark));
+    trees.iter().for_each(|child| parcels[roster.owner(child.key())].trees.push(*child));
+    if share.trace {
+        for child in marks.iter().copied().chain(trees.iter().map(Record::key)) {
+            parcels[roster.owner(child)].references.push([child, tree.key()]);
+        }
+    }
+    let (references, subtrees) = ((marks.len() + trees.len()) as u64, trees.len() as u64);
+    Walked { trees: 1, references, subtrees, unreadable: None }
+}
+
+type Listed = Result<Vec<(ChunkKind, ChunkId)>>;
+
 /// Reads each tree at the place given, and leaves it to the reader to try the other copies of any that fail.
-async fn read(reader: &ChunkReader, mut batch: Vec<(Place, ChunkId)>) -> Result<Vec<(ChunkId, Children)>> {
+async fn read(
+    share: &Share,
+    reader: &ChunkReader,
+    mut batch: Vec<(Place, ChunkId)>,
+) -> Result<Vec<(ChunkId, Listed)>> {
     let mut failed: Vec<_> =
         batch.extract_if(.., |(place, _)| place.len == 0).map(|(_, tree)| tree).collect();
     let (places, ids): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-    let named = ids.clone();
-    let read =
-        reader.read_places_with(&places, move |number, stored| children_of(&named[number], &stored)).await;
-    let mut trees: Vec<_> = ids.into_iter().zip(read).collect();
+    let stored = reader.read_places(&places).await;
+    let open =
+        |(id, stored): (ChunkId, Result<Bytes>)| (id, stored.and_then(|stored| children_of(&id, &stored)));
+    let mut trees: Vec<_> =
+        share.cluster.env.compute(move || ids.into_iter().zip(stored).map(open).collect()).await;
     failed.extend(trees.extract_if(.., |(_, children)| children.is_err()).map(|(tree, _)| tree));
     if !failed.is_empty() {
         trees.extend(failed.iter().copied().zip(reader.read_children(&failed).await?));

@@ -11,7 +11,13 @@ use futures::{FutureExt, future::Shared};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{GiveWay, Roster, Share, Step, blame, walk};
+use super::{
+    GiveWay, Roster, Share, Step, blame, is_nearly_full,
+    memory::{Line, Memory},
+    share::BUFFER_BYTES,
+    walk,
+};
+use crate::sorter::Sorter;
 
 /// Names one share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +77,8 @@ pub struct Worker {
     replica: Replica,
     scratch: Arc<dyn Disk>,
     runs: Mutex<BTreeMap<WriterId, Enlistment>>,
+    /// What the last round left for the next.
+    remembered: Mutex<Option<Arc<Sorter<Line>>>>,
 }
 
 impl Worker {
@@ -83,7 +91,13 @@ impl Worker {
     ) -> Result<Arc<Self>> {
         let disk = scratch.clone();
         cluster.env.blocking(move || disk.list()?.iter().try_for_each(|name| disk.remove(name))).await?;
-        let worker = Arc::new(Self { cluster, replica, scratch, runs: Mutex::default() });
+        let worker = Arc::new(Self {
+            cluster,
+            replica,
+            scratch,
+            runs: Mutex::default(),
+            remembered: Mutex::default(),
+        });
         router.on(&worker, Self::enlist);
         router.on_bulk(&worker, Self::take_delivery);
         worker.serve::<Roster>(router);
@@ -105,18 +119,39 @@ impl Worker {
         let enlistment = runs.entry(run).or_insert_with(|| {
             let address = Address { run, token: self.cluster.env.random() };
             let name = format!("{run}-{:x}", address.token);
-            let share = Share::new(self.cluster.clone(), self.replica.clone(), &self.scratch, &name, trace);
+            let memory = if trace { Memory::default() } else { self.memory(&name) };
+            let share =
+                Share::new(self.cluster.clone(), self.replica.clone(), &self.scratch, &name, trace, memory);
             let worker = self.clone();
             let discharge = async move {
                 worker.replica.until(|ledger| ledger.is_settled(run)).await;
-                let ended = worker.runs.lock().remove(&run);
-                // Dropping a share removes its files.
-                worker.cluster.env.blocking(move || drop(ended)).await;
+                worker.cluster.env.clone().blocking(move || worker.discharge(run)).await;
             };
             self.cluster.env.spawn(discharge).detach();
             Enlistment { address, share: Arc::new(share), latest_step: None }
         });
         Ok(enlistment.address)
+    }
+
+    /// After a loss every tree is read, since the round must stop if one can't be. A node that is short of space
+    /// keeps no lists.
+    fn memory(&self, name: &str) -> Memory {
+        if self.replica.report(|report| is_nearly_full(report)) {
+            let forgotten = self.remembered.lock().take();
+            self.cluster.env.blocking(move || drop(forgotten)).detach();
+            return Memory::default();
+        }
+        let earlier =
+            self.remembered.lock().clone().filter(|_| self.replica.read().packs().lost().is_empty());
+        Memory::new(earlier, Sorter::new(self.scratch.clone(), format!("{name}-lists"), BUFFER_BYTES))
+    }
+
+    /// It blocks: dropping a share removes its files.
+    fn discharge(&self, run: WriterId) {
+        let ended = self.runs.lock().remove(&run);
+        if let Some(lists) = ended.and_then(|ended| ended.share.memory.bequeath()) {
+            let _earlier = self.remembered.lock().replace(lists);
+        }
     }
 
     fn with<T>(&self, address: Address, act: impl FnOnce(&mut Enlistment) -> Result<T>) -> Result<T> {
