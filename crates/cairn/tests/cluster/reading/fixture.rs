@@ -13,7 +13,7 @@ fn a_store_in_format_version_1_restores_and_takes_new_backups() -> Result<()> {
     let mut cluster = crate::start(ClusterSpec::nodes(3))?;
     cluster.kill_all()?;
     fs::remove_dir_all(cluster.path("cluster"))?;
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/store-v1.tar.xz");
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/store-v1.tar.gz");
     Process::run(Command::new("tar").args(["--xattrs", "-xpf", archive, "-C"]).arg(cluster.path("")))?
         .ok()?;
     // The store's ports are part of it, and another test's cluster may have drawn one.
