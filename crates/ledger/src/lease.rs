@@ -10,7 +10,10 @@ use std::{
 
 use cairn_core::{Epoch, Error, ErrorKind, NodeId, Result, WriterId, error};
 use cairn_env::Task;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::{oneshot, watch},
+    time::sleep,
+};
 
 use crate::{Command, Grant, LedgerClient, Opened, Outcome, Role, Settings, View, messages::Heartbeat};
 
@@ -36,6 +39,14 @@ struct Shared {
 
 impl Lease {
     pub async fn open(ledger: &LedgerClient, role: Role) -> Result<Self> {
+        // A caller that is cancelled in mid-commit would leave a writer that nobody knows of, and that holds up
+        // repair until its lease runs out. This task outlives the caller, and closes the writer by dropping it.
+        let (client, (tell, opened)) = (ledger.clone(), oneshot::channel());
+        ledger.env().spawn(async move { drop(tell.send(Self::commit_open(&client, role).await)) }).detach();
+        opened.await.unwrap_or_else(|_| Err(error!(Unavailable, "this process is stopping")))
+    }
+
+    async fn commit_open(ledger: &LedgerClient, role: Role) -> Result<Self> {
         let Outcome::Opened(opened) =
             ledger.submit(Command::Open { nonce: ledger.env().random(), role }).await?
         else {
@@ -100,8 +111,10 @@ impl Lease {
     }
 
     pub async fn close(&self) -> Result<()> {
+        self.ledger().submit(Command::Close(self.writer())).await?;
+        // Only now, so that dropping the lease makes up for a call that was cancelled.
         self.note_ended();
-        self.ledger().submit(Command::Close(self.writer())).await.map(drop)
+        Ok(())
     }
 
     /// Notes that a command has ended the writer, so that it needs no closing.

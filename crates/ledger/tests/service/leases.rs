@@ -3,7 +3,7 @@
 use cairn_core::{ErrorKind, Principal, SourceId};
 use cairn_ledger::{Lease, LedgerClient, Role, messages::Supersede};
 use cairn_world::Process;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     cluster::{Cluster, LEASE, SECOND, seeds},
@@ -68,5 +68,18 @@ fn superseding_evicts_a_crashed_writer_early_and_spares_a_live_one() {
         let (answer, (status, took)) = tokio::join!(cluster.admin.ask(Supersede(vec![dead.writer()])), timed);
         assert!(took < LEASE && answer.unwrap() >= status.summary.position, "{took:?}");
         assert_eq!(cluster.status().await.summary.open_backups, 1);
+    });
+}
+
+#[test]
+fn a_job_that_is_cancelled_at_any_moment_leaves_no_writer_open() {
+    for_each_seed(10, async |world| {
+        let cluster = Cluster::found(world, 3).await;
+        for milliseconds in 0..30 {
+            let job = async { Lease::open(&cluster.admin, Role::Maintenance).await?.close().await };
+            let _ = timeout(SECOND / 1000 * milliseconds, job).await;
+            sleep(LEASE / 4).await;
+            assert_eq!(cluster.status().await.summary.open_jobs, 0, "cancelled after {milliseconds} ms");
+        }
     });
 }

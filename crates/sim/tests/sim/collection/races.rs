@@ -89,7 +89,7 @@ fn a_member_that_loses_its_marks_makes_the_round_start_over() {
 fn two_collectors_may_overlap() {
     for step in STEPS {
         let mut blueprint = Blueprint::new(3);
-        blueprint.settings.lease = Duration::from_secs(300);
+        blueprint.settings.lease = Duration::from_secs(3600);
         scenario(blueprint, async |cluster, host| {
             let tree = Tree::of(0..40);
             let old = host.back_up(&tree).await?;
