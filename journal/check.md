@@ -29,7 +29,9 @@ edges, and only the parts of snapshots above it are walked again to find names.
   forged pack's always are. The ledger gained `Reject`, which can't be undone.
 - A chunk that fails to open doesn't convict its uploader: a hostile tree may name an honest chunk with a wrong key.
   A data chunk convicts only if its key leads to its id. For a tree chunk that can't be shown when the stored bytes
-  are a data chunk's, so that case names the damaged snapshot and blames nobody.
+  are a data chunk's, and at first that case blamed nobody and never healed. Now a backup reads back every tree
+  that it reuses, also under `--no-verify-reuse`, and uploads its own if that fails. The good copy proves the name
+  right, and so convicts the other. Rejecting the pack without that proof would let any host condemn any pack.
 - The reader counted the spare copies of chunks that it had already found as work still to do, and looped for ever
   when another chunk of the batch was lost. The whole-cluster simulation found that.
 

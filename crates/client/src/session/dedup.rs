@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cairn_core::{ChunkId, Epoch, ErrorKind, ObjectId, Place, Result};
-use cairn_format::chunk::{Chunk, ChunkRef};
+use cairn_format::chunk::{Chunk, ChunkKind, ChunkRef};
 use cairn_index::Answer;
 use cairn_ledger::{PackSet, queries::WhichOffered};
 use tokio::sync::OwnedSemaphorePermit;
@@ -101,10 +101,8 @@ impl Shared {
                 }
             }
             if self.reuse.lock().adopt(epoch, verdicts.iter().filter_map(|verdict| verdict.pack())) {
-                if self.options.verify_reuse {
-                    for at in self.unverified(chunks, &found).await {
-                        verdicts[at] = Verdict::Missing;
-                    }
+                for at in self.unverified(chunks, &found).await {
+                    verdicts[at] = Verdict::Missing;
                 }
                 self.cache
                     .note(epoch, found.iter().filter_map(|&(at, _)| Some((ids[at], verdicts[at].pack()?))));
@@ -115,9 +113,18 @@ impl Shared {
 
     /// Reads the copies that other writers stored, and returns the numbers of those that aren't known to be
     /// right. Any host can publish any bytes under a data chunk's id, and nodes can't tell.
+    ///
+    /// Trees are read whatever the options say. A forged one would cost all that lies below it, and a check
+    /// can convict its forger only if there is a good copy.
     async fn unverified(&self, chunks: &[ChunkRef], found: &[(usize, Place)]) -> Vec<usize> {
         let others = found.iter().filter(|(_, place)| place.pack.id.writer() != self.lease.writer());
-        let (mut untried, mut unverified): (Vec<(usize, Place)>, _) = (others.copied().collect(), Vec::new());
+        let doubted =
+            others.filter(|&&(at, _)| self.options.verify_reuse || chunks[at].kind == ChunkKind::Tree);
+        let (mut untried, mut unverified): (Vec<(usize, Place)>, _) =
+            (doubted.copied().collect(), Vec::new());
+        if untried.is_empty() {
+            return unverified;
+        }
         loop {
             let (wanted, places): (Vec<ChunkRef>, Vec<Place>) =
                 untried.iter().map(|&(at, place)| (chunks[at], place)).unzip();

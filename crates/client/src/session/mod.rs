@@ -44,7 +44,7 @@ pub struct Options {
     /// Whether to put off chunks that another host is uploading. That needs a second read of the source, so
     /// turn it off when making a pass again.
     pub honour_claims: bool,
-    /// Whether to read and verify another writer's copy of a chunk before relying on it.
+    /// Whether to read and verify another writer's copy of a data chunk before relying on it. Trees always are.
     pub verify_reuse: bool,
     /// Counts what would be uploaded, and writes nothing.
     pub dry_run: bool,

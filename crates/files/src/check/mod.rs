@@ -114,8 +114,9 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, lease: &Lease) -> Res
     let mut sets = Sets::new(&options.scratch);
     let mut report = Report { snapshots: check.subjects.len() as u64, ..Report::default() };
     let mut missing = trees::visit(&check, &mut sets).await?;
-    let faults = packs::examine(&check, &mut sets, &mut report).await?;
+    let (mut faults, suspects) = packs::examine(&check, &mut sets, &mut report).await?;
     missing.extend(damage::confirm(&check, &mut sets).await?);
+    packs::convict(suspects, &missing, &mut faults);
     report.damaged_snapshots = damage::trace(&check, &mut sets, missing).await?;
     if faults.is_empty() && report.is_clean() {
         return Ok(report);

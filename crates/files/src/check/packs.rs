@@ -1,6 +1,9 @@
 //! Examines each pack once, against all that the index says of it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use cairn_client::ChunkReader;
@@ -12,7 +15,7 @@ use futures::{StreamExt, future::try_join, stream};
 
 use super::{
     Check, Report,
-    records::{Need, Sets, StoredCopy, pages},
+    records::{Need, Sets, StoredCopy, fingerprint, pages},
 };
 
 /// Enough to hide round trips. The reader bounds the bytes.
@@ -26,22 +29,47 @@ pub struct Fault {
     pub origins: Vec<Option<HostId>>,
 }
 
+/// A copy that doesn't open, which may as well be the fault of the tree that names it.
+pub struct Suspect {
+    need: Need,
+    fault: Fault,
+}
+
+/// Adds to `faults` the suspects whose chunks aren't `missing`: a good copy proves that the name is right.
+pub fn convict(suspects: Vec<Suspect>, missing: &[u64], faults: &mut Vec<Fault>) {
+    let missing: HashSet<_> = missing.iter().collect();
+    let has_good_copy =
+        |need: Need| need.reference().is_some_and(|name| !missing.contains(&fingerprint(&name)));
+    for Suspect { fault, .. } in suspects.into_iter().filter(|suspect| has_good_copy(suspect.need)) {
+        match faults.iter_mut().find(|known| known.pack == fault.pack) {
+            Some(known) if known.origins.is_empty() => *known = fault,
+            Some(known) => known.origins.extend(fault.origins),
+            None => faults.push(fault),
+        }
+    }
+}
+
 #[derive(Default)]
 struct Findings {
     error: Option<Error>,
     origins: Vec<Option<HostId>>,
     doubts: Vec<Need>,
+    suspects: Vec<Suspect>,
     bytes_read: u64,
 }
 
 /// Turns `needs` into `doubts`.
-pub async fn examine(check: &Check<'_>, sets: &mut Sets, report: &mut Report) -> Result<Vec<Fault>> {
+pub async fn examine(
+    check: &Check<'_>,
+    sets: &mut Sets,
+    report: &mut Report,
+) -> Result<(Vec<Fault>, Vec<Suspect>)> {
     report.chunks = locate_needs(check, sets).await?;
     if check.options.is_admin {
         report.index_error = add_index(check, sets).await?;
     }
     let (env, objects) = (&check.cluster.env, &check.cluster.objects);
-    let mut faults = Vec::new();
+    let (mut faults, mut suspects) = (Vec::new(), Vec::new());
     for page in pages(&mut sets.copies) {
         let page = page?;
         let is_drawn = |_: &&[StoredCopy]| (env.random() as f64) < check.options.read_share * u64::MAX as f64;
@@ -74,10 +102,11 @@ pub async fn examine(check: &Check<'_>, sets: &mut Sets, report: &mut Report) ->
             report.bytes_read += findings.bytes_read;
             report.degraded_packs += u64::from(shards.is_readable() && !shards.is_complete());
             sets.doubts.add(&findings.doubts)?;
+            suspects.extend(findings.suspects);
             faults.extend(findings.error.map(|error| Fault { pack, error, origins: findings.origins }));
         }
     }
-    Ok(faults)
+    Ok((faults, suspects))
 }
 
 /// Asks for each needed chunk as a restore would, and returns how many there are.
@@ -200,7 +229,11 @@ impl Exam {
             match verdict {
                 Ok(None) => {}
                 Ok(Some((error, true))) => findings.note_lie(copy.need, origin_of(copy), error),
-                Ok(Some((_, false))) => findings.note(copy.need, None),
+                Ok(Some((error, false))) => {
+                    findings.note(copy.need, None);
+                    let fault = Fault { pack: pack.id, error, origins: vec![origin_of(copy)] };
+                    findings.suspects.push(Suspect { need: copy.need, fault });
+                }
                 Err(error) => findings.note(copy.need, Some(error)),
             }
         }

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use cairn_files::tree::{Content, Extent, Kind};
-use cairn_format::chunk::Chunk;
+use cairn_format::chunk::{Chunk, ChunkKind, ChunkRef};
 use cairn_lab::{
     fleet::noise,
     harness::{Client, ClusterSpec},
@@ -161,6 +161,25 @@ fn a_restore_goes_past_a_bad_copy_to_a_good_one() -> Result<()> {
         (&json!(["rogue"]), &json!([]))
     );
     Ok(())
+}
+
+#[test]
+fn a_data_chunk_under_a_trees_id_spoils_no_backup_and_its_forger_is_named() -> Result<()> {
+    let scene = Scene::new()?;
+    // The victim's session is a library's, which doesn't verify the data that it reuses.
+    let (mut victim, mut rogue) = (Rogue::new(&scene.host)?, Rogue::new(&scene.cluster.host("rogue")?)?);
+    let tree = victim.folder([rogue::file("file")]);
+    let reference = ChunkRef { kind: ChunkKind::Data, ..tree };
+    rogue.chunks.push(Chunk { reference, children: Vec::new(), content: noise(1, 100).into() });
+    let root = rogue.folder([]);
+    rogue.commit(root)?;
+    victim.commit(tree)?;
+
+    let report = failed_check(scene.cluster.admin(), &["--read-data"])?;
+    assert_eq!(report["bad_packs"][0]["published_by"], json!(["rogue"]), "{report}");
+    scene.restore("target", &[])?.1.ok()?;
+    assert_eq!(fs::read(scene.cluster.path("target/file"))?, b"planted");
+    scene.host.run(&["check", "--read-data"])?.ok().map(drop)
 }
 
 #[test]
