@@ -105,6 +105,28 @@ fn a_tree_deeper_than_a_path_can_name_comes_back() -> Result<()> {
     Ok(())
 }
 
+/// A kill can leave a file short. A power cut can also leave zeros under the right size and time.
+#[test]
+fn a_second_restore_trusts_nothing_that_an_interrupted_one_left() -> Result<()> {
+    let scene = Scene::new()?;
+    for (name, len) in [("empty", 10), ("short", 300_000), ("zeros", 300_000), ("large-zeros", 3 << 20)] {
+        scene.write(name, &noise(0, len))?;
+    }
+    fs::hard_link(scene.source.join("short"), scene.source.join("short-link"))?;
+    scene.back_up()?;
+    let (restored, finished) = scene.restore("target", &[])?;
+    finished.ok()?;
+    for (name, kept, len) in
+        [("empty", 0, 0), ("short", 4096, 4096), ("zeros", 0, 300_000), ("large-zeros", 4096, 3 << 20)]
+    {
+        let file = File::options().write(true).open(restored.join(name))?;
+        let modified = file.metadata()?.modified()?;
+        file.set_len(kept).and(file.set_len(len)).and(file.set_modified(modified))?;
+    }
+    scene.restore("target", &[])?.1.ok()?;
+    Manifest::of(&scene.source)?.expect_same(&Manifest::of(&restored)?)
+}
+
 #[test]
 fn links_in_the_target_lead_no_write_outside() -> Result<()> {
     let scene = Scene::new()?;
