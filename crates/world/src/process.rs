@@ -38,7 +38,7 @@ struct State {
 struct Shared {
     world: World,
     name: Arc<str>,
-    principal: Mutex<Principal>,
+    principal: Principal,
     dice: Dice,
     span: Span,
     state: Mutex<State>,
@@ -56,7 +56,7 @@ impl Process {
             dice: world.dice().fork(),
             world,
             name: name.into(),
-            principal: Mutex::new(principal),
+            principal,
             span: tracing::error_span!(parent: None, "at", message = %name),
             state: Mutex::new(State { work_delay: Self::USUAL_WORK_DELAY, ..State::default() }),
         }))
@@ -67,12 +67,7 @@ impl Process {
     }
 
     pub fn principal(&self) -> Principal {
-        *self.0.principal.lock()
-    }
-
-    /// Gives the process another certificate, as when a node has joined.
-    pub fn set_principal(&self, principal: Principal) {
-        *self.0.principal.lock() = principal;
+        self.0.principal
     }
 
     /// Where others call this process.
