@@ -10,7 +10,7 @@ use crate::{HOST, NODE, Peer, bulk, network};
 
 #[tokio::test]
 async fn calls_of_every_size_get_their_own_replies() {
-    let (peer, network) = (Peer::start().await, network(HOST));
+    let (peer, network) = (Peer::in_step().await, network(HOST));
     let sizes = (0..300).map(|step| step * step * 3 + step).chain([Payload::MAX_BYTES - 8]);
     let requests: Vec<_> =
         sizes.map(|len| Payload { head: len.to_le_bytes().to_vec().into(), ..bulk(len) }).collect();
@@ -40,13 +40,16 @@ async fn errors_keep_their_kind_and_spare_the_connection() {
 
 #[tokio::test]
 async fn a_full_server_holds_shards_back_and_still_serves_small_calls_and_other_nodes() {
-    let (peer, shard) = (Peer::start().await, bulk(4 << 20));
+    let (peer, shard) = (Peer::in_step().await, bulk(4 << 20));
     let hosts: Vec<_> = (0..12).map(|_| network(HOST)).collect();
     let calls =
         hosts.iter().flat_map(|host| [host; 12]).map(|host| host.call(&peer.endpoint, "hold", shard.clone()));
-    let calls = tokio::spawn(try_join_all(calls));
+    let mut calls = tokio::spawn(try_join_all(calls));
     // The hosts' pool of 256 MiB takes 63 of these, with their overhead.
-    peer.until_held(|held| held == 63).await;
+    tokio::select! {
+        () = peer.until_held(|held| held == 63) => {}
+        ended = &mut calls => panic!("a call failed: {:?}", ended.unwrap().err()),
+    }
     hosts[0].call(&peer.endpoint, "echo", bulk(10)).await.unwrap();
     network(NODE).call(&peer.endpoint, "echo", shard).await.unwrap();
     // Longer than the silence that fails a call.

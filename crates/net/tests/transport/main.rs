@@ -63,6 +63,15 @@ impl Handler for Service {
     }
 }
 
+/// Starts a server on the current runtime.
+async fn serve(identity: Identity) -> (Endpoint, Arc<Service>) {
+    let (server, service) =
+        (Server::bind("127.0.0.1:0", &identity).await.unwrap(), Arc::<Service>::default());
+    let endpoint = Endpoint { address: server.address().unwrap().to_string().into(), node: None };
+    tokio::spawn(server.serve(service.clone()));
+    (endpoint, service)
+}
+
 /// A server on a thread of its own, so that it can be frozen alone.
 struct Peer {
     endpoint: Endpoint,
@@ -78,15 +87,15 @@ impl Peer {
     async fn with(identity: Identity) -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let server = runtime
-            .spawn(async move { Server::bind("127.0.0.1:0", &identity).await })
-            .await
-            .unwrap()
-            .unwrap();
-        let endpoint = Endpoint { address: server.address().unwrap().to_string().into(), node: None };
-        let service = Arc::new(Service::default());
-        runtime.spawn(server.serve(service.clone()));
+        let (endpoint, service) = runtime.spawn(serve(identity)).await.unwrap();
         Self { endpoint, service, runtime: Some(runtime) }
+    }
+
+    /// On the test's own thread. A busy machine then can't starve the server alone, which callers would rightly
+    /// take for silence.
+    async fn in_step() -> Self {
+        let (endpoint, service) = serve(authority().issue(NODE)).await;
+        Self { endpoint, service, runtime: None }
     }
 
     /// The server stands still until the result is dropped.
@@ -104,6 +113,8 @@ impl Peer {
 
 impl Drop for Peer {
     fn drop(&mut self) {
-        self.runtime.take().unwrap().shutdown_background();
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
     }
 }
