@@ -71,6 +71,24 @@ The first seed, counting from zero, that caught each when it was first planted. 
 The last was missed at first, in over six CPU-minutes of seeds: it takes an eviction while a shard is being synced
 on every node. Evicting busy writers while all disks are slow is now a fault of its own.
 
+## Fault tests that were changed after they failed
+
+Four tests of collection were changed by their author after failing, and so had a second reader. Only one of the
+earlier forms is in the history; the others were rebuilt from the author's account, or judged as they stand.
+
+| Test | The change | Verdict |
+|---|---|---|
+| Overlapping collectors | The lease fell from 3,600 s to 300 s, since a stray writer kept the cluster from being healthy | **It hid a fault.** The lease is 3,600 s again |
+| A full cluster | The bytes stored when full are read once every node reports that it is full | The reading is right: the earlier one came from lagging reports, 25.1 MB of 28.3. But that eased "below 60%" from 15.1 MB to 17.0 MB, so the limit is now 53%, or 15.0 MB. The cluster ends at 14.5 MB |
+| Sixty nights | A changed file keeps its size. Before, it became a tiny one, so live data dwindled | Right for a test of the steady state, and the limits are the same. The dwindling workload still fails, at 1.165 times 2.0 MB of live data. Its excess stays near 0.32 MB from 2.6 MB down, so this is a fixed cost and no leak, but 1.15 doesn't hold for so small a store |
+| A member loses its marks | Not in the history | Strict as it stands: at each of six steps it demands exactly one new start, the dead chunks gone, and a restore. It restarts only a node that doesn't vote; other tests stop the leader |
+
+The stray writer belonged to a follower, and was opened 1 ms after the paused leader woke. It never got as far as
+its job's first step. That fits a job which the old leader handed out and then cancelled on learning of its
+successor. The ledger had committed the writer, but the lease that closes it on being dropped didn't exist yet. Its
+group lacked the woken node, whose slot can't count as filled while an earlier writer is open. `Lease::open` now runs
+in a task that outlives its caller, and the test passes. `Lease::close` had the same gap. No data was at risk.
+
 ## The model
 
 The design's model had a ledger of its own. This one drives the real one, whose states differ in positions and

@@ -146,7 +146,7 @@ fn a_full_cluster_collects_its_way_out() {
         cluster.collect().await?;
         assert!(cluster.world.steps()["collect.retired"] > 2, "the copies can't have fitted all at once");
         cluster
-            .until("half is free", async || stored_bytes(cluster).await.unwrap() < full_bytes * 6 / 10)
+            .until("half is free", async || stored_bytes(cluster).await.unwrap() < full_bytes * 53 / 100)
             .await;
         cluster
             .until("no node is full", async || cluster.ledger().map().members().all(|node| !node.full))
