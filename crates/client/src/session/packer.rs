@@ -71,7 +71,7 @@ impl Packer {
             let open = &mut *self.open.lock();
             let is_tree = chunk.reference.kind == ChunkKind::Tree;
             let pack = if is_tree { &mut open.trees } else { &mut open.data };
-            if pack.is_empty() && !is_tree {
+            if pack.is_empty() {
                 *pack = PackBuilder::within(&self.spares, self.target_bytes);
             }
             pack.push(chunk.id(), &sealed, HostId(0));
