@@ -14,8 +14,8 @@ use tokio::{
 
 use super::{Options, Shared};
 
-/// A checkpoint comes early once this many entries wait, about 4 MB of them.
-const MAX_UNPUBLISHED_ENTRIES: usize = 65_536;
+/// A checkpoint comes early once this many entries wait, about 2 MB of them.
+const MAX_UNPUBLISHED_ENTRIES: usize = 32_768;
 /// The least time between checkpoints that other hosts are waiting for.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a commit waits to hear whether a loss hit its parent, before it checks everything itself.

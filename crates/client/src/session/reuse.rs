@@ -4,9 +4,9 @@ use cairn_core::{ChunkId, Epoch, ObjectId};
 use cairn_ledger::{Acknowledgement, PackSet};
 use rustc_hash::FxHashSet;
 
-/// How many ids each of the two generations of recent chunks holds, about 4 MB. A chunk that recurs later
+/// How many ids each of the two generations of recent chunks holds, about 2 MB. A chunk that recurs later
 /// than that costs a lookup.
-const RECENT_CHUNKS: usize = 100_000;
+const RECENT_CHUNKS: usize = 50_000;
 
 pub(super) struct Reuse {
     epoch: Epoch,

@@ -33,7 +33,9 @@ impl Patterns {
         for file in files.iter().map(AsRef::as_ref) {
             let text =
                 std::fs::read_to_string(file).context(|| format!("can't read the exclude file {file:?}"))?;
-            for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim)) {
+            for (number, line) in (1..).zip(
+                text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r')).map(str::trim),
+            ) {
                 if !line.is_empty() && !line.starts_with('#') {
                     add(&mut builder, line).context(|| format!("{file:?}, line {number}"))?;
                 }

@@ -71,7 +71,7 @@ fn patterns_exclude_at_any_depth_but_never_a_named_path() {
 #[test]
 fn exclude_files_may_have_a_bom_crlf_comments_and_blank_lines() {
     let mut host = host_with(&["one", "two", "three"]);
-    host.write("list", "\u{feff}one\r\n\r\n# three\r\n  two \r\nlist");
+    host.write("list", "\u{feff}one\r\n\r\n# three\r  two \r\nlist");
     host.back_up_only(&[""], excluding(&[], &[host.path("list")]).unwrap());
     assert_eq!(host.saved_names(), ["three"]);
 }

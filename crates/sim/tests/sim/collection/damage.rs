@@ -131,3 +131,20 @@ fn a_pack_omitted_from_a_rebuilt_segment_stays_until_its_entries_are_back() {
         });
     }
 }
+
+#[test]
+fn a_chunk_that_a_backup_found_unreadable_is_uploaded_although_the_index_has_it() {
+    cairn_sim::World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let host = cluster.enrol("web1").await;
+        host.back_up(&Tree::of(0..2)).await.unwrap();
+        let (_process, connection) = host.connect();
+        let session =
+            Session::open(&connection, host.keys, Options::new(host.keys.source(&[]))).await.unwrap();
+        let files = [0, 1].map(|number| Tree::file(&host.keys, number));
+        session.distrust(files[0].id());
+        session.store(files.map(Into::into).into()).await.unwrap();
+        session.flush().await.unwrap();
+        assert_eq!(session.totals().chunks_new, 1);
+    });
+}
