@@ -51,7 +51,7 @@ fn epoch_of(event: Option<&Event>) -> Option<u64> {
 fn judge_complete(tag: &str, saved: &Saved, facts: &Facts, verdict: &mut Verdict) {
     let restores = facts.restores(&saved.snapshot);
     verdict.expect(Claim::CompleteRestores, restores, || saved.snapshot.clone());
-    verdict.count("passes that backups made again", saved.retries);
+    verdict.count("retries that backups reported", saved.retries);
     let spared_bytes = saved.bytes_read.saturating_sub(saved.bytes_new);
     if spared_bytes > 0 && facts.sent_by_tag.get(tag).is_some_and(|sent| sent.cold) {
         verdict.expect(Claim::PresentIsReadable, restores, || saved.snapshot.clone());

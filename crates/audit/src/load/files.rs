@@ -44,6 +44,7 @@ fn recurring_seed(folder: &Path) -> u64 {
 
 /// Fills a folder with content that no one has stored.
 pub fn make_unique(root: &Path, files: usize) -> Result<()> {
+    fs::create_dir_all(root)?;
     (0..files).try_for_each(|file| Ok(fs::write(root.join(file.to_string()), content(fastrand::u64(..)))?))
 }
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, de::IgnoredAny};
 use tempfile::TempDir;
 
-use super::{Places, actor::Actor, both, crash::Crash, each_at_once, random_time};
+use super::{Places, actor::Actor, both, crash::Crash, each_at_once, files, random_time};
 use crate::{
     manifest::{ChunkPrefix, parse_prefix},
     record::{Ending, Event, Snapshot, Status},
@@ -22,8 +22,8 @@ use crate::{
 /// For salvage and repair, which may have to wait for a fault to end.
 const PATIENCE: Duration = Duration::from_secs(180);
 const RESTORES_AT_ONCE: usize = 8;
-const CRASHES_AT_ONCE: usize = 3;
-const COLLECTIONS_A_CYCLE: usize = 3;
+const CRASHES_AT_ONCE: usize = 6;
+const COLLECTIONS_A_CYCLE: usize = 2;
 /// So that a backlog of restores doesn't make collections rare.
 const MAX_EXPIRED_AT_ONCE: usize = 96;
 
@@ -62,8 +62,12 @@ impl Keeper {
             let mut sources = if self.is_quiet()? { self.crash_backups()? } else { Vec::new() };
             for _ in 0..COLLECTIONS_A_CYCLE {
                 self.expire()?;
-                let source = sources.pop();
-                both(|| self.collect_and_watch(), || source.map_or(Ok(()), |source| self.reuse(&source)))?;
+                let dead =
+                    sources.split_off(sources.len().saturating_sub(CRASHES_AT_ONCE / COLLECTIONS_A_CYCLE));
+                both(
+                    || self.collect_and_watch(),
+                    || each_at_once(&dead, |source| self.reuse(source)).map(drop),
+                )?;
             }
         }
         Ok(())
@@ -119,11 +123,13 @@ impl Keeper {
         crashes.into_iter().map(bury).collect()
     }
 
-    /// Backs up content that the index has and no snapshot needs, while it is being collected.
+    /// Backs up content that the index has and no snapshot needs, while it is being collected. New content at a
+    /// low rate keeps the backup open, with nothing but the index's word for the rest, until the round has ended.
     fn reuse(&self, source: &TempDir) -> Result<()> {
-        sleep(random_time(0..600));
-        let limit = if fastrand::bool() { "2MB" } else { "1GB" };
-        self.actor.finish_backup(self.actor.start_backup(source.path(), None, &["--limit-upload", limit])?)
+        files::make_unique(&source.path().join("new"), fastrand::usize(..60))?;
+        sleep(random_time(0..3000) / fastrand::u32(1..30));
+        let options = ["--limit-upload", "400KB", "--checkpoint-interval", "500ms"];
+        self.actor.finish_backup(self.actor.start_backup(source.path(), None, &options)?)
     }
 
     /// Forgets snapshots, the parents of running backups too, but each only once it has been restored.
@@ -178,6 +184,8 @@ impl Keeper {
         // Noted before the first dump can be, which might otherwise pass for one of a quiet time.
         self.actor.recorder.note(Event::Collecting)?;
         let collect = || {
+            // Some backups are to be ahead of the round.
+            sleep(random_time(0..500));
             let outcome = self.collect("0s");
             is_over.store(true, Ordering::Relaxed);
             outcome

@@ -19,8 +19,6 @@ use crate::{
 };
 
 pub const NODES: usize = 6;
-/// Short, so that frozen backups are evicted.
-const LEASE: &str = "4s";
 
 pub struct Cluster {
     pub nodes: Vec<Node>,
@@ -37,8 +35,8 @@ pub struct Node {
 }
 
 impl Cluster {
-    pub fn create(cairn: &Path, dir: &Path) -> Result<Self> {
-        form(cairn, dir)?;
+    pub fn create(cairn: &Path, dir: &Path, lease: &str) -> Result<Self> {
+        form(cairn, dir, lease)?;
         let nodes = (1..=NODES).map(|number| Node::adopt(cairn, dir, format!("node{number}")));
         Ok(Self { nodes: nodes.collect::<Result<_>>()?, cairn: cairn.to_owned(), dir: dir.to_owned() })
     }
@@ -69,10 +67,10 @@ impl Cluster {
 }
 
 /// Has `cairn dev` make the nodes' folders, and stops it.
-fn form(cairn: &Path, dir: &Path) -> Result<()> {
+fn form(cairn: &Path, dir: &Path, lease: &str) -> Result<()> {
     let log = dir.with_extension("log");
     let mut command = Command::new(cairn);
-    command.args(["dev", "--nodes", &NODES.to_string(), "--lease", LEASE, "--dir"]).arg(dir);
+    command.args(["dev", "--nodes", &NODES.to_string(), "--lease", lease, "--dir"]).arg(dir);
     let mut dev = Process::start(command.stdout(File::create(&log)?))?;
     while !fs::read_to_string(&log)?.lines().any(|line| line.starts_with("ready")) {
         ensure!(!dev.wait_for(POLL)?, "`cairn dev` ended before it was ready");

@@ -27,6 +27,9 @@ pub struct Options {
     duration: Duration,
     #[arg(long, default_value_t = 12)]
     hosts: usize,
+    /// With a short one, frozen backups are evicted. With a long one, they outlast several faults
+    #[arg(long, default_value = "4s")]
+    lease: String,
     /// Ends by removing more shards than the code bears, so the check must fail
     #[arg(long)]
     plant_loss: bool,
@@ -36,7 +39,7 @@ pub fn run(options: &Options) -> Result<bool> {
     let temporary = tempfile::tempdir()?;
     let dir = options.dir.clone().unwrap_or_else(|| temporary.path().join("audit"));
     fs::create_dir(&dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
-    let mut cluster = Cluster::create(&options.cairn, &dir.join("cluster"))?;
+    let mut cluster = Cluster::create(&options.cairn, &dir.join("cluster"), &options.lease)?;
     let places = Places {
         cairn: options.cairn.clone(),
         records: dir.join("records"),
