@@ -1,5 +1,5 @@
 use cairn_client::Cluster;
-use cairn_core::{Context as _, Result};
+use cairn_core::{Context as _, Result, ensure};
 use cairn_env::OsDisk;
 use cairn_files::check::{BadPack, DamagedSnapshot, Options, Report, check};
 use serde_json::{Value, json};
@@ -29,7 +29,13 @@ fn parse_share(text: &str) -> Result<f64, &'static str> {
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let report = examine(&args, context, &context.cluster()?).await?;
     context.print(&value(&report), || text(&report))?;
-    Ok(if report.is_clean() { Exit::Complete } else { Exit::Failed })
+    exit(&report)
+}
+
+/// Scripts that keep the report apart still get the reason on standard error.
+pub fn exit(report: &Report) -> Result<Exit> {
+    ensure!(report.is_clean(), Corrupt, "the check found problems, which its report names");
+    Ok(Exit::Complete)
 }
 
 pub async fn examine(args: &Args, context: &Context, cluster: &Cluster) -> Result<Report> {

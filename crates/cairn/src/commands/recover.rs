@@ -51,9 +51,9 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     if args.anew || !can_resume(&cluster, &inquest).await? {
         let plan = Plan::draw(&inquest, LedgerId(env.random().max(1)), |known| args.over(known))?;
         if !args.yes {
-            let text = || describe(&plan) + "\nNothing has changed. To go ahead, add --yes.";
-            context.print(&json!({ "ok": false, "silent_nodes": names(&plan, false) }), text)?;
-            return Ok(Exit::Failed);
+            context
+                .print(&json!({ "ok": false, "silent_nodes": names(&plan, false) }), || describe(&plan))?;
+            return Err(error!(Invalid, "nothing has changed; to go ahead, add --yes"));
         }
         output::note(&describe(&plan));
         plan.carry_out(&env).await?;
@@ -86,7 +86,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let value =
         json!({ "ok": report.is_clean(), "ledger": ledger.to_string(), "check": check::value(&report) });
     context.print(&value, || format!("{}\n{verdict}", check::text(&report)))?;
-    Ok(if report.is_clean() { Exit::Complete } else { Exit::Failed })
+    check::exit(&report)
 }
 
 impl Args {

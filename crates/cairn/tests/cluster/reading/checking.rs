@@ -50,6 +50,7 @@ fn rot_chunk(scene: &Scene, content: &[u8]) -> Result<()> {
 fn failed_check(client: &Client, options: &[&str]) -> Result<Value> {
     let finished = client.run(&[&["check", "--json"], options].concat())?;
     assert_eq!(finished.code, Some(1), "{}{}", finished.stdout, finished.stderr);
+    assert!(finished.stderr.contains("error: the check found problems"), "{}", finished.stderr);
     finished.json()
 }
 
