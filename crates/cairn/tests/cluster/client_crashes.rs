@@ -173,3 +173,22 @@ fn a_frozen_claimant_holds_nobody_up_for_its_whole_lease() -> Result<()> {
     assert!(bytes_new(&cluster.host("other")?, &path)? >= 2 * MEBIBYTE);
     Ok(())
 }
+
+/// xet-core 94.
+#[test]
+fn a_pack_whose_upload_never_ends_is_offered_to_nobody() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(3).lease("1h"))?;
+    let path = source(&cluster, 0, 1)?;
+    let options = ["--checkpoint-interval=100ms", "--limit-upload=5000"];
+    let slow = cluster.host("slow")?.start_backup(&path, &options)?;
+    let staging = cluster.node_dir(0).join("data/store/staging");
+    wait_for("the upload to begin", || Ok(fs::read_dir(&staging)?.next().map(drop)))?;
+    slow.signal(Signal::STOP);
+    assert!(indexed(cluster.admin())?.is_empty());
+
+    let other = cluster.host("other")?;
+    let report = other.backup(&path)?;
+    drop(slow);
+    assert!(expect_good(&other, &path, report)? >= MEBIBYTE);
+    Ok(())
+}
