@@ -1,4 +1,8 @@
-use std::{fs, os::unix::fs::FileExt, process::Command};
+use std::{
+    fs,
+    os::unix::fs::{FileExt, PermissionsExt},
+    process::Command,
+};
 
 use anyhow::Result;
 use cairn_lab::{
@@ -95,6 +99,10 @@ fn dump_gives_a_files_bytes_or_an_archive_that_tar_unpacks_in_full() -> Result<(
     let scene = Scene::new()?;
     menagerie::populate(&scene.source)?;
     fs::remove_file(scene.source.join("socket"))?;
+    if !super::is_root() {
+        // GNU tar 1.34 then can't unpack a read-only file that has xattrs, even from an archive of its own.
+        fs::set_permissions(scene.source.join("read-only/inner/file"), PermissionsExt::from_mode(0o600))?;
+    }
     scene.back_up()?;
     let dump = |name| scene.host.command(&["dump", "latest", &scene.name(name)]).output();
     for name in ["empty", "tiny", "a/b/large", "sparse-small", "all-hole"] {
