@@ -91,6 +91,7 @@ impl Store {
         ListWritten { writer, from }: ListWritten,
     ) -> Result<Vec<ShardHeader>> {
         self.admit(peer)?;
+        ensure!(writer <= ObjectId(u64::MAX).writer(), Invalid, "{writer} is not a writer's number");
         {
             let mut last = self.last_listed_writer.lock();
             *last = writer.max(*last);
