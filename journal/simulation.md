@@ -73,8 +73,8 @@ on every node. Evicting busy writers while all disks are slow is now a fault of 
 
 ## Fault tests that were changed after they failed
 
-Four tests of collection were changed by their author after failing, and so had a second reader. Only one of the
-earlier forms is in the history; the others were rebuilt from the author's account, or judged as they stand.
+Six tests were changed by their authors after failing, and so had a second reader. Where the earlier form isn't in
+the history, it was rebuilt from the author's account, or the test was judged as it stands.
 
 | Test | The change | Verdict |
 |---|---|---|
@@ -82,6 +82,8 @@ earlier forms is in the history; the others were rebuilt from the author's accou
 | A full cluster | The bytes stored when full are read once every node reports that it is full | The reading is right: the earlier one came from lagging reports, 25.1 MB of 28.3. But that eased "below 60%" from 15.1 MB to 17.0 MB, so the limit is now 53%, or 15.0 MB. The cluster ends at 14.5 MB |
 | Sixty nights | A changed file keeps its size. Before, it became a tiny one, so live data dwindled | Right for a test of the steady state, and the limits are the same. The dwindling workload still fails, at 1.165 times 2.0 MB of live data. Its excess stays near 0.32 MB from 2.6 MB down, so this is a fixed cost and no leak, but 1.15 doesn't hold for so small a store |
 | A member loses its marks | Not in the history | Strict as it stands: at each of six steps it demands exactly one new start, the dead chunks gone, and a restore. It restarts only a node that doesn't vote; other tests stop the leader |
+| No index server answers | The client is cut off from both servers. Before, they crashed, and a stand-in now answers in time | The same assertions, and "absent" is now forced. It left the moment just after both die untested, so that has a test of its own |
+| The audit after a disaster | A snapshot may vanish between being listed and being restored | As strict. It passes only if the error is that there is no such snapshot, and the run had asked to forget it |
 
 The stray writer belonged to a follower, and was opened 1 ms after the paused leader woke. It never got as far as
 its job's first step. That fits a job which the old leader handed out and then cancelled on learning of its

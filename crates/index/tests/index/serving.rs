@@ -148,6 +148,22 @@ fn a_third_server_stands_in_while_both_are_down() {
 }
 
 #[test]
+fn whoever_asks_just_as_both_servers_die_gets_no_wrong_answer() {
+    on_cluster(async |cluster| {
+        let mut entries = populate(cluster, 0, 2, 20_000).await;
+        until_consolidated(cluster).await;
+        entries.extend(populate(cluster, 40_000, 3, 10).await);
+        let job = Writer::job(cluster).await;
+        servers(cluster).into_iter().for_each(|node| cluster.machine(node).process.crash());
+        let (lookups, ()) = tokio::join!(biased; job.lookup(0..50, true), job.assert_locates(&entries));
+        assert_eq!(lookups.answers.len(), 50);
+        for (answer, entry) in lookups.answers.iter().zip(&entries) {
+            assert!([Answer::Absent, Answer::Present(entry.place)].contains(answer), "{answer:?}");
+        }
+    });
+}
+
+#[test]
 fn a_chunk_that_keeps_moving_is_always_located() {
     on_cluster(async |cluster| {
         let mut pack = populate(cluster, 0, 1, 50).await[0].place.pack.id;
