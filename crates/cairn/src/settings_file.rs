@@ -11,7 +11,7 @@ use std::{
 
 use cairn_core::{Context, Error, Result, ensure, error};
 use cairn_env::Endpoint;
-use cairn_ledger::ClusterMap;
+use cairn_ledger::{ClusterMap, NodeState};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::output;
@@ -127,9 +127,11 @@ impl fmt::Display for Address {
 /// How many nodes a file names. One that still exists is enough to find the rest.
 pub const SEEDS: usize = 12;
 
-/// The oldest nodes come first: they are the likeliest to lead, which saves a host a connection.
+/// The oldest nodes come first: they are the likeliest to lead, which saves a host a connection. Invited ones
+/// count too, or a file that is made while the cluster forms would depend on the first node.
 pub fn seeds(map: &ClusterMap) -> Vec<Address> {
-    map.members().take(SEEDS).map(|node| Address(node.spec.address.clone())).collect()
+    let invited = map.nodes.iter().filter(|node| node.state == NodeState::Invited);
+    map.members().chain(invited).take(SEEDS).map(|node| Address(node.spec.address.clone())).collect()
 }
 
 pub fn check_seeds(seeds: &[Address]) -> Result<()> {

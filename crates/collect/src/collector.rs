@@ -59,6 +59,8 @@ pub async fn collect(
     options: Options,
     mut show: impl FnMut(&Progress),
 ) -> Result<Progress> {
+    // The wait may outlast every node that the credential names.
+    ledger.map().await?;
     let request = Collect { ticket: ledger.env().random(), options };
     let (mut job, mut earlier, mut total) = (None, Progress::default(), Progress::default());
     loop {

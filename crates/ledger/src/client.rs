@@ -140,7 +140,7 @@ impl LedgerClient {
             };
             let reply = tokio::select! {
                 biased;
-                reply = self.env.call(&target, &request) => reply,
+                reply = self.call(&target, &request) => reply,
                 leader = self.hear_of_leader_other_than(&target) => Ok(Routed::Redirect(Some(leader))),
             };
             let (leader, cause) = match reply {
@@ -176,6 +176,18 @@ impl LedgerClient {
                      in the credential file are right"
                 ));
             }
+        }
+    }
+
+    /// Services beside the ledger's turn a request away without naming the leader, and the target may be the
+    /// only node that we know.
+    async fn call<R: LeaderRpc>(&self, target: &Endpoint, request: &ToLeader<R>) -> Result<Routed<R::Reply>> {
+        match self.env.call(target, request).await? {
+            Routed::Redirect(None) => {
+                let leader = self.env.call(target, &WhoLeads).await.unwrap_or_default();
+                Ok(Routed::Redirect(leader.filter(|leader| leader.address != target.address)))
+            }
+            reply => Ok(reply),
         }
     }
 

@@ -27,6 +27,9 @@ use crate::{
     output, settings_file, units,
 };
 
+/// With this many addresses, the admin finds the cluster after any loss that the ledger bears.
+const ADMIN_SEEDS: usize = 3;
+
 #[derive(clap::Args)]
 #[command(subcommand_negates_reqs = true)]
 pub struct Args {
@@ -122,6 +125,12 @@ async fn invite(context: &Context, spec: NodeSpec, valid_for: Duration) -> Resul
     let Outcome::Node(id) = ledger.submit(Command::InviteNode(spec.clone())).await? else {
         return Err(error!(Corrupt, "the ledger gave no node id"));
     };
+    if context.credential()?.seeds().len() < ADMIN_SEEDS {
+        output::note(&format!(
+            "add \"{}\" to `nodes` in the admin's credential and its copies, so that they outlive the first node",
+            output::escape(&*spec.address)
+        ));
+    }
     let settings =
         NodeSettings::new(spec, settings_file::seeds(&status.map), authority.issue(Principal::Node(id)));
     let leader =

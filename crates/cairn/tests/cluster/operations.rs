@@ -259,3 +259,25 @@ fn a_fleet_is_enrolled_in_one_command_and_status_names_the_hosts_that_need_a_loo
     assert_eq!(host("web7").json(&["status"])?["hosts"], Value::Null);
     Ok(())
 }
+
+#[test]
+fn a_credential_that_names_one_follower_is_enough_and_an_early_one_outlives_the_first_node() -> Result<()> {
+    let site = Site::init("3")?;
+    let first = site.start("a")?;
+    let tokens = [site.invite("b", "1h")?, site.invite("c", "1h")?];
+    let early = site.admin.add_host("early")?;
+    site.join("b", &tokens[0])?.ok()?;
+    site.join("c", &tokens[1])?.ok()?;
+    let _others = [site.start("b")?, site.start("c")?];
+    site.settle(&["a", "b", "c"])?;
+
+    first.signal(Signal::STOP);
+    early.wait_for_status("another leader", |status| status["leader"] == "b" || status["leader"] == "c")?;
+    first.signal(Signal::CONT);
+    site.settle(&["a", "b", "c"])?;
+    for command in [&["gc"][..], &["snapshots"], &["policy"], &["check"]] {
+        fs::remove_dir_all(&site.admin.cache).ok();
+        site.admin.run(command)?.ok()?;
+    }
+    Ok(())
+}
