@@ -43,7 +43,8 @@ pub fn inject(cluster: &mut Cluster, recorder: &Recorder, duration: Duration) ->
     }
     let started = Instant::now();
     while started.elapsed() < duration {
-        sleep(random_time(500..3000));
+        // A fault makes a collection start over, so few would end without the lulls.
+        sleep(random_time(if fastrand::u8(..5) == 0 { 8000..20_000 } else { 200..2000 }));
         let health: Health = cluster.ask(&["status"])?.1.unwrap_or_default();
         let fault = [Killed, Frozen, CutOff, EmptyDisk, OldDisk]
             [fastrand::usize(..if health.healthy { 5 } else { 3 })];
