@@ -114,7 +114,7 @@ impl<T: Record> Sorter<T> {
     /// The distinct records that have one of `keys`, in order. Sorted keys cost at most a read a block.
     pub fn find(&self, keys: &[u64]) -> Result<Vec<T>> {
         let buffer = self.sorted_buffer();
-        let mut found: Vec<T> = keys.iter().flat_map(|&key| within(buffer, key, key)).copied().collect();
+        let mut found: Vec<T> = keys.iter().flat_map(|&key| with_key(buffer, key)).copied().collect();
         for run in &self.runs {
             let (mut loaded, mut records) = (0..0, Vec::new());
             for &key in keys {
@@ -123,7 +123,7 @@ impl<T: Record> Sorter<T> {
                     records = self.read(run, blocks.clone())?;
                     loaded = blocks;
                 }
-                found.extend_from_slice(within(&records, key, key));
+                found.extend(with_key(&records, key));
             }
         }
         sort_distinct(&mut found);
@@ -212,6 +212,12 @@ fn sort_distinct<T: Ord>(records: &mut Vec<T>) {
 fn within<T: Record>(sorted: &[T], first_key: u64, last_key: u64) -> &[T] {
     let rest = &sorted[sorted.partition_point(|record| record.key() < first_key)..];
     &rest[..rest.partition_point(|record| record.key() <= last_key)]
+}
+
+/// Few records share a key, so a second bisection would only miss the cache.
+fn with_key<T: Record>(sorted: &[T], key: u64) -> impl Iterator<Item = &T> {
+    let rest = &sorted[sorted.partition_point(|record| record.key() < key)..];
+    rest.iter().take_while(move |record| record.key() == key)
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ use cairn_core::{Context, Entry, IdRange, Result};
 use cairn_index::Union;
 use cairn_ledger::View;
 use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
 
 use super::{Parcel, Share};
 use crate::sorter::Sorter;
@@ -58,7 +59,10 @@ where
             let last = entries.last().map_or(end, |entry| entry.chunk.prefix());
             let (view, visit) = (view.clone(), visit.clone());
             let visiting = share.route(move |share, parcels| {
-                entries.retain(|entry| view.packs.is_live(entry.place.pack.id));
+                let mut is_live = FxHashMap::default();
+                entries.retain(|entry| {
+                    *is_live.entry(entry.place.pack.id).or_insert_with_key(|&pack| view.packs.is_live(pack))
+                });
                 visit(share, Slice { prefixes: first..=last, entries }, parcels)
             });
             visiting.await.map(|()| last)

@@ -1,19 +1,20 @@
-//! Giving way to backups. Time is simulated, so it is the same in every run.
+//! What a round costs, and how it gives way to backups. Time is simulated, so it is the same in every run.
 
 use std::time::Duration;
 
-use cairn_collect::Options;
+use cairn_collect::{Options, Progress};
 use cairn_core::{Result, SourceId};
 use cairn_ledger::{Lease, Role};
 use cairn_sim::{Blueprint, TestCluster, Tree};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::scenario;
 
-async fn time_a_dry_run(cluster: &TestCluster) -> Result<Duration> {
+async fn time_a_dry_run(cluster: &TestCluster) -> Result<(Duration, Progress)> {
     let began = Instant::now();
-    cairn_collect::collect(&cluster.admin.ledger, Options { grace: None, dry_run: true }, |_| {}).await?;
-    Ok(began.elapsed())
+    let done =
+        cairn_collect::collect(&cluster.admin.ledger, Options { grace: None, dry_run: true }, |_| {}).await?;
+    Ok((began.elapsed(), done))
 }
 
 #[test]
@@ -23,10 +24,24 @@ fn a_round_slows_down_only_beside_more_backups_than_nodes_and_still_ends() {
         let ((_process, connection), mut backups, mut times) = (host.connect(), Vec::new(), Vec::new());
         for source in 0..4 {
             backups.push(Lease::open(&connection.ledger, Role::Backup { source: SourceId(source) }).await?);
-            times.push(time_a_dry_run(cluster).await?);
+            times.push(time_a_dry_run(cluster).await?.0);
         }
         let busy = times.pop().unwrap();
         assert!(times.iter().all(|&quiet| quiet * 2 < busy && busy < quiet * 12), "{times:?}, then {busy:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_mark_from_remembered_lists_is_quicker_and_finds_the_same() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        host.back_up(&Tree::of(0..200)).await?;
+        let (cold_time, cold) = time_a_dry_run(cluster).await?;
+        sleep(Duration::from_secs(10)).await;
+        let (warm_time, warm) = time_a_dry_run(cluster).await?;
+        assert_eq!((cold.trees_marked, cold.references_marked), (51, 250));
+        assert_eq!(warm, cold);
+        assert!(warm_time < cold_time, "{cold_time:?}, then {warm_time:?}");
         Ok(())
     });
 }
