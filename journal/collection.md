@@ -30,6 +30,8 @@ So a round remembers every pack that it relies on, and checks at the second mark
 
 A rebuilt segment may omit a lost pack's entries. If that pack is found again, the join sees too few of its chunks
 until they are put back. So an omitted pack is never a victim, unless it is lost and no snapshot is damaged.
+The ledger also refuses to condemn one that has been found again. We learned that the two guards overlap by removing
+the round's: its test then fails only on the count of spared victims.
 
 ## Where a mark's time goes
 
@@ -68,7 +70,7 @@ sixty simulated nights already reach 1.11 against a limit of 1.15.
 Packs of 64 KiB or less are stored as copies, at twice the cost of 4+2. At first they were merged only once there were
 32, and 31 of them could outweigh a small store. They now go along with any round that has other garbage.
 
-## The window beside a collection: missed
+## The window beside a collection: the first miss
 
 `cairn-lab window --tools cairn:6 --hosts 200 --at-once 30 --files 150 --history 7 --nights 7`, with and without
 `--no-expiry`, both at the same time. Medians and ranges of seven nights:
@@ -85,5 +87,71 @@ window itself, so where clients and nodes share saturated cores the goal is miss
 
 The profile is flat, and led by thread hand-offs and allocation. A night's backups cost in proportion to what changed,
 and a mark in proportion to all that is stored. These hosts are tiny, so each of their 1,600 snapshots has its trees
-in a small pack of its own, and the walk comes back to that pack once for each level. Two things not tried: read a
+in a small pack of its own, and the walk comes back to that pack once for each level. That left two ideas: read a
 pack's trees all at once and keep them for the later levels; and keep the lists of children from round to round.
+
+## Remembering children
+
+The profile of the nodes was flat again. Waking threads led with about 20%, then `malloc` and `free` with about 13%;
+hashing trees was under 1%. That is the price of a request, and the cure is fewer of them.
+
+| Option | Reads in a round | Outcome |
+|---|---|---|
+| Read each level's trees | one for each pack and level | what we had |
+| Read a pack's trees at once | one or two for each pack | Not built. It still grows with the history, and needs each pack's header, which doesn't say which chunks are trees |
+| Keep each tree's children | only the new trees | chosen: "Remember the children of trees from round to round" |
+
+The member that owns a tree's id keeps the list, so a known tree needs no index lookup either. The lists are one more
+sorted set, with the same checksummed blocks as the marks, and no stored format: a restart forgets them. Each round writes
+the lists that it visits to a new set, so dead ones drop out. A list carries its length, so one that is cut short is a miss.
+Members no longer rotate from round to round, or none would own what it remembers.
+
+A remembered list would let a round pass a tree that has since been lost. That is safe, since what lies below is still
+marked, but rule 14 asks for a stop. So while any pack is lost, nothing is recalled.
+
+The same commit stops handing raw reads to another thread. A night's processor seconds on the nodes, from `cairn-lab window
+--at-once 100 --files 200 --nights 4 --seed 7`, before and after at the same time, with data in memory. One run each:
+
+| Cluster and fleet | Without a round | Before | After, first round | After, later rounds |
+|---|---|---|---|---|
+| One node, 400 hosts, 6 snapshots each | 0.7-0.8 | 3.6-8.8 | 2.7 | 2.1-2.7 |
+| Six nodes, the same | 2.2-2.7 | 7.9-9.6 | 9.3 | 6.6-7.3 |
+| One node, 300 hosts, 20 snapshots each | 0.4-1.2 | 11.2-14.8 | 6.5 | 1.9-2.4 |
+
+"Before" is built with LTO, and "after" only in the last row. With a short history on six nodes the mark was never most of
+the cost. Those rounds copy 107 to 112 MB to gain 30 MB, since a night's garbage is about as much as the waste that we
+tolerate, and is spread over nearly every pack. Writing and punching volumes is 11% of their profile. We left both
+thresholds alone: the table of waste above shows what they buy, and the limit of 1.15 has little room.
+
+### Marking as the store grows
+
+`cairn-lab prune --rounds 1`, one node, one run a row unless a range is given. The first two of its three dry runs read every tree,
+since a member hands on its lists only once the round's writer is settled.
+
+| Chunks | Million a second per core, reading every tree | From remembered lists | The node's peak RAM, MiB, filling included |
+|---|---|---|---|
+| 4.3 M, with LTO | 0.83-1.01 | 2.42 | 460 |
+| 4.3 M, four runs | 0.60-0.98 | 1.82-2.03 | 480-562 |
+| 17 M | 0.79-0.81 | 1.68 | 736 |
+| 35 M | 0.78-0.87 | 1.56 | 839 |
+
+So a node's first round misses 1 M on this loaded machine, and later ones pass. RAM rises by two thirds for eight times the store, as the
+sets reach their 32 MiB, and the index server's two bytes a chunk account for 60 MB. We haven't seen it level off.
+
+Two searches showed in the profile afterwards: a second bisection for each recalled tree (6% of a night on one node), and
+asking for each index entry whether its pack is live (4%). "Spare the join and the sets some searches" removes them. Its
+gain is within the noise of these runs.
+
+## Giving way
+
+However cheap, a round at full speed takes several cores from backups. The options, of which we built only the last:
+
+- **A low priority for its threads.** Most of the cost lies in the shared threads that serve reads, often on other nodes.
+- **A limit in bytes a second.** The right figure depends on the hardware, and small reads cost by the request.
+- **Waiting until the backups end.** A cluster that is never quiet would fill up.
+- **Resting nine times as long as each piece took.** It needs no tuning, counts the time that other nodes spend on the piece,
+  and backs off further under contention. A round takes at most about ten times as long as on one lane.
+
+"Busy" is more open backups than members, which every node reads from its own replica. One long first backup therefore slows
+nothing. A lull must last 100 ms to end a rest, or the gap between two backups would. The machine was too loaded to show
+10% in the window's length: it ranged from 0.5 to 1.1 s on nights without any round.
