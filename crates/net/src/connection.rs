@@ -224,16 +224,19 @@ impl Connection {
                 writer.flush().await?;
             }
             let (kind, number) = queue.recv().await.expect("the connection holds the sender");
-            let (method, payload) = if kind == Kind::Cancel {
-                ("", Payload::default())
+            let cancel = (Kind::Cancel, "", Payload::default());
+            let (kind, method, payload) = if kind == Kind::Cancel {
+                cancel
             } else {
                 let unsent = self.calls.lock().open.get_mut(&number).and_then(|call| call.unsent.take());
                 let Some(Request { node, method, payload }) = unsent else { continue };
                 if node.is_some_and(|node| peer != Principal::Node(node)) {
                     self.finish(number, Err(Ending::Distrusted.error(&self.address, node)));
-                    continue;
+                    // The peer may have vanished and left its address to that node. Only a write shows it.
+                    cancel
+                } else {
+                    (kind, method, payload)
                 }
-                (method, payload)
             };
             self.unanswered.store(true, Relaxed);
             self.spoke.notify_one();

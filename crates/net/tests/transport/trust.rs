@@ -1,8 +1,16 @@
 //! Who is believed to be whom.
 
+use std::{sync::Arc, time::Duration};
+
 use cairn_core::{ErrorKind, NodeId, Principal, envelope};
 use cairn_env::{Endpoint, Network};
 use cairn_net::{Authority, Identity, TcpNetwork};
+use tokio::{
+    io::{AsyncReadExt, copy_bidirectional},
+    net::{TcpListener, TcpStream},
+    sync::oneshot,
+    time::sleep,
+};
 
 use crate::{HOST, NODE, Peer, authority, bulk, network};
 
@@ -56,4 +64,36 @@ async fn another_clusters_certificate_is_refused_by_either_side() {
 async fn a_certificate_is_no_use_without_its_key() {
     let borrowed = Identity { private_key: authority().issue(HOST).private_key, ..authority().issue(NODE) };
     assert!(TcpNetwork::new(&borrowed).is_err_and(|error| error.is(ErrorKind::Invalid)));
+}
+
+/// The old machine vanished without closing its connections, so only a write shows that they are dead.
+#[tokio::test]
+async fn a_node_that_takes_a_dead_ones_address_is_reached() {
+    let (old, new) = (Peer::start().await, Peer::with(authority().issue(Principal::Node(NodeId(2)))).await);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address: Arc<str> = listener.local_addr().unwrap().to_string().into();
+    let (replace, replaced) = oneshot::channel();
+    let [old_address, new_address] = [&old, &new].map(|peer| peer.endpoint.address.to_string());
+    tokio::spawn(async move {
+        let (mut caller, mut node) = (listener.accept().await?.0, TcpStream::connect(old_address).await?);
+        tokio::select! {
+            biased;
+            _ = replaced => {}
+            _ = copy_bidirectional(&mut caller, &mut node) => {}
+        }
+        caller.read_u8().await?;
+        drop(caller);
+        copy_bidirectional(&mut listener.accept().await?.0, &mut TcpStream::connect(new_address).await?).await
+    });
+
+    let (network, node) = (network(HOST), |id| Endpoint { address: address.clone(), node: Some(NodeId(id)) });
+    assert_eq!(who(&network, &node(1)).await, Ok(HOST));
+    replace.send(()).unwrap();
+    for _ in 0..200 {
+        if who(&network, &node(2)).await == Ok(HOST) {
+            return;
+        }
+        sleep(Duration::from_millis(25)).await;
+    }
+    panic!("the dead connection is still in use");
 }
