@@ -1,0 +1,61 @@
+# The independent check
+
+The simulation and the fault runner were written with the product, and share its assumptions. `cairn-audit` was
+written from the design and the docs alone, and sees only the command line. The present figures are in
+`docs/promises.md`.
+
+## How to see P2 and P3 from outside
+
+No command shows a lookup, or says what a dead client had stored.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What did a crashed client store? | Infer it from `--limit-upload` and the time | Wrong under faults, when it may have stored nothing |
+| | Parse the nodes' disks | The best witness, but it needs a process on every node, and a shard on a disk may not be synced |
+| | Its debug log's `pack stored` lines | Chosen. That is just what the client was told |
+| Was the index right to say "present"? | `cairn check` | The product's own opinion. Kept as one claim of sixteen |
+| | Back up with no cache and no parent, then restore | Chosen. With `--no-verify-reuse`, since verifying would hide a wrong answer |
+| What came first, across machines? | Timestamps | The clocks are among the faults |
+| | One keeper does all forgetting and collecting | Chosen. Its own order then says what may be gone. The price: a host's stale listing is noticed only if the snapshot then reappears, or is never forgotten |
+
+## The check's own blind spots
+
+Four bugs were planted in a private build. The first version caught two: no salvage, and a merge that drops an entry.
+It **passed** a ledger that ignores pins, and an index that offers condemned packs. Its reusing backups ended within a
+second, before the second mark, which then rescued their chunks. They now also upload new content slowly, and stay
+open through the round. In two minutes the two builds then lost 7 of 358 and 3 of 261 complete backups.
+
+The first run never got two dumps between collections. That is why a claim that was never tested fails the run.
+
+With a node fault every four seconds, a five-minute run finished only 6 to 13 collections. The faults now have lulls.
+
+## What it found
+
+| Finding | How | Fix and test |
+|---|---|---|
+| **P3 broken.** 62 of 164 acknowledged chunks never reached the index, in a run that began with old, old and empty disks in quick succession, each after `healthy` | One machine, in one of two four-minute runs | The fault runner had just found the same. See the commit "Repair objects that are stored but not yet committed" |
+| `cairn gc` failed after five minutes, blaming the voters, whenever the first node didn't lead and the cache was empty. A follower turned it away without naming the leader, and `init` writes one address. `cairn dev` writes them all, so no test saw it | Following the operations guide | The ledger's client asks who leads, for every request. `a_credential_that_names_one_follower_is_enough_and_an_early_one_outlives_the_first_node` |
+| With the first node destroyed, the admin, and hosts enrolled while the others were only invited, could not find the cluster without their caches | The same | Credentials name invited nodes; `node invite` and the guide say what to add to the admin's. The same test |
+| After a new node took a destroyed one's address, collection started over 15 times. A call for the new node was refused on an idle connection to the old one, without a write, so that connection was never found dead | The nodes' logs. A killed process closes its sockets, so it takes a machine that vanishes | A refused call still writes a frame. `a_node_that_takes_a_dead_ones_address_is_reached` |
+| `check` and `recover` exited with 1 and an empty standard error | `--plant-loss` | They say why. `failed_check` in the tests of `check` |
+| Two known failures of other tools had no test | Mapping them | `a_small_host_needs_no_more_memory_when_others_have_grown_the_index`, `a_pack_whose_upload_never_ends_is_offered_to_nobody` |
+
+The three faults in the middle cost only time and gave explicit errors, so the verdict was PASSED all the same: on 11
+machines, 4,968 backups under 100 faults of machines and 750 of backups. They showed in its counts of failures and in
+the logs. Read those too.
+
+**Not fixed.** A collection starts over whenever a node in it fails. With a fault every five seconds none ended.
+
+**A wrong guess.** One node logged rotten shards and a torn ledger snapshot after a power cut, which looked like a
+missing sync. It was the one node whose old disk had been put back seconds before, with `cp` and no `sync`. It caught
+up and mended the shards by itself.
+
+## Following the operations guide
+
+The package was installed with `apt`, and the cluster formed, grown under load, and given a new node for a destroyed
+one, as the guide says. A folder was restored with the admin's credential. These steps differed:
+
+- The machines don't boot with systemd, so the units were only checked with `systemd-analyze verify`. The nodes ran
+  the unit's command as the user `cairn`, without its sandbox, and the timer never ran.
+- `data/` was a symlink to the disk, not a mount, and files were copied by other means than `scp`.
+- The lease was a few seconds, so that frozen backups are evicted. `--lease` was missing from the guide.
