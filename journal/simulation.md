@@ -71,6 +71,11 @@ The first seed, counting from zero, that caught each when it was first planted. 
 The last was missed at first, in over six CPU-minutes of seeds: it takes an eviction while a shard is being synced
 on every node. Evicting busy writers while all disks are slow is now a fault of its own.
 
+After later changes to repair and to leases, 3,000 seeds miss that last bug again. It isn't known whether the seeds
+merely shifted, or writers' confirming of their shards now hides it. With the bug planted, the store's test
+`a_shard_that_is_synced_after_the_seal_is_not_acknowledged` still fails. Of the other planted bugs, only the one in
+salvage was run again, and is caught at seed 99.
+
 ## Fault tests that were changed after they failed
 
 Six tests were changed by their authors after failing, and so had a second reader. Where the earlier form isn't in
