@@ -34,15 +34,21 @@ With a node fault every four seconds, a five-minute run finished only 6 to 13 co
 | Finding | How | Fix and test |
 |---|---|---|
 | **P3 broken.** 62 of 164 acknowledged chunks never reached the index, in a run that began with old, old and empty disks in quick succession, each after `healthy` | One machine, in one of two four-minute runs | The fault runner had just found the same. See the commit "Repair objects that are stored but not yet committed" |
+| **A wrong result.** Write through `mmap`, back up, write to the same page again: every later backup exited 0 with the old bytes. Only the first write to a clean page moves the ctime | Trying out a caveat in `docs/backup.md` | A recently changed file that is open for writing is read again next time. `a_second_write_to_a_mapped_page_is_noticed` |
 | `cairn gc` failed after five minutes, blaming the voters, whenever the first node didn't lead and the cache was empty. A follower turned it away without naming the leader, and `init` writes one address. `cairn dev` writes them all, so no test saw it | Following the operations guide | The ledger's client asks who leads, for every request. `a_credential_that_names_one_follower_is_enough_and_an_early_one_outlives_the_first_node` |
 | With the first node destroyed, the admin, and hosts enrolled while the others were only invited, could not find the cluster without their caches | The same | Credentials name invited nodes; `node invite` and the guide say what to add to the admin's. The same test |
 | After a new node took a destroyed one's address, collection started over 15 times. A call for the new node was refused on an idle connection to the old one, without a write, so that connection was never found dead | The nodes' logs. A killed process closes its sockets, so it takes a machine that vanishes | A refused call still writes a frame. `a_node_that_takes_a_dead_ones_address_is_reached` |
 | `check` and `recover` exited with 1 and an empty standard error | `--plant-loss` | They say why. `failed_check` in the tests of `check` |
 | Two known failures of other tools had no test | Mapping them | `a_small_host_needs_no_more_memory_when_others_have_grown_the_index`, `a_pack_whose_upload_never_ends_is_offered_to_nobody` |
 
-The three faults in the middle cost only time and gave explicit errors, so the verdict was PASSED all the same: on 11
+The three faults about finding nodes cost only time and gave explicit errors, so the verdict was PASSED all the same: on 11
 machines, 4,968 backups under 100 faults of machines and 750 of backups. They showed in its counts of failures and in
 the logs. Read those too.
+
+For `mmap`, three other ways were turned down on paper. Distrusting every recent ctime reads all fresh files twice.
+Flushing each file first makes a backup of fresh data wait for the disk. Reading `/proc/*/maps` costs more than a small
+backup. The lease that is used instead costs three system calls for each file changed in the last hour. In the moment
+that it is held, another program's open for writing waits, or fails if it is non-blocking.
 
 **Not fixed.** A collection starts over whenever a node in it fails. With a fault every five seconds none ended.
 

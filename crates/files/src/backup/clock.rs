@@ -13,6 +13,8 @@ const MILLISECOND: i128 = 1_000_000;
 const SECOND: i128 = 1000 * MILLISECOND;
 /// Covers the kernel's longest tick, 10 ms, twice.
 const MOST_WAITS: usize = 25;
+/// Linux writes a page back after about 30 s, and after ten minutes in laptop mode.
+const LONGEST_DIRTY: i128 = 3600 * SECOND;
 
 pub struct Clock {
     /// When the pass began, exactly and by the clock that stamps files.
@@ -28,8 +30,7 @@ impl Clock {
     /// Whether every write from now on will give the file another ctime. For a file written just before the
     /// pass, this waits out the tick.
     pub fn has_left(&self, ctime: Time) -> bool {
-        let stamped = i128::from(ctime.seconds) * SECOND + i128::from(ctime.nanoseconds);
-        let next_stamp = stamped + resolution(ctime);
+        let next_stamp = nanoseconds(ctime) + resolution(ctime);
         if next_stamp <= self.start_tick {
             return true;
         }
@@ -42,6 +43,15 @@ impl Clock {
         }
         next_stamp <= now(ClockId::RealtimeCoarse)
     }
+
+    /// Whether pages that were written at `ctime` may not have been written back yet.
+    pub fn may_be_dirty(&self, ctime: Time) -> bool {
+        nanoseconds(ctime) + LONGEST_DIRTY > self.start
+    }
+}
+
+fn nanoseconds(time: Time) -> i128 {
+    i128::from(time.seconds) * SECOND + i128::from(time.nanoseconds)
 }
 
 fn now(clock: ClockId) -> i128 {

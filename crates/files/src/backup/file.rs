@@ -25,6 +25,7 @@ use super::{
     outbox::Outbox,
     pass::{Flaw, Pass},
     section::{self, Section},
+    writers::has_writer,
 };
 use crate::tree::{Content, Entry, Extent, FileBuilder, Kind};
 
@@ -62,14 +63,11 @@ impl OpenFile {
         }
         let path = Arc::new(FilePath(folder.path_of(&name)));
         pass.observer.reading(&path.0);
-        Ok(Self {
-            file: file.into(),
-            name,
-            path,
-            status,
-            writes_show: pass.clock.has_left(status.stamp.ctime),
-            old,
-        })
+        let (file, ctime) = (File::from(file), status.stamp.ctime);
+        // Through a mapping, only the first write to a clean page moves the ctime.
+        let writes_show =
+            pass.clock.has_left(ctime) && !(pass.clock.may_be_dirty(ctime) && has_writer(&file));
+        Ok(Self { file, name, path, status, writes_show, old })
     }
 
     pub fn size(&self) -> u64 {

@@ -20,6 +20,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 mod walk;
+mod writers;
 
 use std::{
     io::Read,
