@@ -73,3 +73,33 @@ and the socket's copies come on top of the write.
 Holding each open folder's descriptor would tie depth and parallelism to the limit on open files. Each batch
 instead opens its folder from the target with `openat2`, which refuses symlinks and `..` in one call, in pieces if
 the path is longer than the kernel takes.
+
+## The read commands beside the peers
+
+Seconds, from empty caches, with one node and one copy, on tmpfs. These are single runs on a shared 32-core AMD EPYC
+virtual machine with a load average of 60 to 260, so only ratios of two or more mean much.
+
+```console
+$ cairn-lab reads linux-source-6.1 --part drivers/usb --tools cairn,restic,rustic --runs 1 --dir /dev/shm
+$ taskset -c 6,7 cairn-lab reads linux-source-6.1/arch --part x86 --tools cairn,restic,rustic --runs 1 --dir /dev/shm
+```
+
+| | 32 cores, 78,655 files: Cairn | restic | rustic | 2 cores, 16,793 files: Cairn | restic | rustic |
+|---|---|---|---|---|---|---|
+| `restore` (`cp -a`: 4.3 and 0.79) | 2.8 | 12.8 | 8.1 | 1.06 | 3.2 | 1.6 |
+| `restore --path` | 0.12 | 0.89 | 0.31 | 0.12 | 0.92 | 0.21 |
+| `ls` | 0.43 | 2.2 | 0.65 | 0.12 | 0.91 | 0.17 |
+| `diff` of equal snapshots | 0.02 | 1.7 | 0.91 | 0.01 | 0.84 | 0.23 |
+| `dump` of everything | 3.0 | 12.7 | 5.6 | 0.60 | 2.8 | 1.0 |
+| `check` | 0.47 | 1.1 | 0.95 | 0.12 | 0.86 | 0.18 |
+| `check --read-data` | 1.2 | 3.8 | 2.8 | 0.42 | 1.2 | 0.91 |
+
+About half a second of each restic figure is the derivation of its key from a password.
+
+| Larger inputs, on the same machine | Seconds | Peak memory |
+|---|---|---|
+| `restore` of Linux 6.1 | | 99 MB on 32 cores, 70 MB on 2 |
+| `restore` of 3 million files, most of them empty | 30 | 115 MB |
+| `ls` of 10.2 million files | 23 | 132 MB on 32 cores, 72 MB on 2 |
+| `snapshots` with 56,002 snapshots | 0.6-0.9 | 77 MB |
+| `check` of those, each in a pack of its own (449,036 chunks) | 33 | 243 MB |

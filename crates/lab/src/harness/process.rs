@@ -38,6 +38,7 @@ pub struct Finished {
     pub stderr: String,
     pub elapsed: Duration,
     pub cpu: Duration,
+    /// Never below the peak of the process that started it, since Linux carries that across `exec`.
     pub peak_bytes: u64,
 }
 

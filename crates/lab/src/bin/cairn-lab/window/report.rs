@@ -20,7 +20,6 @@ pub struct Figures {
     pub backup_seconds: [[f64; 2]; 3],
     pub client_cpu_seconds: f64,
     pub server_cpu_seconds: f64,
-    pub client_peak_bytes: u64,
     pub stored_bytes: u64,
     /// These three are sums of what Cairn's backups report.
     pub bytes_new: u64,
@@ -47,7 +46,6 @@ impl Figures {
                 .map(|backup| backup.process.cpu)
                 .sum::<Duration>()
                 .as_secs_f64(),
-            client_peak_bytes: backups.iter().map(|backup| backup.process.peak_bytes).max().unwrap_or(0),
             bytes_new: sum("bytes_new"),
             bytes_sent: sum("bytes_sent"),
             retries: sum("retries"),
