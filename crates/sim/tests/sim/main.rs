@@ -1,6 +1,7 @@
 //! The quick share of the simulation. `docs/testing.md` says how to run more.
 
 mod collection;
+mod cut_off;
 mod recovery;
 mod regressions;
 mod salvage;
