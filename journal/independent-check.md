@@ -56,6 +56,18 @@ that it is held, another program's open for writing waits, or fails if it is non
 missing sync. It was the one node whose old disk had been put back seconds before, with `cp` and no `sync`. It caught
 up and mended the shards by itself.
 
+## The last runs
+
+Both were on the commit "Read a file again that was open for writing when it was saved", built without LTO.
+
+On 11 machines, under 115 faults of machines, the verdict was PASSED; `docs/promises.md` has the figures. No collection
+failed, and the new node at a destroyed one's address caused no error.
+
+On one shared machine the verdict was **FAILED**, for one backup of 1,576: while frozen, it was ended by SIGHUP, and so
+left no message. It reported no success, all 1,462 complete backups restored, and no other claim broke. Neither Cairn nor
+the audit sends that signal. The shell that had started the run exited at about that time, but the sender wasn't
+established. The check was left as it is, and the run wasn't repeated.
+
 ## Following the operations guide
 
 The package was installed with `apt`, and the cluster formed, grown under load, and given a new node for a destroyed
@@ -64,4 +76,5 @@ one, as the guide says. A folder was restored with the admin's credential. These
 - The machines don't boot with systemd, so the units were only checked with `systemd-analyze verify`. The nodes ran
   the unit's command as the user `cairn`, without its sandbox, and the timer never ran.
 - `data/` was a symlink to the disk, not a mount, and files were copied by other means than `scp`.
+- In the last run each machine invited or enrolled itself with the admin's credential, to save time.
 - The lease was a few seconds, so that frozen backups are evicted. `--lease` was missing from the guide.
