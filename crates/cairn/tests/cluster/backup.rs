@@ -4,6 +4,7 @@ use std::{
     fs::{self, Permissions},
     os::unix::fs::PermissionsExt,
     path::PathBuf,
+    process::Command,
 };
 
 use anyhow::Result;
@@ -141,5 +142,33 @@ fn wrong_usage_exits_2_and_a_missing_path_1() -> Result<()> {
     let missing = host.run(&["backup", text(&cluster.path("missing"))])?;
     assert!(missing.code == Some(1) && missing.stderr.contains("missing"));
     assert_eq!(snapshot_count(&host)?, 0);
+    Ok(())
+}
+
+#[test]
+fn one_file_system_leaves_mount_points_empty_unless_they_are_named() -> Result<()> {
+    let (cluster, host, source) = host_with_files()?;
+    // The mounts exist only for this shell.
+    let script = r#"cd "$1" && for name in passed named; do
+            mkdir $name && mount -t tmpfs none $name || exit 77
+            mkdir $name/folder && echo $name >$name/folder/file
+        done
+        shift && "$0" backup --json . named "$@""#;
+    for (option, is_crossed) in [(None, true), (Some("-x"), false)] {
+        let mut shell = Command::new("unshare");
+        shell.args(["--map-root-user", "--mount", "sh", "-c", script]).args([&host.binary, &source]);
+        shell.args(option).env("CAIRN_CONFIG", &host.config).env("CAIRN_CACHE_DIR", &host.cache);
+        let finished = Process::run(&mut shell)?;
+        if finished.code == Some(77) || finished.stderr.starts_with("unshare") {
+            eprintln!("skipped: this machine allows no private mount");
+            return Ok(());
+        }
+        let scratch = cluster.path(&format!("restored-{is_crossed}"));
+        let (restored, _) = host.restore(&finished.snapshot()?, &source, &scratch)?;
+        assert_eq!(fs::read(restored.join("0/file-0"))?, noise(0, 100_000));
+        assert_eq!(fs::read(restored.join("named/folder/file"))?, b"named\n");
+        assert_eq!(fs::read_dir(restored.join("passed"))?.count(), usize::from(is_crossed));
+        ["passed", "named"].iter().try_for_each(|name| fs::remove_dir(source.join(name)))?;
+    }
     Ok(())
 }
