@@ -43,9 +43,33 @@ The price is an election whenever a voter restarts or is seated. The deposed lea
 
 A restarted voter needs three of the other four. With two dead and a third restarted, the two that remain can't
 rule out that the third and the two dead ones committed something. No safe rule does better without trusting a
-disk. What shrinks the window is moving a dead voter's seat, which happens after two minutes. An only voter has
-no witness, so its old disk is undetectable; it waits five ticks and asks its seeds, in case the cluster has grown
-since that disk was copied.
+disk. What shrinks the window is moving a dead voter's seat, which happens after two minutes, and the way out is
+`cairn recover`. An only voter has no witness; it waits five ticks and asks its seeds, in case the cluster has grown
+since its disk was copied.
+
+## More old disks than rule 20 bears
+
+This was at first only a documented limit, and it was worse than the page said. A one-node cluster whose `data/` was
+put back reissued a writer number. Another host's pack took the old pack's id, the first host's cache vouched for it,
+and its next backup exited 0 and didn't restore, while `status` said healthy. The one guard, a node that stopped
+sweeping, told nobody but its log. And four old voters of five could outvote a fifth that was up and a little slower.
+
+| Option | Verdict |
+|---|---|
+| Demand all four other voters, which bears two old disks | One dead machine would keep the cluster down after a power cut |
+| Wait up to 1.5 s for the voters beyond the three witnesses | Built. One voter that remembers and answers now outweighs any number of old disks |
+| Take a client's word for how far the ledger had come | Any host could then stop the cluster |
+| Rebuild the log from a non-voter's replica | It may lag too, and `cairn recover` already rebuilds from the disks |
+| Halt on any node's proof, until `cairn recover` | Built |
+
+The proof that needs no survivor is a file beside `data/`. It is never synced, since an older one is true as well.
+Position alone was too weak for it: each restart adds an entry, and one backup is only two. So it holds the last writer
+too. The leader compares its own before it serves anyone.
+
+A node that had seen the lost commits used to apply the new history on top of them, once that had grown longer. It now
+compares the term of the entry before, as a follower does.
+
+Nothing inside the cluster can tell when every machine goes back whole.
 
 ## Joint consensus, not single steps
 

@@ -14,6 +14,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: The ledger has no leader, so no backup can run. Start the nodes that are down.
+      - alert: CairnHalted
+        expr: cairn_halted == 1
+        labels: { severity: page }
+        annotations:
+          summary: Nodes came back with old disks, so no backup can run. Run `cairn recover`.
       - alert: CairnNodeDown
         expr: up{job="cairn"} == 0
         for: 10m

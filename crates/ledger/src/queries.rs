@@ -65,6 +65,7 @@ const PAGE_BYTES: usize = 4 << 20;
 
 impl Query for ListSnapshots {
     fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<SnapshotPage> {
+        ledger.check_not_halted()?;
         let host = match self.host.as_deref() {
             Some(name) if !peer.is_trusted() => {
                 let own = ledger.hosts().name_of(peer.host());
@@ -175,6 +176,8 @@ pub struct Summary {
     pub collecting: bool,
     /// `cairn recover` has yet to finish, and nothing is deleted until it has.
     pub recovering: bool,
+    /// The ledger has gone back in time, and serves no backup or restore. It counts as recovering too.
+    pub halted: bool,
     pub last_collected: Option<Timestamp>,
 }
 
@@ -203,6 +206,7 @@ impl Summary {
             awaiting_salvage: backups(true),
             open_jobs: ledger.writers().filter(|writer| writer.role == Role::Maintenance).count() as u64,
             recovering: ledger.recovery().is_some(),
+            halted: ledger.is_halted(),
             collecting: ledger.collection().is_some(),
             last_collected: ledger.last_collected(),
         }

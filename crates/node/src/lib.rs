@@ -127,7 +127,7 @@ impl Node {
             routes
         });
 
-        self.ledger_service.caught_up().await;
+        self.caught_up().await;
         Collector::start(
             cluster.clone(),
             replica.clone(),
@@ -153,6 +153,11 @@ impl Node {
         loop {
             version = ledger.learn_map(self.map_after(version).await).version;
         }
+    }
+
+    /// Waits until the replica has all that was committed before this node started.
+    pub async fn caught_up(&self) {
+        self.ledger_service.caught_up().await;
     }
 
     /// Waits until the replica's map is newer than `version`.

@@ -100,6 +100,9 @@ impl Args {
 async fn can_resume(cluster: &Cluster, inquest: &Inquest) -> Result<bool> {
     let Ok(status) = timeout(LEADER_PATIENCE, cluster.ledger.ask(GetStatus)).await else { return Ok(false) };
     let status = status?;
+    if status.summary.halted {
+        return Ok(false);
+    }
     let strays = inquest.strays(status.map.ledger).join(", ");
     if !status.summary.recovering {
         ensure!(!strays.is_empty(), Invalid, "the ledger works, so there is nothing to recover");

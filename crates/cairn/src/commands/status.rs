@@ -61,6 +61,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         "deltas": summary.deltas,
         "index_entries": summary.index_entries,
         "recovering": summary.recovering,
+        "halted": summary.halted,
         "collecting": summary.collecting,
         "last_collected": summary.last_collected.map(units::rfc3339),
         "nodes": nodes,
@@ -110,7 +111,12 @@ fn describe(status: &Status, space: &Space, hosts: Option<&Attention>) -> String
     let mut text = String::new();
     let mut line = |label: &str, value: String| text += &format!("{label:<12}{value}\n");
     line("Cluster", if status.is_healthy() { "healthy" } else { "NOT HEALTHY" }.into());
-    if summary.recovering {
+    if summary.halted {
+        line(
+            "HALTED",
+            "nodes came back with old disks, and the ledger lost commits; run `cairn recover`".into(),
+        );
+    } else if summary.recovering {
         line("RECOVERING", "nothing is deleted until `cairn recover` has ended well".into());
     }
     line("Redundancy", redundancy(status));

@@ -110,10 +110,13 @@ impl LocalCluster {
     }
 }
 
+/// A halted ledger serves no better for any wait.
 fn is_serving(status: &Status) -> bool {
-    status.map.members().all(|node| {
-        node.up && status.reports.get(&node.id).is_some_and(|report| report.caught_up && report.index_loaded)
-    })
+    status.summary.halted
+        || status.map.members().all(|node| {
+            node.up
+                && status.reports.get(&node.id).is_some_and(|report| report.caught_up && report.index_loaded)
+        })
 }
 
 impl LocalNode {

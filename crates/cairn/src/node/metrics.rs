@@ -165,6 +165,11 @@ impl Metrics {
             "Whether all nodes are up and caught up, at full redundancy",
             status.is_healthy().into(),
         );
+        gauge(
+            "halted",
+            "Whether the ledger has gone back in time, and awaits recovery",
+            summary.halted.into(),
+        );
         gauge("nodes", "Nodes in the cluster", nodes().count() as u64);
         gauge(
             "nodes_down",

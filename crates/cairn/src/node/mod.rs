@@ -3,6 +3,7 @@
 pub mod founding;
 pub mod local;
 mod metrics;
+mod milestone;
 pub mod process;
 pub mod settings;
 pub mod token;

@@ -9,10 +9,12 @@ use cairn_core::{Context, Error, ErrorKind, Result, error};
 use cairn_env::{Env, OsRuntime};
 use cairn_net::{Server, TcpNetwork};
 use cairn_node::{Config, Node};
+use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{
     metrics::Metrics,
+    milestone::MilestoneFile,
     settings::{self, NodeSettings},
 };
 use crate::{known_nodes::KnownNodes, output, settings_file::Address};
@@ -34,6 +36,8 @@ pub async fn run(dir: &Path) -> Result<()> {
     let known = KnownNodes(dir.join("known-nodes"));
     let seeds = known.before(settings.nodes.iter().map(Address::endpoint).collect());
     let mut config = Config::new(id, settings.spec(), seeds);
+    let milestones = MilestoneFile::of(dir);
+    config.ledger.seen = milestones.read();
     config.store.capacity_bytes = settings.capacity.map(|capacity| capacity.0);
     if let Some(rate) = settings.repair_rate {
         config.store.repair_bytes_per_second = rate.0;
@@ -50,6 +54,7 @@ pub async fn run(dir: &Path) -> Result<()> {
     tokio::select! {
         ended = node.clone().run() => match ended? {},
         never = keep_known(&node, &known) => match never {},
+        never = node.caught_up().then(|()| milestones.follow(&env, node.replica())) => match never {},
         () = node.succeeded() => return Err(start_again()),
         () = stop => tracing::info!("stopping"),
     }

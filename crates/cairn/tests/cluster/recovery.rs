@@ -1,6 +1,6 @@
 //! `cairn recover`, after the ledger's majority is gone for good.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use anyhow::Result;
 use cairn_lab::{
@@ -8,7 +8,7 @@ use cairn_lab::{
     harness::{Client, ClusterSpec, LocalCluster, Process, wait_for},
 };
 
-use crate::client_crashes::source;
+use crate::{client_crashes::source, text};
 
 /// Restarts the nodes without their copies of the ledger.
 fn lose_ledger(cluster: &mut LocalCluster, nodes: impl Iterator<Item = usize> + Clone) -> Result<()> {
@@ -120,4 +120,84 @@ fn damage_blocks_deletion_until_the_missing_nodes_are_taken_in() -> Result<()> {
     await_plan(&admin, 0)?;
     admin.run(&["recover", "--yes", "--read-data"])?.ok()?;
     snapshots.iter().try_for_each(|snapshot| host.expect_restores(snapshot, &path))
+}
+
+/// Left to go on, the ledger would give `other` the number of the lost backup, whose cache would then vouch for
+/// packs that hold other chunks.
+#[test]
+fn when_every_disk_goes_back_the_cluster_halts_until_it_is_recovered() -> Result<()> {
+    for nodes in [1, 3] {
+        let mut cluster = crate::start(ClusterSpec::nodes(nodes))?;
+        let (admin, host, other) = (cluster.admin().clone(), cluster.host("web")?, cluster.host("other")?);
+        let (early, late, others) =
+            (source(&cluster, 1, 3)?, source(&cluster, 2, 3)?, source(&cluster, 3, 3)?);
+        let kept = host.snapshot(&early)?;
+        cluster.kill_all()?;
+        (0..nodes).try_for_each(|node| cluster.save_disk(node))?;
+        cluster.reopen()?;
+        host.snapshot(&late)?;
+        // Nodes note the ledger's progress five times a second.
+        std::thread::sleep(Duration::from_secs(2));
+
+        cluster.kill_all()?;
+        for node in 0..nodes {
+            cluster.roll_back(node)?;
+            cluster.restart(node)?;
+        }
+        expect_refusal(&other, &["backup", text(&others)], "cairn recover")?;
+        expect_refusal(&admin, &["snapshots"], "cairn recover")?;
+        let status = admin.json(&["status"])?;
+        assert!(status["halted"] == true && status["healthy"] == false, "{status}");
+
+        await_plan(&admin, 0)?;
+        admin.run(&["recover", "--yes"])?.ok()?;
+        other.snapshot(&others)?;
+        host.expect_restores(&host.snapshot(&late)?, &late)?;
+        host.expect_restores(&kept, &early)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn backups_that_old_copies_of_the_ledger_lack_are_found_on_the_disks() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (admin, host, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 3)?);
+    cluster.kill_all()?;
+    (0..3).try_for_each(|node| cluster.save_disk(node))?;
+    cluster.reopen()?;
+    let snapshot = host.snapshot(&path)?;
+
+    cluster.kill_all()?;
+    for node in 0..3 {
+        let (dir, shards) = (cluster.node_dir(node).to_owned(), cluster.path("shards"));
+        fs::rename(dir.join("data/store"), &shards)?;
+        cluster.roll_back(node)?;
+        fs::remove_dir_all(dir.join("data/store"))?;
+        fs::rename(shards, dir.join("data/store"))?;
+        // The shards alone are proof.
+        fs::remove_file(dir.join("milestone"))?;
+        cluster.restart(node)?;
+    }
+    admin.wait_for_status("the ledger to halt", |status| status["halted"] == true)?;
+    await_plan(&admin, 0)?;
+    admin.run(&["recover", "--yes"])?.ok()?;
+    host.expect_restores(&snapshot, &path)
+}
+
+#[test]
+fn a_ledger_that_waits_for_two_dead_voters_is_recovered_without_them() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(6))?;
+    let (admin, host, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 3)?);
+    let status = admin.wait_healthy()?;
+    let voters: Vec<_> = (0..6).filter(|&node| status["nodes"][node]["role"] != "follower").collect();
+    voters[..2].iter().try_for_each(|&node| cluster.kill(node))?;
+    let snapshot = host.snapshot(&path)?;
+    cluster.kill(voters[2])?;
+    cluster.restart(voters[2])?;
+
+    await_plan(&admin, 2)?;
+    admin.run(&["recover", "--yes"])?.ok()?;
+    host.expect_restores(&snapshot, &path)?;
+    write(&path.join("second"), b"night")?;
+    host.expect_restores(&host.snapshot(&path)?, &path)
 }

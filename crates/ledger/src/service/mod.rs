@@ -1,5 +1,6 @@
 //! Serves the ledger over Raft. Every node runs a [`LedgerService`], whether it votes or not.
 
+mod halting;
 mod liveness;
 mod machine;
 mod requests;
@@ -24,7 +25,7 @@ use tokio::{
 
 use self::liveness::Liveness;
 use crate::{
-    Command, Ledger, NodeSpec, Outcome, Proposal, Replica,
+    Command, Ledger, Milestone, NodeSpec, Outcome, Proposal, Replica,
     messages::{Report, ToLeader},
 };
 
@@ -47,11 +48,20 @@ pub struct Settings {
     /// How long a voter is down before another node takes its seat. A restart shouldn't move it: a move costs an
     /// election and a copy of the state.
     pub voter_patience: Duration,
+    /// How far this node saw the ledger come, if that was noted somewhere apart from its disk.
+    pub seen: Option<Milestone>,
 }
 
 impl Settings {
     pub fn new(node: NodeId, address: Arc<str>, seeds: Vec<Endpoint>) -> Self {
-        Self { node, address, seeds, log_bytes: 8 << 20, voter_patience: Duration::from_secs(120) }
+        Self {
+            node,
+            address,
+            seeds,
+            log_bytes: 8 << 20,
+            voter_patience: Duration::from_secs(120),
+            seen: None,
+        }
     }
 }
 
@@ -118,6 +128,7 @@ impl LedgerService {
         service.route(router);
         service.env.spawn(service.clone().keep_supervising()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();
+        service.env.spawn(service.clone().halt_once_contradicted()).detach();
         Ok(service)
     }
 
@@ -143,6 +154,7 @@ impl LedgerService {
 
     async fn keep_reporting(self: Arc<Self>) {
         self.raft.catch_up().await;
+        self.halt_if_short_of_milestone().await;
         self.caught_up.send_replace(true);
 
         loop {

@@ -62,6 +62,8 @@ impl LedgerService {
             if !service.is_leading().await {
                 return service.redirect();
             }
+            // By then it has halted a ledger that it knows to have gone back.
+            service.caught_up().await;
             {
                 let ours = service.replica.read();
                 let theirs = ledger.unwrap_or(ours.id());
@@ -159,7 +161,9 @@ impl LedgerService {
 
     async fn report(self: Arc<Self>, peer: Principal, Report(report): Report) -> Result<()> {
         if let Principal::Node(node) = peer {
+            let position = report.position;
             self.liveness.lock().hear(node, report);
+            self.halt_if_behind(position).await?;
         }
         Ok(())
     }

@@ -140,6 +140,8 @@ pub enum Command {
     },
     /// Says that a check has passed since the last adoption, and so allows deletion.
     EndRecovery,
+    /// Says that a node has seen commits that this ledger lacks. Only `cairn recover` ends the halt.
+    Halt,
 }
 
 impl Command {

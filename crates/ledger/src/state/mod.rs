@@ -4,6 +4,7 @@
 
 mod collection;
 mod command;
+mod halt;
 mod hosts;
 mod map;
 mod packs;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     collection::Collection,
     command::{Acknowledgement, Batch, Command, Grant, Opened, Outcome, Parent, Proposal, Role, View},
+    halt::Milestone,
     hosts::{Host, Hosts},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     packs::{PackSet, Packs, WriterPacks},
@@ -69,6 +71,7 @@ impl Ledger {
         let Proposal { by, time, command } = proposal;
         self.admit(by)?;
         command.check_access(by)?;
+        self.check_halt_allows(by, &command)?;
         ensure!(
             self.is_initialised() || matches!(command, Command::Init { .. }),
             Unavailable,
@@ -119,6 +122,7 @@ impl Ledger {
             }
             Command::Adopt { writer, adoption } => self.adopt(by, writer, adoption)?,
             Command::EndRecovery => self.end_recovery()?,
+            Command::Halt => self.recovery = Some(Recovery::Needed),
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }
@@ -130,10 +134,12 @@ impl Ledger {
         self.position = self.position.max(position);
     }
 
-    /// Refuses a revoked host and a removed node.
+    /// Refuses a revoked host and a removed node, and every host once the ledger has halted.
     pub fn admit(&self, peer: Principal) -> Result<()> {
         match peer {
-            Principal::Host { id, credential } => self.hosts.admit(id, credential),
+            Principal::Host { id, credential } => {
+                self.check_not_halted().and_then(|()| self.hosts.admit(id, credential))
+            }
             Principal::Node(id) => {
                 let removed = self.map.node(id).is_some_and(|node| node.state == NodeState::Removed);
                 ensure!(!removed, Denied, "node {id} was removed from the cluster; join it as a new node");

@@ -27,6 +27,8 @@ pub enum Recovery {
         next: ObjectId,
     },
     AwaitingCheck,
+    /// This ledger has halted, and awaits a successor.
+    Needed,
 }
 
 /// Where a ledger came from. The default is that of a cluster's first.
@@ -115,7 +117,7 @@ impl Ledger {
         })
     }
 
-    /// `None` unless a recovery is under way.
+    /// `None` unless a recovery is needed or under way.
     pub fn recovery(&self) -> Option<Recovery> {
         self.recovery
     }
@@ -127,10 +129,12 @@ impl Ledger {
     /// Whether this ledger decides what becomes of the shards that `writer` wrote under `ledger` (rule 16).
     pub fn has_say_over(&self, ledger: LedgerId, writer: WriterId) -> bool {
         (ledger == self.id() || self.lineage.predecessors.contains(&ledger))
+            && !self.is_halted()
             && !(self.recovery.is_some() && self.lineage.has_inherited(writer))
     }
 
     pub fn check_not_recovering(&self) -> Result<()> {
+        self.check_not_halted()?;
         ensure!(
             self.recovery.is_none(),
             Invalid,

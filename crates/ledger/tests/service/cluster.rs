@@ -28,6 +28,7 @@ pub struct Cluster {
     /// Node `n` is at index `n - 1`.
     pub nodes: Vec<Node>,
     pub admin: LedgerClient,
+    log_bytes: usize,
 }
 
 pub fn address(node: NodeId) -> Arc<str> {
@@ -43,12 +44,17 @@ pub fn spec(node: NodeId) -> NodeSpec {
 }
 
 impl Cluster {
+    /// Its logs are shortened every few dozen commits.
     pub async fn found(world: World, count: u32) -> Self {
+        Self::found_with_log_bytes(world, count, 2000).await
+    }
+
+    pub async fn found_with_log_bytes(world: World, count: u32, log_bytes: usize) -> Self {
         let settings = Settings { lease: LEASE, ..Settings::default() };
         let ids = || (1..=count).map(NodeId);
         let ledger = service::genesis(LedgerId(7), settings, ids().map(spec).collect()).unwrap();
         let admin = LedgerClient::new(world.start("admin", Principal::Admin).env(), seeds());
-        let mut cluster = Self { world, nodes: Vec::new(), admin };
+        let mut cluster = Self { world, nodes: Vec::new(), admin, log_bytes };
         for node in ids() {
             let drive = cluster.world.drive();
             service::found(drive.mount(), &ledger, node).unwrap();
@@ -62,7 +68,8 @@ impl Cluster {
         let process = self.world.start(&address(node), Principal::Node(node));
         let replica = Replica::new(node);
         let usual = service::Settings::new(node, address(node), seeds());
-        let settings = service::Settings { log_bytes: 2000, voter_patience: VOTER_PATIENCE, ..usual };
+        let settings =
+            service::Settings { log_bytes: self.log_bytes, voter_patience: VOTER_PATIENCE, ..usual };
         let (env, disk, own, serving) =
             (process.env(), process.mount(&drive), replica.clone(), process.clone());
         let starting = async move {

@@ -4,6 +4,7 @@ mod cluster;
 mod failures;
 mod leases;
 mod membership;
+mod old_disks;
 
 use cairn_world::World;
 

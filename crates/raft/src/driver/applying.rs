@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::Result;
+use cairn_core::{Result, error};
 use cairn_env::Task;
 use futures::FutureExt;
 use tokio::time::sleep;
@@ -19,8 +19,20 @@ const UNREADABLE_PAUSE: Duration = Duration::from_secs(10);
 
 /// Committed steps, beginning with the next that the machine needs.
 pub(super) enum Committed {
-    Entries { first: Index, entries: Vec<Entry> },
+    Entries { previous: EntryId, entries: Vec<Entry> },
     Snapshot(Snapshot),
+}
+
+impl Committed {
+    fn last(&self) -> EntryId {
+        match self {
+            Self::Entries { previous, entries } => EntryId {
+                term: entries.last().map_or(previous.term, |entry| entry.term),
+                index: previous.index + entries.len() as u64,
+            },
+            Self::Snapshot(snapshot) => snapshot.last,
+        }
+    }
 }
 
 impl<M: Machine> Raft<M> {
@@ -28,23 +40,33 @@ impl<M: Machine> Raft<M> {
         let mut commit = self.commit.subscribe();
         let mut observer = Observer::default();
         let (mut bytes_since_snapshot, mut compaction) = (0, None::<Task<()>>);
+        let mut last_applied = EntryId::default();
         loop {
-            let applied = *self.applied.borrow();
+            let applied = last_applied.index;
             let committed = tokio::select! {
                 biased;
                 () = commit.wait_for(|&commit| commit > applied).map(drop) => self.committed_after(applied),
                 committed = self.observe(&mut observer, applied) => committed,
             };
+            let last = committed.last();
             let applying = match committed {
-                Committed::Entries { first, entries } => {
+                // The voters have gone back in time. Two histories in one machine would make a state that never was.
+                Committed::Entries { previous, .. } if previous != last_applied => {
+                    self.drive(|state| state.has_met_fork = true);
+                    Err(error!(Corrupt, "the ledger's log differs from what this node has applied"))
+                }
+                Committed::Entries { previous, entries } => {
                     bytes_since_snapshot += entries.iter().map(Entry::weight_bytes).sum::<usize>();
-                    self.apply(first, entries)
+                    self.apply(previous.index + 1, entries)
                 }
                 Committed::Snapshot(snapshot) => self.restore(snapshot).await,
             };
-            if let Err(error) = applying {
-                tracing::error!(%error, "this node can't follow the ledger; it may need an upgrade");
-                sleep(UNREADABLE_PAUSE).await;
+            match applying {
+                Ok(()) => last_applied = last,
+                Err(error) => {
+                    tracing::error!(%error, "this node can't follow the ledger");
+                    sleep(UNREADABLE_PAUSE).await;
+                }
             }
             compaction.take_if(|task| task.now_or_never().is_some());
             if bytes_since_snapshot > self.settings.log_bytes
@@ -60,7 +82,7 @@ impl<M: Machine> Raft<M> {
         let state = self.state.lock();
         let (log, commit) = (state.protocol.log(), state.protocol.commit());
         match Piece::of(log, Cursor::at(applied + 1), commit, commit) {
-            Piece::Entries { entries, .. } => Committed::Entries { first: applied + 1, entries },
+            Piece::Entries { previous, entries, .. } => Committed::Entries { previous, entries },
             Piece::Page(_) => Committed::Snapshot(log.snapshot().clone()),
         }
     }

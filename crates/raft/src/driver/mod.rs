@@ -81,6 +81,8 @@ struct State<O> {
     reads: VecDeque<(u64, oneshot::Sender<Index>)>,
     responses: Vec<(Barrier, oneshot::Sender<()>)>,
     disk_failure: Option<Error>,
+    /// It was offered commits that don't follow on from those that its machine has.
+    has_met_fork: bool,
     /// The leader and voters, as this node was last told while it observed.
     hearsay: (Option<Endpoint>, Arc<Voters>),
     /// When each observer last called.
@@ -127,6 +129,7 @@ impl<M: Machine> Raft<M> {
             reads: VecDeque::new(),
             responses: Vec::new(),
             disk_failure: None,
+            has_met_fork: false,
             hearsay: Default::default(),
             observers: BTreeMap::new(),
         };
@@ -245,6 +248,7 @@ impl<M: Machine> Raft<M> {
             leading: state.leading.filter(|_| protocol.established_at().is_some_and(|at| at <= applied)),
             voters: voters.clone(),
             is_sidelined: voters.contains(me) && (!protocol.is_voting() || state.disk_failure.is_some()),
+            is_contradicted: protocol.is_contradicted() || state.has_met_fork,
         };
         let is_leading = status.leading.is_some();
         if self.status.post(status).leading.is_none() && is_leading {

@@ -74,7 +74,7 @@ impl<M: Machine> Raft<M> {
                     Piece::Entries { previous, entries, .. }
                         if previous.index == applied && !entries.is_empty() =>
                     {
-                        return Committed::Entries { first: applied + 1, entries };
+                        return Committed::Entries { previous, entries };
                     }
                     Piece::Page(page) if page.part.last.index > applied => {
                         if let Some(snapshot) = observer.assembly.add(page) {

@@ -15,6 +15,8 @@ pub struct Status {
     pub voters: Arc<Voters>,
     /// It is one of the voters, but has restarted or has a failed disk, and doesn't count yet.
     pub is_sidelined: bool,
+    /// It has commits that the others' log contradicts, and takes nothing from that log.
+    pub is_contradicted: bool,
 }
 
 /// Hands out copies, never the channel's guard. The status is written under the driver's lock, so a reader that

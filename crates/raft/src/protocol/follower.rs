@@ -34,6 +34,7 @@ impl Protocol {
     fn absorb_entries(&mut self, previous: EntryId, entries: Vec<Entry>, commit: Index) -> Response {
         let last = self.log.last().index;
         if previous.index >= self.log.first_index() && !self.log.holds(previous) {
+            self.is_contradicted |= previous.index <= self.commit;
             let known = if previous.index > last { last } else { self.commit };
             return Response::Resume(self.assembly.cursor(known + 1));
         }
@@ -43,7 +44,7 @@ impl Protocol {
                 continue;
             }
             if index <= self.commit {
-                // Only more old disks at once than rule 20 tolerates can bring this about.
+                self.is_contradicted = true;
                 return Response::Refused;
             }
             self.log.truncate(index);

@@ -67,6 +67,7 @@ pub struct Protocol {
     standing: Standing,
     log: Log,
     commit: Index,
+    is_contradicted: bool,
     role: Role,
     saving: Saving,
     assembly: Assembly,
@@ -90,6 +91,7 @@ impl Protocol {
             me,
             standing,
             commit,
+            is_contradicted: false,
             role: Role::Restarted(Recovery::new(contacts.into_iter().filter(|&node| node != me))),
             saving: Saving::new(standing.is_witness),
             log,
@@ -113,6 +115,12 @@ impl Protocol {
 
     pub fn commit(&self) -> Index {
         self.commit
+    }
+
+    /// Whether it has been sent a log that differs from its own in a committed entry. Only more old disks at once
+    /// than rule 20 tolerates can bring that about.
+    pub fn is_contradicted(&self) -> bool {
+        self.is_contradicted
     }
 
     pub fn leader(&self) -> Option<NodeId> {

@@ -10,6 +10,8 @@
 //!    will be in a later term still. The witnesses now refuse every leader that knows its forgotten
 //!    acknowledgements, so their logs hold all that such a leader can ever commit.
 //! 3. **Catch up** with the best of those logs. It needs no leader, so that a whole cluster can restart.
+//!
+//! That is safe with one old disk. In case there are more, it also gives the remaining voters a moment to answer.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,6 +31,8 @@ use crate::{
 /// A disk that says "you are the only voter" may date from before the cluster grew. Waiting a few beats gives
 /// the real leader time to call.
 const SOLE_VOTER_TICKS: u32 = 5;
+/// How long after the fence the voters beyond the needed witnesses may take. A dead process fails the call at once.
+const STRAGGLER_TICKS: u32 = 30;
 
 pub(super) struct Recovery {
     /// Nodes that may know better voters than this one does. Each is asked until it answers or fails.
@@ -36,6 +40,8 @@ pub(super) struct Recovery {
     /// Another node treats this one as a voter, or as a future one.
     is_summoned: bool,
     age_ticks: u32,
+    /// The age until which it waits for voters that are unheard.
+    patient_until_ticks: u32,
     asking: BTreeSet<NodeId>,
     /// The term that the survey led to.
     pub fence: Option<Term>,
@@ -50,6 +56,7 @@ impl Recovery {
             unheard: contacts.into_iter().collect(),
             is_summoned: false,
             age_ticks: 0,
+            patient_until_ticks: 0,
             asking: BTreeSet::new(),
             fence: None,
             reports: BTreeMap::new(),
@@ -129,7 +136,9 @@ impl Protocol {
         let is_ready = if voters.is_only(me) {
             self.standing.is_witness && recovery.age_ticks >= SOLE_VOTER_TICKS && recovery.unheard.is_empty()
         } else {
-            voters.is_witnessed(me, is_witness)
+            let awaits_straggler = recovery.age_ticks < recovery.patient_until_ticks
+                && voters.nodes().any(|node| recovery.unheard.contains(&node));
+            voters.is_witnessed(me, is_witness) && !awaits_straggler
         };
         if !is_ready {
             let nodes = voters.nodes().chain(recovery.unheard.iter().copied());
@@ -140,7 +149,9 @@ impl Protocol {
             }
         } else if recovery.fence.is_none() {
             recovery.fence = Some(next_term);
+            recovery.patient_until_ticks = recovery.age_ticks.saturating_add(STRAGGLER_TICKS);
             recovery.forget_reports();
+            recovery.unheard.extend(voters.nodes().filter(|&node| node != me));
             self.enter_term(next_term, None);
             self.survey(true);
         } else {

@@ -14,7 +14,7 @@ use cairn_core::{
     GroupId, LedgerId, NodeId, ObjectId, ObjectKind, Position, Principal, Result, WriterId,
     envelope::Envelope,
 };
-use cairn_ledger::Ledger;
+use cairn_ledger::{Command, Ledger, LedgerClient};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -59,6 +59,13 @@ fn is_unwanted(ledger: &Ledger, node: NodeId, header: &ShardHeader) -> bool {
     ledger.has_say_over(header.ledger, id.writer())
         && ledger.is_settled(id.writer())
         && (ledger.is_garbage(header.kind, id) || has_moved())
+}
+
+async fn halt(ledger: LedgerClient) {
+    while let Err(error) = ledger.submit(Command::Halt).await {
+        tracing::warn!(%error, "can't halt the ledger");
+        sleep(PAUSE * 10).await;
+    }
 }
 
 impl Store {
@@ -189,7 +196,7 @@ impl Store {
     }
 
     /// A shard from a writer that the ledger has yet to issue shows that the ledger has gone back in time.
-    /// It will issue that number again, and then take the shard for garbage, so the finding is kept on disk.
+    /// It may issue that number again before it has halted, so the finding is kept on disk.
     async fn trusts_ledger(&self) -> bool {
         let (ledger, last_writer) = {
             let ledger = self.replica.read();
@@ -201,6 +208,9 @@ impl Store {
             header.ledger == ledger && !self.replica.read().has_issued(header.object.id.writer())
         };
         let has_gone_back = self.shelf.list(unissued, MAX_BATCH).iter().any(is_ahead);
+        if has_gone_back {
+            self.env.spawn(halt(self.ledger.clone())).detach();
+        }
         let disk = self.disk.clone();
         let consult = move || -> Result<bool> {
             if has_gone_back {

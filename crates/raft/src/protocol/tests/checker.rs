@@ -43,6 +43,9 @@ impl Checker {
         if protocol.leader() == Some(node) && *self.leaders.entry(term).or_insert(node) != node {
             return Err(format!("nodes {node} and {} both led term {term}", self.leaders[&term]));
         }
+        if protocol.is_contradicted() {
+            return Err(format!("node {node} was sent a log that contradicts its commits"));
+        }
         let snapshot = log.snapshot();
         if *applied < snapshot.last.index {
             if snapshot.state != self.state_at(snapshot.last.index) {

@@ -1,0 +1,74 @@
+//! Noticing that the ledger has gone back in time. Whatever any node has applied was committed, so one node's
+//! memory is proof.
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::{Position, Principal, Result};
+use tokio::time::sleep;
+
+use super::LedgerService;
+use crate::{
+    Command,
+    messages::{Routed, Submit, Submitted, ToLeader},
+};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+impl LedgerService {
+    /// Call it once the replica has caught up.
+    pub(super) async fn halt_if_short_of_milestone(&self) {
+        if self.settings.seen.is_some_and(|seen| self.replica.read().falls_short_of(seen)) {
+            self.halt("it has not come as far as this node saw before it was started").await;
+        }
+    }
+
+    pub(super) async fn halt_once_contradicted(self: Arc<Self>) {
+        self.raft.status().until(|status| status.is_contradicted).await;
+        self.halt("it contradicts commits that this node has").await;
+    }
+
+    /// On the leader, for a position that another node has applied.
+    pub(super) async fn halt_if_behind(&self, position: Position) -> Result<()> {
+        let is_behind = || {
+            let ledger = self.replica.read();
+            ledger.position() < position && !ledger.is_halted()
+        };
+        // A follower is often a moment ahead of its leader's replica.
+        if is_behind() {
+            self.raft.confirm().await?;
+            if is_behind() {
+                log_halt("another node has seen more of it than its leader");
+                self.propose(Principal::Node(self.settings.node), Command::Halt).await??;
+            }
+        }
+        Ok(())
+    }
+
+    async fn halt(&self, proof: &str) {
+        log_halt(proof);
+        while !self.try_to_halt().await {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn try_to_halt(&self) -> bool {
+        match self.leader() {
+            // Its own requests would wait for it to catch up, which waits for this.
+            Some(leader) if leader.node == Some(self.settings.node) => {
+                matches!(self.propose(Principal::Node(self.settings.node), Command::Halt).await, Ok(Ok(_)))
+            }
+            Some(leader) => {
+                let ledger = Some(self.replica.read().id());
+                let request =
+                    ToLeader { ledger, request: Submit { command: Command::Halt, map_version: u64::MAX } };
+                let answer = self.env.call(&leader, &request).await;
+                matches!(answer, Ok(Routed::Served(Submitted { outcome: Ok(_), .. })))
+            }
+            None => false,
+        }
+    }
+}
+
+fn log_halt(proof: &str) {
+    tracing::error!("the ledger has gone back in time: {proof}; run `cairn recover`");
+}

@@ -1,0 +1,54 @@
+//! A ledger that has gone back in time, because more voters came back with old disks than rule 20 bears.
+//!
+//! It would issue writer numbers again. Pack ids would then recur, so a client's cache would vouch for another
+//! host's pack, and nodes would sweep away confirmed backups. Those are still on the disks, so the ledger halts
+//! until `cairn recover` has made a new one from them.
+
+use cairn_core::{LedgerId, Position, Principal, Result, WriterId, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::{Command, Ledger, Recovery, Role};
+
+/// How far a ledger had come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    ledger: LedgerId,
+    pub position: Position,
+    /// Elections raise the position too, so that alone may hide a few lost commits.
+    last_writer: WriterId,
+}
+
+impl Ledger {
+    pub fn milestone(&self) -> Milestone {
+        Milestone { ledger: self.id(), position: self.position, last_writer: self.last_writer }
+    }
+
+    /// In a replica that has caught up, this proves that the ledger has gone back.
+    pub fn falls_short_of(&self, seen: Milestone) -> bool {
+        seen.ledger == self.id() && (self.position < seen.position || self.last_writer < seen.last_writer)
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.recovery == Some(Recovery::Needed)
+    }
+
+    pub fn check_not_halted(&self) -> Result<()> {
+        ensure!(
+            !self.is_halted(),
+            Denied,
+            "the ledger has halted, because nodes came back with old disks; the admin must run `cairn recover`"
+        );
+        Ok(())
+    }
+
+    /// The nodes' own jobs stop too, since what they wrote could take the name of an object that is stored.
+    pub(super) fn check_halt_allows(&self, by: Principal, command: &Command) -> Result<()> {
+        match command {
+            Command::Halt | Command::SetNodeHealth { .. } | Command::RevokeHost(_) | Command::Close(_) => {
+                Ok(())
+            }
+            Command::Open { role: Role::Maintenance, .. } if by == Principal::Admin => Ok(()),
+            _ => self.check_not_halted(),
+        }
+    }
+}
