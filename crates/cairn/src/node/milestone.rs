@@ -34,16 +34,17 @@ impl MilestoneFile {
     pub async fn follow(&self, env: &Env, replica: &Replica) -> Infallible {
         loop {
             let (file, milestone) = (self.clone(), replica.read().milestone());
-            let _ = env.blocking(move || file.write(milestone)).await;
+            let position = milestone.position;
+            let _ = env.blocking(move || file.write(&milestone)).await;
             tokio::time::sleep(PAUSE).await;
-            replica.until(|ledger| ledger.position() > milestone.position).await;
+            replica.until(|ledger| ledger.position() > position).await;
         }
     }
 
     /// In place, since a process that is killed between truncating and writing would leave nothing.
-    fn write(&self, milestone: Milestone) -> io::Result<()> {
+    fn write(&self, milestone: &Milestone) -> io::Result<()> {
         let file = fs::File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.0)?;
-        let bytes = MILESTONE.encode(&milestone);
+        let bytes = MILESTONE.encode(milestone);
         file.write_all_at(&bytes, 0)?;
         file.set_len(bytes.len() as u64)
     }

@@ -10,6 +10,9 @@ use cairn_lab::{
 
 use crate::{client_crashes::source, text};
 
+/// Ample for nodes to note how far the ledger has come, which they do five times a second.
+const MILESTONE_LAG: Duration = Duration::from_secs(2);
+
 /// Restarts the nodes without their copies of the ledger.
 fn lose_ledger(cluster: &mut LocalCluster, nodes: impl Iterator<Item = usize> + Clone) -> Result<()> {
     nodes.clone().try_for_each(|node| cluster.kill(node))?;
@@ -136,8 +139,7 @@ fn when_every_disk_goes_back_the_cluster_halts_until_it_is_recovered() -> Result
         (0..nodes).try_for_each(|node| cluster.save_disk(node))?;
         cluster.reopen()?;
         host.snapshot(&late)?;
-        // Nodes note the ledger's progress five times a second.
-        std::thread::sleep(Duration::from_secs(2));
+        std::thread::sleep(MILESTONE_LAG);
 
         cluster.kill_all()?;
         for node in 0..nodes {
@@ -156,6 +158,25 @@ fn when_every_disk_goes_back_the_cluster_halts_until_it_is_recovered() -> Result
         host.expect_restores(&kept, &early)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_disk_from_before_a_recovery_does_not_bring_its_ledger_back() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 3)?);
+    cluster.kill_all()?;
+    cluster.save_disk(0)?;
+    cluster.reopen()?;
+    host.snapshot(&path)?;
+    admin.run(&["recover", "--anew", "--yes"])?.ok()?;
+    std::thread::sleep(MILESTONE_LAG);
+
+    cluster.kill_all()?;
+    cluster.roll_back(0)?;
+    cluster.reopen()?;
+    expect_refusal(&host, &["backup", text(&path)], "has halted")?;
+    admin.run(&["recover", "--yes"])?.ok()?;
+    host.expect_restores(&host.snapshot(&path)?, &path)
 }
 
 #[test]

@@ -17,7 +17,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 impl LedgerService {
     /// Call it once the replica has caught up.
     pub(super) async fn halt_if_short_of_milestone(&self) {
-        if self.settings.seen.is_some_and(|seen| self.replica.read().falls_short_of(seen)) {
+        if self.settings.seen.as_ref().is_some_and(|seen| self.replica.read().falls_short_of(seen)) {
             self.halt("it has not come as far as this node saw before it was started").await;
         }
     }

@@ -4,15 +4,18 @@
 //! host's pack, and nodes would sweep away confirmed backups. Those are still on the disks, so the ledger halts
 //! until `cairn recover` has made a new one from them.
 
+use std::collections::BTreeSet;
+
 use cairn_core::{LedgerId, Position, Principal, Result, WriterId, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{Command, Ledger, Recovery, Role};
 
 /// How far a ledger had come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Milestone {
     ledger: LedgerId,
+    predecessors: BTreeSet<LedgerId>,
     pub position: Position,
     /// Elections raise the position too, so that alone may hide a few lost commits.
     last_writer: WriterId,
@@ -20,12 +23,18 @@ pub struct Milestone {
 
 impl Ledger {
     pub fn milestone(&self) -> Milestone {
-        Milestone { ledger: self.id(), position: self.position, last_writer: self.last_writer }
+        Milestone {
+            ledger: self.id(),
+            predecessors: self.lineage.predecessors.clone(),
+            position: self.position,
+            last_writer: self.last_writer,
+        }
     }
 
     /// In a replica that has caught up, this proves that the ledger has gone back.
-    pub fn falls_short_of(&self, seen: Milestone) -> bool {
-        seen.ledger == self.id() && (self.position < seen.position || self.last_writer < seen.last_writer)
+    pub fn falls_short_of(&self, seen: &Milestone) -> bool {
+        let is_behind = self.position < seen.position || self.last_writer < seen.last_writer;
+        seen.ledger == self.id() && is_behind || seen.predecessors.contains(&self.id())
     }
 
     pub fn is_halted(&self) -> bool {
