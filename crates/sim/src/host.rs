@@ -31,6 +31,9 @@ pub struct Backup {
     pub limit_bytes_per_second: Option<u64>,
     /// Whether to wait after each folder until it is stored. See [`Host::stored_chunks`].
     pub flushes: bool,
+    /// Whether each flush also stores a chunk that is never offered again, like a file that is soon deleted. Without
+    /// it, a later pass or another host stores the same chunks, and hides the loss of an acknowledged pack.
+    pub has_strays: bool,
     pub verify_reuse: bool,
 }
 
@@ -43,6 +46,7 @@ impl From<Tree> for Backup {
             checkpoint_interval,
             limit_bytes_per_second: None,
             flushes: false,
+            has_strays: false,
             verify_reuse: false,
         }
     }
@@ -200,7 +204,12 @@ impl Host {
                 origin: Some(Origin { source: Arc::new(Unchanging(chunk.content.clone())), offset: 0 }),
                 chunk,
             };
-            let offers: Vec<_> = files.into_iter().filter(is_new).map(offer).chain([folder.into()]).collect();
+            let mut offers: Vec<_> =
+                files.into_iter().filter(is_new).map(offer).chain([folder.into()]).collect();
+            if backup.flushes && backup.has_strays {
+                let content = connection.env.random().to_be_bytes().repeat(2);
+                offers.push(Chunk::data(&self.keys, content.into()).into());
+            }
             let ids: Vec<_> = offers.iter().map(|offer| offer.chunk.id()).collect();
             session.store(offers).await?;
             if backup.flushes {

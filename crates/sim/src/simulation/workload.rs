@@ -119,6 +119,7 @@ async fn keep_backing_up(run: &Run, host: usize) {
             limit_bytes_per_second: dice.chance(0.15).then_some(200_000),
             verify_reuse: dice.chance(0.2),
             flushes: dice.chance(if run.scenario.collects { 0.3 } else { 0.8 }),
+            has_strays: !run.scenario.collects,
         };
         match run.back_up(host, backup).await {
             Some(Ok(_)) => run.count("backups completed"),
