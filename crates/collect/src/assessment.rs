@@ -91,6 +91,6 @@ async fn trace(cluster: &Cluster) -> Result<(Lease, View, Crew)> {
     let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
     let view = lease.pin(true).await?;
     let mut crew = Crew::enlist(cluster, lease.writer(), &view, true).await?;
-    crew.mark(&view, |_| {}).await?;
+    crew.mark(&view).await?;
     Ok((lease, view, crew))
 }

@@ -20,20 +20,22 @@ use tokio::{
 use crate::{
     assessment,
     clock::{ReadClock, agreed_time},
-    collection::{self, Options, Progress},
+    collection::{self, Attempt, Options, Progress},
     crew::Worker,
     retention,
 };
 
 /// How often a caller hears of progress.
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
-/// With the pauses between them, these attempts last through a rolling restart of the nodes.
+/// A job fails after this many attempts in a row that got nowhere. With their pauses, they take about a minute.
 const MAX_ATTEMPTS: u32 = 12;
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// How many finished jobs the leader remembers, for callers that have yet to hear the outcome.
 const FINISHED_JOBS_KEPT: usize = 64;
 /// A new leader waits this long for the caller of an interrupted round to ask again, with its own options.
 const RESUME_DELAY: Duration = Duration::from_secs(5);
+/// The same for a round that has a bookmark. Leaders may be changing often, and a late caller loses little.
+const BOOKMARK_DELAY: Duration = Duration::from_secs(1);
 /// The longest that the schedule trusts the wall clock not to have been corrected.
 const LONGEST_NAP: Duration = Duration::from_secs(600);
 
@@ -76,6 +78,15 @@ pub async fn collect(
     }
 }
 
+/// Every job first finishes a round that was interrupted.
+#[derive(Clone, Copy, PartialEq)]
+enum Goal {
+    /// If another job began that round, a new one follows. The old one's marks may keep snapshots that were forgotten
+    /// before this job was asked for.
+    OwnRound,
+    AnyRound,
+}
+
 #[derive(Clone)]
 struct Job {
     ticket: u64,
@@ -87,21 +98,24 @@ struct Job {
 pub struct Collector {
     cluster: Cluster,
     replica: Replica,
+    worker: Arc<Worker>,
     jobs: Mutex<VecDeque<Job>>,
     /// Overlapping rounds are safe, but would make each other start over.
     turn: tokio::sync::Mutex<()>,
 }
 
 impl Collector {
-    /// `scratch` is a folder of its own, which it empties.
+    /// `scratch` is a folder of its own, which it empties of all but bookmarks.
     pub async fn start(
         cluster: Cluster,
         replica: Replica,
         scratch: Arc<dyn Disk>,
         router: &mut Router,
     ) -> Result<Arc<Self>> {
-        collection::serve(&Worker::start(cluster.clone(), replica.clone(), scratch, router).await?, router);
-        let collector = Arc::new(Self { cluster, replica, jobs: Mutex::default(), turn: Default::default() });
+        let worker = Worker::start(cluster.clone(), replica.clone(), scratch, router).await?;
+        collection::serve(&worker, router);
+        let collector =
+            Arc::new(Self { cluster, replica, worker, jobs: Mutex::default(), turn: Default::default() });
         router.on(&collector, Self::serve);
         router
             .on(&collector, |collector, _, ReadClock| async move { Ok(collector.cluster.env.wall_clock()) });
@@ -132,12 +146,12 @@ impl Collector {
         if !self.replica.is_leader() || call.ledger.is_some_and(|id| id != self.replica.read().id()) {
             return Ok(Routed::Redirect(None));
         }
-        let job = self.job(call.request);
+        let job = self.job(call.request, Goal::OwnRound);
         let outcome = timeout(REPORT_INTERVAL, job.outcome).await.ok();
         Ok(Routed::Served(Report { job: job.id, progress: *job.progress.borrow(), outcome }))
     }
 
-    fn job(self: &Arc<Self>, Collect { ticket, options }: Collect) -> Job {
+    fn job(self: &Arc<Self>, Collect { ticket, options }: Collect, goal: Goal) -> Job {
         let mut jobs = self.jobs.lock();
         if let Some(job) = jobs.iter().find(|job| job.ticket == ticket) {
             return job.clone();
@@ -147,56 +161,69 @@ impl Collector {
             jobs.pop_front();
         }
         let (env, (tell, progress)) = (&self.cluster.env, watch::channel(Progress::default()));
-        let outcome = env.spawn(self.clone().run(options, tell)).shared();
+        let outcome = env.spawn(self.clone().run(Collect { ticket, options }, goal, tell)).shared();
         let job = Job { ticket, id: env.random(), progress, outcome };
         jobs.push_back(job.clone());
         job
     }
 
-    async fn run(self: Arc<Self>, options: Options, progress: watch::Sender<Progress>) -> Result<()> {
+    async fn run(
+        self: Arc<Self>,
+        request: Collect,
+        goal: Goal,
+        progress: watch::Sender<Progress>,
+    ) -> Result<()> {
         let _turn = self.turn.lock().await;
-        let (mut attempts, mut is_cramped) = (0, false);
+        let (Collect { ticket, options }, mut failures) = (request, 0);
+        let mut attempt =
+            Attempt { ticket, options, is_retry: false, is_cramped: false, has_advanced: false };
         loop {
-            attempts += 1;
-            match collection::collect(&self.cluster, &self.replica, options, is_cramped, &progress).await {
-                Ok(()) => {
+            match collection::collect(&self.cluster, &self.replica, &mut attempt, &progress).await {
+                Ok(begun_by) if begun_by != ticket && goal == Goal::OwnRound => failures = 0,
+                Ok(_) => {
                     let Progress { epoch, packs_retired, bytes_freed, bytes_copied, .. } = *progress.borrow();
                     tracing::info!(%epoch, packs_retired, bytes_freed, bytes_copied, options.dry_run, "collected");
                     return Ok(());
                 }
-                Err(error) if error.is(ErrorKind::Invalid) || attempts == MAX_ATTEMPTS => {
-                    tracing::error!(%error, "collection failed");
-                    return Err(error);
-                }
                 Err(error) => {
-                    tracing::warn!(%error, "collection starts over");
-                    is_cramped |= error.is(ErrorKind::Full);
+                    failures = if std::mem::take(&mut attempt.has_advanced) { 1 } else { failures + 1 };
+                    if error.is(ErrorKind::Invalid) || failures == MAX_ATTEMPTS {
+                        tracing::error!(%error, "collection failed");
+                        return Err(error);
+                    }
+                    tracing::warn!(%error, "collection was interrupted, and tries again");
+                    attempt.is_retry = true;
+                    attempt.is_cramped |= error.is(ErrorKind::Full);
                 }
             }
             progress.send_modify(|progress| {
                 *progress =
                     if options.dry_run { Progress::default() } else { Progress::default().after(progress) }
             });
-            sleep((Duration::from_millis(50) * (1 << attempts)).min(LONGEST_PAUSE)).await;
+            sleep((Duration::from_millis(50) * (1 << failures)).min(LONGEST_PAUSE)).await;
         }
     }
 
     /// Its failure has been logged, and there is nobody else to tell.
-    async fn collect_unasked(self: &Arc<Self>) {
-        let _ = self
-            .job(Collect { ticket: self.cluster.env.random(), options: Options::default() })
-            .outcome
-            .await;
+    async fn collect_unasked(self: &Arc<Self>, goal: Goal) {
+        let request = Collect { ticket: self.cluster.env.random(), options: Options::default() };
+        let _ = self.job(request, goal).outcome.await;
     }
 
-    /// Takes over a round that an earlier leader left with packs condemned.
+    /// Takes over a round that an earlier leader left with a bookmark, or with packs condemned.
     async fn resume(self: &Arc<Self>) {
-        let Some(collector) = self.replica.read().collection().map(|round| round.collector) else { return };
-        // Backups may reuse its victims again at once. Should this fail, its lease runs out.
-        let _ = self.cluster.ledger.submit(Command::Close(collector)).await;
-        sleep(RESUME_DELAY).await;
+        let collector = self.replica.read().collection().map(|round| round.collector);
+        if let Some(collector) = collector {
+            // Backups may reuse its victims again at once. Should this fail, its lease runs out.
+            let _ = self.cluster.ledger.submit(Command::Close(collector)).await;
+        }
+        match (self.worker.has_bookmark().await, collector) {
+            (true, _) => sleep(BOOKMARK_DELAY).await,
+            (false, Some(_)) => sleep(RESUME_DELAY).await,
+            (false, None) => return,
+        }
         if self.jobs.lock().is_empty() {
-            self.collect_unasked().await;
+            self.collect_unasked(Goal::AnyRound).await;
         }
     }
 
@@ -235,7 +262,7 @@ impl Collector {
                     Err(error) => tracing::error!(%error, "can't expire snapshots"),
                 }
             }
-            self.collect_unasked().await;
+            self.collect_unasked(Goal::OwnRound).await;
         }
     }
 }

@@ -14,6 +14,8 @@ use crate::{
 enum Phase {
     #[default]
     Idle,
+    /// It has the other collector's bookmark, and no writer yet.
+    Bookmarked,
     Chosen,
     CopiedForward,
     Condemned,
@@ -27,7 +29,10 @@ pub struct Collector {
     phase: Phase,
     victims: Slots,
     epoch: u8,
+    /// The marks that it has yet to deal with.
     marked: Chunks,
+    /// All its marks.
+    visited: Chunks,
     /// The packs that hold the copies that make its victims needless.
     relied_on: Slots,
     /// The view that it is still reading.
@@ -44,6 +49,9 @@ pub enum Step {
     MarkAndChoose {
         victims: Slots,
     },
+    /// The other collector may go on for any time after this, even to its end.
+    TakeBookmark,
+    Resume,
     CopyForward,
     Condemn,
     MarkAgain,
@@ -56,6 +64,13 @@ pub enum Step {
 pub fn steps(state: &State, fence: &Fence, index: usize, add: &mut impl FnMut(Step)) {
     let (collector, listing) = (state.collectors[index], state.summary().listing);
     match collector.phase {
+        Phase::Idle if index == 1 && fence.size.resumes => {
+            let has_begun = !matches!(state.collectors[0].phase, Phase::Idle | Phase::Retired);
+            if has_begun && state.life(COLLECTOR + index) == Life::Unborn {
+                add(Step::TakeBookmark);
+            }
+        }
+        Phase::Bookmarked => add(Step::Resume),
         Phase::Idle if state.life(COLLECTOR + index) == Life::Unborn => {
             subsets(listing.live & !listing.lost).for_each(|victims| add(Step::MarkAndChoose { victims }));
         }
@@ -76,7 +91,15 @@ pub fn steps(state: &State, fence: &Fence, index: usize, add: &mut impl FnMut(St
 
 pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Option<()> {
     let (actor, mut round) = (COLLECTOR + index, state.collectors[index]);
-    if let Step::MarkAndChoose { .. } = step {
+    if step == Step::TakeBookmark {
+        let Collector { victims, marked, visited, relied_on, .. } = state.collectors[0];
+        let relied_on = if fence.keeps(Rule::InheritSurvivors) { relied_on } else { 0 };
+        let marked = if fence.keeps(Rule::InheritUnrescuedMarks) { marked } else { 0 };
+        state.collectors[index] =
+            Collector { phase: Phase::Bookmarked, victims, marked, visited, relied_on, ..round };
+        return Some(());
+    }
+    if let Step::MarkAndChoose { .. } | Step::Resume = step {
         state.book.change().open(actor, Role::Maintenance)?;
     }
     let (collector, epoch) = (state.book.writer(actor), Epoch(round.epoch.into()));
@@ -84,11 +107,23 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
         Step::MarkAndChoose { victims } => {
             let view = state.book.change().view(Command::Pin { writer: collector, snapshots: false })?;
             let marked = mark(state, fence, &view, 0)?;
-            round = Collector { phase: Phase::Chosen, victims, marked, view: Listing::of(&view), ..round };
+            round = Collector {
+                phase: Phase::Chosen,
+                victims,
+                marked,
+                visited: marked,
+                view: Listing::of(&view),
+                ..round
+            };
+        }
+        Step::TakeBookmark => unreachable!("it needs no writer, and is taken above"),
+        Step::Resume => {
+            let view = state.book.change().view(Command::Pin { writer: collector, snapshots: false })?;
+            (round.phase, round.view) = (Phase::Chosen, Listing::of(&view));
         }
         Step::CopyForward => {
             copy_out(state, fence, actor, first_slot(actor), &mut round)?;
-            round.phase = Phase::CopiedForward;
+            (round.phase, round.marked) = (Phase::CopiedForward, 0);
         }
         Step::Condemn | Step::RepeatCondemn => {
             let victims = state.book.ids(ObjectKind::Pack, round.victims);
@@ -106,22 +141,28 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
             round.spared_by_ledger = pack_slots(&view.spared);
             round.loss_at_mark.get_or_insert(view.last_loss.0 as u8);
             if step == Step::MarkAgain {
-                let relied_on = std::mem::take(&mut round.relied_on);
-                if relied_on & !copies(fence, Listing::of(&view)) != 0 && fence.keeps(Rule::CheckSurvivors) {
+                if round.relied_on & !copies(fence, Listing::of(&view)) != 0
+                    && fence.keeps(Rule::CheckSurvivors)
+                {
                     return None;
                 }
                 // Copying forward has dealt with the first mark, so only new marks are rescued.
                 let walks = fence.keeps(Rule::MarkNewRoots);
-                round.marked = if walks { mark(state, fence, &view, round.marked)? } else { 0 };
+                round.marked = if walks { mark(state, fence, &view, round.visited)? } else { 0 };
+                round.visited |= round.marked;
                 (round.phase, round.view, round.spared) =
                     (Phase::Marked, Listing::of(&view), round.spared_by_ledger);
+                // The next fence may not spare the same victims.
+                if fence.size.resumes {
+                    round.spared = 0;
+                }
             }
         }
         Step::Rescue => {
             if fence.keeps(Rule::Rescue) {
                 copy_out(state, fence, actor, first_slot(actor) + 1, &mut round)?;
             }
-            (round.phase, round.marked, round.spared, round.relied_on) = (Phase::Rescued, 0, 0, 0);
+            (round.phase, round.marked, round.spared) = (Phase::Rescued, 0, 0);
         }
         Step::Retire => {
             let before = state.readable();
@@ -134,6 +175,10 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
                 ..Default::default()
             };
         }
+    }
+    // Without a bookmark to go into, these can't matter again, and would only tell equal states apart.
+    if matches!(round.phase, Phase::Marked | Phase::Rescued) && (index == 1 || !fence.size.resumes) {
+        (round.visited, round.relied_on) = (0, 0);
     }
     state.repeats += u8::from(matches!(step, Step::RepeatCondemn | Step::RepeatMark));
     state.collectors[index] = round;

@@ -34,6 +34,9 @@ pub struct Size {
     /// Commands of a collector that the network may deliver again, at any later time
     #[arg(long, default_value_t = 0)]
     pub repeats: u8,
+    /// The second collection goes on from a bookmark of the first, instead of marking afresh
+    #[arg(long)]
+    pub resumes: bool,
     /// Leave out evictions, which makes room for a second backup
     #[arg(long)]
     pub no_evictions: bool,
@@ -59,6 +62,10 @@ pub enum Rule {
     MarkNewRoots,
     /// 14: at the second mark, the copies that the first relied on must still be offered
     CheckSurvivors,
+    /// 14: a round that resumes checks the copies that earlier attempts relied on, too
+    InheritSurvivors,
+    /// 14: it also deals with the marks that they had made and not yet dealt with
+    InheritUnrescuedMarks,
     /// 14: walk the snapshots that are pinned but forgotten
     MarkPinnedRoots,
     /// 14: rescue at the second mark, even after copying forward

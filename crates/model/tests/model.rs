@@ -4,16 +4,26 @@ use cairn_model::{Rule, Size, check};
 use clap::ValueEnum;
 
 const THREADS: usize = 2;
-const NOTHING: Size =
-    Size { backups: 0, collections: 0, consolidations: 0, losses: 0, repeats: 0, no_evictions: false };
+const NOTHING: Size = Size {
+    backups: 0,
+    collections: 0,
+    consolidations: 0,
+    losses: 0,
+    repeats: 0,
+    resumes: false,
+    no_evictions: false,
+};
 const BACKUP_AND_COLLECTION: Size = Size { backups: 1, collections: 1, ..NOTHING };
 const RIVAL_COLLECTORS: Size = Size { collections: 2, repeats: 1, ..NOTHING };
 const MAINTENANCE_AND_LOSS: Size = Size { collections: 1, consolidations: 2, losses: 1, ..NOTHING };
+const RESUMPTION_AND_LOSS: Size = Size { collections: 2, resumes: true, losses: 1, ..NOTHING };
 const BACKUP_AND_LOSS: Size = Size { backups: 1, losses: 1, ..NOTHING };
 
 #[test]
 fn no_history_breaks_a_promise() {
-    for size in [BACKUP_AND_COLLECTION, RIVAL_COLLECTORS, MAINTENANCE_AND_LOSS, BACKUP_AND_LOSS] {
+    for size in
+        [BACKUP_AND_COLLECTION, RIVAL_COLLECTORS, MAINTENANCE_AND_LOSS, RESUMPTION_AND_LOSS, BACKUP_AND_LOSS]
+    {
         let verdict = check(size, None, THREADS);
         assert_eq!(verdict.violation, None, "{size:?}");
         assert_eq!(verdict.collects, size.backups > 0 && size.collections > 0, "{size:?}");
@@ -30,6 +40,7 @@ fn every_rule_is_needed() {
             | Rule::IgnoreLostCopies
             | Rule::KeepCondemnedEntries
             | Rule::SwapExactInputs => MAINTENANCE_AND_LOSS,
+            Rule::InheritSurvivors | Rule::InheritUnrescuedMarks => RESUMPTION_AND_LOSS,
             Rule::DistrustDamagedParent => BACKUP_AND_LOSS,
             _ => BACKUP_AND_COLLECTION,
         };

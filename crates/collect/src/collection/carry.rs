@@ -1,6 +1,6 @@
 //! Emptying victims: marked chunks are copied forward, unless an equal copy is read elsewhere.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_client::ChunkReader;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::{Move, copies::Fate};
 use crate::{
     batches,
-    crew::{Share, Step, Wave},
+    crew::{Share, Step, Stint, Wave},
 };
 
 /// How many batches of a pack's worth are read while one is written.
@@ -27,7 +27,7 @@ const CHECKPOINT_ENTRIES: usize = 1 << 17;
 const CHECKPOINT_PACKS: usize = 128;
 
 #[derive(Serialize, Deserialize)]
-pub struct Carry(pub Position);
+pub struct Carry(pub Position, pub Duration);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Carried {
@@ -36,6 +36,8 @@ pub struct Carried {
     pub relied_on: PackSet,
     /// Victims that hold a marked chunk that can't be read.
     pub stuck: PackSet,
+    /// Whether the stint ended before the moves did.
+    pub has_more: bool,
 }
 
 impl Step for Carry {
@@ -48,9 +50,12 @@ impl Step for Carry {
         let reader = ChunkReader::new(&share.cluster, self.0);
         let mut carrier = Carrier::new(share.clone());
         let mut wave = Wave::take(&share, |share| &share.moves).await;
-        while let Some(moves) = wave.next_page(&share.cluster.env).await? {
-            let batches = batches::cut(moves, TARGET_BYTES as u64, |step| step.entry().place);
-            let reads = batches.into_iter().map(|batch| {
+        let (stint, mut undone) = (Stint::new(self.1), Vec::new());
+        while undone.is_empty()
+            && let Some(moves) = wave.next_page(&share.cluster.env).await?
+        {
+            let mut batches = batches::cut(moves, TARGET_BYTES as u64, |step| step.entry().place).into_iter();
+            let reads = stint.ration(&mut batches).map(|batch| {
                 let (share, reader) = (share.clone(), reader.clone());
                 share
                     .cluster
@@ -64,7 +69,10 @@ impl Step for Carry {
                     carrier.settle(fetched).await?;
                 }
             }
+            drop(reads);
+            undone.extend(batches.flatten());
         }
+        carrier.report.has_more = wave.put_back(&share, undone).await?;
         carrier.finish().await
     }
 }

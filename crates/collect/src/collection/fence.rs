@@ -35,19 +35,26 @@ impl<'a> Fence<'a> {
     }
 
     /// Fixes the position of the second mark.
-    ///
-    /// From that position on, the ledger guards the packs that we rely on: it refuses to retire after a loss
-    /// or a takeover. Up to it, either may have happened. Another collector may even have retired such a pack,
-    /// relying on one of our victims.
-    pub async fn mark(&self, relied_on: &PackSet) -> Result<View> {
+    pub async fn mark(&self) -> Result<View> {
         let mark = Command::Mark { collector: self.lease.writer(), epoch: self.epoch };
         let Outcome::View(view) = self.lease.ledger().submit(mark).await? else { return Err(unexpected()) };
+        Ok(*view)
+    }
+
+    /// From the second mark's `view` on, the ledger guards the packs that we rely on: it refuses to retire after a
+    /// loss or a takeover. Up to it, either may have happened. Another collector may even have retired such a pack,
+    /// relying on one of our victims.
+    pub fn check(&self, view: &View, relied_on: &PackSet) -> Result<()> {
         ensure!(
             relied_on.iter().all(|&pack| view.packs.is_offered(pack) || self.victims.contains(&pack)),
             Stale,
             "a pack that held the surviving copy of a chunk has been lost or retired"
         );
-        Ok(*view)
+        Ok(())
+    }
+
+    pub fn is_around(&self, victims: &PackSet) -> bool {
+        self.victims == *victims
     }
 
     /// The victims that are gone.

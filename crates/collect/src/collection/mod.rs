@@ -1,11 +1,15 @@
 //! Collection (rules 11-16), as `docs/collection.md` describes it. Read [`round`] first.
 
+mod attempt;
+mod batch;
 mod carry;
 mod copies;
 mod fence;
+mod notes;
 mod plan;
 mod progress;
 mod round;
+mod schedule;
 mod survey;
 mod victims;
 
@@ -14,13 +18,18 @@ use std::sync::Arc;
 use cairn_env::Router;
 
 pub use self::progress::{Options, Phase, Progress};
-pub(crate) use self::{plan::Move, round::collect, survey::Usage};
+pub(crate) use self::{
+    attempt::{Attempt, collect},
+    plan::Move,
+    survey::Usage,
+};
 use crate::crew::Worker;
 
 /// Has a node perform the steps that collection adds to marking.
 pub(crate) fn serve(worker: &Arc<Worker>, router: &mut Router) {
     worker.serve::<survey::Tally>(router);
     worker.serve::<survey::Nominate>(router);
+    worker.serve::<plan::BeginBatch>(router);
     worker.serve::<plan::Plan>(router);
     worker.serve::<carry::Carry>(router);
 }

@@ -1,17 +1,23 @@
 //! Which chunks must leave the victims. Members join their marks against the index, and send each move to the
 //! member that empties that victim.
+//!
+//! A batch's first plan reads the whole index, and keeps the entries of the victims' unmarked chunks. Segments never
+//! change, so a later plan finds all that the index says of the victims in those entries and the segments that are
+//! new. That keeps a fence short, which matters because every interruption needs a new one.
 
 use std::sync::Arc;
 
 use cairn_core::{ChunkId, Entry, ObjectId, Result};
-use cairn_ledger::View;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::copies::{Fate, Standing, fates};
+use super::{
+    Phase,
+    copies::{Fate, Standing, fates},
+};
 use crate::{
-    crew::{FlatPlace, Parcel, Share, Slice, Step, for_each_slice},
+    crew::{FlatEntry, FlatPlace, Join, Parcel, Share, Slice, Step, Stretch},
     sorter::Record,
 };
 
@@ -68,9 +74,33 @@ pub enum Scope {
     NewMarks,
 }
 
+impl Scope {
+    pub fn phase(self) -> Phase {
+        if self == Self::AllMarks { Phase::Copying } else { Phase::Rescuing }
+    }
+}
+
+/// Comes before a batch's first plan.
+#[derive(Serialize, Deserialize)]
+pub struct BeginBatch;
+
+impl Step for BeginBatch {
+    const METHOD: &'static str = "collect.begin_batch";
+    type Report = ();
+
+    async fn run(self, share: Arc<Share>) -> Result<()> {
+        let begin = |share: &Share| {
+            share.doomed.lock().take();
+            share.absorb_new_marks()
+        };
+        share.compute(begin).await
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
-    pub view: Arc<View>,
+    /// Its view lists only the segments that no earlier plan of this batch has read.
+    pub join: Join,
     /// In the order to copy them in, each with the member that empties it.
     pub victims: Vec<(ObjectId, usize)>,
     pub scope: Scope,
@@ -78,44 +108,57 @@ pub struct Plan {
 
 impl Step for Plan {
     const METHOD: &'static str = "collect.plan";
-    type Report = ();
+    type Report = Vec<Stretch>;
 
-    async fn run(self, share: Arc<Share>) -> Result<()> {
-        let Self { view, victims, scope } = self;
-        if scope == Scope::AllMarks {
-            share.compute(Share::absorb_new_marks).await?;
-        }
-        let has_marks = share.compute(move |share| {
-            let mut marks =
-                if scope == Scope::AllMarks { share.marks.write() } else { share.new_marks.write() };
-            marks.sort();
-            !marks.is_empty()
-        });
-        if !has_marks.await {
-            return Ok(());
-        }
+    async fn run(self, share: Arc<Share>) -> Result<Vec<Stretch>> {
+        let Self { join, victims, scope } = self;
+        share.compute(|share| share.new_marks.write().sort()).await;
         let victims: FxHashMap<_, _> =
             (0..).zip(victims).map(|(rank, (pack, member))| (pack, (rank, member))).collect();
-        let lost = view.packs.lost().clone();
-        let plan = move |share: &Share, slice: Slice, parcels: &mut [Parcel]| {
+        let view = join.view.clone();
+        let plan = move |share: &Share, mut slice: Slice, parcels: &mut [Parcel]| {
             let mut marks = slice.marks_in(&share.marks.read())?;
             if scope == Scope::NewMarks {
                 let old = std::mem::replace(&mut marks, slice.marks_in(&share.new_marks.read())?);
                 marks.retain(|mark| old.binary_search(mark).is_err());
+                let revived = find_doomed(share, &marks)?;
+                slice.entries.extend(revived.filter(|entry| view.packs.is_live(entry.place.pack.id)));
+                slice.entries.sort();
+                slice.entries.dedup();
             }
             let standing = |pack| match pack {
-                _ if lost.contains(&pack) => Standing::Lost,
+                _ if view.packs.lost().contains(&pack) => Standing::Lost,
                 _ if victims.contains_key(&pack) => Standing::Victim,
                 _ => Standing::Offered,
             };
-            for (entry, fate) in slice.marked(&marks).flat_map(|copies| fates(copies, standing)) {
-                if let Some(&(rank, member)) = victims.get(&entry.place.pack.id) {
-                    parcels[member].moves.push(Move::new(rank, entry, fate));
+            let mut doomed = Vec::new();
+            for (copies, is_marked) in slice.chunks(&marks) {
+                if !copies.iter().any(|copy| victims.contains_key(&copy.place.pack.id)) {
+                    continue;
+                }
+                if !is_marked {
+                    doomed.extend(copies.iter().map(FlatEntry::from));
+                    continue;
+                }
+                for (entry, fate) in fates(copies, standing) {
+                    if let Some(&(rank, member)) = victims.get(&entry.place.pack.id) {
+                        parcels[member].moves.push(Move::new(rank, entry, fate));
+                    }
                 }
             }
-            Ok(())
+            share.doomed.lock().add(&doomed)
         };
-        for_each_slice(&share, view, plan).await?;
-        share.compute(Share::absorb_new_marks).await
+        let rest = join.for_each_slice(&share, plan).await?;
+        // Until then, the new marks must stay apart from those that have been dealt with.
+        if rest.is_empty() {
+            share.compute(Share::absorb_new_marks).await?;
+        }
+        Ok(rest)
     }
+}
+
+fn find_doomed(share: &Share, marks: &[u64]) -> Result<impl Iterator<Item = Entry> + use<>> {
+    let mut doomed = share.doomed.lock();
+    doomed.sort();
+    Ok(doomed.find(marks)?.into_iter().map(Entry::from))
 }

@@ -77,4 +77,10 @@ impl Progress {
         self.backups_evicted += earlier.backups_evicted;
         self
     }
+
+    /// Leaves out what [`Progress::after`] adds, so that a round that resumes doesn't count it twice.
+    pub(crate) fn without_deeds(self, victims_left: usize) -> Self {
+        let packs_chosen = victims_left as u64;
+        Self { packs_chosen, packs_retired: 0, bytes_freed: 0, bytes_copied: 0, backups_evicted: 0, ..self }
+    }
 }

@@ -4,130 +4,116 @@
 //! in a pack that it relies on*. Marks only grow, and a visited tree has all its descendants marked. So it
 //! does no harm that a root of the first mark is forgotten meanwhile, and a later mark needs to walk only new
 //! trees and to rescue only new marks.
-//!
-//! Nothing of a round is durable but its commits. One that fails is begun again, and finds the copies that it
-//! had made as duplicates.
 
 use std::sync::Arc;
 
 use cairn_client::Cluster;
-use cairn_core::{Code, ObjectId, Result, error};
-use cairn_ledger::{Lease, PackSet, Replica, Role, View, messages::GetStatus};
-use tokio::sync::watch;
+use cairn_core::{Error, Result, error};
+use cairn_ledger::{Lease, PackSet, Replica, View, messages::GetStatus};
+use tokio::{sync::watch, time::Instant};
 
 use super::{
-    Options, Phase, Progress,
-    carry::Carry,
+    Attempt, Phase, Progress,
     fence::Fence,
-    plan::{Plan, Scope},
-    survey::{Nominate, Tally},
-    victims::{self, Candidate, Condition},
+    notes::{Notes, Stage},
+    survey::Tally,
+    victims::{self, Candidate},
 };
 use crate::{
     assessment,
-    clock::agreed_time,
-    crew::{Crew, GiveWay, is_nearly_full},
+    crew::{Crew, GiveWay, Join, Stretch, is_nearly_full},
 };
 
-/// A batch's copies may take this share of the free space. Backups go on meanwhile, and need the rest.
-const ROOM_DIVISOR: u64 = 4;
-/// Space comes back at least this often, however much is free.
-const MAX_BATCH_BYTES: u64 = 1 << 40;
-/// A member gets at least this much to empty, since each ends with a pack that isn't full.
-const MIN_PORTION_BYTES: u64 = 64 << 20;
-
-struct Round<'a> {
-    cluster: &'a Cluster,
-    replica: &'a Replica,
-    progress: &'a watch::Sender<Progress>,
-    lease: &'a Lease,
-    crew: Crew,
-}
-
-/// Runs a round. `is_cramped` says that an earlier attempt ran out of space.
-pub async fn collect(
-    cluster: &Cluster,
-    replica: &Replica,
-    options: Options,
-    is_cramped: bool,
-    progress: &watch::Sender<Progress>,
-) -> Result<()> {
-    replica.read().check_not_recovering()?;
-    let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
-    let outcome = tokio::select! {
-        biased;
-        outcome = run(cluster, replica, &lease, options, is_cramped, progress) => outcome,
-        error = lease.lost() => Err(error),
-    };
-    outcome.and(lease.close().await)
-}
-
-async fn run(
-    cluster: &Cluster,
-    replica: &Replica,
-    lease: &Lease,
-    options: Options,
-    mut is_cramped: bool,
-    progress: &watch::Sender<Progress>,
-) -> Result<()> {
-    replica.reach(lease.opened().position).await;
-    let (unsettled, settings) = {
-        let ledger = replica.read();
-        (ledger.writers().map(|writer| writer.id).collect(), ledger.settings().clone())
-    };
-    let target = lease.opened().grant.as_ref().map_or(settings.code, |grant| grant.wide.code());
-    let grace = options.grace.or(settings.policy.grace).unwrap_or(Options::DEFAULT_GRACE);
-    let now = agreed_time(&cluster.ledger).await?;
-    let nominate = Nominate { collector: lease.writer(), unsettled, now, grace, target };
-
-    let mut view = Arc::new(lease.pin(false).await?);
-    let crew = Crew::enlist(cluster, lease.writer(), &view, false).await?;
-    let mut round = Round { cluster, replica, progress, lease, crew };
-    progress.send_modify(|progress| (progress.phase, progress.epoch) = (Phase::Marking, view.epoch));
-    round.set_pace(is_cramped).await?;
-    round.mark(&view).await?;
-    cluster.env.step("collect.marked").await;
-    let mut victims = round.choose(&view, &nominate).await?;
-    if options.dry_run {
-        progress.send_modify(|progress| {
-            note_retired(progress, victims.iter());
-            progress.bytes_copied += victims.iter().map(|victim| victim.live_bytes).sum::<u64>();
-        });
-        return Ok(());
-    }
-    loop {
-        let room_bytes = if std::mem::take(&mut is_cramped) { 0 } else { round.room_bytes(target).await? };
-        round.retire(view, victims::next_batch(&mut victims, room_bytes)).await?;
-        if victims.is_empty() {
-            return Ok(());
-        }
-        round.set_pace(is_cramped).await?;
-        view = Arc::new(lease.pin(false).await?);
-    }
+pub struct Round<'a> {
+    pub cluster: &'a Cluster,
+    pub replica: &'a Replica,
+    pub progress: &'a watch::Sender<Progress>,
+    pub lease: &'a Lease,
+    pub attempt: &'a mut Attempt,
+    pub crew: Crew,
+    /// Pinned by `lease`, and never older than the roots that have been marked.
+    pub view: Arc<View>,
+    pub notes: Notes,
+    /// Set once its mark has ended.
+    pub fence: Option<Fence<'a>>,
+    /// When this attempt began, if it follows an interruption.
+    pub calm_since: Option<Instant>,
+    /// A dry run takes none.
+    pub next_bookmark: Option<Instant>,
+    pub has_unsaved_work: bool,
+    /// Whether going on from a bookmark would only meet the same failure.
+    pub is_spoilt: bool,
 }
 
 impl Round<'_> {
-    fn enter(&self, phase: Phase) {
+    pub async fn run(&mut self) -> Result<()> {
+        self.begin_or_resume().await?;
+        self.progress.send_modify(|progress| progress.epoch = self.view.epoch);
+        self.set_pace().await?;
+        loop {
+            self.notes.stage = match self.notes.stage.clone() {
+                Stage::Mark => self.mark_first().await?,
+                Stage::Tally(stretches) => self.tally(stretches).await?,
+                Stage::TakeBatch => self.take_batch().await?,
+                Stage::Plan(scope, stretches) => self.plan(scope, stretches).await?,
+                Stage::Carry(scope) => self.carry(scope).await?,
+                // The ledger retires all that is condemned, so a victim that has left the batch means a new fence.
+                Stage::Fence => {
+                    match self.fence.take().filter(|fence| fence.is_around(&self.notes.batch.ids())) {
+                        Some(fence) => self.retire(fence).await?,
+                        None => self.raise_fence().await?,
+                    }
+                }
+                Stage::Done => return Ok(()),
+            };
+            // With the fence up and the rescue done, a bookmark would only put off what it is meant to bring about.
+            if !matches!((&self.notes.stage, &self.fence), (Stage::Done, _) | (Stage::Fence, Some(_))) {
+                self.bookmark_if_due().await?;
+            }
+        }
+    }
+
+    pub fn enter(&self, phase: Phase) {
         self.progress.send_modify(|progress| progress.phase = phase);
     }
 
-    async fn set_pace(&mut self, is_cramped: bool) -> Result<()> {
+    pub async fn set_pace(&mut self) -> Result<()> {
         let reports = self.cluster.ledger.ask(GetStatus).await?.reports;
-        let has_time = !is_cramped && !reports.values().any(is_nearly_full);
+        let has_time = !self.attempt.is_cramped && !reports.values().any(is_nearly_full);
         self.crew.perform(&GiveWay(has_time)).await.map(drop)
     }
 
-    /// Rule 14: a tree that can't be read stops the round, since anything may lie below it.
-    async fn mark(&mut self, view: &View) -> Result<()> {
-        let walked = self.crew.mark(view, |wave| {
+    async fn mark_first(&mut self) -> Result<Stage> {
+        self.enter(Phase::Marking);
+        self.mark().await?;
+        self.cluster.env.step("collect.marked").await;
+        Ok(Stage::Tally(self.crew.stretches()))
+    }
+
+    /// Walks until no tree is left, of the roots that this attempt or an earlier one has added.
+    pub async fn mark(&mut self) -> Result<()> {
+        loop {
+            let wave = self.crew.walk(self.view.position, self.stint()).await?;
             self.progress.send_modify(|progress| {
                 progress.trees_marked += wave.trees;
                 progress.references_marked += wave.references;
             });
-        });
-        let Some(cause) = walked.await?.unreadable else { return Ok(()) };
-        let broken = assessment::name_broken(self.cluster, self.replica).await?;
-        Err(match broken {
+            // Rule 14: anything may lie below that tree. It now counts as visited, so no bookmark may follow.
+            if let Some(cause) = wave.unreadable {
+                self.is_spoilt = true;
+                return Err(self.explain(cause).await?);
+            }
+            self.notes.batch.has_new_marks |= wave.trees > 0;
+            self.has_unsaved_work |= wave.trees > 0;
+            if !wave.has_more {
+                return Ok(());
+            }
+            self.bookmark_if_due().await?;
+        }
+    }
+
+    async fn explain(&self, cause: Error) -> Result<Error> {
+        Ok(match assessment::name_broken(self.cluster, self.replica).await? {
             Some(names) => error!(
                 Invalid,
                 "collection stopped, since a tree can't be read ({cause}). It belongs to {names}. Back that data \
@@ -137,9 +123,27 @@ impl Round<'_> {
         })
     }
 
-    async fn choose(&mut self, view: &Arc<View>, nominate: &Nominate) -> Result<Vec<Candidate>> {
+    async fn tally(&mut self, stretches: Vec<Stretch>) -> Result<Stage> {
         self.enter(Phase::Choosing);
-        self.crew.perform(&Tally(view.clone())).await?;
+        let join = Join { view: self.view.clone(), stretches, stint: self.stint() };
+        let rest = self.crew.perform(&Tally(join)).await?.concat();
+        self.has_unsaved_work = true;
+        if !rest.is_empty() {
+            return Ok(Stage::Tally(rest));
+        }
+        self.notes.victims = self.choose().await?;
+        if !self.attempt.options.dry_run {
+            return Ok(Stage::TakeBatch);
+        }
+        self.progress.send_modify(|progress| {
+            note_retired(progress, self.notes.victims.iter());
+            progress.bytes_copied += self.notes.victims.iter().map(|victim| victim.live_bytes).sum::<u64>();
+        });
+        Ok(Stage::Done)
+    }
+
+    async fn choose(&mut self) -> Result<Vec<Candidate>> {
+        let nominate = &self.notes.nominate;
         let nominees = self.crew.perform(nominate).await?;
         let bytes_live = nominees.iter().map(|part| part.live_bytes).sum();
         let target = nominate.target;
@@ -153,99 +157,11 @@ impl Round<'_> {
         });
         Ok(victims)
     }
-
-    async fn room_bytes(&self, target: Code) -> Result<u64> {
-        let reports = self.cluster.ledger.ask(GetStatus).await?.reports;
-        let least_free = reports.values().map(|report| report.free_bytes).min().unwrap_or(0);
-        let shard_bytes =
-            (least_free / ROOM_DIVISOR).saturating_mul(reports.len() as u64) / target.width() as u64;
-        Ok(shard_bytes.saturating_mul(target.data.into()).min(MAX_BATCH_BYTES))
-    }
-
-    /// Takes one batch through rules 11-15.
-    async fn retire(&mut self, view: Arc<View>, mut batch: Vec<Candidate>) -> Result<()> {
-        let (env, mut relied_on) = (&self.cluster.env, PackSet::new());
-        self.enter(Phase::Copying);
-        self.empty(view, &mut batch, Scope::AllMarks, &mut relied_on).await?;
-        env.step("collect.copied").await;
-        // The ledger retires all that is condemned, so a victim that the rescue can't empty means a new fence.
-        let fence = loop {
-            self.enter(Phase::Draining);
-            let victims = batch.iter().map(|victim| victim.pack.id).collect();
-            let fence = Fence::condemn(self.lease, self.replica, victims).await?;
-            env.step("collect.condemned").await;
-            let evicted = fence.drain().await?;
-            self.progress.send_modify(|progress| {
-                (progress.phase, progress.epoch) = (Phase::Rescuing, fence.epoch);
-                progress.backups_evicted += evicted;
-            });
-            env.step("collect.drained").await;
-            let view = Arc::new(fence.mark(&relied_on).await?);
-            self.mark(&view).await?;
-            env.step("collect.marked_again").await;
-            let condemned = batch.len();
-            self.empty(view, &mut batch, Scope::NewMarks, &mut relied_on).await?;
-            env.step("collect.rescued").await;
-            if batch.len() == condemned {
-                break fence;
-            }
-        };
-        let retired = fence.retire().await?;
-        self.progress.send_modify(|progress| {
-            note_retired(progress, batch.iter().filter(|victim| retired.contains(&victim.pack.id)));
-            progress.packs_pinned += (batch.len() - retired.len()) as u64;
-            progress.phase = Phase::Sweeping;
-        });
-        env.step("collect.retired").await;
-        self.cluster.objects.wait_swept(self.cluster.ledger.position()).await
-    }
-
-    /// Restores the invariant for the marks in `scope`. A victim for which that fails leaves the batch.
-    async fn empty(
-        &mut self,
-        view: Arc<View>,
-        batch: &mut Vec<Candidate>,
-        scope: Scope,
-        relied_on: &mut PackSet,
-    ) -> Result<()> {
-        if batch.is_empty() {
-            return Ok(());
-        }
-        let (position, chosen) = (view.position, batch.len());
-        // The join can't see the chunks of a pack that the index has omitted. Only one that was chosen as a
-        // needless loss, and that no backup can have reused since, may go.
-        batch.retain(|&Candidate { pack, condition, .. }| {
-            !view.packs.is_omitted(pack.id)
-                || (condition == Condition::Lost && view.packs.lost().contains(&pack.id))
-        });
-        self.crew.perform(&Plan { view, victims: share_out(batch, self.crew.size()), scope }).await?;
-        for carried in self.crew.perform(&Carry(position)).await? {
-            relied_on.extend(carried.relied_on);
-            batch.retain(|victim| !carried.stuck.contains(&victim.pack.id));
-            self.progress.send_modify(|progress| progress.bytes_copied += carried.copied_bytes);
-        }
-        self.progress.send_modify(|progress| progress.packs_unreadable += (chosen - batch.len()) as u64);
-        Ok(())
-    }
 }
 
-fn note_retired<'a>(progress: &mut Progress, victims: impl Iterator<Item = &'a Candidate>) {
+pub fn note_retired<'a>(progress: &mut Progress, victims: impl Iterator<Item = &'a Candidate>) {
     for victim in victims {
         progress.packs_retired += 1;
         progress.bytes_freed += u64::from(victim.pack.len);
     }
-}
-
-/// Gives each member a stretch of the batch, so that neighbours stay neighbours.
-fn share_out(batch: &[Candidate], members: usize) -> Vec<(ObjectId, usize)> {
-    // A pack without live bytes may yet hold duplicates to compare.
-    let work_bytes = |victim: &Candidate| victim.live_bytes + u64::from(victim.pack.len) / 16;
-    let portion_bytes =
-        (batch.iter().map(work_bytes).sum::<u64>() / members as u64 + 1).max(MIN_PORTION_BYTES);
-    let shared_out = batch.iter().scan(0, |before_bytes, victim| {
-        let member = (*before_bytes / portion_bytes) as usize;
-        *before_bytes += work_bytes(victim);
-        Some((victim.pack.id, member))
-    });
-    shared_out.collect()
 }

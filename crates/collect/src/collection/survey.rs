@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{Code, HostId, ObjectRef, Result, Timestamp, WriterId};
-use cairn_ledger::{Ledger, View};
+use cairn_ledger::Ledger;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ use super::{
     copies::{Fate, Standing, fates},
     victims::{Candidate, Condition, Nominees},
 };
-use crate::crew::{Parcel, Share, Slice, Step, for_each_slice};
+use crate::crew::{Join, Parcel, Share, Slice, Step, Stretch};
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
@@ -37,15 +37,16 @@ impl Usage {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Tally(pub Arc<View>);
+pub struct Tally(pub Join);
 
 impl Step for Tally {
     const METHOD: &'static str = "collect.tally";
-    type Report = ();
+    type Report = Vec<Stretch>;
 
-    async fn run(self, share: Arc<Share>) -> Result<()> {
+    async fn run(self, share: Arc<Share>) -> Result<Vec<Stretch>> {
+        share.memory.note_mark_ended();
         share.compute(Share::absorb_new_marks).await?;
-        let view = self.0.clone();
+        let view = self.0.view.clone();
         let tally = move |share: &Share, slice: Slice, parcels: &mut [Parcel]| {
             let mut packs = FxHashMap::default();
             for entry in &slice.entries {
@@ -55,7 +56,8 @@ impl Step for Tally {
             }
             let standing =
                 |pack| if view.packs.lost().contains(&pack) { Standing::Lost } else { Standing::Offered };
-            for copies in slice.marked(&slice.marks_in(&share.marks.read())?) {
+            let marks = slice.marks_in(&share.marks.read())?;
+            for (copies, _) in slice.chunks(&marks).filter(|(_, is_marked)| *is_marked) {
                 for (entry, fate) in fates(copies, standing) {
                     if matches!(fate, Fate::Keep | Fate::Irreplaceable) {
                         let usage = packs.get_mut(&entry.place.pack.id).expect("every entry was counted");
@@ -68,7 +70,7 @@ impl Step for Tally {
             }
             Ok(())
         };
-        for_each_slice(&share, self.0, tally).await
+        self.0.for_each_slice(&share, tally).await
     }
 }
 

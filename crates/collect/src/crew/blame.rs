@@ -7,12 +7,13 @@ use cairn_core::{Result, SnapshotId};
 use cairn_ledger::View;
 use serde::{Deserialize, Serialize};
 
-use super::{Crew, Share, Slice, Step, for_each_slice, share::Wave};
+use super::{Crew, ENDLESS, Join, Share, Slice, Step, share::Wave};
 
 impl Crew {
     /// Counts every marked chunk that is only in lost packs, or in none, as a hit.
     pub async fn find_missing(&mut self, view: &View) -> Result<()> {
-        self.perform(&FindMissing(Arc::new(view.clone()))).await.map(drop)
+        let join = Join { view: Arc::new(view.clone()), stretches: self.stretches(), stint: ENDLESS };
+        self.perform(&FindMissing(join)).await.map(drop)
     }
 
     /// The view's snapshots that reach a hit, which every unreadable tree is. The crew must have traced.
@@ -25,7 +26,7 @@ impl Crew {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct FindMissing(Arc<View>);
+pub struct FindMissing(Join);
 
 impl Step for FindMissing {
     const METHOD: &'static str = "collect.find_missing";
@@ -33,7 +34,7 @@ impl Step for FindMissing {
 
     async fn run(self, share: Arc<Share>) -> Result<()> {
         share.compute(Share::absorb_new_marks).await?;
-        let view = self.0.clone();
+        let view = self.0.view.clone();
         let find = move |share: &Share, slice: Slice, _: &mut [_]| {
             let sound =
                 slice.entries.iter().filter(|entry| !view.packs.lost().contains(&entry.place.pack.id));
@@ -42,7 +43,7 @@ impl Step for FindMissing {
             missing.retain(|mark| present.binary_search(mark).is_err());
             share.hits.arrived.lock().add(&missing)
         };
-        for_each_slice(&share, self.0, find).await
+        self.0.for_each_slice(&share, find).await.map(drop)
     }
 }
 

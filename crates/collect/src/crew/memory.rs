@@ -3,7 +3,10 @@
 //! A tree's id covers its children, so a list that was verified once stays true. Lists are only ever a saving:
 //! one that is missing, rotten or cut short is read from its pack.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use cairn_core::ChunkId;
 use cairn_format::chunk::ChunkKind;
@@ -82,11 +85,12 @@ pub struct Memory {
     earlier: Option<Arc<Sorter<Line>>>,
     /// Gets only what this round visits, so the lists of dead trees drop out.
     next: Mutex<Option<Sorter<Line>>>,
+    is_complete: AtomicBool,
 }
 
 impl Memory {
     pub fn new(earlier: Option<Arc<Sorter<Line>>>, next: Sorter<Line>) -> Self {
-        Self { earlier, next: Some(next).into() }
+        Self { earlier, next: Some(next).into(), is_complete: false.into() }
     }
 
     /// The children of those of the sorted `trees` that the last round visited, in the same order.
@@ -104,9 +108,19 @@ impl Memory {
         self.next.lock().take_if(|next| next.add(lines).is_err());
     }
 
-    /// What the next round may recall.
+    /// For a run that resumes, and so won't visit every tree.
+    pub fn abandon(&self) {
+        self.next.lock().take();
+    }
+
+    pub fn note_mark_ended(&self) {
+        self.is_complete.store(true, Relaxed);
+    }
+
+    /// What the next round may recall. Half a mark's lists don't replace those of a whole one.
     pub fn bequeath(&self) -> Option<Arc<Sorter<Line>>> {
-        self.next.lock().take().map(|mut next| Arc::new(next.take()))
+        let is_better = self.earlier.is_none() || self.is_complete.load(Relaxed);
+        self.next.lock().take().filter(|_| is_better).map(|mut next| Arc::new(next.take()))
     }
 }
 
@@ -139,6 +153,7 @@ mod tests {
             first.note(&lines);
             let second = Memory::new(first.bequeath(), set("second"));
             assert_eq!(second.recall(&asked), lists);
+            second.note_mark_ended();
             assert_eq!(Memory::new(second.bequeath(), set("third")).recall(&asked), lists);
         }
     }

@@ -4,32 +4,43 @@
 //! trees it has visited and the chunks marked there. The coordinator has all members perform one [`Step`] at
 //! a time; during a step they send each other [`Parcel`]s. A share is soft state, and every message names the
 //! exact share that it is for. So when a member restarts, the run fails. It never goes on with fewer marks.
+//! The next run may [`resume`] from a bookmark instead of starting over.
 
 mod blame;
+mod bookmark;
 mod join;
 mod memory;
+mod muster;
 mod pace;
 mod records;
+mod resume;
 mod share;
+mod stint;
 mod walk;
 mod worker;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_client::Cluster;
-use cairn_core::{Context, ErrorKind, IdRange, NodeId, ObjectId, Result, WriterId, ensure, envelope};
+use cairn_core::{
+    Context, ErrorKind, IdRange, LedgerId, NodeId, ObjectId, Result, WriterId, ensure, envelope,
+};
 use cairn_env::{Endpoint, Env, Rpc};
 use cairn_ledger::View;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use self::worker::{Address, Deliver, Enlist, Perform};
+use self::{
+    bookmark::{BookmarkId, Kept},
+    worker::{Address, Deliver, Enlist, Perform},
+};
 pub(crate) use self::{
-    join::{Slice, for_each_slice},
+    join::{Join, Slice, Stretch},
     pace::{GiveWay, is_nearly_full},
-    records::FlatPlace,
+    records::{FlatEntry, FlatPlace},
     share::{Parcel, Share, Wave},
+    stint::{ENDLESS, Stint},
     worker::Worker,
 };
 
@@ -63,6 +74,14 @@ pub(crate) struct Roster {
 }
 
 impl Roster {
+    fn new(mut members: Vec<Member>, view: &View) -> Result<Self> {
+        ensure!(!members.is_empty(), Unavailable, "no node is ready to mark; see `cairn status`");
+        members.truncate(MAX_MEMBERS);
+        let entries: u64 = view.segments.iter().map(|segment| u64::from(segment.entries)).sum();
+        let ranges = members.len() * if entries < LARGE_INDEX_ENTRIES { 1 } else { 4 };
+        Ok(Self { members, range_bits: ranges.next_power_of_two().ilog2() as u8 })
+    }
+
     /// The member that owns the ids with this prefix.
     pub fn owner(&self, prefix: u64) -> usize {
         ((prefix >> 32 >> (32 - self.range_bits)) as usize * self.members.len()) >> self.range_bits
@@ -71,11 +90,6 @@ impl Roster {
     /// The member that reads this pack's trees, and tallies it.
     pub fn keeper(&self, pack: ObjectId) -> usize {
         (pack.writer().0 + u64::from(pack.sequence())) as usize % self.members.len()
-    }
-
-    fn ranges_of(&self, node: NodeId) -> Vec<IdRange> {
-        let is_owned = |range: &IdRange| self.members[self.owner(*range.prefixes().start())].node == node;
-        IdRange::ALL.split(self.range_bits).filter(is_owned).collect()
     }
 
     /// An empty parcel for each member.
@@ -95,6 +109,10 @@ impl Roster {
 }
 
 impl Member {
+    async fn perform<S: Step>(&self, env: &Env, number: u64, step: Bytes) -> Result<S::Report> {
+        envelope::decode(&self.call(env, &Perform::<S>::new(self.address, number), step).await?, S::METHOD)
+    }
+
     async fn call<R: Rpc>(&self, env: &Env, request: &R, bulk: Bytes) -> Result<Bytes> {
         let mut attempts = 1;
         loop {
@@ -120,28 +138,45 @@ impl Step for Roster {
 /// The coordinator's handle on one run. The members drop their shares when the run's writer closes.
 pub(crate) struct Crew {
     env: Env,
+    ledger: LedgerId,
+    run: WriterId,
     roster: Roster,
     steps_taken: u64,
+    /// The newest that every member has.
+    bookmark: Option<BookmarkId>,
 }
 
 impl Crew {
     /// Enlists the nodes that answer. With `trace` they remember who refers to what, for [`Crew::blame`].
     pub async fn enlist(cluster: &Cluster, run: WriterId, view: &View, trace: bool) -> Result<Self> {
-        let (env, map) = (&cluster.env, cluster.ledger.refresh_map().await?);
-        // Always in the same order, so that a member owns the trees that it remembers.
-        let answers = map.members().filter(|node| node.up).take(MAX_MEMBERS).map(|node| async move {
-            let address = env.call(&node.endpoint(), &Enlist { run, trace }).await.ok()?;
-            Some(Member { node: node.id, endpoint: node.endpoint(), address })
-        });
-        let members: Vec<_> = join_all(answers).await.into_iter().flatten().collect();
-        ensure!(!members.is_empty(), Unavailable, "no node is ready to mark; see `cairn status`");
+        let (members, _) = Self::call_up(cluster, run, trace).await?;
+        Self::form(cluster, run, Roster::new(members, view)?).await
+    }
 
-        let entries: u64 = view.segments.iter().map(|segment| u64::from(segment.entries)).sum();
-        let ranges = members.len() * if entries < LARGE_INDEX_ENTRIES { 1 } else { 4 };
-        let roster = Roster { members, range_bits: ranges.next_power_of_two().ilog2() as u8 };
-        let mut crew = Self { env: env.clone(), roster: roster.clone(), steps_taken: 0 };
+    /// The nodes that answer come always in the same order, so that a member owns the trees that it remembers.
+    async fn call_up(
+        cluster: &Cluster,
+        run: WriterId,
+        trace: bool,
+    ) -> Result<(Vec<Member>, BTreeMap<NodeId, Kept>)> {
+        let (env, map) = (&cluster.env, cluster.ledger.refresh_map().await?);
+        let answers = map.members().filter(|node| node.up).map(|node| async move {
+            let (address, kept) = env.call(&node.endpoint(), &Enlist { run, trace }).await.ok()?;
+            Some((Member { node: node.id, endpoint: node.endpoint(), address }, (node.id, kept)))
+        });
+        Ok(join_all(answers).await.into_iter().flatten().unzip())
+    }
+
+    async fn form(cluster: &Cluster, run: WriterId, roster: Roster) -> Result<Self> {
+        let (env, ledger) = (cluster.env.clone(), cluster.ledger.map().await?.ledger);
+        let mut crew = Self { env, ledger, run, roster: roster.clone(), steps_taken: 0, bookmark: None };
         crew.perform(&roster).await?;
         Ok(crew)
+    }
+
+    /// The whole id space, cut so that each stretch has one owner.
+    pub fn stretches(&self) -> Vec<Stretch> {
+        IdRange::ALL.split(self.roster.range_bits).map(Stretch::from).collect()
     }
 
     pub fn size(&self) -> usize {
@@ -152,10 +187,7 @@ impl Crew {
     pub async fn perform<S: Step>(&mut self, step: &S) -> Result<Vec<S::Report>> {
         self.steps_taken += 1;
         let (env, number, bulk) = (&self.env, self.steps_taken, &Bytes::from(envelope::encode(step)));
-        let reports = self.roster.members.iter().map(|member| async move {
-            let report = member.call(env, &Perform::<S>::new(member.address, number), bulk.clone()).await?;
-            envelope::decode(&report, S::METHOD)
-        });
+        let reports = self.roster.members.iter().map(|member| member.perform::<S>(env, number, bulk.clone()));
         try_join_all(reports).await
     }
 }

@@ -1,6 +1,6 @@
 //! The fixed-size records that a member sorts and spills.
 
-use cairn_core::{ChunkId, GroupId, ObjectId, ObjectRef, Place};
+use cairn_core::{ChunkId, Entry, GroupId, ObjectId, ObjectRef, Place};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -67,5 +67,28 @@ pub struct Located {
 impl Record for Located {
     fn key(&self) -> u64 {
         self.place.0
+    }
+}
+
+/// An [`Entry`], which sorts by chunk.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct FlatEntry([u8; 32], FlatPlace);
+
+impl Record for FlatEntry {
+    fn key(&self) -> u64 {
+        self.0.key()
+    }
+}
+
+impl From<&Entry> for FlatEntry {
+    fn from(entry: &Entry) -> Self {
+        Self(entry.chunk.0, entry.place.into())
+    }
+}
+
+impl From<FlatEntry> for Entry {
+    fn from(FlatEntry(chunk, place): FlatEntry) -> Self {
+        Self { chunk: ChunkId(chunk), place: place.into() }
     }
 }

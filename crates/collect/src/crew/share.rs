@@ -10,7 +10,7 @@ use std::{
 };
 
 use cairn_client::Cluster;
-use cairn_core::{ObjectId, Result};
+use cairn_core::{ObjectId, Result, WriterId};
 use cairn_env::{Disk, Env};
 use cairn_ledger::Replica;
 use parking_lot::{Mutex, RwLock};
@@ -18,17 +18,18 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Roster,
+    Roster, Worker,
+    bookmark::{Bookmarks, Saved},
     memory::{Line, Memory},
     pace::Pace,
-    records::{Located, Reference, TreeId},
+    records::{FlatEntry, Located, Reference, TreeId},
 };
 use crate::{
     collection::{Move, Usage},
     sorter::{Record, Sorter},
 };
 
-/// What each set may hold in RAM before it spills. A share has ten.
+/// What each set may hold in RAM before it spills. A share has eleven.
 pub(super) const BUFFER_BYTES: usize = 32 << 20;
 /// How many records are taken out of a set at a time.
 pub const PAGE_RECORDS: usize = 1 << 16;
@@ -62,6 +63,7 @@ pub struct Search<T: Record> {
 pub struct Wave<T: Record> {
     records: Arc<Sorter<T>>,
     next_key: Option<u64>,
+    from: fn(&Share) -> &Mutex<Sorter<T>>,
 }
 
 impl<T: Record> Wave<T> {
@@ -69,6 +71,7 @@ impl<T: Record> Wave<T> {
         Self {
             records: Arc::new(share.compute(move |share| from(share).lock().take()).await),
             next_key: Some(0),
+            from,
         }
     }
 
@@ -78,6 +81,19 @@ impl<T: Record> Wave<T> {
         let (page, next_key) = env.compute(move || records.page(key, PAGE_RECORDS)).await?;
         self.next_key = next_key;
         Ok(Some(page))
+    }
+
+    /// Leaves `undone`, and the pages that haven't been taken, for the next wave. Says whether there are any.
+    pub async fn put_back(mut self, share: &Arc<Share>, mut undone: Vec<T>) -> Result<bool> {
+        let (from, mut is_unfinished) = (self.from, false);
+        loop {
+            if !undone.is_empty() {
+                is_unfinished = true;
+                share.compute(move |share| from(share).lock().add(&undone)).await?;
+            }
+            let Some(page) = self.next_page(&share.cluster.env).await? else { return Ok(is_unfinished) };
+            undone = page;
+        }
     }
 }
 
@@ -97,6 +113,8 @@ impl<T: Record> Search<T> {
 pub struct Share {
     pub cluster: Cluster,
     pub replica: Replica,
+    pub(super) run: WriterId,
+    pub(super) bookmarks: Bookmarks,
     pub trace: bool,
     pub pace: Pace,
     pub memory: Memory,
@@ -117,24 +135,22 @@ pub struct Share {
     pub usage: Mutex<FxHashMap<ObjectId, Usage>>,
     /// For the victims that this member empties.
     pub moves: Mutex<Sorter<Move>>,
+    /// The copies of the unmarked chunks that lie in victims, in case a later mark reaches them.
+    pub doomed: Mutex<Sorter<FlatEntry>>,
 }
 
 impl Share {
-    pub fn new(
-        cluster: Cluster,
-        replica: Replica,
-        scratch: &Arc<dyn Disk>,
-        name: &str,
-        trace: bool,
-        memory: Memory,
-    ) -> Self {
+    pub(super) fn new(worker: &Worker, run: WriterId, name: &str, trace: bool, memory: Memory) -> Self {
         fn set<T: Record>(scratch: &Arc<dyn Disk>, name: &str, part: &str) -> Sorter<T> {
             Sorter::new(scratch.clone(), format!("{name}-{part}"), BUFFER_BYTES)
         }
+        let scratch = &worker.scratch;
         Self {
-            cluster,
-            pace: Pace::new(replica.clone()),
-            replica,
+            cluster: worker.cluster.clone(),
+            replica: worker.replica.clone(),
+            run,
+            bookmarks: worker.bookmarks.clone(),
+            pace: Pace::new(worker.replica.clone()),
             trace,
             memory,
             roster: OnceLock::new(),
@@ -153,7 +169,27 @@ impl Share {
             },
             usage: Mutex::default(),
             moves: set(scratch, name, "moves").into(),
+            doomed: set(scratch, name, "doomed").into(),
         }
+    }
+
+    /// Always in the same order. The pattern names every field, so that a new set can't be left out of bookmarks.
+    pub(super) fn for_each_set(&self, mut act: impl FnMut(&mut dyn Saved) -> Result<()>) -> Result<()> {
+        #[rustfmt::skip]
+        let Self {
+            trees, located, new_marks, marks, references, hits, moves, doomed,
+            cluster: _, replica: _, run: _, bookmarks: _, trace: _, pace: _, memory: _, roster: _, parcels: _, usage: _,
+        } = self;
+        act(&mut *trees.arrived.lock())?;
+        act(&mut *trees.seen.lock())?;
+        act(&mut *located.lock())?;
+        act(&mut *new_marks.write())?;
+        act(&mut *marks.write())?;
+        act(&mut *references.lock())?;
+        act(&mut *hits.arrived.lock())?;
+        act(&mut *hits.seen.lock())?;
+        act(&mut *moves.lock())?;
+        act(&mut *doomed.lock())
     }
 
     pub(super) fn learn_roster(&self, roster: Roster) {
@@ -205,11 +241,15 @@ impl Share {
         }
         self.references.lock().add(&parcel.references)?;
         self.hits.arrived.lock().add(&parcel.hits)?;
+        self.add_usage(parcel.usage);
+        self.moves.lock().add(&parcel.moves)
+    }
+
+    pub(super) fn add_usage(&self, parts: Vec<Usage>) {
         let mut usage = self.usage.lock();
-        for part in parcel.usage {
+        for part in parts {
             usage.entry(part.pack.id).and_modify(|sum| sum.add(&part)).or_insert(part);
         }
-        self.moves.lock().add(&parcel.moves)
     }
 
     pub fn absorb_new_marks(&self) -> Result<()> {

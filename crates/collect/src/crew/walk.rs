@@ -2,7 +2,7 @@
 //! sees to it that the tree is visited once, however many snapshots share it. The keeper of its pack reads it,
 //! so that neighbouring trees cost one read and not one for each member.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_client::ChunkReader;
@@ -11,9 +11,10 @@ use cairn_format::chunk::{ChunkKind, children_of};
 use cairn_ledger::View;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::{
-    Crew, Parcel, Share, Step,
+    Crew, ENDLESS, Parcel, Share, Step, Stint,
     memory::Children,
     records::{Located, TreeId},
     share::Wave,
@@ -28,18 +29,19 @@ const LOT_TREES: usize = 4096;
 /// The first half of a wave: marks the trees that have arrived. Of the new ones, it routes the children of those
 /// that the last round visited, and sends the others to be read.
 #[derive(Serialize, Deserialize)]
-pub struct Locate(Position);
+pub struct Locate(Position, Duration);
 
 /// The second half: reads them, and routes their children.
 #[derive(Serialize, Deserialize)]
-pub struct Walk(Position);
+pub struct Walk(Position, Duration);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Walked {
     pub trees: u64,
     /// The children of those trees. A chunk counts once for each tree that lists it.
     pub references: u64,
-    subtrees: u64,
+    /// Whether this leaves trees to visit.
+    pub has_more: bool,
     /// Why the first tree that can't be read can't be.
     pub unreadable: Option<Error>,
 }
@@ -48,32 +50,38 @@ impl Walked {
     fn add(&mut self, other: Self) {
         self.trees += other.trees;
         self.references += other.references;
-        self.subtrees += other.subtrees;
+        self.has_more |= other.has_more;
         self.unreadable = self.unreadable.take().or(other.unreadable);
     }
 }
 
 impl Crew {
-    /// Marks all that the view's roots reach. Trees that an earlier call visited cost nothing.
-    pub async fn mark(&mut self, view: &View, mut on_wave: impl FnMut(&Walked)) -> Result<Walked> {
+    /// Marks all that the view's roots reach, and goes on past trees that can't be read.
+    pub async fn mark(&mut self, view: &View) -> Result<()> {
+        self.add_roots(view).await?;
+        while self.walk(view.position, ENDLESS).await?.has_more {}
+        Ok(())
+    }
+
+    /// Trees that have been visited already cost nothing.
+    pub async fn add_roots(&self, view: &View) -> Result<()> {
         let mut parcels = self.roster.parcels();
         for (_, root) in &view.roots {
             parcels[self.roster.owner(root.prefix())].trees.push(root.0);
         }
-        self.roster.deliver(&self.env, parcels).await?;
-        let mut total = Walked::default();
-        loop {
-            let mut wave = Walked::default();
-            self.perform(&Locate(view.position)).await?.into_iter().for_each(|report| wave.add(report));
-            self.perform(&Walk(view.position)).await?.into_iter().for_each(|report| wave.add(report));
-            on_wave(&wave);
-            let is_last = wave.subtrees == 0;
-            total.add(wave);
-            if is_last {
-                return Ok(total);
-            }
+        self.roster.deliver(&self.env, parcels).await
+    }
+
+    /// One wave, or as much of it as fits in the stint.
+    pub async fn walk(&mut self, position: Position, stint: Duration) -> Result<Walked> {
+        let (began, mut wave) = (Instant::now(), Walked::default());
+        self.perform(&Locate(position, stint)).await?.into_iter().for_each(|report| wave.add(report));
+        let stint = stint.saturating_sub(began.elapsed());
+        self.perform(&Walk(position, stint)).await?.into_iter().for_each(|report| wave.add(report));
+        if wave.has_more {
             self.env.step("collect.marking").await;
         }
+        Ok(wave)
     }
 }
 
@@ -82,14 +90,17 @@ impl Step for Locate {
     type Report = Walked;
 
     async fn run(self, share: Arc<Share>) -> Result<Walked> {
-        let (mut wave, mut walked) =
-            (Wave::take(&share, |share| &share.trees.arrived).await, Walked::default());
-        while let Some(page) = wave.next_page(&share.cluster.env).await? {
+        let (stint, mut walked) = (Stint::new(self.1), Walked::default());
+        let mut wave = Wave::take(&share, |share| &share.trees.arrived).await;
+        while stint.allows_more()
+            && let Some(page) = wave.next_page(&share.cluster.env).await?
+        {
             let trees = share.pace.run(share.compute(|share| share.trees.unseen(page))).await?;
             let lots =
                 trees.chunks(LOT_TREES).map(|lot| share.pace.run(locate(&share, self.0, lot.to_vec())));
-            walked.add(in_lanes(&share, lots.collect()).await?);
+            walked.add(in_lanes(&share, Vec::from_iter(lots).into_iter()).await?);
         }
+        walked.has_more |= wave.put_back(&share, Vec::new()).await?;
         Ok(walked)
     }
 }
@@ -128,18 +139,26 @@ impl Step for Walk {
 
     async fn run(self, share: Arc<Share>) -> Result<Walked> {
         let (reader, mut walked) = (ChunkReader::new(&share.cluster, self.0), Walked::default());
+        let (stint, mut undone) = (Stint::new(self.1), Vec::new());
         let mut wave = Wave::take(&share, |share| &share.located).await;
-        while let Some(page) = wave.next_page(&share.cluster.env).await? {
-            let located = page.into_iter().map(|Located { place, tree }| (Place::from(place), ChunkId(tree)));
-            let batches = batches::cut(located.collect(), BATCH_BYTES, |(place, _)| *place);
-            let visits = batches.into_iter().map(|batch| share.pace.run(visit(&share, &reader, batch)));
-            walked.add(in_lanes(&share, visits.collect()).await?);
+        while undone.is_empty()
+            && let Some(page) = wave.next_page(&share.cluster.env).await?
+        {
+            let mut batches = batches::cut(page, BATCH_BYTES, |located| located.place.into()).into_iter();
+            let visits =
+                stint.ration(&mut batches).map(|batch| share.pace.run(visit(&share, &reader, batch)));
+            walked.add(in_lanes(&share, visits).await?);
+            undone.extend(batches.flatten());
         }
+        walked.has_more |= wave.put_back(&share, undone).await?;
         Ok(walked)
     }
 }
 
-async fn in_lanes(share: &Share, pieces: Vec<impl Future<Output = Result<Walked>>>) -> Result<Walked> {
+async fn in_lanes(
+    share: &Share,
+    pieces: impl Iterator<Item: Future<Output = Result<Walked>>>,
+) -> Result<Walked> {
     let (mut reports, mut walked) = (stream::iter(pieces).buffer_unordered(share.lanes()), Walked::default());
     while let Some(report) = reports.try_next().await? {
         walked.add(report);
@@ -147,7 +166,8 @@ async fn in_lanes(share: &Share, pieces: Vec<impl Future<Output = Result<Walked>
     Ok(walked)
 }
 
-async fn visit(share: &Arc<Share>, reader: &ChunkReader, batch: Vec<(Place, ChunkId)>) -> Result<Walked> {
+async fn visit(share: &Arc<Share>, reader: &ChunkReader, batch: Vec<Located>) -> Result<Walked> {
+    let batch = batch.into_iter().map(|Located { place, tree }| (place.into(), ChunkId(tree))).collect();
     let trees = read(share, reader, batch).await?;
     let routing = share.route(|share, parcels| {
         let mut walked = Walked::default();
@@ -185,8 +205,12 @@ fn route(
             parcels[roster.owner(child)].references.push([child, tree.key()]);
         }
     }
-    let (references, subtrees) = ((marks.len() + trees.len()) as u64, trees.len() as u64);
-    Walked { trees: 1, references, subtrees, unreadable: None }
+    Walked {
+        trees: 1,
+        references: (marks.len() + trees.len()) as u64,
+        has_more: !trees.is_empty(),
+        unreadable: None,
+    }
 }
 
 type Listed = Result<Vec<(ChunkKind, ChunkId)>>;

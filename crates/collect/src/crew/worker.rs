@@ -12,8 +12,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    GiveWay, Roster, Share, Step, blame, is_nearly_full,
+    GiveWay, Roster, Share, Step, blame,
+    bookmark::{Bookmarks, Kept},
+    is_nearly_full,
     memory::{Line, Memory},
+    resume,
     share::BUFFER_BYTES,
     walk,
 };
@@ -33,7 +36,7 @@ pub struct Enlist {
     pub run: WriterId,
     pub trace: bool,
 }
-rpc!(Enlist, "collect.enlist", Nodes, Address);
+rpc!(Enlist, "collect.enlist", Nodes, (Address, Kept));
 
 /// The parcel travels as bulk.
 #[derive(Serialize, Deserialize)]
@@ -73,16 +76,17 @@ struct Enlistment {
 }
 
 pub struct Worker {
-    cluster: Cluster,
-    replica: Replica,
-    scratch: Arc<dyn Disk>,
+    pub(super) cluster: Cluster,
+    pub(super) replica: Replica,
+    pub(super) scratch: Arc<dyn Disk>,
+    pub(super) bookmarks: Bookmarks,
     runs: Mutex<BTreeMap<WriterId, Enlistment>>,
     /// What the last round left for the next.
     remembered: Mutex<Option<Arc<Sorter<Line>>>>,
 }
 
 impl Worker {
-    /// `scratch` is the worker's own folder, and is emptied.
+    /// `scratch` is the worker's own folder, and is emptied of all but bookmarks.
     pub async fn start(
         cluster: Cluster,
         replica: Replica,
@@ -90,11 +94,12 @@ impl Worker {
         router: &mut Router,
     ) -> Result<Arc<Self>> {
         let disk = scratch.clone();
-        cluster.env.blocking(move || disk.list()?.iter().try_for_each(|name| disk.remove(name))).await?;
+        let bookmarks = cluster.env.blocking(move || Bookmarks::open(disk)).await?;
         let worker = Arc::new(Self {
             cluster,
             replica,
             scratch,
+            bookmarks,
             runs: Mutex::default(),
             remembered: Mutex::default(),
         });
@@ -102,6 +107,9 @@ impl Worker {
         router.on_bulk(&worker, Self::take_delivery);
         worker.serve::<Roster>(router);
         worker.serve::<GiveWay>(router);
+        worker.serve::<resume::Tidy>(router);
+        worker.serve::<resume::Save>(router);
+        worker.serve::<resume::Load>(router);
         worker.serve::<walk::Locate>(router);
         worker.serve::<walk::Walk>(router);
         worker.serve::<blame::FindMissing>(router);
@@ -114,14 +122,24 @@ impl Worker {
         router.on_bulk(self, Self::perform::<S>);
     }
 
-    async fn enlist(self: Arc<Self>, _: Principal, Enlist { run, trace }: Enlist) -> Result<Address> {
+    /// Whether this node holds part of a round that may be resumed.
+    pub async fn has_bookmark(&self) -> bool {
+        !self.kept().await.labels.is_empty()
+    }
+
+    async fn kept(&self) -> Kept {
+        let bookmarks = self.bookmarks.clone();
+        self.cluster.env.blocking(move || bookmarks.kept()).await
+    }
+
+    async fn enlist(self: Arc<Self>, _: Principal, Enlist { run, trace }: Enlist) -> Result<(Address, Kept)> {
+        let kept = self.kept().await;
         let mut runs = self.runs.lock();
         let enlistment = runs.entry(run).or_insert_with(|| {
             let address = Address { run, token: self.cluster.env.random() };
             let name = format!("{run}-{:x}", address.token);
             let memory = if trace { Memory::default() } else { self.memory(&name) };
-            let share =
-                Share::new(self.cluster.clone(), self.replica.clone(), &self.scratch, &name, trace, memory);
+            let share = Share::new(&self, run, &name, trace, memory);
             let worker = self.clone();
             let discharge = async move {
                 worker.replica.until(|ledger| ledger.is_settled(run)).await;
@@ -130,7 +148,7 @@ impl Worker {
             self.cluster.env.spawn(discharge).detach();
             Enlistment { address, share: Arc::new(share), latest_step: None }
         });
-        Ok(enlistment.address)
+        Ok((enlistment.address, kept))
     }
 
     /// After a loss every tree is read, since the round must stop if one can't be. A node that is short of space
@@ -157,7 +175,7 @@ impl Worker {
     fn with<T>(&self, address: Address, act: impl FnOnce(&mut Enlistment) -> Result<T>) -> Result<T> {
         let mut runs = self.runs.lock();
         let enlistment = runs.get_mut(&address.run).filter(|enlistment| enlistment.address == address);
-        act(enlistment.ok_or_else(|| error!(Stale, "it has lost its marks, so the round must start over"))?)
+        act(enlistment.ok_or_else(|| error!(Stale, "it has lost its marks, most likely in a restart"))?)
     }
 
     async fn take_delivery(

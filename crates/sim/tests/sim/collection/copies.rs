@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use cairn_core::NodeId;
+use cairn_format::chunk::{Chunk, Effort};
 use cairn_ledger::Command;
 use cairn_sim::{Blueprint, Tree};
 
-use super::{places_of_file, plant, scenario, sealed, start_collection};
+use super::{commit_without, places, places_of_file, plant, scenario, sealed, start_collection};
 
 /// rustic 392.
 #[test]
@@ -55,6 +56,30 @@ fn a_forged_copy_never_displaces_the_real_one_and_both_keep_their_origin() {
             assert_eq!(origins, ["forger".into(), "web".into()].into());
             host.restore(snapshot, &tree).await?;
         }
+        Ok(())
+    });
+}
+
+/// The bound in `docs/collection.md`.
+#[test]
+fn a_chunk_keeps_one_copy_for_each_way_that_it_was_compressed_while_it_is_needed() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let text: String =
+            (0..5000u64).map(|line| format!("line {} of {}\n", line * line % 977, line % 31)).collect();
+        let chunk = Chunk::data(&host.keys, text.into());
+        for effort in [Effort::Quick, Effort::Thorough].repeat(3) {
+            let mut stored = Vec::new();
+            chunk.seal_with(effort, &mut stored)?;
+            plant(cluster, &host, &[(chunk.id(), stored)]).await?;
+        }
+        let snapshot = commit_without(&host, &chunk).await?;
+        assert_eq!(cluster.collect().await?.packs_retired, 4);
+        assert_eq!(cluster.collect().await?.packs_retired, 0);
+        let kept = places(cluster, chunk.id()).await?;
+        assert!(kept.len() == 2 && kept[0].len != kept[1].len, "{kept:?}");
+        cluster.forget(vec![snapshot]).await?;
+        cluster.collect().await?;
+        assert_eq!(places(cluster, chunk.id()).await?, []);
         Ok(())
     });
 }

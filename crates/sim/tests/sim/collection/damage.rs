@@ -2,27 +2,18 @@
 
 use cairn_client::{Options, Session};
 use cairn_core::{Result, SnapshotId};
-use cairn_format::{chunk::Chunk, snapshot::Details};
+use cairn_format::chunk::Chunk;
 use cairn_ledger::Command;
 use cairn_sim::{Blueprint, Host, Machine, TestCluster, Tree};
 
-use super::{places_of_file, plant, plant_listing, scenario, sealed, start_collection};
+use super::{
+    MEMBER, commit_without, places_of_file, plant, plant_listing, scenario, sealed, start_collection,
+    start_shaken,
+};
 
 /// A snapshot whose root lists a tree that was never stored.
 async fn commit_broken(host: &Host) -> Result<SnapshotId> {
     commit_without(host, &Chunk::tree(&host.keys, Vec::new(), "never stored".into())).await
-}
-
-/// A snapshot whose root lists `absent`, which it doesn't store.
-async fn commit_without(host: &Host, absent: &Chunk) -> Result<SnapshotId> {
-    let (_process, connection) = host.connect();
-    let paths = vec![b"/broken".to_vec()];
-    let session = Session::open(&connection, host.keys, Options::new(host.keys.source(&paths))).await?;
-    let root = Chunk::tree(&host.keys, vec![absent.reference], "root".into());
-    let details =
-        Details { root: root.reference, paths, tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };
-    session.store(vec![root.into()]).await?;
-    session.commit(&details).await
 }
 
 async fn until_damaged_are(cluster: &TestCluster, expected: &[SnapshotId]) {
@@ -52,6 +43,29 @@ fn a_broken_snapshot_stops_either_mark_and_is_named() {
         assert!(cluster.ledger().packs().is_offered(dead));
         cluster.forget(vec![broken]).await?;
         assert_eq!(cluster.collect().await?.packs_retired, 2);
+        Ok(())
+    });
+}
+
+/// The tree counts as visited by then. A bookmark that kept that would let the next attempt pass over it.
+#[test]
+fn an_interruption_does_not_make_a_round_forget_an_unreadable_tree() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let dead = plant(cluster, &host, &[sealed(&host, 16)]).await?;
+        commit_broken(&host).await?;
+        let collection = start_shaken(cluster).await;
+        // Every bookmark is followed by a fault, so the round goes on from each of them.
+        let faults = async {
+            loop {
+                let mut stop = cluster.world.stop_at("collect.bookmarked");
+                stop.reached().await;
+                cluster.restart(MEMBER);
+            }
+        };
+        let outcome =
+            tokio::select! { biased; outcome = collection => outcome, () = faults => unreachable!() };
+        assert!(outcome.unwrap_err().message.contains("a tree can't be read"));
+        assert!(cluster.world.steps()["collect.resumed"] > 0 && cluster.ledger().packs().is_offered(dead));
         Ok(())
     });
 }

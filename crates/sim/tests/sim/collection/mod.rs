@@ -4,17 +4,20 @@ mod copies;
 mod damage;
 mod pace;
 mod races;
+mod resumption;
 mod upkeep;
 
 use std::time::Duration;
 
+use cairn_client::Session;
 use cairn_collect::{Options, Progress};
-use cairn_core::{ChunkId, ObjectId, ObjectKind, Place, Result, SourceId};
+use cairn_core::{ChunkId, NodeId, ObjectId, ObjectKind, Place, Result, SnapshotId, SourceId};
 use cairn_env::Task;
-use cairn_format::pack::PackBuilder;
+use cairn_format::{chunk::Chunk, pack::PackBuilder, snapshot::Details};
 use cairn_ledger::{Batch, Command, Lease, Role, queries::GetPosition};
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
 use cairn_store::ObjectWriter;
+use tokio::time::sleep;
 
 /// Where the coordinator can be stopped, in order.
 const STEPS: [&str; 8] = [
@@ -28,6 +31,9 @@ const STEPS: [&str; 8] = [
     "collect.retired",
 ];
 
+/// In a cluster of six it is no voter, so the coordinator outlives it.
+const MEMBER: NodeId = NodeId(6);
+
 fn scenario(blueprint: Blueprint, test: impl AsyncFnOnce(&TestCluster, Host) -> Result<()>) {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, blueprint).await;
@@ -39,6 +45,16 @@ fn start_collection(cluster: &TestCluster) -> Task<Result<Progress>> {
     let ledger = cluster.admin.ledger.clone();
     let options = Options { grace: Some(Duration::ZERO), dry_run: false };
     cluster.admin.env.spawn(async move { cairn_collect::collect(&ledger, options, |_| {}).await })
+}
+
+/// Interrupts a round once, so that it takes bookmarks from then on.
+async fn start_shaken(cluster: &TestCluster) -> Task<Result<Progress>> {
+    let mut stop = cluster.world.stop_at("collect.marking");
+    let collection = start_collection(cluster);
+    stop.reached().await;
+    cluster.restart(MEMBER);
+    sleep(Duration::from_secs(1)).await;
+    collection
 }
 
 async fn places(cluster: &TestCluster, chunk: ChunkId) -> Result<Vec<Place>> {
@@ -54,6 +70,19 @@ fn sealed(host: &Host, file: u64) -> (ChunkId, Vec<u8>) {
     let (chunk, mut stored) = (Tree::file(&host.keys, file), Vec::new());
     chunk.seal_into(&mut stored).unwrap();
     (chunk.id(), stored)
+}
+
+/// A snapshot whose root lists `absent`, which it doesn't store.
+async fn commit_without(host: &Host, absent: &Chunk) -> Result<SnapshotId> {
+    let (_process, connection) = host.connect();
+    let paths = vec![b"/broken".to_vec()];
+    let session =
+        Session::open(&connection, host.keys, cairn_client::Options::new(host.keys.source(&paths))).await?;
+    let root = Chunk::tree(&host.keys, vec![absent.reference], "root".into());
+    let details =
+        Details { root: root.reference, paths, tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };
+    session.store(vec![root.into()]).await?;
+    session.commit(&details).await
 }
 
 /// Commits a pack of exactly these chunks, as a backup that then crashes.

@@ -1,0 +1,167 @@
+//! The stages that take one batch of victims through rules 11-15.
+
+use std::sync::Arc;
+
+use cairn_core::{Code, ObjectId, Result};
+use cairn_ledger::{View, messages::GetStatus};
+
+use super::{
+    Phase,
+    carry::Carry,
+    fence::Fence,
+    notes::{Batch, Stage},
+    plan::{BeginBatch, Plan, Scope},
+    round::{Round, note_retired},
+    victims::{self, Candidate, Condition},
+};
+use crate::crew::{GiveWay, Join, Stretch};
+
+/// A batch's copies may take this share of the free space. Backups go on meanwhile, and need the rest.
+const ROOM_DIVISOR: u64 = 4;
+/// Space comes back at least this often, however much is free.
+const MAX_BATCH_BYTES: u64 = 1 << 40;
+/// A member gets at least this much to empty, since each ends with a pack that isn't full.
+const MIN_PORTION_BYTES: u64 = 64 << 20;
+
+impl Round<'_> {
+    pub async fn take_batch(&mut self) -> Result<Stage> {
+        let is_cramped = std::mem::take(&mut self.attempt.is_cramped);
+        let room_bytes = if is_cramped { 0 } else { self.room_bytes(self.notes.nominate.target).await? };
+        let victims = victims::next_batch(&mut self.notes.victims, room_bytes);
+        self.notes.batch = Batch { victims, ..Batch::default() };
+        self.crew.perform(&BeginBatch).await?;
+        Ok(self.begin_plan(Scope::AllMarks))
+    }
+
+    async fn room_bytes(&self, target: Code) -> Result<u64> {
+        let reports = self.cluster.ledger.ask(GetStatus).await?.reports;
+        let least_free = reports.values().map(|report| report.free_bytes).min().unwrap_or(0);
+        let shard_bytes =
+            (least_free / ROOM_DIVISOR).saturating_mul(reports.len() as u64) / target.width() as u64;
+        Ok(shard_bytes.saturating_mul(target.data.into()).min(MAX_BATCH_BYTES))
+    }
+
+    /// A plan and its carrying restore the invariant for the marks in `scope`. A victim for which that fails leaves
+    /// the batch.
+    fn begin_plan(&mut self, scope: Scope) -> Stage {
+        self.spare_omitted();
+        let batch = &mut self.notes.batch;
+        let has_marks = std::mem::take(&mut batch.has_new_marks) || scope == Scope::AllMarks;
+        if batch.victims.is_empty() || !has_marks {
+            return Stage::Carry(scope);
+        }
+        batch.joining = self.view.segments.iter().map(|segment| segment.object.id).collect();
+        Stage::Plan(scope, self.crew.stretches())
+    }
+
+    /// The join can't see the chunks of a pack that the index has omitted. Only one that was chosen as a needless
+    /// loss, and that no backup can have reused since, may go.
+    fn spare_omitted(&mut self) {
+        let View { packs, .. } = &*self.view.clone();
+        self.spare(|&Candidate { pack, condition, .. }| {
+            packs.is_omitted(pack.id) && !(condition == Condition::Lost && packs.lost().contains(&pack.id))
+        });
+    }
+
+    fn spare(&mut self, is_spared: impl Fn(&Candidate) -> bool) {
+        let spared = self.notes.batch.victims.extract_if(.., |victim| is_spared(victim)).count();
+        self.progress.send_modify(|progress| progress.packs_unreadable += spared as u64);
+    }
+
+    pub async fn plan(&mut self, scope: Scope, stretches: Vec<Stretch>) -> Result<Stage> {
+        self.enter(scope.phase());
+        // An earlier attempt may have begun this plan, with another view.
+        self.spare_omitted();
+        let (mut view, stint, batch) = (View::clone(&self.view), self.stint(), &mut self.notes.batch);
+        let listed = view.segments.iter().map(|segment| segment.object.id);
+        batch.joining = listed.filter(|segment| batch.joining.contains(segment)).collect();
+        view.segments.retain(|segment| !batch.joined.contains(&segment.object.id));
+        let (join, victims) =
+            (Join { view: Arc::new(view), stretches, stint }, share_out(&batch.victims, self.crew.size()));
+        let rest = self.crew.perform(&Plan { join, victims, scope }).await?.concat();
+        self.has_unsaved_work = true;
+        if !rest.is_empty() {
+            return Ok(Stage::Plan(scope, rest));
+        }
+        batch.joined = std::mem::take(&mut batch.joining);
+        Ok(Stage::Carry(scope))
+    }
+
+    pub async fn carry(&mut self, scope: Scope) -> Result<Stage> {
+        self.enter(scope.phase());
+        let mut has_more = false;
+        for carried in self.crew.perform(&Carry(self.view.position, self.stint())).await? {
+            self.has_unsaved_work |= !(carried.relied_on.is_empty() && carried.stuck.is_empty());
+            self.notes.batch.relied_on.extend(carried.relied_on);
+            self.spare(|victim| carried.stuck.contains(&victim.pack.id));
+            self.progress.send_modify(|progress| progress.bytes_copied += carried.copied_bytes);
+            has_more |= carried.has_more;
+        }
+        if has_more {
+            return Ok(Stage::Carry(scope));
+        }
+        self.cluster
+            .env
+            .step(if scope == Scope::AllMarks { "collect.copied" } else { "collect.rescued" })
+            .await;
+        Ok(Stage::Fence)
+    }
+
+    /// Rules 12 to 14, up to the rescue.
+    pub async fn raise_fence(&mut self) -> Result<Stage> {
+        let env = &self.cluster.env;
+        self.enter(Phase::Draining);
+        // A fence has to fit between two faults, and its work is only what backups have added meanwhile.
+        if self.calm_since.is_some() {
+            self.crew.perform(&GiveWay(false)).await?;
+        }
+        let fence = Fence::condemn(self.lease, self.replica, self.notes.batch.ids()).await?;
+        env.step("collect.condemned").await;
+        let evicted = fence.drain().await?;
+        self.progress.send_modify(|progress| {
+            (progress.phase, progress.epoch) = (Phase::Rescuing, fence.epoch);
+            progress.backups_evicted += evicted;
+        });
+        env.step("collect.drained").await;
+        self.view = Arc::new(fence.mark().await?);
+        fence.check(&self.view, &self.notes.batch.relied_on).inspect_err(|_| self.is_spoilt = true)?;
+        self.crew.add_roots(&self.view).await?;
+        self.mark().await?;
+        env.step("collect.marked_again").await;
+        self.fence = Some(fence);
+        Ok(self.begin_plan(Scope::NewMarks))
+    }
+
+    /// Rule 15.
+    pub async fn retire(&mut self, fence: Fence<'_>) -> Result<Stage> {
+        let (retired, batch) = (fence.retire().await?, std::mem::take(&mut self.notes.batch).victims);
+        self.progress.send_modify(|progress| {
+            note_retired(progress, batch.iter().filter(|victim| retired.contains(&victim.pack.id)));
+            progress.packs_pinned += (batch.len() - retired.len()) as u64;
+            progress.phase = Phase::Sweeping;
+        });
+        self.has_unsaved_work = true;
+        self.cluster.env.step("collect.retired").await;
+        self.cluster.objects.wait_swept(self.cluster.ledger.position()).await?;
+        if self.notes.victims.is_empty() {
+            return Ok(Stage::Done);
+        }
+        self.set_pace().await?;
+        self.view = Arc::new(self.lease.pin(false).await?);
+        Ok(Stage::TakeBatch)
+    }
+}
+
+/// Gives each member a stretch of the batch, so that neighbours stay neighbours.
+fn share_out(batch: &[Candidate], members: usize) -> Vec<(ObjectId, usize)> {
+    // A pack without live bytes may yet hold duplicates to compare.
+    let work_bytes = |victim: &Candidate| victim.live_bytes + u64::from(victim.pack.len) / 16;
+    let portion_bytes =
+        (batch.iter().map(work_bytes).sum::<u64>() / members as u64 + 1).max(MIN_PORTION_BYTES);
+    let shared_out = batch.iter().scan(0, |before_bytes, victim| {
+        let member = (*before_bytes / portion_bytes) as usize;
+        *before_bytes += work_bytes(victim);
+        Some((victim.pack.id, member))
+    });
+    shared_out.collect()
+}

@@ -1,0 +1,67 @@
+//! All that a coordinator knows of its round. It goes into each bookmark, beside the members' shares.
+
+use std::collections::BTreeSet;
+
+use cairn_core::ObjectId;
+use cairn_ledger::{Ledger, PackSet};
+use serde::{Deserialize, Serialize};
+
+use super::{Progress, plan::Scope, survey::Nominate, victims::Candidate};
+use crate::crew::Stretch;
+
+#[derive(Serialize, Deserialize)]
+pub struct Notes {
+    /// Of the job that began the round.
+    pub ticket: u64,
+    pub nominate: Nominate,
+    pub stage: Stage,
+    /// Those that wait for a later batch, best first.
+    pub victims: Vec<Candidate>,
+    pub batch: Batch,
+    pub progress: Progress,
+}
+
+/// What comes next. A stage that joins lists the ids that it has yet to cover.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Stage {
+    Mark,
+    Tally(Vec<Stretch>),
+    TakeBatch,
+    Plan(Scope, Vec<Stretch>),
+    Carry(Scope),
+    /// Condemn, drain and mark again; or retire, if this attempt has done that for just these victims.
+    Fence,
+    Done,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Batch {
+    pub victims: Vec<Candidate>,
+    pub relied_on: PackSet,
+    /// The segments that earlier plans have read in full.
+    pub joined: BTreeSet<ObjectId>,
+    /// The segments that have been in every view of the plan under way.
+    pub joining: BTreeSet<ObjectId>,
+    /// Whether a tree has been visited since the last plan began.
+    pub has_new_marks: bool,
+}
+
+impl Batch {
+    pub fn ids(&self) -> PackSet {
+        self.victims.iter().map(|victim| victim.pack.id).collect()
+    }
+}
+
+impl Notes {
+    pub fn new(ticket: u64, nominate: Nominate) -> Self {
+        let (victims, batch, progress) = Default::default();
+        Self { ticket, nominate, stage: Stage::Mark, victims, batch, progress }
+    }
+
+    /// The bookmark may be older than its batch's retirement.
+    pub fn drop_retired(&mut self, ledger: &Ledger) {
+        for victims in [&mut self.victims, &mut self.batch.victims] {
+            victims.retain(|victim| ledger.packs().is_live(victim.pack.id));
+        }
+    }
+}

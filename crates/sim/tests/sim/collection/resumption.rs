@@ -1,0 +1,212 @@
+//! A round that is interrupted goes on from its last bookmark.
+
+use std::{cell::RefCell, time::Duration};
+
+use cairn_core::{NodeId, Result, SnapshotId};
+use cairn_node::MARKS_FOLDER;
+use cairn_sim::{Backup, Blueprint, Host, Machine, TestCluster, Tree};
+use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{MEMBER, STEPS, places_of_file, scenario, start_collection, start_shaken};
+
+const FAULT_GAP: Duration = Duration::from_secs(5);
+const DOWNTIME: Duration = Duration::from_secs(1);
+const HOSTS: u64 = 16;
+const NIGHTS: u64 = 100;
+/// More than there are nodes, so that the round gives way to them.
+const BUSY_HOSTS: u64 = 10;
+
+/// Three files that stay, and for the first backup of a pair three more that don't.
+fn files(pair: u64, count: u64) -> Tree {
+    Tree::of((0..count).map(|file| Tree::FIRST_TINY_FILE + pair * 6 + file))
+}
+
+/// Leaves so many half-dead packs, on such slow machines, that every phase of a round takes a while.
+async fn fill(cluster: &TestCluster) -> Result<Vec<(Host, SnapshotId, Tree)>> {
+    let history = async |number: u64| {
+        let (host, mut kept) = (cluster.enrol(&format!("host{number}")).await, Vec::new());
+        for pair in number * NIGHTS..(number + 1) * NIGHTS {
+            let old = host.back_up(&files(pair, 6)).await?;
+            kept.push((host.clone(), host.back_up(&files(pair, 3)).await?, files(pair, 3)));
+            cluster.forget(vec![old]).await?;
+        }
+        Ok::<_, cairn_core::Error>(kept)
+    };
+    let kept = try_join_all((0..HOSTS).map(history)).await?.concat();
+    cluster.machines().iter().for_each(|machine| slow_down(cluster, machine.id));
+    Ok(kept)
+}
+
+fn slow_down(cluster: &TestCluster, node: NodeId) {
+    cluster.machine(node).process.set_work_delay(Duration::from_millis(40));
+}
+
+/// Brings dead files back to life, so that every fence has something to rescue. It leaves the first pair alone.
+async fn keep_reviving(cluster: &TestCluster, number: u64, kept: &RefCell<Vec<(Host, SnapshotId, Tree)>>) {
+    let host = cluster.enrol(&format!("busy{number}")).await;
+    for pair in (number..).step_by(BUSY_HOSTS as usize) {
+        let backup =
+            Backup { folder_time: cluster.world.dice().up_to(FAULT_GAP * 2), ..files(pair, 6).into() };
+        if let Some(Ok(snapshot)) = host.start_backup(backup).1.await {
+            kept.borrow_mut().push((host.clone(), snapshot, files(pair, 6)));
+        }
+    }
+}
+
+/// Every other fault hits the leader, and so the coordinator. Every third is a power cut.
+async fn keep_killing(cluster: &TestCluster, faults: &mut u32) {
+    loop {
+        sleep(FAULT_GAP - DOWNTIME).await;
+        let anyone = || cluster.world.dice().pick(cluster.machines()).unwrap();
+        let victim = cluster.leader().filter(|_| faults.is_multiple_of(2)).unwrap_or_else(anyone);
+        if faults.is_multiple_of(3) {
+            victim.process.lose_power()
+        } else {
+            victim.process.crash()
+        }
+        *faults += 1;
+        sleep(DOWNTIME).await;
+        cluster.restart(victim.id);
+        slow_down(cluster, victim.id);
+    }
+}
+
+#[test]
+fn garbage_is_freed_though_nodes_die_far_more_often_than_a_round_takes() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let kept = RefCell::new(fill(cluster).await?);
+        let backups = join_all((1..=BUSY_HOSTS).map(|number| keep_reviving(cluster, number, &kept)));
+
+        let collection = async {
+            sleep(Duration::from_secs(2)).await;
+            start_collection(cluster).await
+        };
+        let (began, mut faults) = (Instant::now(), 0);
+        let done = tokio::select! {
+            biased;
+            done = timeout(Duration::from_secs(900), collection) => done.expect("the round ends")?,
+            () = keep_killing(cluster, &mut faults) => unreachable!(),
+            _ = backups => unreachable!(),
+        };
+        println!("{done:?} after {:?} and {faults} faults", began.elapsed());
+        assert!(faults >= 10, "the round is too short to show anything");
+        assert!(done.packs_retired >= HOSTS * NIGHTS, "{done:?}");
+        for machine in cluster.machines().iter().filter(|machine| machine.process.is_crashed()) {
+            cluster.restart(machine.id);
+        }
+        assert!(places_of_file(cluster, &host, Tree::FIRST_TINY_FILE + 5).await?.is_empty());
+        for (host, snapshot, tree) in &kept.take() {
+            host.restore(*snapshot, tree).await?;
+        }
+        Ok(())
+    });
+}
+
+/// Backs up files 0 to 199, and leaves the first half of them live.
+async fn leave_garbage(cluster: &TestCluster, host: &Host) -> Result<(SnapshotId, Tree)> {
+    let (old, tree) = (host.back_up(&Tree::of(0..200)).await?, Tree::of(0..100));
+    let new = host.back_up(&tree).await?;
+    cluster.forget(vec![old]).await.map(|()| (new, tree))
+}
+
+fn count(cluster: &TestCluster, step: &str) -> usize {
+    cluster.world.steps().get(step).copied().unwrap_or(0)
+}
+
+fn bookmarks(machine: &Machine) -> Vec<(String, u64)> {
+    machine.drive.files().into_iter().filter(|(path, _)| path.starts_with(MARKS_FOLDER)).collect()
+}
+
+/// The victims are offered again between the two coordinators, and a backup reuses them just then.
+#[test]
+fn a_backup_of_dead_content_between_two_attempts_survives_the_round() {
+    for step in &STEPS[1..] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (other, revived) = (cluster.enrol("db").await, Tree::of(100..140));
+            let (kept, tree) = leave_garbage(cluster, &host).await?;
+            let collection = start_shaken(cluster).await;
+            let (mut stop, mut resumed) =
+                (cluster.world.stop_at(step), cluster.world.stop_at("collect.resumed"));
+            stop.reached().await;
+            let leader = cluster.leader().unwrap();
+            leader.process.lose_power();
+            cluster.restart(leader.id);
+            resumed.reached().await;
+            let snapshot = other.back_up(&revived).await?;
+            drop((stop, resumed));
+            collection.await?;
+            assert!(places_of_file(cluster, &host, 160).await?.is_empty(), "at {step}");
+            assert!(cluster.machines().iter().all(|machine| bookmarks(machine).is_empty()), "at {step}");
+            host.restore(kept, &tree).await?;
+            other.restore(snapshot, &revived).await
+        });
+    }
+}
+
+#[test]
+fn a_round_starts_over_if_a_members_bookmark_is_missing_or_rotten_or_the_member_stays_away() {
+    let harms: [fn(&Machine, &str, u64); 4] = [
+        |machine, path, _| machine.drive.lose_file(path),
+        |machine, path, _| machine.drive.rot(path, 0),
+        |machine, path, size| machine.drive.rot(path, size - 1),
+        |_, _, _| {},
+    ];
+    for (case, harm) in harms.into_iter().enumerate() {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (kept, tree) = leave_garbage(cluster, &host).await?;
+            let collection = start_shaken(cluster).await;
+            let mut stop = cluster.world.stop_at("collect.bookmarked");
+            stop.reached().await;
+            let member = cluster.machine(MEMBER);
+            member.process.crash();
+            let files = bookmarks(&member).into_iter().filter(|(_, size)| *size > 0);
+            assert_eq!(files.map(|(path, size)| harm(&member, &path, size)).count(), 1);
+            if case < 3 {
+                cluster.restart(MEMBER);
+            }
+            drop(stop);
+            collection.await?;
+            assert_eq!(count(cluster, "collect.resumed"), 0, "case {case}");
+            assert!(places_of_file(cluster, &host, 160).await?.is_empty(), "case {case}");
+            host.restore(kept, &tree).await
+        });
+    }
+}
+
+#[test]
+fn a_new_leader_goes_on_from_the_bookmark_though_nobody_waits() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let (kept, tree) = leave_garbage(cluster, &host).await?;
+        let collection = start_shaken(cluster).await;
+        let mut stop = cluster.world.stop_at("collect.copied");
+        stop.reached().await;
+        drop(collection);
+        for machine in cluster.machines() {
+            machine.process.lose_power();
+            cluster.restart(machine.id);
+        }
+        cluster.until("the round ends", async || count(cluster, "collect.retired") == 1).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(["collect.resumed", "collect.retired"].map(|step| count(cluster, step)), [1, 1]);
+        assert!(places_of_file(cluster, &host, 160).await?.is_empty());
+        host.restore(kept, &tree).await
+    });
+}
+
+#[test]
+fn a_collection_frees_what_was_forgotten_before_it_though_an_older_round_had_marked_that() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let (kept, _) = leave_garbage(cluster, &host).await?;
+        let collection = start_shaken(cluster).await;
+        let mut stop = cluster.world.stop_at("collect.copied");
+        stop.reached().await;
+        drop(collection);
+        let leader = cluster.leader().unwrap().id;
+        cluster.restart(leader);
+        cluster.forget(vec![kept]).await?;
+        cluster.collect().await?;
+        assert_eq!((count(cluster, "collect.resumed"), cluster.ledger().packs().count()), (1, 0));
+        Ok(())
+    });
+}
