@@ -30,6 +30,9 @@ Packs and snapshots always come from the disks, so there is one path, and it wor
 - **The old ledger is stopped, not converted.** If its majority was only cut off, it may have taken backups since.
   Switching its nodes over unasked would have those swept as garbage.
 - **A node replaces its own process.** Its replica, index tables and sweeper all assume one ledger for life.
+- **A shortfall of snapshots stops the first run.** The check sees only what was adopted, so it passed when records
+  were missing, and deletion was allowed with exit 0. The number that the old ledger listed is now compared. It may
+  be a few commits stale, so a second run goes on.
 
 ## Known limits
 

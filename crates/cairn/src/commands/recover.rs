@@ -48,6 +48,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let seeds = credential.seeds().into_iter().chain(args.nodes.iter().map(Address::endpoint));
     let inquest = Inquest::hold(&env, seeds.collect()).await?;
     let mut cluster = Cluster::connect(env.clone(), inquest.endpoints());
+    let mut listed_snapshots = None;
     if args.anew || !can_resume(&cluster, &inquest).await? {
         let plan = Plan::draw(&inquest, LedgerId(env.random().max(1)), |known| args.over(known))?;
         if !args.yes {
@@ -56,6 +57,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             return Err(error!(Invalid, "nothing has changed; to go ahead, add --yes"));
         }
         output::note(&describe(&plan));
+        listed_snapshots = plan.listed_snapshots;
         plan.carry_out(&env).await?;
         cluster = Cluster::connect(env, inquest.endpoints());
         cluster.ledger.learn_map(plan.ledger.map().clone());
@@ -76,6 +78,15 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let ledger = cluster.ledger.map().await?.ledger;
 
     let report = check::examine(&args.check, context, &cluster).await?;
+    // A snapshot whose record wasn't found is unknown to the check, and collection would take its chunks.
+    if let Some(listed) = listed_snapshots.filter(|&listed| report.is_clean() && listed > report.snapshots) {
+        return Err(error!(
+            NotFound,
+            "the old ledger listed {listed} snapshots, and only {} were found, so nothing is deleted yet. Bring missing \
+             nodes back and add --anew, or run `cairn recover` again to go on without the rest",
+            report.snapshots
+        ));
+    }
     let verdict = if report.is_clean() {
         cluster.ledger.submit(Command::EndRecovery).await?;
         "Recovered. Drain the nodes that are gone, and revoke again any host that was revoked lately."

@@ -125,6 +125,24 @@ fn damage_blocks_deletion_until_the_missing_nodes_are_taken_in() -> Result<()> {
     snapshots.iter().try_for_each(|snapshot| host.expect_restores(snapshot, &path))
 }
 
+#[test]
+fn a_snapshot_whose_record_is_not_found_is_not_given_up_unasked() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (admin, host, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 3)?);
+    host.snapshot(&path)?;
+    // A voter saves that an entry has committed only with a later one.
+    ["later", "last"].iter().try_for_each(|name| cluster.host(name).map(drop))?;
+    let leader = cluster.leader()?;
+    cluster.kill_all()?;
+    fs::remove_dir_all(cluster.node_dir(leader).join("data/store"))?;
+    (0..3).filter(|&node| node != leader).try_for_each(|node| cluster.wipe(node))?;
+    (0..3).try_for_each(|node| cluster.restart(node))?;
+    await_plan(&admin, 0)?;
+    expect_refusal(&admin, &["recover", "--yes"], "listed 1 snapshots, and only 0 were found")?;
+    expect_refusal(&admin, &["gc", "--grace", "0s"], "until a check has passed")?;
+    admin.run(&["recover"])?.ok().map(drop)
+}
+
 /// Left to go on, the ledger would give `other` the number of the lost backup, whose cache would then vouch for
 /// packs that hold other chunks.
 #[test]
