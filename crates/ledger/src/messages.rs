@@ -141,6 +141,7 @@ impl Status {
         let parity = self.map.settings.code.parity;
         let slots = || self.map.groups.iter().flat_map(|group| &group.slots);
         self.map.members().all(|node| node.up && self.reports.get(&node.id).is_some_and(is_sound))
+            && self.map.members().count() > parity.into()
             && self.map.groups.iter().all(|group| group.code().parity >= parity)
             && slots().all(|slot| slot.filling.is_none())
             && self.summary.lost_packs == 0

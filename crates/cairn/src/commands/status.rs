@@ -120,6 +120,12 @@ fn describe(status: &Status, space: &Space, hosts: Option<&Attention>) -> String
         line("RECOVERING", "nothing is deleted until `cairn recover` has ended well".into());
     }
     line("Redundancy", redundancy(status));
+    if status.map.groups.iter().flat_map(|group| &group.slots).any(|slot| slot.filling.is_some()) {
+        line(
+            "Moving",
+            "shards go to other nodes; that can't end before the backups that were running then".into(),
+        );
+    }
     if summary.lost_packs > 0 {
         let (packs, snapshots) = (summary.lost_packs, summary.damaged_snapshots);
         line(
@@ -173,7 +179,14 @@ fn redundancy(status: &Status) -> String {
         whole.checked_sub(group.data_shards.into())
     };
     let code = map.settings.code;
+    let nodes = map.members().count();
     match map.groups.iter().map(spare).min() {
+        _ if nodes <= code.parity.into() => {
+            format!(
+                "code {code} is {} nodes wide, and the cluster has {nodes}; see `cairn node invite`",
+                code.width()
+            )
+        }
         None => format!("code {code}, nothing stored yet"),
         Some(Some(0)) => format!("code {code}; losing one more node may lose data"),
         Some(Some(nodes)) => format!("code {code}; all data outlives the loss of any {nodes} of the nodes"),

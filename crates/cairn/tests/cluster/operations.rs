@@ -104,7 +104,10 @@ impl Site {
 #[test]
 fn a_cluster_grows_from_one_node_and_outlives_all_its_first_nodes() -> Result<()> {
     let site = Site::init("3")?;
-    let first = [site.start("a")?, site.add("b")?, site.add("c")?];
+    let a = site.start("a")?;
+    let alone = site.admin.wait_for_status("the first node", |status| status["nodes"][0]["state"] == "up")?;
+    assert_eq!(alone["healthy"], false, "one node of three can take no backup");
+    let first = [a, site.add("b")?, site.add("c")?];
     site.settle(&["a", "b", "c"])?;
     let (host, source) = (site.admin.add_host("web")?, site.dir("source"));
     write(&source.join("file"), &noise(1, 3 << 20))?;
