@@ -85,7 +85,6 @@ pub struct LedgerService {
     env: Env,
     settings: Settings,
     raft: Arc<Raft<Replica>>,
-
     replica: Replica,
     liveness: Mutex<Liveness>,
     voters_down_since: Mutex<BTreeMap<NodeId, Instant>>,

@@ -91,8 +91,9 @@ impl LedgerService {
         let is_clear = |status: &cairn_raft::Status| {
             status.leading.is_some() || status.leader.as_ref().is_some_and(is_other)
         };
-
-        matches!(timeout(ELECTION_WAIT, self.raft.status().until(is_clear)).await, Ok(status) if status.leading.is_some())
+        timeout(ELECTION_WAIT, self.raft.status().until(is_clear))
+            .await
+            .is_ok_and(|status| status.leading.is_some())
     }
 
     fn redirect<T>(&self) -> Result<Routed<T>> {

@@ -23,7 +23,6 @@ pub enum Weakening {
     NoRule20,
     /// A restarted voter catches up with its witnesses, but leaves the term as it is.
     NoFence,
-
     /// An empty disk helps another voter to restart.
     EmptyWitnesses,
     /// Responses don't wait for the disk.
@@ -257,7 +256,6 @@ impl Cluster {
                 Protocol::new(NodeId(at as u32), saved, (0..count).map(NodeId), self.dice.roll());
             match (self.weakening, &mut protocol.role) {
                 (Weakening::NoRule20, _) => protocol.follow(None),
-
                 (Weakening::NoFence, Role::Restarted(recovery)) => recovery.fence = Some(0),
                 _ => {}
             }
