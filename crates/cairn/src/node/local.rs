@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    net::{Ipv4Addr, TcpListener},
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
     ops::Range,
     path::{Path, PathBuf},
     process::Stdio,
@@ -19,7 +19,10 @@ use futures::future;
 use serde_json::json;
 use tokio::process::{Child, Command};
 
-use super::{founding, process, settings::SETTINGS_FILE};
+use super::{
+    founding, process,
+    settings::{NodeSettings, SETTINGS_FILE},
+};
 use crate::{credential::Credential, output, settings_file};
 
 /// Below the range that Linux gives to outgoing connections, so that none takes a port while its node is down.
@@ -32,12 +35,30 @@ pub struct LocalCluster {
     pub admin_file: PathBuf,
     pub nodes: Vec<LocalNode>,
     is_new: bool,
+    _ports: Vec<Reservation>,
 }
 
 pub struct LocalNode {
     pub name: String,
     dir: PathBuf,
     pub process: Child,
+}
+
+/// Keeps other local clusters off a port while its node is starting or dead. It holds the UDP port of that number,
+/// which is as exclusive, and in nobody's way.
+struct Reservation {
+    port: u16,
+    _socket: UdpSocket,
+}
+
+impl Reservation {
+    fn take(port: u16) -> Option<Self> {
+        Some(Self { port, _socket: UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()? })
+    }
+
+    fn of_node(dir: &Path) -> Option<Self> {
+        Self::take(NodeSettings::load(dir).ok()?.address.0.parse::<SocketAddr>().ok()?.port())
+    }
 }
 
 fn node_name(number: usize) -> String {
@@ -50,6 +71,7 @@ impl LocalCluster {
         let dir = std::path::absolute(dir).context(|| "--dir")?;
         let admin_file = dir.join("admin.toml");
         let is_new = !admin_file.exists();
+        let mut ports = Vec::new();
         if is_new {
             let (count, settings) = plan();
             let node = |(index, port): (usize, u16)| {
@@ -57,7 +79,8 @@ impl LocalCluster {
                 let address = format!("{}:{port}", Ipv4Addr::LOCALHOST).into();
                 (NodeSpec { name: name.clone(), address, domain: name.clone() }, dir.join(name))
             };
-            let nodes: Vec<_> = free_ports(count)?.into_iter().enumerate().map(node).collect();
+            ports = free_ports(count, OsRuntime::current().random())?;
+            let nodes: Vec<_> = ports.iter().map(|reserved| reserved.port).enumerate().map(node).collect();
             founding::found(settings, &nodes, &admin_file)?;
         }
         let names: Vec<_> =
@@ -72,9 +95,12 @@ impl LocalCluster {
         for name in &names {
             process::lock(&dir.join(name)).await?;
         }
+        if !is_new {
+            ports.extend(names.iter().filter_map(|name| Reservation::of_node(&dir.join(name))));
+        }
         let nodes =
             names.iter().map(|name| LocalNode::spawn(name, dir.join(name))).collect::<Result<Vec<_>>>()?;
-        Ok(Self { admin_file, nodes, is_new })
+        Ok(Self { admin_file, nodes, is_new, _ports: ports })
     }
 
     /// Waits until every node serves, and writes `nodes.json`. Fails if a node ends first.
@@ -142,14 +168,23 @@ impl LocalNode {
     }
 }
 
-fn free_ports(count: usize) -> Result<Vec<u16>> {
+/// `draw` picks where the search begins.
+fn free_ports(count: usize, draw: u64) -> Result<Vec<Reservation>> {
     let span = PORTS.end - PORTS.start;
-    let first = OsRuntime::current().random() % span;
+    let first = draw % span;
     let candidates = (0..span).map(|step| (PORTS.start + (first + step) % span) as u16);
     let ports: Vec<_> = candidates
-        .filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
+        .filter_map(Reservation::take)
+        .filter(|reserved| TcpListener::bind((Ipv4Addr::LOCALHOST, reserved.port)).is_ok())
         .take(count)
         .collect();
     ensure!(ports.len() == count, Io, "can't find {count} free ports on {}", Ipv4Addr::LOCALHOST);
     Ok(ports)
+}
+
+#[test]
+fn two_clusters_that_start_at_once_get_different_ports() -> Result<()> {
+    let (first, second) = (free_ports(6, 7)?, free_ports(6, 7)?);
+    assert!(first.iter().all(|taken| second.iter().all(|other| other.port != taken.port)));
+    Ok(())
 }
