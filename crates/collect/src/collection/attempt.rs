@@ -121,7 +121,7 @@ impl Round<'_> {
         }
         let (began, now) = (Instant::now(), agreed_time(&self.cluster.ledger).await?);
         self.notes.progress = *self.progress.borrow();
-        if self.crew.save(&self.notes, self.notes.nominate.now, now).await? {
+        if self.crew.save(&self.notes, now).await? {
             (self.attempt.has_advanced, self.has_unsaved_work) = (true, false);
             tracing::debug!(phase = %self.notes.progress.phase, time = ?began.elapsed(), "took a bookmark");
             self.cluster.env.step("collect.bookmarked").await;

@@ -4,7 +4,7 @@
 //! has a checksum and says where it belongs, and every set has an end frame. So a file that is torn, rotten or
 //! cut short is an error, and never a share with fewer marks.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cairn_core::{
     LedgerId, NodeId, Result, Timestamp, WriterId, ensure,
@@ -19,7 +19,7 @@ use super::share::PAGE_RECORDS;
 use crate::sorter::{Record, Sorter};
 
 /// Raise the version whenever a set, a record or the coordinator's notes change. The round then starts over.
-const FRAME: Envelope = Envelope { name: "bookmark", magic: *b"CBMK", version: 1 };
+const FRAME: Envelope = Envelope { name: "bookmark", magic: *b"CBMK", version: 2 };
 const PREFIX: &str = "bookmark-";
 /// An empty file that is there from the start of a round to its end.
 const UNFINISHED: &str = "bookmark-unfinished";
@@ -54,8 +54,8 @@ pub struct Label {
     pub ledger: LedgerId,
     pub members: Vec<NodeId>,
     pub range_bits: u8,
-    /// When the round began, and when this was taken. They only decide how long to wait for a member.
-    pub began: Timestamp,
+    /// How long the round has worked, and when this was taken. They only decide how long to wait for a member.
+    pub worked: Duration,
     pub taken: Timestamp,
 }
 
@@ -213,7 +213,7 @@ mod tests {
             let folder = tempfile::tempdir().unwrap();
             let (disk, marks): (Arc<dyn Disk>, _) = (OsDisk::at(folder.path()).unwrap(), Vec::from_iter(marks));
             let (id, time) = (BookmarkId { run: WriterId(7), step: 3 }, Timestamp(0));
-            let label = Label { id, ledger: LedgerId(1), members: vec![], range_bits: 0, began: time, taken: time };
+            let label = Label { id, ledger: LedgerId(1), members: vec![], range_bits: 0, worked: Duration::ZERO, taken: time };
             let mut set = Sorter::new(disk.clone(), "saved".into(), 800);
             set.add(&marks).unwrap();
             Bookmarks(disk.clone()).write(&label, |frames| set.save(frames)).unwrap();

@@ -30,6 +30,7 @@ use cairn_env::{Endpoint, Env, Rpc};
 use cairn_ledger::View;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::Instant;
 
 use self::{
     bookmark::{BookmarkId, Kept},
@@ -144,6 +145,9 @@ pub(crate) struct Crew {
     steps_taken: u64,
     /// The newest that every member has.
     bookmark: Option<BookmarkId>,
+    formed: Instant,
+    /// By the crews whose bookmark this one loaded.
+    worked_before: Duration,
 }
 
 impl Crew {
@@ -169,7 +173,16 @@ impl Crew {
 
     async fn form(cluster: &Cluster, run: WriterId, roster: Roster) -> Result<Self> {
         let (env, ledger) = (cluster.env.clone(), cluster.ledger.map().await?.ledger);
-        let mut crew = Self { env, ledger, run, roster: roster.clone(), steps_taken: 0, bookmark: None };
+        let mut crew = Self {
+            env,
+            ledger,
+            run,
+            roster: roster.clone(),
+            steps_taken: 0,
+            bookmark: None,
+            formed: Instant::now(),
+            worked_before: Duration::ZERO,
+        };
         crew.perform(&roster).await?;
         Ok(crew)
     }

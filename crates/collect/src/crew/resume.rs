@@ -27,18 +27,20 @@ impl Crew {
     /// Enlists the members of the newest bookmark, or if there is none, the nodes that answer. It also says
     /// whether a round was interrupted.
     pub async fn muster(cluster: &Cluster, run: WriterId, view: &View) -> Result<(Self, bool)> {
-        let (ledger, mut awaited) = (cluster.ledger.map().await?.ledger, None);
+        let mut awaited = None;
         loop {
             let (members, answers) = Self::call_up(cluster, run, false).await?;
             // A node that was down when the last round ended never saw it end.
             let was_interrupted =
                 answers.values().filter(|kept| kept.was_interrupted).count() * 2 > answers.len();
-            let (roster, bookmark) = match judge(&answers, ledger, agreed_time(&cluster.ledger).await?) {
+            let (now, map) = (agreed_time(&cluster.ledger).await?, cluster.ledger.map().await?);
+            let nodes: Vec<_> = map.members().map(|node| node.id).collect();
+            let (roster, label) = match judge(&answers, map.ledger, &nodes, now) {
                 Verdict::Resume(label) => {
                     let member = |node| members.iter().find(|member| member.node == node).cloned();
                     let members: Option<_> = label.members.iter().copied().map(member).collect();
                     let members = members.expect("every member has answered");
-                    (Roster { members, range_bits: label.range_bits }, Some(label.id))
+                    (Roster { members, range_bits: label.range_bits }, Some(label))
                 }
                 Verdict::StartOver => (Roster::new(members, view)?, None),
                 Verdict::Wait(node) => {
@@ -50,7 +52,9 @@ impl Crew {
                 }
             };
             let mut crew = Self::form(cluster, run, roster).await?;
-            crew.bookmark = bookmark;
+            let bookmark = label.map(|label| label.id);
+            (crew.bookmark, crew.worked_before) =
+                (bookmark, label.map_or(Duration::ZERO, |label| label.worked));
             crew.perform(&Tidy { keep: bookmark, is_unfinished: true }).await?;
             return Ok((crew, was_interrupted || bookmark.is_some()));
         }
@@ -63,12 +67,13 @@ impl Crew {
     }
 
     /// Says whether every member has saved its share. If not, the last bookmark stays, and the run may go on.
-    pub async fn save(&mut self, notes: &impl Serialize, began: Timestamp, taken: Timestamp) -> Result<bool> {
+    pub async fn save(&mut self, notes: &impl Serialize, taken: Timestamp) -> Result<bool> {
         self.steps_taken += 1;
         let (id, Roster { members, range_bits }) =
             (BookmarkId { run: self.run, step: self.steps_taken }, &self.roster);
         let nodes = members.iter().map(|member| member.node).collect();
-        let label = Label { id, ledger: self.ledger, members: nodes, range_bits: *range_bits, began, taken };
+        let worked = self.worked_before + self.formed.elapsed();
+        let label = Label { id, ledger: self.ledger, members: nodes, range_bits: *range_bits, worked, taken };
         // The notes list every victim, which may be too much for one message. So each member keeps a part.
         let notes = envelope::encode(notes);
         let mut parts = notes.chunks(notes.len() / members.len() + 1);

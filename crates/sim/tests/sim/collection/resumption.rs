@@ -210,3 +210,22 @@ fn a_collection_frees_what_was_forgotten_before_it_though_an_older_round_had_mar
         Ok(())
     });
 }
+
+#[test]
+fn a_jump_of_the_clocks_does_not_make_a_short_round_wait_long_for_a_dead_member() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        leave_garbage(cluster, &host).await?;
+        let collection = start_shaken(cluster).await;
+        let mut stop = cluster.world.stop_at("collect.marked");
+        stop.reached().await;
+        cluster.machines().iter().for_each(|machine| machine.process.jump_clock(86_400_000));
+        let mut later = cluster.world.stop_at("collect.bookmarked");
+        drop(stop);
+        later.reached().await;
+        cluster.machine(MEMBER).process.crash();
+        drop(later);
+        let done = timeout(Duration::from_secs(60), collection).await.expect("the wait ends")?;
+        assert!(done.packs_retired > 0);
+        Ok(())
+    });
+}
