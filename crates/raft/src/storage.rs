@@ -142,9 +142,12 @@ impl Storage {
         let mut slot = self.tail.lock();
         let tail = match slot.take() {
             Some(tail) if !write.is_afresh => tail.append(frame),
-            _ => {
+            Some(_) => self.start_log(&frame),
+            None => {
                 assert!(write.is_afresh, "a log is continued only after a good write");
-                self.start_log(&frame)
+                // The last process may have died between a snapshot's rename and its sync. A power cut could
+                // then keep the new log and lose the snapshot that it builds on.
+                self.disk.sync_dir().and_then(|()| self.start_log(&frame))
             }
         };
         *slot = Some(tail.context(|| "saving the ledger's log")?);
@@ -220,6 +223,34 @@ mod tests {
             storage.write(LEDGER, &Write { snapshot: None, is_afresh: index == 1, record }).unwrap();
         }
         drive
+    }
+
+    #[test]
+    fn a_log_never_outlasts_the_snapshot_that_it_builds_on() {
+        let last = EntryId { term: 0, index: 3 };
+        for (seed, changes) in (0..40).flat_map(|seed| (0..8).map(move |changes| (seed, changes))) {
+            let drive = Drive::new(seed);
+            drive.roll_back(&drive_with(&[vec![1], vec![2]]).image());
+            let die_after = |changes| {
+                let victim = drive.clone();
+                drive.after_changes(changes, move || victim.unmount());
+            };
+            // The process is killed between the snapshot's rename and the sync of its folder.
+            let Loaded { storage, saved, .. } = Storage::load(drive.mount()).unwrap();
+            die_after(5);
+            let snapshot = Snapshot::new(last, saved.log.voters().clone(), "newer".into());
+            storage.save_snapshot(LEDGER, &snapshot).unwrap_err();
+
+            let Loaded { storage, saved, .. } = Storage::load(drive.mount()).unwrap();
+            assert_eq!(saved.log.snapshot().last, last);
+            die_after(changes);
+            let record = Record { standing: saved.standing, commit: 3, previous: last, entries: Vec::new() };
+            let _ = storage.write(LEDGER, &Write { snapshot: None, is_afresh: true, record });
+            drive.lose_power();
+
+            let saved = Storage::load(drive.mount()).unwrap().saved;
+            assert!(saved.standing.is_witness && saved.log.last() == last, "seed {seed}, change {changes}");
+        }
     }
 
     proptest! {
