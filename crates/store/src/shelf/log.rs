@@ -1,6 +1,9 @@
 //! Small shards, appended to volumes many to a sync. Every call blocks.
 
-use std::{io, sync::Arc};
+use std::{
+    io::{self, ErrorKind},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use cairn_env::{Disk, Env, File};
@@ -85,11 +88,11 @@ impl Log {
             self.folder.read(&name.table_file()).ok().flatten().and_then(|bytes| Table::decode(&bytes).ok());
         let Table { covered, mut records } = table.filter(|table| table.covered <= len).unwrap_or_default();
         if covered < len {
-            // The last process may have died before its sync, and only durable shards may be listed.
-            file.sync()?;
             let mut tail = vec![0; (len - covered) as usize];
             read_around_damage(&*file, &mut tail, covered.into())?;
-            records.extend(name.scan(&tail, covered));
+            let found = name.scan(&tail, covered);
+            make_durable(&*file, &found, &tail, covered)?;
+            records.extend(found);
         }
         let mut catalog = self.catalog.lock();
         catalog.extend_volume(name, len);
@@ -226,6 +229,20 @@ fn write(open: &Open, batch: &[Append]) -> io::Result<()> {
     if buffer.is_empty() { Ok(()) } else { write(&buffer) }
 }
 
+/// Only durable shards may be listed, and the last process may have died before its sync, or just after one that
+/// failed. That leaves pages readable but clean, so a sync alone would pass them over. `tail` begins at `start`.
+fn make_durable(file: &dyn File, records: &[Record], tail: &[u8], start: u32) -> io::Result<()> {
+    for &Record { header, offset } in records {
+        let bytes = &tail[(offset - start) as usize..][..record_bytes(&header) as usize];
+        match file.write_at(bytes, offset.into()) {
+            // A full copy-on-write file system refuses even this, and the node must start in order to sweep.
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => break,
+            written => written?,
+        }
+    }
+    file.sync()
+}
+
 /// Leaves zeros for the stretches that the medium has lost, so that one bad sector doesn't stop the node.
 fn read_around_damage(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
     const STRETCH_BYTES: usize = 256 << 10;
@@ -233,4 +250,50 @@ fn read_around_damage(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Re
         file.read_at(stretch, offset).or_else(|error| if is_damage(&error) { Ok(()) } else { Err(error) })?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_core::{ObjectId, Principal};
+    use cairn_world::World;
+
+    use crate::{
+        Shelf,
+        shard::tests::{content, header},
+    };
+
+    #[test]
+    fn a_copy_whose_sync_failed_does_not_displace_the_original_after_a_restart() {
+        let shard = |len: usize| {
+            let mut shard = header(1, 0, len);
+            shard.object.id = ObjectId(len as u64);
+            shard
+        };
+        let (kept, doomed) = (shard(5000), shard(50_000));
+        for changes in 0..8 {
+            World::run(0, async |world| {
+                let drive = world.drive();
+                let start = async || {
+                    let process = world.start("node", Principal::Admin);
+                    (Shelf::open(&process.env(), process.mount(&drive)).await.unwrap(), process)
+                };
+                let (shelf, process) = start().await;
+                for shard in [kept, doomed] {
+                    shelf.put(shard, shard.frame(&content(shard.object.len as usize))).await.unwrap();
+                }
+                let victim = process.clone();
+                drive.fail_syncs(1);
+                drive.after_changes(changes, move || victim.crash());
+                process.run(async move { shelf.remove(vec![doomed.object.id]).await }).await;
+                process.crash();
+                drive.mend();
+
+                let (shelf, process) = start().await;
+                shelf.remove(vec![doomed.object.id]).await.unwrap();
+                process.lose_power();
+                let read = start().await.0.read(vec![(kept, 0..5000)]).await;
+                assert!(read == [Ok(content(5000))], "change {changes}: {:?}", read[0].as_ref().err());
+            });
+        }
+    }
 }
