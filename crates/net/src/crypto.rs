@@ -67,3 +67,14 @@ impl ActiveKeyExchange for Exchange {
         NamedGroup::X25519
     }
 }
+
+#[test]
+fn a_key_share_of_small_order_or_the_wrong_length_is_refused() {
+    let complete = |peer_key: &[u8]| KernelSeeded.start().unwrap().complete(peer_key).err();
+    assert_eq!(complete(KernelSeeded.start().unwrap().pub_key()), None);
+    // Either point would make the shared secret all zeros.
+    let one: [u8; 32] = std::array::from_fn(|at| (at == 0).into());
+    for peer_key in [&[0; 32][..], &one, &[9; 31], &[9; 33]] {
+        assert_eq!(complete(peer_key), Some(PeerMisbehaved::InvalidKeyShare.into()));
+    }
+}

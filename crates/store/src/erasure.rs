@@ -53,3 +53,37 @@ pub fn rebuild(code: Code, sources: &[Option<Bytes>], slot: u8) -> Bytes {
     coder.recover(&sources, &[slot.into()], &mut [&mut rebuilt]).expect("there are k sources of one length");
     rebuilt.into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shard::tests::content;
+
+    /// Nodes with different CPUs hold shards of one object. The length leaves a tail after every vector width.
+    #[test]
+    fn every_allowed_code_is_the_same_on_each_kernel_and_bears_its_full_loss() {
+        const LEN: usize = 255;
+        let (object, widest) = (content(Code::MAX_WIDTH * LEN), Code::MAX_WIDTH as u8);
+        for code in (2..widest).flat_map(|data| (1..=widest - data).map(move |parity| Code { data, parity }))
+        {
+            let (k, m) = (usize::from(code.data), usize::from(code.parity));
+            let data: Vec<_> = object.chunks(LEN).take(k).collect();
+            let shards_by = |coder: Parity| {
+                let mut parity = vec![0xff; m * LEN];
+                coder.encode(&data, &mut parity.chunks_mut(LEN).collect::<Vec<_>>());
+                [data.concat(), parity].concat()
+            };
+            let shards = shards_by(Parity::new(code));
+            let names = ["scalar", "ssse3", "avx2", "gfni", "neon"];
+            for kernels in names.into_iter().filter_map(rusty_erasure::kernels_named) {
+                let matrix = rusty_erasure::compat::reed_solomon_erasure_matrix(k, m).unwrap();
+                assert!(shards_by(Parity(Coder::with_kernels(matrix, kernels).unwrap())) == shards, "{code}");
+            }
+            let mut sources: Vec<_> = shards.chunks(LEN).map(|shard| Some(shard.to_vec().into())).collect();
+            sources[..m].fill(None);
+            for slot in [0, m - 1] {
+                assert!(rebuild(code, &sources, slot as u8) == shards[slot * LEN..][..LEN], "{code}");
+            }
+        }
+    }
+}
