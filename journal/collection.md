@@ -14,8 +14,8 @@ Marks for 6 billion chunks don't fit one node, and 28 snapshots a host mustn't c
   32 bytes, since a collision there would skip a subtree.
 - **The index says what a victim holds, not its header.** Headers would save a join. But backups reuse what the index
   offers, and a hostile host's delta may list a chunk that its header doesn't.
-- **Nothing is durable but commits.** A member's share has a random token that every message names, so a restart
-  fails the round. Saved marks would need their own proof of being complete.
+- **A share is soft state.** It has a random token that every message names, so a restart fails the attempt. At first
+  that failed the round; see "Resuming a round".
 
 ## The second mark rescues only new marks
 
@@ -155,3 +155,86 @@ However cheap, a round at full speed takes several cores from backups. The optio
 "Busy" is more open backups than members, which every node reads from its own replica. One long first backup therefore slows
 nothing. A lull must last 100 ms to end a rest, or the gap between two backups would. The machine was too loaded to show
 10% in the window's length: it ranged from 0.5 to 1.1 s on nights without any round.
+
+## Resuming a round
+
+Any node fault failed the round, and the independent check saw none end with a fault every five seconds. The simulation shows
+it: six slow nodes beside ten backups, where an undisturbed round takes 76 s. One node dies every 5 s for a second, and every
+other time it is the leader. After 900 s and 180 faults the round hadn't ended.
+
+Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Keep each share on two nodes | It doubles every round's routing and sorting, and does nothing for the coordinator |
+| Rebuild one share from the others' lists | It needs a proof that the share is complete, and other ones for the tally and the moves |
+| Log each parcel before acknowledging it | A sync for each parcel, and an old disk looks like a short log |
+| Save the shares as objects in the store | It would outlive a lost disk. But objects go when their writer is settled, so the ledger would need a writer that changes hands |
+| All members save between two steps, and all go back after a fault | Chosen: "Resume an interrupted collection from a bookmark" |
+
+Going back on every member wastes the work of those that didn't fail. In return there is one path for a dead member and a dead
+leader, and one question of safety: does every member have the whole file of this name? A bookmark is a full copy, since
+sharing the spilled runs would tie their lifetimes to it.
+
+### A fence is never inherited
+
+Between two coordinators the victims are offered again, so each attempt condemns, drains and marks anew. The rescue then read
+the whole index whenever a backup had committed, and that would have had to fit between two faults.
+
+Our first idea was to keep the victims' unmarked entries from the first plan, and look new marks up there. **That loses data.**
+The index can gain entries for a settled pack: a lost pack that a rebuilt segment omitted is found, indexed again and reused,
+and the rescue never sees the chunk. We found this on paper. The rescue now also joins the segments that the batch hasn't read.
+Segments never change, so the two together are all that the index says.
+
+### What went wrong on the way
+
+- **The first version starved too.** Each attempt added the newest roots to the first mark, which chased the backups for ever.
+  Now only a fence adds roots, and after an interruption a fence doesn't give way.
+- **Waiting 30 s at least for a member** made the two tests that fail a real collector at each step take about four minutes,
+  for rounds of a second. A node that had missed a round's end also made the next one take bookmarks. The floor is now 3 s,
+  and it takes a majority to say that a round was interrupted.
+- **The wait went by the round's age on the wall clock.** In one seed of 8,000 a clock jumped, an old disk brought back a
+  bookmark, and the round waited past the test's ten minutes for a node that had been removed. It now goes by the time worked,
+  and never waits for a removed node.
+
+### Figures
+
+The simulated round above takes 78 s undisturbed, measured on the first version, and ends after 228 s and 45 faults.
+
+With real processes: three nodes at 1+2 and 8.5 M chunks, a fifth of them dead, on a machine at a load average of 40 to 190. An
+undisturbed round took 7 to 24 s. The nodes were killed in turn and started again at once. The store passed `cairn check` after
+each of the three runs with bookmarks; it was also restored, byte for byte, after the last two.
+
+| A kill every | Before | After |
+|---|---|---|
+| 5 s | ended after 53 s | ended after 56 s and 45 s |
+| 3 s | hadn't ended after 120 s | ended after 37 s |
+
+So where a mark fits between two faults, bookmarks gain nothing: the old code kept its copies too. They cost space then. Those
+runs left 260 to 360 packs, since what was copied after the last bookmark is copied again.
+
+Processor seconds on the nodes with no faults, old and new binaries in turn:
+
+| Run | Before | After |
+|---|---|---|
+| `cairn-lab prune --chunks 4194304`, the sum of three rounds | 12.6, 12.7, 13.7 | 12.7, 15.6, 14.9 |
+| The same on the final code, new binary first, data in memory | 14.6, 15.8, 14.2 | 13.9, 15.3, 12.4 |
+| One round on copies of the three-node store | 44.0, 36.4, 35.3, 36.4 | 34.2, 35.5, 35.7, 33.0 |
+
+The first row is 11% worse and the others are 7 to 9% better, so we see no difference beyond the noise. None of these rounds is
+long enough to take a bookmark, and we haven't timed one at the target's size, where a share should be about a gigabyte.
+
+## Copies that were compressed differently
+
+Clients choose one of two efforts, so two honest copies of a chunk can differ, and then both stay. We found no safe way for a
+node to drop one.
+
+| Keep | What goes wrong |
+|---|---|
+| The shorter, or the newer | Any host that knows an id can publish such bytes, and so delete the real chunk |
+| The older | A forger may come first. The upload that heals a bad copy is the newer one |
+| Either, if one host uploaded both | A host that is taken over could then destroy its own past backups |
+| The one that a key holder has verified | Safe, but someone must read both with the admin's key, and the ledger must keep a verdict for each chunk |
+
+One effort for all would avoid it, at a twentieth more space or twice the time for *every* compressible chunk. This costs only the
+chunks that were uploaded twice. We left it, and `docs/collection.md` gives the bound, which a test pins.

@@ -36,7 +36,11 @@ make progress, and four came only once seeds did more damage than the code bears
 | 5190 | A backup was refused as full ten seconds after the disk had room | A late copy of a node's report | Pass over a node's report once a newer one has come |
 | 103380 | A snapshot that was said to be whole didn't restore | A rebuilt segment left out a pack with a rotten header without telling the ledger, and then the shards came back | Tell the ledger of a rotten pack that a rebuilt segment leaves out |
 
-Those seeds meant something else a few commits later, so all but 5190 are also written out as scenarios.
+One more is open at the commit "Bound the wait for a bookmark's member by the work that it holds". In seed 679 a voter
+restarts while a drained one is being replaced, and calls the removed node for ever, so it never counts again. It seems to keep
+its witnesses' first reports, and so never learns of the new voters.
+
+The table's seeds meant something else a few commits later, so all but 5190 are also written out as scenarios.
 
 ## What it missed
 
@@ -71,10 +75,14 @@ The first seed, counting from zero, that caught each when it was first planted. 
 The last was missed at first, in over six CPU-minutes of seeds: it takes an eviction while a shard is being synced
 on every node. Evicting busy writers while all disks are slow is now a fault of its own.
 
-After later changes to repair and to leases, 3,000 seeds miss that last bug again. It isn't known whether the seeds
-merely shifted, or writers' confirming of their shards now hides it. With the bug planted, the store's test
-`a_shard_that_is_synced_after_the_seal_is_not_acknowledged` still fails. Of the other planted bugs, only the one in
-salvage was run again, and is caught at seed 99.
+After later changes to repair and to leases, 3,000 seeds missed that last bug again. We had guessed that the seeds had
+shifted, or that writers' confirming of their shards hid it. But the check was weak: P3 asks for chunks, and a lost pack's
+chunks were nearly always stored again, by the evicted backup's next pass or by another host, since all draw on 48 files.
+Each flush now includes a chunk that nobody offers again. With that, seed 329 catches the bug, and a missing salvage
+falls at seed 1 instead of 99. It is still the latest to fall, so another change may move it again.
+
+Two bugs in resuming a collection joined the script: a bookmark without its marks, and a rescue that sees only new
+segments. Each falls within the first twenty seeds.
 
 ## Fault tests that were changed after they failed
 
@@ -114,6 +122,11 @@ The model's first collector rescued every marked chunk at the second mark, as ru
 only new marks, and checks that the copies it relied on earlier are still offered, so the model now does that. With
 one collector and no loss the check is idle. It takes two collectors, each relying on the other's victim, or a lost
 copy, to show why it is there.
+
+For a round that resumes, the second collector copies the first one's marks, victims and survivors at any step, and opens its
+writer at any later time. Leaving out the survivors, or the marks not yet rescued, breaks P1. With a backup and a loss as
+well, the search was stopped after 32 CPU-minutes. Stints, and the rescue's reading of only new segments, aren't in the
+model; the simulation covers them, and 8,000 seeds resume about 11,700 rounds.
 
 ## Fuzzing
 
