@@ -51,10 +51,11 @@ pub fn run(mut args: Args) -> Result<()> {
         tool.enrol(&names.iter().map(String::as_str).collect::<Vec<_>>())?;
         let path = &folder.path().canonicalize()?.join("source");
         let source = |host: u64| Source { host: &names[host as usize], path };
-        let mut first = Vec::new();
+        let (mut first, began) = (Vec::new(), Instant::now());
         for host in 0..HOSTS {
             fill(path, seed | host << 32, files, 0)?;
             first.push(tool.backup(source(host), 0)?.snapshot);
+            eprintln!("{label}: {} of {HOSTS} hosts stored after {:.0?}", host + 1, began.elapsed());
         }
         measure_marking(&mut *tool)?;
 

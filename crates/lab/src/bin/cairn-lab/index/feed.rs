@@ -44,19 +44,25 @@ pub struct Args {
 }
 
 /// A writer with one tiny pack, which all its entries name.
-struct Feeder {
+pub struct Feeder {
     lease: Lease,
     uncommitted: Batch,
 }
 
 impl Feeder {
-    async fn write(cluster: Cluster, numbers: Range<u64>, per_delta: u64, holds_back: bool) -> Result<Self> {
+    pub async fn write(
+        cluster: Cluster,
+        numbers: Range<u64>,
+        per_delta: u64,
+        holds_back: bool,
+    ) -> Result<Self> {
         let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
         let writer = ObjectWriter::new(&cluster.objects, &lease, None);
         let pack = writer.put(ObjectKind::Pack, 1, |_| vec![vec![0].into()]).await?;
         let mut feeder = Self { lease, uncommitted: Batch { packs: vec![pack], segments: Vec::new() } };
-        for first in numbers.step_by(per_delta as usize) {
-            let entries = (first..first + per_delta).map(|number| entry_of(number, pack)).collect();
+        for first in numbers.clone().step_by(per_delta as usize) {
+            let entries =
+                (first..numbers.end.min(first + per_delta)).map(|number| entry_of(number, pack)).collect();
             feeder.uncommitted.segments.push(write_delta(&writer, entries).await?);
             if !holds_back {
                 feeder.commit().await?;
@@ -71,7 +77,7 @@ impl Feeder {
         Ok(())
     }
 
-    async fn finish(mut self) -> Result<()> {
+    pub async fn finish(mut self) -> Result<()> {
         if !self.uncommitted.segments.is_empty() {
             self.commit().await?;
         }

@@ -43,7 +43,7 @@ pub struct Args {
     pub unsorted: bool,
 }
 
-fn parse_part(text: &str) -> Result<(u64, u64)> {
+pub fn parse_part(text: &str) -> Result<(u64, u64)> {
     let (part, of) = text.split_once('/').context("write it as I/OF")?;
     let (part, of) = (part.parse()?, of.parse()?);
     ensure!(part < of, "parts are counted from 0");

@@ -3,6 +3,7 @@
 mod feed;
 mod fill;
 mod load;
+mod night;
 mod serve;
 
 use std::{
@@ -20,12 +21,17 @@ use cairn_ledger::{
 };
 use cairn_net::{Identity, TcpNetwork};
 
+/// How often a benchmark asks for the cluster's status while it waits.
+const POLL: Duration = Duration::from_millis(100);
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Add entries to a running cluster's index. `cairn check` fails on it from then on
     Fill(fill::Args),
     /// Look ids up in an index that was filled, check each answer, and time the batches
     Load(load::Args),
+    /// Add a night's entries to an index that was filled, as deltas, and time their consolidation
+    Night(night::Args),
     /// Measure one index server: lookups for each core, RAM for each chunk, and its start
     Serve(serve::Args),
     /// Feed deltas through the ledger while lookups go on, and time their consolidation
@@ -37,6 +43,7 @@ pub fn run(command: &Command) -> Result<()> {
         match command {
             Command::Fill(args) => fill::run(args).await,
             Command::Load(args) => load::run(args).await,
+            Command::Night(args) => night::run(args).await,
             Command::Serve(args) => serve::run(args).await,
             Command::Feed(args) => feed::run(args).await,
         }
@@ -101,7 +108,7 @@ async fn until_consolidated(cluster: &Cluster) -> Result<Instant> {
                  rewritten, {loading} servers loading"
             );
         }
-        tokio::time::sleep(Duration::from_millis(100)).await;
+        tokio::time::sleep(POLL).await;
     }
 }
 

@@ -1,4 +1,4 @@
-//! restic and rustic on a local folder, with a cache for each host.
+//! restic and rustic on a local folder, with a cache for each host unless the store was prefilled.
 //!
 //! rustic is given its master key, which spares it the derivation from a password. restic has no such option.
 
@@ -7,11 +7,12 @@ use std::{
     io::Write,
     path::{Path, PathBuf},
     process::Command,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use anyhow::{Context, Result};
 use cairn_lab::{
-    fleet::noise,
+    fleet::{noise, write},
     harness::{Finished, Process},
     manifest::disk_usage,
 };
@@ -32,11 +33,14 @@ pub struct Restic {
     flavour: Flavour,
     binary: PathBuf,
     folder: PathBuf,
+    /// A cache holds the whole index, so those of a fleet don't fit one disk once the store is large. Sharing one
+    /// favours the peer: it is always current, and always in the page cache.
+    shares_cache: AtomicBool,
 }
 
 impl Restic {
     pub fn create(flavour: Flavour, binary: PathBuf, folder: &Path) -> Result<Self> {
-        let tool = Self { flavour, binary, folder: folder.into() };
+        let tool = Self { flavour, binary, folder: folder.into(), shares_cache: AtomicBool::new(false) };
         Process::run(tool.with_password(&tool.binary).arg("init"))?.ok()?;
         if flavour == Flavour::Rustic {
             let key = Process::run(tool.with_password(&tool.binary).args(["cat", "masterkey"]))?.ok()?;
@@ -68,7 +72,7 @@ impl Restic {
     }
 
     fn cache(&self, host: &str) -> PathBuf {
-        self.folder.join("caches").join(host)
+        self.folder.join("caches").join(if self.shares_cache.load(Relaxed) { "shared" } else { host })
     }
 }
 
@@ -84,7 +88,12 @@ impl Tool for Restic {
         self.cut_at(FILL_CHUNK_BYTES)?;
         Process::run(self.rustic().args(["backup", "--host", "filler"]).arg(&filler))?.ok()?;
         fs::write(config, original)?;
-        Ok(fs::remove_dir_all(filler)?)
+        fs::remove_dir_all(&filler)?;
+
+        // One backup fills the cache, or the first night's hosts would all race to.
+        self.shares_cache.store(true, Relaxed);
+        write(&filler.join("small"), b"small")?;
+        self.backup(Source { host: "warmer", path: &filler }, 0).map(drop)
     }
 
     fn cut_at(&self, chunk_bytes: u64) -> Result<()> {

@@ -42,7 +42,11 @@ pub struct Args {
     /// Leave out expiry and collection
     #[arg(long)]
     no_expiry: bool,
-    /// Chunks to add to each store's index first. Cairn's have no data behind them
+    /// Leave out only the peers' expiry, which is outside their window and takes minutes in a large store
+    #[arg(long)]
+    no_peer_expiry: bool,
+    /// Chunks to add to each store's index first. Cairn's have no data behind them. restic's and rustic's hosts
+    /// then share one cache
     #[arg(long, default_value_t = 0)]
     prefill: u64,
     /// A fault a third of the way into every second timed night; give several to take turns
@@ -133,7 +137,8 @@ pub fn run(args: &Args) -> Result<()> {
         let count = contenders.len();
         for offset in 0..count {
             let contender = &mut contenders[(night as usize + offset) % count];
-            let expired = (turn.is_some() && !args.no_expiry).then(|| contender.kept.pop_front()).flatten();
+            let is_spared = args.no_expiry || args.no_peer_expiry && !contender.tool.expires_during_backups();
+            let expired = (turn.is_some() && !is_spared).then(|| contender.kept.pop_front()).flatten();
             rustix::fs::sync();
             if let (Some(start), Some(every)) = (args.start_at, args.every) {
                 let start = SystemTime::UNIX_EPOCH + Duration::from_secs(start) + every * night as u32;
