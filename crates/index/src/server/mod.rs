@@ -4,6 +4,7 @@ mod claims;
 mod coverage;
 mod filter;
 mod loader;
+mod reads;
 mod recent;
 mod served;
 mod table;
@@ -221,18 +222,11 @@ impl IndexServer {
         if to_read.is_empty() {
             return Ok(Findings { searched, places: found });
         }
-        let keys = keys.clone();
-        let read = move || {
-            let mut buffer = Vec::new();
-            to_read.iter().for_each(|(table, at)| table.prefetch(keys[*at]));
-            for (table, at) in to_read {
-                let read = table.read(keys[at], &mut buffer, |place| found.push((at, place)));
-                read.map_err(|error| (table, error))?;
+        match reads::read_all(&self.segments.env, keys, to_read).await {
+            Ok(places) => {
+                found.extend(places);
+                Ok(Findings { searched, places: found })
             }
-            Ok(found)
-        };
-        match self.segments.env.blocking(read).await {
-            Ok(places) => Ok(Findings { searched, places }),
             Err((table, error)) => {
                 tracing::warn!(%error, table = table.name(), "fetching a damaged index table again");
                 let mut state = self.state.write();

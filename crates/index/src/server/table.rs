@@ -159,11 +159,13 @@ impl Trailer {
 
 #[cfg(test)]
 mod tests {
-    use cairn_core::Entry;
-    use cairn_world::Drive;
+    use std::time::Duration;
+
+    use cairn_core::{Entry, Principal};
+    use cairn_world::{Drive, World};
     use proptest::{prelude::*, sample::Index};
 
-    use super::*;
+    use super::{super::reads::read_with_patience, *};
     use crate::segment::{
         Header, key_of,
         tests::{numbered, set_of, stored},
@@ -199,6 +201,23 @@ mod tests {
             table.read(key_of(&chunk), &mut Vec::new(), |place| found.push(Entry { chunk, place }))?;
         }
         Ok(found)
+    }
+
+    #[test]
+    fn reads_that_are_spread_over_threads_find_the_same_places() {
+        World::run(0, async |world| {
+            let (env, disk) = (world.start("server", Principal::Admin).env(), Drive::new(1).mount());
+            let table = Arc::new(Table::open(&*disk, write(&*disk, IdRange::ALL)).unwrap());
+            let mut keys: Vec<Key> = entries().iter().map(|entry| key_of(&entry.chunk)).collect();
+            keys.dedup();
+            let keys: Arc<[Key]> = keys.into();
+            for patience in [Duration::ZERO, Duration::MAX] {
+                let reads = (0..keys.len()).map(|at| (table.clone(), at)).collect();
+                let found = read_with_patience(&env, &keys, reads, patience).await.ok().unwrap();
+                let expected = entries().into_iter().map(|entry| (key_of(&entry.chunk), entry.place));
+                assert!(found.into_iter().map(|(at, place)| (keys[at], place)).eq(expected));
+            }
+        });
     }
 
     proptest! {
