@@ -1,4 +1,4 @@
-//! restic and rustic on a local folder, with a cache for each host unless the store was prefilled.
+//! restic and rustic on a local folder, with a cache for each host unless the store is one of tiny chunks.
 //!
 //! rustic is given its master key, which spares it the derivation from a password. restic has no such option.
 
@@ -91,12 +91,12 @@ impl Tool for Restic {
         fs::remove_dir_all(&filler)?;
 
         // One backup fills the cache, or the first night's hosts would all race to.
-        self.shares_cache.store(true, Relaxed);
         write(&filler.join("small"), b"small")?;
         self.backup(Source { host: "warmer", path: &filler }, 0).map(drop)
     }
 
     fn cut_at(&self, chunk_bytes: u64) -> Result<()> {
+        self.shares_cache.store(true, Relaxed);
         let size = chunk_bytes.to_string();
         Process::run(self.rustic().args([
             "config",
@@ -148,7 +148,7 @@ impl Tool for Restic {
     }
 
     fn expire(&self, _: u64, snapshots: &[String]) -> Result<()> {
-        let cache = self.cache("admin");
+        let cache = self.folder.join("admin-cache");
         Process::run(self.command(&cache).arg("forget").args(snapshots))?.ok()?;
         let immediately = (self.flavour == Flavour::Rustic).then_some("--instant-delete");
         Process::run(self.command(&cache).arg("prune").args(immediately))?.ok().map(drop)
