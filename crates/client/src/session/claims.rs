@@ -5,10 +5,11 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_core::{Result, error};
 use cairn_format::chunk::{Chunk, ChunkRef};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{Origin, Shared, dedup::Verdict, work::Unfinished};
@@ -18,6 +19,8 @@ const MAX_PUT_OFF: usize = 65_536;
 /// How long to wait while no claim at all is honoured. Index servers void a stalled claim sooner.
 const PATIENCE: Duration = Duration::from_secs(15);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(400);
+/// Rounds of keep-alives in flight. They span longer than a claim takes to lapse.
+const MAX_KEEP_ALIVES: usize = 16;
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 /// Lookups for one request, and chunks read again in one go.
@@ -64,11 +67,23 @@ impl Shared {
 
     /// While uploads take their time, this keeps our own claims alive, and hears if another host waits on them.
     pub(super) async fn keep_claims(self: Arc<Self>) -> Result<()> {
+        let (index, writer) = (&self.cluster.index, self.lease.writer());
+        // No round waits for the last, or one slow server would let the claims at all the others lapse.
+        let (mut rounds, mut next) = (FuturesUnordered::new(), Instant::now() + KEEP_ALIVE_INTERVAL);
         loop {
-            sleep(KEEP_ALIVE_INTERVAL).await;
-            let unpublished = self.packer.has_work() || self.checkpoints.has_work();
-            if unpublished && self.cluster.index.is_contended(self.lease.writer()).await {
-                self.checkpoints.hurry();
+            tokio::select! {
+                biased;
+                Some(is_contended) = rounds.next() => {
+                    if is_contended && (self.packer.has_work() || self.checkpoints.has_work()) {
+                        self.checkpoints.hurry();
+                    }
+                }
+                () = sleep_until(next) => {
+                    next = Instant::now() + KEEP_ALIVE_INTERVAL;
+                    if index.has_claims(writer) && rounds.len() < MAX_KEEP_ALIVES {
+                        rounds.push(index.is_contended(writer));
+                    }
+                }
             }
         }
     }

@@ -1,21 +1,22 @@
 //! Asking the index.
 
+mod claims;
 mod direct;
 mod routing;
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{ChunkId, Epoch, IdRange, Place, Position, Result, WriterId};
+use cairn_core::{ChunkId, Epoch, Place, Position, Result, WriterId};
 use cairn_env::{Env, Outage};
-use cairn_ledger::LedgerClient;
+use cairn_ledger::{ClusterMap, LedgerClient};
 use cairn_store::Objects;
-use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use self::routing::Routing;
+use self::{claims::Stakes, routing::Routing};
 use crate::{
     Answer,
-    messages::{Locate, Lookup, Question},
+    messages::{Locate, Lookup},
     read::Segments,
 };
 
@@ -40,6 +41,7 @@ pub struct IndexClient {
     routing: Routing,
     segments: Segments,
     outage: Arc<Mutex<Outage>>,
+    stakes: Arc<Mutex<Stakes>>,
 }
 
 impl IndexClient {
@@ -49,6 +51,7 @@ impl IndexClient {
             routing: Routing::new(ledger),
             segments,
             outage: Arc::new(Outage::new(LOOKUP_PATIENCE).into()),
+            stakes: Arc::default(),
         }
     }
 
@@ -57,6 +60,15 @@ impl IndexClient {
     ///
     /// It sees whatever was committed before this client's last command, unless the servers lag by seconds.
     pub async fn lookup(&self, writer: WriterId, epoch: Epoch, ids: &[ChunkId], claim: bool) -> Lookups {
+        let began = Instant::now();
+        let mut lookups = self.ask_patiently(writer, epoch, ids, claim).await;
+        if claim {
+            self.confirm(writer, ids, &mut lookups, began.elapsed()).await;
+        }
+        lookups
+    }
+
+    async fn ask_patiently(&self, writer: WriterId, epoch: Epoch, ids: &[ChunkId], claim: bool) -> Lookups {
         let position = self.segments.ledger.position();
         let mut lookups = Lookups { answers: ids.iter().map(|_| Answer::Absent).collect(), contended: false };
         let (mut open, mut has_waited) = ((0..ids.len()).collect::<Vec<_>>(), false);
@@ -64,7 +76,12 @@ impl IndexClient {
             let unanswered: Vec<ChunkId> = open.iter().map(|&at| ids[at]).collect();
             let asked = self
                 .routing
-                .ask(position, &unanswered, |question| Lookup { question, writer, epoch, claim })
+                .ask(ClusterMap::index_servers, position, &unanswered, |question| Lookup {
+                    question,
+                    writer,
+                    epoch,
+                    claim,
+                })
                 .await;
             lookups.contended |= asked.contended;
             for (at, answer) in std::mem::take(&mut open).into_iter().zip(asked.answers) {
@@ -79,30 +96,17 @@ impl IndexClient {
                 }
                 return lookups;
             }
-            let Some(pause) = self.outage.lock().pause(tokio::time::Instant::now()) else { return lookups };
+            let Some(pause) = self.outage.lock().pause(Instant::now()) else { return lookups };
             tokio::time::sleep(pause).await;
             self.routing.stop_shunning();
             has_waited = true;
         }
     }
 
-    /// [`Lookups::contended`] for a writer that has nothing to look up. It also keeps its claims in force.
-    pub async fn is_contended(&self, writer: WriterId) -> bool {
-        let Some(map) = self.segments.ledger.known_map() else { return false };
-        let first_choice = |range| Some(map.index_servers(range).first()?.endpoint());
-        let mut servers: Vec<_> = IdRange::ALL.split(map.range_bits).filter_map(first_choice).collect();
-        servers.sort();
-        servers.dedup();
-        let question = Question { keys: Vec::new(), position: Position(0), is_last_resort: false };
-        let request = Lookup { question, writer, epoch: Epoch(0), claim: true };
-        let replies = join_all(servers.iter().map(|server| self.segments.env.call(server, &request))).await;
-        replies.into_iter().flatten().any(|reply| reply.contended)
-    }
-
     /// Every place of each chunk in a live pack, lost packs last, as of `position` or later. Where no server
     /// can answer, it reads the segments itself.
     pub async fn locate(&self, position: Position, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
-        let mut places = self.routing.ask(position, ids, Locate).await.answers;
+        let mut places = self.routing.ask(ClusterMap::index_servers, position, ids, Locate).await.answers;
         let unanswered = |places: &[Option<Vec<Place>>]| -> (Vec<usize>, Vec<ChunkId>) {
             (0..ids.len()).filter(|&at| places[at].is_none()).map(|at| (at, ids[at])).unzip()
         };
@@ -111,7 +115,7 @@ impl IndexClient {
         {
             tokio::time::sleep(LOCATE_PAUSE).await;
             self.segments.ledger.refresh_map().await?;
-            let again = self.routing.ask(position, &rest, Locate).await.answers;
+            let again = self.routing.ask(ClusterMap::index_servers, position, &rest, Locate).await.answers;
             indexes.into_iter().zip(again).for_each(|(at, found)| places[at] = found);
         }
         if let (indexes, rest) = unanswered(&places)

@@ -29,6 +29,9 @@ pub(super) struct Routing {
     shunned_until: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
 }
 
+/// The servers to ask about a range, in order.
+pub(super) type Choice = fn(&ClusterMap, IdRange) -> Vec<&Node>;
+
 /// An id's key, and its index among those asked.
 type Asked = (Key, usize);
 
@@ -44,6 +47,7 @@ impl Routing {
     /// Answers in the order of `ids`, with `None` where no server gave one.
     pub async fn ask<T, R>(
         &self,
+        choice: Choice,
         position: Position,
         ids: &[ChunkId],
         request: impl Fn(Question) -> R,
@@ -63,7 +67,7 @@ impl Routing {
             {
                 (map, tried) = (newer, BTreeMap::new());
             }
-            let routes = self.route(&map, ids, &open, &mut tried);
+            let routes = self.route(choice, &map, ids, &open, &mut tried);
             if routes.is_empty() {
                 break;
             }
@@ -91,6 +95,7 @@ impl Routing {
     /// Gives each range's ids to the first of its servers that wasn't tried, and says whether that is the last.
     fn route(
         &self,
+        choice: Choice,
         map: &ClusterMap,
         ids: &[ChunkId],
         open: &[Asked],
@@ -103,7 +108,7 @@ impl Routing {
         for asked in open.chunk_by(|a, b| range_of(a) == range_of(b)) {
             let range = range_of(&asked[0]);
             let tried = tried.entry(range).or_default();
-            let mut servers = map.index_servers(range);
+            let mut servers = choice(map, range);
             servers.retain(|node| !tried.contains(&node.id) && !shunned.contains_key(&node.id));
             if let Some((first, others)) = servers.split_first() {
                 tried.push(first.id);

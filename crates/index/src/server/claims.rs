@@ -13,13 +13,14 @@ use crate::segment::Key;
 const LAPSE: Duration = Duration::from_secs(5);
 /// A claim lasts one to two generations, by when a checkpoint has covered it.
 const GENERATION: Duration = Duration::from_secs(30);
+pub(crate) const LONGEST_CLAIM: Duration = GENERATION.saturating_mul(2);
 /// Keeps the two generations within 35 MiB.
 const CLAIMS_PER_GENERATION: usize = 900_000;
 
 struct Claimant {
     heard: Instant,
     is_contended: bool,
-    /// A position at which its writer was no longer open.
+    /// A position at which its writer was no longer open, or had fallen silent.
     ended: Option<Position>,
 }
 
@@ -52,7 +53,7 @@ impl Claims {
         let now = Instant::now();
         if self.young.len() >= CLAIMS_PER_GENERATION || now - self.born >= GENERATION {
             (self.old, self.born) = (std::mem::take(&mut self.young), now);
-            self.claimants.retain(|_, claimant| now - claimant.heard < LAPSE);
+            self.claimants.retain(|_, claimant| now - claimant.heard < GENERATION);
         }
         let before = self.claimants.insert(writer, Claimant { heard: now, is_contended: false, ended: None });
         let is_contended = before.is_some_and(|claimant| claimant.is_contended);
@@ -67,12 +68,13 @@ impl Turn<'_> {
         let slot = key as u64 ^ ((key >> 64) as u64).wrapping_mul(*multiplier);
         let holder = young.get(&slot).or_else(|| old.get(&slot)).filter(|&&holder| holder != self.writer);
         if let Some(&holder) = holder
-            && let Some(claimant) = claimants.get_mut(&holder).filter(|other| self.now - other.heard < LAPSE)
+            && let Some(claimant) = claimants.get_mut(&holder)
         {
-            if self.ledger.writer(holder).is_none_or(|writer| writer.closed.is_some()) {
+            let is_closed = self.ledger.writer(holder).is_none_or(|writer| writer.closed.is_some());
+            if is_closed || self.now - claimant.heard >= LAPSE {
                 claimant.ended.get_or_insert(self.ledger.position());
             }
-            // A claimant that has finished has most likely stored the chunk, in a delta that is on its way here.
+            // A claimant that is done has most likely stored the chunk, in a delta that is on its way here.
             if claimant.ended.is_none_or(|ended| visible < ended) {
                 claimant.is_contended = true;
                 return false;

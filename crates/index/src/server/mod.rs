@@ -21,6 +21,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
+pub(crate) use self::claims::LONGEST_CLAIM;
 use self::{
     claims::Claims,
     coverage::Coverage,

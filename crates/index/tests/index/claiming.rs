@@ -1,4 +1,5 @@
 use cairn_index::Answer::{Absent, Claimed, Present};
+use cairn_sim::TestCluster;
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -73,5 +74,73 @@ fn a_host_cannot_claim_as_another() {
             .lookup(honest.lease.writer(), honest.lease.epoch().unwrap(), &ids(0..1), true)
             .await;
         assert_eq!(Writer::job(cluster).await.lookup(0..1, true).await.answers, [Absent]);
+    });
+}
+
+/// A rival that can't reach the first server, as in an overload, and so asks the second.
+async fn rival_at_the_second_server(cluster: &TestCluster) -> Writer {
+    let first = servers(cluster)[0];
+    while let Some(leader) = cluster.leader().filter(|leader| leader.id == first) {
+        leader.process.pause();
+        sleep(5 * SECOND).await;
+        leader.process.resume();
+        sleep(5 * SECOND).await;
+    }
+    let rival = Writer::job(cluster).await;
+    cluster.world.net().cut(rival.process.name(), &format!("node{first}"));
+    rival
+}
+
+#[test]
+fn a_contended_claim_holds_at_the_second_server_too() {
+    on_cluster(async |cluster| {
+        let rival = rival_at_the_second_server(cluster).await;
+        let (first, waiter) = (Writer::job(cluster).await, Writer::job(cluster).await);
+        assert_eq!(first.lookup(0..2, true).await.answers, [Absent; 2]);
+        assert_eq!(waiter.lookup(0..1, true).await.answers, [Claimed]);
+        for _ in 0..10 {
+            first.cluster.index.is_contended(first.lease.writer()).await;
+            assert_eq!(rival.lookup(0..2, true).await.answers, [Claimed; 2]);
+            sleep(SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn a_claim_gets_to_the_second_server_before_those_who_leave_a_frozen_first() {
+    on_cluster(async |cluster| {
+        let (rival, first) = (rival_at_the_second_server(cluster).await, Writer::job(cluster).await);
+        assert_eq!(first.lookup(0..2, true).await.answers, [Absent; 2]);
+        cluster.machine(servers(cluster)[0]).process.pause();
+        let keep_alive = first.cluster.index.is_contended(first.lease.writer());
+        assert_eq!(tokio::join!(biased; keep_alive, rival.lookup(0..2, true)).1.answers, [Claimed; 2]);
+    });
+}
+
+#[test]
+fn the_second_server_decides_between_writers_that_asked_different_ones() {
+    on_cluster(async |cluster| {
+        let rival = rival_at_the_second_server(cluster).await;
+        let (first, waiter) = (Writer::job(cluster).await, Writer::job(cluster).await);
+        assert_eq!(rival.lookup(1..2, true).await.answers, [Absent]);
+        first.lookup(0..1, true).await;
+        assert_eq!(waiter.lookup(0..3, true).await.answers, [Claimed, Claimed, Absent]);
+
+        // The waiter holds the claim at the first server, so it is the one to take over.
+        rival.lease.close().await.unwrap();
+        sleep(SECOND).await;
+        assert_eq!(first.lookup(1..2, true).await.answers, [Claimed]);
+        assert_eq!(waiter.lookup(1..2, true).await.answers, [Absent]);
+    });
+}
+
+#[test]
+fn a_writer_without_rivals_asks_one_server() {
+    on_cluster(async |cluster| {
+        let alone = Writer::job(cluster).await;
+        let before = calls(cluster, "index.lookup");
+        alone.lookup(0..100, true).await;
+        alone.cluster.index.is_contended(alone.lease.writer()).await;
+        assert_eq!(calls(cluster, "index.lookup"), before + 2);
     });
 }
