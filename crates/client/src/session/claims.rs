@@ -116,6 +116,9 @@ impl Shared {
                 last_progress = Instant::now();
             }
             let patient = last_progress.elapsed() < PATIENCE;
+            if !patient {
+                tracing::info!(chunks = waiting.len(), "no longer waiting for other hosts' claims");
+            }
             let mut ours = Vec::new();
             for (chunk, verdict) in std::mem::take(&mut waiting).into_iter().zip(verdicts) {
                 match verdict {

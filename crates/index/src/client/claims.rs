@@ -27,6 +27,9 @@ const SLOW: Duration = Duration::from_millis(500);
 /// How long a writer goes on asking both servers after a sign. In a stampede, signs come several times a second.
 /// One slow answer shouldn't double the requests for long.
 const WARY_FOR: Duration = Duration::from_secs(2);
+/// How long a writer that holds a claim at the first server yields to another at the second. That one may never
+/// have got its answer, and be waiting in turn. This is well before all the other waiters lose patience.
+const YIELD_FOR: Duration = Duration::from_secs(6);
 /// 512 KiB of ids, for a gibibyte of content. Older claims have most likely been honoured.
 const MAX_UNSHARED: usize = 16_384;
 
@@ -40,6 +43,8 @@ struct Stake {
     last_sign: Option<Instant>,
     /// Claims that the second servers haven't heard of, oldest first.
     unshared: VecDeque<ChunkId>,
+    /// When the second server first refused each claim that the first had granted.
+    refused: BTreeMap<ChunkId, Instant>,
 }
 
 impl Stake {
@@ -70,7 +75,7 @@ impl Stakes {
     }
 }
 
-/// While both servers are up, every map lists them in the same order. So two writers never refuse each other.
+/// While both servers are up, every map lists them in the same order. So all writers have the same one decide.
 fn second_server(map: &ClusterMap, range: IdRange) -> Vec<&Node> {
     map.index_servers(range).into_iter().skip(1).filter(|node| node.up).collect()
 }
@@ -137,7 +142,19 @@ impl IndexClient {
         lookups.contended |= second.contended;
         // "Present" isn't passed on, since this server wasn't held to rule 9. The first will say so soon.
         let refused = indexes.into_iter().zip(second.answers).filter(|(_, answer)| *answer != Answer::Absent);
-        refused.for_each(|(at, _)| lookups.answers[at] = Answer::Claimed);
+        let (mut stakes, mut overruled) = (self.stakes.lock(), 0);
+        let since = &mut stakes.of(writer).refused;
+        since.retain(|_, at| at.elapsed() < LONGEST_CLAIM);
+        for (at, _) in refused {
+            if since.entry(ids[at]).or_insert_with(Instant::now).elapsed() < YIELD_FOR {
+                lookups.answers[at] = Answer::Claimed;
+            } else {
+                overruled += 1;
+            }
+        }
+        if overruled > 0 {
+            tracing::info!(chunks = overruled, "no longer yielding to a claim at a range's second server");
+        }
     }
 
     /// Has a wary writer claim `won` at the second servers, with all its earlier claims. The answers are for `won`,

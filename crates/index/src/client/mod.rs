@@ -96,7 +96,10 @@ impl IndexClient {
                 }
                 return lookups;
             }
-            let Some(pause) = self.outage.lock().pause(Instant::now()) else { return lookups };
+            let Some(pause) = self.outage.lock().pause(Instant::now()) else {
+                tracing::info!(chunks = open.len(), "no index server answers, so these count as absent");
+                return lookups;
+            };
             tokio::time::sleep(pause).await;
             self.routing.stop_shunning();
             has_waited = true;

@@ -144,3 +144,24 @@ fn a_writer_without_rivals_asks_one_server() {
         assert_eq!(calls(cluster, "index.lookup"), before + 2);
     });
 }
+
+/// The second server granted a claim whose answer was lost, so its holder waits at the first like any other.
+#[test]
+fn writers_that_hold_a_claim_at_one_server_each_do_not_wait_for_each_other_for_ever() {
+    on_cluster(async |cluster| {
+        let (unaware, first) = (rival_at_the_second_server(cluster).await, Writer::job(cluster).await);
+        unaware.lookup(1..2, true).await;
+        cluster.world.net().heal();
+        let other = Writer::job(cluster).await;
+        other.lookup(0..1, true).await;
+        assert_eq!(first.lookup(0..2, true).await.answers, [Claimed; 2]);
+        let mut answers = Vec::new();
+        for _ in 0..10 {
+            sleep(SECOND).await;
+            unaware.cluster.index.is_contended(unaware.lease.writer()).await;
+            assert_eq!(other.lookup(1..2, true).await.answers, [Claimed]);
+            answers.extend(first.lookup(1..2, true).await.answers);
+        }
+        assert_eq!((answers[0], answers[9]), (Claimed, Absent));
+    });
+}

@@ -42,7 +42,10 @@ pub fn run(args: &Args) -> Result<()> {
         })?;
         let began = Instant::now();
         let reports = parallel::map(&hosts, hosts.len(), |host| {
-            host.start_backup(&content, &options)?.wait()?.ok()?.json()
+            let finished = host.start_backup(&content, &options)?.wait()?.ok()?;
+            // With `-- --log-level info`, this says why a host stopped waiting.
+            eprint!("{}", finished.stderr);
+            finished.json()
         })?;
         seconds.push(began.elapsed().as_secs_f64());
         let uploaded: u64 = reports.iter().filter_map(|report| report["bytes_new"].as_u64()).sum();
