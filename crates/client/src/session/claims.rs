@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_core::{Result, error};
 use cairn_format::chunk::{Chunk, ChunkRef};
+use cairn_index::LONGEST_CLAIM;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
@@ -16,8 +17,9 @@ use super::{Origin, Shared, dedup::Verdict, work::Unfinished};
 
 /// About 7 MB of bookkeeping, for 4 GB of content. Past this, claims are ignored.
 const MAX_PUT_OFF: usize = 65_536;
-/// How long to wait while no claim at all is honoured. Index servers void a stalled claim sooner.
-const PATIENCE: Duration = Duration::from_secs(15);
+/// How long to wait while no claim at all is honoured. It outlasts any claim that isn't renewed: a server passes
+/// that to one waiter, whereas all of them lose patience together, and would swamp a cluster that is only slow.
+const PATIENCE: Duration = LONGEST_CLAIM.saturating_add(Duration::from_secs(5));
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(400);
 /// Rounds of keep-alives in flight. They span longer than a claim takes to lapse.
 const MAX_KEEP_ALIVES: usize = 16;

@@ -13,7 +13,8 @@ use crate::segment::Key;
 const LAPSE: Duration = Duration::from_secs(5);
 /// A claim lasts one to two generations, by when a checkpoint has covered it.
 const GENERATION: Duration = Duration::from_secs(30);
-pub(crate) const LONGEST_CLAIM: Duration = GENERATION.saturating_mul(2);
+/// No claim lasts longer, unless its holder asks for the chunk again.
+pub const LONGEST_CLAIM: Duration = GENERATION.saturating_mul(2);
 /// Keeps the two generations within 35 MiB.
 const CLAIMS_PER_GENERATION: usize = 900_000;
 

@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-pub(crate) use self::claims::LONGEST_CLAIM;
+pub use self::claims::LONGEST_CLAIM;
 use self::{
     claims::Claims,
     coverage::Coverage,

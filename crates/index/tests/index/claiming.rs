@@ -1,4 +1,7 @@
-use cairn_index::Answer::{Absent, Claimed, Present};
+use cairn_index::{
+    Answer::{Absent, Claimed, Present},
+    LONGEST_CLAIM,
+};
 use cairn_sim::TestCluster;
 use tokio::time::sleep;
 
@@ -163,5 +166,24 @@ fn writers_that_hold_a_claim_at_one_server_each_do_not_wait_for_each_other_for_e
             answers.extend(first.lookup(1..2, true).await.answers);
         }
         assert_eq!((answers[0], answers[9]), (Claimed, Absent));
+    });
+}
+
+#[test]
+fn a_claim_that_is_kept_alive_and_never_honoured_passes_to_one_waiter() {
+    on_cluster(async |cluster| {
+        let stuck = Writer::job(cluster).await;
+        let waiters = [Writer::job(cluster).await, Writer::job(cluster).await];
+        stuck.lookup(0..1, true).await;
+        for _ in 0..=LONGEST_CLAIM.as_secs() {
+            sleep(SECOND).await;
+            stuck.cluster.index.is_contended(stuck.lease.writer()).await;
+            let mut answers = waiters[0].lookup(0..1, true).await.answers;
+            answers.extend(waiters[1].lookup(0..1, true).await.answers);
+            if answers.contains(&Absent) {
+                return assert!(answers.contains(&Claimed));
+            }
+        }
+        panic!("the claim never ended");
     });
 }
