@@ -46,6 +46,9 @@ The lookups share their connection with the writers, so each waits for the very 
 backup waits only for its own last one. While a server faces a backlog of over 16,384 deltas, a lookup may wait
 its full 2 s, and chunks that are only in the backlog may be reported absent.
 
+At 6 billion entries, on 100 machines, 24 nights rewrote each new entry 5.8 times, against the planner's 5.7.
+`full-index.md` has that run.
+
 ## What went wrong
 
 **Merging for ever.** Streaming cut its output at 393,000 entries, and the planner assumed 524,000. A union in
