@@ -37,6 +37,47 @@ A lookup now waits up to 10 s for silent servers, once for each outage. Servers 
 by a stand-in sooner than that. The test `without_any_server_a_backup_goes_on…` had crashed both servers and
 expected "absent"; it now got true answers from the stand-in. It cuts the client off instead, which no stand-in ends.
 
+## What failed: the second server knew no claims
+
+On eight cores, two runs of seven uploaded 1.22 and 2.34 times the ideal. The guess was that starved claimants fell silent
+and their claims lapsed. A build that logged each grant disproved it: in 14 runs no claim lapsed, though three uploaded
+twice the ideal. In those, as in most, the second server granted claims of its own. The first server takes every lookup, so
+it is the one to fall silent for 1.5 s. Some hosts then turn to the second, which hands each chunk out again.
+
+| Option | Verdict |
+|---|---|
+| Wait longer for the first server | A starved server looks like a frozen one, and a frozen one may cost only 3 s |
+| The first server forwards its claims | It is the starved one, and both would still grant at once |
+| Always claim at both | Twice the requests and one more round trip, for every backup |
+| **Claim at both once there is a sign of a stampede** | A backup without rivals sends nothing more |
+
+The first three were rejected on paper. A sign is another's claim, a waiter on one's own, or an answer that takes 0.5 s. The
+second server then decides. Keep-alives go to both, no round waits for the last, and they no longer stop while a delta is
+being committed or a reused chunk verified.
+
+- **A sign first counted for 30 s.** In an index of 100 servers, one slow answer then doubled a client's requests for a whole
+  burst of deltas. It now counts for 2 s.
+- **One run in 33 of that version uploaded 10.3 times the ideal.** The guess was a deadlock: a grant by the second server
+  is lost on the way, and two writers each hold the claim at one server. That can happen, so a writer now yields for only 6 s.
+  But no log of a real run has shown it. The next such run (9.6, on two cores) had logs: nine hosts had waited 15 s without
+  progress, and each uploaded everything. They now wait 65 s, by when a server has passed the claim to one of them.
+
+`stampede --mebibytes 16 --runs 1 --cairn BINARY`, the two alternately. Runs over 1.1 times the ideal, and the worst:
+
+| Cores for 300 hosts and six nodes | Before | After |
+|---|---|---|
+| 8 of an idle machine * | 0 of 59; 1.09 | 0 of 59; 1.03 |
+| 8 of a busy one | 2 of 11; 2.03 | 0 of 11; 1.03 |
+| 4 * | 7 of 28; 2.03 | 0 of 29; 1.03 |
+| 2 * | 7 of 14; 6.5 | 3 of 14; 9.6 |
+| 2, shared with compilers | 4 of 4; 20.8 | 5 of 6; 45.6 |
+
+A star marks the version that still waited 15 s. One more run of the old version on four cores ended with an error, which
+wasn't kept. The median run on the idle machine took 3.99 s before and 3.98 s after.
+
+The last row is a limit that stays. Hosts there reached no index server for 10 s, and then took everything as absent, as the
+design tells them to. Whether the extra keep-alives make that worse wasn't measured.
+
 ## Trust, or verify at first reuse
 
 Any host can publish wrong bytes under the id of content that it knows. Trusting them spoils every backup that
