@@ -77,6 +77,38 @@ Single steps pass through two, four and six voters. With two, A's only witness i
 a quorum of the next three that B never hears of. Under joint consensus every change is committed by a majority of
 the old voters, so the old voters' witnesses always know of it. It cost one more list in `Voters`.
 
+## Voters that change during a survey
+
+A restarted voter asked each witness once, and took the voters from the best log that it had been shown. If they
+changed afterwards, it could wait for ever for a node that had been drained and removed. The leader's calls didn't
+help, since the leader had answered already. Nothing was lost, but the voter never counted again, and the cluster
+stayed unhealthy and one failure short of stopping.
+
+Simulation seed 679 showed it at commit ebb341c. A minute after its restart, node 3 still held reports from nodes 2 and
+4 that named voters 1, 2 and 3, and node 1 was gone. Raft's own 100,000 seeds had missed it, because their calm brings
+every node back, dismissed or not.
+
+| Option | Verdict |
+|---|---|
+| Ask a witness again when it calls | Not built. A leader calls every 100 ms, and would keep the wait for stragglers open. And a witness that has itself restarted needn't call |
+| Take the voters from the leader's entries, or from what the node observes | Not built. A second source of voters, outside the argument for rule 20 |
+| Start the recovery afresh after a while | Not built. Each new fence costs an election, and it forgets what a witness that has since died had shown |
+| Ask the known voters again | Tried. It stays stuck when both others of three are replaced, and the new leader had answered before it was a voter |
+| Every 0.5 s without witnesses enough, ask the voters and all who have answered | Built |
+
+The test for readiness and the fence are as they were. A newer report replaces the older, which is what the voter would
+hold had the first answer been lost, so the safety argument already covers it. A failed call leaves the older report in
+place. A restart that ends within 0.5 s sends nothing more; a voter that is stuck sends each witness two more calls a
+second.
+
+Two tests failed before the fix, at their first seed. One drains a voter in the ledger service. The other cuts a
+restarted voter off from those about to be dismissed, at each turn of its recovery, with an honest, old or empty disk.
+They now pass 500 and 1,000 seeds. Any change of timing can move a seed off its bug, so seed 679 was also run with the
+new calls held back for a minute. Its log was the failing one up to that point, and then the voter recovered and the
+run passed. With the fix, 100,000 Raft seeds (938,000 elections, 4.62 million commits) and 4,000 simulation
+seeds passed. The four weakenings that the table below shows as caught still are, now first at seeds 0, 18, 7,161 and
+1,888.
+
 ## Testing
 
 `cargo test -p cairn-raft` steps the protocol and its real storage through delayed, lost and repeated messages,

@@ -37,6 +37,29 @@ fn voters_follow_as_every_node_is_replaced() {
 }
 
 #[test]
+fn a_voter_that_restarts_while_another_is_replaced_counts_again() {
+    for_each_seed(10, async |world| {
+        let mut cluster = Cluster::found(world, 4).await;
+        let Status { leader, voters, .. } = cluster.status().await;
+        let followers: Vec<_> = voters.into_iter().filter(|&node| node != leader).collect();
+        let (restarted, drained) = (followers[0], followers[1]);
+        // It hears the old voters from the leader, and then waits for a witness that will never answer.
+        let name = |node| [cluster.node(node).process.name().clone()];
+        cluster.world.net().partition(&name(restarted), &name(drained));
+        cluster.restart(restarted);
+        sleep(SECOND).await;
+        cluster.admin.submit(Command::Drain(drained)).await.unwrap();
+        cluster.until("it was removed", |status| status.map.members().all(|node| node.id != drained)).await;
+        cluster.node(drained).process.crash();
+        cluster.assert_replicas_agree().await;
+
+        // Only with its vote do the other two make a quorum.
+        cluster.node(leader).process.crash();
+        cluster.commit("fact").await;
+    });
+}
+
+#[test]
 fn a_dead_voter_keeps_its_seat_for_a_while_and_then_returns_as_an_observer() {
     for_each_seed(5, async |world| {
         let mut cluster = Cluster::found(world, 6).await;

@@ -12,6 +12,9 @@
 //! 3. **Catch up** with the best of those logs. It needs no leader, so that a whole cluster can restart.
 //!
 //! That is safe with one old disk. In case there are more, it also gives the remaining voters a moment to answer.
+//!
+//! The voters may change meanwhile, and those that it waits for may be gone for good. So while it lacks witnesses, it
+//! keeps asking those who have answered too. A newer report is as safe as the first, which might have been lost.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,6 +36,18 @@ use crate::{
 const SOLE_VOTER_TICKS: u32 = 5;
 /// How long after the fence the voters beyond the needed witnesses may take. A dead process fails the call at once.
 const STRAGGLER_TICKS: u32 = 30;
+/// How often those who have answered are asked again. Most restarts are over sooner, and ask nobody twice.
+const REFRESH_TICKS: u32 = 10;
+
+/// Whom to call when there aren't witnesses enough.
+#[derive(Clone, Copy)]
+enum Ask {
+    Nobody,
+    /// Those who haven't answered as witnesses.
+    Missing,
+    /// Also all who have answered, voters or not: any of them may lead by now, and be the only one to call.
+    Everyone,
+}
 
 pub(super) struct Recovery {
     /// Nodes that may know better voters than this one does. Each is asked until it answers or fails.
@@ -102,7 +117,8 @@ impl Protocol {
     pub(super) fn tick_recovery(&mut self) {
         if let Role::Restarted(recovery) = &mut self.role {
             recovery.age_ticks = recovery.age_ticks.saturating_add(1);
-            self.survey(true);
+            let is_refresh_due = recovery.age_ticks.is_multiple_of(REFRESH_TICKS);
+            self.survey(if is_refresh_due { Ask::Everyone } else { Ask::Missing });
         }
     }
 
@@ -118,12 +134,12 @@ impl Protocol {
             } else {
                 recovery.reports.insert(from, report);
             }
-            self.survey(is_early);
+            self.survey(if is_early { Ask::Missing } else { Ask::Nobody });
         }
     }
 
-    /// Takes the next step if there are witnesses enough. Otherwise, if it `may_ask`, looks for more.
-    fn survey(&mut self, may_ask: bool) {
+    /// Takes the next step if there are witnesses enough. Otherwise looks for more.
+    fn survey(&mut self, ask: Ask) {
         let (me, next_term) = (self.me, self.term() + 1);
         let Role::Restarted(recovery) = &mut self.role else { return };
         let (best, last, voters) = recovery.best((me, self.log.last(), self.log.voters()));
@@ -142,8 +158,13 @@ impl Protocol {
         };
         if !is_ready {
             let nodes = voters.nodes().chain(recovery.unheard.iter().copied());
-            let wanted: Vec<_> = nodes.filter(|&node| may_ask && node != me && !is_witness(node)).collect();
-            let unasked: Vec<_> = wanted.into_iter().filter(|&node| recovery.asking.insert(node)).collect();
+            let wanted = match ask {
+                Ask::Nobody => Vec::new(),
+                Ask::Missing => nodes.filter(|&node| !is_witness(node)).collect(),
+                Ask::Everyone => nodes.chain(recovery.reports.keys().copied()).collect(),
+            };
+            let unasked: Vec<_> =
+                wanted.into_iter().filter(|&node| node != me && recovery.asking.insert(node)).collect();
             for node in unasked {
                 self.call(node, Purpose::Survey, Request::Survey { as_voter: voters.contains(node) });
             }
@@ -153,7 +174,7 @@ impl Protocol {
             recovery.forget_reports();
             recovery.unheard.extend(voters.nodes().filter(|&node| node != me));
             self.enter_term(next_term, None);
-            self.survey(true);
+            self.survey(Ask::Missing);
         } else {
             recovery.donor = Some((best, last));
             self.catch_up(Cursor::at(self.commit + 1));

@@ -10,6 +10,7 @@ use crate::{
     message::{Message, Request, Response},
     protocol::{Barrier, Protocol, Purpose, Receipt, Role, Write},
     storage::{Loaded, Storage},
+    voters::Voters,
 };
 
 const LEDGER: LedgerId = LedgerId(1);
@@ -78,6 +79,8 @@ pub struct Cluster {
     packets: Vec<Packet>,
     /// Packets on these links wait until they are mended.
     stalled_links: Vec<(usize, usize)>,
+    /// Packets on these links are lost, even in the calm.
+    severed_links: Vec<(usize, usize)>,
     /// A node, and the one that has just counted its vote or acknowledgement.
     just_answered: Option<(usize, usize)>,
     pub checker: Checker,
@@ -89,14 +92,19 @@ fn members(nodes: impl IntoIterator<Item = usize>) -> Members {
 
 impl Cluster {
     pub fn new(seed: u64, weakening: Weakening) -> Self {
-        let (dice, checker) = (Dice::new(seed), Checker::default());
+        let dice = Dice::new(seed);
         let (count, voters) = dice.pick([(3, 3), (3, 3), (4, 3), (5, 5), (5, 5), (7, 5)]).unwrap();
-        let index = Checker::FIRST_SNAPSHOT;
+        Self::of_size(dice, count, voters, weakening)
+    }
+
+    /// The first `voters` of the `count` nodes vote.
+    pub fn of_size(dice: Dice, count: usize, voters: usize, weakening: Weakening) -> Self {
+        let (checker, index) = (Checker::default(), Checker::FIRST_SNAPSHOT);
         let genesis =
             Genesis { ledger: LEDGER, voters: members(0..voters), index, state: checker.state_at(index) };
         let node = |node| {
             let drive = Drive::new(dice.roll());
-            genesis.found(drive.mount(), NodeId(node)).unwrap();
+            genesis.found(drive.mount(), NodeId(node as u32)).unwrap();
             let images = vec![drive.image()];
             Node {
                 drive,
@@ -109,7 +117,7 @@ impl Cluster {
             }
         };
         let nodes = (0..count).map(node).collect();
-        let (packets, stalled_links, just_answered) = Default::default();
+        let (packets, stalled_links, severed_links, just_answered) = Default::default();
         Self {
             dice,
             weakening,
@@ -117,6 +125,7 @@ impl Cluster {
             nodes,
             packets,
             stalled_links,
+            severed_links,
             just_answered,
             checker,
         }
@@ -158,14 +167,7 @@ impl Cluster {
         }
         let before = self.checker.commit();
         for _ in 0..200 {
-            for node in 0..self.nodes.len() {
-                self.tick(node)?;
-                self.finish_write(node)?;
-                self.step(node, |process| process.protocol.propose("calm".into()))?;
-                for _ in 0..self.packets.len() {
-                    self.deliver(0.0)?;
-                }
-            }
+            (0..self.nodes.len()).try_for_each(|node| self.take_turn(node))?;
             let protocols: Vec<_> =
                 self.nodes.iter().flat_map(|node| &node.process).map(|p| &p.protocol).collect();
             let is_served = |leader: &&Protocol| {
@@ -183,6 +185,49 @@ impl Cluster {
         let nodes: Vec<_> =
             self.nodes.iter().flat_map(|node| &node.process).map(|p| describe(&p.protocol)).collect();
         Err(format!("no progress after the storm:\n{}", nodes.join("\n")))
+    }
+
+    /// Restarts a voter, and `turns` later cuts it off from as many others as there are spare nodes. The spares
+    /// then take those seats, and the dismissed nodes go for good.
+    pub fn replace_voters_during_restart(&mut self, voters: usize, turns: usize) -> Verdict {
+        let count = self.nodes.len();
+        self.calm()?;
+        let mut seated: Vec<_> = (0..voters).collect();
+        seated.sort_by_cached_key(|_| self.dice.roll());
+        let (restarted, dismissed) = (seated[0], &seated[1..=count - voters]);
+        match self.dice.below(3) {
+            0 => self.crash(restarted),
+            kind => self.forget(restarted, kind == 1),
+        }
+        (restarted..restarted + turns).try_for_each(|turn| self.take_turn(turn % count))?;
+        self.sever(dismissed, &[restarted]);
+
+        let wanted = members((0..count).filter(|node| !dismissed.contains(node)));
+        let settled = Voters::settled(wanted.clone());
+        for turn in 0..200 * count {
+            let node = turn % count;
+            self.step(node, |process| process.protocol.want_voters(wanted.clone()))?;
+            self.take_turn(node)?;
+            let protocol = &self.nodes[node].process.as_ref().expect("it has just run").protocol;
+            if *protocol.log().voters_at(protocol.commit()) == settled {
+                self.sever(dismissed, &Vec::from_iter(0..count));
+                return Ok(());
+            }
+        }
+        Err("the voters were never replaced".into())
+    }
+
+    fn sever(&mut self, these: &[usize], those: &[usize]) {
+        for &one in these {
+            self.severed_links.extend(those.iter().flat_map(|&other| [(one, other), (other, one)]));
+        }
+    }
+
+    fn take_turn(&mut self, node: usize) -> Verdict {
+        self.tick(node)?;
+        self.finish_write(node)?;
+        self.step(node, |process| process.protocol.propose("calm".into()))?;
+        (0..self.packets.len()).try_for_each(|_| self.deliver(0.0))
     }
 
     fn ambush(&mut self, (node, counter): (usize, usize), is_empty: bool) {
@@ -307,7 +352,7 @@ impl Cluster {
         let at = self.dice.below(self.packets.len());
         let Some(link) = self.packets.get(at).map(Packet::link) else { return Ok(()) };
         let is_stalled = self.stalled_links.contains(&link) || self.nodes[link.1].is_paused;
-        let is_lost = self.dice.chance(loss);
+        let is_lost = self.dice.chance(loss) || self.severed_links.contains(&link);
         if is_stalled && !is_lost {
             return Ok(());
         }

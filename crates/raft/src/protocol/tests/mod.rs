@@ -3,6 +3,7 @@
 mod checker;
 mod cluster;
 
+use cairn_world::Dice;
 use cluster::{Cluster, Weakening};
 
 fn seeds(usual: u64) -> std::ops::Range<u64> {
@@ -24,6 +25,23 @@ fn no_schedule_breaks_safety_or_progress() {
         (elections, commits) = (elections + milestones.0, commits + milestones.1);
     }
     println!("{elections} elections, {commits} commits");
+}
+
+/// The calm after a storm brings every node back, so it can't show a voter that waits for a dismissed one.
+#[test]
+fn a_restarted_voter_follows_a_change_of_voters() {
+    for seed in seeds(20) {
+        for (count, voters) in [(4, 3), (5, 3), (7, 5)] {
+            // From before its survey until after its fence.
+            for turns in 0..4 * count {
+                let mut cluster = Cluster::of_size(Dice::new(seed), count, voters, Weakening::None);
+                let replaced = cluster.replace_voters_during_restart(voters, turns);
+                if let Err(violation) = replaced.and_then(|()| cluster.calm()) {
+                    panic!("seed {seed}, {voters} voters of {count}, cut after {turns} turns: {violation}");
+                }
+            }
+        }
+    }
 }
 
 #[test]
