@@ -13,7 +13,8 @@ const MILLISECOND: i128 = 1_000_000;
 const SECOND: i128 = 1000 * MILLISECOND;
 /// Covers the kernel's longest tick, 10 ms, twice.
 const MOST_WAITS: usize = 25;
-/// Linux writes a page back after about 30 s, and after ten minutes in laptop mode.
+/// Linux writes a page back after about 30 s, and after ten minutes in laptop mode. This also covers a file
+/// server whose clock is behind ours.
 const LONGEST_DIRTY: i128 = 3600 * SECOND;
 
 pub struct Clock {

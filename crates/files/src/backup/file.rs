@@ -25,7 +25,6 @@ use super::{
     outbox::Outbox,
     pass::{Flaw, Pass},
     section::{self, Section},
-    writers::has_writer,
 };
 use crate::tree::{Content, Entry, Extent, FileBuilder, Kind};
 
@@ -63,10 +62,8 @@ impl OpenFile {
         }
         let path = Arc::new(FilePath(folder.path_of(&name)));
         pass.observer.reading(&path.0);
-        let (file, ctime) = (File::from(file), status.stamp.ctime);
-        // Through a mapping, only the first write to a clean page moves the ctime.
-        let writes_show =
-            pass.clock.has_left(ctime) && !(pass.clock.may_be_dirty(ctime) && has_writer(&file));
+        let file = File::from(file);
+        let writes_show = pass.file_systems.writes_show(&pass.clock, &file, &status);
         Ok(Self { file, name, path, status, writes_show, old })
     }
 
@@ -142,13 +139,12 @@ impl OpenFile {
     ) -> Option<Entry> {
         let flaw = |flaw| pass.flaw(&self.path.0, flaw);
         let xattrs = inspect::xattrs_of(self.file.as_fd());
-        let judged = parts.and_then(|parts| Ok((self.judge(pass, buffer, &parts)?, parts)));
-        let (verdict, mut parts) = judged.map_err(|cause| flaw(cause.into())).ok()?;
-        let content = if parts.len() == 1 {
-            parts.swap_remove(0).1
-        } else {
-            section::join(pass, outbox, parts.iter().filter_map(|(_, content)| content.extent())).into()
+        let parts = parts.map_err(|cause| flaw(cause.into())).ok()?;
+        let content = match &parts[..] {
+            [(_, whole)] => whole.clone(),
+            _ => section::join(pass, outbox, parts.iter().filter_map(|(_, content)| content.extent())).into(),
         };
+        let verdict = self.judge(pass, buffer, &content, &parts).map_err(|cause| flaw(cause.into())).ok()?;
         let stamped = verdict == Verdict::Untouched && content.size() == self.size() && xattrs.is_ok();
         match (verdict, &xattrs) {
             (Verdict::Torn, _) => flaw(Flaw::ChangedWhileRead),
@@ -159,10 +155,22 @@ impl OpenFile {
         Some(self.status.entry(self.name.clone(), Kind::File(content), xattrs.unwrap_or_default(), stamped))
     }
 
-    fn judge<'a>(&self, pass: &'a Pass<'a>, buffer: &mut Vec<u8>, parts: &[Part]) -> io::Result<Verdict> {
+    fn judge<'a>(
+        &self,
+        pass: &'a Pass<'a>,
+        buffer: &mut Vec<u8>,
+        content: &Content,
+        parts: &[Part],
+    ) -> io::Result<Verdict> {
         let after = Status::of(self.file.as_fd())?;
-        if self.writes_show && after.is_unchanged_since(&self.status) {
-            return Ok(Verdict::Untouched);
+        if after.is_unchanged_since(&self.status) {
+            if self.writes_show {
+                return Ok(Verdict::Untouched);
+            }
+            // The last backup's read serves as the other one.
+            if self.old.is_some() && self.old == content.extent() {
+                return Ok(Verdict::Consistent);
+            }
         }
         // If a second read finds the same bytes, the file held them all at once, between the two reads.
         for (range, content) in parts {

@@ -19,8 +19,8 @@ mod selection;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod vouching;
 mod walk;
-mod writers;
 
 use std::{
     io::Read,

@@ -15,7 +15,9 @@ use std::{
 use cairn_core::{Error, Result, Spares, error};
 use cairn_format::{chunk::ChunkRef, keys::HostKeys};
 
-use super::{cache::FileCache, chunker::Chunker, clock::Clock, destination::Destination};
+use super::{
+    cache::FileCache, chunker::Chunker, clock::Clock, destination::Destination, vouching::FileSystems,
+};
 
 /// Why a file is missing from a snapshot, or can't be relied on.
 #[derive(Debug)]
@@ -86,6 +88,7 @@ pub struct Pass<'a> {
     pub keys: HostKeys,
     pub chunker: Chunker,
     pub clock: Clock,
+    pub file_systems: FileSystems,
     /// Without one, the pass only counts files and bytes.
     pub destination: Option<&'a dyn Destination>,
     pub parent: Option<Parent>,
@@ -104,6 +107,7 @@ impl<'a> Pass<'a> {
             keys,
             chunker: Chunker::new(&keys, chunk_bytes),
             clock: Clock::start(),
+            file_systems: FileSystems::default(),
             destination: None,
             parent: None,
             cache: None,

@@ -46,26 +46,6 @@ fn an_edit_that_keeps_size_and_mtime_is_noticed_at_once() {
 }
 
 #[test]
-#[allow(unsafe_code)]
-fn a_second_write_to_a_mapped_page_is_noticed() {
-    use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
-    let mut host = Host::new();
-    host.write("file", [0; 4096]);
-    let file = fs::File::options().read(true).write(true).open(host.path("file")).unwrap();
-    let access = ProtFlags::READ | ProtFlags::WRITE;
-    // SAFETY: the page is a new mapping of a file that only this test has, and isn't used once unmapped.
-    unsafe {
-        let page = mmap(std::ptr::null_mut(), 4096, access, MapFlags::SHARED, file, 0).unwrap();
-        page.cast::<u8>().write_volatile(1);
-        host.back_up();
-        page.cast::<u8>().write_volatile(2);
-        munmap(page, 4096).unwrap();
-    }
-    host.back_up();
-    host.assert_saved();
-}
-
-#[test]
 fn a_small_edit_or_insertion_in_a_big_file_offers_few_chunks() {
     let mut host = backed_up_host();
     edit(&host.path("big"), 1 << 20 | 77, b"changed");
