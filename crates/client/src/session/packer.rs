@@ -24,6 +24,7 @@ const THOROUGH_CORES: usize = 8;
 pub(super) struct Packer {
     open: Mutex<OpenPacks>,
     spares: Spares,
+    batch_spares: Spares,
     target_bytes: usize,
     /// A permit for each full pack that may be in memory.
     uploads: Arc<Semaphore>,
@@ -49,6 +50,7 @@ impl Packer {
         Self {
             open: Mutex::default(),
             spares: Spares::default(),
+            batch_spares: Spares::default(),
             target_bytes,
             uploads: Arc::new(Semaphore::new(uploads)),
             max_uploads: uploads,
@@ -62,19 +64,25 @@ impl Packer {
 
     /// Adds chunks to the open packs, and returns those that this fills.
     fn add(&self, chunks: &[Chunk], effort: Effort) -> Result<Vec<PackBuilder>> {
-        let (mut sealed, mut full, mut last_shrank) = (Vec::new(), Vec::new(), false);
+        let mut sealed = self.batch_spares.take(chunks.iter().map(|chunk| chunk.content.len()).sum());
+        let (mut lengths, mut last_shrank) = (Vec::with_capacity(chunks.len()), false);
         for chunk in chunks {
-            sealed.clear();
+            let start = sealed.len();
             // Effort is wasted on media, and neighbours tend to be alike.
             chunk.seal_with(if last_shrank { effort } else { Effort::Quick }, &mut sealed)?;
-            last_shrank = sealed.len() < chunk.content.len();
-            let open = &mut *self.open.lock();
+            lengths.push(sealed.len() - start);
+            last_shrank = sealed.len() - start < chunk.content.len();
+        }
+        // All at once. Mixed with other threads' chunks, each would cost a restore a read of its own.
+        let (mut sealed, mut full) = (self.batch_spares.lend(sealed), Vec::new());
+        let open = &mut *self.open.lock();
+        for (chunk, len) in chunks.iter().zip(lengths) {
             let is_tree = chunk.reference.kind == ChunkKind::Tree;
             let pack = if is_tree { &mut open.trees } else { &mut open.data };
             if pack.is_empty() {
                 *pack = PackBuilder::within(&self.spares, self.target_bytes);
             }
-            pack.push(chunk.id(), &sealed, HostId(0));
+            pack.push(chunk.id(), &sealed.split_to(len), HostId(0));
             if pack.len() >= self.target_bytes {
                 full.push(std::mem::take(pack));
             }
