@@ -192,3 +192,23 @@ fn a_pack_whose_upload_never_ends_is_offered_to_nobody() -> Result<()> {
     assert!(expect_good(&other, &path, report)? >= MEBIBYTE);
     Ok(())
 }
+
+#[test]
+fn a_cache_from_before_the_whole_cluster_went_back_in_time_spoils_no_backup() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (early, late) = (cluster.host("early")?, cluster.host("late")?);
+    let (forgotten, other) = (source(&cluster, 1, 3)?, source(&cluster, 2, 3)?);
+    let (machine, image) = (cluster.node_dir(0).to_owned(), cluster.path("image"));
+    cluster.kill_all()?;
+    Process::run(std::process::Command::new("cp").arg("-a").arg(&machine).arg(&image))?.ok()?;
+    cluster.reopen()?;
+    early.snapshot(&forgotten)?;
+
+    cluster.kill_all()?;
+    std::fs::remove_dir_all(&machine)?;
+    std::fs::rename(&image, &machine)?;
+    cluster.reopen()?;
+    // This takes the writer's number, and so the pack ids, that the first host remembers.
+    late.snapshot(&other)?;
+    early.expect_restores(&early.snapshot(&forgotten)?, &forgotten)
+}

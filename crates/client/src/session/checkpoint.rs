@@ -92,7 +92,7 @@ impl Shared {
                     .await?;
                 self.cluster.env.step("backup.checkpointed").await;
             }
-            self.remember(&entries).await;
+            self.remember(&entries, None).await;
             Ok(())
         };
         // The batch is gone if this fails, so the failure must be known before the commit gets its turn.
@@ -110,10 +110,10 @@ impl Shared {
     }
 
     /// Only committed packs enter the cache, so it never offers one that might yet be garbage.
-    async fn remember(&self, committed: &[Entry]) {
+    async fn remember(&self, committed: &[Entry], snapshot: Option<SnapshotId>) {
         let epoch = self.reuse.lock().epoch();
         self.cache.note(epoch, committed.iter().map(|entry| (entry.chunk, entry.place.pack.id)));
-        self.cache.save().await;
+        self.cache.save(snapshot).await;
     }
 
     /// Rule 10. It waits for no upload, so a slow backup doesn't hold up collection. It also ends the session
@@ -163,7 +163,7 @@ impl Shared {
         }
         self.lease.note_ended();
         self.cluster.env.step("backup.finished").await;
-        self.remember(&entries).await;
+        self.remember(&entries, Some(snapshot.id())).await;
         Ok(snapshot.id())
     }
 

@@ -8,7 +8,7 @@ use cairn_index::Answer;
 use cairn_ledger::{PackSet, queries::WhichOffered};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Offer, Shared};
+use super::{Offer, Shared, cache::Hit};
 
 /// What a chunk costs in memory beside its content.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
@@ -80,7 +80,8 @@ impl Shared {
         let ids: Vec<ChunkId> = chunks.iter().map(|chunk| chunk.id).collect();
         loop {
             let epoch = self.reuse.lock().epoch();
-            let mut verdicts = self.ask_cache(&ids, epoch).await?;
+            let remembered = self.cache.get(&ids).await;
+            let mut verdicts = self.judge_hits(&remembered, epoch).await?;
             let mut found = Vec::new();
             let open: Vec<usize> = (0..ids.len()).filter(|&at| verdicts[at] == Verdict::Missing).collect();
             if !open.is_empty() {
@@ -101,7 +102,11 @@ impl Shared {
                 }
             }
             if self.reuse.lock().adopt(epoch, verdicts.iter().filter_map(|verdict| verdict.pack())) {
-                for at in self.unverified(chunks, &found).await {
+                let is_unfamiliar = |&&(at, place): &&(usize, Place)| {
+                    remembered[at].is_none_or(|hit| hit.pack != place.pack.id)
+                };
+                for at in self.unverified(chunks, found.iter().filter(is_unfamiliar).copied().collect()).await
+                {
                     verdicts[at] = Verdict::Missing;
                 }
                 self.cache
@@ -116,7 +121,7 @@ impl Shared {
     ///
     /// Trees are read whatever the options say. A forged one would cost all that lies below it, and a check
     /// can convict its forger only if there is a good copy.
-    async fn unverified(&self, chunks: &[ChunkRef], found: &[(usize, Place)]) -> Vec<usize> {
+    async fn unverified(&self, chunks: &[ChunkRef], found: Vec<(usize, Place)>) -> Vec<usize> {
         let others = found.iter().filter(|(_, place)| place.pack.id.writer() != self.lease.writer());
         let doubted =
             others.filter(|&&(at, _)| self.options.verify_reuse || chunks[at].kind == ChunkKind::Tree);
@@ -156,17 +161,16 @@ impl Shared {
 
     /// Rule 8. The epoch rises whenever a pack stops being offered, so only entries from another epoch need
     /// the ledger's word.
-    async fn ask_cache(&self, ids: &[ChunkId], epoch: Epoch) -> Result<Vec<Verdict>> {
-        let remembered = self.cache.get(ids).await;
+    async fn judge_hits(&self, remembered: &[Option<Hit>], epoch: Epoch) -> Result<Vec<Verdict>> {
+        let believed = || remembered.iter().map(|hit| hit.filter(|hit| hit.is_believed));
         let doubtful: PackSet =
-            remembered.iter().flatten().filter(|hit| hit.epoch != epoch).map(|hit| hit.pack).collect();
+            believed().flatten().filter(|hit| hit.epoch != epoch).map(|hit| hit.pack).collect();
         let confirmed = match doubtful.is_empty() {
             true => doubtful,
             false => self.cluster.ledger.ask(WhichOffered(doubtful.into_iter().collect())).await?,
         };
-        let offered = remembered
-            .into_iter()
-            .map(|hit| hit.filter(|hit| hit.epoch == epoch || confirmed.contains(&hit.pack)));
+        let offered =
+            believed().map(|hit| hit.filter(|hit| hit.epoch == epoch || confirmed.contains(&hit.pack)));
         Ok(offered.map(|hit| hit.map_or(Verdict::Missing, |hit| Verdict::Held(hit.pack))).collect())
     }
 }

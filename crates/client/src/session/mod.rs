@@ -166,7 +166,12 @@ impl Session {
             memory: Arc::new(Semaphore::new(memory_bytes)),
             memory_bytes,
             reuse: Mutex::new(Reuse::new(opened.epoch)),
-            cache: CachedIndex::new(cluster.env.clone(), options.cache.clone(), ledger.map().await?.ledger),
+            cache: CachedIndex::new(
+                cluster.env.clone(),
+                options.cache.clone(),
+                ledger.map().await?.ledger,
+                opened.parent.as_ref().map(|parent| parent.snapshot.id),
+            ),
             distrusted: Mutex::default(),
             claims: Claims::default(),
             packer: Packer::new(cluster.env.cores(), options.limit_bytes_per_second),
