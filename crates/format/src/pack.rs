@@ -88,6 +88,11 @@ impl Pack {
         vec![self.body.clone(), header.into()]
     }
 
+    /// Takes the chunks out. From then on [`Pack::encode`] gives only what follows them.
+    pub fn take_body(&mut self) -> Bytes {
+        std::mem::take(&mut self.body)
+    }
+
     /// The index entries for this pack, once it is stored as `pack`.
     pub fn entries(&self, pack: ObjectRef) -> impl Iterator<Item = Entry> {
         list(pack, &self.records).map(|listed| listed.entry)

@@ -207,6 +207,14 @@ pub fn encode(spares: &Spares, header: ShardHeader, parts: &[Bytes]) -> Vec<Byte
     bodies.iter().cycle().take(header.code.width()).cloned().collect()
 }
 
+/// The first `len` bytes of the object that [`encode`] made these bodies of.
+pub fn decode(header: ShardHeader, bodies: &[Bytes], len: usize) -> Bytes {
+    let frames = bodies[..header.code.data.into()].iter().flat_map(|body| body.chunks(FRAME_BYTES));
+    let mut object = frames.map(|frame| &frame[..frame.len() - SUM_BYTES]).collect::<Vec<_>>().concat();
+    object.truncate(len);
+    object.into()
+}
+
 /// Appends up to `len` bytes from `offset` of the concatenation of `parts`.
 fn append_range(output: &mut Vec<u8>, parts: &[Bytes], mut offset: usize, mut len: usize) {
     for part in parts {
@@ -284,6 +292,7 @@ pub(crate) mod tests {
                 read.extend(header.unframe(bodies[usize::from(slot)][header.frames(&part)].into(), &part).unwrap());
             }
             assert_eq!(read, object[a.min(b)..a.max(b)]);
+            assert_eq!(decode(header, &bodies, a), object[..a]);
         }
 
         #[test]

@@ -45,7 +45,7 @@ impl Packer {
         let (target_bytes, uploads) = match limit_bytes_per_second {
             Some(limit) if limit < TARGET_BYTES as u64 => ((limit as usize).max(MIN_TARGET_BYTES), 1),
             Some(_) => (TARGET_BYTES, 2),
-            None => (TARGET_BYTES, cores.clamp(2, 4)),
+            None => (TARGET_BYTES, (cores + 1).clamp(3, 6)),
         };
         Self {
             open: Mutex::default(),
@@ -143,8 +143,9 @@ impl Shared {
     }
 
     async fn upload(self: Arc<Self>, pack: PackBuilder, _turn: OwnedSemaphorePermit) -> Result<()> {
-        let (len, pack) = (pack.len(), pack.finish());
-        let stored = self.objects.put(ObjectKind::Pack, len, |id| pack.encode(id)).await?;
+        let (len, mut pack) = (pack.len(), pack.finish());
+        let stored =
+            self.objects.put_after(ObjectKind::Pack, len, pack.take_body(), |id| pack.encode(id)).await?;
         tracing::debug!(pack = %stored.id, chunks = ?pack.entries(stored).map(|entry| entry.chunk).collect::<Vec<_>>(), "pack stored");
         self.cluster.env.step("backup.pack_stored").await;
         self.reuse.lock().note_written(stored.id);

@@ -98,7 +98,19 @@ impl ObjectWriter {
         &self,
         kind: ObjectKind,
         len: usize,
-        mut content: impl FnMut(ObjectId) -> Vec<Bytes>,
+        content: impl FnMut(ObjectId) -> Vec<Bytes>,
+    ) -> Result<ObjectRef> {
+        self.put_after(kind, len, Bytes::new(), content).await
+    }
+
+    /// Like [`Self::put`], for an object that begins with `start` whatever its id. That is freed as soon as the
+    /// shards are made, which nearly halves the memory of an upload.
+    pub async fn put_after(
+        &self,
+        kind: ObjectKind,
+        len: usize,
+        mut start: Bytes,
+        mut rest: impl FnMut(ObjectId) -> Vec<Bytes>,
     ) -> Result<ObjectRef> {
         ensure!(
             len <= MAX_OBJECT_BYTES,
@@ -113,7 +125,7 @@ impl ObjectWriter {
         let (mut attempt, mut first_failure) = (0, None);
         loop {
             this.lease.epoch()?;
-            let error = match this.attempt(kind, len, &mut content, attempt).await {
+            let error = match this.attempt(kind, len, &mut start, &mut rest, attempt).await {
                 Err(error) if error.is(ErrorKind::Unavailable) => error,
                 outcome => return outcome,
             };
@@ -136,7 +148,8 @@ impl Shared {
         &self,
         kind: ObjectKind,
         len: usize,
-        content: &mut impl FnMut(ObjectId) -> Vec<Bytes>,
+        start: &mut Bytes,
+        rest: &mut impl FnMut(ObjectId) -> Vec<Bytes>,
         attempt: u32,
     ) -> Result<ObjectRef> {
         let grant = self.route.lock().await.grant(&self.lease).await?;
@@ -150,7 +163,7 @@ impl Shared {
         );
         let object = ObjectRef { id: ObjectId::new(writer, sequence), group: group.id, len: len as u32 };
         let header = ShardHeader { ledger: map.ledger, object, kind, code: group.code(), slot: 0 };
-        let parts = content(object.id);
+        let (start_len, parts) = (start.len(), [vec![std::mem::take(start)], rest(object.id)].concat());
         assert_eq!(
             parts.iter().map(Bytes::len).sum::<usize>(),
             len,
@@ -168,6 +181,7 @@ impl Shared {
             return Err(cause.clone());
         }
         self.retries.fetch_add(1, Relaxed);
+        *start = shard::decode(header, &bodies, start_len);
         // When many nodes go silent at once, the fault is likelier our own link or a restart, and it would be
         // a pity to store with little redundancy for that.
         let silent = failures.iter().filter(|(_, cause)| cause.is(ErrorKind::Unavailable)).count();
