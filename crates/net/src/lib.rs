@@ -4,6 +4,7 @@
 mod budget;
 mod connection;
 mod crypto;
+mod drivers;
 mod frame;
 mod identity;
 mod network;

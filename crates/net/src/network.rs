@@ -10,31 +10,34 @@ use cairn_env::{Endpoint, Network, Payload};
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::{runtime::Handle, task::AbortHandle, time::Instant};
+use tokio::{task::AbortHandle, time::Instant};
 use tokio_rustls::TlsConnector;
 
 use crate::{
     Identity,
     budget::Lane,
     connection::{Connection, Ending, Request},
+    drivers::Drivers,
     tls,
 };
 
 /// A silent peer is probed until nobody has asked for it for this long.
 const PROBE_SPAN: Duration = Duration::from_secs(30);
 
-/// One core decrypts all that a connection brings, so a long read from one node takes up to this many.
-const READ_STRANDS: u8 = 4;
-/// How many calls a strand must have open before the next is used. It spares short reads the handshakes.
+/// One core encrypts or decrypts all of a connection, so heavy traffic with one node takes up to this many.
+const STRANDS: u8 = 4;
+/// How many calls a strand must have open before the next is used. It spares short transfers the handshakes.
 const CALLS_A_STRAND: usize = 6;
+/// Fewer will do, if they send this much together.
+const BYTES_A_STRAND: usize = 8 << 20;
 
 /// One of the connections to a peer: its lane, and its number in that lane.
 type Strand = (Lane, u8);
 
-/// Keeps a connection to each peer for each [`Lane`], and more for heavy reading. It opens them on first use.
+/// Keeps a connection to each peer for each [`Lane`], and more for heavy traffic. It opens them on first use.
 pub struct TcpNetwork {
     this: Weak<Self>,
-    runtime: Handle,
+    drivers: Drivers,
     connector: TlsConnector,
     state: Mutex<State>,
 }
@@ -63,7 +66,7 @@ impl TcpNetwork {
     fn with(connector: TlsConnector) -> Arc<Self> {
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
-            runtime: Handle::current(),
+            drivers: Drivers::current(),
             connector,
             state: Mutex::default(),
         })
@@ -77,14 +80,21 @@ impl TcpNetwork {
             *last_asked = Instant::now();
             return Err(Ending::Silent.error(&to.address, to.node));
         }
-        let strand = if state.bulk_methods.contains(method) {
+        let bulk_bytes = request.bulk.len();
+        let strand = if state.bulk_methods.contains(method) || Lane::of(bulk_bytes) == Lane::Bulk {
+            let calls_a_strand = (BYTES_A_STRAND / bulk_bytes.max(1)).clamp(1, CALLS_A_STRAND);
             let load = |strand: &Strand| {
                 let open = state.connections.get(&(to.address.clone(), *strand));
-                open.map_or(0, |(connection, _)| connection.open_calls() / CALLS_A_STRAND)
+                open.map_or(0, |(connection, _)| connection.open_calls() / calls_a_strand)
             };
-            (0..READ_STRANDS).map(|number| (Lane::Bulk, number)).min_by_key(load).expect("there are strands")
+            // A connection stays on the thread where it began, so the move to other threads takes new ones.
+            let first = if self.drivers.has_more_threads() { STRANDS } else { 0 };
+            (first..first + STRANDS)
+                .map(|number| (Lane::Bulk, number))
+                .min_by_key(load)
+                .expect("there are strands")
         } else {
-            (Lane::of(request.bulk.len()), 0)
+            (Lane::Control, 0)
         };
         Ok((self.connection(&mut state, &to.address, strand), strand.0))
     }
@@ -101,7 +111,7 @@ impl TcpNetwork {
             };
             let (connection, drive) =
                 Connection::open(self.connector.clone(), address.clone(), on_ready, on_end);
-            (connection, self.runtime.spawn(drive).abort_handle())
+            (connection, self.drivers.spawn(strand.0, drive))
         });
         connection.clone()
     }
@@ -130,10 +140,12 @@ impl Network for TcpNetwork {
             Ok(chosen) => chosen,
             Err(error) => return Box::pin(future::ready(Err(error))),
         };
+        let sent_bytes = payload.bulk.len();
         let reply = connection.call(Request { node: to.node, method, payload });
         let this = self.this.upgrade().expect("a network in use is alive");
         Box::pin(async move {
             let reply = reply.await?;
+            this.drivers.note_traffic(sent_bytes + reply.bulk.len());
             if Lane::of(reply.bulk.len()) > lane {
                 this.state.lock().bulk_methods.insert(method);
             }
