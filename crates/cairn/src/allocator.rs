@@ -12,7 +12,7 @@ const MAX_ARENAS: usize = 8;
 /// Has all threads share a few arenas. Call it before any thread starts.
 ///
 /// glibc otherwise gives each thread its own, which keeps the most that the thread ever held. Reading a snapshot
-/// passes buffers among many threads, and peaks at twice the memory that way. A node that has consolidated
+/// passes buffers among many threads, and peaks at twice the memory that way; a backup at a tenth more. A node that has consolidated
 /// keeps gigabytes.
 #[allow(unsafe_code)]
 pub fn share_arenas(cores: usize) {

@@ -77,9 +77,7 @@ fn run(cli: Cli) -> Result<Exit> {
         _ => Builder::new_multi_thread(),
     };
     let cores = OsRuntime::count_cores();
-    if cli.command.reads_snapshots() || cli.command.is_server() {
-        allocator::share_arenas(cores);
-    }
+    allocator::share_arenas(cores);
     let runtime = runtime
         .worker_threads(if cli.command.is_server() { cores } else { cores.min(CLIENT_WORKERS) })
         .enable_all()

@@ -88,19 +88,18 @@ pub enum Effort {
 }
 
 impl Effort {
-    fn compressor(self) -> Compressor<'static> {
-        let (level, tables): (_, &[_]) = match self {
-            Self::Quick => (3, &[CParameter::HashLog(14), CParameter::ChainLog(13)]),
-            Self::Thorough => (5, &[]),
+    /// Zero leaves a table's size to the level.
+    fn parameters(self) -> [CParameter; 3] {
+        let (level, hash_log, chain_log) = match self {
+            Self::Quick => (3, 14, 13),
+            Self::Thorough => (5, 0, 0),
         };
-        let mut compressor = Compressor::new(level).expect("zstd has this level");
-        tables.iter().for_each(|&size| compressor.set_parameter(size).expect("the size is in range"));
-        compressor
+        [CParameter::CompressionLevel(level), CParameter::HashLog(hash_log), CParameter::ChainLog(chain_log)]
     }
 }
 
 thread_local! {
-    static COMPRESSORS: RefCell<[Option<Compressor<'static>>; 2]> = const { RefCell::new([None, None]) };
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default();
     static DECOMPRESSOR: RefCell<Decompressor<'static>> =
         RefCell::new(Decompressor::new().expect("zstd needs no settings to decompress"));
 }
@@ -133,8 +132,9 @@ impl Chunk {
         if self.content.len() < MIN_COMPRESSED_BYTES {
             return self.seal_as(None, out);
         }
-        let compressed = COMPRESSORS.with_borrow_mut(|kept| {
-            kept[effort as usize].get_or_insert_with(|| effort.compressor()).compress(&self.content)
+        let compressed = COMPRESSOR.with_borrow_mut(|zstd| {
+            effort.parameters().into_iter().try_for_each(|parameter| zstd.set_parameter(parameter))?;
+            zstd.compress(&self.content)
         })?;
         let worthwhile = compressed.len() + NONCE_LEN < self.content.len();
         self.seal_as(worthwhile.then_some(&compressed), out)

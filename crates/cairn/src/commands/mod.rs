@@ -100,13 +100,6 @@ impl Command {
         }
     }
 
-    pub fn reads_snapshots(&self) -> bool {
-        matches!(
-            self,
-            Self::Restore(_) | Self::Ls(_) | Self::Diff(_) | Self::Dump(_) | Self::Mount(_) | Self::Check(_)
-        )
-    }
-
     /// Whether the command runs a node, which takes every core and logs what it does.
     pub fn is_server(&self) -> bool {
         matches!(self, Self::Node(args) if args.runs_node())

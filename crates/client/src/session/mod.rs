@@ -159,6 +159,7 @@ impl Session {
             ledger.learn_position(ledger.ask(Supersede(opened.predecessors.clone())).await?);
         }
         let memory_bytes = (cluster.env.cores() * MEMORY_BYTES_PER_CORE).min(MAX_MEMORY_BYTES);
+        let map = ledger.map().await?;
         let shared = Arc::new(Shared {
             objects: ObjectWriter::new(&cluster.objects, &lease, options.limit_bytes_per_second),
             reader: ChunkReader::with_patience(cluster, opened.position, VERIFY_PATIENCE),
@@ -169,12 +170,12 @@ impl Session {
             cache: CachedIndex::new(
                 cluster.env.clone(),
                 options.cache.clone(),
-                ledger.map().await?.ledger,
+                map.ledger,
                 opened.parent.as_ref().map(|parent| parent.snapshot.id),
             ),
             distrusted: Mutex::default(),
             claims: Claims::default(),
-            packer: Packer::new(cluster.env.cores(), options.limit_bytes_per_second),
+            packer: Packer::new(cluster.env.cores(), map.settings.code, options.limit_bytes_per_second),
             checkpoints: Checkpoints::default(),
             totals: Mutex::default(),
             cluster: cluster.clone(),

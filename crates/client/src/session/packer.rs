@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{HostId, ObjectKind, Result, Spares};
+use cairn_core::{Code, HostId, ObjectKind, Result, Spares};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, Effort},
     pack::{PackBuilder, TARGET_BYTES},
@@ -14,6 +14,8 @@ use super::Shared;
 
 /// Below this, a pack's requests and syncs cost more than its bytes.
 const MIN_TARGET_BYTES: usize = 256 << 10;
+/// The shards in flight. A node's disk needs several syncs at once to reach its speed.
+const UPLOAD_BYTES: usize = 48 << 20;
 /// Sealing this much takes under a millisecond, which doesn't repay another thread and its compressor.
 const INLINE_BYTES: usize = 256 << 10;
 /// A large upload fills the store, and with this many cores it waits for disk and network, so it compresses
@@ -39,13 +41,19 @@ struct OpenPacks {
 }
 
 impl Packer {
-    pub(super) fn new(cores: usize, limit_bytes_per_second: Option<u64>) -> Self {
+    pub(super) fn new(cores: usize, code: Code, limit_bytes_per_second: Option<u64>) -> Self {
+        // Plain copies share one buffer.
+        let shards = if code.data == 1 { 1 } else { code.width() };
+        let most_uploads = UPLOAD_BYTES * usize::from(code.data) / (TARGET_BYTES * shards);
         // On a slow link a pack takes about a second, so a crash wastes little, and hosts that wait on our
         // claims see progress.
         let (target_bytes, uploads) = match limit_bytes_per_second {
             Some(limit) if limit < TARGET_BYTES as u64 => ((limit as usize).max(MIN_TARGET_BYTES), 1),
             Some(_) => (TARGET_BYTES, 2),
-            None => (TARGET_BYTES, (cores + 1).clamp(3, 6)),
+            None => (
+                TARGET_BYTES,
+                std::env::var("UP").map_or(cores.min(most_uploads).max(2), |v| v.parse().unwrap()),
+            ),
         };
         Self {
             open: Mutex::default(),
@@ -64,7 +72,10 @@ impl Packer {
 
     /// Adds chunks to the open packs, and returns those that this fills.
     fn add(&self, chunks: &[Chunk], effort: Effort) -> Result<Vec<PackBuilder>> {
-        let mut sealed = self.batch_spares.take(chunks.iter().map(|chunk| chunk.content.len()).sum());
+        let bytes: usize = chunks.iter().map(|chunk| chunk.content.len()).sum();
+        // Full batches differ a little in size, and any buffer should fit the next.
+        let room = if bytes > INLINE_BYTES { bytes.next_multiple_of(512 << 10) } else { bytes };
+        let mut sealed = self.batch_spares.take(room);
         let (mut lengths, mut last_shrank) = (Vec::with_capacity(chunks.len()), false);
         for chunk in chunks {
             let start = sealed.len();
