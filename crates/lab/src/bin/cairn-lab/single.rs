@@ -45,11 +45,10 @@ pub fn run(args: &Args) -> Result<()> {
         let run = tempfile::tempdir_in(scratch.path())?;
         let tree = run.path().canonicalize()?.join("tree");
         rustix::fs::sync();
-        note(
-            "floor: cp -a, s".into(),
-            seconds(&Process::run(Command::new("cp").arg("-a").arg(&args.tree).arg(&tree))?.ok()?),
-        );
-        note("floor: sync after cp -a, s".into(), seconds(&Process::run(&mut Command::new("sync"))?.ok()?));
+        let copying = seconds(&Process::run(Command::new("cp").arg("-a").arg(&args.tree).arg(&tree))?.ok()?);
+        let syncing = seconds(&Process::run(&mut Command::new("sync"))?.ok()?);
+        note("floor: cp -a, s".into(), copying);
+        note("floor: cp -a and sync, s".into(), copying + syncing);
         note(
             "floor: find with stat, s".into(),
             seconds(&Process::run(Command::new("find").arg(&tree).args(["-size", "+1000G"]))?.ok()?),
@@ -77,6 +76,7 @@ pub fn run(args: &Args) -> Result<()> {
                 if night == 2 {
                     // Restores stay until the run ends, since ext4 is slow to reuse inodes that were just freed.
                     let folder = tempfile::tempdir_in(run.path())?.keep();
+                    rustix::fs::sync();
                     let (restored, finished) = tool.restore(source, &backup.snapshot, &folder)?;
                     note(format!("4 restore, s: {label}"), seconds(&finished));
                     note(
