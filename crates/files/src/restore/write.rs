@@ -24,6 +24,9 @@ use crate::{
     tree::{Content, Entry, Kind, Special},
 };
 
+/// A long file is decoded and written this many pieces at a time, which stay in the core's cache in between.
+const STRETCH_PIECES: usize = 6;
+
 /// One thread's turn at a batch.
 pub struct Worker<'a> {
     site: &'a Site,
@@ -61,8 +64,14 @@ impl<'a> Worker<'a> {
                 let written = self.write_whole(&destination, &filling);
                 self.note_file(&destination, written)
             }
-            Write::Part(draft, offset, pieces) => {
-                self.write_part(&draft, Filling::gather(offset, pieces, &mut chunks))
+            Write::Part(draft, mut offset, pieces) => {
+                let mut pieces = pieces.into_iter();
+                while pieces.len() > 0 {
+                    let filling = Filling::gather(offset, pieces.by_ref().take(STRETCH_PIECES), &mut chunks);
+                    offset += filling.len;
+                    self.write_part(&draft, filling)?;
+                }
+                Ok(())
             }
         })
     }
