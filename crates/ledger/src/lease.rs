@@ -15,7 +15,9 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Command, Grant, LedgerClient, Opened, Outcome, Role, Settings, View, messages::Heartbeat};
+use crate::{
+    Command, Grant, Group, LedgerClient, Opened, Outcome, Role, Settings, View, messages::Heartbeat,
+};
 
 impl Settings {
     /// How often a writer renews its lease. This is also how soon it hears of a new epoch.
@@ -98,6 +100,14 @@ impl Lease {
     pub async fn grant(&self, avoid: Vec<NodeId>) -> Result<Grant> {
         match self.ledger().submit(Command::Grant { writer: self.writer(), avoid }).await? {
             Outcome::Granted(grant) => Ok(grant),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// See [`Command::Spread`].
+    pub async fn spread(&self, avoid: Vec<NodeId>) -> Result<Vec<Group>> {
+        match self.ledger().submit(Command::Spread { writer: self.writer(), avoid }).await? {
+            Outcome::Groups(groups) => Ok(groups),
             _ => Err(unexpected()),
         }
     }

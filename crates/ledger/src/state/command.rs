@@ -142,6 +142,11 @@ pub enum Command {
     EndRecovery,
     /// Says that a node has seen commits that this ledger lacks. Only `cairn recover` ends the halt.
     Halt,
+    /// Gives the writer wide groups all over the cluster, without the nodes in `avoid`.
+    Spread {
+        writer: WriterId,
+        avoid: Vec<NodeId>,
+    },
 }
 
 impl Command {
@@ -155,6 +160,7 @@ impl Command {
             Self::Open { role: Role::Maintenance, .. } => Access::Trusted,
             Self::Open { .. }
             | Self::Grant { .. }
+            | Self::Spread { .. }
             | Self::Checkpoint { .. }
             | Self::Finish { .. }
             | Self::Close(_)
@@ -201,6 +207,7 @@ pub enum Outcome {
     View(Box<View>),
     Epoch(Epoch),
     Retired(PackSet),
+    Groups(Vec<Group>),
 }
 
 impl Outcome {

@@ -92,6 +92,7 @@ impl Ledger {
             Command::RevokeHost(name) => self.hosts.revoke(&name)?,
             Command::Open { nonce, role } => return self.open(by, time, nonce, role),
             Command::Grant { writer, avoid } => return self.grant(by, writer, &avoid).map(Outcome::Granted),
+            Command::Spread { writer, avoid } => return self.spread(by, writer, &avoid).map(Outcome::Groups),
             Command::Checkpoint { writer, batch, acknowledge } => {
                 self.checkpoint(by, writer, batch, acknowledge)?
             }

@@ -13,8 +13,10 @@ use super::{
 
 /// Keeps one faulty host from filling the ledger with writers.
 const MAX_WRITERS_PER_HOST: usize = 1024;
-/// A writer needs new groups only when nodes fail, so this is far more than a week-long backup sees.
+/// A writer needs more than a few groups only when nodes fail, so this is far more than a week-long backup sees.
 const MAX_GROUPS_PER_WRITER: usize = 4096;
+/// How many groups a large upload may choose from. Each costs it connections, and salvage more nodes to hear from.
+const SPREAD_GROUPS: usize = 8;
 
 /// A job pins one or two. Each keeps old segments on the nodes until its writer ends.
 const MAX_VIEWS_PER_WRITER: usize = 64;
@@ -190,10 +192,29 @@ impl Ledger {
     }
 
     pub(super) fn grant(&mut self, by: Principal, id: WriterId, avoid: &[NodeId]) -> Result<Grant> {
+        self.grant_from(by, id, avoid, 0)
+    }
+
+    /// The writer's own wide group, and those that follow it round the cluster.
+    pub(super) fn spread(&mut self, by: Principal, id: WriterId, avoid: &[NodeId]) -> Result<Vec<Group>> {
+        let width = self.map.settings.code.width();
+        let mut groups = vec![self.grant(by, id, avoid)?.wide];
+        for skipped in (0..self.map.members().count()).step_by(width).take(SPREAD_GROUPS).skip(1) {
+            // A refused command must change nothing, and this one has.
+            let Ok(Grant { wide, .. }) = self.grant_from(by, id, avoid, skipped) else { break };
+            if !groups.contains(&wide) {
+                groups.push(wide);
+            }
+        }
+        Ok(groups)
+    }
+
+    /// Groups that begin `skipped` nodes after the writer's own.
+    fn grant_from(&mut self, by: Principal, id: WriterId, avoid: &[NodeId], skipped: usize) -> Result<Grant> {
         let writer = self.open_writer(by, id)?;
         ensure!(!matches!(writer.role, Role::Reader { .. }), Denied, "a reader can't write");
         ensure!(writer.groups.len() < MAX_GROUPS_PER_WRITER, Fenced, "writer {id} has tried too many groups");
-        let grant = self.map.place(id.0, avoid, writer.role == Role::Maintenance)?;
+        let grant = self.map.place(id.0 + skipped as u64, avoid, writer.role == Role::Maintenance)?;
         let groups = &mut self.writer_mut(id).groups;
         for group in [&grant.wide, &grant.copies] {
             if !groups.contains(group) {

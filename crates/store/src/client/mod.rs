@@ -6,6 +6,7 @@ mod health;
 mod objects;
 mod route;
 mod seal;
+mod spread;
 mod survey;
 mod writer;
 

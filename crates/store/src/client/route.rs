@@ -3,27 +3,60 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cairn_core::{Error, ErrorKind, NodeId, Result, error};
-use cairn_ledger::{ClusterMap, Grant, Lease, Node};
-use tokio::time::Instant;
+use cairn_ledger::{ClusterMap, Grant, Group, Lease, Node};
+use tokio::time::{Instant, timeout};
+
+use super::spread::{Spread, Upload};
 
 /// How long a writer stays away from a node that failed it. A narrower code costs space, so it goes back soon.
 const SHUNNED_FOR: Duration = Duration::from_secs(15);
+/// A writer is spread once it has written this many wide objects. Most write one, and are spared the commit.
+const SPREAD_AFTER_OBJECTS: u64 = 2;
+/// Writes need no ledger, so they go on with one group if it is out of reach.
+const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Route {
     grant: Option<Grant>,
     /// The nodes that `grant` was asked to leave out, and the version of the map then.
     basis: (Vec<NodeId>, u64),
     shunned: BTreeMap<NodeId, (Instant, Error)>,
+    /// It goes with `grant`.
+    spread: Option<Spread>,
+    wide_objects: u64,
 }
 
 impl Route {
     pub fn new(lease: &Lease) -> Self {
         let version = lease.ledger().known_map().map_or(0, |map| map.version);
-        Self { grant: lease.opened().grant.clone(), basis: (Vec::new(), version), shunned: BTreeMap::new() }
+        Self {
+            grant: lease.opened().grant.clone(),
+            basis: (Vec::new(), version),
+            shunned: BTreeMap::new(),
+            spread: None,
+            wide_objects: 0,
+        }
     }
 
     pub fn shun(&mut self, node: NodeId, cause: Error) {
         self.shunned.insert(node, (Instant::now(), cause));
+    }
+
+    /// The group for the next large object. Tell the [`Upload`] when that is stored.
+    pub async fn wide(&mut self, lease: &Lease) -> Result<(Group, Option<Upload>)> {
+        let own = self.grant(lease).await?.wide;
+        let map = lease.ledger().map().await?;
+        self.wide_objects += 1;
+        if self.spread.is_none()
+            && self.wide_objects > SPREAD_AFTER_OBJECTS
+            && map.members().count() > map.settings.code.width()
+        {
+            let groups = timeout(SPREAD_PATIENCE, lease.spread(self.basis.0.clone())).await;
+            self.spread = Some(Spread::new(groups.ok().and_then(Result::ok).unwrap_or_default()));
+            // The map may not show those groups yet.
+            return Ok((own, None));
+        }
+        let chosen = self.spread.as_ref().and_then(|spread| spread.choose(|group| is_ideal(group, &map)));
+        Ok(chosen.map_or((own, None), |(group, upload)| (group, Some(upload))))
     }
 
     /// The groups to write to now. It asks the ledger only if something has changed that may give better ones.
@@ -31,14 +64,15 @@ impl Route {
         self.shunned.retain(|_, (since, _)| since.elapsed() < SHUNNED_FOR);
         let avoid: Vec<NodeId> = self.shunned.keys().copied().collect();
         let mut map = lease.ledger().map().await?;
-        let is_current =
-            |grant: &Grant| self.basis.0 == avoid && (self.basis.1 == map.version || is_ideal(grant, &map));
+        let is_current = |grant: &Grant| {
+            self.basis.0 == avoid && (self.basis.1 == map.version || is_ideal(&grant.wide, &map))
+        };
         let grant = match self.grant.take().filter(is_current) {
             Some(grant) => grant,
             None => {
                 let granted = lease.grant(avoid.clone()).await;
                 map = lease.ledger().map().await?;
-                self.basis = (avoid, map.version);
+                (self.basis, self.spread) = ((avoid, map.version), None);
                 granted.map_err(|error| self.explain(error))?
             }
         };
@@ -71,12 +105,12 @@ impl Route {
     }
 }
 
-/// Whether no change of the map could improve on this grant.
-fn is_ideal(grant: &Grant, map: &ClusterMap) -> bool {
+/// Whether no change of the map could improve on this wide group.
+fn is_ideal(granted: &Group, map: &ClusterMap) -> bool {
     let is_well = |node| map.node(node).is_some_and(|node| node.up && !node.full);
-    grant.wide.code() == map.settings.code
-        && grant.wide.nodes().all(is_well)
-        && map.group(grant.wide.id).is_some_and(|group| group.nodes().eq(grant.wide.nodes()))
+    granted.code() == map.settings.code
+        && granted.nodes().all(is_well)
+        && map.group(granted.id).is_some_and(|group| group.nodes().eq(granted.nodes()))
 }
 
 fn full() -> Error {

@@ -152,8 +152,12 @@ impl Shared {
         rest: &mut impl FnMut(ObjectId) -> Vec<Bytes>,
         attempt: u32,
     ) -> Result<ObjectRef> {
-        let grant = self.route.lock().await.grant(&self.lease).await?;
-        let group = if len <= SMALL_OBJECT_BYTES { grant.copies } else { grant.wide };
+        let mut route = self.route.lock().await;
+        let (group, upload) = match len <= SMALL_OBJECT_BYTES {
+            true => (route.grant(&self.lease).await?.copies, None),
+            false => route.wide(&self.lease).await?,
+        };
+        drop(route);
         let map = self.lease.ledger().map().await?;
         let (writer, sequence) = (self.lease.writer(), self.next_sequence.fetch_add(1, Relaxed));
         ensure!(
@@ -171,10 +175,14 @@ impl Shared {
         );
         let spares = self.spares.clone();
         let encode = move || shard::encode(&spares, header, &parts);
-        let bodies = if len <= INLINE_BYTES { encode() } else { self.env.compute(encode).await };
+        // It waits for no core: queued behind sealing, whole packs would pile up in memory.
+        let bodies = if len <= INLINE_BYTES { encode() } else { self.env.blocking(encode).await };
 
         let failures = self.send(&map, &group, header, &bodies, attempt).await;
-        let Some((node, cause)) = failures.first().cloned() else { return Ok(object) };
+        let Some((node, cause)) = failures.first().cloned() else {
+            upload.inspect(|upload| upload.note_stored());
+            return Ok(object);
+        };
         let is_final =
             |cause: &Error| matches!(cause.kind, ErrorKind::Fenced | ErrorKind::Denied | ErrorKind::Invalid);
         if let Some((_, cause)) = failures.iter().find(|(_, cause)| is_final(cause)) {

@@ -1,0 +1,65 @@
+//! Choosing among a large upload's groups.
+//!
+//! An object waits for the slowest node of its group. A writer with one group would go at that node's pace for hours,
+//! however idle the rest of the cluster.
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_ledger::Group;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+fn knob(n: &str, d: usize) -> usize {
+    std::env::var(n).map_or(d, |v| v.parse().unwrap())
+}
+
+/// Each time a group is passed over, it is taken to be this much quicker, so that a slow spell is forgotten.
+const FORGIVENESS: f64 = 0.97;
+
+pub struct Spread(Vec<(Group, Arc<Mutex<Load>>)>);
+
+#[derive(Default)]
+struct Load {
+    uploads: u32,
+    /// How long its last object took. Unknown before the first.
+    took: Option<Duration>,
+}
+
+/// An object on its way to a group.
+pub struct Upload {
+    load: Arc<Mutex<Load>>,
+    began: Instant,
+}
+
+impl Spread {
+    pub fn new(groups: Vec<Group>) -> Self {
+        Self(groups.into_iter().take(knob("GROUPS_", 8)).map(|group| (group, Arc::default())).collect())
+    }
+
+    /// The usable group that should be done soonest with one more object.
+    pub fn choose(&self, is_usable: impl Fn(&Group) -> bool) -> Option<(Group, Upload)> {
+        let wait = |load: &Load| match (load.took.filter(|_| knob("TIMED", 1) == 1), load.uploads) {
+            (Some(took), uploads) => (0, took * (uploads + 1)),
+            (None, uploads) => (uploads, Duration::ZERO),
+        };
+        let usable = self.0.iter().filter(|(group, _)| is_usable(group));
+        let (group, chosen) = usable.min_by_key(|(_, load)| wait(&load.lock()))?;
+        chosen.lock().uploads += 1;
+        for mut load in self.0.iter().map(|(_, load)| load.lock()).filter(|load| load.uploads == 0) {
+            load.took = load.took.map(|took| took.mul_f64(FORGIVENESS));
+        }
+        Some((group.clone(), Upload { load: chosen.clone(), began: Instant::now() }))
+    }
+}
+
+impl Upload {
+    pub fn note_stored(&self) {
+        self.load.lock().took = Some(self.began.elapsed());
+    }
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        self.load.lock().uploads -= 1;
+    }
+}
