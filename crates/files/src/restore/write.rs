@@ -67,7 +67,11 @@ impl<'a> Worker<'a> {
             Write::Part(draft, mut offset, pieces) => {
                 let mut pieces = pieces.into_iter();
                 while pieces.len() > 0 {
-                    let filling = Filling::gather(offset, pieces.by_ref().take(STRETCH_PIECES), &mut chunks);
+                    let filling = Filling::gather(
+                        offset,
+                        pieces.by_ref().take(cairn_core::knob!("X_STRETCH", STRETCH_PIECES as i32) as usize),
+                        &mut chunks,
+                    );
                     offset += filling.len;
                     self.write_part(&draft, filling)?;
                 }
