@@ -154,7 +154,12 @@ impl Site {
             let writing = self.tree.env.spawn(self.clone().write_batch(batch));
             let started =
                 Started { writing, problems, closings, _planned: room.expect("it is never closed") };
-            Ok::<_, Error>(batches.send(started).is_ok())
+            let Err(mpsc::error::SendError(unwanted)) = batches.send(started) else {
+                return Ok::<_, Error>(true);
+            };
+            // Aborted, it would let go of its draft on another thread, perhaps after the process has exited.
+            let _ = unwanted.writing.await;
+            Ok(false)
         };
         while let Some(step) = walk.next().await? {
             if let Some(batch) = planner.push(step)
