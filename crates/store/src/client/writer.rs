@@ -38,6 +38,8 @@ const SHORTEST_LAG: Duration = Duration::from_millis(750);
 const PATIENCE: Duration = Duration::from_secs(300);
 /// How many attempts may blame a passing outage before the writer settles for fewer nodes.
 const HOPEFUL_ATTEMPTS: u32 = 6;
+/// Some ten seconds after the first, when an election or a restart would be over.
+const WARNING_ATTEMPT: u32 = 14;
 /// A limited upload sends this much time's worth at once.
 const PACED_STEP: Duration = Duration::from_millis(100);
 /// Smaller steps would be mostly overhead.
@@ -58,6 +60,7 @@ struct Shared {
     next_sequence: AtomicU32,
     bytes_sent: AtomicU64,
     retries: AtomicU64,
+    has_warned: AtomicBool,
 }
 
 /// The nodes that failed an attempt, and how.
@@ -76,6 +79,7 @@ impl ObjectWriter {
             next_sequence: 0.into(),
             bytes_sent: 0.into(),
             retries: 0.into(),
+            has_warned: false.into(),
         }))
     }
 
@@ -134,6 +138,9 @@ impl ObjectWriter {
             let is_hopeless =
                 first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE && attempt > 2;
             ensure!(!is_hopeless, Unavailable, "can't write to the store: {error}");
+            if attempt == WARNING_ATTEMPT && !this.has_warned.swap(true, Relaxed) {
+                tracing::warn!(%error, "the store takes no writes; trying for {} minutes", PATIENCE.as_secs() / 60);
+            }
             tracing::debug!(%error, "writing an object again");
             if attempt > 1 {
                 sleep(Duration::from_millis(16 << attempt.min(6))).await;

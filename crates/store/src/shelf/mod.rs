@@ -189,9 +189,9 @@ impl Shelf {
 
 /// Whether the medium has lost the bytes. Running out of descriptors, say, mustn't pass for a loss.
 fn is_damage(error: &io::Error) -> bool {
-    const EIO: i32 = 5;
+    // EIO, and what ext4 and XFS give for bad metadata: EBADMSG and EUCLEAN.
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-        || error.raw_os_error() == Some(EIO)
+        || matches!(error.raw_os_error(), Some(5 | 74 | 117))
 }
 
 fn remove_if_there(folder: &dyn Disk, name: &str) -> io::Result<()> {
