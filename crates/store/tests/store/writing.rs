@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use cairn_core::{ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef, SourceId};
 use cairn_ledger::{Command, Role};
@@ -166,5 +168,31 @@ fn a_node_takes_only_sound_new_shards_from_the_writers_owner_for_its_own_slot() 
             cluster.admin.env().call_bulk(&node, &first_copy, Bytes::new()).await.unwrap().1,
             content(100)
         );
+    });
+}
+
+#[test]
+fn a_long_upload_uses_the_whole_cluster_and_favours_the_quick_groups() {
+    on_cluster(18, "4+2", Options::default(), async |cluster| {
+        let host = cluster.host("web").await;
+        let first = host.put(MEDIUM).await.unwrap();
+        // Too little for the writer to go round it.
+        let slow = cluster.holders(first).await.into_iter().find(|node| node.0 > 5).unwrap();
+        cluster.node(slow).process.set_work_delay(SECOND / 5);
+        let mut packs = Vec::new();
+        for number in 1..=40 {
+            packs.push(host.put(70_000 + number).await.unwrap());
+        }
+        let groups: BTreeSet<_> = packs.iter().map(|pack| pack.group).collect();
+        assert_eq!((groups.len(), host.writer.retries()), (3, 0));
+        assert!(packs.iter().filter(|pack| pack.group == first.group).count() <= 5);
+        cluster.assert_readable(&packs).await;
+
+        let dead = cluster.holders(packs[39]).await[5];
+        cluster.node(dead).process.crash();
+        for number in 41..=60 {
+            let holders = cluster.holders(host.put(70_000 + number).await.unwrap()).await;
+            assert!(holders.len() == 6 && !holders.contains(&dead));
+        }
     });
 }

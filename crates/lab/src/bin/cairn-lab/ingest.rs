@@ -24,6 +24,9 @@ pub struct Args {
     /// The Unix times at which to start a backup. Give every client the same
     #[arg(long, value_delimiter = ',', required = true)]
     start_at: Vec<u64>,
+    /// Binaries that take turns at the backups [default: the one beside this program]
+    #[arg(long, value_delimiter = ',')]
+    cairn: Vec<PathBuf>,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -36,12 +39,14 @@ pub fn run(args: &Args) -> Result<()> {
         (0..args.mebibytes).try_for_each(|_| file.write_all(&noise(fastrand::u64(..), 1 << 20)))?;
     }
     let mut reports = Vec::new();
+    let mut binaries = args.cairn.iter().cycle();
     for (source, &start) in sources.iter().zip(&args.start_at) {
         let start_time = SystemTime::UNIX_EPOCH + Duration::from_secs(start);
         std::thread::sleep(
             start_time.duration_since(SystemTime::now()).context("this client missed a start")?,
         );
-        let mut report = host.backup(source)?;
+        let binary = binaries.next().unwrap_or(&host.binary).clone();
+        let mut report = Client { binary, ..host.clone() }.backup(source)?;
         (report["start"], report["seconds"]) = (start.into(), start_time.elapsed()?.as_secs_f64().into());
         reports.push(report);
     }
