@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fs, path::PathBuf};
 use anyhow::Result;
 use cairn_lab::{
     fleet::{noise, write},
-    harness::{Client, ClusterSpec, LocalCluster, Signal, wait_for},
+    harness::{Client, ClusterSpec, LocalCluster, Process, Signal, wait_for},
 };
 use serde_json::Value;
 
