@@ -1,6 +1,7 @@
 //! Cairn's development binary: workloads, faults and benchmarks.
 
 mod aging;
+mod client;
 mod faults;
 mod index;
 mod ingest;
@@ -34,6 +35,8 @@ enum Command {
     Window(window::Args),
     /// Time one client: first, unchanged and changed backups, and a restore
     Single(single::Args),
+    /// Measure one client's memory, its smallest backup, and what a kill costs it
+    Client(client::Args),
     /// Time every command that reads a snapshot
     Reads(reads::Args),
     /// Back up the same new content from many hosts at once, and count what is uploaded
@@ -77,6 +80,7 @@ fn main() -> Result<()> {
         Command::Ledger(args) => ledger::run(&args),
         Command::Reads(args) => reads::run(&args),
         Command::Ingest(args) => ingest::run(&args),
+        Command::Client(args) => client::run(&args),
         Command::Single(args) => single::run(&args),
         Command::Prune(args) => prune::run(args),
         Command::Aging(args) => aging::run(&args),

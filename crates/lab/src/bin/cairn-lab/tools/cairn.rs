@@ -45,13 +45,7 @@ impl Tool for Cairn {
     }
 
     fn prefill(&self, chunks: u64) -> Result<()> {
-        let mut fill = Command::new(std::env::current_exe()?);
-        Process::run(
-            fill.args(["index", "fill", "--entries", &chunks.to_string(), "--config"])
-                .arg(&self.admin.config),
-        )?
-        .ok()?;
-        self.admin.wait_healthy().map(drop)
+        prefill(&self.admin, chunks)
     }
 
     fn backup(&self, source: Source, _: u64) -> Result<Backup> {
@@ -104,4 +98,14 @@ impl Tool for Cairn {
     fn local_cluster(&mut self) -> Option<&mut LocalCluster> {
         self.cluster.as_mut()
     }
+}
+
+/// Adds entries without chunk data to the index, from a process of its own, whose memory then goes.
+pub fn prefill(admin: &Client, chunks: u64) -> Result<()> {
+    let mut fill = Command::new(std::env::current_exe()?);
+    Process::run(
+        fill.args(["index", "fill", "--entries", &chunks.to_string(), "--config"]).arg(&admin.config),
+    )?
+    .ok()?;
+    admin.wait_healthy().map(drop)
 }

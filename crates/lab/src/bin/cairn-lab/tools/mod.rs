@@ -16,6 +16,8 @@ use cairn_lab::{
     manifest::Detail,
 };
 
+pub use self::cairn::prefill;
+
 /// What a host backs up.
 #[derive(Clone, Copy)]
 pub struct Source<'a> {
