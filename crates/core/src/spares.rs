@@ -28,7 +28,8 @@ impl Spares {
         spare.unwrap_or_else(|| Vec::with_capacity(len + len / 8))
     }
 
-    /// The buffer comes back when the last reference to its bytes is dropped.
+    /// The buffer comes back when the last reference to its bytes is dropped. It must not have outgrown what was
+    /// taken, or buffers that nobody asks for would pile up here.
     pub fn lend(&self, buffer: Vec<u8>) -> Bytes {
         if buffer.capacity() < KEPT_FROM_BYTES {
             buffer.into()

@@ -123,6 +123,12 @@ impl Chunk {
         self.reference.id
     }
 
+    /// The length of the stored form, if it doesn't compress. Otherwise it is shorter.
+    pub fn most_stored_bytes(&self) -> usize {
+        let listing_bytes = if self.reference.kind == ChunkKind::Tree { 36 } else { 0 };
+        1 + listing_bytes + self.children.len() * (CHILD_BYTES + 32) + self.content.len() + TAG_BYTES
+    }
+
     /// Appends the stored form to `out`. Equal chunks give equal bytes.
     pub fn seal_into(&self, out: &mut Vec<u8>) -> Result<()> {
         self.seal_with(Effort::Quick, out)
@@ -320,6 +326,7 @@ mod tests {
             let tree = Chunk::tree(&keys("a"), vec![data.reference; repeat], data.content.clone());
             for chunk in [data, tree] {
                 let mut stored = sealed(&chunk);
+                assert!(stored.len() <= chunk.most_stored_bytes());
                 assert_eq!(Chunk::open(&keys("a"), &chunk.reference, &stored).unwrap(), chunk);
                 let at = at.index(stored.len());
                 assert!(Chunk::open(&keys("a"), &chunk.reference, &stored[..at]).is_err());

@@ -72,7 +72,7 @@ impl Packer {
 
     /// Adds chunks to the open packs, and returns those that this fills.
     fn add(&self, chunks: &[Chunk], effort: Effort) -> Result<Vec<PackBuilder>> {
-        let bytes: usize = chunks.iter().map(|chunk| chunk.content.len()).sum();
+        let bytes: usize = chunks.iter().map(Chunk::most_stored_bytes).sum();
         // Full batches differ a little in size, and any buffer should fit the next.
         let room = if bytes > INLINE_BYTES { bytes.next_multiple_of(512 << 10) } else { bytes };
         let mut sealed = self.batch_spares.take(room);
@@ -119,9 +119,10 @@ impl Shared {
         }
         // While no upload can start, sealing would only move bytes out of the memory that is accounted for.
         drop(self.upload_turn().await);
+        let is_small = chunks.iter().map(Chunk::most_stored_bytes).sum::<usize>() <= INLINE_BYTES;
         let shared = self.clone();
         let add = move || shared.packer.add(&chunks, effort);
-        for pack in if bytes <= INLINE_BYTES { add()? } else { self.cluster.env.compute(add).await? } {
+        for pack in if is_small { add()? } else { self.cluster.env.compute(add).await? } {
             let turn = self.upload_turn().await;
             self.work.start(self.clone().upload(pack, turn));
         }
