@@ -19,14 +19,3 @@ pub use principal::{Principal, check_name};
 pub use spares::Spares;
 pub use text::escape;
 pub use time::Timestamp;
-
-/// A setting of an experiment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<i32> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |value| value.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

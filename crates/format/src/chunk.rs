@@ -91,7 +91,7 @@ impl Effort {
     /// Zero leaves a table's size to the level.
     fn parameters(self) -> [CParameter; 3] {
         let (level, hash_log, chain_log) = match self {
-            Self::Quick => (cairn_core::knob!("X_LEVEL", 3), 14, 13),
+            Self::Quick => (3, 14, 13),
             Self::Thorough => (5, 0, 0),
         };
         [CParameter::CompressionLevel(level), CParameter::HashLog(hash_log), CParameter::ChainLog(chain_log)]
@@ -135,7 +135,7 @@ impl Chunk {
     }
 
     pub fn seal_with(&self, effort: Effort, out: &mut Vec<u8>) -> Result<()> {
-        if self.content.len() < MIN_COMPRESSED_BYTES || cairn_core::knob!("X_RAW", 0) == 1 {
+        if self.content.len() < MIN_COMPRESSED_BYTES {
             return self.seal_as(None, out);
         }
         let compressed = COMPRESSOR.with_borrow_mut(|zstd| {
@@ -152,8 +152,7 @@ impl Chunk {
             // Compressors and faulty RAM have both damaged backups unnoticed, and the whole fleet would
             // reuse this copy.
             ensure!(
-                cairn_core::knob!("X_TRUST", 0) == 1
-                    || decompress(compressed).is_ok_and(|again| again == self.content),
+                decompress(compressed).is_ok_and(|again| again == self.content),
                 Corrupt,
                 "chunk {id} changed while it was compressed; test this machine's memory"
             );
@@ -203,9 +202,6 @@ impl Chunk {
         }
         ensure!(content.len() <= MAX_CONTENT_BYTES, Corrupt, "chunk {id} is too large");
         let chunk = match parts.listing {
-            None if cairn_core::knob!("X_TRUST", 0) == 1 => {
-                Self { reference: *reference, children: Vec::new(), content }
-            }
             None => Self::data(keys, content),
             Some(_) => {
                 let children = listed.into_iter().zip(child_keys.as_chunks().0);

@@ -22,9 +22,7 @@ use crate::{
 /// The wire format's name and version, agreed during the handshake.
 const PROTOCOL: &[u8] = b"cairn/1";
 /// How much one system call moves each way. By itself rustls reads one 16 KiB record at a time.
-fn socket_buffer_bytes() -> usize {
-    (cairn_core::knob!("X_SOCKET", 128) as usize) << 10
-}
+const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 
 pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
@@ -99,13 +97,13 @@ pub(crate) async fn accept(acceptor: &TlsAcceptor, socket: TcpStream) -> io::Res
 
 fn buffered(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(socket_buffer_bytes(), socket))
+    Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
 }
 
 fn established(mut stream: Stream) -> io::Result<(Stream, Principal)> {
     match &mut stream {
-        Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(socket_buffer_bytes())),
-        Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(socket_buffer_bytes())),
+        Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES)),
+        Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES)),
     }
     let peer = match stream.get_ref().1.peer_certificates() {
         Some([certificate, ..]) => principal_of(certificate),

@@ -109,9 +109,8 @@ impl Shared {
             let mut totals = self.totals.lock();
             totals.chunks_new += chunks.len() as u64;
             totals.bytes_new += bytes as u64;
-            let has_time = totals.bytes_new > THOROUGH_AFTER_BYTES
-                && self.cluster.env.cores()
-                    >= cairn_core::knob!("X_THOROUGH", THOROUGH_CORES as i32) as usize;
+            let has_time =
+                totals.bytes_new > THOROUGH_AFTER_BYTES && self.cluster.env.cores() >= THOROUGH_CORES;
             if has_time { Effort::Thorough } else { Effort::Quick }
         };
         if chunks.is_empty() || self.options.dry_run {

@@ -23,11 +23,7 @@ pub struct Filling {
 }
 
 impl Filling {
-    pub fn gather(
-        start: u64,
-        pieces: impl IntoIterator<Item = Piece>,
-        chunks: &mut impl Iterator<Item = Result<Chunk>>,
-    ) -> Self {
+    pub fn gather(start: u64, pieces: Vec<Piece>, chunks: &mut impl Iterator<Item = Result<Chunk>>) -> Self {
         let mut filling = Self { runs: Vec::new(), len: 0, ends_in_gap: false, damage: None };
         for piece in pieces {
             let (len, bytes) = match piece {

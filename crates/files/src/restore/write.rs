@@ -24,9 +24,6 @@ use crate::{
     tree::{Content, Entry, Kind, Special},
 };
 
-/// A long file is decoded and written this many pieces at a time, which stay in the core's cache in between.
-const STRETCH_PIECES: usize = 6;
-
 /// One thread's turn at a batch.
 pub struct Worker<'a> {
     site: &'a Site,
@@ -64,18 +61,8 @@ impl<'a> Worker<'a> {
                 let written = self.write_whole(&destination, &filling);
                 self.note_file(&destination, written)
             }
-            Write::Part(draft, mut offset, pieces) => {
-                let mut pieces = pieces.into_iter();
-                while pieces.len() > 0 {
-                    let filling = Filling::gather(
-                        offset,
-                        pieces.by_ref().take(cairn_core::knob!("X_STRETCH", STRETCH_PIECES as i32) as usize),
-                        &mut chunks,
-                    );
-                    offset += filling.len;
-                    self.write_part(&draft, filling)?;
-                }
-                Ok(())
+            Write::Part(draft, offset, pieces) => {
+                self.write_part(&draft, Filling::gather(offset, pieces, &mut chunks))
             }
         })
     }
