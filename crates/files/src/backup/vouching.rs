@@ -6,6 +6,7 @@
 use std::{fs::File, os::fd::AsRawFd};
 
 use parking_lot::RwLock;
+use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 
 use super::{clock::Clock, inspect::Status};
 
@@ -51,13 +52,33 @@ impl FileSystems {
         match file_system {
             FileSystem::Memory => false,
             _ if !clock.has_left(status.stamp.ctime) => false,
+            FileSystem::Overlay => write_back(file),
             _ if !clock.may_be_dirty(status.stamp.ctime) => true,
             FileSystem::Local => has_no_writer(file),
-            // That cleans its pages.
-            FileSystem::Overlay => file.sync_data().is_ok(),
             FileSystem::Other => false,
         }
     }
+}
+
+/// Cleans the file's pages, so that the next write to any of them moves the ctime. It says whether it could.
+///
+/// Asking for a file's extents does that on the file system beneath an overlay, and fails if that is a tmpfs.
+/// `fdatasync` would succeed without cleaning anything there, and on an overlay that is mounted `volatile`.
+#[allow(unsafe_code)]
+fn write_back(file: &File) -> bool {
+    /// `struct fiemap`, with room for no extent.
+    #[repr(C)]
+    struct Request {
+        start: u64,
+        length: u64,
+        flags: u32,
+        counts: [u32; 3],
+    }
+    const FS_IOC_FIEMAP: Opcode = opcode::read_write::<Request>(b'f', 11);
+    const FIEMAP_FLAG_SYNC: u32 = 1;
+    let mut request = Request { start: 0, length: 1, flags: FIEMAP_FLAG_SYNC, counts: [0; 3] };
+    // SAFETY: that is the request's layout, and with no room for extents the kernel writes nothing after it.
+    unsafe { ioctl(file, Updater::<FS_IOC_FIEMAP, _>::new(&mut request)) }.is_ok()
 }
 
 /// A writable shared mapping counts as a writer, also once its descriptor is closed. It says no if it can't tell:

@@ -87,24 +87,37 @@ fn a_backup_by_another_user_notices_a_second_write() {
     });
 }
 
-#[test]
-fn on_an_overlay_a_second_write_is_noticed_and_an_unchanged_file_is_not_read() {
-    let folders = [(); 4].map(|()| tempfile::tempdir().unwrap());
-    let [lower, upper, work, merged] = folders.each_ref().map(TempDir::path);
-    let layers =
-        format!("lowerdir={},upperdir={},workdir={}", lower.display(), upper.display(), work.display());
-    let test = || {
+/// Runs `test` on an overlay whose layers lie in `folder`, if this process may mount one.
+fn on_overlay(folder: &Path, options: &str, test: impl FnOnce(Host) + Send) {
+    let folders = [(); 4].map(|()| tempfile::tempdir_in(folder).unwrap());
+    let [lower, upper, work, merged] = folders.each_ref().map(|folder| folder.path().to_str().unwrap());
+    let layers = CString::new(format!("lowerdir={lower},upperdir={upper},workdir={work}{options}")).unwrap();
+    let mount_and_test = || {
         // SAFETY: the table of descriptors stays shared. The mount ends with this thread.
         let mounted = unsafe { unshare_unsafe(UnshareFlags::NEWNS) }
             .and_then(|()| mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC))
-            .and_then(|()| {
-                mount("overlay", merged, "overlay", MountFlags::empty(), &*CString::new(layers).unwrap())
-            });
-        if let Err(cause) = mounted {
-            return eprintln!("skipped: can't mount an overlay: {cause}");
+            .and_then(|()| mount("overlay", merged, "overlay", MountFlags::empty(), &*layers));
+        match mounted {
+            Ok(()) => test(host_in(merged.as_ref())),
+            Err(cause) => eprintln!("skipped: can't mount an overlay: {cause}"),
         }
-        let mut host = assert_both_writes_are_saved(host_in(merged), |host| drop(host.back_up()));
-        assert!(host.back_up().read.is_empty());
     };
-    thread::scope(|scope| drop(scope.spawn(test)));
+    thread::scope(|scope| drop(scope.spawn(mount_and_test)));
+}
+
+#[test]
+fn on_an_overlay_a_second_write_is_noticed_and_an_unchanged_file_is_not_read() {
+    for options in ["", ",volatile"] {
+        on_overlay(&std::env::temp_dir(), options, |host| {
+            let mut host = assert_both_writes_are_saved(host, |host| drop(host.back_up()));
+            assert!(host.back_up().read.is_empty());
+        });
+    }
+}
+
+#[test]
+fn on_an_overlay_over_tmpfs_a_second_write_is_noticed() {
+    on_overlay("/dev/shm".as_ref(), "", |host| {
+        drop(assert_both_writes_are_saved(host, |host| drop(host.back_up())))
+    });
 }
