@@ -207,12 +207,17 @@ pub fn encode(spares: &Spares, header: ShardHeader, parts: &[Bytes]) -> Vec<Byte
     bodies.iter().cycle().take(header.code.width()).cloned().collect()
 }
 
-/// The first `len` bytes of the object that [`encode`] made these bodies of.
-pub fn decode(header: ShardHeader, bodies: &[Bytes], len: usize) -> Bytes {
-    let frames = bodies[..header.code.data.into()].iter().flat_map(|body| body.chunks(FRAME_BYTES));
-    let mut object = frames.map(|frame| &frame[..frame.len() - SUM_BYTES]).collect::<Vec<_>>().concat();
+/// The first `len` bytes of the object that [`encode`] made these bodies of. They are checked, or bytes that faulty
+/// memory has changed would get sound checksums at the next attempt.
+pub fn decode(header: ShardHeader, bodies: &[Bytes], len: usize) -> Result<Bytes> {
+    let mut object = Vec::with_capacity(header.object.len as usize);
+    for (slot, body) in (0..header.code.data).zip(bodies) {
+        ShardHeader { slot, ..header }.verify(body)?;
+        body.chunks(FRAME_BYTES)
+            .for_each(|frame| object.extend_from_slice(&frame[..frame.len() - SUM_BYTES]));
+    }
     object.truncate(len);
-    object.into()
+    Ok(object.into())
 }
 
 /// Appends up to `len` bytes from `offset` of the concatenation of `parts`.
@@ -292,7 +297,7 @@ pub(crate) mod tests {
                 read.extend(header.unframe(bodies[usize::from(slot)][header.frames(&part)].into(), &part).unwrap());
             }
             assert_eq!(read, object[a.min(b)..a.max(b)]);
-            assert_eq!(decode(header, &bodies, a), object[..a]);
+            assert_eq!(decode(header, &bodies, a).unwrap(), object[..a]);
         }
 
         #[test]
@@ -304,6 +309,7 @@ pub(crate) mod tests {
             assert!(header.verify(&body[..at.index(body.len())]).is_err());
             *at.get_mut(&mut body) ^= flip;
             assert!(header.verify(&body).is_err());
+            assert!(decode(header, &[body.clone().into()], 1).is_err());
             assert!(header.unframe(body, &(0..header.payload_len())).is_err());
 
             let mut bytes = header.encode();

@@ -192,36 +192,40 @@ impl Ledger {
     }
 
     pub(super) fn grant(&mut self, by: Principal, id: WriterId, avoid: &[NodeId]) -> Result<Grant> {
-        self.grant_from(by, id, avoid, 0)
+        let grant = self.place(by, id, avoid, 0)?;
+        self.give(id, &grant.wide);
+        self.give(id, &grant.copies);
+        Ok(grant)
     }
 
     /// The writer's own wide group, and those that follow it round the cluster.
     pub(super) fn spread(&mut self, by: Principal, id: WriterId, avoid: &[NodeId]) -> Result<Vec<Group>> {
         let width = self.map.settings.code.width();
-        let mut groups = vec![self.grant(by, id, avoid)?.wide];
+        let mut groups = vec![self.place(by, id, avoid, 0)?.wide];
         for skipped in (0..self.map.members().count()).step_by(width).take(SPREAD_GROUPS).skip(1) {
-            // A refused command must change nothing, and this one has.
-            let Ok(Grant { wide, .. }) = self.grant_from(by, id, avoid, skipped) else { break };
-            if !groups.contains(&wide) {
-                groups.push(wide);
+            // Whatever could refuse this has refused the first, before anything changed.
+            let group = self.place(by, id, avoid, skipped)?.wide;
+            if !groups.contains(&group) {
+                groups.push(group);
             }
         }
+        groups.iter().for_each(|group| self.give(id, group));
         Ok(groups)
     }
 
     /// Groups that begin `skipped` nodes after the writer's own.
-    fn grant_from(&mut self, by: Principal, id: WriterId, avoid: &[NodeId], skipped: usize) -> Result<Grant> {
+    fn place(&mut self, by: Principal, id: WriterId, avoid: &[NodeId], skipped: usize) -> Result<Grant> {
         let writer = self.open_writer(by, id)?;
         ensure!(!matches!(writer.role, Role::Reader { .. }), Denied, "a reader can't write");
         ensure!(writer.groups.len() < MAX_GROUPS_PER_WRITER, Fenced, "writer {id} has tried too many groups");
-        let grant = self.map.place(id.0 + skipped as u64, avoid, writer.role == Role::Maintenance)?;
+        self.map.place(id.0 + skipped as u64, avoid, writer.role == Role::Maintenance)
+    }
+
+    fn give(&mut self, id: WriterId, group: &Group) {
         let groups = &mut self.writer_mut(id).groups;
-        for group in [&grant.wide, &grant.copies] {
-            if !groups.contains(group) {
-                groups.push(group.clone());
-            }
+        if !groups.contains(group) {
+            groups.push(group.clone());
         }
-        Ok(grant)
     }
 
     pub(super) fn checkpoint(

@@ -12,7 +12,8 @@ use super::spread::{Spread, Upload};
 const SHUNNED_FOR: Duration = Duration::from_secs(15);
 /// A writer is spread once it has written this many wide objects. Most write one, and are spared the commit.
 const SPREAD_AFTER_OBJECTS: u64 = 2;
-/// Writes need no ledger, so they go on with one group if it is out of reach.
+/// Writes need no ledger, so they go on with one group if it is out of reach, and ask again this much later.
+const SPREAD_AGAIN_OBJECTS: u64 = 100;
 const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Route {
@@ -22,7 +23,7 @@ pub struct Route {
     shunned: BTreeMap<NodeId, (Instant, Error)>,
     /// It goes with `grant`.
     spread: Option<Spread>,
-    wide_objects: u64,
+    objects_until_spread: u64,
 }
 
 impl Route {
@@ -33,7 +34,7 @@ impl Route {
             basis: (Vec::new(), version),
             shunned: BTreeMap::new(),
             spread: None,
-            wide_objects: 0,
+            objects_until_spread: SPREAD_AFTER_OBJECTS,
         }
     }
 
@@ -45,16 +46,17 @@ impl Route {
     pub async fn wide(&mut self, lease: &Lease) -> Result<(Group, Option<Upload>)> {
         let own = self.grant(lease).await?.wide;
         let map = lease.ledger().map().await?;
-        self.wide_objects += 1;
-        if self.spread.is_none()
-            && self.wide_objects > SPREAD_AFTER_OBJECTS
-            && map.members().count() > map.settings.code.width()
-        {
-            let groups = timeout(SPREAD_PATIENCE, lease.spread(self.basis.0.clone())).await;
-            self.spread = Some(Spread::new(groups.ok().and_then(Result::ok).unwrap_or_default()));
-            // The map may not show those groups yet.
-            return Ok((own, None));
+        if self.spread.is_none() && map.members().count() > map.settings.code.width() {
+            if self.objects_until_spread > 0 {
+                self.objects_until_spread -= 1;
+            } else if let Ok(Ok(groups)) = timeout(SPREAD_PATIENCE, lease.spread(self.basis.0.clone())).await
+            {
+                self.spread = Some(Spread::new(groups));
+            } else {
+                self.objects_until_spread = SPREAD_AGAIN_OBJECTS;
+            }
         }
+        let map = lease.ledger().map().await?;
         let chosen = self.spread.as_ref().and_then(|spread| spread.choose(|group| is_ideal(group, &map)));
         Ok(chosen.map_or((own, None), |(group, upload)| (group, Some(upload))))
     }

@@ -16,6 +16,9 @@ fn knob(n: &str, d: usize) -> usize {
 /// Each time a group is passed over, it is taken to be this much quicker, so that a slow spell is forgotten.
 const FORGIVENESS: f64 = 0.97;
 
+/// What a failure adds to a group's time. It is tried again after a hundred objects or so.
+const FAILURE: Duration = Duration::from_secs(5);
+
 pub struct Spread(Vec<(Group, Arc<Mutex<Load>>)>);
 
 #[derive(Default)]
@@ -29,6 +32,7 @@ struct Load {
 pub struct Upload {
     load: Arc<Mutex<Load>>,
     began: Instant,
+    is_stored: bool,
 }
 
 impl Spread {
@@ -48,18 +52,20 @@ impl Spread {
         for mut load in self.0.iter().map(|(_, load)| load.lock()).filter(|load| load.uploads == 0) {
             load.took = load.took.map(|took| took.mul_f64(FORGIVENESS));
         }
-        Some((group.clone(), Upload { load: chosen.clone(), began: Instant::now() }))
+        Some((group.clone(), Upload { load: chosen.clone(), began: Instant::now(), is_stored: false }))
     }
 }
 
 impl Upload {
-    pub fn note_stored(&self) {
-        self.load.lock().took = Some(self.began.elapsed());
+    pub fn note_stored(mut self) {
+        self.is_stored = true;
     }
 }
 
 impl Drop for Upload {
     fn drop(&mut self) {
-        self.load.lock().uploads -= 1;
+        let mut load = self.load.lock();
+        load.uploads -= 1;
+        load.took = Some(self.began.elapsed() + if self.is_stored { Duration::ZERO } else { FAILURE });
     }
 }

@@ -10,7 +10,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Error, ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef, Result, Spares, ensure, error};
+use cairn_core::{
+    Context, Error, ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef, Result, Spares, ensure, error,
+};
 use cairn_env::Env;
 use cairn_ledger::{ClusterMap, Group, Lease};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -19,7 +21,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::{Objects, objects::endpoint, route::Route};
+use super::{Objects, objects::endpoint, route::Route, spread::Upload};
 use crate::{
     MAX_OBJECT_BYTES, ShardHeader,
     messages::{Put, Stage, Survey},
@@ -187,7 +189,7 @@ impl Shared {
 
         let failures = self.send(&map, &group, header, &bodies, attempt).await;
         let Some((node, cause)) = failures.first().cloned() else {
-            upload.inspect(|upload| upload.note_stored());
+            upload.into_iter().for_each(Upload::note_stored);
             return Ok(object);
         };
         let is_final =
@@ -196,7 +198,8 @@ impl Shared {
             return Err(cause.clone());
         }
         self.retries.fetch_add(1, Relaxed);
-        *start = shard::decode(header, &bodies, start_len);
+        *start = shard::decode(header, &bodies, start_len)
+            .context(|| "a shard changed before it was stored; test this machine's memory")?;
         // When many nodes go silent at once, the fault is likelier our own link or a restart, and it would be
         // a pity to store with little redundancy for that.
         let silent = failures.iter().filter(|(_, cause)| cause.is(ErrorKind::Unavailable)).count();
