@@ -18,10 +18,11 @@ const MIN_TARGET_BYTES: usize = 256 << 10;
 const UPLOAD_BYTES: usize = 48 << 20;
 /// Sealing this much takes under a millisecond, which doesn't repay another thread and its compressor.
 const INLINE_BYTES: usize = 256 << 10;
-/// A large upload fills the store, and with this many cores it waits for disk and network, so it compresses
-/// harder. A small one is quick, since its time is mostly processor time.
+/// A large upload fills the store, so with this many cores it compresses harder where that costs no time: while it
+/// waits for the nodes, and in small files, whose time goes to the kernel. A small upload is mostly processor time.
 const THOROUGH_AFTER_BYTES: u64 = 64 << 20;
 const THOROUGH_CORES: usize = 8;
+const SMALL_CHUNK_BYTES: usize = 32 << 10;
 
 pub(super) struct Packer {
     open: Mutex<OpenPacks>,
@@ -109,8 +110,9 @@ impl Shared {
             let mut totals = self.totals.lock();
             totals.chunks_new += chunks.len() as u64;
             totals.bytes_new += bytes as u64;
-            let has_time =
-                totals.bytes_new > THOROUGH_AFTER_BYTES && self.cluster.env.cores() >= THOROUGH_CORES;
+            let has_time = totals.bytes_new > THOROUGH_AFTER_BYTES
+                && self.cluster.env.cores() >= THOROUGH_CORES
+                && (!self.can_upload() || bytes < chunks.len() * SMALL_CHUNK_BYTES);
             if has_time { Effort::Thorough } else { Effort::Quick }
         };
         if chunks.is_empty() || self.options.dry_run {
