@@ -14,8 +14,8 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{Identity, budget::ServerBudget, serving, tls};
 
-/// Two lanes each for 3,000 hosts and 1,000 nodes, twice over. Further callers wait in the backlog.
-const MAX_CONNECTIONS: usize = 16_384;
+/// Nine each for 3,000 hosts at their busiest, and five for 1,000 nodes. Further callers wait in the backlog.
+const MAX_CONNECTIONS: usize = 32_768;
 /// A whole fleet may connect in the same instant, and a dropped SYN costs a second.
 const BACKLOG: i32 = 4096;
 /// How long a peer may stay without proving who it is.

@@ -105,6 +105,10 @@ fn established(mut stream: Stream) -> io::Result<(Stream, Principal)> {
         Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES)),
         Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES)),
     }
+    // rustls compares versions only if both sides name one.
+    if stream.get_ref().1.alpn_protocol() != Some(PROTOCOL) {
+        return Err(io::Error::other("it names no version of Cairn's protocol"));
+    }
     let peer = match stream.get_ref().1.peer_certificates() {
         Some([certificate, ..]) => principal_of(certificate),
         _ => Some(Principal::Stranger),

@@ -110,7 +110,19 @@ pub fn claim_folder(dir: &Path) -> Result<()> {
         Invalid,
         "{name} holds a node already; choose another folder"
     );
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).context(|| format!("can't create {name}"))
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(dir)
+        .context(|| format!("can't create {name}"))?;
+    // Any of these may be new. One that we can't open is not.
+    let folders = dir.canonicalize()?;
+    let mut opened = folders.ancestors().filter_map(|folder| fs::File::open(folder).ok());
+    opened.try_for_each(|folder| match folder.sync_all() {
+        // A read-only file system, further up.
+        Err(cause) if cause.kind() == std::io::ErrorKind::InvalidInput => Ok(()),
+        synced => synced.context(|| format!("can't sync the folders above {name}")),
+    })
 }
 
 pub fn data_disk(dir: &Path) -> Result<Arc<OsDisk>> {
