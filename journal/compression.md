@@ -20,6 +20,9 @@ No one setting meets both goals, so a backup is quick until it has 64 MiB of new
 the machine has eight cores or more. Large uploads are what fills a store. The nightly ones, whose time is
 processor time, stay quick.
 
+Large files later turned out to pay a quarter of their time for that, so they get it only while uploads wait; see
+`large-files.md`.
+
 | Linux tree | Sent, MB | User CPU, s |
 |---|---|---|
 | Quick throughout (what 2 cores do) | 286 | 9.3 |
