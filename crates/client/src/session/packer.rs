@@ -51,10 +51,7 @@ impl Packer {
         let (target_bytes, uploads) = match limit_bytes_per_second {
             Some(limit) if limit < TARGET_BYTES as u64 => ((limit as usize).max(MIN_TARGET_BYTES), 1),
             Some(_) => (TARGET_BYTES, 2),
-            None => (
-                TARGET_BYTES,
-                std::env::var("UP").map_or(cores.min(most_uploads).max(2), |v| v.parse().unwrap()),
-            ),
+            None => (TARGET_BYTES, cores.min(most_uploads).max(2)),
         };
         Self {
             open: Mutex::default(),

@@ -9,10 +9,6 @@ use cairn_ledger::Group;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-fn knob(n: &str, d: usize) -> usize {
-    std::env::var(n).map_or(d, |v| v.parse().unwrap())
-}
-
 /// Each time a group is passed over, it is taken to be this much quicker, so that a slow spell is forgotten.
 const FORGIVENESS: f64 = 0.97;
 
@@ -37,12 +33,13 @@ pub struct Upload {
 
 impl Spread {
     pub fn new(groups: Vec<Group>) -> Self {
-        Self(groups.into_iter().take(knob("GROUPS_", 8)).map(|group| (group, Arc::default())).collect())
+        Self(groups.into_iter().map(|group| (group, Arc::default())).collect())
     }
 
     /// The usable group that should be done soonest with one more object.
     pub fn choose(&self, is_usable: impl Fn(&Group) -> bool) -> Option<(Group, Upload)> {
-        let wait = |load: &Load| match (load.took.filter(|_| knob("TIMED", 1) == 1), load.uploads) {
+        // A group that hasn't been tried comes first, unless it is being tried.
+        let wait = |load: &Load| match (load.took, load.uploads) {
             (Some(took), uploads) => (0, took * (uploads + 1)),
             (None, uploads) => (uploads, Duration::ZERO),
         };
