@@ -15,7 +15,7 @@ Three things went wrong:
 - **A merge that never ended.** Adding a night's 100 M entries on top of the 6 billion split all the deltas, but
   jobs went on running. A merge of 393,000 to 524,000 entries was written as two segments, which qualified to be
   merged again. The simulator's stores are too small to reach that size. It is fixed, but the run wasn't repeated, so
-  there is no time for consolidation at that size, and the lookups measured meanwhile paid for the loop.
+  there is no time for consolidation at that size, and the lookups measured meanwhile paid for the loop. `full-index.md` has the second run.
 - **Memory.** Nodes held about 730 MB for 120 M entries each, 6 bytes an entry, where filters need under 2. The rest
   was freed memory that the allocator kept. Nodes now return it.
 - **Disks.** 6 billion entries don't fit 48 machines with 8 GB each, and on 100 two nodes reached their reserve.
@@ -36,7 +36,7 @@ The median client at 48 nodes keeps 86% to 98% of its speed at 6. The total is 9
 five-second run ends with its slowest client. A writer keeps one group for its whole life, and a write waits for all six
 shards, so one slow machine slows the twelve clients whose groups include it, unless it lags by 750 ms and is dropped.
 Every size slowed from run to run, for a reason not found. Giving a writer several groups and sending each pack to the
-least busy is the next thing to try.
+least busy is the next thing to try; `scaling-out.md` does.
 
 ## 300 client machines
 
