@@ -33,6 +33,12 @@ until they are put back. So an omitted pack is never a victim, unless it is lost
 The ledger also refuses to condemn one that has been found again. We learned that the two guards overlap by removing
 the round's: its test then fails only on the count of spared victims.
 
+That was not the whole case, as a later reading of the code showed. A pack that is lost, omitted and needless is a victim, and the
+first plan sees none of its entries. If it is then found and reindexed, it is no longer omitted, so both guards pass it. A backup
+reuses one of its chunks, the rescue skips that chunk as an old mark, and the pack is retired: a complete backup that doesn't restore.
+A victim chosen as lost now stays if it has been found, or if anything else has been lost since
+(`a_lost_victim_that_is_found_and_reused_in_mid_round_stays`). Neither the model nor the simulation had found this.
+
 ## Where a mark's time goes
 
 `cairn gc --dry-run` on one node with 4.2 M chunks under 102,000 trees, in the node's processor seconds for the mark

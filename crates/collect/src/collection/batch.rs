@@ -55,11 +55,14 @@ impl Round<'_> {
     }
 
     /// The join can't see the chunks of a pack that the index has omitted. Only one that was chosen as a needless
-    /// loss, and that no backup can have reused since, may go.
+    /// loss may go, and only if it has stayed lost. Once found, it gets entries that no plan has seen, for chunks that
+    /// are old marks, and backups may reuse those. After any further loss it may have been found, or be the last copy.
     fn spare_omitted(&mut self) {
-        let View { packs, .. } = &*self.view.clone();
-        self.spare(|&Candidate { pack, condition, .. }| {
-            packs.is_omitted(pack.id) && !(condition == Condition::Lost && packs.lost().contains(&pack.id))
+        let View { packs, last_loss, .. } = &*self.view.clone();
+        let has_lost_more = *last_loss > self.notes.chosen_after_loss;
+        self.spare(|&Candidate { pack, condition, .. }| match condition {
+            Condition::Lost => has_lost_more || !packs.lost().contains(&pack.id),
+            _ => packs.is_omitted(pack.id),
         });
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::ObjectId;
+use cairn_core::{Epoch, ObjectId};
 use cairn_ledger::{Ledger, PackSet};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ pub struct Notes {
     pub stage: Stage,
     /// Those that wait for a later batch, best first.
     pub victims: Vec<Candidate>,
+    /// The last loss when they were chosen.
+    pub chosen_after_loss: Epoch,
     pub batch: Batch,
     pub progress: Progress,
 }
@@ -55,7 +57,7 @@ impl Batch {
 impl Notes {
     pub fn new(ticket: u64, nominate: Nominate) -> Self {
         let (victims, batch, progress) = Default::default();
-        Self { ticket, nominate, stage: Stage::Mark, victims, batch, progress }
+        Self { ticket, nominate, stage: Stage::Mark, victims, chosen_after_loss: Epoch(0), batch, progress }
     }
 
     /// The bookmark may be older than its batch's retirement.

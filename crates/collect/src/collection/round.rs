@@ -149,7 +149,11 @@ impl Round<'_> {
         let target = nominate.target;
         let mut victims = self.cluster.env.compute(move || victims::choose(nominees, target)).await;
         let chosen: PackSet = victims.iter().map(|victim| victim.pack.id).collect();
-        let losses = nominate.needless_losses(&self.replica.read());
+        let losses = {
+            let ledger = self.replica.read();
+            self.notes.chosen_after_loss = ledger.snapshots().last_loss();
+            nominate.needless_losses(&ledger)
+        };
         victims.splice(..0, losses.into_iter().filter(|loss| !chosen.contains(&loss.pack.id)));
         self.progress.send_modify(|progress| {
             (progress.bytes_live, progress.packs_chosen) =

@@ -146,6 +146,36 @@ fn a_pack_omitted_from_a_rebuilt_segment_stays_until_its_entries_are_back() {
     }
 }
 
+/// The chunk is an old mark, so the rescue doesn't look for it, and the first plan saw no entry for it.
+#[test]
+fn a_lost_victim_that_is_found_and_reused_in_mid_round_stays() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let pack = plant_listing(cluster, &host, &[sealed(&host, 16), sealed(&host, 8)], 1).await?;
+        let hit = commit_without(&host, &Tree::file(&host.keys, 8)).await?;
+        // Its shards are sound, so each node's repair has to be kept from saying so.
+        let finding: Vec<_> = (0..3).map(|_| cluster.world.stop_at("store.found")).collect();
+        cluster.admin.ledger.submit(Command::Omit(vec![pack])).await?;
+        until_damaged_are(cluster, &[hit]).await;
+        let (mut marked, mut copied) =
+            (cluster.world.stop_at("collect.marked"), cluster.world.stop_at("collect.copied"));
+        let collection = start_collection(cluster);
+        marked.reached().await;
+        cluster.forget(vec![hit]).await?;
+        let is_known = |machine: &Machine| machine.replica().unwrap().read().snapshots().damaged().is_empty();
+        cluster.until("every node knows", async || cluster.machines().iter().all(is_known)).await;
+        drop(marked);
+        copied.reached().await;
+        assert!(cluster.ledger().packs().lost().contains(&pack));
+        drop(finding);
+        cluster.until("the entries are back", async || !cluster.ledger().packs().is_omitted(pack)).await;
+        let tree = Tree::of([8]);
+        let snapshot = host.back_up(&tree).await?;
+        drop(copied);
+        collection.await?;
+        host.restore(snapshot, &tree).await
+    });
+}
+
 #[test]
 fn a_chunk_that_a_backup_found_unreadable_is_uploaded_although_the_index_has_it() {
     cairn_sim::World::run(1, async |world| {

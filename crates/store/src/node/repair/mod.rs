@@ -196,6 +196,7 @@ impl Store {
             self.env.step("store.marked_lost").await;
         }
         if !found.is_empty() {
+            self.env.step("store.found").await;
             self.ledger.submit(Command::MarkFound(found)).await?;
         }
         Ok(())
