@@ -232,15 +232,16 @@ fn write(open: &Open, batch: &[Append]) -> io::Result<()> {
 /// Only durable shards may be listed, and the last process may have died before its sync, or just after one that
 /// failed. That leaves pages readable but clean, so a sync alone would pass them over. `tail` begins at `start`.
 fn make_durable(file: &dyn File, records: &[Record], tail: &[u8], start: u32) -> io::Result<()> {
-    for &Record { header, offset } in records {
-        let bytes = &tail[(offset - start) as usize..][..record_bytes(&header) as usize];
-        match file.write_at(bytes, offset.into()) {
-            // A full copy-on-write file system refuses even this, and the node must start in order to sweep.
-            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => break,
-            written => written?,
-        }
-    }
-    file.sync()
+    let rewrite = |&Record { header, offset }: &Record| {
+        file.write_at(&tail[(offset - start) as usize..][..record_bytes(&header) as usize], offset.into())
+    };
+    // A full disk that copies on write refuses even this, perhaps only at the sync. The node must start in order to sweep.
+    let unless_full = |outcome: io::Result<()>| match outcome {
+        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(()),
+        outcome => outcome,
+    };
+    unless_full(records.iter().try_for_each(rewrite))?;
+    unless_full(file.sync())
 }
 
 /// Leaves zeros for the stretches that the medium has lost, so that one bad sector doesn't stop the node.
