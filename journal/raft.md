@@ -149,3 +149,10 @@ eviction and no node marked down.
   could not have swept the disk that had filled.
 - The driver deadlocked with real threads, which the simulator doesn't have: a watch channel's guard lived to the
   end of a statement that took the driver's lock. The status is now handed out only by copy.
+
+## A first node's old disk, booted first
+
+A disk from before the cluster grew says that its node is the only voter. If that node booted first after a power cut, it led
+alone, found itself short of its milestone, and halted the real ledger too, for one old disk. The milestone now records whether there
+were other voters, and a log that ends before it waits for them. Asking only "were there others" would have stranded a cluster that
+had shrunk to one node just before a power cut, since the milestone isn't synced. If the milestone goes back with the disk, the halt remains.

@@ -106,8 +106,9 @@ impl LedgerService {
         replica: Replica,
         router: &mut Router,
     ) -> Result<Arc<Self>> {
-        let Settings { node, address, seeds, log_bytes, .. } = settings.clone();
-        let raft_settings = cairn_raft::Settings { node, address, seeds, log_bytes };
+        let Settings { node, address, seeds, log_bytes, seen, .. } = settings.clone();
+        let least_to_lead_alone = seen.and_then(|seen| seen.least_to_lead_alone());
+        let raft_settings = cairn_raft::Settings { node, address, seeds, log_bytes, least_to_lead_alone };
         let folder = disk.clone();
         env.blocking(move || succession::take_up_successor(folder, node)).await?;
         let raft = Raft::start(env.clone(), raft_settings, disk.clone(), replica.clone(), router).await?;

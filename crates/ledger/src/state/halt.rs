@@ -19,6 +19,15 @@ pub struct Milestone {
     pub position: Position,
     /// Elections raise the position too, so that alone may hide a few lost commits.
     last_writer: WriterId,
+    /// From three nodes up there are several voters.
+    had_other_voters: bool,
+}
+
+impl Milestone {
+    /// A log that ends before this, and says that its node is the only voter, dates from before the cluster grew.
+    pub fn least_to_lead_alone(&self) -> Option<(LedgerId, u64)> {
+        self.had_other_voters.then_some((self.ledger, self.position.0))
+    }
 }
 
 impl Ledger {
@@ -28,6 +37,7 @@ impl Ledger {
             predecessors: self.lineage.predecessors.clone(),
             position: self.position,
             last_writer: self.last_writer,
+            had_other_voters: self.map.members().count() >= 3,
         }
     }
 

@@ -65,11 +65,15 @@ impl Cluster {
     }
 
     fn boot(&self, node: NodeId, drive: Drive) -> Node {
+        self.boot_after(None, node, drive)
+    }
+
+    pub fn boot_after(&self, seen: Option<cairn_ledger::Milestone>, node: NodeId, drive: Drive) -> Node {
         let process = self.world.start(&address(node), Principal::Node(node));
         let replica = Replica::new(node);
         let usual = service::Settings::new(node, address(node), seeds());
         let settings =
-            service::Settings { log_bytes: self.log_bytes, voter_patience: VOTER_PATIENCE, ..usual };
+            service::Settings { log_bytes: self.log_bytes, voter_patience: VOTER_PATIENCE, seen, ..usual };
         let (env, disk, own, serving) =
             (process.env(), process.mount(&drive), replica.clone(), process.clone());
         let starting = async move {

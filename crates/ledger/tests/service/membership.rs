@@ -111,6 +111,28 @@ fn a_disk_from_before_the_cluster_grew_does_not_lead_alone() {
 }
 
 #[test]
+fn a_disk_from_before_the_cluster_grew_waits_for_the_others_to_boot() {
+    for_each_seed(20, async |world| {
+        let mut cluster = Cluster::found(world, 1).await;
+        let image = cluster.nodes[0].drive.image();
+        for _ in 0..2 {
+            cluster.add_node().await;
+        }
+        cluster.until("there were three voters", |status| status.voters.len() == 3).await;
+        cluster.commit("fact").await;
+        let seen = cluster.nodes[0].replica.read().milestone();
+        cluster.nodes.iter().for_each(|node| node.process.lose_power());
+        cluster.nodes[0].drive.roll_back(&image);
+        cluster.nodes[0] = cluster.boot_after(Some(seen), NodeId(1), cluster.nodes[0].drive.clone());
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        [2, 3].into_iter().for_each(|node| cluster.restart(NodeId(node)));
+        cluster.commit("later").await;
+        assert_eq!(cluster.facts().await, ["fact", "later"]);
+        cluster.assert_replicas_agree().await;
+    });
+}
+
+#[test]
 fn observers_keep_up_without_a_disk() {
     for_each_seed(2, async |world| {
         let cluster = Cluster::found(world, 60).await;

@@ -51,6 +51,8 @@ pub struct Settings {
     pub seeds: Vec<Endpoint>,
     /// The log is shortened once it has outgrown both this and the last snapshot.
     pub log_bytes: usize,
+    /// If its log of this ledger ends before this index, it waits for other voters, even if that log names none.
+    pub least_to_lead_alone: Option<(LedgerId, Index)>,
 }
 
 /// One node's Raft. A node that isn't a voter observes what the voters commit.
@@ -118,8 +120,12 @@ impl<M: Machine> Raft<M> {
         let seeds = settings.seeds.iter().filter_map(|seed| Some((seed.node?, seed.address.clone())));
         let mut addresses: Members = seeds.collect();
         addresses.insert(settings.node, settings.address.clone());
+        let mut protocol = Protocol::new(settings.node, saved, addresses.keys().copied(), env.random());
+        if let Some((_, index)) = settings.least_to_lead_alone.filter(|&(id, _)| Some(id) == ledger) {
+            protocol.lead_alone_only_from(index);
+        }
         let state = State {
-            protocol: Protocol::new(settings.node, saved, addresses.keys().copied(), env.random()),
+            protocol,
             ledger,
             addresses,
             leading: None,

@@ -68,6 +68,7 @@ pub struct Protocol {
     log: Log,
     commit: Index,
     is_contradicted: bool,
+    least_to_lead_alone: Index,
     role: Role,
     saving: Saving,
     assembly: Assembly,
@@ -92,6 +93,7 @@ impl Protocol {
             standing,
             commit,
             is_contradicted: false,
+            least_to_lead_alone: 0,
             role: Role::Restarted(Recovery::new(contacts.into_iter().filter(|&node| node != me))),
             saving: Saving::new(standing.is_witness),
             log,
@@ -103,6 +105,11 @@ impl Protocol {
             calls: Vec::new(),
             random: seed,
         }
+    }
+
+    /// For a node that has proof of other voters up to `index`, whatever its disk says.
+    pub fn lead_alone_only_from(&mut self, index: Index) {
+        self.least_to_lead_alone = index;
     }
 
     pub fn term(&self) -> Term {

@@ -150,7 +150,10 @@ impl Protocol {
         }
         let is_witness = |node| recovery.reports.get(&node).is_some_and(|report| report.is_witness);
         let is_ready = if voters.is_only(me) {
-            self.standing.is_witness && recovery.age_ticks >= SOLE_VOTER_TICKS && recovery.unheard.is_empty()
+            self.standing.is_witness
+                && last.index >= self.least_to_lead_alone
+                && recovery.age_ticks >= SOLE_VOTER_TICKS
+                && recovery.unheard.is_empty()
         } else {
             let awaits_straggler = recovery.age_ticks < recovery.patient_until_ticks
                 && voters.nodes().any(|node| recovery.unheard.contains(&node));
