@@ -2,12 +2,14 @@
 
 use std::{
     fs,
+    os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
     thread::sleep,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
@@ -18,12 +20,29 @@ use crate::record::Ending;
 const HANG_AFTER: Duration = Duration::from_secs(400);
 pub const POLL: Duration = Duration::from_millis(20);
 
+/// The process group of all children. In the audit's own, a frozen one would get SIGHUP from the kernel when the shell
+/// that started the run exits, since that orphans the group. Ctrl-C doesn't reach this one, so its leader kills it
+/// when the audit's end closes a pipe.
+fn children_group() -> Result<i32> {
+    static LEADER: Mutex<Option<Child>> = Mutex::new(None);
+    let mut leader = LEADER.lock();
+    let leader = match &mut *leader {
+        Some(leader) => leader,
+        none => {
+            let mut command = Command::new("sh");
+            command.args(["-c", "trap '' HUP; read _; kill -KILL 0"]).process_group(0);
+            none.insert(command.stdin(Stdio::piped()).spawn().context("can't run sh")?)
+        }
+    };
+    Ok(Pid::from_child(leader).as_raw_pid())
+}
+
 /// A child that is killed when dropped.
 pub struct Process(Child);
 
 impl Process {
     pub fn start(command: &mut Command) -> Result<Self> {
-        let child = command.stdin(Stdio::null()).spawn();
+        let child = command.stdin(Stdio::null()).process_group(children_group()?).spawn();
         Ok(Self(child.with_context(|| format!("can't run {:?}", command.get_program()))?))
     }
 
