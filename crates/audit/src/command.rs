@@ -106,7 +106,7 @@ impl Running {
         }
         let (status, log) = (self.process.0.wait()?, self.log()?);
         let output = serde_json::from_slice(&fs::read(self.output.path())?);
-        let message = log.lines().last().unwrap_or_default().to_owned();
+        let message = last_words(&log);
         let ending = match (status.code(), &output) {
             (Some(0), Ok(_)) => Ending::Succeeded,
             (Some(0), Err(error)) => Ending::Broke(format!("its output isn't as documented: {error}")),
@@ -115,5 +115,40 @@ impl Running {
             _ => Ending::Broke(format!("{status}: {log}")),
         };
         Ok((ending, output.ok()))
+    }
+}
+
+/// In a log of JSON lines, only an error counts as a message.
+fn last_words(log: &str) -> String {
+    let words = |line: &str| match serde_json::from_str::<serde_json::Value>(line) {
+        Ok(entry) if entry["level"] == "ERROR" => {
+            entry["message"].as_str().map(|text| format!("error: {text}"))
+        }
+        Ok(_) => None,
+        Err(_) => Some(line.to_owned()),
+    };
+    log.lines().rev().find_map(words).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{getpgid, getpgrp};
+
+    use super::*;
+
+    #[test]
+    fn a_child_is_outside_the_group_that_the_shells_exit_orphans() {
+        let process = Process::start(Command::new("sleep").arg("60")).unwrap();
+        assert_ne!(getpgid(Some(Pid::from_child(&process.0))).unwrap(), getpgrp());
+    }
+
+    #[test]
+    fn a_debug_line_is_no_explanation_of_a_failure() {
+        let debug = r#"{"level":"DEBUG","message":"pack stored"}"#;
+        assert_eq!(last_words(debug), "");
+        assert_eq!(
+            last_words(&format!("{}\n{debug}", r#"{"level":"ERROR","message":"full"}"#)),
+            "error: full"
+        );
     }
 }

@@ -4,6 +4,7 @@
 
 mod check;
 mod command;
+mod disk;
 mod load;
 mod local;
 mod manifest;
@@ -19,12 +20,21 @@ use clap::Parser;
 enum Job {
     /// Runs a cluster, the load, faults and the check on this machine
     Local(local::Options),
+    /// Puts several nodes back in time on this machine, and expects them to catch up or halt
+    Rollback {
+        /// The binary under test
+        #[arg(long, default_value = "target/release/cairn")]
+        cairn: PathBuf,
+    },
     /// Acts as some hosts of the fleet. Run it on any number of machines, and again after a crash
     Hosts {
         #[command(flatten)]
         places: load::Places,
         #[arg(long, value_parser = humantime::parse_duration)]
         duration: Duration,
+        /// How many of them also back up 50 to 100 MB of new content now and then
+        #[arg(long, default_value_t = 1)]
+        large: usize,
         /// A credential for each host
         #[arg(required = true)]
         credentials: Vec<PathBuf>,
@@ -38,6 +48,8 @@ enum Job {
     },
     /// Once load and faults have ended: restores every snapshot, then FORGETS THEM ALL and collects
     Close(load::KeeperOptions),
+    /// DAMAGES the shards and index tables in a node's folder, and prints how many bytes it changed
+    Rot { node: PathBuf },
     /// Judges the records in these folders, and exits with 1 if a promise was broken or never tested
     Check {
         #[arg(required = true)]
@@ -48,11 +60,16 @@ enum Job {
 fn run(job: Job) -> Result<bool> {
     match job {
         Job::Local(options) => local::run(&options),
-        Job::Hosts { places, duration, credentials } => {
-            load::hosts(&places, &credentials, duration).map(|()| true)
+        Job::Rollback { cairn } => local::rollback::run(&cairn),
+        Job::Hosts { places, duration, large, credentials } => {
+            load::hosts(&places, &credentials, large, duration).map(|()| true)
         }
         Job::Keeper { keeper, duration } => load::Keeper::new(&keeper)?.run(duration).map(|()| true),
         Job::Close(keeper) => load::Keeper::new(&keeper)?.close().map(|()| true),
+        Job::Rot { node } => {
+            println!("{}", disk::rot_node(&node)?);
+            Ok(true)
+        }
         Job::Check { records } => check::run(&records),
     }
 }

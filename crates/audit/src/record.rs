@@ -91,7 +91,10 @@ pub enum Event {
     Collected {
         ending: Ending,
         packs_retired: u64,
+        had_grace: bool,
     },
+    /// This forgotten snapshot shared no pack with any other, and its content never recurs.
+    Discarded(String),
     /// No collection runs from here until the next `Collecting`.
     Quiet,
     /// `cairn index dump`, as its difference from the one before.
@@ -106,6 +109,11 @@ pub enum Event {
     /// The load has ended, and the cluster has had its time to become healthy.
     Closing,
     Checked(Ending),
+    /// The nodes have had their time to mend what a check found. These packs were short of sound shards in the last.
+    AwaitedMending {
+        degraded_at_first: u64,
+        degraded: u64,
+    },
     /// Every snapshot was forgotten and collected before the last dump.
     Emptied,
     Fault(String),

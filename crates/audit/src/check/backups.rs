@@ -31,8 +31,9 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                     verdict.expect(Claim::RestoreIsExact, is_exact, || format!("{snapshot}: {ending:?}"));
                 }
             }
-            Event::Collected { ending, packs_retired } => {
+            Event::Collected { ending, packs_retired, .. } => {
                 judge_ending("gc", ending, verdict);
+                verdict.expect(Claim::CollectionEnds, *ending == Ending::Succeeded, || format!("{ending:?}"));
                 verdict.count("packs retired", *packs_retired);
             }
             Event::Fault(what) => verdict.count(format!("fault: {what}"), 1),
@@ -52,6 +53,7 @@ fn judge_complete(tag: &str, saved: &Saved, facts: &Facts, verdict: &mut Verdict
     let restores = facts.restores(&saved.snapshot);
     verdict.expect(Claim::CompleteRestores, restores, || saved.snapshot.clone());
     verdict.count("retries that backups reported", saved.retries);
+    verdict.count("complete backups that uploaded over 32 MiB", u64::from(saved.bytes_new > 32 << 20));
     let spared_bytes = saved.bytes_read.saturating_sub(saved.bytes_new);
     if spared_bytes > 0 && facts.sent_by_tag.get(tag).is_some_and(|sent| sent.cold) {
         verdict.expect(Claim::PresentIsReadable, restores, || saved.snapshot.clone());

@@ -8,8 +8,12 @@ use super::{
 };
 use crate::{
     manifest::ChunkPrefix,
-    record::{Event, Record},
+    record::{Ending, Event, Record},
 };
+
+/// A round may rightly miss a pack while its writer, or a restore that pins it, awaits eviction. The keeper waits for
+/// evictions at least once in this many rounds.
+const ROUNDS_TO_FREE: u32 = 4;
 
 #[derive(PartialEq)]
 enum Collection {
@@ -25,10 +29,16 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
     // A `forget` that failed may still take effect later.
     let mut expired = HashSet::<&str>::new();
     let mut segments = 0;
+    // Each with the number of rounds since.
+    let mut discarded = Vec::<(&str, u32)>::new();
     for event in record {
         match event {
             Event::Started => (dump, collection) = (HashSet::new(), Collection::MayRun),
             Event::Collecting => collection = Collection::MayRun,
+            Event::Discarded(snapshot) => discarded.push((snapshot, 0)),
+            Event::Collected { ending: Ending::Succeeded, had_grace: false, .. } => {
+                discarded.iter_mut().for_each(|(_, rounds)| *rounds += 1);
+            }
             Event::Quiet => collection = Collection::Over,
             Event::Listed { host: None, snapshots } => {
                 listed = snapshots.iter().map(|s| s.id.as_str()).collect()
@@ -46,6 +56,8 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                 for snapshot in listed.difference(&expired) {
                     judge_snapshot(snapshot, &dump, facts, verdict);
                 }
+                discarded
+                    .retain(|&(snapshot, rounds)| !judge_discarded(snapshot, rounds, &dump, facts, verdict));
             }
             Event::AwaitedSalvage { stored } => {
                 verdict.count("backups crashed after storing a pack", u64::from(!stored.is_empty()));
@@ -73,6 +85,27 @@ fn judge_snapshot(snapshot: &str, dump: &HashSet<ChunkPrefix>, facts: &Facts, ve
         sent.manifest.chunks.iter().copied().filter(|chunk| !dump.contains(chunk)).collect();
     verdict
         .expect(Claim::NeededIsIndexed, missing.is_empty(), || format!("{snapshot}: {}", describe(&missing)));
+}
+
+/// Says whether the matter is closed.
+fn judge_discarded(
+    snapshot: &str,
+    rounds: u32,
+    dump: &HashSet<ChunkPrefix>,
+    facts: &Facts,
+    verdict: &mut Verdict,
+) -> bool {
+    let Some(sent) = facts.sent_as(snapshot) else { return true };
+    let is_gone = !sent.manifest.chunks.iter().any(|chunk| dump.contains(chunk));
+    let is_closed = is_gone || rounds >= ROUNDS_TO_FREE;
+    if is_closed {
+        verdict.expect(Claim::DiscardedGoes, is_gone, || snapshot.to_owned());
+        verdict.count(
+            "discarded snapshots that were gone after one collection",
+            u64::from(is_gone && rounds <= 1),
+        );
+    }
+    is_closed
 }
 
 fn describe(missing: &[ChunkPrefix]) -> String {

@@ -49,6 +49,11 @@ pub fn judge<'a>(record: &'a Record, facts: &Facts<'a>, verdict: &mut Verdict) {
             Event::Checked(ending) => {
                 verdict.expect(Claim::Heals, *ending == Ending::Succeeded, || format!("check: {ending:?}"));
             }
+            Event::AwaitedMending { degraded_at_first, degraded } => {
+                verdict.count("packs in which the last checks found rot", *degraded_at_first);
+                verdict
+                    .expect(Claim::RotIsMended, *degraded == 0, || format!("{degraded} packs stay degraded"));
+            }
             _ => {}
         }
     }

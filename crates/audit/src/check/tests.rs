@@ -28,6 +28,10 @@ fn restored(ending: Ending, digest: &str, failed_files: u64) -> Event {
     Event::Restored { snapshot: "s".into(), ending, digest: Some(digest.into()), failed_files }
 }
 
+fn collected(ending: Ending) -> Event {
+    Event::Collected { ending, packs_retired: 1, had_grace: false }
+}
+
 /// Each event that a test replaces has a label.
 fn sound_record() -> Vec<(&'static str, Event)> {
     let manifest = Manifest { digest: "right".into(), chunks: vec![1] };
@@ -46,10 +50,15 @@ fn sound_record() -> Vec<(&'static str, Event)> {
         ("status", Event::Status(status(2))),
         ("", Event::Closing),
         ("restore", restored(Ending::Succeeded, "right", 0)),
+        ("mending", Event::AwaitedMending { degraded_at_first: 2, degraded: 0 }),
         ("", Event::Forgetting(vec!["s".into()])),
         ("", Event::Forgot(vec!["s".into()])),
+        ("", Event::Discarded("s".into())),
         ("", Event::Collecting),
-        ("collection", Event::Collected { ending: Ending::Succeeded, packs_retired: 1 }),
+        ("", collected(Ending::Succeeded)),
+        ("", collected(Ending::Succeeded)),
+        ("", collected(Ending::Succeeded)),
+        ("collection", collected(Ending::Succeeded)),
         ("last listing", nothing_listed()),
         ("last dump", dumped(&[], &[1, 2, 3])),
         ("", Event::Emptied),
@@ -82,11 +91,7 @@ fn each_claim_can_fail() {
         (Claim::IndexOnlyGrows, "second dump", dumped(&[3], &[2])),
         (Claim::NeededIsIndexed, "first dump", dumped(&[2], &[])),
         (Claim::SpanningIsSafe, "restore", wrong_bytes()),
-        (
-            Claim::EndsExplicitly,
-            "collection",
-            Event::Collected { ending: Ending::Broke("hung".into()), packs_retired: 0 },
-        ),
+        (Claim::EndsExplicitly, "collection", collected(Ending::Broke("hung".into()))),
         (Claim::ConfirmedStays, "listing", nothing_listed()),
         (Claim::ForgottenStaysGone, "last listing", listed("s", "t")),
         (Claim::ListedWasSent, "last listing", listed("twin", "t")),
@@ -94,6 +99,9 @@ fn each_claim_can_fail() {
         (Claim::EpochNeverFalls, "status", Event::Status(status(1))),
         (Claim::Heals, "status", Event::Status(Status { healthy: false, ..status(2) })),
         (Claim::HostsAreConfined, "overstep", Event::Overstepped(Ending::Succeeded)),
+        (Claim::CollectionEnds, "collection", collected(Ending::Failed("gave up".into()))),
+        (Claim::DiscardedGoes, "last dump", dumped(&[], &[2, 3])),
+        (Claim::RotIsMended, "mending", Event::AwaitedMending { degraded_at_first: 2, degraded: 1 }),
         (Claim::GarbageGoes, "last dump", dumped(&[], &[1, 2])),
     ] {
         let verdict = judge(&[with(label, &replacement)]);

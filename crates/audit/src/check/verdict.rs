@@ -28,6 +28,9 @@ claims! {
     EpochNeverFalls: "P6 the epoch never falls",
     Heals: "P6 after the faults the cluster is healthy, and passes its own check",
     HostsAreConfined: "-- a host lists only its own snapshots, and can't forget any",
+    CollectionEnds: "-- a collection succeeds, whatever faults come meanwhile",
+    DiscardedGoes: "-- content that nothing needs has left the index four collections later",
+    RotIsMended: "-- after a check has read everything, no pack stays short of sound shards",
     GarbageGoes: "-- with every snapshot forgotten, collection empties the index",
 }
 

@@ -84,10 +84,13 @@ impl Actor {
         Ok(Backup { running, tag, _empty_cache: empty_cache })
     }
 
-    pub fn finish_backup(&self, backup: Backup) -> Result<()> {
+    /// Returns its snapshot's id, if it was complete.
+    pub fn finish_backup(&self, backup: Backup) -> Result<Option<String>> {
         let (ending, saved) = backup.running.finish::<Saved>()?;
         let saved = saved.filter(|_| ending == Ending::Succeeded);
-        self.recorder.note(Event::BackedUp { tag: backup.tag, ending, saved })
+        let snapshot = saved.as_ref().map(|saved| saved.snapshot.clone());
+        self.recorder.note(Event::BackedUp { tag: backup.tag, ending, saved })?;
+        Ok(snapshot)
     }
 
     /// Says whether the command succeeded, not whether its result is right.

@@ -48,11 +48,31 @@ pub fn make_unique(root: &Path, files: usize) -> Result<()> {
     (0..files).try_for_each(|file| Ok(fs::write(root.join(file.to_string()), content(fastrand::u64(..)))?))
 }
 
+/// Like `make_unique`, but each file is one chunk, which no other file can share by chance.
+pub fn make_unshared(root: &Path, files: usize) -> Result<()> {
+    (0..files).try_for_each(|file| Ok(fs::write(root.join(file.to_string()), noise(*ONE_CHUNK_BYTES.end()))?))
+}
+
+/// Writes a new file of enough packs to be spread over several groups, and to be moved to new connections.
+pub fn make_large(path: &Path) -> Result<()> {
+    Ok(fs::write(path, noise(fastrand::usize(50_000_000..100_000_000)))?)
+}
+
+pub fn noise(len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    fastrand::fill(&mut bytes);
+    bytes
+}
+
+pub fn folder(name: usize) -> String {
+    format!("folder {}", name % FOLDERS)
+}
+
 /// Makes `changes` random changes to a tree that has up to `names` files.
 pub fn change(root: &Path, names: usize, changes: usize) -> Result<()> {
     for _ in 0..changes {
         let name = fastrand::usize(..names);
-        let folder = root.join(format!("folder {}", name % FOLDERS));
+        let folder = root.join(folder(name));
         fs::create_dir_all(&folder)?;
         let path = folder.join(format!("fïle-{name}"));
         let old = fs::symlink_metadata(&path).ok();
@@ -63,10 +83,8 @@ pub fn change(root: &Path, names: usize, changes: usize) -> Result<()> {
             }
             (2, Some(old)) if old.is_file() => {
                 // An edit that leaves the length and the modification time as they were.
-                let mut bytes = vec![0; old.len().min(2000) as usize];
-                fastrand::fill(&mut bytes);
                 let mut file = File::options().write(true).open(&path)?;
-                file.write_all(&bytes)?;
+                file.write_all(&noise(old.len().min(2000) as usize))?;
                 file.set_modified(old.modified()?)?;
             }
             (3, None) => symlink(format!("../target {}", fastrand::u32(..)), &path)?,

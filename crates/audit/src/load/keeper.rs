@@ -23,7 +23,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(180);
 const RESTORES_AT_ONCE: usize = 8;
 const CRASHES_AT_ONCE: usize = 6;
-const COLLECTIONS_A_CYCLE: usize = 2;
+const LARGE_CRASHES_AT_ONCE: usize = 2;
+const REUSES_A_CYCLE: usize = 2;
 /// So that a backlog of restores doesn't make collections rare.
 const MAX_EXPIRED_AT_ONCE: usize = 96;
 
@@ -49,6 +50,11 @@ struct CollectionReport {
     packs_retired: u64,
 }
 
+#[derive(Deserialize)]
+struct CheckReport {
+    degraded_packs: u64,
+}
+
 impl Keeper {
     pub fn new(options: &KeeperOptions) -> Result<Self> {
         let actor = Actor::new(&options.places, &options.host, Some(&options.admin))?;
@@ -58,16 +64,13 @@ impl Keeper {
     pub fn run(&self, duration: Duration) -> Result<()> {
         let started = Instant::now();
         while started.elapsed() < duration {
+            self.discard()?;
             // A collection without grace may rightly remove what a crashed backup stored.
             let mut sources = if self.is_quiet()? { self.crash_backups()? } else { Vec::new() };
-            for _ in 0..COLLECTIONS_A_CYCLE {
+            for _ in 0..REUSES_A_CYCLE {
                 self.expire()?;
-                let dead =
-                    sources.split_off(sources.len().saturating_sub(CRASHES_AT_ONCE / COLLECTIONS_A_CYCLE));
-                both(
-                    || self.collect_and_watch(),
-                    || each_at_once(&dead, |source| self.reuse(source)).map(drop),
-                )?;
+                let dead = sources.split_off(sources.len().saturating_sub(CRASHES_AT_ONCE / REUSES_A_CYCLE));
+                self.collect_while_reusing(&dead)?;
             }
         }
         Ok(())
@@ -81,8 +84,7 @@ impl Keeper {
         let snapshots = self.actor.list()?;
         self.dump()?;
         let restored = self.restore_all(&snapshots)?;
-        let (ending, _) = self.actor.ask::<IgnoredAny>(&["check", "--read-data"])?;
-        self.actor.recorder.note(Event::Checked(ending))?;
+        self.check_until_mended()?;
         self.forget(restored)?;
         // The first round may find victims that the restores and the check still pin.
         self.collect("0s")?;
@@ -90,6 +92,35 @@ impl Keeper {
         self.actor.list()?;
         self.dump()?;
         self.actor.recorder.note(Event::Emptied)
+    }
+
+    /// Reading everything finds the rot, which the nodes must then mend.
+    fn check_until_mended(&self) -> Result<()> {
+        let mut counts = Vec::new();
+        wait_until(|| {
+            let (ending, report) = self.actor.ask::<CheckReport>(&["check", "--read-data"])?;
+            counts.extend(report.map(|report| report.degraded_packs));
+            let is_over = ending != Ending::Succeeded || counts.last() == Some(&0);
+            self.actor.recorder.note(Event::Checked(ending)).map(|()| is_over)
+        })?;
+        let (Some(&degraded_at_first), Some(&degraded)) = (counts.first(), counts.last()) else {
+            return Ok(());
+        };
+        self.actor.recorder.note(Event::AwaitedMending { degraded_at_first, degraded })
+    }
+
+    /// Leaves garbage that the next collections have no excuse to keep.
+    fn discard(&self) -> Result<()> {
+        let source = self.actor.scratch()?;
+        files::make_unshared(source.path(), 20)?;
+        let id = self.actor.finish_backup(self.actor.start_backup(source.path(), None, &[])?)?;
+        let Some(snapshot) = self.actor.list()?.into_iter().find(|row| Some(&row.id) == id.as_ref()) else {
+            return Ok(());
+        };
+        if self.actor.restore(&snapshot)? && self.forget(vec![snapshot.id.clone()])? {
+            self.actor.recorder.note(Event::Discarded(snapshot.id))?;
+        }
+        Ok(())
     }
 
     /// A round outlives a `gc` command that failed, so only one that succeeds shows that the last round is over.
@@ -101,10 +132,14 @@ impl Keeper {
         Ok(is_quiet)
     }
 
-    /// Crashes backups, watches the index until it has what they stored, and returns their files.
+    /// Crashes backups, watches the index until it has what they stored, and returns the small ones' files.
     fn crash_backups(&self) -> Result<Vec<TempDir>> {
         self.dump()?;
-        let crashes = each_at_once(0..CRASHES_AT_ONCE, |_| Crash::cause(&self.actor))?;
+        let crash = |number| match number {
+            ..CRASHES_AT_ONCE => Crash::of_small(&self.actor),
+            _ => Crash::of_large(&self.actor),
+        };
+        let crashes = each_at_once(0..CRASHES_AT_ONCE + LARGE_CRASHES_AT_ONCE, crash)?;
         wait_until(|| {
             self.actor.status()?;
             self.dump()?;
@@ -116,11 +151,28 @@ impl Keeper {
             self.collect("24h")?;
             self.dump()?;
         }
-        let bury = |crash: Crash| {
-            self.actor.recorder.note(Event::AwaitedSalvage { stored: crash.stored.clone() })?;
-            crash.bury(&self.actor)
+        let mut sources =
+            crashes.into_iter().map(|crash| crash.bury(&self.actor)).collect::<Result<Vec<_>>>()?;
+        sources.truncate(CRASHES_AT_ONCE);
+        Ok(sources)
+    }
+
+    /// Runs round after round for as long as the backups of `dead` are open, so that faults often meet one.
+    fn collect_while_reusing(&self, dead: &[TempDir]) -> Result<()> {
+        let is_over = AtomicBool::new(false);
+        let collect = || {
+            self.collect_and_watch()?;
+            while !is_over.load(Ordering::Relaxed) {
+                self.expire()?;
+                self.collect_and_watch()?;
+            }
+            Ok(())
         };
-        crashes.into_iter().map(bury).collect()
+        both(collect, || {
+            let outcome = each_at_once(dead, |source| self.reuse(source));
+            is_over.store(true, Ordering::Relaxed);
+            outcome.map(drop)
+        })
     }
 
     /// Backs up content that the index has and no snapshot needs, while it is being collected. New content at a
@@ -129,7 +181,7 @@ impl Keeper {
         files::make_unique(&source.path().join("new"), fastrand::usize(..60))?;
         sleep(random_time(0..3000) / fastrand::u32(1..30));
         let options = ["--limit-upload", "400KB", "--checkpoint-interval", "500ms"];
-        self.actor.finish_backup(self.actor.start_backup(source.path(), None, &options)?)
+        self.actor.finish_backup(self.actor.start_backup(source.path(), None, &options)?).map(drop)
     }
 
     /// Forgets snapshots, the parents of running backups too, but each only once it has been restored.
@@ -158,16 +210,18 @@ impl Keeper {
         Ok(restored.into_inner())
     }
 
-    fn forget(&self, ids: Vec<String>) -> Result<()> {
+    /// Says whether it succeeded.
+    fn forget(&self, ids: Vec<String>) -> Result<bool> {
         if ids.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         self.actor.recorder.note(Event::Forgetting(ids.clone()))?;
         let arguments: Vec<&str> = ["forget"].into_iter().chain(ids.iter().map(String::as_str)).collect();
-        if self.actor.ask::<IgnoredAny>(&arguments)?.0 == Ending::Succeeded {
+        let succeeded = self.actor.ask::<IgnoredAny>(&arguments)?.0 == Ending::Succeeded;
+        if succeeded {
             self.actor.recorder.note(Event::Forgot(ids))?;
         }
-        Ok(())
+        Ok(succeeded)
     }
 
     /// Says whether it succeeded.
@@ -175,7 +229,7 @@ impl Keeper {
         self.actor.recorder.note(Event::Collecting)?;
         let (ending, report) = self.actor.ask::<CollectionReport>(&["gc", "--grace", grace])?;
         let (succeeded, packs_retired) = (ending == Ending::Succeeded, report.map_or(0, |r| r.packs_retired));
-        self.actor.recorder.note(Event::Collected { ending, packs_retired })?;
+        self.actor.recorder.note(Event::Collected { ending, packs_retired, had_grace: grace != "0s" })?;
         Ok(succeeded)
     }
 

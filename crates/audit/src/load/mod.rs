@@ -2,9 +2,10 @@
 
 mod actor;
 mod crash;
-mod files;
+pub mod files;
 mod host;
 mod keeper;
+mod mapped;
 
 use std::{path::PathBuf, thread, time::Duration};
 
@@ -27,8 +28,10 @@ pub struct Places {
     pub caches: PathBuf,
 }
 
-pub fn hosts(places: &Places, credentials: &[PathBuf], duration: Duration) -> Result<()> {
-    each_at_once(credentials, |credential| host::run(places, credential, duration)).map(drop)
+/// The first `large` hosts make large backups too.
+pub fn hosts(places: &Places, credentials: &[PathBuf], large: usize, duration: Duration) -> Result<()> {
+    let run = |(number, credential): (_, &PathBuf)| host::run(places, credential, number < large, duration);
+    each_at_once(credentials.iter().enumerate(), run).map(drop)
 }
 
 /// Gives each item a thread.

@@ -1,4 +1,4 @@
-//! Six nodes at 4+2 on this machine, each a child process behind a relay.
+//! Nodes at 4+2 on this machine, each a child process behind a relay.
 
 use std::{
     fs::{self, File},
@@ -18,8 +18,6 @@ use crate::{
     record::Ending,
 };
 
-pub const NODES: usize = 6;
-
 pub struct Cluster {
     pub nodes: Vec<Node>,
     cairn: PathBuf,
@@ -35,9 +33,9 @@ pub struct Node {
 }
 
 impl Cluster {
-    pub fn create(cairn: &Path, dir: &Path, lease: &str) -> Result<Self> {
-        form(cairn, dir, lease)?;
-        let nodes = (1..=NODES).map(|number| Node::adopt(cairn, dir, format!("node{number}")));
+    pub fn create(cairn: &Path, dir: &Path, nodes: usize, lease: &str) -> Result<Self> {
+        form(cairn, dir, nodes, lease)?;
+        let nodes = (1..=nodes).map(|number| Node::adopt(cairn, dir, format!("node{number}")));
         Ok(Self { nodes: nodes.collect::<Result<_>>()?, cairn: cairn.to_owned(), dir: dir.to_owned() })
     }
 
@@ -46,13 +44,17 @@ impl Cluster {
     }
 
     pub fn ask<T: DeserializeOwned>(&self, arguments: &[&str]) -> Result<(Ending, Option<T>)> {
+        self.ask_as(&self.admin(), &self.dir.join("cache"), arguments)
+    }
+
+    pub fn ask_as<T: DeserializeOwned>(
+        &self,
+        credential: &Path,
+        cache: &Path,
+        arguments: &[&str],
+    ) -> Result<(Ending, Option<T>)> {
         let mut command = Command::new(&self.cairn);
-        command
-            .arg("--json")
-            .arg("--config")
-            .arg(self.admin())
-            .arg("--cache-dir")
-            .arg(self.dir.join("cache"));
+        command.arg("--json").arg("--config").arg(credential).arg("--cache-dir").arg(cache);
         Running::start(command.args(arguments))?.finish()
     }
 
@@ -67,10 +69,10 @@ impl Cluster {
 }
 
 /// Has `cairn dev` make the nodes' folders, and stops it.
-fn form(cairn: &Path, dir: &Path, lease: &str) -> Result<()> {
+fn form(cairn: &Path, dir: &Path, nodes: usize, lease: &str) -> Result<()> {
     let log = dir.with_extension("log");
     let mut command = Command::new(cairn);
-    command.args(["dev", "--nodes", &NODES.to_string(), "--lease", lease, "--dir"]).arg(dir);
+    command.args(["dev", "--nodes", &nodes.to_string(), "--code", "4+2", "--lease", lease, "--dir"]).arg(dir);
     let mut dev = Process::start(command.stdout(File::create(&log)?))?;
     while !fs::read_to_string(&log)?.lines().any(|line| line.starts_with("ready")) {
         ensure!(!dev.wait_for(POLL)?, "`cairn dev` ended before it was ready");

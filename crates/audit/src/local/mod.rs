@@ -3,6 +3,7 @@
 mod cluster;
 mod faults;
 mod relay;
+pub mod rollback;
 
 use std::{fs, path::PathBuf, time::Duration};
 
@@ -25,6 +26,9 @@ pub struct Options {
     dir: Option<PathBuf>,
     #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// With six, a fault narrows the code. With more, large backups are spread over several groups
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(6..))]
+    nodes: u8,
     #[arg(long, default_value_t = 12)]
     hosts: usize,
     /// With a short one, frozen backups are evicted. With a long one, they outlast several faults
@@ -39,7 +43,8 @@ pub fn run(options: &Options) -> Result<bool> {
     let temporary = tempfile::tempdir()?;
     let dir = options.dir.clone().unwrap_or_else(|| temporary.path().join("audit"));
     fs::create_dir(&dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
-    let mut cluster = Cluster::create(&options.cairn, &dir.join("cluster"), &options.lease)?;
+    let mut cluster =
+        Cluster::create(&options.cairn, &dir.join("cluster"), options.nodes.into(), &options.lease)?;
     let places = Places {
         cairn: options.cairn.clone(),
         records: dir.join("records"),
@@ -53,8 +58,9 @@ pub fn run(options: &Options) -> Result<bool> {
     let (keeper, recorder) = (Keeper::new(&keeper)?, Recorder::open(&places.records, "faults")?);
     both(
         || faults::inject(&mut cluster, &recorder, options.duration),
-        || both(|| keeper.run(options.duration), || load::hosts(&places, &hosts, options.duration)),
+        || both(|| keeper.run(options.duration), || load::hosts(&places, &hosts, 1, options.duration)),
     )?;
+    faults::rot_two(&mut cluster, &recorder)?;
     if options.plant_loss {
         faults::plant_loss(&mut cluster)?;
     }
