@@ -39,6 +39,11 @@ reuses one of its chunks, the rescue skips that chunk as an old mark, and the pa
 A victim chosen as lost now stays if it has been found, or if anything else has been lost since
 (`a_lost_victim_that_is_found_and_reused_in_mid_round_stays`). Neither the model nor the simulation had found this.
 
+That fix took every lost victim for a needless one, but the tally chooses lost packs too. A pack that is omitted in the round's view,
+and then found, reindexed and lost again before the choice, is tallied too low and no longer counts as omitted. It was retired while a
+damaged snapshot needed it, so its shards could not come back. Needless losses now have a condition of their own, and only they may go
+while omitted (`a_pack_that_is_found_and_lost_again_during_the_tally_stays_for_its_snapshot`).
+
 ## Where a mark's time goes
 
 `cairn gc --dry-run` on one node with 4.2 M chunks under 102,000 trees, in the node's processor seconds for the mark

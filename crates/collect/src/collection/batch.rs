@@ -60,9 +60,11 @@ impl Round<'_> {
     fn spare_omitted(&mut self) {
         let View { packs, last_loss, .. } = &*self.view.clone();
         let has_lost_more = *last_loss > self.notes.chosen_after_loss;
+        let may_be_back = |pack| has_lost_more || !packs.lost().contains(&pack);
         self.spare(|&Candidate { pack, condition, .. }| match condition {
-            Condition::Lost => has_lost_more || !packs.lost().contains(&pack.id),
-            _ => packs.is_omitted(pack.id),
+            Condition::Needless => may_be_back(pack.id),
+            Condition::Lost => may_be_back(pack.id) || packs.is_omitted(pack.id),
+            Condition::Sound | Condition::Narrowed => packs.is_omitted(pack.id),
         });
     }
 

@@ -96,7 +96,8 @@ impl Nominate {
         }
         let candidate = |&id| {
             let pack = ObjectRef { id, group: packs.group_of(id)?, len: 0 };
-            self.candidate(ledger, &Usage { pack, listed_bytes: 0, kept_bytes: 0 })
+            let lost = self.candidate(ledger, &Usage { pack, listed_bytes: 0, kept_bytes: 0 })?;
+            Some(Candidate { condition: Condition::Needless, ..lost })
         };
         packs.lost().iter().filter_map(candidate).collect()
     }

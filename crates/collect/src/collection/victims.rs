@@ -20,6 +20,8 @@ pub enum Condition {
     Narrowed,
     /// Unreadable. Its `live_bytes` count the marked chunks that are nowhere else.
     Lost,
+    /// Lost, and chosen without a tally because the assessment found that no snapshot needs it.
+    Needless,
 }
 
 /// A pack of a settled writer, as the first mark found it.

@@ -176,6 +176,34 @@ fn a_lost_victim_that_is_found_and_reused_in_mid_round_stays() {
     });
 }
 
+/// The tally sees only its dead chunk, and by the time of the choice nothing says that it was omitted.
+#[test]
+fn a_pack_that_is_found_and_lost_again_during_the_tally_stays_for_its_snapshot() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let pack = plant_listing(cluster, &host, &[sealed(&host, 16), sealed(&host, 8)], 1).await?;
+        let hit = commit_without(&host, &Tree::file(&host.keys, 8)).await?;
+        let hold_finding = || (0..3).map(|_| cluster.world.stop_at("store.found")).collect::<Vec<_>>();
+        let finding = hold_finding();
+        cluster.admin.ledger.submit(Command::Omit(vec![pack])).await?;
+        until_damaged_are(cluster, &[hit]).await;
+        let mut marked = cluster.world.stop_at("collect.marked");
+        let collection = start_collection(cluster);
+        marked.reached().await;
+        drop(finding);
+        cluster.until("the entries are back", async || !cluster.ledger().packs().is_omitted(pack)).await;
+        let finding = hold_finding();
+        cluster.admin.ledger.submit(Command::MarkLost(vec![pack])).await?;
+        let is_known = |machine: &Machine| machine.replica().unwrap().read().packs().lost().contains(&pack);
+        cluster.until("every node knows", async || cluster.machines().iter().all(is_known)).await;
+        drop(marked);
+        collection.await?;
+        drop(finding);
+        assert!(cluster.ledger().packs().is_live(pack));
+        until_damaged_are(cluster, &[]).await;
+        Ok(())
+    });
+}
+
 #[test]
 fn a_chunk_that_a_backup_found_unreadable_is_uploaded_although_the_index_has_it() {
     cairn_sim::World::run(1, async |world| {
