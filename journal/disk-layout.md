@@ -57,6 +57,10 @@ once that had been tightened too, the peak was 1.104.
   reads the disks without a ledger, and would bring back forgotten snapshots. So a removal rewrites the table.
 - **A failed sync leaves readable pages that will never be written.** A restarted process would scan them and
   list the shards. So the volume is cut back and closed.
+- **A full disk may refuse to sync what a start has scanned**, and the node must start in order to sweep. Ignoring the
+  refusal let compaction's unsynced copy displace its original, which was then deleted: a power cut lost an acknowledged
+  shard. Such a copy now gives way to an earlier one that passes its checksums. Always preferring the earlier one would be
+  wrong, since compaction may have punched it out.
 - **Finding the next record after a damaged one** by the header's magic number would let a host plant records in
   its own shard's body. Records start with a random mark instead, which never leaves the node.
 

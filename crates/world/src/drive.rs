@@ -74,6 +74,7 @@ struct State {
     generation: u64,
     capacity_bytes: Option<u64>,
     failing_syncs: usize,
+    syncs_lack_space: bool,
     tripwire: Option<(usize, Box<dyn FnOnce() + Send>)>,
 }
 
@@ -193,7 +194,14 @@ impl Drive {
 
     /// Makes the next `count` syncs of files fail, and drop what they should have written.
     pub fn fail_syncs(&self, count: usize) {
-        self.state.lock().failing_syncs = count;
+        let mut state = self.state.lock();
+        (state.failing_syncs, state.syncs_lack_space) = (count, false);
+    }
+
+    /// The same, as `StorageFull`: a disk that allocates only when it writes back.
+    pub fn fail_syncs_for_space(&self, count: usize) {
+        let mut state = self.state.lock();
+        (state.failing_syncs, state.syncs_lack_space) = (count, true);
     }
 
     /// Calls off a limit on space, and the failures and actions still to come.
@@ -363,7 +371,8 @@ impl File for OpenFile {
         if state.failing_syncs > 0 {
             state.failing_syncs -= 1;
             self.inode.lock().fail_sync();
-            return Err(io::Error::other("the disk failed to sync"));
+            let kind = if state.syncs_lack_space { io::ErrorKind::StorageFull } else { io::ErrorKind::Other };
+            return Err(io::Error::new(kind, "the disk failed to sync"));
         }
         self.inode.lock().sync();
         Ok(())

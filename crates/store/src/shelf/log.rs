@@ -90,8 +90,11 @@ impl Log {
         if covered < len {
             let mut tail = vec![0; (len - covered) as usize];
             read_around_damage(&*file, &mut tail, covered.into())?;
-            let found = name.scan(&tail, covered);
-            make_durable(&*file, &found, &tail, covered)?;
+            let mut found = name.scan(&tail, covered);
+            if !make_durable(&*file, &found, &tail, covered)? {
+                // Compaction's copies may be only in the page cache, and it would go on to delete their originals.
+                found.retain(|record| !self.has_sound_copy(record.header));
+            }
             records.extend(found);
         }
         let mut catalog = self.catalog.lock();
@@ -101,6 +104,14 @@ impl Log {
             catalog.insert(header, Home::Volume { name, offset });
         }
         Ok(())
+    }
+
+    /// Being listed isn't enough: compaction punches out what it has moved, and repair replaces what has rotted.
+    fn has_sound_copy(&self, header: ShardHeader) -> bool {
+        let listed = self.catalog.lock().get(header.object.id).filter(|(listed, _)| *listed == header);
+        let Some((_, Home::Volume { name, offset })) = listed else { return false };
+        let mut body = vec![0; header.body_len()];
+        self.read(name, offset, &mut body, 0).is_ok() && header.verify(&body).is_ok()
     }
 
     /// Makes the shards durable with one sync, and then lists them.
@@ -231,17 +242,18 @@ fn write(open: &Open, batch: &[Append]) -> io::Result<()> {
 
 /// Only durable shards may be listed, and the last process may have died before its sync, or just after one that
 /// failed. That leaves pages readable but clean, so a sync alone would pass them over. `tail` begins at `start`.
-fn make_durable(file: &dyn File, records: &[Record], tail: &[u8], start: u32) -> io::Result<()> {
+/// Returns false if the disk is too full for it.
+fn make_durable(file: &dyn File, records: &[Record], tail: &[u8], start: u32) -> io::Result<bool> {
     let rewrite = |&Record { header, offset }: &Record| {
         file.write_at(&tail[(offset - start) as usize..][..record_bytes(&header) as usize], offset.into())
     };
     // A full disk that copies on write refuses even this, perhaps only at the sync. The node must start in order to sweep.
     let unless_full = |outcome: io::Result<()>| match outcome {
-        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(()),
-        outcome => outcome,
+        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(false),
+        outcome => outcome.map(|()| true),
     };
-    unless_full(records.iter().try_for_each(rewrite))?;
-    unless_full(file.sync())
+    let is_rewritten = unless_full(records.iter().try_for_each(rewrite))?;
+    Ok(unless_full(file.sync())? && is_rewritten)
 }
 
 /// Leaves zeros for the stretches that the medium has lost, so that one bad sector doesn't stop the node.
@@ -265,6 +277,15 @@ mod tests {
 
     #[test]
     fn a_copy_whose_sync_failed_does_not_displace_the_original_after_a_restart() {
+        crash_in_compaction_and_restart(0);
+    }
+
+    #[test]
+    fn a_copy_that_a_full_disk_cannot_sync_at_the_start_does_not_displace_the_original() {
+        (1..=2).for_each(crash_in_compaction_and_restart);
+    }
+
+    fn crash_in_compaction_and_restart(syncs_without_space: usize) {
         let shard = |len: usize| {
             let mut shard = header(1, 0, len);
             shard.object.id = ObjectId(len as u64);
@@ -289,7 +310,9 @@ mod tests {
                 process.crash();
                 drive.mend();
 
+                drive.fail_syncs_for_space(syncs_without_space);
                 let (shelf, process) = start().await;
+                drive.mend();
                 shelf.remove(vec![doomed.object.id]).await.unwrap();
                 process.lose_power();
                 let read = start().await.0.read(vec![(kept, 0..5000)]).await;
