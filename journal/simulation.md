@@ -84,6 +84,11 @@ falls at seed 1 instead of 99. It is still the latest to fall, so another change
 Two bugs in resuming a collection joined the script: a bookmark without its marks, and a rescue that sees only new
 segments. Each falls within the first twenty seeds.
 
+Later, 3,000 seeds missed the voter that needs one witness fewer. Seeds 3098, 3240 and 4595 caught it, as did Raft's own test, at
+seed 41. Our guess, not tested, is that a restarted voter's wait for stragglers hides it unless the leader is out of reach. More seeds would
+only have moved the bar, so half of a follower's old disks now come with a partition. For a second the leader reaches only that
+follower, and after the roll-back it reaches nobody for five. Seed 36 then catches the bug.
+
 ## Fault tests that were changed after they failed
 
 Six tests were changed by their authors after failing, and so had a second reader. Where the earlier form isn't in

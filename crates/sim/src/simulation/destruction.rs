@@ -1,10 +1,12 @@
 //! Faults that destroy data: an old, empty or rotten disk, or a node gone for good. They come one at a time, each
 //! after the cluster has mended the last. That is what rule 20, and a code narrowed to two copies, promise to bear.
 
+use std::time::Duration;
+
 use cairn_core::NodeId;
 use cairn_ledger::{Command, NodeState, Replica};
 use cairn_world::Image;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     audit::is_sound,
@@ -83,6 +85,16 @@ impl Storm {
         }
     }
 
+    /// Cuts `leader` off from the nodes that aren't `spared`. Around a roll-back, that hides the only other copy of the
+    /// last commits, so that a voter with too few witnesses goes on without them (rule 20).
+    async fn strand(&self, leader: &Machine, spared: &[NodeId], time: Duration) {
+        let mut others = self.machines();
+        others.retain(|machine| !spared.contains(&machine.id));
+        let (leader, others) = (leader.process.name(), others.iter().map(|machine| machine.process.name()));
+        let links: Vec<_> = others.flat_map(|other| [(leader, other), (other, leader)]).collect();
+        self.cut(&links, (Instant::now() + time).min(self.run.storm_ends)).await;
+    }
+
     /// Returns whether the damage is rot.
     async fn destroy(&self, Machine { id, drive, process, .. }: &Machine, old: &Image) -> bool {
         let (run, dice, cluster) = (&self.run, &self.run.dice, &self.run.cluster);
@@ -94,8 +106,16 @@ impl Storm {
         match kind {
             0 => {
                 note("fault: old disk");
-                process.crash();
+                let leader = cluster.leader().filter(|leader| leader.id != *id && dice.chance(0.5));
+                if let Some(leader) = &leader {
+                    self.strand(leader, &[leader.id, *id], SECOND).await;
+                }
+                cluster.machine(*id).process.crash();
                 drive.roll_back(old);
+                if let Some(leader) = &leader {
+                    note("fault: old disk, with the leader cut off");
+                    self.strand(leader, &[leader.id], SECOND * 5).await;
+                }
             }
             1 => {
                 note("fault: empty disk");

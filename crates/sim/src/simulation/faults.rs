@@ -239,7 +239,7 @@ impl Storm {
         self.cut(&cuts, end).await;
     }
 
-    async fn cut(&self, links: &[(&Arc<str>, &Arc<str>)], end: Instant) {
+    pub async fn cut(&self, links: &[(&Arc<str>, &Arc<str>)], end: Instant) {
         let net = self.run.cluster.world.net();
         links.iter().for_each(|(from, to)| net.cut(from, to));
         sleep_until(end).await;
