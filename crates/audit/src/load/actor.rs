@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use serde::{Deserialize, de::DeserializeOwned};
 use tempfile::TempDir;
 
@@ -26,6 +27,9 @@ pub struct Actor {
     /// If present, everything but backups runs under this credential.
     admin: Option<PathBuf>,
     secret: FleetSecret,
+    /// Held from a listing's start until it is noted. The check takes a backup that was noted before a listing for one
+    /// that ended before it began, and the keeper lists while its backups run.
+    listing: Mutex<()>,
 }
 
 pub struct Backup {
@@ -53,6 +57,7 @@ impl Actor {
             credential: credential.to_owned(),
             admin: admin.map(Path::to_owned),
             secret,
+            listing: Mutex::default(),
         })
     }
 
@@ -89,6 +94,7 @@ impl Actor {
         let (ending, saved) = backup.running.finish::<Saved>()?;
         let saved = saved.filter(|_| ending == Ending::Succeeded);
         let snapshot = saved.as_ref().map(|saved| saved.snapshot.clone());
+        let _no_listing = self.listing.lock();
         self.recorder.note(Event::BackedUp { tag: backup.tag, ending, saved })?;
         Ok(snapshot)
     }
@@ -112,6 +118,7 @@ impl Actor {
 
     /// Empty if the cluster didn't answer.
     pub fn list(&self) -> Result<Vec<Snapshot>> {
+        let _listing = self.listing.lock();
         let (Ending::Succeeded, Some(snapshots)) = self.ask::<Vec<Snapshot>>(&["snapshots"])? else {
             return Ok(Vec::new());
         };
@@ -138,4 +145,42 @@ fn read_credential(path: &Path) -> Result<(String, FleetSecret)> {
     let mut secret = [0; 32];
     hex::decode_to_slice(text(&["keys", "host", "fleet"])?, &mut secret)?;
     Ok((text(&["name"])?.to_owned(), FleetSecret(secret)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread::sleep;
+
+    use super::*;
+    use crate::{command::POLL, load::both, record};
+
+    /// Its listing is empty, and outlasts a whole backup.
+    const SLOW_LISTER: &str = r#"#!/bin/sh
+cd "${0%/*}"
+case $6 in
+snapshots) touch asked; until [ -e saved ]; do sleep 0.02; done; sleep 0.3; echo '[]' ;;
+backup) echo '{"snapshot": "a", "bytes_read": 0, "bytes_new": 0, "retries": 0}'; touch saved ;;
+esac"#;
+
+    #[test]
+    fn a_backup_that_ends_during_a_listing_is_noted_after_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let at = |name| dir.path().join(name);
+        fs::write(at("script"), SLOW_LISTER).unwrap();
+        // A file that this process wrote may still be open in another test's fork, and couldn't be run.
+        Command::new("install").args([at("script"), at("cairn")]).status().unwrap();
+        fs::write(at("host"), format!("name = 'web1'\nkeys.host.fleet = '{}'", "0".repeat(64))).unwrap();
+        let places =
+            Places { cairn: at("cairn"), records: at("records"), work: at("work"), caches: at("caches") };
+        let actor = Actor::new(&places, &at("host"), None).unwrap();
+        let back_up = || {
+            while !at("asked").exists() {
+                sleep(POLL);
+            }
+            actor.finish_backup(actor.start_backup(actor.scratch()?.path(), None, &[])?).map(drop)
+        };
+        both(|| actor.list(), back_up).unwrap();
+        let events = record::read_all(&[places.records]).unwrap().concat();
+        assert!(matches!(events[..], [.., Event::Listed { .. }, Event::BackedUp { saved: Some(_), .. }]));
+    }
 }
