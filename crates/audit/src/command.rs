@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::process::CommandExt,
+    os::unix::process::{CommandExt, ExitStatusExt},
     process::{Child, Command, Stdio},
     thread::sleep,
     time::{Duration, Instant},
@@ -79,18 +79,18 @@ pub struct Running {
     pub process: Process,
     output: NamedTempFile,
     log: NamedTempFile,
-    was_killed: bool,
+    stopped_with: Option<i32>,
 }
 
 impl Running {
     pub fn start(command: &mut Command) -> Result<Self> {
         let (output, log) = (NamedTempFile::new()?, NamedTempFile::new()?);
         let process = Process::start(command.stdout(output.reopen()?).stderr(log.reopen()?))?;
-        Ok(Self { process, output, log, was_killed: false })
+        Ok(Self { process, output, log, stopped_with: None })
     }
 
     pub fn stop_with(&mut self, signal: Signal) -> Result<()> {
-        self.was_killed = true;
+        self.stopped_with = Some(signal.as_raw());
         self.process.signal(signal)
     }
 
@@ -111,7 +111,7 @@ impl Running {
             (Some(0), Ok(_)) => Ending::Succeeded,
             (Some(0), Err(error)) => Ending::Broke(format!("its output isn't as documented: {error}")),
             (Some(1), _) if !message.is_empty() => Ending::Failed(message),
-            (None, _) if self.was_killed => Ending::Killed,
+            (None, _) if status.signal() == self.stopped_with => Ending::Killed,
             _ => Ending::Broke(format!("{status}: {log}")),
         };
         Ok((ending, output.ok()))
@@ -140,6 +140,18 @@ mod tests {
     fn a_child_is_outside_the_group_that_the_shells_exit_orphans() {
         let process = Process::start(Command::new("sleep").arg("60")).unwrap();
         assert_ne!(getpgid(Some(Pid::from_child(&process.0))).unwrap(), getpgrp());
+    }
+
+    #[test]
+    fn a_death_by_another_signal_than_the_audits_is_a_crash() {
+        for (other, is_excused) in [(None, true), (Some(Signal::USR1), false)] {
+            let mut running = Running::start(Command::new("sleep").arg("60")).unwrap();
+            if let Some(other) = other {
+                running.process.signal(other).unwrap();
+            }
+            running.stop_with(Signal::TERM).unwrap();
+            assert_eq!(running.finish::<()>().unwrap().0 == Ending::Killed, is_excused);
+        }
     }
 
     #[test]
