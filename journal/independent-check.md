@@ -13,7 +13,7 @@ No command shows a lookup, or says what a dead client had stored.
 | What did a crashed client store? | Infer it from `--limit-upload` and the time | Wrong under faults, when it may have stored nothing |
 | | Parse the nodes' disks | The best witness, but it needs a process on every node, and a shard on a disk may not be synced |
 | | Its debug log's `pack stored` lines | Chosen. That is just what the client was told |
-| Was the index right to say "present"? | `cairn check` | The product's own opinion. Kept as one claim of sixteen |
+| Was the index right to say "present"? | `cairn check` | The product's own opinion. Kept as one claim of nineteen |
 | | Back up with no cache and no parent, then restore | Chosen. With `--no-verify-reuse`, since verifying would hide a wrong answer |
 | What came first, across machines? | Timestamps | The clocks are among the faults |
 | | One keeper does all forgetting and collecting | Chosen. Its own order then says what may be gone. The price: a host's stale listing is noticed only if the snapshot then reappears, or is never forgotten |
@@ -27,7 +27,11 @@ open through the round. In two minutes the two builds then lost 7 of 358 and 3 o
 
 The first run never got two dumps between collections. That is why a claim that was never tested fails the run.
 
-With a node fault every four seconds, a five-minute run finished only 6 to 13 collections. The faults now have lulls.
+With a node fault every four seconds, a five-minute run finished only 6 to 13 collections, so the faults were given lulls.
+Those hid the starving rounds below, and are gone: every `gc` must now succeed. Two such runs finished 39 and 60.
+
+A backup that had been sent a signal was excused for dying by any signal, so an abort while handling SIGTERM would have
+passed. Now only the signal sent is excused. That was found by reading, after the last runs, whose records can't show it.
 
 ## What it found
 
@@ -50,31 +54,67 @@ Flushing each file first makes a backup of fresh data wait for the disk. Reading
 backup. The lease that is used instead costs three system calls for each file changed in the last hour. In the moment
 that it is held, another program's open for writing waits, or fails if it is non-blocking.
 
-**Not fixed.** A collection starts over whenever a node in it fails. With a fault every five seconds none ended.
+**Collection starved.** A round started over whenever a node in it failed, and with a fault every five seconds none ended.
+Rounds now resume from bookmarks; see [collection.md](collection.md#resuming-a-round). In the last run, with a fault about
+every six seconds, all 75 collections ended, and 28 times a round went on from a bookmark.
 
 **A wrong guess.** One node logged rotten shards and a torn ledger snapshot after a power cut, which looked like a
 missing sync. It was the one node whose old disk had been put back seconds before, with `cp` and no `sync`. It caught
 up and mended the shards by itself.
 
+## Two failures that were the check's own
+
+**SIGHUP.** On one machine, one backup of 1,576 was ended by SIGHUP while frozen, and so left no message. The shell that had
+started the run exited, which orphaned the run's process group, and the kernel hangs up on such a group if a member is
+stopped. The children now have a group of their own ("Keep the audit's frozen children from the kernel's SIGHUP"). A second
+checker read that change: it touches no claim, timing or fault, and a death by SIGHUP still fails the run.
+
+**A listing that lacked a snapshot.** The first run on 16 machines, at "Say that unread rot counts as a harmed disk", was
+**FAILED**: one listing of 3,666 lacked a confirmed snapshot, and the next 15 that had it counted as reviving it. All 3,385
+complete backups restored, that one too, and no other claim broke.
+
+The keeper had just been changed to list while its own backups run, and a listing is noted only when it ends. So a backup that
+ended during a listing stood before it in the record. That fits this case:
+
+- The backup's end was noted between the last event before the listing began and the listing itself.
+- The listing had every snapshot before this one in the ledger's order, and none after it.
+- With a stand-in for `cairn` whose listing is slow, the old code writes the same order every time.
+
+The record can't exclude a listing that was stale by the few milliseconds in question, since it lacks the listing's start. So that
+run stays FAILED, and the check was mended and run again.
+
+| Option | Verdict |
+|---|---|
+| List only while no backup of the keeper runs | It changes the load: no expiry between the rounds that a backup spans |
+| Note each listing's start, and judge by that | As strict, but it changes the record and the judge |
+| Hold back the note of a backup's end until a running listing is noted | Chosen. The load and the judge stay as they were, and the next listing must have the snapshot. `a_backup_that_ends_during_a_listing_is_noted_after_it` |
+
 ## The last runs
 
-Both were on the commit "Read a file again that was open for writing when it was saved", built without LTO.
+All were on the commit "Note a backup that ends during a listing after it", which also has four commits to the product and its
+tests that the failed run lacked. `docs/promises.md` has the figures.
 
-On 11 machines, under 115 faults of machines, the verdict was PASSED; `docs/promises.md` has the figures. No collection
-failed, and the new node at a destroyed one's address caused no error.
+| Run | Verdict |
+|---|---|
+| 16 machines, 145 faults of machines, with the failed run's plans and seeds | PASSED |
+| One machine, 78 faults of nodes | PASSED, as on the earlier commit |
+| `rollback` | PASSED, as on the earlier commit |
+| `--plant-loss` | FAILED, as it must |
 
-On one shared machine the verdict was **FAILED**, for one backup of 1,576: while frozen, it was ended by SIGHUP, and so
-left no message. It reported no success, all 1,462 complete backups restored, and no other claim broke. Neither Cairn nor
-the audit sends that signal. The shell that had started the run exited at about that time, but the sender wasn't
-established. The check was left as it is, and the run wasn't repeated.
+No node ended by itself or logged an error. The warnings were those of the faults: rotten shards, nodes down, 36 evictions, 42
+interrupted attempts at collection, and 11 sweeps that a full disk refused. No backup failed for a full disk, though a
+whole rack was full twice.
+
+The audit stops a host if it can't put an old cache back on a full disk. That happened once in each run, and the host was
+started again.
 
 ## Following the operations guide
 
-The package was installed with `apt`, and the cluster formed, grown under load, and given a new node for a destroyed
+In an earlier run, the package was installed with `apt`, and the cluster formed, grown under load, and given a new node for a destroyed
 one, as the guide says. A folder was restored with the admin's credential. These steps differed:
 
 - The machines don't boot with systemd, so the units were only checked with `systemd-analyze verify`. The nodes ran
   the unit's command as the user `cairn`, without its sandbox, and the timer never ran.
 - `data/` was a symlink to the disk, not a mount, and files were copied by other means than `scp`.
-- In the last run each machine invited or enrolled itself with the admin's credential, to save time.
+- In the later runs each machine invited or enrolled itself with the admin's credential, to save time.
 - The lease was a few seconds, so that frozen backups are evicted. `--lease` was missing from the guide.
