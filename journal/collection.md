@@ -44,6 +44,11 @@ and then found, reindexed and lost again before the choice, is tallied too low a
 damaged snapshot needed it, so its shards could not come back. Needless losses now have a condition of their own, and only they may go
 while omitted (`a_pack_that_is_found_and_lost_again_during_the_tally_stays_for_its_snapshot`).
 
+All these guards trust the ledger's word that a pack isn't omitted, and a third reading found that word wrong. The job that puts entries
+back reported every pack that it was given, also one that it couldn't read. The ledger ignores the report for a lost pack, but not if the
+pack has been found once more by then. Its entries then stayed out for good, and the next round retired it while a snapshot needed it.
+The job now reports only the packs that it read (`a_pack_that_is_away_while_it_is_reindexed_stays_omitted`).
+
 ## Where a mark's time goes
 
 `cairn gc --dry-run` on one node with 4.2 M chunks under 102,000 trees, in the node's processor seconds for the mark

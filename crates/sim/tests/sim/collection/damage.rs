@@ -1,10 +1,13 @@
 //! Lost packs and broken snapshots.
 
+use std::time::Duration;
+
 use cairn_client::{Options, Session};
 use cairn_core::{Result, SnapshotId};
 use cairn_format::chunk::Chunk;
 use cairn_ledger::Command;
 use cairn_sim::{Blueprint, Host, Machine, TestCluster, Tree};
+use tokio::time::sleep;
 
 use super::{
     MEMBER, commit_without, places_of_file, plant, plant_listing, scenario, sealed, start_collection,
@@ -200,6 +203,57 @@ fn a_pack_that_is_found_and_lost_again_during_the_tally_stays_for_its_snapshot()
         drop(finding);
         assert!(cluster.ledger().packs().is_live(pack));
         until_damaged_are(cluster, &[]).await;
+        Ok(())
+    });
+}
+
+/// Each disk's file and offset at which these bytes lie.
+fn find_on_disks(cluster: &TestCluster, bytes: &[u8]) -> Vec<(Machine, String, u64)> {
+    let mut found = Vec::new();
+    for machine in cluster.machines() {
+        for (path, _) in machine.drive.files().into_iter().filter(|(path, _)| path.ends_with(".volume")) {
+            let (folders, name) = path.rsplit_once('/').unwrap();
+            let folder =
+                folders.split('/').fold(machine.drive.mount(), |disk, name| disk.folder(name).unwrap());
+            let content = folder.read(name).unwrap().unwrap();
+            let offset = content.windows(bytes.len()).position(|window| window == bytes);
+            found.extend(offset.map(|offset| (machine.clone(), path, offset as u64)));
+        }
+    }
+    found
+}
+
+/// The job that puts its entries back can't read it, and it is found once more before that job ends.
+#[test]
+fn a_pack_that_is_away_while_it_is_reindexed_stays_omitted() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let chunks = [sealed(&host, 16), sealed(&host, 8)];
+        let pack = plant_listing(cluster, &host, &chunks, 1).await?;
+        commit_without(&host, &Tree::file(&host.keys, 8)).await?;
+        // The end of the last chunk shares a block with the header.
+        let copies = find_on_disks(cluster, chunks[1].1.last_chunk::<16>().unwrap());
+        let invert = || copies.iter().for_each(|(machine, path, offset)| machine.drive.rot(path, *offset));
+        assert_eq!(copies.len(), 3);
+        let is_merged = async || cluster.ledger().segments().iter().all(|segment| segment.level > 0);
+        cluster.until("the deltas are gathered", is_merged).await;
+        sleep(Duration::from_secs(10)).await;
+
+        let (mut opened, mut written) =
+            (cluster.world.stop_at("consolidate.opened"), cluster.world.stop_at("consolidate.written"));
+        cluster.admin.ledger.submit(Command::Omit(vec![pack])).await?;
+        opened.reached().await;
+        // By then every node's repair has said that it is found.
+        sleep(Duration::from_secs(1)).await;
+        invert();
+        drop(opened);
+        written.reached().await;
+        assert!(cluster.ledger().packs().lost().contains(&pack));
+        invert();
+        cluster.admin.ledger.submit(Command::MarkFound(vec![pack])).await?;
+        drop(written);
+        cluster.until("the entries are back", async || !cluster.ledger().packs().is_omitted(pack)).await;
+        cluster.collect().await?;
+        assert_eq!(places_of_file(cluster, &host, 8).await?.len(), 1);
         Ok(())
     });
 }
