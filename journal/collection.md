@@ -47,7 +47,12 @@ while omitted (`a_pack_that_is_found_and_lost_again_during_the_tally_stays_for_i
 All these guards trust the ledger's word that a pack isn't omitted, and a third reading found that word wrong. The job that puts entries
 back reported every pack that it was given, also one that it couldn't read. The ledger ignores the report for a lost pack, but not if the
 pack has been found once more by then. Its entries then stayed out for good, and the next round retired it while a snapshot needed it.
-The job now reports only the packs that it read (`a_pack_that_is_away_while_it_is_reindexed_stays_omitted`).
+Reporting only the packs that were read mended that case (`a_pack_that_is_away_while_it_is_reindexed_stays_omitted`), but a report
+that arrives late could still answer a newer omission. So the ledger now keeps each omission's position, and a report counts only for
+those from before its job began. That covers both (`a_late_report_of_reindexing_does_not_answer_a_newer_omission`).
+
+Three readings found three faults in this one corner, which takes damage beyond the code and shards that come back. In 500 seeds the
+simulation found a lost pack again only nine times, so it is the least tested part of collection.
 
 ## Where a mark's time goes
 

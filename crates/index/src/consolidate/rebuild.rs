@@ -2,7 +2,7 @@
 
 use cairn_core::{Entry, GroupId, IdRange, ObjectId, Result, SegmentRef, WriterId, error};
 use cairn_format::pack::decode_header;
-use cairn_ledger::{Command, Ledger, Listing, PackSet};
+use cairn_ledger::{Command, Ledger, Listing};
 use cairn_store::{Redundancy, messages::MAX_BATCH};
 use futures::{StreamExt, stream};
 
@@ -55,54 +55,48 @@ impl Worker<'_> {
         let mut ranges: Vec<_> = damaged.iter().map(range_of).collect();
         ranges.sort_by_key(|range| (*range.prefixes().start(), range.bits));
         ranges.dedup_by(|inner, outer| outer.covers(*inner));
-        let (outputs, _) = self.index_packs(&packs, &ranges).await?;
+        let outputs = self.index_packs(&packs, &ranges).await?;
         self.swap(&damaged, outputs).await
     }
 
-    pub async fn reindex(&self, mut packs: Vec<ObjectId>) -> Result<()> {
+    pub async fn reindex(&self, packs: Vec<ObjectId>) -> Result<()> {
         let with_group = |pack| Some((pack, self.replica.read().packs().group_of(pack)?));
         let live: Vec<_> = packs.iter().copied().filter_map(with_group).collect();
-        let (outputs, left_out) = self.index_packs(&live, &[IdRange::ALL]).await?;
-        self.swap(&[], outputs).await?;
-        // One that was away again may be back by now, and collection would take it for dead.
-        packs.retain(|pack| !left_out.contains(pack));
-        self.segments.ledger.submit(Command::Reindexed(packs)).await.map(drop)
+        self.swap(&[], self.index_packs(&live, &[IdRange::ALL]).await?).await?;
+        let as_of = self.writer.lease().opened().position;
+        self.segments.ledger.submit(Command::Reindexed { packs, as_of }).await.map(drop)
     }
 
-    /// Writes segments with all that the packs hold in the ranges, which are in order and apart. It also returns
-    /// the packs that it left out.
+    /// Writes segments with all that the packs hold in the ranges, which are in order and apart.
     async fn index_packs(
         &self,
         packs: &[(ObjectId, GroupId)],
         ranges: &[IdRange],
-    ) -> Result<(Vec<SegmentRef>, PackSet)> {
+    ) -> Result<Vec<SegmentRef>> {
         let is_wanted = |entry: &Entry| {
             let after = ranges.partition_point(|range| *range.prefixes().start() <= entry.chunk.prefix());
             after > 0 && ranges[after - 1].contains(&entry.chunk)
         };
-        let (mut entries, mut outputs, mut left_out) = (Vec::new(), Vec::new(), PackSet::new());
+        let (mut entries, mut outputs) = (Vec::new(), Vec::new());
         for page in packs.chunks(MAX_BATCH) {
             let shards = self.segments.objects.survey(page, false).await?;
             let reads: Vec<_> =
                 page.iter().zip(shards).map(|(&(id, _), shards)| self.read_pack(id, shards)).collect();
             let mut reads = stream::iter(reads).buffered(HEADERS_AT_ONCE);
-            for &(id, _) in page {
-                match reads.next().await.expect("there is a read for each pack")? {
-                    Some(read) => entries.extend(read.into_iter().filter(is_wanted)),
-                    None => _ = left_out.insert(id),
-                }
+            while let Some(read) = reads.next().await {
+                entries.extend(read?.into_iter().filter(is_wanted));
                 if entries.len() as u64 >= NODE_ENTRIES {
                     outputs.extend(self.write_ranges(std::mem::take(&mut entries), ranges).await?);
                 }
             }
         }
         outputs.extend(self.write_ranges(entries, ranges).await?);
-        Ok((outputs, left_out))
+        Ok(outputs)
     }
 
-    /// A pack's entries, or `None` if it is beyond reading. The ledger hears of every live pack that is left out,
+    /// A pack's entries, or none if it is beyond reading. The ledger hears of every live pack that is left out,
     /// or its snapshots would pass for whole while the index has lost their chunks (P4).
-    async fn read_pack(&self, id: ObjectId, shards: Redundancy) -> Result<Option<Vec<Entry>>> {
+    async fn read_pack(&self, id: ObjectId, shards: Redundancy) -> Result<Vec<Entry>> {
         let objects = &self.segments.objects;
         let mut read = Err(error!(Unavailable, "no node that answers has a shard of pack {id}"));
         let mut is_malformed = false;
@@ -117,7 +111,7 @@ impl Worker<'_> {
             }
         }
         let error = match read {
-            Ok(listed) => return Ok(Some(listed.into_iter().map(|listed| listed.entry).collect())),
+            Ok(listed) => return Ok(listed.into_iter().map(|listed| listed.entry).collect()),
             Err(error) => error,
         };
         let (is_live, is_lost) = {
@@ -132,7 +126,7 @@ impl Worker<'_> {
             self.segments.ledger.submit(note(vec![id])).await?;
         }
         tracing::warn!(%error, pack = %id, "leaving a pack out of a rebuilt segment");
-        Ok(None)
+        Ok(Vec::new())
     }
 
     async fn write_ranges(&self, entries: Vec<Entry>, ranges: &[IdRange]) -> Result<Vec<SegmentRef>> {

@@ -131,8 +131,11 @@ pub enum Command {
     Remove(NodeId),
     /// Marks packs as lost, and notes that a rebuilt segment lacks their entries.
     Omit(Vec<ObjectId>),
-    /// The entries of these omitted packs are in the index again.
-    Reindexed(Vec<ObjectId>),
+    /// A job that began at `as_of` has put the entries of these omitted packs back, or has omitted them anew.
+    Reindexed {
+        packs: Vec<ObjectId>,
+        as_of: Position,
+    },
     /// Lists objects of a lost ledger in its successor. It does nothing unless it is the next in turn.
     Adopt {
         writer: WriterId,

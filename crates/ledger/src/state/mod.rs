@@ -114,9 +114,9 @@ impl Ledger {
             Command::MarkLost(packs) => self.mark_lost(&packs),
             Command::Omit(packs) => {
                 self.mark_lost(&packs);
-                self.packs.omit(&packs);
+                self.packs.omit(&packs, position);
             }
-            Command::Reindexed(packs) => self.packs.note_reindexed(&packs),
+            Command::Reindexed { packs, as_of } => self.packs.note_reindexed(&packs, as_of),
             Command::Reject(packs) => {
                 self.mark_lost(&packs);
                 self.packs.reject(&packs);

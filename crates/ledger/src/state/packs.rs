@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{GroupId, HostId, ObjectId, ObjectRef, Timestamp, WriterId};
+use cairn_core::{GroupId, HostId, ObjectId, ObjectRef, Position, Timestamp, WriterId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -25,8 +25,9 @@ pub struct Packs {
     lost: PackSet,
     /// The lost packs that can never be found again.
     rejected: PackSet,
-    /// Packs that were lost while a segment was rebuilt, so that the index may lack their entries.
-    omitted: PackSet,
+    /// Packs that were lost while a segment was rebuilt, so that the index may lack their entries, and when that
+    /// last happened.
+    omitted: BTreeMap<ObjectId, Position>,
 }
 
 impl Packs {
@@ -60,12 +61,12 @@ impl Packs {
 
     /// Whether the index may lack some of this pack's entries.
     pub fn is_omitted(&self, pack: ObjectId) -> bool {
-        self.omitted.contains(&pack)
+        self.omitted.contains_key(&pack)
     }
 
     /// The packs that have been found again, and whose entries are yet to be put back in the index.
     pub fn unindexed(&self) -> impl Iterator<Item = ObjectId> {
-        self.omitted.difference(&self.lost).copied()
+        self.omitted.keys().filter(|pack| !self.lost.contains(pack)).copied()
     }
 
     pub fn of_writer(&self, writer: WriterId) -> Option<&WriterPacks> {
@@ -137,13 +138,17 @@ impl Packs {
         self.rejected.extend(packs.iter().filter(|pack| self.lost.contains(pack)));
     }
 
-    pub(super) fn omit(&mut self, packs: &[ObjectId]) {
-        self.omitted.extend(packs.iter().filter(|pack| self.lost.contains(pack)));
+    pub(super) fn omit(&mut self, packs: &[ObjectId], now: Position) {
+        self.omitted.extend(packs.iter().filter(|pack| self.lost.contains(pack)).map(|&pack| (pack, now)));
     }
 
-    pub(super) fn note_reindexed(&mut self, packs: &[ObjectId]) {
+    /// A pack that was omitted again since `as_of` stays so, or collection would take its chunks for dead. The job
+    /// itself may have found it unreadable, or the report may be late.
+    pub(super) fn note_reindexed(&mut self, packs: &[ObjectId], as_of: Position) {
         for pack in packs.iter().filter(|pack| !self.lost.contains(pack)) {
-            self.omitted.remove(pack);
+            if self.omitted.get(pack).is_some_and(|&omitted| omitted <= as_of) {
+                self.omitted.remove(pack);
+            }
         }
     }
 

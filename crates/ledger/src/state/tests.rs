@@ -230,6 +230,22 @@ fn a_loss_stops_commits_and_parents_until_they_are_checked_against_it() {
 }
 
 #[test]
+fn a_late_report_of_reindexing_does_not_answer_a_newer_omission() {
+    let mut bench = Bench::small();
+    let pack = object(&bench.back_up(ALICE).0, 0).id;
+    let mut omit_and_find = || {
+        bench.run(NODE, Command::Omit(vec![pack])).unwrap();
+        bench.run(NODE, Command::MarkFound(vec![pack])).unwrap();
+        Command::Reindexed { packs: vec![pack], as_of: bench.0.position }
+    };
+    let (late, current) = (omit_and_find(), omit_and_find());
+    bench.run(NODE, late).unwrap();
+    assert!(bench.0.packs.is_omitted(pack));
+    bench.run(NODE, current).unwrap();
+    assert!(!bench.0.packs.is_omitted(pack));
+}
+
+#[test]
 fn a_host_is_confined_to_its_own_writers_and_snapshots() {
     let mut bench = Bench::small();
     let snapshot = bench.back_up(ALICE).1;
