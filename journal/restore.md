@@ -68,6 +68,20 @@ With one node, the next limit was the single task that decrypts a connection. Fo
 It takes 3.4 s of processor time to `cp`'s 1.0, so on two cores it can't match that floor: two decryptions, a hash
 and the socket's copies come on top of the write.
 
+## A file of zeros
+
+One restore in a benchmark, of some 200,000 that day, exited with 0 and didn't compare equal. The files were gone by then, but the
+fleet is seeded, so the original could be made again and the wrong hash tried against guesses: an older night, a flipped bit, a
+stretch of zeros. It was that of nothing but zeros.
+
+If a long file's entry was the very step that filled a batch, that batch got a part of the file with no pieces. When this part
+was written just after the last real one, both found the draft covered. One published the file, and the other a new, empty
+one of the same length over it. A tree built to hit that step gave zeros in 646 of 3,000 restores; the stored data was sound.
+
+The write that covers a draft now takes it, so it can't be finished twice, and the planner makes no empty part. The simulation
+doesn't run this code, and the independent check's trees had not met the case. What caught it was comparing every restore of
+every benchmark.
+
 ## Confinement without a descriptor for each folder
 
 Holding each open folder's descriptor would tie depth and parallelism to the limit on open files. Each batch

@@ -38,6 +38,9 @@ struct State {
     failure: Option<Error>,
 }
 
+/// A draft whose every stretch has arrived. Only one thread gets it: a second would publish an empty file.
+pub struct Covered(State);
+
 /// A file under a draft's name, which goes when this does.
 struct Unnamed {
     file: File,
@@ -71,8 +74,9 @@ impl Draft {
         Self { destination, turnstile: ().into(), state: Mutex::default() }
     }
 
-    /// Whether that was the last stretch to arrive. Any failure but a full target is kept for [`Draft::finish`].
-    pub fn write(&self, folder: Result<&Folder>, filling: Filling) -> Result<bool> {
+    /// Hands the draft over if that was the last stretch to arrive. Any failure but a full target is kept for
+    /// [`Draft::finish`].
+    pub fn write(&self, folder: Result<&Folder>, filling: Filling) -> Result<Option<Covered>> {
         let mut state = self.state.lock();
         if state.failure.is_none() {
             match folder.and_then(|folder| Ok(filling.write_to(&state.open(folder)?.file)?)) {
@@ -85,13 +89,13 @@ impl Draft {
             state.damage.get_or_insert((error, 0)).1 += bytes;
         }
         state.covered_bytes += filling.len;
-        Ok(state.covered_bytes == self.destination.entry.size())
+        let is_covered = state.covered_bytes == self.destination.entry.size();
+        Ok(is_covered.then(|| Covered(std::mem::take(&mut *state))))
     }
 
-    /// Call this once every piece is written. A damaged file is kept under a name that says so.
-    pub fn finish(&self, folder: &Folder, restorer: &Restorer) -> Result<()> {
+    /// A damaged file is kept under a name that says so.
+    pub fn finish(&self, Covered(mut state): Covered, folder: &Folder, restorer: &Restorer) -> Result<()> {
         let entry = &self.destination.entry;
-        let mut state = std::mem::take(&mut *self.state.lock());
         let damage = state.damage.take();
         match (state.failure.take(), &damage) {
             (Some(failure), _) => return Err(failure),

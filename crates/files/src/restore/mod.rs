@@ -10,6 +10,8 @@ mod draft;
 mod filling;
 mod plan;
 mod target;
+#[cfg(test)]
+mod tests;
 mod write;
 
 use std::{

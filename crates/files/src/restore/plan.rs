@@ -64,7 +64,7 @@ pub enum Piece {
 pub enum Write {
     /// Anything but a folder or a long file.
     Whole(Destination, Vec<Piece>),
-    /// Pieces of a long file, from an offset on.
+    /// One or more pieces of a long file, from an offset on.
     Part(Arc<Draft>, u64, Vec<Piece>),
 }
 
@@ -155,7 +155,10 @@ impl Planner {
         }
         match &mut self.current {
             Some(Current { write: Some(Write::Whole(..)), .. }) => return None,
-            Some(Current { write: Some(Write::Part(draft, start, pieces)), offset, .. }) => {
+            // A part without pieces could arrive after the file is finished, and begin it again.
+            Some(Current { write: Some(Write::Part(draft, start, pieces)), offset, .. })
+                if !pieces.is_empty() =>
+            {
                 let part = Write::Part(draft.clone(), mem::replace(start, *offset), mem::take(pieces));
                 self.batch.writes.push(part);
             }

@@ -110,10 +110,10 @@ impl<'a> Worker<'a> {
     fn write_part(&mut self, draft: &Draft, filling: Filling) -> Result<()> {
         self.site.progress.bytes.fetch_add(filling.data_bytes(), Ordering::Relaxed);
         let folder = self.folder(&draft.destination.folder);
-        if !draft.write(folder.as_deref().map_err(Error::clone), filling)? {
+        let Some(covered) = draft.write(folder.as_deref().map_err(Error::clone), filling)? else {
             return Ok(());
-        }
-        let finished = folder.and_then(|folder| draft.finish(&folder, &self.site.restorer));
+        };
+        let finished = folder.and_then(|folder| draft.finish(covered, &folder, &self.site.restorer));
         self.note_file(&draft.destination, finished)
     }
 

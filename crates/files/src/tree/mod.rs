@@ -10,7 +10,7 @@ mod extent;
 mod levels;
 mod row;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use cairn_core::{Result, ensure, envelope};
 use cairn_format::{

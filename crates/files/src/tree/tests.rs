@@ -12,7 +12,7 @@ fn data(number: u64) -> Extent {
     Extent { len: 8, chunk: Some(Chunk::data(&KEYS, number.to_le_bytes().to_vec().into()).reference) }
 }
 
-fn entry(name: &[u8], kind: Kind) -> Entry {
+pub fn entry(name: &[u8], kind: Kind) -> Entry {
     Entry {
         name: name.to_vec(),
         kind,
