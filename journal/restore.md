@@ -82,6 +82,12 @@ The write that covers a draft now takes it, so it can't be finished twice, and t
 doesn't run this code, and the independent check's trees had not met the case. What caught it was comparing every restore of
 every benchmark.
 
+A search for more of the kind found none. Trees were built at, and one either side of, the sizes of batches, sections, runs of
+names, pages of names, inline files and paths, with holes and hard links at those edges, and many were edited and backed up again.
+Under contention for cores, some 40,000 restores, 1,350 archives and 204 mounts matched their sources in bytes, modes and times;
+the code before the fix failed 3 of 8,280 of the same restores. Of 408 diffs none missed a change, but four marked a file whose
+holes alone had changed, as `diff` compares lists of chunks and reads no content.
+
 ## Confinement without a descriptor for each folder
 
 Holding each open folder's descriptor would tie depth and parallelism to the limit on open files. Each batch
