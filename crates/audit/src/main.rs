@@ -39,6 +39,15 @@ enum Job {
         #[arg(required = true)]
         credentials: Vec<PathBuf>,
     },
+    /// Acts as a host that puts long files behind ever more tiny ones, and restores each snapshot many times
+    Stairs {
+        #[command(flatten)]
+        places: load::Places,
+        #[arg(long, value_parser = humantime::parse_duration)]
+        duration: Duration,
+        /// The credential of a host that has no other part
+        credential: PathBuf,
+    },
     /// Restores, expires, collects and crashes backups. Run exactly one, on a cluster that has no policy
     Keeper {
         #[command(flatten)]
@@ -63,6 +72,9 @@ fn run(job: Job) -> Result<bool> {
         Job::Rollback { cairn } => local::rollback::run(&cairn),
         Job::Hosts { places, duration, large, credentials } => {
             load::hosts(&places, &credentials, large, duration).map(|()| true)
+        }
+        Job::Stairs { places, duration, credential } => {
+            load::stairs::run(&places, &credential, duration).map(|()| true)
         }
         Job::Keeper { keeper, duration } => load::Keeper::new(&keeper)?.run(duration).map(|()| true),
         Job::Close(keeper) => load::Keeper::new(&keeper)?.close().map(|()| true),

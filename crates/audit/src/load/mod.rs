@@ -6,6 +6,7 @@ pub mod files;
 mod host;
 mod keeper;
 mod mapped;
+pub mod stairs;
 
 use std::{path::PathBuf, thread, time::Duration};
 

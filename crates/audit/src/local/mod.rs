@@ -56,9 +56,16 @@ pub fn run(options: &Options) -> Result<bool> {
     let keeper =
         KeeperOptions { places: places.clone(), admin: cluster.admin(), host: cluster.enrol("keeper")? };
     let (keeper, recorder) = (Keeper::new(&keeper)?, Recorder::open(&places.records, "faults")?);
+    let climber = cluster.enrol("stairs")?;
+    let fleet = || {
+        both(
+            || load::hosts(&places, &hosts, 1, options.duration),
+            || load::stairs::run(&places, &climber, options.duration),
+        )
+    };
     both(
         || faults::inject(&mut cluster, &recorder, options.duration),
-        || both(|| keeper.run(options.duration), || load::hosts(&places, &hosts, 1, options.duration)),
+        || both(|| keeper.run(options.duration), fleet),
     )?;
     faults::rot_two(&mut cluster, &recorder)?;
     if options.plant_loss {
