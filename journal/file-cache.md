@@ -42,6 +42,11 @@ For the overlay, `sync_file_range` did nothing. `fdatasync` worked, but not on a
 without cleaning a page. `FIEMAP` with its sync flag reaches the file system beneath, and fails on tmpfs. Treating overlays like
 network file systems, whose files are read again if they changed in the last hour, would have been simpler, but wrong over tmpfs.
 
+The independent check then found a fourth. A file whose ctime was over an hour old was taken to be clean, by the host's clock. When that
+jumped by eight hours, 22 backups missed writes to a page that was still dirty. Asking for a lease on every file would read
+an idle database's open files each night. So a file that seems old is now written back with `sync_file_range`, which finds nothing to
+do if it really is. The clock only chooses the cheaper of two safe ways.
+
 The window's benchmark had kept its fleet on tmpfs, and now has to keep it on a disk.
 
 ## A cluster that goes back in time

@@ -28,6 +28,12 @@ impl Clock {
         Self { start: now(ClockId::Realtime), start_tick: now(ClockId::RealtimeCoarse) }
     }
 
+    #[cfg(test)]
+    pub fn after_a_jump() -> Self {
+        let Self { start, start_tick } = Self::start();
+        Self { start: start + 2 * LONGEST_DIRTY, start_tick: start_tick + 2 * LONGEST_DIRTY }
+    }
+
     /// Whether every write from now on will give the file another ctime. For a file written just before the
     /// pass, this waits out the tick.
     pub fn has_left(&self, ctime: Time) -> bool {
@@ -45,8 +51,8 @@ impl Clock {
         next_stamp <= now(ClockId::RealtimeCoarse)
     }
 
-    /// Whether pages that were written at `ctime` may not have been written back yet.
-    pub fn may_be_dirty(&self, ctime: Time) -> bool {
+    /// Whether pages that were written at `ctime` are likely not to have been written back yet.
+    pub fn is_recent(&self, ctime: Time) -> bool {
         nanoseconds(ctime) + LONGEST_DIRTY > self.start
     }
 }

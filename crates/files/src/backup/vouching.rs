@@ -52,8 +52,9 @@ impl FileSystems {
         match file_system {
             FileSystem::Memory => false,
             _ if !clock.has_left(status.stamp.ctime) => false,
-            FileSystem::Overlay => write_back(file),
-            _ if !clock.may_be_dirty(status.stamp.ctime) => true,
+            FileSystem::Overlay => write_back_beneath(file),
+            // That costs nothing if it is clean, and only seeming old proves nothing: clocks jump.
+            _ if !clock.is_recent(status.stamp.ctime) => write_back(file),
             FileSystem::Local => has_no_writer(file),
             FileSystem::Other => false,
         }
@@ -61,11 +62,21 @@ impl FileSystems {
 }
 
 /// Cleans the file's pages, so that the next write to any of them moves the ctime. It says whether it could.
+#[allow(unsafe_code)]
+fn write_back(file: &File) -> bool {
+    // Without all three the kernel may pass over pages.
+    let flags =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the descriptor is open, and the other arguments are integers.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) == 0 }
+}
+
+/// The same for a file of an overlay, which has no pages of its own.
 ///
 /// Asking for a file's extents does that on the file system beneath an overlay, and fails if that is a tmpfs.
 /// `fdatasync` would succeed without cleaning anything there, and on an overlay that is mounted `volatile`.
 #[allow(unsafe_code)]
-fn write_back(file: &File) -> bool {
+fn write_back_beneath(file: &File) -> bool {
     /// `struct fiemap`, with room for no extent.
     #[repr(C)]
     struct Request {

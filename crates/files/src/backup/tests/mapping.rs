@@ -2,7 +2,11 @@
 
 #![allow(unsafe_code)]
 
-use std::{ffi::CString, os::unix::fs::PermissionsExt, thread};
+use std::{
+    ffi::CString,
+    os::{fd::AsFd, unix::fs::PermissionsExt},
+    thread,
+};
 
 use rustix::{
     mm::{MapFlags, ProtFlags, mmap, munmap},
@@ -12,6 +16,7 @@ use rustix::{
 };
 
 use super::*;
+use crate::backup::{clock::Clock, inspect::Status, vouching::FileSystems};
 
 /// The first page of a file. Its descriptor is closed.
 struct Page(*mut u8);
@@ -58,6 +63,19 @@ fn assert_both_writes_are_saved(mut host: Host, back_up: impl Fn(&mut Host)) -> 
 #[test]
 fn a_second_write_to_a_mapped_page_is_noticed() {
     assert_both_writes_are_saved(host_in(&std::env::temp_dir()), |host| drop(host.back_up()));
+}
+
+#[test]
+fn a_dirty_page_that_seems_old_after_a_clock_jump_hides_no_write() {
+    let host = host_in(&std::env::temp_dir());
+    let (page, file) = (Page::of(&host), fs::File::open(host.path("file")).unwrap());
+    page.change();
+    let status = Status::of(file.as_fd()).unwrap();
+    // This waits out the tick.
+    Clock::start().has_left(status.stamp.ctime);
+    let is_vouched_for = FileSystems::default().writes_show(&Clock::after_a_jump(), &file, &status);
+    page.change();
+    assert!(!is_vouched_for || !Status::of(file.as_fd()).unwrap().is_unchanged_since(&status));
 }
 
 #[test]
