@@ -71,6 +71,25 @@ and the check of what was compressed 5% each. A restore takes 12.7 CPU-seconds, 
 allows 4.6. Every byte crosses a socket and TLS, twice encrypted, which the peers on a local folder are spared. On the same two
 cores the goal needs a client that writes to the node's disk itself, and that is not a store for a fleet.
 
+## The last alternating runs
+
+Three runs each, on an otherwise idle 32-core machine, against the commit before all this work ("Measure the window on the final code, and
+against the baseline"); seconds.
+
+| | Before | After |
+|---|---|---|
+| Large files, 32 cores: first backup | 5.86, 5.17, 10.81 | 2.94, 3.23, 3.13 |
+| Restore | 2.71, 2.48, 5.38 | 1.49, 1.45, 1.53 |
+| The Linux tree, 32 cores: first backup | 1.60, 1.46, 1.92 | 1.39, 1.27, 1.42 |
+| Restore | 1.82, 1.72, 1.73 | 0.95, 0.92, 0.89 |
+| The window at 4+2, which should not move | 1.63, 2.09, 2.05 | 1.78, 1.63, 1.90 |
+| Large files, 2 cores: restore | 6.26, 6.49, 7.10 | 6.58, 8.85, 8.68 |
+| Unchanged | 0.008, 0.008, 0.009 | 0.012, 0.018, 0.018 |
+
+The last two rows looked like a cost. But only the new commit had shared its runs with the peers. Alone, the restores took 6.51, 6.21
+and 6.11 before and 5.52, 5.97 and 6.17 after, and an unchanged backup 0.007 to 0.009 on both. The manual gives the slower figures, as
+they are the ones taken beside the peers.
+
 ## Memory
 
 Goal 7 had been measured on small files and one node. With large files at 4+2 the old code peaked at 262 MiB on 32 cores,
