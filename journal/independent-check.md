@@ -31,7 +31,14 @@ With a node fault every four seconds, a five-minute run finished only 6 to 13 co
 Those hid the starving rounds below, and are gone: every `gc` must now succeed. Two such runs finished 39 and 60.
 
 A backup that had been sent a signal was excused for dying by any signal, so an abort while handling SIGTERM would have
-passed. Now only the signal sent is excused. That was found by reading, after the last runs, whose records can't show it.
+passed. Now only the signal sent is excused. That was found by reading. A second checker read the change, and found it
+stricter than before.
+
+**It passed a restore that gave zeros.** A benchmark found that fault; see [restore.md](restore.md#a-file-of-zeros). It takes a long
+file at one exact position among the entries, and then a race, and the check's trees had not met the case. So the check gained
+the `stairs` host ("Have the audit move long files through each position"), and kept its other hosts, faults and claims. On the faulty
+build, each of three runs of 90 s then FAILED, with 1, 2 and 2 wrong restores. On the fixed one, 3,086 steps gave none. It was
+written knowing the fault, so it says little about faults at other kinds of boundary.
 
 ## What it found
 
@@ -39,6 +46,7 @@ passed. Now only the signal sent is excused. That was found by reading, after th
 |---|---|---|
 | **P3 broken.** 62 of 164 acknowledged chunks never reached the index, in a run that began with old, old and empty disks in quick succession, each after `healthy` | One machine, in one of two four-minute runs | The fault runner had just found the same. See the commit "Repair objects that are stored but not yet committed" |
 | **A wrong result.** Write through `mmap`, back up, write to the same page again: every later backup exited 0 with the old bytes. Only the first write to a clean page moves the ctime | Trying out a caveat in `docs/backup.md` | A recently changed file that is open for writing is read again next time. `a_second_write_to_a_mapped_page_is_noticed` |
+| **P1 broken.** After a host's clock jumped by +30,374 s, 22 of 6,542 complete backups missed writes through `mmap` | 16 machines; see [below](#a-clock-that-jumped) | A file that seems old is written back first. `a_dirty_page_that_seems_old_after_a_clock_jump_hides_no_write` |
 | `cairn gc` failed after five minutes, blaming the voters, whenever the first node didn't lead and the cache was empty. A follower turned it away without naming the leader, and `init` writes one address. `cairn dev` writes them all, so no test saw it | Following the operations guide | The ledger's client asks who leads, for every request. `a_credential_that_names_one_follower_is_enough_and_an_early_one_outlives_the_first_node` |
 | With the first node destroyed, the admin, and hosts enrolled while the others were only invited, could not find the cluster without their caches | The same | Credentials name invited nodes; `node invite` and the guide say what to add to the admin's. The same test |
 | After a new node took a destroyed one's address, collection started over 15 times. A call for the new node was refused on an idle connection to the old one, without a write, so that connection was never found dead | The nodes' logs. A killed process closes its sockets, so it takes a machine that vanishes | A refused call still writes a frame. `a_node_that_takes_a_dead_ones_address_is_reached` |
@@ -56,7 +64,7 @@ that it is held, another program's open for writing waits, or fails if it is non
 
 **Collection starved.** A round started over whenever a node in it failed, and with a fault every five seconds none ended.
 Rounds now resume from bookmarks; see [collection.md](collection.md#resuming-a-round). In the last run, with a fault about
-every six seconds, all 75 collections ended, and 28 times a round went on from a bookmark.
+every six seconds, all 52 collections ended, and 21 times a round went on from a bookmark.
 
 **A wrong guess.** One node logged rotten shards and a torn ledger snapshot after a power cut, which looked like a
 missing sync. It was the one node whose old disk had been put back seconds before, with `cp` and no `sync`. It caught
@@ -89,24 +97,55 @@ run stays FAILED, and the check was mended and run again.
 | Note each listing's start, and judge by that | As strict, but it changes the record and the judge |
 | Hold back the note of a backup's end until a running listing is noted | Chosen. The load and the judge stay as they were, and the next listing must have the snapshot. `a_backup_that_ends_during_a_listing_is_noted_after_it` |
 
+A second checker read that change. It is as strict as before for every valid demand: a backup that was noted before a listing
+starts must be in it. The same plans and seeds then PASSED on 16 machines, with 3,457 complete backups, at the commit "Note a backup
+that ends during a listing after it". That build still had the restore that gave zeros, and the fault below.
+
+## A clock that jumped
+
+The run on 16 machines at "Have the audit move long files through each position" was **FAILED**, by a fault of the product. One host's
+clock jumped by +30,374 s, and 22 of 6,542 complete backups then missed writes through `mmap`. That made 29 wrong restores, which broke P1,
+and P4's claim that the index holds those snapshots' chunks. Nothing else broke.
+
+A file whose ctime was over an hour old was taken to be clean. After the jump a dirty page passed for clean, and further writes to it moved no
+timestamp. See [file-cache.md](file-cache.md) for the fix, "Write back a file that seems old before vouching for it".
+
+The seeds fix which machine's clock jumps and when, but not how far, and only one jump of the eleven falls on a machine with hosts.
+In the run after the fix that one was -4,304 s, so **that pass says nothing about this fault**. The evidence is the case by itself, on ext4:
+write to a mapped page, move the clock, back up, write to the same page, back up and restore.
+
+| Jump | Before the fix | After |
+|---|---|---|
+| +30,374 s | Stale, and again in two tries beside the fixed build. The second write didn't move the ctime | Exact in both tries. It did |
+| +4,000 s | Stale | Not tried |
+| +3,000 s, none, -30,374 s | Exact | Not tried |
+
+A second reading of the fix found no fault for local file systems. It left two limits, neither of them tried:
+
+- A snapshot that an earlier build had already got wrong passes its old bytes on until the file's ctime next moves.
+- On a network file system whose server's clock is over an hour behind the host's, a fresh file seems old. Two writes within one tick
+  of the server's clock, with the backup's read between them, could then look like one.
+
 ## The last runs
 
-All were on the commit "Note a backup that ends during a listing after it", which also has four commits to the product and its
-tests that the failed run lacked. `docs/promises.md` has the figures.
+All were on the commit "Write back a file that seems old before vouching for it", and each was run once. `docs/promises.md` has the figures.
 
 | Run | Verdict |
 |---|---|
-| 16 machines, 145 faults of machines, with the failed run's plans and seeds | PASSED |
-| One machine, 78 faults of nodes | PASSED, as on the earlier commit |
-| `rollback` | PASSED, as on the earlier commit |
+| 16 machines, 144 faults of machines, with the failed runs' plans and seeds | PASSED |
+| One machine, 73 faults of nodes | PASSED |
+| `rollback` | PASSED |
 | `--plant-loss` | FAILED, as it must |
 
-No node ended by itself or logged an error. The warnings were those of the faults: rotten shards, nodes down, 36 evictions, 42
-interrupted attempts at collection, and 11 sweeps that a full disk refused. No backup failed for a full disk, though a
-whole rack was full twice.
+On the 16 machines no node ended by itself, and no host had to be started again for a full disk. One node logged an error: it couldn't
+vote while its disk was full, as documented. The warnings were those of the faults: rotten shards and index tables, nodes down, 19 evictions
+for not acknowledging an epoch, 26 interrupted attempts at collection, and 3 sweeps and 7 bookmarks that a full disk refused. No backup failed
+for a full disk, though a whole rack was full twice. One restore was refused, of a snapshot that the keeper had forgotten.
 
-The audit stops a host if it can't put an old cache back on a full disk. That happened once in each run, and the host was
-started again.
+**"Can't salvage a pack"** was logged once in the run that the clock failed, and once in the last run on one machine. Each time two of the
+pack's shards were absent and a third was damaged, on the node that rots. A pack is acknowledged only once all six are stored, so
+most likely these were in flight when their backups died. On the one machine no node had restarted, and so none had lost a disk, for
+11 s before, with a lease of 4 s. P3 held in both runs, but the records name chunks and not packs, so they don't prove it of these two.
 
 ## Following the operations guide
 
