@@ -45,7 +45,8 @@ network file systems, whose files are read again if they changed in the last hou
 The independent check then found a fourth. A file whose ctime was over an hour old was taken to be clean, by the host's clock. When that
 jumped by eight hours, 22 backups missed writes to a page that was still dirty. Asking for a lease on every file would read
 an idle database's open files each night. So a file that seems old is now written back with `sync_file_range`, which finds nothing to
-do if it really is. The clock only chooses the cheaper of two safe ways.
+do if it really is. The clock only chooses the cheaper of two safe ways. Reading an old Linux tree again took 0.66 s (0.63-0.69)
+against 0.60 (0.56-0.69) before, in five alternating runs on a busy machine.
 
 The window's benchmark had kept its fleet on tmpfs, and now has to keep it on a disk.
 
