@@ -81,5 +81,6 @@ so it now takes two.
 ## Beside the peers at 16 M chunks
 
 rustic's prune had seemed never to end. The time went into filling: it stores about 22,000 tiny chunks a second, so 16 M take
-13 to 16 minutes, and the prune then takes 3 or 4. Each host's cache also holds the whole index, and sixteen of them took 10 GB.
+13 to 16 minutes, and the prune then takes 3 or 4. On three 8-core machines, collection took 6.9, 10.3 and 7.0 s against rustic's 174, 258 and 186.
+Each host's cache also holds the whole index, and sixteen of them took 10 GB.
 The peers' hosts now share one cache in such a store, which favours them.
