@@ -92,16 +92,20 @@ fn voters_spread_over_failure_domains() {
     });
 }
 
+async fn grow_to_three_and_commit(cluster: &mut Cluster) {
+    for _ in 0..2 {
+        cluster.add_node().await;
+    }
+    cluster.until("there were three voters", |status| status.voters.len() == 3).await;
+    cluster.commit("fact").await;
+}
+
 #[test]
 fn a_disk_from_before_the_cluster_grew_does_not_lead_alone() {
     for_each_seed(20, async |world| {
         let mut cluster = Cluster::found(world, 1).await;
         let image = cluster.nodes[0].drive.image();
-        for _ in 0..2 {
-            cluster.add_node().await;
-        }
-        cluster.until("there were three voters", |status| status.voters.len() == 3).await;
-        cluster.commit("fact").await;
+        grow_to_three_and_commit(&mut cluster).await;
         cluster.nodes.iter().for_each(|node| node.process.lose_power());
         cluster.nodes[0].drive.roll_back(&image);
         cluster.ids().for_each(|node| cluster.restart(node));
@@ -115,11 +119,7 @@ fn a_disk_from_before_the_cluster_grew_waits_for_the_others_to_boot() {
     for_each_seed(20, async |world| {
         let mut cluster = Cluster::found(world, 1).await;
         let image = cluster.nodes[0].drive.image();
-        for _ in 0..2 {
-            cluster.add_node().await;
-        }
-        cluster.until("there were three voters", |status| status.voters.len() == 3).await;
-        cluster.commit("fact").await;
+        grow_to_three_and_commit(&mut cluster).await;
         let seen = cluster.nodes[0].replica.read().milestone();
         cluster.nodes.iter().for_each(|node| node.process.lose_power());
         cluster.nodes[0].drive.roll_back(&image);
