@@ -129,18 +129,21 @@ pub struct Status {
     pub map: ClusterMap,
     pub leader: NodeId,
     pub voters: Vec<NodeId>,
+    /// The voters are those that these nodes call for, and the change to them has committed.
+    pub is_seated: bool,
     /// The latest report of each node that the leader has heard from lately.
     pub reports: BTreeMap<NodeId, NodeReport>,
 }
 
 impl Status {
-    /// Whether all nodes are up and caught up, and every object has its full redundancy.
+    /// Whether all nodes are up and caught up, and the ledger and every object have their full redundancy.
     pub fn is_healthy(&self) -> bool {
         let is_sound =
             |report: &NodeReport| report.caught_up && report.index_loaded && report.missing_shards == Some(0);
         let parity = self.map.settings.code.parity;
         let slots = || self.map.groups.iter().flat_map(|group| &group.slots);
         self.map.members().all(|node| node.up && self.reports.get(&node.id).is_some_and(is_sound))
+            && self.is_seated
             && self.map.members().count() > parity.into()
             && self.map.groups.iter().all(|group| group.code().parity >= parity)
             && slots().all(|slot| slot.filling.is_none())

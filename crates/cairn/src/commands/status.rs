@@ -126,6 +126,9 @@ fn describe(status: &Status, space: &Space, hosts: Option<&Attention>) -> String
             "shards go to other nodes; that can't end before the backups that were running then".into(),
         );
     }
+    if !status.is_seated && status.map.members().all(|node| node.up) {
+        line("Voters", "the ledger is moving to other voters; keep every node running until it has".into());
+    }
     if summary.lost_packs > 0 {
         let (packs, snapshots) = (summary.lost_packs, summary.damaged_snapshots);
         line(

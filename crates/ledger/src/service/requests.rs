@@ -184,12 +184,15 @@ impl LedgerService {
     }
 
     fn status_as_reported(&self) -> Status {
-        let voters = self.status().voters.nodes().collect();
+        let cairn_raft::Status { voters, are_voters_settled, .. } = self.status();
         let ledger = self.replica.read();
+        let wanted = self.wanted_voters(ledger.map(), &voters.current);
+        let is_seated = are_voters_settled && wanted.keys().eq(voters.current.keys());
+        let voters = voters.nodes().collect();
         let summary = Summary::of(&ledger);
         let liveness = self.liveness.lock();
         let latest = |node: &crate::Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?.clone()));
         let reports = ledger.map().members().filter_map(latest).collect();
-        Status { summary, map: ledger.map().clone(), leader: self.settings.node, voters, reports }
+        Status { summary, map: ledger.map().clone(), leader: self.settings.node, voters, is_seated, reports }
     }
 }

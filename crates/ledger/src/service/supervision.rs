@@ -4,11 +4,12 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{NodeId, Principal, WriterId};
 use cairn_env::Endpoint;
+use cairn_raft::Members;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{LedgerService, voters};
-use crate::{Command, messages::WhoLeads};
+use crate::{ClusterMap, Command, messages::WhoLeads};
 
 const ROUND: Duration = Duration::from_millis(50);
 /// A leader that was held up for this long may have missed heartbeats that were sent in time.
@@ -159,13 +160,18 @@ impl LedgerService {
         *since = down.map(|node| (node, since.get(&node).copied().unwrap_or_else(Instant::now))).collect();
     }
 
-    fn seat_voters(&self) {
-        let voters: BTreeSet<_> = self.status().voters.current.keys().copied().collect();
+    /// Whom the nodes of `map` should have as voters, given those that they have.
+    pub(super) fn wanted_voters(&self, map: &ClusterMap, seated: &Members) -> Members {
+        let voters = seated.keys().copied().collect();
         let mut absent = self.voters_down_since.lock().clone();
         absent.retain(|_, since| since.elapsed() > self.settings.voter_patience);
         let absent = absent.into_keys().collect();
-        let seats = voters::Seats { voters, leader: Some(self.settings.node), absent };
-        let wanted = voters::choose(self.replica.read().map(), &seats);
+        voters::choose(map, &voters::Seats { voters, leader: Some(self.settings.node), absent })
+    }
+
+    fn seat_voters(&self) {
+        let voters = self.status().voters;
+        let wanted = self.wanted_voters(self.replica.read().map(), &voters.current);
         self.raft.want_voters(wanted);
     }
 }

@@ -253,6 +253,7 @@ impl<M: Machine> Raft<M> {
             leader: protocol.leader().map_or_else(told_leader, |leader| state.endpoint(leader)),
             leading: state.leading.filter(|_| protocol.established_at().is_some_and(|at| at <= applied)),
             voters: voters.clone(),
+            are_voters_settled: protocol.are_voters_settled(),
             is_sidelined: voters.contains(me) && (!protocol.is_voting() || state.disk_failure.is_some()),
             is_contradicted: protocol.is_contradicted() || state.has_met_fork,
         };

@@ -142,6 +142,11 @@ impl Protocol {
         !matches!(self.role, Role::Restarted(_)) && self.log.voters().contains(self.me)
     }
 
+    /// Until the entry that ends a change commits, an election may still need the outgoing voters.
+    pub fn are_voters_settled(&self) -> bool {
+        !self.log.voters().is_changing() && self.log.voters_index() <= self.commit
+    }
+
     /// Call it every [`TICK`]. Skip the ticks that a stall made late.
     pub fn tick(&mut self) {
         // No election can end sooner than the disk allows, so a slow disk stops the clock.

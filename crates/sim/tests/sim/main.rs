@@ -5,6 +5,7 @@ mod cut_off;
 mod recovery;
 mod regressions;
 mod salvage;
+mod seating;
 mod uncommitted;
 
 use cairn_sim::{Blueprint, TestCluster, Tree, World, simulate};
