@@ -36,8 +36,11 @@ async fn grow(world: &World, from: usize, to: usize) -> TestCluster {
     cluster.enrol("before").await;
     // Seats are reviewed at intervals, so the nodes must arrive at any point of one.
     sleep(Duration::from_millis(world.dice().roll() % 1000)).await;
+    // Slow disks draw out each step of a change of voters.
+    let work_delay = Duration::from_millis(world.dice().pick([1, 30, 300]).unwrap());
     for _ in from..to {
-        cluster.add_node().await.unwrap();
+        let node = cluster.add_node().await.unwrap();
+        cluster.machine(node).process.set_work_delay(work_delay);
     }
     cluster
 }
