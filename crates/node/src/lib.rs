@@ -64,10 +64,9 @@ pub struct Node {
     replica: Replica,
     ledger: LedgerClient,
     ledger_service: Arc<LedgerService>,
+    witness: Arc<Witness>,
     /// What is served from the start, since it doesn't answer from a replica that may be behind.
     early_routes: Router,
-    /// What `cairn recover` asks, from when the shards are loaded.
-    recovery_routes: OnceLock<Router>,
     /// Everything else, from when the replica has caught up (P6).
     other_routes: OnceLock<Router>,
 }
@@ -79,6 +78,7 @@ impl Node {
         let ledger = LedgerClient::new(env.clone(), config.ledger.seeds.clone());
         let mut early_routes = Router::default();
         Invitations::serve(&mut early_routes);
+        let witness = Witness::serve(config.spec.clone(), replica.clone(), &mut early_routes);
         let folder = folder(&env, &disk, LEDGER_FOLDER).await?;
         let ledger_service = LedgerService::start(
             env.clone(),
@@ -88,7 +88,7 @@ impl Node {
             &mut early_routes,
         )
         .await?;
-        let (recovery_routes, other_routes) = Default::default();
+        let other_routes = OnceLock::new();
         Ok(Arc::new(Self {
             env,
             disk,
@@ -96,8 +96,8 @@ impl Node {
             replica,
             ledger,
             ledger_service,
+            witness,
             early_routes,
-            recovery_routes,
             other_routes,
         }))
     }
@@ -120,12 +120,8 @@ impl Node {
         )
         .await?;
 
-        self.recovery_routes.get_or_init(|| {
-            let mut routes = Router::default();
-            Witness { spec: config.spec.clone(), replica: replica.clone(), shelf: store.shelf().clone() }
-                .serve(&mut routes);
-            routes
-        });
+        self.ledger_service.replayed().await;
+        self.witness.note_loaded(store.shelf().clone());
 
         self.caught_up().await;
         Collector::start(
@@ -181,7 +177,7 @@ impl Node {
 
     /// The method of that name, if this node serves it by now.
     pub fn method(&self, name: &str) -> Option<&'static str> {
-        self.served_early().chain(self.other_routes.get()).find_map(|routes| routes.method(name))
+        self.early_routes.method(name).or_else(|| self.other_routes.get()?.method(name))
     }
 
     async fn keep_registering(self: Arc<Self>) {
@@ -204,15 +200,11 @@ impl Node {
         Ok(())
     }
 
-    fn served_early(&self) -> impl Iterator<Item = &Router> {
-        std::iter::once(&self.early_routes).chain(self.recovery_routes.get())
-    }
-
     /// The gate. Revoked hosts and removed nodes get no further, whatever they ask.
     fn routes_for(&self, peer: Principal, method: &str) -> Result<&Router> {
         self.replica.read().admit(peer)?;
-        if let Some(routes) = self.served_early().find(|routes| routes.method(method).is_some()) {
-            return Ok(routes);
+        if self.early_routes.method(method).is_some() {
+            return Ok(&self.early_routes);
         }
         self.other_routes
             .get()

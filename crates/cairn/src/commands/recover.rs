@@ -46,10 +46,13 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let env = credential.env()?;
     credential.admin()?;
     let seeds = credential.seeds().into_iter().chain(args.nodes.iter().map(Address::endpoint));
-    let inquest = Inquest::hold(&env, seeds.collect()).await?;
+    let inquest = Inquest::hold(&env, seeds.clone().collect()).await?;
     let mut cluster = Cluster::connect(env.clone(), inquest.endpoints());
     let mut listed_snapshots = None;
     if args.anew || !can_resume(&cluster, &inquest).await? {
+        env.step("recovery.decided").await;
+        // Nodes may have started during the wait for a leader.
+        let inquest = if args.anew { inquest } else { Inquest::hold(&env, seeds.collect()).await? };
         let plan = Plan::draw(&inquest, LedgerId(env.random().max(1)), |known| args.over(known))?;
         if !args.yes {
             context

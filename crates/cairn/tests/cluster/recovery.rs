@@ -143,6 +143,27 @@ fn a_snapshot_whose_record_is_not_found_is_not_given_up_unasked() -> Result<()> 
     admin.run(&["recover"])?.ok().map(drop)
 }
 
+#[test]
+fn a_node_that_starts_while_recover_waits_for_a_leader_is_taken_in() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (admin, host, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 3)?);
+    let snapshot = host.snapshot(&path)?;
+    cluster.kill_all()?;
+    (0..2).try_for_each(|node| cluster.wipe(node).and_then(|()| cluster.restart(node)))?;
+    await_plan(&admin, 0)?;
+    cluster.hooks().arm("recovery.decided")?;
+    let recovery = Process::start(&mut admin.command(&["recover", "--yes"]))?;
+    cluster.hooks().reached("recovery.decided")?;
+
+    cluster.restart(2)?;
+    wait_for("the last node to answer", || {
+        Ok(admin.run(&["recover", "--anew"])?.stdout.contains("are on node1, node2, node3.").then_some(()))
+    })?;
+    cluster.hooks().release("recovery.decided")?;
+    recovery.wait()?.ok()?;
+    host.expect_restores(&snapshot, &path)
+}
+
 /// Left to go on, the ledger would give `other` the number of the lost backup, whose cache would then vouch for
 /// packs that hold other chunks.
 #[test]

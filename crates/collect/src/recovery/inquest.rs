@@ -3,22 +3,30 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
-    sync::Arc,
+    sync::{Arc, OnceLock},
+    time::Duration,
 };
 
-use cairn_core::{Code, ErrorKind, GroupId, LedgerId, NodeId, ObjectId, Principal, Result, WriterId, ensure};
+use cairn_core::{
+    Code, ErrorKind, GroupId, LedgerId, NodeId, ObjectId, Principal, Result, WriterId, ensure, error,
+};
 use cairn_env::{Endpoint, Env, Router, rpc};
 use cairn_ledger::{NodeSpec, Remnant, Replica};
 use cairn_store::{ShardHeader, Shelf};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 /// About 120 KiB of headers.
 pub(super) const PAGE_SHARDS: usize = 4096;
+const LOADING_PAUSE: Duration = Duration::from_millis(100);
+/// After this many pauses the admin is told what the wait is for.
+const PAUSES_UNTIL_NOTICE: u64 = 20;
 
+/// A node that is still loading its disk answers with `None`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Examine;
-rpc!(Examine, "recovery.examine", Admin, Testimony);
+rpc!(Examine, "recovery.examine", Admin, Option<Testimony>);
 
 /// Lists `count` shards, at most [`PAGE_SHARDS`], from `first` on.
 #[derive(Serialize, Deserialize)]
@@ -53,23 +61,32 @@ pub(super) struct Tally {
 
 /// A node's side.
 pub struct Witness {
-    pub spec: NodeSpec,
-    pub replica: Replica,
-    pub shelf: Arc<Shelf>,
+    spec: NodeSpec,
+    replica: Replica,
+    shelf: OnceLock<Arc<Shelf>>,
 }
 
 impl Witness {
-    pub fn serve(self, router: &mut Router) {
-        let witness = Arc::new(self);
+    /// Serve it from the node's start, so that a node that loads for long isn't taken for gone.
+    pub fn serve(spec: NodeSpec, replica: Replica, router: &mut Router) -> Arc<Self> {
+        let witness = Arc::new(Self { spec, replica, shelf: OnceLock::new() });
         router.on(&witness, Self::examine);
         router.on(&witness, async |witness: Arc<Self>, _, ListShards { first, count }| {
-            Ok(witness.shelf.list(first.., count.min(PAGE_SHARDS)))
+            let loading = || error!(Unavailable, "node {} is loading its disk", witness.spec.name);
+            Ok(witness.shelf.get().ok_or_else(loading)?.list(first.., count.min(PAGE_SHARDS)))
         });
+        witness
     }
 
-    async fn examine(self: Arc<Self>, _: Principal, _: Examine) -> Result<Testimony> {
+    /// Call it once the replica too has all that the node's disk can give it.
+    pub fn note_loaded(&self, shelf: Arc<Shelf>) {
+        self.shelf.get_or_init(|| shelf);
+    }
+
+    async fn examine(self: Arc<Self>, _: Principal, _: Examine) -> Result<Option<Testimony>> {
+        let Some(shelf) = self.shelf.get() else { return Ok(None) };
         let (mut holdings, mut after) = (BTreeMap::<_, Tally>::new(), Bound::Unbounded);
-        while let page = self.shelf.list((after, Bound::Unbounded), PAGE_SHARDS)
+        while let page = shelf.list((after, Bound::Unbounded), PAGE_SHARDS)
             && let Some(last) = page.last()
         {
             after = Bound::Excluded(last.object.id);
@@ -81,7 +98,7 @@ impl Witness {
         }
         let ledger = self.replica.read();
         let remnant = ledger.is_initialised().then(|| ledger.remnant());
-        Ok(Testimony { node: self.replica.node(), spec: self.spec.clone(), remnant, holdings })
+        Ok(Some(Testimony { node: self.replica.node(), spec: self.spec.clone(), remnant, holdings }))
     }
 }
 
@@ -96,7 +113,7 @@ impl Inquest {
         let (mut testimonies, mut asked, mut unasked) = (BTreeMap::new(), BTreeSet::new(), seeds);
         while !unasked.is_empty() {
             let round = unasked.drain(..).filter(|endpoint| asked.insert(endpoint.address.clone()));
-            for answer in join_all(round.map(async |endpoint| env.call(&endpoint, &Examine).await)).await {
+            for answer in join_all(round.map(|endpoint| examine(env, endpoint))).await {
                 match answer {
                     Ok(testimony) => {
                         let named = testimony.remnant.iter().flat_map(|remnant| remnant.map.members());
@@ -129,5 +146,20 @@ impl Inquest {
             None => said.holdings.keys().any(|holding| holding.ledger != ledger),
         };
         self.testimonies.values().filter(is_stray).map(|said| said.spec.name.as_str()).collect()
+    }
+}
+
+/// Waits for as long as the node says that it is loading. To leave it out would give up what only it holds.
+async fn examine(env: &Env, node: Endpoint) -> Result<Testimony> {
+    let mut pauses = 0;
+    loop {
+        if let Some(testimony) = env.call(&node, &Examine).await? {
+            return Ok(testimony);
+        }
+        sleep(LOADING_PAUSE).await;
+        pauses += 1;
+        if pauses == PAUSES_UNTIL_NOTICE {
+            tracing::warn!(address = %node.address, "waiting for a node to load its disk; stop it to go on without it");
+        }
     }
 }

@@ -132,6 +132,11 @@ impl LedgerService {
         Ok(service)
     }
 
+    /// Waits until the replica has what this node's own log can give it. That takes no other node.
+    pub async fn replayed(&self) {
+        self.raft.replayed().await;
+    }
+
     /// Waits until the replica has all that was committed before this node started.
     pub async fn caught_up(&self) {
         self.caught_up.subscribe().wait_for(|&is| is).await.expect("this service holds the sender");

@@ -36,13 +36,22 @@ impl Committed {
 }
 
 impl<M: Machine> Raft<M> {
+    /// Waits until the machine has the commits that were on this node's disk, or all of them that it can read.
+    pub async fn replayed(&self) {
+        self.replayed.wait().await;
+    }
+
     pub(super) async fn keep_applying(self: Arc<Self>) {
+        let saved_commit = self.state.lock().protocol.commit();
         let mut commit = self.commit.subscribe();
         let mut observer = Observer::default();
         let (mut bytes_since_snapshot, mut compaction) = (0, None::<Task<()>>);
         let mut last_applied = EntryId::default();
         loop {
             let applied = last_applied.index;
+            if applied >= saved_commit {
+                let _ = self.replayed.set(());
+            }
             let committed = tokio::select! {
                 biased;
                 () = commit.wait_for(|&commit| commit > applied).map(drop) => self.committed_after(applied),
@@ -65,6 +74,7 @@ impl<M: Machine> Raft<M> {
                 Ok(()) => last_applied = last,
                 Err(error) => {
                     tracing::error!(%error, "this node can't follow the ledger");
+                    let _ = self.replayed.set(());
                     sleep(UNREADABLE_PAUSE).await;
                 }
             }

@@ -17,7 +17,7 @@ use cairn_core::{Error, LedgerId, NodeId, Result, ensure, error};
 use cairn_env::{Disk, Endpoint, Env, Router};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, Semaphore, oneshot, watch},
+    sync::{Notify, Semaphore, SetOnce, oneshot, watch},
     time::{Instant, sleep},
 };
 
@@ -66,6 +66,7 @@ pub struct Raft<M: Machine> {
     has_write: Notify,
     commit: watch::Sender<Index>,
     applied: watch::Sender<Index>,
+    replayed: SetOnce<()>,
     status: StatusBoard,
 }
 
@@ -149,6 +150,7 @@ impl<M: Machine> Raft<M> {
             has_write: Notify::new(),
             commit: watch::Sender::default(),
             applied: watch::Sender::default(),
+            replayed: SetOnce::new(),
             status: StatusBoard::default(),
         });
         router.on(&raft, Self::serve_peer);

@@ -123,3 +123,34 @@ fn a_snapshot_record_that_lost_every_copy_is_written_again() {
         assert_eq!(objects.read(record, 0..record.len).await.unwrap(), snapshot.record.encode());
     });
 }
+
+/// What only a node that is left out holds would be collected.
+#[test]
+fn a_node_that_is_still_loading_its_disk_is_not_taken_for_gone() {
+    for seed in 0..20 {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+            cluster.enrol("web").await.back_up(&Tree::of(0..20)).await.unwrap();
+            // A voter saves that an entry has committed only with a later one.
+            cluster.enrol("later").await;
+            let slow = cluster.leader().unwrap().id;
+            for machine in cluster.machines() {
+                machine.process.crash();
+                if machine.id != slow {
+                    machine.drive.wipe();
+                }
+                cluster.restart(machine.id);
+            }
+            cluster.machine(slow).process.set_work_delay(SECOND);
+            while cluster.machines().iter().any(|machine| machine.replica().is_none()) {
+                sleep(SECOND / 1000).await;
+            }
+
+            let seeds = cluster.machines().iter().map(|machine| machine.process.endpoint()).collect();
+            let inquest = Inquest::hold(&cluster.admin.env, seeds).await.unwrap();
+            let plan = Plan::draw(&inquest, LedgerId(99), Clone::clone).unwrap();
+            assert_eq!(plan.ledger.map().members().filter(|node| node.up).count(), 3);
+            assert_eq!(plan.listed_snapshots, Some(1));
+        });
+    }
+}
