@@ -112,6 +112,7 @@ impl<M: Machine> Raft<M> {
     }
 
     async fn restore(self: &Arc<Self>, snapshot: Snapshot) -> Result<()> {
+        self.env.step("raft.restoring").await;
         let raft = self.clone();
         self.env.blocking(move || raft.machine.restore(&snapshot.state)).await?;
         self.note_applied(snapshot.last.index, []);

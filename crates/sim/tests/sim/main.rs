@@ -2,10 +2,10 @@
 
 mod collection;
 mod cut_off;
+mod health;
 mod recovery;
 mod regressions;
 mod salvage;
-mod seating;
 mod uncommitted;
 
 use cairn_sim::{Blueprint, TestCluster, Tree, World, simulate};

@@ -154,3 +154,21 @@ fn a_node_that_is_still_loading_its_disk_is_not_taken_for_gone() {
         });
     }
 }
+
+#[test]
+fn a_node_says_what_it_remembers_only_once_it_has_read_its_ledger() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let (node, mut stop) = (cluster.leader().unwrap(), world.stop_at("raft.restoring"));
+        cluster.restart(node.id);
+        stop.reached().await;
+        let release = async {
+            sleep(SECOND * 10).await;
+            drop(stop);
+        };
+        let (inquest, ()) =
+            tokio::join!(biased; Inquest::hold(&cluster.admin.env, vec![node.process.endpoint()]), release);
+        let plan = Plan::draw(&inquest.unwrap(), LedgerId(99), Clone::clone).unwrap();
+        assert_eq!(plan.listed_snapshots, Some(0));
+    });
+}
