@@ -121,7 +121,7 @@ pub struct NodeReport {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetStatus;
-leader_rpc!(GetStatus, "ledger.status", Members, Status);
+leader_rpc!(GetStatus, "ledger.get_status", Members, Status);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {

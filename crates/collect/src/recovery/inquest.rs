@@ -26,7 +26,7 @@ const PAUSES_UNTIL_NOTICE: u64 = 20;
 /// A node that is still loading its disk answers with `None`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Examine;
-rpc!(Examine, "recovery.examine", Admin, Option<Testimony>);
+rpc!(Examine, "recovery.testify", Admin, Option<Testimony>);
 
 /// Lists `count` shards, at most [`PAGE_SHARDS`], from `first` on.
 #[derive(Serialize, Deserialize)]

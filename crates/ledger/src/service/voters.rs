@@ -34,6 +34,8 @@ pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
             let crowding = chosen.iter().filter(|peer| peer.spec.domain == node.spec.domain).count();
             (
                 seats.absent.contains(&node.id),
+                // It may have no room for the log, and the move would wait for it.
+                node.full && !is_seated(node),
                 crowding,
                 !is_seated(node),
                 !node.up,

@@ -30,6 +30,8 @@ use crate::{
 };
 
 const DISK_RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// A write that has taken this long may never end, and until it does the voter is no help to a quorum.
+const HUNG_WRITE: Duration = Duration::from_secs(10);
 
 /// The state that the log's commands change.
 pub trait Machine: Send + Sync + 'static {
@@ -84,6 +86,7 @@ struct State<O> {
     reads: VecDeque<(u64, oneshot::Sender<Index>)>,
     responses: Vec<(Barrier, oneshot::Sender<()>)>,
     disk_failure: Option<Error>,
+    writing_since: Option<Instant>,
     /// It was offered commits that don't follow on from those that its machine has.
     has_met_fork: bool,
     /// The leader and voters, as this node was last told while it observed.
@@ -96,6 +99,10 @@ impl<O> State<O> {
     fn endpoint(&self, node: NodeId) -> Option<Endpoint> {
         let listed = || self.protocol.log().voters().address(node).or_else(|| self.hearsay.1.address(node));
         Some(Endpoint { address: self.addresses.get(&node).or_else(listed)?.clone(), node: Some(node) })
+    }
+
+    fn has_working_disk(&self) -> bool {
+        self.disk_failure.is_none() && self.writing_since.is_none_or(|since| since.elapsed() < HUNG_WRITE)
     }
 
     fn is_observing(&self) -> bool {
@@ -136,6 +143,7 @@ impl<M: Machine> Raft<M> {
             reads: VecDeque::new(),
             responses: Vec::new(),
             disk_failure: None,
+            writing_since: None,
             has_met_fork: false,
             hearsay: Default::default(),
             observers: BTreeMap::new(),
@@ -256,7 +264,7 @@ impl<M: Machine> Raft<M> {
             leading: state.leading.filter(|_| protocol.established_at().is_some_and(|at| at <= applied)),
             voters: voters.clone(),
             are_voters_settled: protocol.are_voters_settled(),
-            is_sidelined: voters.contains(me) && (!protocol.is_voting() || state.disk_failure.is_some()),
+            is_sidelined: voters.contains(me) && !(protocol.is_voting() && state.has_working_disk()),
             is_contradicted: protocol.is_contradicted() || state.has_met_fork,
         };
         let is_leading = status.leading.is_some();
@@ -284,7 +292,9 @@ impl<M: Machine> Raft<M> {
         loop {
             let next = {
                 let mut state = self.state.lock();
-                state.ledger.and_then(|ledger| Some((ledger, state.protocol.poll_write()?)))
+                let next = state.ledger.and_then(|ledger| Some((ledger, state.protocol.poll_write()?)));
+                state.writing_since = next.is_some().then(Instant::now);
+                next
             };
             let Some((ledger, write)) = next else {
                 self.has_write.notified().await;

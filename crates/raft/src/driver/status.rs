@@ -15,7 +15,7 @@ pub struct Status {
     pub voters: Arc<Voters>,
     /// No change of voters is under way in its log, so no earlier ones are still needed for a quorum.
     pub are_voters_settled: bool,
-    /// It is one of the voters, but has restarted or has a failed disk, and doesn't count yet.
+    /// It is one of the voters, but has restarted or has a failed or hung disk, and doesn't count yet.
     pub is_sidelined: bool,
     /// It has commits that the others' log contradicts, and takes nothing from that log.
     pub is_contradicted: bool,

@@ -18,6 +18,8 @@ use crate::{
 const BEAT_TICKS: u32 = 2;
 /// A leader that no quorum has answered for this long steps down. Safety doesn't depend on it.
 const ISOLATION_TICKS: u32 = 40;
+/// A new voter may lag by one or two of these. Under load, a slower disk than the quorum's never has the last commit.
+const LAG_TICKS: u32 = 20;
 
 pub(super) struct Leader {
     followers: BTreeMap<NodeId, Progress>,
@@ -26,6 +28,9 @@ pub(super) struct Leader {
     read_round: u64,
     /// The voters to move to, once all the new ones have caught up.
     wanted: Members,
+    /// The commit at the last two multiples of [`LAG_TICKS`], the older first.
+    recent_commits: [Index; 2],
+    age_ticks: u32,
 }
 
 #[derive(Default)]
@@ -54,7 +59,15 @@ impl Protocol {
     pub(super) fn lead(&mut self) {
         let first_index = self.log.last().index + 1;
         let wanted = self.log.voters().current.clone();
-        self.role = Role::Leader(Leader { followers: BTreeMap::new(), first_index, read_round: 0, wanted });
+        let (followers, recent_commits) = (BTreeMap::new(), [0; 2]);
+        self.role = Role::Leader(Leader {
+            followers,
+            first_index,
+            read_round: 0,
+            wanted,
+            recent_commits,
+            age_ticks: 0,
+        });
         self.append(Content::Blank);
         self.enlist_followers();
     }
@@ -127,6 +140,10 @@ impl Protocol {
     pub(super) fn tick_leader(&mut self) {
         let is_term_saved = self.saving.is_standing_saved();
         let Role::Leader(leader) = &mut self.role else { return };
+        leader.age_ticks = leader.age_ticks.wrapping_add(1);
+        if leader.age_ticks.is_multiple_of(LAG_TICKS) {
+            leader.recent_commits = [leader.recent_commits[1], self.commit];
+        }
         for progress in leader.followers.values_mut() {
             progress.ticks_since_beat += 1;
             progress.ticks_since_answer = progress.ticks_since_answer.saturating_add(is_term_saved.into());
@@ -222,8 +239,9 @@ impl Protocol {
             return;
         }
         let voters = self.log.voters();
+        let needed = leader.recent_commits[0].max(leader.first_index);
         let is_ready = |node: &NodeId| {
-            let has_caught_up = |progress: &Progress| progress.matched >= self.commit;
+            let has_caught_up = |progress: &Progress| progress.matched >= needed;
             *node == self.me
                 || voters.contains(*node)
                 || leader.followers.get(node).is_some_and(has_caught_up)
