@@ -151,7 +151,10 @@ impl Handler for Router {
         let refusal = match self.routes.get(method) {
             Some((access, route)) if access.admits(peer) => return route(peer, request),
             Some(_) => error!(Denied, "this credential may not call {method}"),
-            None => error!(Invalid, "this node doesn't know the request {method:?}; upgrade the node"),
+            None => error!(
+                Invalid,
+                "this node doesn't know the request {method:?}; upgrade whichever of the two is older"
+            ),
         };
         Box::pin(std::future::ready(Err(refusal)))
     }

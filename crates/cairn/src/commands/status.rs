@@ -114,7 +114,7 @@ fn describe(status: &Status, space: &Space, hosts: Option<&Attention>) -> String
     if summary.halted {
         line(
             "HALTED",
-            "nodes came back with old disks, and the ledger lost commits; run `cairn recover`".into(),
+            "old disks have cost the ledger commits, or a recovery has begun; run `cairn recover`".into(),
         );
     } else if summary.recovering {
         line("RECOVERING", "nothing is deleted until `cairn recover` has ended well".into());

@@ -164,6 +164,24 @@ fn a_node_that_starts_while_recover_waits_for_a_leader_is_taken_in() -> Result<(
     host.expect_restores(&snapshot, &path)
 }
 
+/// The new ledger would not know where such a backup lies, nor that it is missing.
+#[test]
+fn a_ledger_that_is_being_replaced_confirms_no_more_backups() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (admin, host, path) = (cluster.admin(), cluster.host("web")?, source(&cluster, 1, 1)?);
+    for changes_nothing in [&["recover", "--anew"][..], &["recover", "--anew", "--yes", "--chunk-size=1"]] {
+        assert_eq!(admin.run(changes_nothing)?.code, Some(1));
+    }
+    let snapshot = host.snapshot(&path)?;
+    cluster.hooks().arm("recovery.decided")?;
+    let recovery = Process::start(&mut admin.command(&["recover", "--anew", "--yes"]))?;
+    cluster.hooks().reached("recovery.decided")?;
+    expect_refusal(&host, &["backup", text(&path)], "cairn recover")?;
+    cluster.hooks().release("recovery.decided")?;
+    recovery.wait()?.ok()?;
+    host.expect_restores(&snapshot, &path)
+}
+
 /// Left to go on, the ledger would give `other` the number of the lost backup, whose cache would then vouch for
 /// packs that hold other chunks.
 #[test]

@@ -108,29 +108,22 @@ pub struct Inquest {
 }
 
 impl Inquest {
-    /// Asks the seeds, and every node that any answer names.
+    /// Asks the seeds, and every node that any answer names. It waits for nodes that are loading, since to leave one
+    /// out would give up what only it holds.
     pub async fn hold(env: &Env, seeds: Vec<Endpoint>) -> Result<Self> {
-        let (mut testimonies, mut asked, mut unasked) = (BTreeMap::new(), BTreeSet::new(), seeds);
-        while !unasked.is_empty() {
-            let round = unasked.drain(..).filter(|endpoint| asked.insert(endpoint.address.clone()));
-            for answer in join_all(round.map(|endpoint| examine(env, endpoint))).await {
-                match answer {
-                    Ok(testimony) => {
-                        let named = testimony.remnant.iter().flat_map(|remnant| remnant.map.members());
-                        unasked.extend(named.map(|node| node.endpoint()));
-                        testimonies.insert(testimony.node, testimony);
-                    }
-                    Err(error) if error.is(ErrorKind::Unavailable) => {}
-                    Err(error) => return Err(error),
-                }
+        loop {
+            let (testimonies, loading) = ask_around(env, seeds.clone()).await?;
+            if loading.is_empty() {
+                ensure!(
+                    !testimonies.is_empty(),
+                    Unavailable,
+                    "no node answers; start those that are left, and name any that the credential lacks with --node"
+                );
+                return Ok(Self { testimonies });
             }
+            // What the others have said is out of date by the end of this.
+            join_all(loading.iter().map(|node| wait_while_loading(env, node))).await;
         }
-        ensure!(
-            !testimonies.is_empty(),
-            Unavailable,
-            "no node answers; start those that are left, and name any that the credential lacks with --node"
-        );
-        Ok(Self { testimonies })
     }
 
     pub fn endpoints(&self) -> Vec<Endpoint> {
@@ -149,13 +142,34 @@ impl Inquest {
     }
 }
 
-/// Waits for as long as the node says that it is loading. To leave it out would give up what only it holds.
-async fn examine(env: &Env, node: Endpoint) -> Result<Testimony> {
-    let mut pauses = 0;
-    loop {
-        if let Some(testimony) = env.call(&node, &Examine).await? {
-            return Ok(testimony);
+/// Returns what the nodes say, and those that are loading.
+async fn ask_around(
+    env: &Env,
+    mut unasked: Vec<Endpoint>,
+) -> Result<(BTreeMap<NodeId, Testimony>, Vec<Endpoint>)> {
+    let (mut testimonies, mut asked, mut loading) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+    while !unasked.is_empty() {
+        let round = unasked.drain(..).filter(|node| asked.insert(node.address.clone()));
+        for (answer, node) in join_all(round.map(async |node| (env.call(&node, &Examine).await, node))).await
+        {
+            match answer {
+                Ok(Some(testimony)) => {
+                    let named = testimony.remnant.iter().flat_map(|remnant| remnant.map.members());
+                    unasked.extend(named.map(|node| node.endpoint()));
+                    testimonies.insert(testimony.node, testimony);
+                }
+                Ok(None) => loading.push(node),
+                Err(error) if error.is(ErrorKind::Unavailable) => {}
+                Err(error) => return Err(error),
+            }
         }
+    }
+    Ok((testimonies, loading))
+}
+
+async fn wait_while_loading(env: &Env, node: &Endpoint) {
+    let mut pauses = 0;
+    while let Ok(None) = env.call(node, &Examine).await {
         sleep(LOADING_PAUSE).await;
         pauses += 1;
         if pauses == PAUSES_UNTIL_NOTICE {

@@ -33,12 +33,12 @@ pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
         let rank = |node: &Node| {
             let crowding = chosen.iter().filter(|peer| peer.spec.domain == node.spec.domain).count();
             (
-                seats.absent.contains(&node.id),
-                // It may have no room for the log, and the move would wait for it.
-                node.full && !is_seated(node),
+                seats.absent.contains(&node.id) && !node.up,
                 crowding,
                 !is_seated(node),
                 !node.up,
+                // It may have no room even for the log, and the move would wait for it.
+                node.full && !is_seated(node),
                 seats.leader != Some(node.id),
             )
         };

@@ -55,7 +55,7 @@ impl Ledger {
         ensure!(
             !self.is_halted(),
             Denied,
-            "the ledger has halted, because nodes came back with old disks; the admin must run `cairn recover`"
+            "the ledger has halted, because nodes came back with old disks or a recovery has begun; the admin must run `cairn recover`"
         );
         Ok(())
     }

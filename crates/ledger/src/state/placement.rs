@@ -1,7 +1,5 @@
 //! Which nodes make up a group, and how slots move between nodes.
 
-use std::collections::BTreeMap;
-
 use cairn_core::{GroupId, NodeId, Position, Result, ensure, error};
 
 use super::{ClusterMap, Grant, Group, Ledger, Node, NodeState, Slot};
@@ -19,14 +17,6 @@ impl ClusterMap {
             chosen.push(next);
         }
         let parity = usize::from(code.parity);
-        // While a domain is out, a full width would put more in each of the others than the code can lose, for good.
-        if let Some(crowded) =
-            (0..chosen.len()).find(|&at| self.crowding(&chosen[..at], chosen[at]) >= parity)
-            && crowded > parity
-            && self.can_outlive_a_domain()
-        {
-            chosen.truncate(crowded);
-        }
         let needed = if parity == 0 { 1 } else { 2 };
         if chosen.len() < needed {
             let full = !use_reserve && self.members().any(|node| node.up && node.full);
@@ -47,7 +37,8 @@ impl ClusterMap {
             if node.state != NodeState::Active || !node.up || members.contains(&node.id) || !usable(node) {
                 continue;
             }
-            let crowding = self.crowding(members, node.id);
+            let peers = members.iter().filter_map(|&member| self.node(member));
+            let crowding = peers.filter(|peer| peer.spec.domain == node.spec.domain).count();
             if crowding == 0 {
                 return Some(node.id);
             }
@@ -56,21 +47,6 @@ impl ClusterMap {
             }
         }
         best.map(|(_, node)| node)
-    }
-
-    /// How many of `members` share the node's domain.
-    fn crowding(&self, members: &[NodeId], node: NodeId) -> usize {
-        let domain = |id| self.node(id).map(|node| &node.spec.domain);
-        members.iter().filter(|&&member| domain(member) == domain(node)).count()
-    }
-
-    /// Whether, with every node up, a group of full width has no more slots in a domain than it has parity.
-    fn can_outlive_a_domain(&self) -> bool {
-        let (code, mut sizes) = (self.settings.code, BTreeMap::<&str, usize>::new());
-        for node in self.members().filter(|node| node.state == NodeState::Active) {
-            *sizes.entry(&node.spec.domain).or_default() += 1;
-        }
-        sizes.into_values().map(|size| size.min(code.parity.into())).sum::<usize>() >= code.width()
     }
 
     fn group_of(&mut self, data_shards: u8, nodes: &[NodeId]) -> Group {

@@ -301,21 +301,6 @@ fn groups_spread_over_failure_domains() {
 }
 
 #[test]
-fn a_group_is_narrowed_only_where_that_lets_it_outlive_a_domain() {
-    for (domains, down, code) in [
-        ("aaabbbccc", 6..9, "2+2"),
-        ("aaabbbccc", 7..9, "3+2"),
-        ("aaabbbccc", 8..9, "4+2"),
-        ("aaaabbbb", 7..8, "4+2"),
-        ("aaaabbcc", 4..8, "2+2"),
-    ] {
-        let mut bench = Bench::new(&domains.split_terminator("").skip(1).collect::<Vec<_>>(), "4+2");
-        bench.0.map.nodes[down].iter_mut().for_each(|node| node.up = false);
-        assert_eq!(bench.open(ALICE, BACKUP).grant.unwrap().wide.code().to_string(), code, "{domains}");
-    }
-}
-
-#[test]
 fn a_drained_node_stays_until_its_successor_holds_the_last_write() {
     let mut bench = Bench::small();
     let writing = bench.open(ALICE, BACKUP);

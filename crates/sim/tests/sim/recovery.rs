@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_client::Cluster;
 use cairn_collect::recovery::{Inquest, Plan, adopt};
-use cairn_core::{LedgerId, Principal, Result, SnapshotId};
+use cairn_core::{LedgerId, NodeId, Principal, Result, SnapshotId};
 use cairn_ledger::Command;
 use cairn_node::LEDGER_FOLDER;
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
@@ -170,5 +170,25 @@ fn a_node_says_what_it_remembers_only_once_it_has_read_its_ledger() {
             tokio::join!(biased; Inquest::hold(&cluster.admin.env, vec![node.process.endpoint()]), release);
         let plan = Plan::draw(&inquest.unwrap(), LedgerId(99), Clone::clone).unwrap();
         assert_eq!(plan.listed_snapshots, Some(0));
+    });
+}
+
+#[test]
+fn the_nodes_are_asked_afresh_after_a_wait_for_one_that_loads() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let (late, mut stop) = (NodeId(2), world.stop_at("raft.restoring"));
+        cluster.machine(late).process.crash();
+        cluster.restart(NodeId(3));
+        stop.reached().await;
+        let meanwhile = async {
+            sleep(SECOND * 10).await;
+            cluster.restart(late);
+            sleep(SECOND).await;
+            drop(stop);
+        };
+        let seeds = cluster.machines().iter().map(|machine| machine.process.endpoint()).collect();
+        let (inquest, ()) = tokio::join!(biased; Inquest::hold(&cluster.admin.env, seeds), meanwhile);
+        assert_eq!(inquest.unwrap().endpoints().len(), 3);
     });
 }
