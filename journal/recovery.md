@@ -34,6 +34,19 @@ Packs and snapshots always come from the disks, so there is one path, and it wor
   were missing, and deletion was allowed with exit 0. The number that the old ledger listed is now compared. It may
   be a few commits stale, so a second run goes on.
 
+## Nodes that answer late
+
+Running the cluster tests over and over on a loaded machine, `recover --yes` once left out two running nodes, and exited 0 with no
+snapshots. They hadn't loaded their shards when it asked, it then waited 5 s for a leader, and it drew the plan from the old answers. The one
+node that had answered remembered no snapshot, so the count of snapshots didn't stop it either. On real disks loading takes far longer.
+
+A node now says that it is loading, until its shards and its own log are read, and the command waits for it. The nodes are asked
+again just before the plan is drawn.
+
+The first version kept the other nodes' answers through that wait. A second reader showed that `--anew` on a working ledger then lost one of seven
+backups confirmed meanwhile: it lay in a group that the plan didn't know. Asking afresh only shortens that window, so `--anew --yes` also
+halts the ledger first. A node that hasn't yet opened its log answers nothing, and is still taken for gone; the plan names it.
+
 ## Known limits
 
 One process reads every pack's header. An old majority that can reach clients but not the new leader serves on
