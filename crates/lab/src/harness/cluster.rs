@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    net::UdpSocket,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -9,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::Pid;
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde::Deserialize;
 use tempfile::TempDir;
 
@@ -60,6 +61,8 @@ pub struct LocalCluster {
     nodes: Vec<Node>,
     /// `cairn dev` and the nodes restarted by hand. Each leads a process group.
     children: Vec<Child>,
+    /// `cairn dev` keeps other clusters off its ports by holding the same numbers in UDP. These take over once it is dead.
+    reservations: Vec<UdpSocket>,
     root: TempDir,
 }
 
@@ -77,7 +80,8 @@ impl LocalCluster {
             hooks: Some(hooks),
             ..Client::new(binary, &root.path().join("cluster/admin.toml"), root.path())
         };
-        let mut cluster = Self { admin, spec, nodes: Vec::new(), children: Vec::new(), root };
+        let mut cluster =
+            Self { admin, spec, nodes: Vec::new(), children: Vec::new(), reservations: Vec::new(), root };
         cluster.reopen()?;
         Ok(cluster)
     }
@@ -208,9 +212,16 @@ impl LocalCluster {
 
     /// Kills every process at once. [`LocalCluster::reopen`] starts them again.
     pub fn kill_all(&mut self) -> Result<()> {
+        let addresses: Vec<_> = self.nodes.iter().filter_map(|node| address_of(&node.dir)).collect();
         for child in &self.children {
             let _ = rustix::process::kill_process_group(Pid::from_child(child), Signal::KILL);
         }
+        for child in &self.children {
+            // Left unreaped, so that its id stays ours.
+            let _ =
+                waitid(WaitId::Pid(Pid::from_child(child)), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT);
+        }
+        self.reservations.extend(addresses.iter().filter_map(|address| UdpSocket::bind(address).ok()));
         (0..self.nodes.len()).try_for_each(|node| self.kill(node))?;
         self.nodes.iter_mut().for_each(|node| node.pid = 0);
         self.children.drain(..).try_for_each(|mut child| Ok(child.wait().map(drop)?))
@@ -243,6 +254,11 @@ impl Drop for LocalCluster {
             eprintln!("{}", lines[lines.len().saturating_sub(200)..].join("\n"));
         }
     }
+}
+
+fn address_of(node_dir: &Path) -> Option<String> {
+    let settings: toml::Table = fs::read_to_string(node_dir.join("node.toml")).ok()?.parse().ok()?;
+    Some(settings.get("address")?.as_str()?.into())
 }
 
 /// The fields of `/proc/PID/stat` that follow the command's name.
