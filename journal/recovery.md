@@ -44,8 +44,16 @@ A node now says that it is loading, until its shards and its own log are read, a
 again just before the plan is drawn.
 
 The first version kept the other nodes' answers through that wait. A second reader showed that `--anew` on a working ledger then lost one of seven
-backups confirmed meanwhile: it lay in a group that the plan didn't know. Asking afresh only shortens that window, so `--anew --yes` also
-halts the ledger first. A node that hasn't yet opened its log answers nothing, and is still taken for gone; the plan names it.
+backups confirmed meanwhile: it lay in a group that the plan didn't know. Asking afresh only shortens that window.
+
+The second version had `--anew --yes` halt the old ledger by a command. That takes a leader. The independent checker let a ledger regain
+its majority just after `recover` had given up on it, and a confirmed backup was lost in three runs of four, with exit 0.
+
+Now the nodes move twice. The first ledger is halted, so nothing is written under it, and it needs no leader to be handed out. The second is
+drawn from what the nodes hold by then. A check after a single move would have been skipped by a recovery that was stopped and run again, whereas a halted
+ledger asks to be replaced. It costs each node one more restart, and halves the recoveries that a cluster can have, to 127.
+
+A node that hasn't yet opened its log answers nothing, and is still taken for gone; the plan names it.
 
 ## Known limits
 

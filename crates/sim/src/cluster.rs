@@ -92,7 +92,7 @@ impl TestCluster {
         cluster
     }
 
-    /// A node that fails exits, as a real one does.
+    /// A node that fails exits, and one that is given a new ledger starts again, as a real one does.
     fn boot(&self, id: NodeId, drive: Drive) {
         let process = self.world.start(&spec(id).name, Principal::Node(id));
         let mut machines = self.machines.lock();
@@ -103,17 +103,26 @@ impl TestCluster {
             Some(old) => *old = machine.clone(),
             None => machines.push(machine.clone()),
         }
+        let cluster = self.clone();
         let life = async move {
             let Machine { drive, process, node: loaded, .. } = &machine;
             let serve = async {
                 let node = Node::start(process.env(), process.mount(drive), config).await?;
                 loaded.get_or_init(|| node.replica().clone());
                 process.serve(node.clone());
-                node.run().await
+                tokio::select! {
+                    biased;
+                    failed = node.clone().run() => match failed? {},
+                    () = node.succeeded() => Result::<()>::Ok(()),
+                }
             };
-            let Err(error) = serve.await;
-            tracing::warn!(%error, "the node exits");
-            process.crash();
+            match serve.await {
+                Ok(()) => cluster.restart(id),
+                Err(error) => {
+                    tracing::warn!(%error, "the node exits");
+                    process.crash();
+                }
+            }
         };
         process.env().spawn(life).detach();
     }

@@ -50,18 +50,10 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let mut cluster = Cluster::connect(env.clone(), inquest.endpoints());
     let mut listed_snapshots = None;
     if args.anew || !can_resume(&cluster, &inquest).await? {
-        let draw =
-            |inquest: &Inquest| Plan::draw(inquest, LedgerId(env.random().max(1)), |known| args.over(known));
-        if args.anew && args.yes {
-            // Wrong options must fail before anything changes.
-            draw(&inquest)?;
-            // A ledger that works would go on confirming backups that the plan knows nothing of.
-            let _ = timeout(LEADER_PATIENCE, cluster.ledger.submit(Command::Halt)).await;
-        }
         env.step("recovery.decided").await;
-        // Nodes may have started during the wait for a leader, or taken more shards before the halt.
-        let inquest = Inquest::hold(&env, seeds.collect()).await?;
-        let plan = draw(&inquest)?;
+        // Nodes may have started during the wait for a leader.
+        let inquest = if args.anew { inquest } else { Inquest::hold(&env, seeds.collect()).await? };
+        let plan = Plan::draw(&inquest, LedgerId(env.random().max(1)), |known| args.over(known))?;
         if !args.yes {
             context
                 .print(&json!({ "ok": false, "silent_nodes": names(&plan, false) }), || describe(&plan))?;
@@ -69,9 +61,10 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
         output::note(&describe(&plan));
         listed_snapshots = plan.listed_snapshots;
-        plan.carry_out(&env).await?;
+        env.step("recovery.planned").await;
+        let map = plan.carry_out(&env).await?;
         cluster = Cluster::connect(env, inquest.endpoints());
-        cluster.ledger.learn_map(plan.ledger.map().clone());
+        cluster.ledger.learn_map(map);
     }
     let show = |Adopted { packs, snapshots, unreadable }| {
         output::note(&format!(

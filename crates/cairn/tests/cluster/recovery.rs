@@ -164,21 +164,44 @@ fn a_node_that_starts_while_recover_waits_for_a_leader_is_taken_in() -> Result<(
     host.expect_restores(&snapshot, &path)
 }
 
-/// The new ledger would not know where such a backup lies, nor that it is missing.
+/// That backup lies in a group that the plan doesn't know, and the plan's count of snapshots lacks it too.
 #[test]
-fn a_ledger_that_is_being_replaced_confirms_no_more_backups() -> Result<()> {
+fn a_backup_that_a_reviving_ledger_confirms_during_a_recovery_is_kept() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (admin, host) = (cluster.admin().clone(), cluster.host("web")?);
+    let (early, late) = (source(&cluster, 1, 1)?, source(&cluster, 2, 1)?);
+    let first = host.snapshot(&early)?;
+    (1..3).try_for_each(|node| cluster.kill(node))?;
+    for step in ["recovery.decided", "recovery.planned"] {
+        cluster.hooks().arm(step)?;
+    }
+    let recovery = Process::start(&mut admin.command(&["recover", "--yes"]))?;
+    cluster.hooks().reached("recovery.decided")?;
+    (1..3).try_for_each(|node| cluster.restart(node))?;
+    admin.wait_healthy()?;
+    cluster.hooks().release("recovery.decided")?;
+    cluster.hooks().reached("recovery.planned")?;
+    let second = host.snapshot(&late)?;
+
+    cluster.hooks().release("recovery.planned")?;
+    recovery.wait()?.ok()?;
+    host.expect_restores(&first, &early)?;
+    host.expect_restores(&second, &late)
+}
+
+#[test]
+fn a_recovery_that_is_stopped_between_its_two_ledgers_can_be_run_again() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(3))?;
     let (admin, host, path) = (cluster.admin(), cluster.host("web")?, source(&cluster, 1, 1)?);
-    for changes_nothing in [&["recover", "--anew"][..], &["recover", "--anew", "--yes", "--chunk-size=1"]] {
-        assert_eq!(admin.run(changes_nothing)?.code, Some(1));
-    }
     let snapshot = host.snapshot(&path)?;
-    cluster.hooks().arm("recovery.decided")?;
-    let recovery = Process::start(&mut admin.command(&["recover", "--anew", "--yes"]))?;
-    cluster.hooks().reached("recovery.decided")?;
+    cluster.hooks().arm("recovery.halted")?;
+    let stopped = Process::start(&mut admin.command(&["recover", "--anew", "--yes"]))?;
+    cluster.hooks().reached("recovery.halted")?;
+    drop(stopped);
+    admin.wait_for_status("the halt", |status| status["halted"] == true)?;
+    await_plan(admin, 0)?;
     expect_refusal(&host, &["backup", text(&path)], "cairn recover")?;
-    cluster.hooks().release("recovery.decided")?;
-    recovery.wait()?.ok()?;
+    admin.run(&["recover", "--yes"])?.ok()?;
     host.expect_restores(&snapshot, &path)
 }
 

@@ -167,9 +167,12 @@ async fn ask_around(
     Ok((testimonies, loading))
 }
 
-async fn wait_while_loading(env: &Env, node: &Endpoint) {
+pub(super) async fn wait_while_loading(env: &Env, node: &Endpoint) -> Result<Testimony> {
     let mut pauses = 0;
-    while let Ok(None) = env.call(node, &Examine).await {
+    loop {
+        if let Some(testimony) = env.call(node, &Examine).await? {
+            return Ok(testimony);
+        }
         sleep(LOADING_PAUSE).await;
         pauses += 1;
         if pauses == PAUSES_UNTIL_NOTICE {

@@ -4,6 +4,7 @@
 //! and then `Command::EndRecovery`. It can be stopped anywhere and begun again.
 
 mod adoption;
+mod handover;
 mod inquest;
 mod plan;
 

@@ -3,22 +3,13 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    time::Duration,
 };
 
-use cairn_core::{Code, Context, ErrorKind, GroupId, LedgerId, NodeId, Position, Result, ensure};
-use cairn_env::Env;
-use cairn_ledger::{
-    ClusterMap, Group, Ledger, Node, NodeSpec, NodeState, Remnant, Settings, Slot, messages::Succeed,
-};
-use futures::future::try_join_all;
-use tokio::time::sleep;
+use cairn_core::{Code, GroupId, LedgerId, NodeId, Position, Result, ensure};
+use cairn_ledger::{ClusterMap, Group, Ledger, Node, NodeSpec, NodeState, Remnant, Settings, Slot};
 
 use super::inquest::{Holding, Inquest, Tally};
 
-/// A node restarts once it has the new ledger, and its answer may be lost with the old process.
-const HANDOVER_ATTEMPTS: u32 = 100;
-const HANDOVER_PAUSE: Duration = Duration::from_millis(200);
 /// Stands for the address of a node that nobody remembers. Nothing can listen there.
 const NO_ADDRESS: &str = "127.0.0.1:0";
 
@@ -82,27 +73,6 @@ impl Plan {
         let last_writer = tallies().map(|(_, tally)| tally.last_writer).max().unwrap_or_default();
         let listed_snapshots = newest.map(|remnant| remnant.snapshots);
         Ok(Self { ledger: Ledger::succeeding(remnant, last_writer)?, listed_snapshots, shards })
-    }
-
-    /// Gives the new ledger to every node that answered.
-    pub async fn carry_out(&self, env: &Env) -> Result<()> {
-        let request = &Succeed(self.ledger.encode().into());
-        let hand_over = async |node: &Node| {
-            for _ in 0..HANDOVER_ATTEMPTS {
-                match env.call(&node.endpoint(), request).await {
-                    Err(error) if error.is(ErrorKind::Unavailable) => sleep(HANDOVER_PAUSE).await,
-                    answer => return answer,
-                }
-            }
-            env.call(&node.endpoint(), request).await
-        };
-        let nodes = self.ledger.map().members().filter(|node| node.up);
-        try_join_all(
-            nodes.map(async |node| hand_over(node).await.context(|| format!("node {}", node.spec.name))),
-        )
-        .await?;
-        env.step("recovery.founded").await;
-        Ok(())
     }
 }
 

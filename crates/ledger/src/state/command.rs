@@ -143,7 +143,7 @@ pub enum Command {
     },
     /// Says that a check has passed since the last adoption, and so allows deletion.
     EndRecovery,
-    /// Says that a node has seen commits that this ledger lacks, or that it is about to be replaced. Only `cairn recover` ends the halt.
+    /// Says that a node has seen commits that this ledger lacks, or that it is only a step of a recovery. Only `cairn recover` ends the halt.
     Halt,
     /// Gives the writer wide groups all over the cluster, without the nodes in `avoid`.
     Spread {

@@ -96,7 +96,7 @@ impl Ledger {
         // Half a generation of slack, for the writers that left nothing on the disks.
         let of_writers = (last_writer.0 + (1 << (WRITER_BITS - 1))) >> WRITER_BITS;
         let generation = u8::try_from(of_writers.max(position.0 >> POSITION_BITS) + 1).map_err(|_| {
-            error!(Invalid, "a cluster can be recovered only 255 times; restore into a new one")
+            error!(Invalid, "a cluster can be recovered only 127 times; restore into a new one")
         })?;
         hosts.skip_to(u32::from(generation) << HOST_BITS);
         let first = u64::from(generation) << WRITER_BITS;

@@ -1,0 +1,70 @@
+//! Moving the nodes to the new ledger.
+//!
+//! The old one may work after all, or come back at any moment, and confirm backups in groups that the plan knows
+//! nothing of. So the nodes first move to a halted ledger, under which their shards can't change, and the one that
+//! they keep is drawn from what they hold then. A recovery that is stopped in between finds a halted ledger, and
+//! begins again.
+
+use std::time::Duration;
+
+use cairn_core::{Context, ErrorKind, LedgerId, Position, Principal, Result, error};
+use cairn_env::Env;
+use cairn_ledger::{ClusterMap, Command, Ledger, Node, Proposal, messages::Succeed};
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use super::{
+    Inquest, Plan,
+    inquest::{Testimony, wait_while_loading},
+};
+
+/// A node restarts once it has a new ledger, and its answer may be lost with the old process.
+const ATTEMPTS: u32 = 100;
+const PAUSE: Duration = Duration::from_millis(200);
+
+impl Plan {
+    /// Gives a new ledger to every node that answered, and returns its map.
+    pub async fn carry_out(&self, env: &Env) -> Result<ClusterMap> {
+        let mut halted = self.ledger.clone();
+        let halt = Proposal { by: Principal::Admin, time: env.wall_clock(), command: Command::Halt };
+        halted.apply(Position(halted.position().0 + 1), halt)?;
+        hand_over(env, &halted).await?;
+        env.step("recovery.halted").await;
+
+        let testimonies =
+            on_each_node(&halted, async |node| testimony_under(env, node, halted.id()).await).await?;
+        let inquest =
+            Inquest { testimonies: testimonies.into_iter().map(|said| (said.node, said)).collect() };
+        let Self { ledger, .. } = Self::draw(&inquest, LedgerId(env.random().max(1)), Clone::clone)?;
+        hand_over(env, &ledger).await?;
+        env.step("recovery.founded").await;
+        Ok(ledger.map().clone())
+    }
+}
+
+async fn hand_over(env: &Env, ledger: &Ledger) -> Result<()> {
+    let request = Succeed(ledger.encode().into());
+    on_each_node(ledger, async |node| env.call(&node.endpoint(), &request).await).await.map(drop)
+}
+
+async fn testimony_under(env: &Env, node: &Node, ledger: LedgerId) -> Result<Testimony> {
+    let said = wait_while_loading(env, &node.endpoint()).await?;
+    let has_moved = said.remnant.as_ref().is_some_and(|remnant| remnant.map.ledger == ledger);
+    has_moved.then_some(said).ok_or_else(|| error!(Unavailable, "it hasn't restarted with the new ledger"))
+}
+
+/// Does this for each of the ledger's nodes that is up, again and again while that node is unavailable.
+async fn on_each_node<T>(ledger: &Ledger, attempt: impl AsyncFn(&Node) -> Result<T>) -> Result<Vec<T>> {
+    let persist = async |node: &Node| {
+        for _ in 0..ATTEMPTS {
+            match attempt(node).await {
+                Err(error) if error.is(ErrorKind::Unavailable) => sleep(PAUSE).await,
+                settled => return settled,
+            }
+        }
+        attempt(node).await
+    };
+    let nodes = ledger.map().members().filter(|node| node.up);
+    try_join_all(nodes.map(async |node| persist(node).await.context(|| format!("node {}", node.spec.name))))
+        .await
+}
