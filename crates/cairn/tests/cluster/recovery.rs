@@ -164,7 +164,7 @@ fn a_node_that_starts_while_recover_waits_for_a_leader_is_taken_in() -> Result<(
     host.expect_restores(&snapshot, &path)
 }
 
-/// That backup lies in a group that the plan doesn't know, and the plan's count of snapshots lacks it too.
+/// Such a backup can lie in a group that the plan doesn't know, and the plan's count of snapshots lacks it too.
 #[test]
 fn a_backup_that_a_reviving_ledger_confirms_during_a_recovery_is_kept() -> Result<()> {
     let mut cluster = crate::start(ClusterSpec::nodes(3))?;
@@ -181,12 +181,13 @@ fn a_backup_that_a_reviving_ledger_confirms_during_a_recovery_is_kept() -> Resul
     admin.wait_healthy()?;
     cluster.hooks().release("recovery.decided")?;
     cluster.hooks().reached("recovery.planned")?;
-    let second = host.snapshot(&late)?;
+    // Successive writers get different groups.
+    let later = (0..3).map(|_| host.snapshot(&late)).collect::<Result<Vec<_>>>()?;
 
     cluster.hooks().release("recovery.planned")?;
     recovery.wait()?.ok()?;
     host.expect_restores(&first, &early)?;
-    host.expect_restores(&second, &late)
+    later.iter().try_for_each(|snapshot| host.expect_restores(snapshot, &late))
 }
 
 #[test]

@@ -52,6 +52,7 @@ async fn lose_and_recover(world: World) -> Result<usize> {
     if let Ok(ended) = timeout(SECOND + dice.up_to(SECOND * 3), work(&cluster, &host, &promised)).await {
         ended?;
     }
+    cluster.until("a node leads", async || cluster.leader().is_some()).await;
     let (machines, last_writer) = (cluster.machines(), cluster.ledger().last_writer());
     let (destroyed, remembering) = (dice.pick(&machines).unwrap().id, cluster.leader().unwrap().id);
     for machine in &machines {
