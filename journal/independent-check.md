@@ -63,7 +63,7 @@ backup. The lease that is used instead costs three system calls for each file ch
 that it is held, another program's open for writing waits, or fails if it is non-blocking.
 
 **Collection starved.** A round started over whenever a node in it failed, and with a fault every five seconds none ended.
-Rounds now resume from bookmarks; see [collection.md](collection.md#resuming-a-round). In the last run, with a fault about
+Rounds now resume from bookmarks; see [collection.md](collection.md#resuming-a-round). In the run after the clock fix, with a fault about
 every six seconds, all 52 collections ended, and 21 times a round went on from a bookmark.
 
 **A wrong guess.** One node logged rotten shards and a torn ledger snapshot after a power cut, which looked like a
@@ -126,9 +126,10 @@ A second reading of the fix found no fault for local file systems. It left two l
 - On a network file system whose server's clock is over an hour behind the host's, a fresh file seems old. Two writes within one tick
   of the server's clock, with the backup's read between them, could then look like one.
 
-## The last runs
+## The runs after the clock fix
 
-All were on the commit "Write back a file that seems old before vouching for it", and each was run once. `docs/promises.md` has the figures.
+All were on the commit "Write back a file that seems old before vouching for it", and each was run once. The 16 machines
+completed 6,726 backups and 45,304 restores, and the one machine 1,757 backups.
 
 | Run | Verdict |
 |---|---|
@@ -142,10 +143,48 @@ vote while its disk was full, as documented. The warnings were those of the faul
 for not acknowledging an epoch, 26 interrupted attempts at collection, and 3 sweeps and 7 bookmarks that a full disk refused. No backup failed
 for a full disk, though a whole rack was full twice. One restore was refused, of a snapshot that the keeper had forgotten.
 
-**"Can't salvage a pack"** was logged once in the run that the clock failed, and once in the last run on one machine. Each time two of the
+**"Can't salvage a pack"** was logged once in the run that the clock failed, and once in this run on one machine. Each time two of the
 pack's shards were absent and a third was damaged, on the node that rots. A pack is acknowledged only once all six are stored, so
 most likely these were in flight when their backups died. On the one machine no node had restarted, and so none had lost a disk, for
 11 s before, with a lease of 4 s. P3 held in both runs, but the records name chunks and not packs, so they don't prove it of these two.
+
+## The runs after the changes to `healthy` and `recover`
+
+All were on the commit "Halt the nodes before drawing the ledger that they keep", and each was run once. `docs/promises.md` has the figures.
+
+| Run | Verdict |
+|---|---|
+| 16 virtual machines, 143 faults of machines, with the same plans and seeds | PASSED |
+| One machine, 69 faults of nodes | PASSED |
+| `rollback` | PASSED |
+| `--plant-loss` | FAILED, as it must |
+
+The plans empty a disk or put an old one back only after `healthy`, and skip the fault if that takes 9 s. The stricter `healthy` cost none of them.
+One old disk was skipped, on the node that had replaced the first and so had no old copy.
+
+No node ended by itself, no host had to be started again, and "can't salvage a pack" wasn't logged. Two nodes logged an error: each couldn't vote while its
+disk was full. The warnings were those of the faults: rotten shards, nodes down, 27 evictions for not acknowledging an epoch, 38 interrupted attempts at
+collection, and 6 sweeps and 7 bookmarks that a full disk refused. Only the run on one machine met a rotten index table. One restore was refused, of a
+snapshot that the keeper had forgotten. The one jump on a machine with hosts was -16,064 s, so this pass too says nothing about the forward jump.
+
+There were 5,784 complete backups against 6,726 before. The difference is all in `stairs`, with 2,132 steps against 3,127. The check times nothing, and the
+machines' speeds vary between runs, so the cause isn't known.
+
+The audit runs `recover` only in `rollback`, so the new handover was also tried by itself, six times for each case.
+
+| Case | Result |
+|---|---|
+| The ledger regains its majority after `recover --yes` has given up on it, and confirms a backup. This lost the backup before | Both backups restored |
+| `--anew --yes`; a backup is confirmed after the plan is drawn, with one node frozen | Both restored |
+| `--anew --yes` on six nodes while four hosts back up without a pause, then `gc` | Every confirmed backup restored, 152 to 189 a run |
+| `--anew --yes` while two of three nodes are down, and they start just after it has asked | **The test failed**, without loss; see below |
+
+`--anew` asks the nodes only once, so in the last case it moved the one node to a new ledger, where nothing can be written without a second. The six runs were
+stopped after two minutes. A seventh was left to end: after five minutes `recover` exited with 1, "fewer than 2 nodes can take writes", and no snapshot was listed. The
+backup that ran meanwhile had been refused. On one of the stopped clusters, a second `recover --anew --yes` took in all three nodes, found the snapshot and passed its check.
+
+A recovery that is stopped between its two ledgers and run again says "The old ledger last listed 0 snapshots", since it reads the halted one. That run can't notice a
+shortfall of snapshots, and the first hadn't come to compare them.
 
 ## Following the operations guide
 
