@@ -76,6 +76,7 @@ async fn lose_and_recover(world: World) -> Result<usize> {
     let admin = Cluster::connect(env, inquest.endpoints());
     let _interrupted = timeout(dice.up_to(SECOND), adopt(&admin, |_| 0, drop)).await;
     adopt(&admin, |_| 0, drop).await?;
+    assert!(cluster.ledger().lineage().has_inherited(last_writer), "a writer's number may recur");
 
     let promised = promised.lock().clone();
     let listed = admin.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
