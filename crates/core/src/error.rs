@@ -27,6 +27,9 @@ pub enum ErrorKind {
     Invalid,
     /// A local system call failed.
     Io,
+    /// A later build wrote or sent this. Nothing is wrong with it, so never discard it, rebuild it or blame its
+    /// writer: stop, and upgrade.
+    Newer,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -5,4 +5,5 @@ pub mod check;
 pub mod mount;
 pub mod read;
 pub mod restore;
-pub mod tree;
+
+pub use cairn_format::tree;

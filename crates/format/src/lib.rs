@@ -4,3 +4,4 @@ pub mod chunk;
 pub mod keys;
 pub mod pack;
 pub mod snapshot;
+pub mod tree;

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     read::Step,
-    tree::{Content, Entry, Extent, Kind, tests::entry},
+    tree::{Content, Entry, Extent, Kind, Time},
 };
 
 const HALF: Extent = Extent { len: BATCH_BYTES, chunk: None };
@@ -53,4 +53,18 @@ fn only_one_write_may_finish_a_draft() {
     assert!(!finishes(HALF.len, vec![Piece::Hole(HALF.len)]));
     assert!(finishes(0, vec![Piece::Hole(HALF.len)]));
     assert!(!finishes(0, Vec::new()));
+}
+
+fn entry(name: &[u8], kind: Kind) -> Entry {
+    Entry {
+        name: name.to_vec(),
+        kind,
+        permissions: 0o644,
+        uid: 1000,
+        gid: 100,
+        mtime: Time::default(),
+        xattrs: Vec::new(),
+        hard_link: None,
+        stamp: None,
+    }
 }

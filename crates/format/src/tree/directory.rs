@@ -1,10 +1,10 @@
 //! The listings of directories.
 
-use cairn_core::{Result, envelope::checksum, error};
-use cairn_format::{
+use crate::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::HostKeys,
 };
+use cairn_core::{Result, envelope::checksum, error};
 
 use super::{
     Entry, Tag,

@@ -3,7 +3,7 @@
 
 use std::borrow::Cow;
 
-use cairn_format::chunk::{ChunkKind, ChunkRef};
+use crate::chunk::{ChunkKind, ChunkRef};
 use serde::{Deserialize, Serialize};
 
 use super::{Content, Entry, Extent, HardLink, Kind, Special, Stamp, Time, Xattr};

@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 
+use crate::keys::Key;
 use cairn_core::ChunkId;
-use cairn_format::keys::Key;
 use proptest::{collection, prelude::*, sample::Index};
 
 use super::*;
@@ -12,7 +12,7 @@ fn data(number: u64) -> Extent {
     Extent { len: 8, chunk: Some(Chunk::data(&KEYS, number.to_le_bytes().to_vec().into()).reference) }
 }
 
-pub fn entry(name: &[u8], kind: Kind) -> Entry {
+fn entry(name: &[u8], kind: Kind) -> Entry {
     Entry {
         name: name.to_vec(),
         kind,

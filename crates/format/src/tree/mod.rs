@@ -10,13 +10,13 @@ mod extent;
 mod levels;
 mod row;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
-use cairn_core::{Result, ensure, envelope};
-use cairn_format::{
+use crate::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::HostKeys,
 };
+use cairn_core::{Result, ensure, envelope};
 pub use directory::{Branch, DirectoryBuilder, DirectoryNode};
 pub use entry::{Content, Entry, HardLink, Kind, Special, Stamp, Time, Xattr};
 pub use extent::{Extent, FileBuilder};
@@ -44,13 +44,11 @@ impl Tag {
     /// A chunk is verified against its id when it is opened, so a node needs no checksum of its own.
     fn decode<'a, T: Deserialize<'a>>(self, chunk: &'a Chunk) -> Result<Vec<T>> {
         let id = chunk.id();
+        // The version comes first, because a later one may have other tags.
+        if let (ChunkKind::Tree, Some(&version)) = (chunk.reference.kind, chunk.content.first()) {
+            envelope::check_version(format_args!("tree {id}"), version, VERSION)?;
+        }
         ensure!(self.marks(chunk), Corrupt, "chunk {id} is not the kind of tree node that its parent names");
-        let version = chunk.content[0];
-        ensure!(
-            version == VERSION,
-            Invalid,
-            "tree {id} has format version {version}, but this build reads version {VERSION}; upgrade Cairn"
-        );
         envelope::decode(&chunk.content[2..], "a tree node")
     }
 }

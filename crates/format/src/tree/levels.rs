@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use cairn_format::{chunk::Chunk, keys::HostKeys};
+use crate::{chunk::Chunk, keys::HostKeys};
 
 /// How many items a node lists.
 pub(super) struct Fanout {

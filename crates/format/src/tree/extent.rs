@@ -1,10 +1,10 @@
 //! The content of files.
 
-use cairn_core::{Result, error};
-use cairn_format::{
+use crate::{
     chunk::{Chunk, ChunkKind, ChunkRef, MAX_CONTENT_BYTES},
     keys::HostKeys,
 };
+use cairn_core::{Result, error};
 
 use super::{
     Tag,

@@ -1,6 +1,6 @@
 //! What a snapshot records of one name in a directory.
 
-use cairn_format::chunk::ChunkRef;
+use crate::chunk::ChunkRef;
 use serde::{Deserialize, Serialize};
 
 use super::Extent;
@@ -120,7 +120,7 @@ impl Entry {
     }
 
     /// About how many bytes the entry takes in a node.
-    pub(crate) fn weight(&self) -> usize {
+    pub fn weight(&self) -> usize {
         let body = match &self.kind {
             Kind::File(Content::Inline(bytes)) | Kind::Symlink(bytes) => bytes.len(),
             _ => 0,
