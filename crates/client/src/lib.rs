@@ -1,6 +1,7 @@
 //! What a backup or restore says to the cluster. It knows chunks and snapshots, and nothing of files.
 
 mod cluster;
+pub mod passes;
 mod reader;
 mod session;
 

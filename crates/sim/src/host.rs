@@ -1,16 +1,19 @@
-//! A host that backs up and restores [`Tree`]s through the real [`Session`] and [`ChunkReader`].
+//! A host that backs up and restores [`Tree`]s through the real [`passes`] and [`ChunkReader`].
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_client::{ChunkReader, Cluster, Offer, Options, Origin, Reread, Session};
-use cairn_core::{ChunkId, ErrorKind, Principal, Result, SnapshotId};
+use cairn_client::{
+    ChunkReader, Cluster, Offer, Options, Origin, Reread,
+    passes::{self, Attempt},
+};
+use cairn_core::{ChunkId, Principal, Result, SnapshotId};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::{HostKeys, Key},
     snapshot::Details,
 };
-use cairn_ledger::{Lease, Role, Wholeness};
+use cairn_ledger::{Lease, Role};
 use cairn_world::{Drive, Process};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -18,8 +21,6 @@ use tokio::time::sleep;
 use crate::{TestCluster, Tree, tree::parent_of};
 
 const ADMIN_KEY: Key = Key([7; 32]);
-/// A backup that is evicted this often gives up.
-const MAX_PASSES: u32 = 5;
 
 /// How to run one backup.
 #[derive(Clone, Debug)]
@@ -111,7 +112,7 @@ impl Host {
         self.record.lock().stored.clone()
     }
 
-    /// How many sessions its backups have opened.
+    /// How many passes its backups have begun.
     pub fn passes(&self) -> usize {
         self.record.lock().passes
     }
@@ -129,8 +130,11 @@ impl Host {
             cache: Some(process.mount(&self.drive)),
             ..Options::new(self.keys.source(&paths()))
         };
-        let outcome =
-            process.run_to_exit(async move { host.make_passes(&connection, options, &backup).await });
+        let outcome = process.run_to_exit(async move {
+            let source = Reading { host: &host, connection: &connection, backup };
+            let summary = passes::back_up(&connection, host.keys, options, &source, pending()).await?;
+            Ok(summary.snapshot.expect("this is no dry run"))
+        });
         (process, outcome)
     }
 
@@ -160,41 +164,27 @@ impl Host {
     pub async fn restore(&self, snapshot: SnapshotId, tree: &Tree) -> Result<()> {
         self.start_restore(snapshot, tree).1.await.expect("nothing kills this restore")
     }
+}
 
-    async fn make_passes(
-        &self,
-        connection: &Cluster,
-        mut options: Options,
-        backup: &Backup,
-    ) -> Result<SnapshotId> {
-        let mut passes_left = MAX_PASSES;
-        loop {
-            self.record.lock().passes += 1;
-            let session = Session::open(connection, self.keys, options.clone()).await?;
-            let error = match self.make_pass(connection, &session, backup).await {
-                Ok(snapshot) => return Ok(snapshot),
-                Err(error) => error,
-            };
-            tracing::info!(%error, "a pass failed");
-            session.abandon().await?;
-            passes_left -= 1;
-            if passes_left == 0 || !matches!(error.kind, ErrorKind::Fenced | ErrorKind::Stale) {
-                return Err(error);
-            }
-            options.honour_claims = false;
-        }
+/// A tree, as the source of one backup.
+struct Reading<'a> {
+    host: &'a Host,
+    connection: &'a Cluster,
+    backup: Backup,
+}
+
+impl passes::Source for Reading<'_> {
+    fn can_be_read_again(&self) -> bool {
+        true
     }
 
-    async fn make_pass(
-        &self,
-        connection: &Cluster,
-        session: &Session,
-        backup: &Backup,
-    ) -> Result<SnapshotId> {
-        let inherited = self.inherited(connection, session).await;
+    async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {
+        let (Self { host, connection, backup }, session) = (self, &attempt.session);
+        host.record.lock().passes += 1;
+        let inherited = inherited(attempt).await;
         let is_new = |chunk: &Chunk| !inherited.contains(&chunk.id());
-        let folders = backup.tree.folders(&self.keys);
-        let root = parent_of(&self.keys, folders.iter().map(|(folder, _)| folder));
+        let folders = backup.tree.folders(&host.keys);
+        let root = parent_of(&host.keys, folders.iter().map(|(folder, _)| folder));
         for (folder, files) in folders {
             sleep(backup.folder_time).await;
             if !is_new(&folder) {
@@ -208,13 +198,13 @@ impl Host {
                 files.into_iter().filter(is_new).map(offer).chain([folder.into()]).collect();
             if backup.flushes && backup.has_strays {
                 let content = connection.env.random().to_be_bytes().repeat(2);
-                offers.push(Chunk::data(&self.keys, content.into()).into());
+                offers.push(Chunk::data(&host.keys, content.into()).into());
             }
             let ids: Vec<_> = offers.iter().map(|offer| offer.chunk.id()).collect();
             session.store(offers).await?;
             if backup.flushes {
                 session.flush().await?;
-                self.record.lock().stored.extend(ids);
+                host.record.lock().stored.extend(ids);
             }
         }
         let details = Details {
@@ -226,21 +216,19 @@ impl Host {
             flawed_files: 0,
         };
         session.store(vec![root.into()]).await?;
-        session.commit(&details).await
+        Ok(details)
     }
+}
 
-    /// The folders and files that a whole parent vouches for (rule 7), as far as it can be read just now.
-    async fn inherited(&self, connection: &Cluster, session: &Session) -> BTreeSet<ChunkId> {
-        let Some(parent) = session.parent().filter(|parent| parent.wholeness == Wholeness::Whole) else {
-            return BTreeSet::new();
-        };
-        let reader =
-            ChunkReader::with_patience(connection, session.lease().opened().position, Duration::ZERO);
-        let root = parent.snapshot.record.open(&self.keys).expect("a host can read its own snapshot").root;
-        let folders = reader.read_one(&self.keys, root).await.map(|root| root.children).unwrap_or_default();
-        let listings = reader.read(&self.keys, &folders).await.into_iter().flatten().flatten();
-        listings.flat_map(|folder| folder.children).chain(folders).map(|chunk| chunk.id).collect()
-    }
+/// The folders and files that a whole parent vouches for (rule 7), as far as it can be read just now.
+async fn inherited(attempt: &Attempt) -> BTreeSet<ChunkId> {
+    let Some(parent) = attempt.parent().filter(|parent| parent.is_whole) else { return BTreeSet::new() };
+    let folders = attempt.fetch(&[parent.root]).await.pop().map(|root| root.children).unwrap_or_default();
+    let listings = attempt.fetch(&folders).await.into_iter();
+    listings
+        .flat_map(|folder| folder.children.into_iter().chain([folder.reference]))
+        .map(|chunk| chunk.id)
+        .collect()
 }
 
 async fn compare(connection: &Cluster, lease: &Lease, keys: &HostKeys, tree: &Tree) -> Result<()> {

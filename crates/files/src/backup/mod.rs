@@ -1,4 +1,4 @@
-//! Backing up: [`backup`] opens a session, makes a pass over the source and commits the snapshot.
+//! Backing up: [`backup`] gives files to the loop in [`passes`], which commits the snapshot.
 //!
 //! The pass is a [`walk`] or a [`stream`]. It takes what is unchanged from the [`parent`] snapshot, whose
 //! trees the [`cache`] keeps at hand, cuts the rest into chunks ([`section`]), and gives those to the session.
@@ -26,36 +26,30 @@ use std::{
     io::Read,
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Component, Path, PathBuf},
-    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use cairn_client::{Cluster, Options, Session, Totals};
-use cairn_core::{ErrorKind, Result, SnapshotId, ensure, error};
+pub use cairn_client::passes::Summary;
+use cairn_client::{
+    Cluster, Options,
+    passes::{self, Attempt},
+};
+use cairn_core::{Result, ensure};
 use cairn_env::OsDisk;
 use cairn_format::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
     snapshot::Details,
 };
-use cairn_ledger::Wholeness;
 use parking_lot::Mutex;
 
-use self::{
-    cache::FileCache,
-    destination::Remote,
-    pass::{Parent, Pass},
-    selection::Selection,
-    walk::Scope,
-};
+use self::{cache::FileCache, destination::Remote, pass::Pass, selection::Selection, walk::Scope};
 pub use self::{
     filter::{Filter, Patterns},
     pass::{Counters, Flaw, Observer},
 };
 
-/// Each pass keeps what the last one uploaded, so only a cluster in deep trouble uses these up.
-const MOST_PASSES: u64 = 8;
 /// Each walking thread holds about 2 MB of buffers.
 const MOST_THREADS: usize = 16;
 
@@ -126,14 +120,6 @@ pub struct Request {
     pub reread: bool,
 }
 
-/// What the cluster took. The observer's [`Counters`] describe the source.
-pub struct Summary {
-    /// Absent after a dry run.
-    pub snapshot: Option<SnapshotId>,
-    /// Over all passes. `retries` counts the passes made again too.
-    pub totals: Totals,
-}
-
 /// `interrupt` ends the backup early, with a checkpoint. From then on `observer` must say so too.
 pub async fn backup(
     cluster: &Cluster,
@@ -147,7 +133,7 @@ pub async fn backup(
     let cache_disk = OsDisk::at(&cache_folder)
         .inspect_err(|error| tracing::warn!(%error, folder = ?cache_folder, "going on without a cache"))
         .ok();
-    let mut options = Options {
+    let options = Options {
         checkpoint_interval: request.checkpoint_interval,
         limit_bytes_per_second: request.limit_bytes_per_second,
         cache: cache_disk.map(|disk| disk as _),
@@ -155,51 +141,12 @@ pub async fn backup(
         verify_reuse: request.verify_reuse,
         ..Options::new(request.keys.source(&paths))
     };
-    let attempt = Attempt { cluster, request, observer, paths, cache_folder };
-    let mut interrupt = pin!(interrupt);
-    let (mut totals, mut passes) = (Totals::default(), 0);
-    loop {
-        let session = unless(&mut interrupt, Session::open(cluster, request.keys, options.clone())).await?;
-        let remote = Arc::new(Remote::new(cluster, request.keys, session));
-        let saved = unless(&mut interrupt, attempt.run(&remote)).await;
-        if !matches!(saved, Ok(Some(_))) {
-            // If this fails, the lease runs out and salvage does the same.
-            let _ = tokio::time::timeout(ABANDON_PATIENCE, remote.session.abandon()).await;
-        }
-        totals += remote.session.totals();
-        passes += 1;
-        match saved {
-            Ok(snapshot) => return Ok(Summary { snapshot, totals }),
-            Err(cause) if !matches!(cause.kind, ErrorKind::Fenced | ErrorKind::Stale) => return Err(cause),
-            Err(cause) if matches!(request.source.kind, SourceKind::Stream(_)) => {
-                return Err(error!(
-                    Fenced,
-                    "{cause}, and a stream can't be read twice; run the backup again"
-                ));
-            }
-            Err(cause) if passes == MOST_PASSES => {
-                return Err(error!(Fenced, "gave up after {passes} attempts: {cause}; see `cairn status`"));
-            }
-            Err(cause) => tracing::info!(%cause, "checking the source again, as a new writer"),
-        }
-        totals.retries += 1;
-        options.honour_claims = false;
-    }
-}
-
-/// Enough for a last checkpoint, and little enough for someone who pressed Ctrl-C.
-const ABANDON_PATIENCE: Duration = Duration::from_secs(10);
-
-async fn unless<T>(interrupt: impl Future<Output = ()>, work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::select! {
-        biased;
-        result = work => result,
-        () = interrupt => Err(pass::interrupted()),
-    }
+    let reading = Reading { cluster, request, observer, paths, cache_folder };
+    passes::back_up(cluster, request.keys, options, &reading, interrupt).await
 }
 
 /// What stays the same from one pass to the next.
-struct Attempt<'a> {
+struct Reading<'a> {
     cluster: &'a Cluster,
     request: &'a Request,
     observer: Arc<dyn Observer>,
@@ -207,14 +154,15 @@ struct Attempt<'a> {
     cache_folder: PathBuf,
 }
 
-impl Attempt<'_> {
-    async fn run(&self, remote: &Arc<Remote>) -> Result<Option<SnapshotId>> {
+impl passes::Source for Reading<'_> {
+    fn can_be_read_again(&self) -> bool {
+        !matches!(self.request.source.kind, SourceKind::Stream(_))
+    }
+
+    async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {
         let Request { keys, dry_run, reread, .. } = *self.request;
-        let session = &remote.session;
-        let parent = session.parent().filter(|_| !reread).and_then(|parent| {
-            let root = parent.snapshot.record.open(&keys).ok()?.root;
-            Some(Parent { root, is_whole: parent.wholeness == Wholeness::Whole })
-        });
+        let remote = Arc::new(Remote::new(attempt.clone()));
+        let parent = attempt.parent().filter(|_| !reread);
         let chunk_bytes = self.cluster.ledger.map().await?.settings.chunk_bytes;
         let (source, observer, destination) =
             (self.request.source.clone(), self.observer.clone(), remote.clone());
@@ -232,18 +180,14 @@ impl Attempt<'_> {
         };
         let root = self.cluster.env.blocking(pass).await?;
         remote.store_last_batch().await?;
-        if dry_run {
-            return session.flush().await.map(|()| None);
-        }
         let Counters { files, bytes, flawed_files, .. } = self.observer.counters();
-        let details = Details {
+        Ok(Details {
             root,
             paths: self.paths.clone(),
             tags: self.request.tags.clone(),
             files: files.load(Relaxed),
             bytes: bytes.load(Relaxed),
             flawed_files: flawed_files.load(Relaxed),
-        };
-        session.commit(&details).await.map(Some)
+        })
     }
 }

@@ -12,8 +12,9 @@ use std::{
     },
 };
 
-use cairn_core::{Error, Result, Spares, error};
-use cairn_format::{chunk::ChunkRef, keys::HostKeys};
+use cairn_client::passes::{Parent, interrupted};
+use cairn_core::{Error, Result, Spares};
+use cairn_format::keys::HostKeys;
 
 use super::{
     cache::FileCache, chunker::Chunker, clock::Clock, destination::Destination, vouching::FileSystems,
@@ -76,14 +77,6 @@ impl Observer for Counters {
     }
 }
 
-/// The pinned snapshot that a pass may take unchanged files from.
-#[derive(Clone, Copy)]
-pub struct Parent {
-    pub root: ChunkRef,
-    /// If not, some of its chunks may be lost (rule 18).
-    pub is_whole: bool,
-}
-
 pub struct Pass<'a> {
     pub keys: HostKeys,
     pub chunker: Chunker,
@@ -143,8 +136,4 @@ impl<'a> Pass<'a> {
         let interruption = || self.observer.is_interrupted().then(interrupted);
         interruption().or_else(|| self.failure.get().cloned()).map_or(Ok(()), Err)
     }
-}
-
-pub fn interrupted() -> Error {
-    error!(Io, "interrupted; the next backup reuses what was uploaded")
 }

@@ -5,6 +5,8 @@ mod mapping;
 mod selecting;
 mod shapes;
 
+use cairn_client::passes::Parent;
+use cairn_core::ErrorKind;
 use std::{
     collections::{BTreeMap, HashMap},
     fs,

@@ -1,0 +1,137 @@
+//! A backup from start to end: it makes passes over its source until one is committed (rule 4).
+//!
+//! The command line and the simulator both run this loop. They differ only in their [`Source`].
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use cairn_core::{Error, ErrorKind, Result, SnapshotId, error};
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    keys::HostKeys,
+    snapshot::Details,
+};
+use cairn_ledger::Wholeness;
+
+use crate::{ChunkReader, Cluster, Options, Session, Totals};
+
+/// Each pass keeps what the last one uploaded, so only a cluster in deep trouble uses these up.
+const MOST_PASSES: u64 = 8;
+/// Enough for a last checkpoint, and little enough for someone who pressed Ctrl-C.
+const ABANDON_PATIENCE: Duration = Duration::from_secs(10);
+/// Without the parent's trees a backup only has to read its files again, so it waits little for them.
+const PARENT_PATIENCE: Duration = Duration::from_secs(3);
+
+/// What a backup reads.
+pub trait Source {
+    /// Whether [`Source::read`] may be called a second time.
+    fn can_be_read_again(&self) -> bool;
+    /// Gives the session every chunk of the snapshot that the parent doesn't vouch for.
+    fn read(&self, attempt: &Arc<Attempt>) -> impl Future<Output = Result<Details>>;
+}
+
+/// One pass's session, and its view of the parent snapshot.
+pub struct Attempt {
+    pub session: Session,
+    keys: HostKeys,
+    reader: ChunkReader,
+}
+
+/// The pinned snapshot that a pass may take unchanged files from.
+#[derive(Clone, Copy)]
+pub struct Parent {
+    pub root: ChunkRef,
+    /// If not, some of its chunks may be lost (rule 18).
+    pub is_whole: bool,
+}
+
+/// What the cluster took.
+pub struct Summary {
+    /// Absent after a dry run.
+    pub snapshot: Option<SnapshotId>,
+    /// Over all passes. `retries` counts the passes made again too.
+    pub totals: Totals,
+}
+
+impl Attempt {
+    async fn open(cluster: &Cluster, keys: HostKeys, options: Options) -> Result<Self> {
+        let session = Session::open(cluster, keys, options).await?;
+        let reader = ChunkReader::with_patience(cluster, session.lease().opened().position, PARENT_PATIENCE);
+        Ok(Self { session, keys, reader })
+    }
+
+    pub fn parent(&self) -> Option<Parent> {
+        let parent = self.session.parent()?;
+        let root = parent.snapshot.record.open(&self.keys).ok()?.root;
+        Some(Parent { root, is_whole: parent.wholeness == Wholeness::Whole })
+    }
+
+    /// Those of the parent's tree chunks that can be read.
+    pub async fn fetch(&self, references: &[ChunkRef]) -> Vec<Chunk> {
+        let reads = self.reader.read(&self.keys, references).await.unwrap_or_default();
+        for (reference, read) in references.iter().zip(&reads) {
+            // The pass may well build the same node again, and the index doesn't know that it is gone.
+            if read.as_ref().is_err_and(|error| !error.is(ErrorKind::Unavailable)) {
+                self.session.distrust(reference.id);
+            }
+        }
+        reads.into_iter().flatten().collect()
+    }
+
+    async fn save(self: &Arc<Self>, source: &impl Source, dry_run: bool) -> Result<Option<SnapshotId>> {
+        let details = source.read(self).await?;
+        match dry_run {
+            true => self.session.flush().await.map(|()| None),
+            false => self.session.commit(&details).await.map(Some),
+        }
+    }
+}
+
+/// `interrupt` ends the backup early, with a checkpoint.
+pub async fn back_up(
+    cluster: &Cluster,
+    keys: HostKeys,
+    mut options: Options,
+    source: &impl Source,
+    interrupt: impl Future<Output = ()>,
+) -> Result<Summary> {
+    let mut interrupt = pin!(interrupt);
+    let (mut totals, mut passes) = (Totals::default(), 0);
+    loop {
+        let attempt = Arc::new(unless(&mut interrupt, Attempt::open(cluster, keys, options.clone())).await?);
+        let saved = unless(&mut interrupt, attempt.save(source, options.dry_run)).await;
+        if !matches!(saved, Ok(Some(_))) {
+            // If this fails, the lease runs out and salvage does the same.
+            let _ = tokio::time::timeout(ABANDON_PATIENCE, attempt.session.abandon()).await;
+        }
+        totals += attempt.session.totals();
+        passes += 1;
+        match saved {
+            Ok(snapshot) => return Ok(Summary { snapshot, totals }),
+            Err(cause) if !matches!(cause.kind, ErrorKind::Fenced | ErrorKind::Stale) => return Err(cause),
+            Err(cause) if !source.can_be_read_again() => {
+                return Err(error!(
+                    Fenced,
+                    "{cause}, and a stream can't be read twice; run the backup again"
+                ));
+            }
+            Err(cause) if passes == MOST_PASSES => {
+                return Err(error!(Fenced, "gave up after {passes} attempts: {cause}; see `cairn status`"));
+            }
+            Err(cause) => tracing::info!(%cause, "checking the source again, as a new writer"),
+        }
+        totals.retries += 1;
+        options.honour_claims = false;
+    }
+}
+
+pub fn interrupted() -> Error {
+    error!(Io, "interrupted; the next backup reuses what was uploaded")
+}
+
+async fn unless<T>(interrupt: impl Future<Output = ()>, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        result = work => result,
+        () = interrupt => Err(interrupted()),
+    }
+}
