@@ -3,6 +3,7 @@
 pub mod envelope;
 mod error;
 mod ids;
+mod level;
 mod placement;
 mod principal;
 mod spares;
@@ -14,6 +15,7 @@ pub use ids::{
     ChunkId, Epoch, GroupId, HostId, IdRange, LedgerId, NodeId, ObjectId, Position, SnapshotId, SourceId,
     WriterId,
 };
+pub use level::Level;
 pub use placement::{Code, Entry, ObjectKind, ObjectRef, Place, SegmentRef};
 pub use principal::{Principal, check_name};
 pub use spares::Spares;

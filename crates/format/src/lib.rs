@@ -2,6 +2,7 @@
 
 pub mod chunk;
 pub mod keys;
+pub mod ledger;
 pub mod pack;
 pub mod snapshot;
 pub mod tree;

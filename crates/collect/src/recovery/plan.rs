@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use cairn_core::{Code, GroupId, LedgerId, NodeId, Position, Result, ensure};
+use cairn_core::{Code, GroupId, LedgerId, Level, NodeId, Position, Result, ensure};
 use cairn_ledger::{ClusterMap, Group, Ledger, Node, NodeSpec, NodeState, Remnant, Settings, Slot};
 
 use super::inquest::{Holding, Inquest, Tally};
@@ -59,6 +59,8 @@ impl Plan {
             let widest =
                 claims.values().flatten().map(|claim| claim.holding.code).max_by_key(|code| code.width());
             map.settings.code = widest.unwrap_or(Code::default_for(inquest.testimonies.len()));
+            // The disks may hold data of any level, and only the newest can list all of it.
+            (map.level, map.client_level) = (Level::NEWEST, Level::NEWEST);
         }
         (map.ledger, map.settings) = (id, settle(&map.settings));
 

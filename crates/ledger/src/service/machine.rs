@@ -1,7 +1,7 @@
 //! The replica as Raft's state machine. A position in the ledger is an index in the log.
 
 use bytes::Bytes;
-use cairn_core::{Position, Result, envelope};
+use cairn_core::{Position, Result};
 use cairn_raft::{Index, Machine};
 
 use crate::{Ledger, Outcome, Proposal, Replica};
@@ -10,8 +10,7 @@ impl Machine for Replica {
     type Output = Result<Outcome>;
 
     fn apply(&self, commands: &[(Index, Bytes)], through: Index) -> Result<Vec<Self::Output>> {
-        let decode =
-            |(index, bytes): &(Index, Bytes)| Ok((Position(*index), envelope::decode(bytes, "a command")?));
+        let decode = |(index, bytes): &(Index, Bytes)| Ok((Position(*index), Proposal::decode(bytes)?));
         let proposals: Vec<(Position, Proposal)> = commands.iter().map(decode).collect::<Result<_>>()?;
         Ok(self.advance(|ledger| {
             let outcomes = proposals.into_iter().map(|(at, proposal)| ledger.apply(at, proposal)).collect();

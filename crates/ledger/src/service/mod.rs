@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{LedgerId, NodeId, Position, Principal, Result, Timestamp, envelope};
+use cairn_core::{LedgerId, NodeId, Position, Principal, Result, Timestamp};
 use cairn_env::{Disk, Endpoint, Env, Router};
 use cairn_raft::{Genesis, Raft};
 use parking_lot::Mutex;
@@ -154,7 +154,13 @@ impl LedgerService {
     async fn propose(&self, by: Principal, command: Command) -> Result<Result<Outcome>> {
         let proposal = Proposal { by, time: self.env.wall_clock(), command };
         let crowd = self.replica.read().writers().take(LARGE_CROWD).count().saturating_sub(SMALL_CROWD);
-        self.raft.propose(envelope::encode(&proposal).into(), SPACING_PER_WRITER * crowd as u32).await
+        // The level never falls, so every node that must apply this entry can read it.
+        let level = self.replica.read().level();
+        let entry = match proposal.encode(level) {
+            Ok(entry) => entry,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        self.raft.propose(entry.into(), SPACING_PER_WRITER * crowd as u32).await
     }
 
     async fn keep_reporting(self: Arc<Self>) {

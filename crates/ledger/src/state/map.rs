@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Code, GroupId, LedgerId, NodeId, Position, Result, check_name, error};
+use cairn_core::{Code, GroupId, LedgerId, Level, NodeId, Position, Result, check_name, error};
 use cairn_env::Endpoint;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,12 @@ pub struct ClusterMap {
     pub range_bits: u8,
     /// The index servers of each of those ranges.
     pub(super) range_servers: Vec<Vec<NodeId>>,
+    /// What nodes may write. It never falls.
+    #[serde(default)]
+    pub level: Level,
+    /// What clients may write, since hosts read each other's chunks. It is never above `level`.
+    #[serde(default)]
+    pub client_level: Level,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,7 +131,9 @@ impl ClusterMap {
     ) -> Result<()> {
         if self.ledger == LedgerId(0) {
             settings.check()?;
-            let mut map = Self { ledger, settings, ..Self::default() };
+            // No log holds an `Init` that counts: a log begins with the state that it gave.
+            let (level, client_level) = (Level::NEWEST, Level::NEWEST);
+            let mut map = Self { ledger, settings, level, client_level, ..Self::default() };
             for node in nodes {
                 map.add_node(node, at)?;
             }

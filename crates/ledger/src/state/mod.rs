@@ -14,6 +14,7 @@ mod recovery;
 mod segments;
 mod settings;
 mod snapshots;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod writers;
@@ -21,8 +22,7 @@ mod writers;
 use std::collections::BTreeMap;
 
 use cairn_core::{
-    Epoch, LedgerId, ObjectId, ObjectKind, Position, Principal, Result, Timestamp, WriterId, ensure,
-    envelope::Envelope,
+    Epoch, LedgerId, Level, ObjectId, ObjectKind, Position, Principal, Result, Timestamp, WriterId, ensure,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +39,6 @@ pub use self::{
     snapshots::{Snapshot, Snapshots, Wholeness},
     writers::Writer,
 };
-
-const STATE: Envelope = Envelope { name: "ledger state", magic: *b"CRNL", version: 1 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
@@ -227,11 +225,8 @@ impl Ledger {
         self.last_removal
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        STATE.encode(self)
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
-        STATE.decode(bytes)
+    /// What nodes may write. A command behaves for ever as it did at the level at which it was applied.
+    pub fn level(&self) -> Level {
+        self.map.level
     }
 }

@@ -38,7 +38,11 @@ impl Bench {
     fn run(&mut self, by: Principal, command: Command) -> Result<Outcome, ErrorKind> {
         let position = Position(self.0.position.0 + 1);
         let untouched = Ledger { position, ..self.0.clone() };
-        let outcome = self.0.apply(position, Proposal { by, time: Timestamp(position.0), command });
+        let proposal = Proposal { by, time: Timestamp(position.0), command };
+        for level in [proposal.level(), Level::NEWEST] {
+            assert_eq!(Proposal::decode(&proposal.encode(level).unwrap()).unwrap(), proposal);
+        }
+        let outcome = self.0.apply(position, proposal);
         assert!(outcome.is_ok() || self.0 == untouched);
         assert_eq!(Ledger::decode(&self.0.encode()).unwrap(), self.0);
         outcome.map_err(|error| error.kind)
@@ -103,6 +107,17 @@ fn record(opened: &Opened) -> SnapshotRecord {
 fn finish(opened: &Opened) -> Command {
     let (snapshot, checked_loss) = (record(opened), opened.last_loss);
     Command::Finish { batch: batch(opened), snapshot, record: object(opened, 2), checked_loss, bytes: 0 }
+}
+
+#[test]
+fn a_level_1_state_survives_its_frozen_form() {
+    let mut bench = Bench::small();
+    (bench.0.map.level, bench.0.map.client_level) = (Level::FIRST, Level::FIRST);
+    let (first, snapshot) = bench.back_up(ALICE);
+    bench.open(ALICE, BACKUP);
+    bench.run(Principal::Admin, Command::Forget(vec![snapshot])).unwrap();
+    bench.condemn(object(&first, 0).id);
+    assert_eq!(bench.0.encode()[4], 1);
 }
 
 #[test]

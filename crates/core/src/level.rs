@@ -1,0 +1,30 @@
+//! Format levels. A release that changes what is stored adds one, and writes it only once the cluster allows it.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A set of formats and ledger commands. A build reads every level up to [`Level::NEWEST`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Level(pub u8);
+
+impl Level {
+    /// What the first release wrote.
+    pub const FIRST: Self = Self(1);
+    pub const SECOND: Self = Self(2);
+    /// The highest level that this build supports.
+    pub const NEWEST: Self = Self::SECOND;
+}
+
+/// Data that names no level is from the first release.
+impl Default for Level {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for Level {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

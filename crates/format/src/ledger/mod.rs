@@ -1,0 +1,20 @@
+//! The ledger's stored types, frozen at each released level. `docs/formats/ledger.md` says where they are written.
+//!
+//! The ledger's types in memory are free to change. They are matched with these by the names of fields and
+//! variants: see [`convert`].
+
+pub mod level1;
+
+use cairn_core::{Result, error};
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Builds a value of one type from a value of a similar one, matching fields and variants by name.
+///
+/// A field that `To` lacks is dropped, and one that `From` lacks needs `#[serde(default)]`. It fails on a variant that
+/// `To` lacks.
+pub fn convert<From: Serialize, To: DeserializeOwned>(value: &From) -> Result<To> {
+    // MessagePack keeps the names, which postcard leaves out. These bytes are never stored.
+    let named = rmp_serde::to_vec_named(value).expect("our types always serialise");
+    rmp_serde::from_slice(&named)
+        .map_err(|cause| error!(Invalid, "a value has no form at this level: {cause}"))
+}

@@ -1,0 +1,82 @@
+//! The bytes of the state and of log entries, at each level.
+//!
+//! While the cluster is at an older level, both are written in that level's frozen types, so that the release that
+//! wrote them can still read them. A field that is newer than those types needs `#[serde(default)]`, and must keep
+//! its default until the level has risen.
+
+use cairn_core::{
+    Level, Result, ensure,
+    envelope::{self, Envelope},
+    error,
+};
+use cairn_format::ledger::{convert, level1};
+
+use super::{Ledger, Proposal};
+
+/// An entry above level 1 begins with this byte and its level. One of level 1 begins with a byte from 0 to 3.
+const LEVEL_MARK: u8 = 0x7f;
+const ENTRY: &str = "a ledger command";
+
+/// A state's version is its level.
+fn state_format(level: Level) -> Envelope {
+    Envelope { name: "ledger state", magic: *b"CRNL", version: level.0 }
+}
+
+impl Ledger {
+    pub fn encode(&self) -> Vec<u8> {
+        let format = state_format(self.level());
+        if self.level() > Level::FIRST {
+            return format.encode(self);
+        }
+        format.encode(&convert::<_, level1::Ledger>(self).expect("level-1 commands make only level-1 states"))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        match bytes.get(4).copied().map(Level) {
+            Some(Level::FIRST) => convert(&state_format(Level::FIRST).decode::<level1::Ledger>(bytes)?),
+            _ => state_format(Level::NEWEST).decode(bytes),
+        }
+    }
+}
+
+impl Proposal {
+    /// The lowest level whose log can hold this. It is worked out from the frozen types, so a new command, variant or
+    /// field needs no entry in any list.
+    pub fn level(&self) -> Level {
+        self.in_level1().map_or(Level::SECOND, |_| Level::FIRST)
+    }
+
+    /// The entry for the log of a cluster at `level`.
+    pub fn encode(&self, level: Level) -> Result<Vec<u8>> {
+        if level > Level::FIRST {
+            return Ok(envelope::encode(&(LEVEL_MARK, level, self)));
+        }
+        let frozen = self.in_level1().ok_or_else(|| {
+            let needed = self.level();
+            error!(
+                Invalid,
+                "this needs format level {needed}, and the cluster is at {level}; see `cairn level`"
+            )
+        })?;
+        Ok(envelope::encode(&frozen))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let [LEVEL_MARK, level, body @ ..] = bytes else {
+            return convert(&envelope::decode::<level1::Proposal>(bytes, ENTRY)?);
+        };
+        ensure!(
+            Level(*level) <= Level::NEWEST,
+            Invalid,
+            "{ENTRY} is of format level {level}, but this build supports up to {}; upgrade Cairn",
+            Level::NEWEST
+        );
+        envelope::decode(body, ENTRY)
+    }
+
+    /// `None` if the frozen type would lose any of it.
+    fn in_level1(&self) -> Option<level1::Proposal> {
+        let frozen = convert(self).ok()?;
+        convert(&frozen).is_ok_and(|back: Self| back == *self).then_some(frozen)
+    }
+}
