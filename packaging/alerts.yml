@@ -1,5 +1,6 @@
 # Example Prometheus alerts. Scrape every node under the job name "cairn".
 # Only the ledger's leader reports the series that describe the whole cluster.
+# They vanish for a moment when the leader changes, so the alerts that wait for days look back over such a gap.
 groups:
   - name: cairn
     rules:
@@ -44,7 +45,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} takes no more backups."
       - alert: CairnDiskErrors
-        expr: sum by (instance) (increase(cairn_request_failures_total{kind="Io"}[15m])) > 0
+        # A counter appears with its first failure, and `increase` misses that step. The second half catches it.
+        expr: |
+          count by (instance) (
+            increase(cairn_request_failures_total{kind="Io"}[15m]) > 0
+            or (cairn_request_failures_total{kind="Io"} unless cairn_request_failures_total{kind="Io"} offset 15m)
+          )
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} fails requests with I/O errors. Check its disk."
@@ -54,6 +60,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The last backup of some hosts failed, or is over 26 hours old. `cairn status` names them.
+      - alert: CairnHostsNeverBackedUp
+        expr: max(last_over_time(cairn_hosts_never_backed_up[15m])) > 0
+        for: 26h
+        labels: { severity: warning }
+        annotations:
+          summary: Some enrolled hosts have never made a backup. `cairn status` names them.
       - alert: CairnSalvageStuck
         expr: max(cairn_backups_awaiting_salvage) > 0
         for: 2h
@@ -72,3 +84,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: No collection has finished for a week. See `cairn policy`.
+      - alert: CairnNeverCollected
+        # There is no timestamp until the first collection has ended.
+        expr: |
+          max(last_over_time(cairn_snapshots[15m])) > 0
+          unless max(last_over_time(cairn_last_collection_timestamp_seconds[15m]))
+        for: 7d
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster has held snapshots for a week, and has never collected. See `cairn policy`.

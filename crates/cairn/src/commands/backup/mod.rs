@@ -1,6 +1,7 @@
 //! `cairn backup`.
 
 mod child;
+mod systemd;
 mod watcher;
 
 use std::{
@@ -138,6 +139,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     };
     let cluster = context.cluster()?;
     let display = watcher.show_progress(&cluster.env, &request.source);
+    let _reporting = systemd::report_progress(&cluster.env, watcher.clone());
     let summary = backup::backup(&cluster, &request, watcher.clone(), interrupted).await;
     drop(display);
 

@@ -1,0 +1,75 @@
+//! Tells systemd that a backup is making progress, so that the unit's timeout ends only one that hangs.
+
+use std::{
+    ffi::OsStr,
+    io,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::{
+            ffi::OsStrExt,
+            net::{SocketAddr, UnixDatagram},
+        },
+    },
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use cairn_env::{Env, Task};
+use cairn_files::backup::Observer;
+
+const INTERVAL: Duration = Duration::from_secs(60);
+/// Asks for two more hours, which is the unit's `TimeoutStartSec`. See sd_notify(3).
+const EXTENSION: &[u8] = b"EXTEND_TIMEOUT_USEC=7200000000";
+
+/// Reports until the task is dropped. Outside a unit it does nothing.
+pub fn report_progress(env: &Env, observer: Arc<dyn Observer>) -> Option<Task<()>> {
+    let socket = std::env::var_os("NOTIFY_SOCKET")?;
+    Some(env.spawn(async move { extend_while_moving(&socket, &*observer).await }))
+}
+
+async fn extend_while_moving(socket: &OsStr, observer: &dyn Observer) {
+    let counters = observer.counters();
+    let mut before = [0; 3];
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        let now = [&counters.files, &counters.bytes, &counters.bytes_read].map(|count| count.load(Relaxed));
+        if std::mem::replace(&mut before, now) != now
+            && let Err(error) = extend(socket)
+        {
+            tracing::debug!(%error, "systemd wasn't told of the progress");
+        }
+    }
+}
+
+fn extend(socket: &OsStr) -> io::Result<usize> {
+    let address = match socket.as_bytes().strip_prefix(b"@") {
+        Some(name) => SocketAddr::from_abstract_name(name)?,
+        None => SocketAddr::from_pathname(socket)?,
+    };
+    let sender = UnixDatagram::unbound()?;
+    sender.set_nonblocking(true)?;
+    sender.send_to_addr(EXTENSION, &address)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_timeout_is_extended_only_while_the_backup_moves() -> io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let path = folder.path().join("notify");
+    let listener = UnixDatagram::bind(&path)?;
+    listener.set_nonblocking(true)?;
+    let counters = cairn_files::backup::Counters::default();
+    let three_minutes_of_work_and_a_hang = async {
+        tokio::time::sleep(INTERVAL / 2).await;
+        for _ in 0..3 {
+            counters.bytes_read.fetch_add(1, Relaxed);
+            tokio::time::sleep(INTERVAL).await;
+        }
+        tokio::time::sleep(INTERVAL * 5).await;
+    };
+    tokio::select! {
+        () = extend_while_moving(path.as_os_str(), &counters) => {}
+        () = three_minutes_of_work_and_a_hang => {}
+    }
+    assert_eq!(std::iter::from_fn(|| listener.recv(&mut [0; 64]).ok()).count(), 3);
+    Ok(())
+}

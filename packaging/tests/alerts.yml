@@ -1,0 +1,212 @@
+# For `promtool test rules`. Each test shows an alert silent at one time, and firing at another.
+rule_files: [../alerts.yml]
+tests:
+  - name: a pack is lost
+    interval: 1m
+    input_series:
+      - { series: 'cairn_lost_packs', values: 0x9 1x9 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: CairnDataLost, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: CairnDataLost
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Some packs can't be read. Bring missing nodes back, and run `cairn check` to see what is hit.
+  - name: a snapshot is damaged
+    interval: 1m
+    input_series:
+      - { series: 'cairn_damaged_snapshots', values: 0x9 1x9 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: CairnDataLost, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: CairnDataLost
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Some packs can't be read. Bring missing nodes back, and run `cairn check` to see what is hit.
+  - name: no node leads
+    interval: 1m
+    input_series:
+      - { series: 'cairn_healthy', values: 1x9 stale }
+    alert_rule_test:
+      - { eval_time: 11m, alertname: CairnNoLeader, exp_alerts: [] }
+      - eval_time: 13m
+        alertname: CairnNoLeader
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: The ledger has no leader, so no backup can run. Start the nodes that are down.
+  - name: the ledger halts
+    interval: 1m
+    input_series:
+      - { series: 'cairn_halted', values: 0x9 1x9 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: CairnHalted, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: CairnHalted
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Nodes came back with old disks, so no backup can run. Run `cairn recover`.
+  - name: a node stops answering
+    interval: 1m
+    input_series:
+      - { series: 'up{job="cairn", instance="n1"}', values: 1x9 0x20 }
+    alert_rule_test:
+      - { eval_time: 15m, alertname: CairnNodeDown, exp_alerts: [] }
+      - eval_time: 21m
+        alertname: CairnNodeDown
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1, job: cairn }
+            exp_annotations:
+              summary: n1 doesn't answer.
+  - name: redundancy stays low
+    interval: 5m
+    input_series:
+      - { series: 'cairn_healthy', values: 1x11 0x99 }
+    alert_rule_test:
+      - { eval_time: 6h, alertname: CairnDegraded, exp_alerts: [] }
+      - eval_time: 7h5m
+        alertname: CairnDegraded
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The cluster has lacked a node or full redundancy for 6 hours. See `cairn status`.
+  - name: a node fills up
+    interval: 1m
+    input_series:
+      - { series: 'cairn_node_free_bytes{instance="n1"}', values: 50x59 10x59 }
+      - { series: 'cairn_node_used_bytes{instance="n1"}', values: 50x59 90x59 }
+    alert_rule_test:
+      - { eval_time: 59m, alertname: CairnNodeFillingUp, exp_alerts: [] }
+      - eval_time: 91m
+        alertname: CairnNodeFillingUp
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1 }
+            exp_annotations:
+              summary: n1 has under 15% of its space left. Add a node, or keep fewer snapshots.
+  - name: a node is full
+    interval: 1m
+    input_series:
+      - { series: 'cairn_node_full{instance="n1"}', values: 0x9 1x9 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: CairnNodeFull, exp_alerts: [] }
+      - eval_time: 16m
+        alertname: CairnNodeFull
+        exp_alerts:
+          - exp_labels: { severity: page, instance: n1 }
+            exp_annotations:
+              summary: n1 takes no more backups.
+  - name: the first burst of errors creates the counter
+    interval: 1m
+    input_series:
+      - { series: 'cairn_request_failures_total{instance="n1", kind="Io"}', values: _x30 7x60 }
+    alert_rule_test:
+      - { eval_time: 60m, alertname: CairnDiskErrors, exp_alerts: [] }
+      - eval_time: 32m
+        alertname: CairnDiskErrors
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1 }
+            exp_annotations:
+              summary: n1 fails requests with I/O errors. Check its disk.
+  - name: errors return
+    interval: 1m
+    input_series:
+      - { series: 'cairn_request_failures_total{instance="n1", kind="Io"}', values: 7x59 9x9 }
+    alert_rule_test:
+      - { eval_time: 50m, alertname: CairnDiskErrors, exp_alerts: [] }
+      - eval_time: 62m
+        alertname: CairnDiskErrors
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1 }
+            exp_annotations:
+              summary: n1 fails requests with I/O errors. Check its disk.
+  - name: a job fails
+    interval: 5m
+    input_series:
+      - { series: 'cairn_hosts_failed', values: 0x35 1x35 }
+      - { series: 'cairn_hosts_old', values: 0x71 }
+    alert_rule_test:
+      - { eval_time: 3h, alertname: CairnHostsNotBackedUp, exp_alerts: [] }
+      - eval_time: 5h5m
+        alertname: CairnHostsNotBackedUp
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The last backup of some hosts failed, or is over 26 hours old. `cairn status` names them.
+  - name: a job stops running
+    interval: 5m
+    input_series:
+      - { series: 'cairn_hosts_failed', values: 0x71 }
+      - { series: 'cairn_hosts_old', values: 0x35 1x35 }
+    alert_rule_test:
+      - { eval_time: 3h, alertname: CairnHostsNotBackedUp, exp_alerts: [] }
+      - eval_time: 5h5m
+        alertname: CairnHostsNotBackedUp
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The last backup of some hosts failed, or is over 26 hours old. `cairn status` names them.
+  - name: a host never backs up, and the leader changes meanwhile
+    interval: 5m
+    input_series:
+      - { series: 'cairn_hosts_never_backed_up{instance="n1"}', values: 1x99 stale }
+      - { series: 'cairn_hosts_never_backed_up{instance="n2"}', values: _x101 1x300 }
+    alert_rule_test:
+      - { eval_time: 25h, alertname: CairnHostsNeverBackedUp, exp_alerts: [] }
+      - eval_time: 27h
+        alertname: CairnHostsNeverBackedUp
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: Some enrolled hosts have never made a backup. `cairn status` names them.
+  - name: salvage is stuck
+    interval: 5m
+    input_series:
+      - { series: 'cairn_backups_awaiting_salvage', values: 0x35 1x35 }
+    alert_rule_test:
+      - { eval_time: 3h, alertname: CairnSalvageStuck, exp_alerts: [] }
+      - eval_time: 5h5m
+        alertname: CairnSalvageStuck
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: Crashed backups aren't being settled, most likely because a node that they wrote to is down.
+  - name: deltas pile up
+    interval: 1m
+    input_series:
+      - { series: 'cairn_deltas', values: 100x29 30000x29 }
+    alert_rule_test:
+      - { eval_time: 29m, alertname: CairnIndexBacklog, exp_alerts: [] }
+      - eval_time: 46m
+        alertname: CairnIndexBacklog
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: Consolidation is falling behind.
+  - name: collection stops
+    interval: 5m
+    input_series:
+      - { series: 'cairn_last_collection_timestamp_seconds', values: 0x2400 }
+    alert_rule_test:
+      - { eval_time: 6d, alertname: CairnCollectionOverdue, exp_alerts: [] }
+      - eval_time: 7d2h
+        alertname: CairnCollectionOverdue
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: No collection has finished for a week. See `cairn policy`.
+  - name: a cluster collects for the first time on its ninth day
+    interval: 5m
+    input_series:
+      - { series: 'cairn_snapshots', values: 5x2600 }
+      - { series: 'cairn_last_collection_timestamp_seconds', values: _x2304 691200x296 }
+    alert_rule_test:
+      - { eval_time: 9d, alertname: CairnNeverCollected, exp_alerts: [] }
+      - eval_time: 7d1h
+        alertname: CairnNeverCollected
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The cluster has held snapshots for a week, and has never collected. See `cairn policy`.
