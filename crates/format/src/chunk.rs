@@ -33,6 +33,35 @@ const TAG_BYTES: usize = 16;
 const CHILD_BYTES: usize = 33;
 /// Less than this hardly ever repays a frame's header and a nonce.
 const MIN_COMPRESSED_BYTES: usize = 128;
+/// Ends the key of a private chunk, in place of part of its hash. A reference thus says how its chunk was named, and
+/// only to those who hold the key.
+const PRIVATE_MARK: [u8; 8] = *b"private\0";
+
+/// Which hosts give equal content the same name. Those can share it, and can also test guesses at it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    Fleet,
+    /// Only the host that holds it. This needs level 2.
+    Private,
+}
+
+impl Sharing {
+    /// Names a data chunk.
+    pub fn name(self, keys: &HostKeys, content: &[u8]) -> ChunkRef {
+        assert!(content.len() <= MAX_CONTENT_BYTES);
+        let hash = |secret: Key| Key(blake3::keyed_hash(&secret.0, content).into());
+        let key = match self {
+            Self::Fleet => hash(keys.fleet),
+            Self::Private => marked_private(hash(keys.host.derive("private data", &[]))),
+        };
+        ChunkRef { kind: ChunkKind::Data, id: data_id(&key), key }
+    }
+}
+
+fn marked_private(mut key: Key) -> Key {
+    key.0[32 - PRIVATE_MARK.len()..].copy_from_slice(&PRIVATE_MARK);
+    key
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ChunkKind {
@@ -63,9 +92,19 @@ impl ChunkRef {
     }
 
     pub fn of_data(keys: &HostKeys, content: &[u8]) -> Self {
-        assert!(content.len() <= MAX_CONTENT_BYTES);
-        let key = Key(blake3::keyed_hash(&keys.fleet.0, content).into());
-        Self { kind: ChunkKind::Data, id: data_id(&key), key }
+        Sharing::Fleet.name(keys, content)
+    }
+
+    /// Whether this is a private data chunk, or a tree with only such chunks beneath it.
+    pub fn is_private(&self) -> bool {
+        self.key.0.ends_with(&PRIVATE_MARK)
+    }
+
+    /// Whether this is the name of a data chunk with that content, shared or private.
+    pub fn names(&self, keys: &HostKeys, content: &[u8]) -> bool {
+        // A shared chunk's hash could end in the mark by chance.
+        (self.is_private() && Sharing::Private.name(keys, content) == *self)
+            || Sharing::Fleet.name(keys, content) == *self
     }
 }
 
@@ -115,6 +154,8 @@ impl Chunk {
         hasher.update(&(children.len() as u32).to_le_bytes());
         hasher.update(&children.iter().flat_map(|child| child.key.0).collect::<Vec<u8>>());
         let key = Key(hasher.update(&content).finalize().into());
+        let is_private = !children.is_empty() && children.iter().all(ChunkRef::is_private);
+        let key = if is_private { marked_private(key) } else { key };
         let id = tree_id(&listing(&key, &children));
         Self { reference: ChunkRef { kind: ChunkKind::Tree, id, key }, children, content }
     }
@@ -202,15 +243,19 @@ impl Chunk {
         }
         ensure!(content.len() <= MAX_CONTENT_BYTES, Corrupt, "chunk {id} is too large");
         let chunk = match parts.listing {
-            None => Self::data(keys, content),
+            None => reference.names(keys, &content).then_some(Self {
+                reference: *reference,
+                children: Vec::new(),
+                content,
+            }),
             Some(_) => {
                 let children = listed.into_iter().zip(child_keys.as_chunks().0);
                 let children = children.map(|((kind, id), &key)| ChunkRef { kind, id, key: Key(key) });
-                Self::tree(keys, children.collect(), content)
+                Some(Self::tree(keys, children.collect(), content))
+                    .filter(|tree| tree.reference == *reference)
             }
         };
-        ensure!(chunk.reference == *reference, Corrupt, "chunk {id} holds other bytes than its id names");
-        Ok(chunk)
+        chunk.ok_or_else(|| error!(Corrupt, "chunk {id} holds other bytes than its id names"))
     }
 }
 
@@ -338,6 +383,22 @@ mod tests {
         let tree = |host| Chunk::tree(&keys(host), vec![], Bytes::from_static(b"same"));
         assert_eq!(sealed(&data("a")), sealed(&data("b")));
         assert_ne!(tree("a").id(), tree("b").id());
+    }
+
+    #[test]
+    fn a_private_chunk_has_a_name_that_only_its_host_can_make() {
+        let shared = Chunk::data(&keys("a"), Bytes::from_static(b"password = 1234"));
+        let on =
+            |host| Chunk { reference: Sharing::Private.name(&keys(host), &shared.content), ..shared.clone() };
+        let private = on("a");
+        assert!(private.id() != on("b").id() && private.id() != shared.id());
+        assert_eq!(Chunk::open(&keys("a"), &private.reference, &sealed(&private)).unwrap(), private);
+        let forged = Chunk { content: Bytes::from_static(b"something else"), ..private.clone() };
+        assert!(Chunk::open(&keys("a"), &private.reference, &sealed(&forged)).is_err());
+
+        let above = |children| Chunk::tree(&keys("a"), children, Bytes::new()).reference.is_private();
+        assert!(above(vec![private.reference; 2]));
+        assert!(!above(vec![private.reference, shared.reference]) && !above(vec![]));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Requests to index servers, and among the nodes that consolidate.
 
-use cairn_core::{Epoch, ObjectId, Place, Position, WriterId};
+use cairn_core::{ChunkId, Epoch, ObjectId, Place, Position, WriterId};
 use cairn_env::rpc;
 use cairn_ledger::leader_rpc;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,14 @@ rpc!(Lookup, "index.lookup", Members, Answers<Answer>);
 #[derive(Serialize, Deserialize)]
 pub struct Locate(pub Question);
 rpc!(Locate, "index.locate", Members, Answers<Vec<Place>>);
+
+/// The most ids in one [`Search`]. Each may read every segment, so it takes more than the other requests.
+pub const MAX_SEARCH: usize = 1 << 16;
+
+/// Like [`Locate`], but any node can answer, as it reads the segments. That is slow, so it is the last resort.
+#[derive(Serialize, Deserialize)]
+pub struct Search(pub Vec<ChunkId>);
+rpc!(Search, "index.search", Members, Vec<Vec<Place>>);
 
 /// Tells the leader that a segment seems damaged. A node checks that for itself before it rebuilds.
 #[derive(Clone, Serialize, Deserialize)]

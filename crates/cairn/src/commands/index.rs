@@ -24,6 +24,7 @@ pub enum Args {
 }
 
 pub async fn run(Args::Dump: Args, context: &Context) -> Result<Exit> {
+    context.credential()?.admin()?;
     let cluster = context.cluster()?;
     let mut listing = Listing { out: BufWriter::new(Stdout), is_json: context.json(), last: None };
     for attempt in 1.. {

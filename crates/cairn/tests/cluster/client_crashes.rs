@@ -68,7 +68,7 @@ fn a_client_killed_before_its_first_checkpoint_resumes_at_once_without_its_cache
     let backup = host.start_backup(&path, &["--checkpoint-interval=10m"])?;
     cluster.hooks().reached("backup.record_stored")?;
     drop(backup);
-    assert!(indexed(&host)?.is_empty());
+    assert!(indexed(cluster.admin())?.is_empty());
     let _ = fs::remove_dir_all(&host.cache);
     assert!(bytes_new(&host, &path)? < 16_384);
     Ok(())
@@ -109,7 +109,7 @@ fn checkpoints_go_on_while_the_source_is_stalled() -> Result<()> {
         &stalling,
     ]);
     let backup = cairn_lab::harness::Process::start(&mut backup)?;
-    wait_for("a checkpoint", || Ok((indexed(&host)?.len() > 40).then_some(())))?;
+    wait_for("a checkpoint", || Ok((indexed(cluster.admin())?.len() > 40).then_some(())))?;
     assert_eq!(host.json(&["status"])?["unsettled_writers"], 1);
     backup.signal(Signal::INT);
     backup.wait().map(drop)

@@ -131,6 +131,12 @@ async fn a_host_can_neither_see_anothers_snapshots_nor_act_as_its_writer() -> Re
     let record = Read(vec![Piece { object: listed.object, slot: 0, range: 0..1 }]);
     assert_eq!(refusal(ours.env().call(&node, &record).await?.remove(0)), DENIED);
 
+    let segments = Lease::open(&ours, Role::Reader { snapshot: None }).await?.pin(false).await?.segments;
+    let index = Read(vec![Piece { object: segments[0].object, slot: 0, range: 0..1 }]);
+    assert_eq!(refusal(ours.env().call(&node, &index).await?.remove(0)), DENIED);
+    let dumped = other.run(&["index", "dump"])?;
+    assert!(dumped.code == Some(1) && dumped.stdout.is_empty() && dumped.stderr.contains("admin"));
+
     let lease = Lease::open(&theirs, Role::Backup { source: SourceId(1) }).await?;
     let writer = lease.writer();
     for command in [

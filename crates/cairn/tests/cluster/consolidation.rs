@@ -17,10 +17,10 @@ fn dump(client: &Client) -> Result<String> {
 fn stop_at(cluster: &LocalCluster, step: &str) -> Result<(usize, String)> {
     let (host, path) = (cluster.host(step)?, cluster.path(step));
     write(&path.join("data"), &noise(step.bytes().map(u64::from).sum(), 1 << 20))?;
-    let before = dump(&host)?;
+    let before = dump(cluster.admin())?;
     cluster.hooks().arm(step)?;
     host.backup(&path)?;
-    let after = dump(&host)?;
+    let after = dump(cluster.admin())?;
     assert!(after.lines().count() > before.lines().count() + 4);
     Ok((cluster.node_with_pid(cluster.hooks().reached(step)?)?, after))
 }

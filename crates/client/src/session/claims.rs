@@ -146,7 +146,7 @@ impl Shared {
                 drop(unfinished);
                 let content =
                     origin.source.reread(origin.offset, len).filter(|content| content.len() == len)?;
-                Some(Chunk::data(&keys, content)).filter(|chunk| chunk.reference == reference)
+                reference.names(&keys, &content).then_some(Chunk { reference, children: Vec::new(), content })
             };
             let chunks = shared
                 .cluster

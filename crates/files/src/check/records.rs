@@ -77,13 +77,14 @@ pub struct Need {
     key: [u8; 32],
     /// Zero for an index entry, which has no key.
     kind: u32,
-    /// Zero for a data chunk, which is the same for all hosts.
+    /// Zero for a shared data chunk, which is the same for all hosts.
     host: u32,
 }
 
 impl Need {
     pub fn new(reference: &ChunkRef, host: HostId) -> Self {
-        let (kind, host) = if reference.kind == ChunkKind::Data { (1, 0) } else { (2, host.0) };
+        let kind = if reference.kind == ChunkKind::Data { 1 } else { 2 };
+        let host = if reference.kind == ChunkKind::Data && !reference.is_private() { 0 } else { host.0 };
         Self { id: reference.id.0, key: reference.key.0, kind, host }
     }
 

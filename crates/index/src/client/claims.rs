@@ -94,14 +94,14 @@ impl IndexClient {
 
     /// [`Lookups::contended`] for a writer that has nothing to look up. It also keeps its claims in force.
     pub async fn is_contended(&self, writer: WriterId) -> bool {
-        let Some(map) = self.segments.ledger.known_map() else { return false };
+        let Some(map) = self.ledger.known_map() else { return false };
         let depth = if self.stakes.lock().of(writer).may_have_shared() { usize::MAX } else { 1 };
         let servers = IdRange::ALL
             .split(map.range_bits)
             .flat_map(|range| map.index_servers(range).into_iter().take(depth));
         let servers: BTreeSet<_> = servers.map(Node::endpoint).collect();
         let request = claiming(writer, Vec::new());
-        let calls = join_all(servers.iter().map(|server| self.segments.env.call(server, &request)));
+        let calls = join_all(servers.iter().map(|server| self.env.call(server, &request)));
         let mut calls = std::pin::pin!(maybe_done(calls));
         let _ = timeout(SLOW, calls.as_mut()).await;
         let is_calm = calls.as_mut().output_mut().is_some_and(|replies| {
@@ -174,7 +174,7 @@ impl IndexClient {
             .routing
             .ask(second_server, Position(0), &ids, |question| claiming(writer, question.keys))
             .await;
-        if let Some(map) = self.segments.ledger.known_map() {
+        if let Some(map) = self.ledger.known_map() {
             let has_second = |id: &&ChunkId| !second_server(&map, IdRange::of(id, map.range_bits)).is_empty();
             let unheard = ids.iter().zip(&asked.answers).filter(|(_, answer)| answer.is_none());
             self.stakes

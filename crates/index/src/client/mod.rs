@@ -1,23 +1,20 @@
 //! Asking the index.
 
 mod claims;
-mod direct;
 mod routing;
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{ChunkId, Epoch, Place, Position, Result, WriterId};
+use cairn_core::{ChunkId, Epoch, ErrorKind, Place, Position, Result, WriterId, error};
 use cairn_env::{Env, Outage};
 use cairn_ledger::{ClusterMap, LedgerClient};
-use cairn_store::Objects;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::{claims::Stakes, routing::Routing};
 use crate::{
     Answer,
-    messages::{Locate, Lookup},
-    read::Segments,
+    messages::{Locate, Lookup, MAX_SEARCH, Search},
 };
 
 /// The pause before asking the servers again. They have already waited for their ranges to load, so this
@@ -39,17 +36,18 @@ pub struct Lookups {
 #[derive(Clone)]
 pub struct IndexClient {
     routing: Routing,
-    segments: Segments,
+    env: Env,
+    ledger: LedgerClient,
     outage: Arc<Mutex<Outage>>,
     stakes: Arc<Mutex<Stakes>>,
 }
 
 impl IndexClient {
     pub fn new(env: Env, ledger: LedgerClient) -> Self {
-        let segments = Segments::new(&ledger, &Objects::new(env, ledger.clone()));
         Self {
-            routing: Routing::new(ledger),
-            segments,
+            routing: Routing::new(ledger.clone()),
+            env,
+            ledger,
             outage: Arc::new(Outage::new(LOOKUP_PATIENCE).into()),
             stakes: Arc::default(),
         }
@@ -69,7 +67,7 @@ impl IndexClient {
     }
 
     async fn ask_patiently(&self, writer: WriterId, epoch: Epoch, ids: &[ChunkId], claim: bool) -> Lookups {
-        let position = self.segments.ledger.position();
+        let position = self.ledger.position();
         let mut lookups = Lookups { answers: ids.iter().map(|_| Answer::Absent).collect(), contended: false };
         let (mut open, mut has_waited) = ((0..ids.len()).collect::<Vec<_>>(), false);
         loop {
@@ -107,7 +105,7 @@ impl IndexClient {
     }
 
     /// Every place of each chunk in a live pack, lost packs last, as of `position` or later. Where no server
-    /// can answer, it reads the segments itself.
+    /// can answer, it has a node read the segments.
     pub async fn locate(&self, position: Position, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
         let mut places = self.routing.ask(ClusterMap::index_servers, position, ids, Locate).await.answers;
         let unanswered = |places: &[Option<Vec<Place>>]| -> (Vec<usize>, Vec<ChunkId>) {
@@ -117,16 +115,40 @@ impl IndexClient {
             && !rest.is_empty()
         {
             tokio::time::sleep(LOCATE_PAUSE).await;
-            self.segments.ledger.refresh_map().await?;
+            self.ledger.refresh_map().await?;
             let again = self.routing.ask(ClusterMap::index_servers, position, &rest, Locate).await.answers;
             indexes.into_iter().zip(again).for_each(|(at, found)| places[at] = found);
         }
         if let (indexes, rest) = unanswered(&places)
             && !rest.is_empty()
         {
-            let found = direct::locate(&self.segments, &rest).await?;
-            indexes.into_iter().zip(found).for_each(|(at, found)| places[at] = Some(found));
+            for (indexes, ids) in indexes.chunks(MAX_SEARCH).zip(rest.chunks(MAX_SEARCH)) {
+                let found = self.search(ids).await?;
+                indexes.iter().zip(found).for_each(|(&at, found)| places[at] = Some(found));
+            }
         }
         Ok(places.into_iter().flatten().collect())
+    }
+
+    /// Asks each node in turn, from a random one on, and those that are down last.
+    async fn search(&self, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
+        let (map, request) = (self.ledger.map().await?, Search(ids.to_vec()));
+        let mut nodes: Vec<_> = map.members().collect();
+        nodes.sort_by_cached_key(|node| (!node.up, self.env.random()));
+        let mut failure = error!(Unavailable, "no node can search the index");
+        for node in nodes {
+            match self.env.call(&node.endpoint(), &request).await {
+                Ok(found) if found.len() == ids.len() => return Ok(found),
+                Ok(_) => {}
+                // Every node would meet the same damage, and give the same refusal.
+                Err(error)
+                    if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::NotFound | ErrorKind::Denied) =>
+                {
+                    return Err(error);
+                }
+                Err(error) => failure = error!(Unavailable, "no node can search the index: {error}"),
+            }
+        }
+        Err(failure)
     }
 }

@@ -2,6 +2,7 @@
 
 mod claims;
 mod coverage;
+mod direct;
 mod filter;
 mod loader;
 mod reads;
@@ -17,7 +18,7 @@ use cairn_ledger::{LedgerClient, Replica};
 use cairn_store::Objects;
 use parking_lot::{Mutex, RwLock};
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, Semaphore, watch},
     time::{Instant, timeout_at},
 };
 
@@ -30,7 +31,7 @@ use self::{
 };
 use crate::{
     Answer, live_places,
-    messages::{Answers, Locate, Lookup, MAX_BATCH, Question},
+    messages::{Answers, Locate, Lookup, MAX_BATCH, MAX_SEARCH, Question, Search},
     read::Segments,
     segment::Key,
 };
@@ -41,6 +42,8 @@ const LEDGER_PATIENCE: Duration = Duration::from_secs(1);
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a locate waits in all. It is enough to load a range from nothing.
 const LOCATE_PATIENCE: Duration = Duration::from_secs(5);
+/// Bounds the memory that searches of the segments take.
+const SEARCHES_AT_ONCE: usize = 4;
 
 #[derive(Default)]
 struct State {
@@ -62,6 +65,7 @@ pub struct IndexServer {
     last_asked: Mutex<Option<Instant>>,
     damaged_files: Mutex<BTreeSet<String>>,
     claims: Mutex<Claims>,
+    searches: Semaphore,
 }
 
 /// What the loaded segments say about a batch of keys, each named by its index.
@@ -90,9 +94,11 @@ impl IndexServer {
             last_asked: Mutex::default(),
             damaged_files: Mutex::default(),
             claims: Mutex::new(Claims::new(ledger.env().random())),
+            searches: Semaphore::new(SEARCHES_AT_ONCE),
         });
         router.on(&server, Self::lookup);
         router.on(&server, Self::locate);
+        router.on(&server, Self::search);
         server
     }
 
@@ -170,6 +176,14 @@ impl IndexServer {
                 return Ok(Answers { answers, map_version: ledger.map().version, contended: false });
             }
         }
+    }
+
+    async fn search(self: Arc<Self>, peer: Principal, Search(ids): Search) -> Result<Vec<Vec<Place>>> {
+        ensure!(ids.len() <= MAX_SEARCH, Invalid, "search for up to {MAX_SEARCH} ids");
+        ensure!(self.state.read().map_version > 0, Unavailable, "this node is still catching up");
+        self.replica.read().admit(peer)?;
+        let _turn = self.searches.acquire().await;
+        direct::locate(&self.segments, &ids).await
     }
 
     /// Checks a question, and waits until this node knows all that the caller does.

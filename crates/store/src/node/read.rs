@@ -73,11 +73,11 @@ impl Store {
             Invalid,
             "{header} has no range {range:?}"
         );
-        // Hosts get their own records from the ledger.
+        // Hosts get their own records from the ledger, and ask the index only about chunks that they can name.
         ensure!(
-            header.kind != ObjectKind::SnapshotRecord || peer.is_trusted(),
+            header.kind == ObjectKind::Pack || peer.is_trusted(),
             Denied,
-            "a host may not read snapshot records"
+            "a host may read neither snapshot records nor the index"
         );
         Ok((header, range))
     }

@@ -1,4 +1,4 @@
-//! Locating chunks without an index server.
+//! Locating chunks in the segments themselves, for ranges that no server has loaded.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +21,12 @@ const READS_AT_ONCE: usize = 16;
 /// Locates chunks as of the present position, from a pinned list of segments.
 pub(super) async fn locate(reader: &Segments, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
     let lease = Lease::open(&reader.ledger, Role::Reader { snapshot: None }).await?;
+    let places = locate_pinned(reader, &lease, ids).await;
+    let closed = lease.close().await;
+    places.and_then(|places| closed.map(|_| places))
+}
+
+async fn locate_pinned(reader: &Segments, lease: &Lease, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
     let view = lease.pin(false).await?;
     let mut found: BTreeMap<ChunkId, Vec<Place>> = ids.iter().map(|&id| (id, Vec::new())).collect();
     let sorted: Vec<ChunkId> = found.keys().copied().collect();
@@ -49,6 +55,5 @@ pub(super) async fn locate(reader: &Segments, ids: &[ChunkId]) -> Result<Vec<Vec
             keep(segment, entries?);
         }
     }
-    lease.close().await?;
     Ok(ids.iter().map(|id| live_places(&view.packs, found[id].clone())).collect())
 }
