@@ -5,6 +5,7 @@
 
 mod client;
 mod lease;
+mod margin;
 pub mod messages;
 pub mod queries;
 mod replica;
@@ -13,5 +14,6 @@ mod state;
 
 pub use client::LedgerClient;
 pub use lease::{Lease, unexpected};
+pub use margin::Margin;
 pub use replica::Replica;
 pub use state::*;

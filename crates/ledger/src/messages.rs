@@ -1,8 +1,8 @@
 //! Requests to the ledger. [`crate::queries`] has those that only read its state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{Epoch, LedgerId, NodeId, Position, Result, WriterId};
+use cairn_core::{Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Result, WriterId};
 use cairn_env::{Access, Endpoint, Rpc, rpc};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -115,8 +115,30 @@ pub struct NodeReport {
     pub full: bool,
     /// How many shards it should hold and doesn't. `None` until it has looked.
     pub missing_shards: Option<u64>,
+    /// All the missing shards are of slots that are moving here.
+    pub is_only_filling: bool,
     /// Whether it has loaded its ranges of the index.
     pub index_loaded: bool,
+}
+
+impl NodeReport {
+    /// Whether it is known to lack shards that the map says it has.
+    pub fn has_gaps(&self) -> bool {
+        self.missing_shards.is_some_and(|missing| missing > 0) && !self.is_only_filling
+    }
+}
+
+/// Asks which groups may have objects that can't be read now (rule 21), and which of these packs lie in those.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetDoubts(pub Vec<ObjectId>);
+leader_rpc!(GetDoubts, "ledger.doubts", Members, Doubts);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Doubts {
+    pub groups: BTreeSet<GroupId>,
+    /// Whether any of those groups has a live pack or a listed segment.
+    pub touch_stored_data: bool,
+    pub packs: Vec<(ObjectId, GroupId)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

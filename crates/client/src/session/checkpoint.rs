@@ -145,6 +145,7 @@ impl Shared {
         self.cluster.env.step("backup.record_stored").await;
         let mut checked_loss = opened.last_loss;
         loop {
+            self.work.unless_failed(self.await_readable(&batch.packs)).await?;
             // Only the ledger's answer counts from here: a heartbeat can't tell a finished writer from an
             // evicted one.
             let (batch, snapshot) = (batch.clone(), snapshot.clone());
@@ -169,8 +170,7 @@ impl Shared {
 
     /// Rule 18: the last loss, if it touches nothing that this backup refers to.
     async fn check_losses_after(&self, checked: Epoch) -> Result<Epoch> {
-        let trusted =
-            self.lease.opened().parent.as_ref().filter(|parent| parent.wholeness == Wholeness::Whole);
+        let trusted = self.trusted_parent();
         let began = Instant::now();
         loop {
             let losses = self
@@ -185,7 +185,7 @@ impl Shared {
             ensure!(
                 losses.last_loss > checked
                     && losses.parent == Wholeness::Whole
-                    && !self.reuse.lock().relies_on_any(&losses.packs),
+                    && self.reuse.lock().relied_on().is_disjoint(&losses.packs),
                 Stale,
                 "a pack that this backup may refer to was lost"
             );

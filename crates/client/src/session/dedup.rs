@@ -72,11 +72,17 @@ impl Shared {
     }
 
     pub(super) async fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
-        Ok(self.look_up(chunks, false).await?.into_iter().map(|verdict| verdict.pack().is_some()).collect())
+        let verdicts = self.ask_indexes(chunks, false, false).await?;
+        Ok(verdicts.into_iter().map(|verdict| verdict.pack().is_some()).collect())
+    }
+
+    /// For chunks that the parent doesn't vouch for.
+    pub(super) async fn look_up(&self, chunks: &[ChunkRef], claim: bool) -> Result<Vec<Verdict>> {
+        self.ask_indexes(chunks, claim, true).await
     }
 
     /// Asks the cached index, then the index servers, and takes up the packs that they name.
-    pub(super) async fn look_up(&self, chunks: &[ChunkRef], claim: bool) -> Result<Vec<Verdict>> {
+    async fn ask_indexes(&self, chunks: &[ChunkRef], claim: bool, verify: bool) -> Result<Vec<Verdict>> {
         let ids: Vec<ChunkId> = chunks.iter().map(|chunk| chunk.id).collect();
         loop {
             let epoch = self.reuse.lock().epoch();
@@ -90,8 +96,14 @@ impl Shared {
                 if lookups.contended {
                     self.checkpoints.hurry();
                 }
+                let named = lookups.answers.iter().filter_map(|answer| match answer {
+                    Answer::Present(place) => Some(place.pack),
+                    Answer::Claimed | Answer::Absent => None,
+                });
+                let out_of_reach = self.out_of_reach(named).await?;
                 for (&at, answer) in open.iter().zip(lookups.answers) {
                     verdicts[at] = match answer {
+                        Answer::Present(place) if out_of_reach.contains(&place.pack.id) => Verdict::Missing,
                         Answer::Present(place) => {
                             found.push((at, place));
                             Verdict::Held(place.pack.id)
@@ -103,7 +115,7 @@ impl Shared {
             }
             if self.reuse.lock().adopt(epoch, verdicts.iter().filter_map(|verdict| verdict.pack())) {
                 let is_unfamiliar = |&&(at, place): &&(usize, Place)| {
-                    remembered[at].is_none_or(|hit| hit.pack != place.pack.id)
+                    verify && remembered[at].is_none_or(|hit| hit.pack != place.pack.id)
                 };
                 for at in self.unverified(chunks, found.iter().filter(is_unfamiliar).copied().collect()).await
                 {
@@ -162,7 +174,9 @@ impl Shared {
     /// Rule 8. The epoch rises whenever a pack stops being offered, so only entries from another epoch need
     /// the ledger's word.
     async fn judge_hits(&self, remembered: &[Option<Hit>], epoch: Epoch) -> Result<Vec<Verdict>> {
-        let believed = || remembered.iter().map(|hit| hit.filter(|hit| hit.is_believed));
+        // A hit doesn't name its pack's group, so only the index can say whether that is in doubt (rule 21).
+        let is_calm = !self.reach.has_doubts();
+        let believed = || remembered.iter().map(|hit| hit.filter(|hit| hit.is_believed && is_calm));
         let doubtful: PackSet =
             believed().flatten().filter(|hit| hit.epoch != epoch).map(|hit| hit.pack).collect();
         let confirmed = match doubtful.is_empty() {

@@ -2,13 +2,14 @@
 //!
 //! A chunk flows through [`dedup`] (is it stored already?), perhaps [`claims`] (is another host storing it?)
 //! and [`packer`] (seal, pack, upload). [`checkpoint`] publishes what is durable, and [`reuse`] keeps the
-//! books that make collection safe meanwhile.
+//! books that make collection safe meanwhile. [`reach`] keeps it from relying on packs whose nodes are away.
 
 mod cache;
 mod checkpoint;
 mod claims;
 mod dedup;
 mod packer;
+mod reach;
 mod reuse;
 mod work;
 
@@ -22,14 +23,18 @@ use cairn_format::{
     keys::HostKeys,
     snapshot::Details,
 };
-use cairn_ledger::{Lease, LedgerClient, Parent, Role, messages::Supersede};
+use cairn_ledger::{
+    Lease, LedgerClient, Parent, Role, Wholeness,
+    messages::{GetDoubts, Supersede},
+};
 use cairn_store::ObjectWriter;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
 use self::{
-    cache::CachedIndex, checkpoint::Checkpoints, claims::Claims, packer::Packer, reuse::Reuse, work::Work,
+    cache::CachedIndex, checkpoint::Checkpoints, claims::Claims, packer::Packer, reach::Reach, reuse::Reuse,
+    work::Work,
 };
 use crate::{ChunkReader, Cluster};
 
@@ -122,6 +127,9 @@ struct Shared {
     keys: HostKeys,
     options: Options,
     lease: Lease,
+    /// As the ledger gave it, but not whole if some stored data was in doubt then.
+    parent: Option<Parent>,
+    reach: Reach,
     objects: ObjectWriter,
     reader: ChunkReader,
     work: Work,
@@ -152,8 +160,13 @@ impl Session {
             true => Role::Reader { snapshot: newest_snapshot(ledger, options.source).await? },
             false => Role::Backup { source: options.source },
         };
-        let lease = Lease::open(ledger, role).await?;
+        let (lease, doubts) =
+            futures::future::try_join(Lease::open(ledger, role), ledger.ask(GetDoubts(Vec::new()))).await?;
         let opened = lease.opened();
+        let mut parent = opened.parent.clone();
+        if let Some(parent) = parent.as_mut().filter(|_| doubts.touch_stored_data) {
+            parent.wholeness = Wholeness::Unassessed;
+        }
         if !opened.predecessors.is_empty() {
             // Waiting for the salvage of a crashed run is cheaper than sending its packs again.
             ledger.learn_position(ledger.ask(Supersede(opened.predecessors.clone())).await?);
@@ -173,6 +186,8 @@ impl Session {
                 map.ledger,
                 opened.parent.as_ref().map(|parent| parent.snapshot.id),
             ),
+            parent,
+            reach: Reach::new(doubts.groups),
             distrusted: Mutex::default(),
             claims: Claims::default(),
             packer: Packer::new(cluster.env.cores(), map.settings.code, options.limit_bytes_per_second),
@@ -184,6 +199,7 @@ impl Session {
             lease,
         });
         shared.work.watch(shared.clone().follow_epochs());
+        shared.work.watch(shared.clone().follow_doubts());
         shared.work.watch(shared.clone().checkpoint_on_timer());
         shared.work.watch(shared.clone().resolve_claims());
         shared.work.watch(shared.clone().keep_claims());
@@ -193,7 +209,7 @@ impl Session {
     /// The snapshot that this writer pins. If it is whole, the new snapshot may refer to any of its chunks
     /// and subtrees without more ado. If not, each must pass [`Session::holds`].
     pub fn parent(&self) -> Option<&Parent> {
-        self.0.lease.opened().parent.as_ref()
+        self.0.parent.as_ref()
     }
 
     pub fn lease(&self) -> &Lease {
@@ -206,8 +222,8 @@ impl Session {
         self.0.work.unless_failed(self.0.accept(offers)).await
     }
 
-    /// Which of these chunks the snapshot may refer to without storing them. A tree chunk being held says
-    /// nothing about its children (rule 6).
+    /// Which of these chunks of the parent the snapshot may refer to without storing them. It reads none of them,
+    /// just as a whole parent's aren't read. A tree chunk being held says nothing about its children (rule 6).
     pub async fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
         self.0.work.unless_failed(self.0.holds(chunks)).await
     }
@@ -254,6 +270,11 @@ impl Drop for Session {
 }
 
 impl Shared {
+    /// The parent, if the snapshot may refer to its chunks without looking them up.
+    fn trusted_parent(&self) -> Option<&Parent> {
+        self.parent.as_ref().filter(|parent| parent.wholeness == Wholeness::Whole)
+    }
+
     async fn flush(self: &Arc<Self>) -> Result<()> {
         self.work.finished().await?;
         self.upload_open_pack();

@@ -55,8 +55,8 @@ impl Reuse {
         Acknowledgement { epoch, pins: std::mem::take(&mut self.unpinned) }
     }
 
-    pub(super) fn relies_on_any(&self, packs: &PackSet) -> bool {
-        !self.relied_on.is_disjoint(packs)
+    pub(super) fn relied_on(&self) -> &PackSet {
+        &self.relied_on
     }
 
     /// Whether this is the first that the session remembers of the chunk. If so, the caller must see to it.

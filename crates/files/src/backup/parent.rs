@@ -56,7 +56,7 @@ impl OldListing {
             }
             None => return Some(()),
         }
-        self.reusable.extend(pass.trusts_parent().then_some(reference.id));
+        self.reusable.extend(pass.reusable(vec![reference]));
         Some(())
     }
 }
@@ -73,6 +73,13 @@ pub struct OldContent {
 impl Pass<'_> {
     fn trusts_parent(&self) -> bool {
         self.parent.is_some_and(|parent| parent.is_whole)
+    }
+
+    /// Those of the parent's chunks that needn't be stored again. Offering the others to the session would work too,
+    /// but it would download each to verify it.
+    fn reusable(&self, chunks: Vec<ChunkRef>) -> impl Iterator<Item = ChunkId> {
+        let held = if self.trusts_parent() { vec![true; chunks.len()] } else { self.held(&chunks) };
+        chunks.into_iter().zip(held).filter_map(|(chunk, is_held)| is_held.then_some(chunk.id))
     }
 
     fn old_node(&self, reference: ChunkRef) -> Option<Chunk> {
@@ -128,6 +135,7 @@ impl Pass<'_> {
     pub fn old_content(&self, old: Option<Extent>, section: &Range<u64>) -> OldContent {
         let mut content = OldContent::default();
         let Some(old) = old else { return content };
+        let mut chunks = Vec::new();
         // An insertion or deletion moves chunks in from the neighbouring sections.
         let margin = self.chunker.section_bytes() / 16;
         self.visit_extents(
@@ -135,10 +143,11 @@ impl Pass<'_> {
             section.start.saturating_sub(margin)..section.end + margin,
             |offset, extent| {
                 let Some(chunk) = extent.chunk else { return };
-                content.reusable.extend(self.trusts_parent().then_some(chunk.id));
+                chunks.push(chunk);
                 content.cuts.extend((chunk.kind == ChunkKind::Data).then_some((offset, extent.len)));
             },
         );
+        content.reusable.extend(self.reusable(chunks));
         content
     }
 

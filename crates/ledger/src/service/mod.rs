@@ -1,5 +1,6 @@
 //! Serves the ledger over Raft. Every node runs a [`LedgerService`], whether it votes or not.
 
+mod doubts;
 mod halting;
 mod liveness;
 mod machine;

@@ -23,7 +23,7 @@ const ELECTION_WAIT: Duration = Duration::from_millis(200);
 /// How long a new backup waits for the salvage of the one that it supersedes, once that is evicted.
 const SALVAGE_WAIT: Duration = Duration::from_secs(5);
 /// The status shows no report for a node that has been silent for this long.
-const REPORT_LIFE: Duration = SUSPICIOUS_SILENCE.saturating_mul(2);
+pub(super) const REPORT_LIFE: Duration = SUSPICIOUS_SILENCE.saturating_mul(2);
 const SUPERSEDE_POLL: Duration = Duration::from_millis(50);
 
 impl LedgerService {
@@ -40,6 +40,7 @@ impl LedgerService {
         self.on_leader(router, Self::supersede);
         self.on_leader(router, Self::report);
         self.on_leader(router, Self::get_status);
+        self.on_leader(router, Self::get_doubts);
         self.on_leader(router, Self::query::<GetMap>);
         self.on_leader(router, Self::query::<GetPosition>);
         self.on_leader(router, Self::query::<ListHosts>);

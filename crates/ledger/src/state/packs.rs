@@ -88,6 +88,11 @@ impl Packs {
         sequences.flat_map(move |(group, live)| live.iter().map(move |n| (ObjectId::new(writer, n), *group)))
     }
 
+    /// The groups that have live packs, with repeats.
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.live.values().flat_map(|packs| &packs.sequences).map(|(group, _)| *group)
+    }
+
     pub fn count(&self) -> u64 {
         self.live.values().flat_map(|packs| &packs.sequences).map(|(_, live)| live.len()).sum()
     }

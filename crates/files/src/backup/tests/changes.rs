@@ -120,7 +120,9 @@ fn a_damaged_parent_has_just_the_files_that_lost_chunks_read_again() {
         host.store.chunks.lock().remove(&chunk.unwrap().id);
     }
     host.parent.as_mut().unwrap().is_whole = false;
-    assert_eq!(host.back_up().read, ["big", "file-2", "small"]);
+    let outcome = host.back_up();
+    assert_eq!(outcome.read, ["big", "file-2", "small"]);
+    assert_eq!(outcome.offered, 4, "the session would download the others to verify them");
     host.assert_saved();
 }
 

@@ -2,6 +2,7 @@
 
 mod domains;
 mod seating;
+mod unreadable;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

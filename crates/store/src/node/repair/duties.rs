@@ -85,6 +85,12 @@ impl Duties {
         (group, *slot)
     }
 
+    /// Whether the object's slot has moved here, and isn't filled yet.
+    pub fn is_moving(&self, duty: Duty) -> bool {
+        let (group, slot) = self.slot(duty);
+        group.slots[usize::from(slot)].filling.is_some()
+    }
+
     pub fn is_filling(&self) -> bool {
         self.groups.values().any(|(group, slot)| group.slots[usize::from(*slot)].filling.is_some())
     }

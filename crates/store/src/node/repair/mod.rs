@@ -112,7 +112,17 @@ impl Pass<'_> {
     async fn run(mut self) -> Result<bool> {
         let store = self.store;
         if self.pending > 0 {
+            // No backup relies on a lost pack, so its shards don't count.
+            let duties = &self.duties;
+            let is_gap = |duty: Duty| {
+                !duties.is_moving(duty)
+                    && !store.holds(duties, duty)
+                    && !duties.packs.lost().contains(&duty.id)
+            };
+            let is_only_filling = duties.count(is_gap).await == 0;
+            store.replica.report(|report| report.is_only_filling = is_only_filling);
             self.report();
+            store.env.step("store.counted_missing").await;
             let mut round = Some(0..=0);
             while let Some(spares) = round {
                 let done = *spares.end();
@@ -125,6 +135,9 @@ impl Pass<'_> {
             self.pending = self.duties.count(|duty| !store.holds(&self.duties, duty) && is_owed(duty)).await;
         }
         self.report();
+        if self.pending == 0 {
+            store.replica.report(|report| report.is_only_filling = false);
+        }
         if self.pending == 0 && self.duties.is_filling() {
             store
                 .ledger

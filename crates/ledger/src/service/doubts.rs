@@ -1,0 +1,34 @@
+//! Tells backups which groups can't be taken on trust just now (rule 21).
+
+use std::sync::Arc;
+
+use cairn_core::{Principal, Result};
+
+use super::{LedgerService, requests::REPORT_LIFE};
+use crate::messages::{Doubts, GetDoubts};
+
+impl LedgerService {
+    pub(super) async fn get_doubts(
+        self: Arc<Self>,
+        _: Principal,
+        GetDoubts(packs): GetDoubts,
+    ) -> Result<Doubts> {
+        self.raft.confirm().await?;
+        let ledger = self.replica.read();
+        let groups = {
+            let liveness = self.liveness.lock();
+            let has_gaps = |node| liveness.report(node, REPORT_LIFE).is_some_and(|report| report.has_gaps());
+            ledger.map().doubtful_groups(|node| !has_gaps(node))
+        };
+        if groups.is_empty() {
+            return Ok(Doubts::default());
+        }
+        let in_doubt = |pack| Some((pack, ledger.packs().group_of(pack).filter(|id| groups.contains(id))?));
+        let mut in_use = ledger.packs().groups().chain(ledger.segments().iter().map(|s| s.object.group));
+        Ok(Doubts {
+            packs: packs.into_iter().filter_map(in_doubt).collect(),
+            touch_stored_data: in_use.any(|group| groups.contains(&group)),
+            groups,
+        })
+    }
+}

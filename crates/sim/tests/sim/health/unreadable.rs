@@ -1,0 +1,110 @@
+//! More nodes are away than the code bears (rule 21).
+
+use cairn_client::{Options, Session};
+use cairn_core::{NodeId, SourceId};
+use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree, World};
+use tokio::time::sleep;
+
+use super::{MINUTE, each_seed, first, ms};
+
+/// Nine nodes, and a host with one snapshot of `tree`.
+pub async fn backed_up(world: &World, tree: &Tree) -> (TestCluster, Host) {
+    let cluster = TestCluster::start(world, Blueprint::new(9)).await;
+    let host = cluster.enrol("web1").await;
+    host.back_up(tree).await.unwrap();
+    (cluster, host)
+}
+
+/// Three nodes with shards of one 4+2 pack. At most two of them vote, so the ledger goes on without them.
+pub async fn one_too_many(cluster: &TestCluster) -> Vec<NodeId> {
+    let (ledger, status) = (cluster.ledger(), first(cluster, MINUTE, |_| true).await.unwrap());
+    let mut groups = ledger.packs().groups().filter_map(|group| ledger.map().group(group));
+    let mut nodes: Vec<_> = groups.find(|group| group.data_shards == 4).unwrap().nodes().collect();
+    nodes.sort_by_key(|node| status.voters.contains(node));
+    nodes[..3].to_vec()
+}
+
+pub async fn switch_off(cluster: &TestCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.machine(node).process.lose_power());
+    let are_down = async || nodes.iter().all(|&node| !cluster.ledger().map().node(node).unwrap().up);
+    cluster.until("the nodes are marked down", are_down).await;
+}
+
+#[test]
+fn a_backup_uploads_again_what_its_parent_its_cache_or_the_index_has_on_nodes_that_are_down() {
+    each_seed(10, async |world| {
+        let tree = Tree::of(0..20);
+        let (cluster, host) = backed_up(&world, &tree).await;
+        // It has neither a parent nor a cache.
+        let newcomer = cluster.enrol("web2").await;
+        switch_off(&cluster, &one_too_many(&cluster).await).await;
+        let host = world.dice().pick([host, newcomer]).unwrap();
+        let snapshot = host.back_up(&tree).await.unwrap();
+        host.restore(snapshot, &tree).await.unwrap();
+    });
+}
+
+#[test]
+fn a_backup_that_loses_its_packs_midway_makes_another_pass_unless_the_nodes_soon_return() {
+    each_seed(12, async |world| {
+        let (cluster, old_host) = backed_up(&world, &Tree::of(0..20)).await;
+        let host = world.dice().pick([old_host, cluster.enrol("web2").await]).unwrap();
+        let (away, tree, passes) = (one_too_many(&cluster).await, Tree::of(0..20), host.passes());
+        let mut stop = world.stop_at("backup.record_stored");
+        let (_process, backup) = host.start_backup(Backup::from(tree.clone()));
+        stop.reached().await;
+        switch_off(&cluster, &away).await;
+        drop(stop);
+        let do_return = world.dice().chance(0.5);
+        if do_return {
+            sleep(ms(500)).await;
+            away.iter().for_each(|&node| cluster.restart(node));
+        }
+        let snapshot = backup.await.unwrap().unwrap();
+        assert_eq!(host.passes() - passes, if do_return { 1 } else { 2 });
+        host.restore(snapshot, &tree).await.unwrap();
+    });
+}
+
+#[test]
+fn asking_whether_the_chunks_of_a_parent_are_still_there_downloads_none() {
+    each_seed(1, async |world| {
+        let tree = Tree::of(0..20);
+        let (cluster, host) = backed_up(&world, &tree).await;
+        cluster.until_healthy().await;
+        let folders = tree.folders(&host.keys).into_iter();
+        let chunks: Vec<_> = folders.flat_map(|(folder, files)| files.into_iter().chain([folder])).collect();
+        let references: Vec<_> = chunks.iter().map(|chunk| chunk.reference).collect();
+        let (_process, connection) = host.connect();
+        let options = Options { verify_reuse: true, ..Options::new(SourceId(0)) };
+        let session = Session::open(&connection, host.keys, options).await.unwrap();
+        // The index servers load their segments when they are first asked.
+        session.holds(&references).await.unwrap();
+        let reads = world.net().calls()["store.read"];
+        assert_eq!(session.holds(&references).await.unwrap(), vec![true; references.len()]);
+        assert_eq!(world.net().calls()["store.read"], reads);
+    });
+}
+
+/// The nodes are up, and their repair has yet to tell the ledger which packs are lost.
+#[test]
+fn a_backup_uploads_again_what_lay_on_disks_that_were_replaced() {
+    each_seed(5, async |world| {
+        let tree = Tree::of(0..20);
+        let (cluster, host) = backed_up(&world, &tree).await;
+        let emptied = one_too_many(&cluster).await;
+        let _stops = [(); 3].map(|()| world.stop_at("store.counted_missing"));
+        for &node in &emptied {
+            cluster.machine(node).process.crash();
+            cluster.machine(node).drive.wipe();
+            cluster.restart(node);
+        }
+        let have_gaps = |status: &cairn_ledger::messages::Status| {
+            emptied.iter().all(|node| status.reports.get(node).is_some_and(|report| report.has_gaps()))
+        };
+        first(&cluster, MINUTE, have_gaps).await.expect("the nodes count their shards");
+        assert!(cluster.ledger().packs().lost().is_empty());
+        let snapshot = host.back_up(&tree).await.unwrap();
+        host.restore(snapshot, &tree).await.unwrap();
+    });
+}
