@@ -1,4 +1,4 @@
-//! Reads a new or changed regular file, and finds out whether it held still meanwhile.
+//! Reads a new or changed file, and finds out whether it held still meanwhile.
 
 use std::{
     fs::File,
@@ -23,64 +23,86 @@ use super::{
     folder::Folder,
     inspect::{self, Status},
     outbox::Outbox,
+    page_cache::Visit,
     pass::{Flaw, Pass},
     section::{self, Section},
+    stream,
+    trust::Assurance,
 };
-use crate::tree::{Content, Entry, Extent, FileBuilder, Kind};
+use crate::tree::{Content, Entry, Extent, Kind};
 
 /// Files up to this size go inside their directory's node. See `journal/tiny-files.md`.
 const INLINE_BYTES: u64 = 256;
 /// The kernel's limit on a path, with its NUL.
 const PATH_MAX: usize = 4096;
 
+/// A regular file, or a block device.
 pub struct OpenFile {
     file: File,
     name: Vec<u8>,
     path: Arc<FilePath>,
-    /// From before the first read. Only this many bytes are saved, however the file grows.
+    /// From before the first read.
     status: Status,
-    /// Whether any write since then shows in the ctime.
-    writes_show: bool,
+    /// Only this many bytes are saved, however the file grows.
+    size: u64,
+    assurance: Assurance,
     old: Option<Extent>,
 }
 
 /// A range of a file, and what was read there.
-pub type Part = (Range<u64>, Content);
+pub struct Part {
+    pub range: Range<u64>,
+    pub content: Content,
+    /// What the file system said were holes. Space that is allocated but unwritten counts as a hole only until
+    /// it is cached, so a second read that asked again would cut the same bytes differently.
+    holes: Vec<Range<u64>>,
+}
 
 impl OpenFile {
+    /// `file_type` is what the name was found to be.
     pub fn open(
         pass: &Pass,
         folder: &Arc<Folder>,
         name: Vec<u8>,
-        follow: bool,
+        (file_type, follow): (FileType, bool),
         old: Option<Extent>,
     ) -> io::Result<Self> {
         let file = inspect::open_file(folder.descriptor()?.as_fd(), &name, follow)?;
         let status = Status::of(file.as_fd())?;
-        if status.file_type != FileType::RegularFile {
+        if status.file_type != file_type {
             return Err(io::Error::other("it was replaced by another kind of file"));
         }
         let path = Arc::new(FilePath(folder.path_of(&name)));
         pass.observer.reading(&path.0);
         let file = File::from(file);
-        let writes_show = pass.file_systems.writes_show(&pass.clock, &file, &status);
-        Ok(Self { file, name, path, status, writes_show, old })
+        let (size, assurance) = match file_type {
+            FileType::BlockDevice => {
+                (seek(&file, SeekFrom::End(0))?, Assurance { size: true, ..Assurance::default() })
+            }
+            _ => (status.size, pass.trust.settle(&file, &status)),
+        };
+        if assurance.is_generated && !status.is_readable_by_all() {
+            // Reading `/proc/kmsg` takes its messages from the log's owner, and `/proc/kcore` is terabytes long.
+            return Err(io::Error::other("it is a private file of the kernel; exclude it, or use -x"));
+        }
+        let size = if assurance.is_generated { 0 } else { size };
+        Ok(Self { file, name, path, status, size, assurance, old })
     }
 
     pub fn size(&self) -> u64 {
-        self.status.size
+        self.size
     }
 
     /// The section that begins at `start`, or a run of sections that are one hole.
     pub fn range_from(&self, pass: &Pass, start: u64) -> Range<u64> {
         let section_bytes = pass.chunker.section_bytes();
-        let data = self.next_data(start..self.size()).start;
-        start..(data - data % section_bytes).max(start + section_bytes).min(self.size())
+        let data = self.next_data(start..self.size).start;
+        start..(data - data % section_bytes).max(start + section_bytes).min(self.size)
     }
 
     /// The first stretch of `range` that isn't a hole. It is empty if there is none.
     fn next_data(&self, range: Range<u64>) -> Range<u64> {
-        if !self.status.may_have_holes {
+        if !self.assurance.holes || !self.status.may_have_holes() {
             return range;
         }
         let start = match seek(&self.file, SeekFrom::Data(range.start)) {
@@ -92,39 +114,54 @@ impl OpenFile {
             ..seek(&self.file, SeekFrom::Hole(start)).map_or(range.end, |end| end.clamp(start + 1, range.end))
     }
 
-    /// Without an outbox nothing is stored.
+    fn holes_in(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        let (mut holes, mut offset) = (Vec::new(), range.start);
+        while offset < range.end {
+            let data = self.next_data(offset..range.end);
+            holes.extend(Some(offset..data.start).filter(|hole| !hole.is_empty()));
+            offset = data.end;
+        }
+        holes
+    }
+
     pub fn read<'a>(
+        &self,
+        pass: &'a Pass<'a>,
+        outbox: &mut Outbox<'a>,
+        buffer: &mut Vec<u8>,
+        range: Range<u64>,
+    ) -> io::Result<Part> {
+        let holes = if self.size <= INLINE_BYTES { Vec::new() } else { self.holes_in(&range) };
+        Ok(Part { content: self.read_around(pass, Some(outbox), buffer, &range, &holes)?, range, holes })
+    }
+
+    /// Without an outbox nothing is stored.
+    fn read_around<'a>(
         &self,
         pass: &'a Pass<'a>,
         outbox: Option<&mut Outbox<'a>>,
         buffer: &mut Vec<u8>,
-        range: Range<u64>,
+        range: &Range<u64>,
+        holes: &[Range<u64>],
     ) -> io::Result<Content> {
-        if self.size() <= INLINE_BYTES {
-            let mut bytes = vec![0; self.size() as usize];
-            let read = section::fill(Span(&self.file, range), &mut bytes)?;
+        let _visit = (!range.is_empty()).then(|| Visit::new(&self.file, range));
+        if self.size <= INLINE_BYTES {
+            let mut bytes = vec![0; self.size as usize];
+            let read = section::fill(Span(&self.file, range.clone()), &mut bytes)?;
             pass.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
             bytes.truncate(read);
             return Ok(Content::Inline(bytes));
         }
+        let mut section = Section::new(pass, outbox, self.old, range);
         let can_reopen = self.path.0.as_os_str().len() < PATH_MAX;
-        let mut section = Section {
-            pass,
-            old: pass.old_content(self.old, &range),
-            outbox,
-            source: can_reopen.then(|| self.path.clone() as _),
-            offset: range.start,
-            builder: FileBuilder::default(),
-        };
-        while section.offset < range.end {
-            let data = self.next_data(section.offset..range.end);
-            if data.start > section.offset {
-                section.add_hole(data.start - section.offset);
-            }
-            section.add_data(Span(&self.file, data.clone()), buffer)?;
-            if section.offset < data.end {
+        section.source = can_reopen.then(|| self.path.clone() as _);
+        section.zeros_are_holes = !self.assurance.holes && self.status.allocated_bytes < self.size;
+        for hole in holes.iter().chain([&(range.end..range.end)]) {
+            section.add_data(Span(&self.file, section.offset..hole.start), buffer)?;
+            if section.offset < hole.start {
                 break;
             }
+            section.add_hole(hole.end - hole.start);
         }
         Ok(section.finish().into())
     }
@@ -139,13 +176,9 @@ impl OpenFile {
     ) -> Option<Entry> {
         let flaw = |flaw| pass.flaw(&self.path.0, flaw);
         let xattrs = inspect::xattrs_of(self.file.as_fd());
-        let parts = parts.map_err(|cause| flaw(cause.into())).ok()?;
-        let content = match &parts[..] {
-            [(_, whole)] => whole.clone(),
-            _ => section::join(pass, outbox, parts.iter().filter_map(|(_, content)| content.extent())).into(),
-        };
-        let verdict = self.judge(pass, buffer, &content, &parts).map_err(|cause| flaw(cause.into())).ok()?;
-        let stamped = verdict == Verdict::Untouched && content.size() == self.size() && xattrs.is_ok();
+        let judged = parts.and_then(|parts| self.judge(pass, outbox, buffer, &parts));
+        let (content, verdict) = judged.map_err(|cause| flaw(cause.into())).ok()?;
+        let stamped = verdict == Verdict::Untouched && content.size() == self.size && xattrs.is_ok();
         match (verdict, &xattrs) {
             (Verdict::Torn, _) => flaw(Flaw::ChangedWhileRead),
             (_, &Err(cause)) => flaw(Flaw::XattrsUnreadable(cause.into())),
@@ -158,27 +191,54 @@ impl OpenFile {
     fn judge<'a>(
         &self,
         pass: &'a Pass<'a>,
+        outbox: &mut Outbox<'a>,
         buffer: &mut Vec<u8>,
-        content: &Content,
         parts: &[Part],
-    ) -> io::Result<Verdict> {
+    ) -> io::Result<(Content, Verdict)> {
+        let has_more = self.assurance.is_generated
+            || (!self.assurance.size && self.file.read_at(&mut [0], self.size).is_ok_and(|read| read > 0));
         let after = Status::of(self.file.as_fd())?;
+        if has_more && after.size == self.status.size {
+            // It didn't grow, so its size is made up, and so is its content at each read.
+            let content =
+                stream::read_to_end(pass, outbox, self.old, &mut Span(&self.file, 0..u64::MAX), false);
+            return Ok((content?, Verdict::Consistent));
+        }
+        let content = match parts {
+            [whole] => whole.content.clone(),
+            _ => section::join(pass, outbox, parts.iter().filter_map(|part| part.content.extent())).into(),
+        };
         if after.is_unchanged_since(&self.status) {
-            if self.writes_show {
-                return Ok(Verdict::Untouched);
+            if self.assurance.writes_show {
+                return Ok((content, Verdict::Untouched));
             }
             // The last backup's read serves as the other one.
             if self.old.is_some() && self.old == content.extent() {
-                return Ok(Verdict::Consistent);
+                return Ok((content, Verdict::Consistent));
             }
         }
         // If a second read finds the same bytes, the file held them all at once, between the two reads.
-        for (range, content) in parts {
-            if after.size < self.size() || self.read(pass, None, buffer, range.clone())? != *content {
-                return Ok(Verdict::Torn);
+        for part in parts {
+            if after.size < self.status.size || !self.still_holds(pass, buffer, part)? {
+                return Ok((content, Verdict::Torn));
             }
         }
-        Ok(Verdict::Consistent)
+        Ok((content, Verdict::Consistent))
+    }
+
+    fn still_holds<'a>(&self, pass: &'a Pass<'a>, buffer: &mut Vec<u8>, part: &Part) -> io::Result<bool> {
+        let mut block = [0; 16 << 10];
+        for hole in &part.holes {
+            let mut data = self.next_data(hole.clone());
+            while !data.is_empty() {
+                let read = section::fill(Span(&self.file, data.clone()), &mut block)?;
+                if read == 0 || !section::is_zero(&block[..read]) {
+                    return Ok(false);
+                }
+                data = self.next_data(data.start + read as u64..hole.end);
+            }
+        }
+        Ok(self.read_around(pass, None, buffer, &part.range, &part.holes)? == part.content)
     }
 }
 

@@ -22,8 +22,7 @@ pub struct Status {
     pub size: u64,
     pub device: u64,
     pub stamp: Stamp,
-    /// Set if fewer bytes are allocated than the size needs, so that it pays to look for holes.
-    pub may_have_holes: bool,
+    pub allocated_bytes: u64,
     permissions: u16,
     uid: u32,
     gid: u32,
@@ -50,13 +49,21 @@ impl Status {
         (self.device, self.stamp.inode)
     }
 
+    /// Whether fewer bytes are allocated than the size needs, so that it pays to look for holes.
+    pub fn may_have_holes(&self) -> bool {
+        self.allocated_bytes < self.size
+    }
+
+    pub fn is_readable_by_all(&self) -> bool {
+        self.permissions & 0o004 != 0
+    }
+
     /// Whether nothing was written, and no attribute set, between `earlier` and this.
     pub fn is_unchanged_since(&self, earlier: &Self) -> bool {
         (self.stamp, self.mtime, self.size) == (earlier.stamp, earlier.mtime, earlier.size)
     }
 
-    /// Whether the content and xattrs that `old` records are still this file's. The stamp would do, but
-    /// some file systems make up inode numbers and have no true ctime.
+    /// Whether `old` records this kind, size, mtime and stamp. What that proves depends on the file system.
     pub fn matches(&self, old: &Entry) -> bool {
         let same_kind = match &old.kind {
             Kind::File(content) => self.file_type == FileType::RegularFile && content.size() == self.size,
@@ -97,7 +104,7 @@ impl From<Stat> for Status {
             size: stat.st_size as u64,
             device: stat.st_dev,
             stamp: Stamp { inode: stat.st_ino, ctime: time(stat.st_ctime, stat.st_ctime_nsec as _) },
-            may_have_holes: stat.st_blocks.saturating_mul(512) < stat.st_size,
+            allocated_bytes: (stat.st_blocks as u64).saturating_mul(512),
             permissions: (stat.st_mode & 0o7777) as u16,
             uid: stat.st_uid,
             gid: stat.st_gid,

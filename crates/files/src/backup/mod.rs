@@ -5,21 +5,22 @@
 
 mod cache;
 mod chunker;
-mod clock;
 mod destination;
 mod file;
 mod filter;
 mod folder;
 mod inspect;
 mod outbox;
+mod page_cache;
 mod parent;
 mod pass;
+mod pipe;
 mod section;
 mod selection;
 mod stream;
 #[cfg(test)]
 mod tests;
-mod vouching;
+mod trust;
 mod walk;
 
 use std::{
@@ -44,7 +45,10 @@ use cairn_format::{
 };
 use parking_lot::Mutex;
 
-use self::{cache::FileCache, destination::Remote, pass::Pass, selection::Selection, walk::Scope};
+use self::{
+    cache::FileCache, destination::Remote, pass::Pass, pipe::Pipes, selection::Selection, trust::Trust,
+    walk::Scope,
+};
 pub use self::{
     filter::{Filter, Patterns},
     pass::{Counters, Flaw, Observer},
@@ -118,6 +122,8 @@ pub struct Request {
     pub verify_reuse: bool,
     /// Reads every file, whatever its timestamps say.
     pub reread: bool,
+    /// The devices of file systems whose timestamps the user vouches for.
+    pub trusted_devices: Vec<u64>,
 }
 
 /// `interrupt` ends the backup early, with a checkpoint. From then on `observer` must say so too.
@@ -141,7 +147,7 @@ pub async fn backup(
         verify_reuse: request.verify_reuse,
         ..Options::new(request.keys.source(&paths))
     };
-    let reading = Reading { cluster, request, observer, paths, cache_folder };
+    let reading = Reading { cluster, request, observer, paths, cache_folder, pipes: Arc::default() };
     passes::back_up(cluster, request.keys, options, &reading, interrupt).await
 }
 
@@ -152,6 +158,7 @@ struct Reading<'a> {
     observer: Arc<dyn Observer>,
     paths: Vec<Vec<u8>>,
     cache_folder: PathBuf,
+    pipes: Arc<Pipes>,
 }
 
 impl passes::Source for Reading<'_> {
@@ -168,10 +175,14 @@ impl passes::Source for Reading<'_> {
             (self.request.source.clone(), self.observer.clone(), remote.clone());
         let (folder, source_id, cores) =
             (self.cache_folder.clone(), keys.source(&self.paths), self.cluster.env.cores());
+        let taken = attempt.session.parent().map_or(0, |parent| parent.snapshot.record.time.0);
+        let trust = Trust::new(self.request.trusted_devices.clone(), &[], Duration::from_millis(taken));
+        let pipes = self.pipes.clone();
         let pass = move || -> Result<ChunkRef> {
             let cache = FileCache::of(&folder, source_id).ok();
             let mut pass = Pass::new(keys, chunk_bytes, &*observer);
             (pass.destination, pass.parent, pass.cache) = (Some(&*destination as _), parent, cache.as_ref());
+            (pass.trust, pass.pipes) = (trust, pipes);
             let root = source.read(&pass, Some(&folder), cores)?;
             if let Some(Err(error)) = cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root)) {
                 tracing::debug!(%error, "the file cache wasn't compacted");

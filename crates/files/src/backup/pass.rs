@@ -7,7 +7,7 @@ use std::{
     fmt, io,
     path::Path,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -16,9 +16,7 @@ use cairn_client::passes::{Parent, interrupted};
 use cairn_core::{Error, Result, Spares};
 use cairn_format::keys::HostKeys;
 
-use super::{
-    cache::FileCache, chunker::Chunker, clock::Clock, destination::Destination, vouching::FileSystems,
-};
+use super::{cache::FileCache, chunker::Chunker, destination::Destination, pipe::Pipes, trust::Trust};
 
 /// Why a file is missing from a snapshot, or can't be relied on.
 #[derive(Debug)]
@@ -80,8 +78,8 @@ impl Observer for Counters {
 pub struct Pass<'a> {
     pub keys: HostKeys,
     pub chunker: Chunker,
-    pub clock: Clock,
-    pub file_systems: FileSystems,
+    pub trust: Trust,
+    pub pipes: Arc<Pipes>,
     /// Without one, the pass only counts files and bytes.
     pub destination: Option<&'a dyn Destination>,
     pub parent: Option<Parent>,
@@ -99,8 +97,8 @@ impl<'a> Pass<'a> {
         Self {
             keys,
             chunker: Chunker::new(&keys, chunk_bytes),
-            clock: Clock::start(),
-            file_systems: FileSystems::default(),
+            trust: Trust::default(),
+            pipes: Arc::default(),
             destination: None,
             parent: None,
             cache: None,

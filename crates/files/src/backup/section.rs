@@ -3,6 +3,7 @@
 use std::{
     io::{self, Read},
     mem,
+    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -23,12 +24,36 @@ pub struct Section<'s, 'a> {
     pub source: Option<Arc<dyn Reread>>,
     /// In the file, of the next byte.
     pub offset: u64,
-    pub builder: FileBuilder,
+    /// For sources that can't say where their holes are: a chunk of nothing but zeros is saved as a hole.
+    pub zeros_are_holes: bool,
+    builder: FileBuilder,
+    /// The length of the hole that ends at `offset`. It is listed once it can grow no more.
+    hole: u64,
 }
 
-impl Section<'_, '_> {
+impl<'s, 'a> Section<'s, 'a> {
+    /// `old` is the whole file in the parent snapshot.
+    pub fn new(
+        pass: &'a Pass<'a>,
+        outbox: Option<&'s mut Outbox<'a>>,
+        old: Option<Extent>,
+        range: &Range<u64>,
+    ) -> Self {
+        Self {
+            pass,
+            old: pass.old_content(old, range),
+            outbox,
+            source: None,
+            offset: range.start,
+            zeros_are_holes: false,
+            builder: FileBuilder::default(),
+            hole: 0,
+        }
+    }
+
     pub fn add_hole(&mut self, len: u64) {
-        self.add(Extent { len, chunk: None });
+        self.hole += len;
+        self.offset += len;
     }
 
     /// Adds all that `reader` gives. `buffer` is scratch space, which a thread keeps from file to file.
@@ -52,6 +77,12 @@ impl Section<'_, '_> {
                 break;
             }
             let ahead = &buffer[start..end];
+            let longest = &ahead[..ahead.len().min(max_bytes)];
+            if self.zeros_are_holes && is_zero(longest) {
+                self.add_hole(longest.len() as u64);
+                start += longest.len();
+                continue;
+            }
             let (len, reference) = in_step.then(|| self.old_chunk_at(ahead)).flatten().unwrap_or_else(|| {
                 let len = self.pass.chunker.cut(ahead);
                 (len, ChunkRef::of_data(&self.pass.keys, &ahead[..len]))
@@ -78,8 +109,15 @@ impl Section<'_, '_> {
         self.old.reusable.contains(&reference.id).then_some((len, reference))
     }
 
+    fn end_hole(&mut self, nodes: &mut Vec<Chunk>) {
+        if self.hole > 0 {
+            self.builder.push(&self.pass.keys, Extent { len: mem::take(&mut self.hole), chunk: None }, nodes);
+        }
+    }
+
     fn add(&mut self, extent: Extent) {
         let mut nodes = Vec::new();
+        self.end_hole(&mut nodes);
         self.builder.push(&self.pass.keys, extent, &mut nodes);
         self.offset += extent.len;
         self.save(nodes);
@@ -88,6 +126,7 @@ impl Section<'_, '_> {
     /// `None` if nothing was added.
     pub fn finish(mut self) -> Option<Extent> {
         let mut nodes = Vec::new();
+        self.end_hole(&mut nodes);
         let whole = mem::take(&mut self.builder).finish(&self.pass.keys, &mut nodes);
         self.save(nodes);
         whole
@@ -107,6 +146,11 @@ pub fn join(pass: &Pass, outbox: &mut Outbox, sections: impl IntoIterator<Item =
     let whole = builder.finish(&pass.keys, &mut nodes);
     outbox.push_nodes(nodes, |_| false);
     whole
+}
+
+pub fn is_zero(bytes: &[u8]) -> bool {
+    // Comparing whole blocks lets the compiler use vector instructions.
+    bytes.chunks(256).all(|block| block.iter().fold(0, |bits, byte| bits | byte) == 0)
 }
 
 /// Reads until `buffer` is full or the reader ends.

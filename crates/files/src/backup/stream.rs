@@ -17,15 +17,15 @@ use super::{
     pass::Pass,
     section::{self, Section},
 };
-use crate::tree::{DirectoryBuilder, Entry, Extent, FileBuilder, Kind, Time};
+use crate::tree::{Content, DirectoryBuilder, Entry, Extent, Kind, Time};
 
 /// Returns the listing of `/`, below which the absolute `path` holds what `stream` gave.
 pub fn save(pass: &Pass, path: &Path, stream: &mut dyn Read) -> Result<ChunkRef> {
     let names: Vec<&[u8]> = path.iter().skip(1).map(OsStrExt::as_bytes).collect();
     let mut outbox = Outbox::new(pass);
-    let sections = read_sections(pass, &mut outbox, old_file(pass, &names), stream)
+    let content = read_to_end(pass, &mut outbox, old_file(pass, &names), stream, false)
         .context(|| "no snapshot was saved")?;
-    let mut kind = Kind::File(section::join(pass, &mut outbox, sections).into());
+    let mut kind = Kind::File(content);
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let mut root = None;
     for name in names.into_iter().rev() {
@@ -61,24 +61,19 @@ fn old_file(pass: &Pass, names: &[&[u8]]) -> Option<Extent> {
     kind.extent()
 }
 
-fn read_sections<'a>(
+/// Saves content whose length isn't known beforehand.
+pub fn read_to_end<'a>(
     pass: &'a Pass<'a>,
     outbox: &mut Outbox<'a>,
     old: Option<Extent>,
     stream: &mut dyn Read,
-) -> io::Result<Vec<Extent>> {
+    zeros_are_holes: bool,
+) -> io::Result<Content> {
     let section_bytes = pass.chunker.section_bytes();
     let (mut sections, mut buffer) = (Vec::new(), Vec::new());
     for offset in (0..).step_by(section_bytes as usize) {
-        let old = pass.old_content(old, &(offset..offset + section_bytes));
-        let mut section = Section {
-            pass,
-            old,
-            outbox: Some(outbox),
-            source: None,
-            offset,
-            builder: FileBuilder::default(),
-        };
+        let mut section = Section::new(pass, Some(outbox), old, &(offset..offset + section_bytes));
+        section.zeros_are_holes = zeros_are_holes;
         section.add_data(stream.take(section_bytes), &mut buffer)?;
         let len = section.offset - offset;
         sections.extend(section.finish());
@@ -87,5 +82,5 @@ fn read_sections<'a>(
             break;
         }
     }
-    Ok(sections)
+    Ok(section::join(pass, outbox, sections).into())
 }

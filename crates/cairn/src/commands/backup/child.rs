@@ -1,15 +1,24 @@
-//! A command's output, as a stream that ends well only if the command does.
+//! A command's output, as a stream that ends well only if the command does. The command doesn't outlive the
+//! backup, however that ends.
 
 use std::{
     ffi::OsString,
-    io::{self, Read},
+    io::{self, IsTerminal, Read},
+    os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
 };
+
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+/// Waits for the end of its input, which comes when the backup is gone, and then ends its process group.
+const GUARD_SCRIPT: &str = "trap '' TERM; read -r _; kill -TERM 0; kill -CONT 0; sleep 5; kill -KILL 0";
 
 pub struct ChildOutput {
     command: Command,
     /// Started by the first read, so that a backup that can't begin doesn't start a database dump.
     child: Option<Child>,
+    /// Leads the process group of the command and of all that it starts.
+    guard: Option<Child>,
 }
 
 impl ChildOutput {
@@ -17,7 +26,23 @@ impl ChildOutput {
     pub fn new(words: &[OsString]) -> Self {
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).stdout(Stdio::piped());
-        Self { command, child: None }
+        Self { command, child: None, guard: None }
+    }
+
+    #[allow(unsafe_code)]
+    fn start(&mut self) -> io::Result<Child> {
+        if io::stdin().is_terminal() || io::stderr().is_terminal() {
+            // Only the terminal's own process group can ask for a password there. Ctrl-C reaches all of it.
+            let die_with_us = || Ok(set_parent_process_death_signal(Some(Signal::TERM))?);
+            // SAFETY: that is one system call, which neither allocates nor locks.
+            unsafe { self.command.pre_exec(die_with_us) };
+        } else {
+            let mut guard = Command::new("/bin/sh");
+            guard.args(["-c", GUARD_SCRIPT]).process_group(0);
+            let guard = guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+            self.command.process_group(self.guard.insert(guard).id() as i32);
+        }
+        self.command.spawn()
     }
 }
 
@@ -25,17 +50,19 @@ impl Read for ChildOutput {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let program = self.command.get_program().to_owned();
         let failed = |cause: String| io::Error::other(format!("the command {program:?} {cause}"));
-        let child = match &mut self.child {
-            Some(child) => child,
-            None => self
-                .child
-                .insert(self.command.spawn().map_err(|cause| failed(format!("didn't start: {cause}")))?),
-        };
+        if self.child.is_none() {
+            self.child = Some(self.start().map_err(|cause| failed(format!("didn't start: {cause}")))?);
+        }
+        let child = self.child.as_mut().expect("it was just started");
         let read = child.stdout.as_mut().expect("it is piped").read(buffer)?;
         if read == 0 && !buffer.is_empty() {
             let status = child.wait()?;
             if !status.success() {
                 return Err(failed(format!("failed ({status})")));
+            }
+            // What a command that succeeded has left running, such as a database that it restarted, stays.
+            if let Some(mut guard) = self.guard.take() {
+                guard.kill().and_then(|()| guard.wait())?;
             }
         }
         Ok(read)

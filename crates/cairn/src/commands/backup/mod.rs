@@ -6,6 +6,7 @@ mod watcher;
 
 use std::{
     ffi::OsString,
+    os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -52,6 +53,9 @@ pub struct Args {
     /// Read every file, whatever its timestamps say
     #[arg(long, short)]
     force: bool,
+    /// Skip files whose timestamps are unchanged on the file system that holds PATH, such as an NFS mount
+    #[arg(long, value_name = "PATH", value_parser = parse_device, conflicts_with = "force")]
+    trust_timestamps: Vec<u64>,
     /// Rely on what other hosts stored without reading it back first
     #[arg(long)]
     no_verify_reuse: bool,
@@ -81,6 +85,10 @@ fn parse_tag(text: &str) -> Result<String, String> {
     is_valid
         .then(|| tag.into())
         .ok_or_else(|| format!("a tag has 1 to {MAX_TAG_BYTES} bytes of printable text"))
+}
+
+fn parse_device(path: &str) -> std::io::Result<u64> {
+    std::fs::metadata(path).map(|found| found.dev())
 }
 
 fn parse_interval(text: &str) -> Result<Duration, String> {
@@ -125,6 +133,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         limit_bytes_per_second: args.limit_upload,
         dry_run: args.dry_run,
         reread: args.force,
+        trusted_devices: args.trust_timestamps,
         verify_reuse: !args.no_verify_reuse,
     };
     let watcher = Arc::new(Watcher::new(args.verbose, args.quiet));

@@ -16,7 +16,7 @@ use rustix::{
 };
 
 use super::*;
-use crate::backup::{clock::Clock, inspect::Status, vouching::FileSystems};
+use crate::backup::{inspect::Status, trust::Clock};
 
 /// The first page of a file. Its descriptor is closed.
 struct Page(*mut u8);
@@ -73,7 +73,9 @@ fn a_dirty_page_that_seems_old_after_a_clock_jump_hides_no_write() {
     let status = Status::of(file.as_fd()).unwrap();
     // This waits out the tick.
     Clock::start().has_left(status.stamp.ctime);
-    let is_vouched_for = FileSystems::default().writes_show(&Clock::after_a_jump(), &file, &status);
+    let mut trust = Trust::default();
+    trust.clock = Clock::after_a_jump();
+    let is_vouched_for = trust.settle(&file, &status).writes_show;
     page.change();
     assert!(!is_vouched_for || !Status::of(file.as_fd()).unwrap().is_unchanged_since(&status));
 }

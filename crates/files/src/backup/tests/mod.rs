@@ -4,6 +4,7 @@ mod changes;
 mod mapping;
 mod selecting;
 mod shapes;
+mod trusting;
 
 use cairn_client::passes::Parent;
 use cairn_core::ErrorKind;
@@ -96,12 +97,23 @@ struct Host {
     store: Store,
     parent: Option<Parent>,
     on_open: Option<Hook>,
+    /// For the next pass, in place of what the last one recorded.
+    trust: Option<Trust>,
+    uptime: Vec<u8>,
 }
 
 impl Host {
     fn new() -> Self {
         let [source, cache] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        Self { source, cache, store: Store::default(), parent: None, on_open: None }
+        Self {
+            source,
+            cache,
+            store: Store::default(),
+            parent: None,
+            on_open: None,
+            trust: None,
+            uptime: Vec::new(),
+        }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -127,7 +139,10 @@ impl Host {
         let cache = FileCache::of(self.cache.path(), SourceId(1)).ok();
         let mut pass = Pass::new(KEYS, CHUNK_BYTES, &record);
         (pass.destination, pass.parent, pass.cache) = (Some(&self.store as _), self.parent, cache.as_ref());
+        pass.trust =
+            self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime, Duration::ZERO));
         let root = source.read(&pass, Some(self.cache.path()), 8)?;
+        self.uptime = pass.trust.record();
         cache.inspect(|cache| cache.tidy(root).unwrap());
         self.parent = Some(Parent { root, is_whole: true });
         let mut read = record.read.into_inner();

@@ -117,7 +117,13 @@ impl<'a> Worker<'_, 'a> {
         let status = folder.status;
         let old_top =
             old.as_ref().filter(|old| matches!(old.kind, Kind::Directory(_))).and_then(Entry::chunk);
-        let (xattrs, stamped) = match old.filter(|old| status.matches(old)) {
+        let is_unchanged = |old: &Entry| {
+            let open = folder.descriptor();
+            open.is_ok_and(|open| {
+                self.pass.trust.within(open.as_fd(), &status).is_unchanged(b".", &status, old)
+            })
+        };
+        let (xattrs, stamped) = match old.filter(is_unchanged) {
             Some(old) => (old.xattrs, true),
             None => self.read_xattrs(&above, &name, &status, standing.is_wanted, || {
                 let full_path = || folder.path_of(b".").into_os_string().into_vec();
@@ -162,6 +168,7 @@ impl<'a> Worker<'_, 'a> {
     ) -> Vec<Job<'a>> {
         let folder_path = self.scope.filter.patterns.as_ref().map(|_| folder.path()).unwrap_or_default();
         let (mut jobs, mut unread_files, mut unread_bytes) = (Vec::new(), 0, 0);
+        let trust = self.pass.trust.within(directory, &folder.status);
         for (name, old) in names {
             let mut standing = above.child(&name);
             let status = Status::at(directory, &name, standing.follows_symlink);
@@ -174,9 +181,13 @@ impl<'a> Worker<'_, 'a> {
             let Ok(status) = status.map_err(|cause| self.unreadable(folder, &name, standing, cause)) else {
                 continue;
             };
-            let is_file = status.file_type == FileType::RegularFile;
+            // Whoever names a volume or a pipe means its content.
+            let is_stream =
+                standing.is_named() && matches!(status.file_type, FileType::BlockDevice | FileType::Fifo);
+            let is_file = status.file_type == FileType::RegularFile || is_stream;
             let is_unchanged = status.file_type != FileType::Directory
-                && old.as_ref().is_some_and(|old| status.matches(old));
+                && !is_stream
+                && old.as_ref().is_some_and(|old| trust.is_unchanged(&name, &status, old));
             if is_unchanged || (is_file && self.pass.destination.is_none()) {
                 unread_files += u64::from(is_file);
                 unread_bytes += if is_file { status.size } else { 0 };
@@ -186,7 +197,8 @@ impl<'a> Worker<'_, 'a> {
             let found = Found { folder: folder.clone(), name, status, old, standing };
             match status.file_type {
                 FileType::Directory => jobs.push(Job::Directory(run.reserve(), Box::new(found))),
-                _ if is_file && status.size > SMALL_FILE_BYTES => {
+                FileType::Fifo if is_stream => jobs.push(Job::Pipe(run.reserve(), Box::new(found))),
+                _ if is_stream || is_file && status.size > SMALL_FILE_BYTES => {
                     jobs.push(Job::BigFile(run.reserve(), Box::new(found)))
                 }
                 _ if is_file => run.push(self.read_small_file(found)),

@@ -3,7 +3,10 @@
 use std::{
     io, mem,
     ops::Range,
-    os::{fd::BorrowedFd, unix::ffi::OsStringExt},
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::ffi::OsStringExt,
+    },
     sync::Arc,
 };
 
@@ -53,15 +56,34 @@ impl<'a> Worker<'_, 'a> {
         if self.pass.is_stopped() {
             return None;
         }
-        OpenFile::open(self.pass, &found.folder, found.name.clone(), found.standing.follows_symlink, old)
-            .map_err(|cause| self.unreadable(&found.folder, &found.name, found.standing, cause))
-            .ok()
+        OpenFile::open(
+            self.pass,
+            &found.folder,
+            found.name.clone(),
+            (found.status.file_type, found.standing.follows_symlink),
+            old,
+        )
+        .map_err(|cause| self.unreadable(&found.folder, &found.name, found.standing, cause))
+        .ok()
     }
 
     fn read_part(&mut self, file: &OpenFile, range: Range<u64>) -> io::Result<Part> {
-        let content = file.read(self.pass, Some(&mut self.outbox), &mut self.buffer, range.clone())?;
-        self.pass.count(0, content.size());
-        Ok((range, content))
+        let part = file.read(self.pass, &mut self.outbox, &mut self.buffer, range)?;
+        self.pass.count(0, part.content.size());
+        Ok(part)
+    }
+
+    pub fn read_pipe(&mut self, slot: Slot<'a>, found: Found) {
+        let Found { folder, name, status, old, standing } = found;
+        let old = old.and_then(|old| old.kind.extent());
+        let content = folder.descriptor().map_err(io::Error::from).and_then(|open| {
+            let place = (open.as_fd(), &name[..], standing.follows_symlink);
+            self.pass.pipes.read(self.pass, &mut self.outbox, place, old)
+        });
+        let content = content.map_err(|cause| self.unreadable(&folder, &name, standing, cause)).ok();
+        self.pass.count(content.is_some().into(), 0);
+        let entry = content.map(|content| status.entry(name, Kind::File(content), Vec::new(), false));
+        self.with_tools(|tools| slot.fill(entry, tools));
     }
 
     pub fn read_small_file(&mut self, found: Found) -> Option<Entry> {
@@ -99,7 +121,7 @@ impl<'a> Worker<'_, 'a> {
         let (slot, read) = (state.slot.take().expect("one section is the last"), mem::take(&mut state.read));
         drop(state);
         let mut parts: io::Result<Vec<Part>> = read.into_iter().collect();
-        parts.iter_mut().for_each(|parts| parts.sort_by_key(|(range, _)| range.start));
+        parts.iter_mut().for_each(|parts| parts.sort_by_key(|part| part.range.start));
         let entry = file.finish(self.pass, &mut self.outbox, &mut self.buffer, parts);
         self.with_tools(|tools| slot.fill(entry, tools));
     }

@@ -39,6 +39,7 @@ enum Job<'a> {
     Run(Box<Listing<'a>>),
     Directory(Slot<'a>, Box<Found<'a>>),
     BigFile(Slot<'a>, Box<Found<'a>>),
+    Pipe(Slot<'a>, Box<Found<'a>>),
     /// Reads the section at this offset.
     Section(Arc<BigFile<'a>>, u64),
 }
@@ -64,6 +65,7 @@ pub fn walk(pass: &Pass, scope: &Scope, most_threads: u32) -> Result<ChunkRef> {
                 Job::Run(listing) => worker.take_run(listing),
                 Job::Directory(slot, found) => worker.enter(slot, *found),
                 Job::BigFile(slot, found) => worker.open_big_file(slot, *found),
+                Job::Pipe(slot, found) => worker.read_pipe(slot, *found),
                 Job::Section(file, offset) => worker.read_section(file, offset),
             }
         }
@@ -103,7 +105,7 @@ impl<'a> Worker<'_, 'a> {
         are_wanted: bool,
         read: impl FnOnce() -> rustix::io::Result<Vec<Xattr>>,
     ) -> (Vec<Xattr>, bool) {
-        let writes_show = self.pass.clock.has_left(status.stamp.ctime);
+        let writes_show = self.pass.trust.clock.has_left(status.stamp.ctime);
         read().map(|xattrs| (xattrs, writes_show)).unwrap_or_else(|cause| {
             if are_wanted && cause != rustix::io::Errno::NOENT {
                 self.pass.flaw(&folder.path_of(name), Flaw::XattrsUnreadable(cause.into()));

@@ -16,6 +16,8 @@ const MOST_WAITS: usize = 25;
 /// Linux writes a page back after about 30 s, and after ten minutes in laptop mode. This also covers a file
 /// server whose clock is behind ours.
 const LONGEST_DIRTY: i128 = 3600 * SECOND;
+/// A disk gives up on a request after 30 s.
+const LONGEST_WRITE: i128 = 30 * SECOND;
 
 pub struct Clock {
     /// When the pass began, exactly and by the clock that stamps files.
@@ -54,6 +56,11 @@ impl Clock {
     /// Whether pages that were written at `ctime` are likely not to have been written back yet.
     pub fn is_recent(&self, ctime: Time) -> bool {
         nanoseconds(ctime) + LONGEST_DIRTY > self.start
+    }
+
+    /// Whether a write that began at `ctime` may still be on its way to the disk.
+    pub fn is_fresh(&self, ctime: Time) -> bool {
+        nanoseconds(ctime) + LONGEST_WRITE > self.start
     }
 }
 

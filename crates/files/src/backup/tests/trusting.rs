@@ -1,0 +1,245 @@
+//! Sources whose timestamps, sizes or holes can't be taken at their word, and what reading does to the host.
+
+use std::{
+    io::Write,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    process::Command,
+    sync::atomic::AtomicBool,
+    thread,
+};
+
+use rustix::{
+    fs::{Advice, CWD, FallocateFlags, Mode, fadvise, fallocate, mkfifoat},
+    process::geteuid,
+};
+
+use super::*;
+
+/// Runs a shell script in `folder`, and returns its output.
+fn shell(folder: &Path, script: &str) -> Option<String> {
+    let output = Command::new("sh").args(["-ec", script]).current_dir(folder).output().unwrap();
+    output.status.success().then(|| String::from_utf8(output.stdout).unwrap().trim().into())
+}
+
+/// A folder for images, and a host whose source is where they are mounted.
+struct Rig {
+    host: Host,
+    work: TempDir,
+}
+
+impl Rig {
+    fn with(programs: &str) -> Option<Self> {
+        let work = tempfile::tempdir().unwrap();
+        if !geteuid().is_root() || shell(work.path(), &format!("which {programs}; losetup -f")).is_none() {
+            eprintln!("skipped: it takes root, loop devices and {programs}");
+            return None;
+        }
+        Some(Self { host: Host::new(), work })
+    }
+
+    /// `$M` is the mount point. `unmount` waits for it, since a process that another test is just starting has
+    /// a copy of every open descriptor.
+    fn run(&self, script: &str) -> String {
+        let unmount = "unmount() { timeout 60 sh -c \"until umount $M; do sleep 0.1; done\"; }";
+        let script = format!("M='{}'; {unmount}; {script}", self.host.source.path().display());
+        shell(self.work.path(), &script).unwrap_or_else(|| panic!("{script} failed"))
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        self.run("umount -l $M || true; umount -l lower || true");
+    }
+}
+
+#[test]
+fn a_new_image_with_the_old_timestamps_is_read() {
+    let Some(mut rig) = Rig::with("mksquashfs mkfs.erofs mkfs.ext4") else { return };
+    let builds = [
+        "mksquashfs tree image -all-time 1500000000",
+        "mkfs.erofs -T 1500000000 image tree",
+        "touch -d @1500000000 tree/file; mkfs.ext4 -d tree image 8M; debugfs -w -R 'sif file ctime 20170714' image",
+    ];
+    let mounts =
+        ["mount -o ro image $M", "mount -o ro image lower; mount -t overlay -o lowerdir=lower:empty x $M"];
+    for (build, mount) in builds.iter().flat_map(|build| mounts.map(|mount| (build, mount))) {
+        for release in [1, 2] {
+            rig.run(&format!("mkdir -p tree lower empty; rm -f image; yes {release} | head -999 >tree/file"));
+            rig.run(&format!("{build}; {mount}"));
+            assert!(rig.host.back_up().flaws.is_empty());
+            rig.host.assert_saved();
+            rig.run("unmount; umount -l lower || true");
+        }
+    }
+}
+
+#[test]
+fn an_overwrite_whose_ctime_a_crash_lost_is_saved() {
+    let Some(mut rig) = Rig::with("mkfs.ext4 xfs_io") else { return };
+    rig.run("mkfs.ext4 image 16M; mount -o commit=600 image $M");
+    rig.host.write("file", [1; 5000]);
+    rig.run("sync -f $M");
+    rig.host.back_up();
+    let ctime = rig.run("stat -c %z $M/file");
+    rig.run("xfs_io -x -c 'pwrite 0 100' -c fdatasync -c shutdown $M/file; unmount; mount image $M");
+    assert_eq!(rig.run("stat -c %z $M/file"), ctime);
+    assert_eq!(rig.host.back_up().read, ["file"]);
+    rig.host.assert_saved();
+    assert!(rig.host.back_up().read.is_empty());
+}
+
+#[test]
+fn a_restart_has_every_file_read_once_unless_the_user_vouches() {
+    let mut host = Host::new();
+    host.write("file", [1; 5000]);
+    host.back_up();
+    host.trust = Some(Trust::new(Vec::new(), b"another boot", Duration::ZERO));
+    assert_eq!(host.back_up().read, ["file"]);
+    assert!(host.back_up().read.is_empty());
+    let device = fs::metadata(host.path("file")).unwrap().dev();
+    host.trust = Some(Trust::new(vec![device], b"another boot", Duration::ZERO));
+    assert!(host.back_up().read.is_empty());
+}
+
+/// One long write sets the ctime when it begins, and nothing when it ends.
+#[test]
+fn a_write_in_progress_leaves_no_stale_stamp() {
+    const LEN: usize = 48 << 20;
+    let Some(rig) = Rig::with("mount") else { return };
+    rig.run("mkdir low up work; mount -t overlay -o lowerdir=low,upperdir=up,workdir=work x $M");
+    rig.host.write("file", vec![0; LEN]);
+    let file = fs::File::options().read(true).write(true).open(rig.host.path("file")).unwrap();
+    for round in 1..4 {
+        let before = file.metadata().unwrap().ctime_nsec();
+        thread::scope(|scope| {
+            scope.spawn(|| file.write_all_at(&vec![round; LEN], 0).unwrap());
+            while file.metadata().unwrap().ctime_nsec() == before {}
+            let status = inspect::Status::of(std::os::fd::AsFd::as_fd(&file)).unwrap();
+            let mut trust = Trust::default();
+            trust.clock = trust::Clock::after_a_jump();
+            if trust.settle(&file, &status).writes_show {
+                let mut last = [0];
+                file.read_exact_at(&mut last, LEN as u64 - 1).unwrap();
+                assert_eq!(last, [round]);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_generated_file_is_saved_whatever_size_it_claims() {
+    let mut host = Host::new();
+    for path in ["/proc/version", "/sys/devices/system/cpu/possible"].map(PathBuf::from) {
+        let source = Source::files(std::slice::from_ref(&path), Filter::default()).unwrap();
+        assert!(host.try_back_up(&source).unwrap().flaws.is_empty());
+        assert_eq!(host.content(&host.entry(&path)), fs::read(path).unwrap());
+    }
+}
+
+#[test]
+fn a_named_block_device_is_saved_with_its_zeros_as_holes() {
+    let Some(mut rig) = Rig::with("losetup") else { return };
+    let image = [noise(1, 100_000), vec![0; 4 << 20], noise(2, 948_576)].concat();
+    fs::write(rig.work.path().join("image"), &image).unwrap();
+    let device = PathBuf::from(rig.run("losetup --find --show image"));
+    let outcome =
+        rig.host.try_back_up(&Source::files(std::slice::from_ref(&device), Filter::default()).unwrap());
+    rig.run(&format!("losetup --detach {}", device.display()));
+    assert!(outcome.unwrap().flaws.is_empty());
+    let entry = rig.host.entry(&device);
+    assert!(rig.host.content(&entry) == image);
+    let holes =
+        rig.host.extents(entry.kind.extent().unwrap()).into_iter().filter(|part| part.chunk.is_none());
+    assert!(holes.map(|hole| hole.len).sum::<u64>() > 4_000_000);
+}
+
+#[test]
+fn a_named_pipe_gives_its_content_or_is_named_and_any_other_stays_a_pipe() {
+    let mut host = Host::new();
+    let path = host.path("pipe");
+    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+    host.back_up();
+    assert!(matches!(host.entry(&path).kind, Kind::Special(_)));
+    let flaws = host.back_up_only(&["pipe"], Filter::default()).flaws;
+    assert_eq!(flaws, ["pipe: can't be read: no program writes to this pipe"]);
+    // Opening it both ways doesn't wait for the backup.
+    let mut writer = fs::File::options().read(true).write(true).open(&path).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(move || writer.write_all(&noise(1, 3 << 20)).unwrap());
+        assert!(host.back_up_only(&["pipe"], Filter::default()).flaws.is_empty());
+    });
+    assert!(host.content(&host.entry(&path)) == noise(1, 3 << 20));
+}
+
+#[test]
+fn an_idle_preallocated_file_is_not_called_changed() {
+    let mut host = Host::new();
+    host.write("file", noise(1, 20_000));
+    let file = fs::File::options().write(true).open(host.path("file")).unwrap();
+    fallocate(&file, FallocateFlags::empty(), 0, 4 << 20).unwrap();
+    file.set_len(8 << 20).unwrap();
+    // Another program reads it meanwhile, which turns unwritten space into data for `SEEK_DATA`.
+    let path = host.path("file");
+    let done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                fs::read(&path).unwrap();
+                fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+            }
+        });
+        let flaws: Vec<_> = (0..10)
+            .flat_map(|_| {
+                host.parent = None;
+                host.back_up().flaws
+            })
+            .collect();
+        done.store(true, Relaxed);
+        assert_eq!(flaws, [""; 0]);
+    });
+    host.assert_saved();
+}
+
+#[test]
+fn a_backup_never_fails_another_programs_open() {
+    let mut host = Host::new();
+    let paths: Vec<_> = (0..20).map(|number| host.path(&number.to_string())).collect();
+    paths.iter().for_each(|path| fs::write(path, [1; 999]).unwrap());
+    let done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for path in paths.iter().cycle().take_while(|_| !done.load(Relaxed)) {
+                fs::File::options().write(true).custom_flags(libc::O_NONBLOCK).open(path).unwrap();
+            }
+        });
+        for _ in 0..200 {
+            host.parent = None;
+            host.back_up();
+        }
+        done.store(true, Relaxed);
+    });
+}
+
+#[test]
+fn the_page_cache_keeps_what_it_had_and_nothing_that_the_backup_read() {
+    const LEN: u64 = 16 << 20;
+    let mut host = Host::new();
+    let [cold, warm] = ["cold", "warm"].map(|name| {
+        host.write(name, noise(1, LEN as usize));
+        fs::File::open(host.path(name)).unwrap()
+    });
+    cold.sync_all().unwrap();
+    fadvise(&cold, 0, None, Advice::DontNeed).unwrap();
+    // Sections are far shorter here than the kernel reads ahead, so this looks at one long section.
+    let visits = [&cold, &warm].map(|file| page_cache::Visit::new(file, &(0..LEN)));
+    host.back_up();
+    drop(visits);
+    assert!(page_cache::cached_bytes(&cold, LEN) < LEN / 8);
+    assert!(page_cache::cached_bytes(&warm, LEN) > LEN / 2);
+    host.write("short", noise(2, 400_000));
+    let short = fs::File::open(host.path("short")).unwrap();
+    short.sync_all().unwrap();
+    fadvise(&short, 0, None, Advice::DontNeed).unwrap();
+    assert!(host.back_up().read.contains(&"short".into()));
+    assert!(page_cache::cached_bytes(&short, 400_000) < 100_000);
+}

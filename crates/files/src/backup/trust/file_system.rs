@@ -1,0 +1,41 @@
+//! The kinds of file system, by what is known of their timestamps, sizes and holes.
+
+use std::os::fd::BorrowedFd;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileSystem {
+    /// Only this kernel writes to it. It may overwrite a file's bytes before it saves the new ctime, and it
+    /// has a folder for each mount under `/sys/fs/NAME` if there is a name here.
+    Local(Option<&'static str>),
+    /// It commits bytes and timestamps together, but has missed the data of fresh files when asked for holes.
+    Zfs,
+    /// Each file lies on some other file system, which has to be judged through that file.
+    Overlay,
+    /// A page that is mapped for writing never becomes clean, so writes to it move no timestamp.
+    Memory,
+    /// The kernel makes its files up as they are read, so their sizes and timestamps mean nothing.
+    Generated,
+    /// Timestamps come from a server, a program or whoever built the image.
+    Unknown,
+}
+
+impl FileSystem {
+    /// The numbers are those of `linux/magic.h`, and ZFS's own.
+    pub fn of(file: BorrowedFd) -> Self {
+        match rustix::fs::fstatfs(file).map(|found| found.f_type as u32) {
+            Ok(0xef53) => Self::Local(Some("ext4")),
+            Ok(0x5846_5342) => Self::Local(Some("xfs")),
+            Ok(0xf2f5_2010) => Self::Local(Some("f2fs")),
+            // Btrfs.
+            Ok(0x9123_683e) => Self::Local(None),
+            Ok(0x2fc1_2fc1) => Self::Zfs,
+            Ok(0x794c_7630) => Self::Overlay,
+            // tmpfs, ramfs and hugetlbfs.
+            Ok(0x0102_1994 | 0x8584_58f6 | 0x9584_58f6) => Self::Memory,
+            // proc, sysfs, cgroup, cgroup2, debugfs, tracefs, securityfs and configfs.
+            Ok(0x9fa0 | 0x6265_6572 | 0x0027_e0eb | 0x6367_7270)
+            | Ok(0x6462_6720 | 0x7472_6163 | 0x7363_6673 | 0x6265_6570) => Self::Generated,
+            _ => Self::Unknown,
+        }
+    }
+}
