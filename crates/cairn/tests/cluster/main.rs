@@ -16,6 +16,7 @@ mod reading;
 mod readme;
 mod recovery;
 mod storage;
+mod upgrade;
 
 use anyhow::Result;
 use cairn_lab::harness::{ClusterSpec, LocalCluster};

@@ -1,0 +1,3 @@
+//! What other releases wrote: earlier ones, whose data must open, and later ones, whose data must be left alone.
+
+mod released;

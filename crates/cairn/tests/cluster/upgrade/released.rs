@@ -1,0 +1,111 @@
+//! Clusters that the first release wrote. `tests/fixtures/make-level1.py` makes them, and says what each has been through.
+
+use std::{collections::BTreeMap, fs, net::UdpSocket, path::PathBuf, process::Command};
+
+use anyhow::Result;
+use cairn_lab::harness::{Client, ClusterSpec, LocalCluster, Process, wait_for};
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+struct Expected {
+    id: String,
+    source: PathBuf,
+    /// Each file's SHA-256.
+    files: BTreeMap<String, String>,
+    whole: bool,
+}
+
+struct Released {
+    cluster: LocalCluster,
+    host: Client,
+    expected: BTreeMap<String, Expected>,
+    /// The nodes' addresses are part of the fixture, so this keeps two runs of one test apart. It is dropped last.
+    _turn: UdpSocket,
+}
+
+impl Released {
+    fn open(name: &str) -> Result<Self> {
+        let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+        cluster.kill_all()?;
+        fs::remove_dir_all(cluster.path("cluster"))?;
+        let archive = format!("{}/tests/fixtures/level1-{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        Process::run(Command::new("tar").args(["-xpf", &archive, "-C"]).arg(cluster.path("")))?.ok()?;
+        let first: toml::Table = fs::read_to_string(cluster.path("cluster/node1/node.toml"))?.parse()?;
+        let address = first["address"].as_str().unwrap_or_default();
+        let _turn = wait_for(address, || Ok(UdpSocket::bind(address).ok()))?;
+        cluster.reopen()?;
+        let host = Client { config: cluster.path("web.toml"), ..cluster.admin().clone() };
+        let expected = serde_json::from_slice(&fs::read(cluster.path("expected.json"))?)?;
+        Ok(Self { cluster, host, expected, _turn })
+    }
+
+    /// The listing holds exactly the expected ids, and each whole snapshot restores from an empty cache.
+    fn expect_restores(&self, added: &[&str]) -> Result<()> {
+        let listing = self.host.json(&["snapshots"])?;
+        let mut listed: Vec<_> =
+            listing.as_array().into_iter().flatten().filter_map(|s| s["id"].as_str()).collect();
+        let mut ids: Vec<_> =
+            self.expected.values().map(|snapshot| &*snapshot.id).chain(added.iter().copied()).collect();
+        listed.sort();
+        ids.sort();
+        assert_eq!(listed, ids);
+        for Expected { id, source, files, .. } in self.expected.values().filter(|snapshot| snapshot.whole) {
+            let target = tempfile::tempdir_in(self.cluster.path(""))?;
+            let (folder, _) = self.host.restore(id, source, target.path())?;
+            let sums =
+                Process::run(Command::new("sh").args(["-c", "sha256sum *"]).current_dir(folder))?.ok()?;
+            let found = sums.stdout.lines().filter_map(|line| line.split_once("  "));
+            assert_eq!(
+                &found.map(|(sum, name)| (name.into(), sum.into())).collect::<BTreeMap<_, _>>(),
+                files
+            );
+        }
+        Ok(())
+    }
+
+    /// Backs up, forgets the snapshot that is named, collects, and restarts on what this build wrote.
+    fn expect_lives_on(&mut self, forgotten: &str) -> Result<()> {
+        let (admin, fresh) = (self.cluster.admin().clone(), self.cluster.path("fresh"));
+        let old = self.expected.remove(forgotten).expect("the fixture has that snapshot");
+        fs::create_dir(&fresh)?;
+        fs::write(fresh.join("new"), "written after the upgrade\n".repeat(1000))?;
+        let snapshot = self.host.snapshot(&fresh)?;
+        admin.run(&["forget", &old.id])?.ok()?;
+        admin.run(&["gc", "--grace", "0s"])?.ok()?;
+        admin.wait_healthy()?;
+        self.cluster.kill_all()?;
+        // A node whose drain has ended is switched off.
+        let _ = fs::remove_dir_all(self.cluster.path("cluster/node9"));
+        self.cluster.reopen()?;
+        admin.run(&["check", "--read-data"])?.ok()?;
+        self.host.expect_restores(&snapshot, &fresh)?;
+        self.expect_restores(&[&snapshot])
+    }
+}
+
+#[test]
+fn racks_keep_their_data_and_their_loss_and_finish_a_drain_and_a_salvage() -> Result<()> {
+    let mut released = Released::open("racks")?;
+    released.expect_restores(&[])?;
+    let status = released.cluster.admin().wait_for_status("the salvage and the drain", |status| {
+        status["unsettled_writers"] == 0 && status["nodes"].as_array().is_some_and(|nodes| nodes.len() == 8)
+    })?;
+    assert!(status["lost_packs"] != 0 && status["damaged_snapshots"] == 1, "{status}");
+    released.expect_lives_on("doomed")
+}
+
+#[test]
+fn a_recovered_cluster_keeps_its_large_shards() -> Result<()> {
+    let mut released = Released::open("recovered")?;
+    released.expect_restores(&[])?;
+    released.expect_lives_on("later")
+}
+
+#[test]
+fn a_halted_ledger_stays_halted_and_is_recovered_with_the_same_ids() -> Result<()> {
+    let mut released = Released::open("halted")?;
+    assert_eq!(released.cluster.admin().json(&["status"])?["halted"], true);
+    released.cluster.admin().run(&["recover", "--yes"])?.ok()?;
+    released.expect_restores(&[])?;
+    released.expect_lives_on("only")
+}
