@@ -143,9 +143,10 @@ impl Collector {
     }
 
     async fn serve(self: Arc<Self>, _: Principal, call: ToLeader<Collect>) -> Result<Routed<Report>> {
-        if !self.replica.is_leader() || call.ledger.is_some_and(|id| id != self.replica.read().id()) {
+        if !self.replica.is_leader() {
             return Ok(Routed::Redirect(None));
         }
+        call.check_ledger(self.replica.read().id())?;
         let job = self.job(call.request, Goal::OwnRound);
         let outcome = timeout(REPORT_INTERVAL, job.outcome).await.ok();
         Ok(Routed::Served(Report { job: job.id, progress: *job.progress.borrow(), outcome }))
@@ -187,7 +188,8 @@ impl Collector {
                 }
                 Err(error) => {
                     failures = if std::mem::take(&mut attempt.has_advanced) { 1 } else { failures + 1 };
-                    if error.is(ErrorKind::Invalid) || failures == MAX_ATTEMPTS {
+                    let is_halted = self.replica.read().is_halted();
+                    if is_halted || error.is(ErrorKind::Invalid) || failures == MAX_ATTEMPTS {
                         tracing::error!(%error, "collection failed");
                         return Err(error);
                     }

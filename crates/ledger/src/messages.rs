@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Result, WriterId};
+use cairn_core::{Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Result, WriterId, ensure};
 use cairn_env::{Access, Endpoint, Rpc, rpc};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{ClusterMap, Command, Outcome, queries::Summary};
+use crate::{ClusterMap, Command, Ledger, Outcome, queries::Summary};
 
 /// A request that only the leader serves. It travels inside a [`ToLeader`].
 pub trait LeaderRpc: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -34,6 +34,19 @@ pub struct ToLeader<R> {
     pub request: R,
 }
 
+impl<R> ToLeader<R> {
+    /// Call it on the leader. Trying again would not help the caller, whose writers and tickets went with its ledger.
+    pub fn check_ledger(&self, ours: LedgerId) -> Result<()> {
+        let theirs = self.ledger.unwrap_or(ours);
+        ensure!(
+            theirs == ours,
+            Denied,
+            "this command began with ledger {theirs}, but the cluster's is {ours}, as after `cairn recover`; run it again"
+        );
+        Ok(())
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Routed<T> {
     Served(T),
@@ -52,10 +65,30 @@ impl<R: LeaderRpc> Rpc for ToLeader<R> {
 pub struct WhoLeads;
 rpc!(WhoLeads, "ledger.who_leads", Members, Option<Endpoint>);
 
-/// Has a node leave its ledger for the one whose first state this is.
+/// Has a node leave its ledger for another, whose first state comes in pieces, in order.
 #[derive(Serialize, Deserialize)]
-pub struct Succeed(pub bytes::Bytes);
-rpc!(Succeed, "ledger.succeed", Admin, ());
+pub struct Succeed {
+    pub ledger: LedgerId,
+    pub offset: u64,
+    pub piece: bytes::Bytes,
+    pub is_last: bool,
+}
+rpc!(Succeed, "ledger.succeed_in_pieces", Admin, ());
+
+impl Succeed {
+    /// Well inside one message.
+    const PIECE_BYTES: usize = 4 << 20;
+
+    pub fn pieces(ledger: &Ledger) -> Vec<Self> {
+        let state = bytes::Bytes::from(ledger.encode());
+        let piece = |offset: usize| {
+            let end = state.len().min(offset + Self::PIECE_BYTES);
+            let (piece, is_last) = (state.slice(offset..end), end == state.len());
+            Self { ledger: ledger.id(), offset: offset as u64, piece, is_last }
+        };
+        (0..state.len()).step_by(Self::PIECE_BYTES).map(piece).collect()
+    }
+}
 
 /// Commits a command.
 #[derive(Clone, Serialize, Deserialize)]

@@ -66,6 +66,14 @@ const PAGE_BYTES: usize = 4 << 20;
 impl Query for ListSnapshots {
     fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<SnapshotPage> {
         ledger.check_not_halted()?;
+        ledger.check_not_adopting()?;
+        self.page_of(ledger, peer)
+    }
+}
+
+impl ListSnapshots {
+    /// What this replica lists, even if that is known not to be all.
+    pub fn page_of(&self, ledger: &Ledger, peer: Principal) -> Result<SnapshotPage> {
         let host = match self.host.as_deref() {
             Some(name) if !peer.is_trusted() => {
                 let own = ledger.hosts().name_of(peer.host());

@@ -1,6 +1,7 @@
 //! One node, put together from an [`Env`] and a [`Disk`]: the ledger service, the store, an index server and
 //! the cluster's jobs, behind one gate. It does no I/O of its own, so the simulator runs it as it ships.
 
+mod entrance;
 pub mod invitations;
 
 use std::{
@@ -23,6 +24,7 @@ use cairn_ledger::{
 use cairn_store::Store;
 use futures::future::BoxFuture;
 
+pub use crate::entrance::Entrance;
 use crate::invitations::Invitations;
 
 /// The folders of a node's disk.
@@ -72,7 +74,7 @@ pub struct Node {
 }
 
 impl Node {
-    /// Loads the ledger's log. Next, serve the node as a [`Handler`] and call [`Node::run`].
+    /// Loads the ledger's log. Next, open the [`Entrance`] to the node, and call [`Node::run`].
     pub async fn start(env: Env, disk: Arc<dyn Disk>, config: Config) -> Result<Arc<Self>> {
         let replica = Replica::new(config.ledger.node);
         let ledger = LedgerClient::new(env.clone(), config.ledger.seeds.clone());

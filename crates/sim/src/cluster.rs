@@ -10,7 +10,7 @@ use cairn_collect::{Options, Progress};
 use cairn_core::{Code, LedgerId, NodeId, Principal, Result, SnapshotId};
 use cairn_env::Endpoint;
 use cairn_ledger::{Command, Ledger, NodeSpec, Outcome, Replica, Settings, messages::GetStatus};
-use cairn_node::{Config, Node};
+use cairn_node::{Config, Entrance, Node};
 use cairn_world::{Drive, Process, World};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -103,13 +103,14 @@ impl TestCluster {
             Some(old) => *old = machine.clone(),
             None => machines.push(machine.clone()),
         }
-        let cluster = self.clone();
+        let (cluster, entrance) = (self.clone(), Entrance::new());
+        process.serve(entrance.clone());
         let life = async move {
             let Machine { drive, process, node: loaded, .. } = &machine;
             let serve = async {
                 let node = Node::start(process.env(), process.mount(drive), config).await?;
                 loaded.get_or_init(|| node.replica().clone());
-                process.serve(node.clone());
+                entrance.open(node.clone());
                 tokio::select! {
                     biased;
                     failed = node.clone().run() => match failed? {},

@@ -1,20 +1,14 @@
 //! `cairn recover`
 
-use std::time::Duration;
-
 use cairn_client::Cluster;
-use cairn_collect::recovery::{Adopted, Inquest, Plan, adopt};
-use cairn_core::{Code, LedgerId, Result, ensure, error};
+use cairn_collect::recovery::{Adopted, Inquest, Plan, adopt, can_resume};
+use cairn_core::{Code, LedgerId, Result, error};
 use cairn_format::snapshot::SnapshotRecord;
-use cairn_ledger::{Command, Settings, messages::GetStatus};
+use cairn_ledger::{Command, Settings};
 use serde_json::json;
-use tokio::time::timeout;
 
 use super::check;
 use crate::{Exit, context::Context, output, settings_file::Address, units};
-
-/// Several elections' worth. A ledger that answers within this isn't lost.
-const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(
@@ -48,8 +42,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let seeds = credential.seeds().into_iter().chain(args.nodes.iter().map(Address::endpoint));
     let inquest = Inquest::hold(&env, seeds.clone().collect()).await?;
     let mut cluster = Cluster::connect(env.clone(), inquest.endpoints());
-    let mut listed_snapshots = None;
-    if args.anew || !can_resume(&cluster, &inquest).await? {
+    if args.anew || !can_resume(&cluster.ledger, &inquest).await? {
         env.step("recovery.decided").await;
         // Nodes may have started during the wait for a leader.
         let inquest = if args.anew { inquest } else { Inquest::hold(&env, seeds.collect()).await? };
@@ -60,7 +53,6 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             return Err(error!(Invalid, "nothing has changed; to go ahead, add --yes"));
         }
         output::note(&describe(&plan));
-        listed_snapshots = plan.listed_snapshots;
         env.step("recovery.planned").await;
         let map = plan.carry_out(&env).await?;
         cluster = Cluster::connect(env, inquest.endpoints());
@@ -82,21 +74,12 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let ledger = cluster.ledger.map().await?.ledger;
 
     let report = check::examine(&args.check, context, &cluster).await?;
-    // A snapshot whose record wasn't found is unknown to the check, and collection would take its chunks.
-    if let Some(listed) = listed_snapshots.filter(|&listed| report.is_clean() && listed > report.snapshots) {
-        return Err(error!(
-            NotFound,
-            "the old ledger listed {listed} snapshots, and only {} were found, so nothing is deleted yet. Bring missing \
-             nodes back and add --anew, or run `cairn recover` again to go on without the rest",
-            report.snapshots
-        ));
-    }
     let verdict = if report.is_clean() {
         cluster.ledger.submit(Command::EndRecovery).await?;
         "Recovered. Drain the nodes that are gone, and revoke again any host that was revoked lately."
     } else {
-        "Backups and restores work, but nothing is deleted yet. Mend or forget what is damaged, and run \
-         `cairn recover` again."
+        "Backups and restores work, but nothing is deleted yet. Bring missing nodes back, or mend or forget what is \
+         damaged, and run `cairn recover` again."
     };
     let value =
         json!({ "ok": report.is_clean(), "ledger": ledger.to_string(), "check": check::value(&report) });
@@ -111,25 +94,6 @@ impl Args {
     }
 }
 
-/// Whether an earlier run has left a working ledger on all the nodes. It refuses a ledger that needs no recovery.
-async fn can_resume(cluster: &Cluster, inquest: &Inquest) -> Result<bool> {
-    let Ok(status) = timeout(LEADER_PATIENCE, cluster.ledger.ask(GetStatus)).await else { return Ok(false) };
-    let status = status?;
-    if status.summary.halted {
-        return Ok(false);
-    }
-    let strays = inquest.strays(status.map.ledger).join(", ");
-    if !status.summary.recovering {
-        ensure!(!strays.is_empty(), Invalid, "the ledger works, so there is nothing to recover");
-        return Err(error!(
-            Invalid,
-            "the ledger works, but these nodes belong to another: {strays}. To take in what they hold, add --anew; \
-             to drop it, stop them and remove their data/"
-        ));
-    }
-    Ok(strays.is_empty())
-}
-
 fn names(plan: &Plan, are_up: bool) -> Vec<&str> {
     plan.ledger.map().members().filter(|node| node.up == are_up).map(|node| node.spec.name.as_str()).collect()
 }
@@ -142,7 +106,7 @@ fn describe(plan: &Plan) -> String {
     );
     let Settings { code, chunk_bytes, .. } = plan.ledger.settings();
     lines.push(match plan.listed_snapshots {
-        Some(count) => format!("The old ledger last listed {count} snapshots. Its hosts and settings are kept."),
+        Some(count) => format!("The old ledger last listed {count} snapshots. They are kept, with its hosts and settings."),
         None => format!(
             "No node remembers the old ledger, so every host must be added again. The code will be {code}, and \
              the chunk size {}.",

@@ -8,7 +8,7 @@ use std::{
 use cairn_core::{Context, Error, ErrorKind, Result, error};
 use cairn_env::{Env, OsRuntime};
 use cairn_net::{Server, TcpNetwork};
-use cairn_node::{Config, Node};
+use cairn_node::{Config, Entrance, Node};
 use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -43,6 +43,8 @@ pub async fn run(dir: &Path) -> Result<()> {
         config.store.repair_bytes_per_second = rate.0;
     }
     tracing::info!(node = settings.name, %id, %listen, version = env!("CARGO_PKG_VERSION"), "starting");
+    let entrance = Entrance::new();
+    let _serving = env.spawn(server.serve(entrance.clone()));
     let node = Node::start(env.clone(), settings::data_disk(dir)?, config).await?;
     let metrics = Arc::new(Metrics::new(node.clone()));
     let _exporting = match &settings.metrics {
@@ -50,7 +52,7 @@ pub async fn run(dir: &Path) -> Result<()> {
         None => None,
     };
     let _trimming = env.spawn(crate::allocator::keep_trimming(env.clone()));
-    let _serving = env.spawn(server.serve(metrics));
+    entrance.open(metrics);
     tokio::select! {
         ended = node.clone().run() => match ended? {},
         never = keep_known(&node, &known) => match never {},

@@ -58,6 +58,12 @@ fn snapshots_hosts_and_deduplication_survive_the_loss_of_the_majority() -> Resul
     cluster.hooks().reached("recovery.adopted")?;
     drop(interrupted);
 
+    for args in
+        [&["snapshots"][..], &["ls", &snapshot], &["ls", "latest"], &["check"], &["backup", text(&kept)]]
+    {
+        expect_refusal(&host, args, "is being recovered")?;
+    }
+    expect_refusal(&admin, &["check"], "is being recovered")?;
     expect_refusal(&admin, &["gc", "--grace", "0s"], "until a check has passed")?;
     admin.run(&["recover", "--read-data"])?.ok()?;
     host.expect_restores(&snapshot, &kept)?;
@@ -129,7 +135,7 @@ fn damage_blocks_deletion_until_the_missing_nodes_are_taken_in() -> Result<()> {
 fn a_snapshot_whose_record_is_not_found_is_not_given_up_unasked() -> Result<()> {
     let mut cluster = crate::start(ClusterSpec::nodes(3))?;
     let (admin, host, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 3)?);
-    host.snapshot(&path)?;
+    let snapshot = host.snapshot(&path)?;
     // A voter saves that an entry has committed only with a later one.
     ["later", "last"].iter().try_for_each(|name| cluster.host(name).map(drop))?;
     let leader = cluster.leader()?;
@@ -138,8 +144,17 @@ fn a_snapshot_whose_record_is_not_found_is_not_given_up_unasked() -> Result<()> 
     (0..3).filter(|&node| node != leader).try_for_each(|node| cluster.wipe(node))?;
     (0..3).try_for_each(|node| cluster.restart(node))?;
     await_plan(&admin, 0)?;
-    expect_refusal(&admin, &["recover", "--yes"], "listed 1 snapshots, and only 0 were found")?;
-    expect_refusal(&admin, &["gc", "--grace", "0s"], "until a check has passed")?;
+    cluster.hooks().arm("recovery.founded")?;
+    let stopped = Process::start(&mut admin.command(&["recover", "--yes"]))?;
+    cluster.hooks().reached("recovery.founded")?;
+    drop(stopped);
+    for args in [&["recover", "--yes"][..], &["recover", "--yes"], &["recover", "--yes", "--anew"]] {
+        await_plan(&admin, 0)?;
+        let run = admin.run(args)?;
+        assert!(run.code == Some(1) && run.stdout.contains(&snapshot), "{}{}", run.stdout, run.stderr);
+        expect_refusal(&admin, &["gc", "--grace", "0s"], "until a check has passed")?;
+    }
+    admin.run(&["forget", &snapshot])?.ok()?;
     admin.run(&["recover"])?.ok().map(drop)
 }
 

@@ -33,8 +33,8 @@ impl Plan {
 
         let testimonies =
             on_each_node(&halted, async |node| testimony_under(env, node, halted.id()).await).await?;
-        let inquest =
-            Inquest { testimonies: testimonies.into_iter().map(|said| (said.node, said)).collect() };
+        let testimonies = testimonies.into_iter().map(|said| (said.node, said)).collect();
+        let inquest = Inquest { testimonies, inventory: halted.inventory() };
         let Self { ledger, .. } = Self::draw(&inquest, LedgerId(env.random().max(1)), Clone::clone)?;
         hand_over(env, &ledger).await?;
         env.step("recovery.founded").await;
@@ -43,8 +43,14 @@ impl Plan {
 }
 
 async fn hand_over(env: &Env, ledger: &Ledger) -> Result<()> {
-    let request = Succeed(ledger.encode().into());
-    on_each_node(ledger, async |node| env.call(&node.endpoint(), &request).await).await.map(drop)
+    let pieces = Succeed::pieces(ledger);
+    let send = async |node: &Node| {
+        for piece in &pieces {
+            env.call(&node.endpoint(), piece).await?;
+        }
+        Ok(())
+    };
+    on_each_node(ledger, send).await.map(drop)
 }
 
 async fn testimony_under(env: &Env, node: &Node, ledger: LedgerId) -> Result<Testimony> {

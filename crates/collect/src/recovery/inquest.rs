@@ -8,10 +8,14 @@ use std::{
 };
 
 use cairn_core::{
-    Code, ErrorKind, GroupId, LedgerId, NodeId, ObjectId, Principal, Result, WriterId, ensure, error,
+    Code, ErrorKind, GroupId, LedgerId, NodeId, ObjectId, Principal, Result, SnapshotId, WriterId, ensure,
+    error,
 };
 use cairn_env::{Endpoint, Env, Router, rpc};
-use cairn_ledger::{NodeSpec, Remnant, Replica};
+use cairn_ledger::{
+    Inventory, Ledger, NodeSpec, Packs, Remnant, Replica,
+    queries::{ListSnapshots, SnapshotPage},
+};
 use cairn_store::{ShardHeader, Shelf};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -26,7 +30,7 @@ const PAUSES_UNTIL_NOTICE: u64 = 20;
 /// A node that is still loading its disk answers with `None`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Examine;
-rpc!(Examine, "recovery.testify", Admin, Option<Testimony>);
+rpc!(Examine, "recovery.examine", Admin, Option<Testimony>);
 
 /// Lists `count` shards, at most [`PAGE_SHARDS`], from `first` on.
 #[derive(Serialize, Deserialize)]
@@ -36,12 +40,27 @@ pub(super) struct ListShards {
 }
 rpc!(ListShards, "recovery.list_shards", Admin, Vec<ShardHeader>);
 
+/// One page of the snapshots that a node's copy of that ledger lists.
+#[derive(Serialize, Deserialize)]
+struct RecallSnapshots(LedgerId, SnapshotId);
+rpc!(RecallSnapshots, "recovery.recall_snapshots", Admin, SnapshotPage);
+
+#[derive(Serialize, Deserialize)]
+struct RecallPacks(LedgerId);
+rpc!(RecallPacks, "recovery.recall_packs", Admin, Packs);
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Testimony {
     pub node: NodeId,
     pub spec: NodeSpec,
     pub remnant: Option<Remnant>,
     pub holdings: BTreeMap<Holding, Tally>,
+}
+
+impl Testimony {
+    fn endpoint(&self) -> Endpoint {
+        Endpoint { address: self.spec.address.clone(), node: Some(self.node) }
+    }
 }
 
 /// What some of a node's shards have in common.
@@ -75,7 +94,27 @@ impl Witness {
             let loading = || error!(Unavailable, "node {} is loading its disk", witness.spec.name);
             Ok(witness.shelf.get().ok_or_else(loading)?.list(first.., count.min(PAGE_SHARDS)))
         });
+        router.on(&witness, async |witness: Arc<Self>, peer, RecallSnapshots(id, first)| {
+            let all = ListSnapshots { host: None, ids: first..=SnapshotId(u64::MAX) };
+            witness.recall(id, |ledger| all.page_of(ledger, peer))?
+        });
+        router.on(&witness, async |witness: Arc<Self>, _, RecallPacks(id)| {
+            witness.recall(id, Ledger::pack_provenance)
+        });
         witness
+    }
+
+    /// For a node that has yet to open its log, and so has no replica.
+    pub fn serve_while_starting(router: &mut Router) {
+        router.on(&Arc::new(()), async |_, _, Examine| Ok(None));
+    }
+
+    /// The node may have restarted since it testified, and would then recall too little.
+    fn recall<T>(&self, id: LedgerId, read: impl FnOnce(&Ledger) -> T) -> Result<T> {
+        let ledger = self.replica.read();
+        let is_same = self.shelf.get().is_some() && ledger.id() == id;
+        ensure!(is_same, Unavailable, "node {} has restarted", self.spec.name);
+        Ok(read(&ledger))
     }
 
     /// Call it once the replica too has all that the node's disk can give it.
@@ -105,6 +144,8 @@ impl Witness {
 /// What the nodes that answer have said.
 pub struct Inquest {
     pub(super) testimonies: BTreeMap<NodeId, Testimony>,
+    /// From the node whose copy of a ledger is the newest.
+    pub(super) inventory: Inventory,
 }
 
 impl Inquest {
@@ -119,7 +160,10 @@ impl Inquest {
                     Unavailable,
                     "no node answers; start those that are left, and name any that the credential lacks with --node"
                 );
-                return Ok(Self { testimonies });
+                match fetch_inventory(env, &testimonies).await {
+                    Err(error) if error.is(ErrorKind::Unavailable) => sleep(LOADING_PAUSE).await,
+                    inventory => return Ok(Self { testimonies, inventory: inventory? }),
+                }
             }
             // What the others have said is out of date by the end of this.
             join_all(loading.iter().map(|node| wait_while_loading(env, node))).await;
@@ -127,19 +171,42 @@ impl Inquest {
     }
 
     pub fn endpoints(&self) -> Vec<Endpoint> {
-        let endpoint =
-            |said: &Testimony| Endpoint { address: said.spec.address.clone(), node: Some(said.node) };
-        self.testimonies.values().map(endpoint).collect()
+        self.testimonies.values().map(Testimony::endpoint).collect()
+    }
+
+    /// Whether some node has moved from `ledger` to a later one.
+    pub(super) fn has_successor_of(&self, ledger: LedgerId) -> bool {
+        self.testimonies
+            .values()
+            .flat_map(|said| &said.remnant)
+            .any(|later| later.predecessors.contains(&ledger))
     }
 
     /// The names of the nodes that don't belong to `ledger`.
-    pub fn strays(&self, ledger: LedgerId) -> Vec<&str> {
+    pub(super) fn strays(&self, ledger: LedgerId) -> Vec<&str> {
         let is_stray = |said: &&Testimony| match &said.remnant {
             Some(remnant) => remnant.map.ledger != ledger,
             None => said.holdings.keys().any(|holding| holding.ledger != ledger),
         };
         self.testimonies.values().filter(is_stray).map(|said| said.spec.name.as_str()).collect()
     }
+}
+
+async fn fetch_inventory(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -> Result<Inventory> {
+    let remnants = testimonies.values().filter_map(|said| Some((said.endpoint(), said.remnant.as_ref()?)));
+    let Some((node, newest)) = remnants.max_by_key(|(_, remnant)| remnant.position) else {
+        return Ok(Inventory::default());
+    };
+    let (mut snapshots, mut next) = (Vec::new(), Some(SnapshotId(0)));
+    while let Some(first) = next {
+        let page = env.call(&node, &RecallSnapshots(newest.map.ledger, first)).await?;
+        snapshots.extend(page.snapshots.into_iter().map(|(snapshot, _)| snapshot));
+        next = page.next;
+    }
+    // A ledger that still works may have committed more since. Those may name hosts and groups that the remnant
+    // lacks, and their records are found on the disks.
+    snapshots.retain(|snapshot| snapshot.committed <= newest.position);
+    Ok(Inventory { snapshots, packs: env.call(&node, &RecallPacks(newest.map.ledger)).await? })
 }
 
 /// Returns what the nodes say, and those that are loading.

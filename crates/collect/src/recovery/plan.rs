@@ -41,6 +41,12 @@ impl Plan {
         remnant.predecessors.extend(remnants().map(|remnant| remnant.map.ledger));
         remnant.predecessors.extend(tallies().filter(is_kin).map(|(holding, _)| holding.ledger));
 
+        // Each ledger's nodes hold one story, so the newest copy of each is enough.
+        let mut by_age: Vec<_> = remnants().collect();
+        by_age.sort_by_key(|remnant| Reverse(remnant.position));
+        by_age.dedup_by_key(|remnant| remnant.map.ledger);
+        by_age.iter().skip(1).for_each(|older| remnant.tombstones.include(&older.tombstones));
+
         let mut claims: BTreeMap<GroupId, Vec<Claim>> = BTreeMap::new();
         let Remnant { map, predecessors, .. } = &mut remnant;
         enrol_nodes(map, inquest);
@@ -73,8 +79,12 @@ impl Plan {
             map.groups.push(group);
         }
         let last_writer = tallies().map(|(_, tally)| tally.last_writer).max().unwrap_or_default();
-        let listed_snapshots = newest.map(|remnant| remnant.snapshots);
-        Ok(Self { ledger: Ledger::succeeding(remnant, last_writer)?, listed_snapshots, shards })
+        let listed_snapshots = newest.map(|_| inquest.inventory.snapshots.len() as u64);
+        Ok(Self {
+            ledger: Ledger::succeeding(remnant, &inquest.inventory, last_writer)?,
+            listed_snapshots,
+            shards,
+        })
     }
 }
 

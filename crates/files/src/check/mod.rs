@@ -127,7 +127,8 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, lease: &Lease) -> Res
     let hosts = if options.is_admin { cluster.ledger.ask(ListHosts).await? } else { Vec::new() };
     let name_of = |id| match hosts.iter().find(|host| host.id == id) {
         Some(host) => Some(host.name.clone()),
-        None => options.is_admin.then(|| Hosts::ADMIN.to_owned()),
+        // Any other id is that of a host that a recovery could not identify.
+        None => (options.is_admin && id == HostId(0)).then(|| Hosts::ADMIN.to_owned()),
     };
     for fault in faults.into_iter().filter(|fault| now.packs.is_live(fault.pack)) {
         let uploader = now.packs.of_writer(fault.pack.writer()).and_then(|packs| packs.host);

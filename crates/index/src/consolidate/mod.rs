@@ -65,10 +65,11 @@ impl Consolidator {
     }
 
     async fn suspect(self: Arc<Self>, peer: Principal, call: ToLeader<Suspect>) -> Result<Routed<()>> {
-        let (ledger, Suspect(id)) = (self.replica.read(), call.request);
-        if !self.replica.is_leader() || call.ledger.is_some_and(|id| id != ledger.id()) {
+        let (ledger, Suspect(id)) = (self.replica.read(), call.request.clone());
+        if !self.replica.is_leader() {
             return Ok(Routed::Redirect(None));
         }
+        call.check_ledger(ledger.id())?;
         ledger.admit(peer)?;
         if ledger.segments().get(id).is_some() && self.suspects.lock().insert(id) {
             self.suspicion.notify_one();

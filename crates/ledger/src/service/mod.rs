@@ -94,6 +94,7 @@ pub struct LedgerService {
     disk: Mutex<Arc<dyn Disk>>,
     /// A ledger that has replaced this node's without it.
     successor: OnceLock<LedgerId>,
+    arriving: Mutex<succession::Arriving>,
     /// This node has been given a new ledger.
     has_successor: watch::Sender<bool>,
 }
@@ -124,6 +125,7 @@ impl LedgerService {
             caught_up,
             disk: Mutex::new(disk),
             successor,
+            arriving: Mutex::default(),
             has_successor,
         });
         service.route(router);

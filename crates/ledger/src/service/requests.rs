@@ -9,6 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{LedgerService, supervision::SUSPICIOUS_SILENCE};
 use crate::{
+    Command, Role,
     messages::{
         GetReport, GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit, Submitted,
         Supersede, ToLeader, WhoLeads,
@@ -55,7 +56,7 @@ impl LedgerService {
         router: &mut Router,
         serve: fn(Arc<Self>, Principal, R) -> F,
     ) {
-        router.on(self, move |service, peer, ToLeader { ledger, request }| async move {
+        router.on(self, move |service, peer, call: ToLeader<R>| async move {
             if service.successor.get().is_some() || *service.has_successor.borrow() {
                 let node = service.settings.node;
                 return Err(error!(Unavailable, "node {node} belongs to a ledger that has been replaced"));
@@ -67,18 +68,13 @@ impl LedgerService {
             service.caught_up().await;
             {
                 let ours = service.replica.read();
-                let theirs = ledger.unwrap_or(ours.id());
-                ensure!(
-                    theirs == ours.id(),
-                    Denied,
-                    "this command began with ledger {theirs}, but the cluster's is {}, as after `cairn recover`; \
-                     run it again",
-                    ours.id()
-                );
+                call.check_ledger(ours.id())?;
                 ours.admit(peer)?;
             }
-            match serve(service.clone(), peer, request).await {
-                Err(error) if error.is(ErrorKind::Unavailable) && !service.is_leading().await => service.redirect(),
+            match serve(service.clone(), peer, call.request).await {
+                Err(error) if error.is(ErrorKind::Unavailable) && !service.is_leading().await => {
+                    service.redirect()
+                }
                 served => served.map(Routed::Served),
             }
         });
@@ -112,6 +108,13 @@ impl LedgerService {
     async fn submit(self: Arc<Self>, peer: Principal, request: Submit) -> Result<Submitted> {
         // The state machine would refuse it too, but only after every voter had stored it.
         request.command.check_access(peer)?;
+        // Logs of level 1 may hold such commands, so the state machine can't refuse them. A ledger adopts only at
+        // the start of its life, so none slips past. Nodes may read, since index servers load what is adopted.
+        if matches!(request.command, Command::Open { role: Role::Reader { .. }, .. })
+            && !matches!(peer, Principal::Node(_))
+        {
+            self.replica.read().check_not_adopting()?;
+        }
         let outcome = self.propose(peer, request.command).await?;
         let ledger = self.replica.read();
         let map = (request.map_version < ledger.map().version).then(|| ledger.map().clone());

@@ -23,6 +23,28 @@ pub(super) struct Greet {
 }
 rpc!(Greet, "ledger.greet", Nodes, ());
 
+/// The pieces of a successor's first state that have come so far.
+#[derive(Default)]
+pub(super) struct Arriving {
+    ledger: LedgerId,
+    state: Vec<u8>,
+}
+
+impl Arriving {
+    /// Returns the state once it is whole. A repeated piece changes nothing.
+    fn add(&mut self, Succeed { ledger, offset, piece, is_last }: Succeed) -> Result<Option<Bytes>> {
+        if ledger != self.ledger {
+            *self = Self { ledger, state: Vec::new() };
+        }
+        let len = self.state.len() as u64;
+        ensure!(offset <= len, Unavailable, "this node lacks an earlier piece of the new ledger");
+        if offset == len {
+            self.state.extend_from_slice(&piece);
+        }
+        Ok(is_last.then(|| std::mem::take(&mut self.state).into()))
+    }
+}
+
 /// Call it before Raft opens the folder. A crash at any point leaves it to be done again.
 pub(super) fn take_up_successor(disk: Arc<dyn Disk>, node: NodeId) -> Result<()> {
     if let Some(state) = disk.read(SUCCESSOR_FILE)? {
@@ -39,7 +61,8 @@ impl LedgerService {
         self.has_successor.subscribe().wait_for(|&has| has).await.expect("this service holds the sender");
     }
 
-    pub(super) async fn succeed(self: Arc<Self>, _: Principal, Succeed(state): Succeed) -> Result<()> {
+    pub(super) async fn succeed(self: Arc<Self>, _: Principal, request: Succeed) -> Result<()> {
+        let Some(state) = self.arriving.lock().add(request)? else { return Ok(()) };
         let successor = Ledger::decode(&state)?;
         let (id, position) = {
             let ledger = self.replica.read();

@@ -17,6 +17,7 @@ mod snapshots;
 mod stored;
 #[cfg(test)]
 mod tests;
+mod tombstones;
 mod writers;
 
 use std::collections::BTreeMap;
@@ -33,10 +34,11 @@ pub use self::{
     hosts::{Host, Hosts},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     packs::{PackSet, Packs, WriterPacks},
-    recovery::{Adoption, Lineage, Recovery, Remnant},
+    recovery::{Adoption, Inventory, Lineage, Recovery, Remnant},
     segments::{Listing, Segments},
     settings::{Policy, Settings},
     snapshots::{Snapshot, Snapshots, Wholeness},
+    tombstones::Tombstones,
     writers::Writer,
 };
 
@@ -59,6 +61,8 @@ pub struct Ledger {
     last_removal: Position,
     lineage: Lineage,
     recovery: Option<Recovery>,
+    #[serde(default)]
+    tombstones: Tombstones,
 }
 
 impl Ledger {

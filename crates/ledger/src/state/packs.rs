@@ -30,7 +30,49 @@ pub struct Packs {
     omitted: BTreeMap<ObjectId, Position>,
 }
 
+impl WriterPacks {
+    /// The host of packs that a recovery found, if nothing says who wrote them. Their headers can't be believed,
+    /// since a host may write any origin there.
+    pub const UNKNOWN_HOST: HostId = HostId(u32::MAX);
+}
+
 impl Packs {
+    /// What no shard says of these packs: who wrote them, and which were rejected. None is live in the result.
+    pub fn provenance(&self) -> Self {
+        let emptied = |(&writer, packs): (&WriterId, &WriterPacks)| {
+            (writer, WriterPacks { sequences: Vec::new(), ..*packs })
+        };
+        Self {
+            live: self.live.iter().map(emptied).collect(),
+            rejected: self.rejected.clone(),
+            ..Self::default()
+        }
+    }
+
+    /// Says whose packs those of `writer` are, unless that is known.
+    pub(super) fn attribute(&mut self, writer: WriterId, host: HostId) {
+        let unknown = Some(WriterPacks::UNKNOWN_HOST);
+        let packs =
+            self.live.entry(writer).or_insert_with(|| WriterPacks { host: unknown, ..Default::default() });
+        if packs.host == unknown {
+            packs.host = Some(host);
+        }
+    }
+
+    /// Makes a pack of an earlier ledger live, and lost again if that ledger had rejected it.
+    pub(super) fn adopt(&mut self, pack: ObjectRef) {
+        self.commit(pack, None);
+        if self.rejected.contains(&pack.id) {
+            self.lost.insert(pack.id);
+        }
+    }
+
+    /// Drops the [`Packs::provenance`] of packs that were not adopted.
+    pub(super) fn end_adoption(&mut self) {
+        self.live.retain(|_, packs| !packs.sequences.is_empty());
+        self.rejected.retain(|pack| self.lost.contains(pack));
+    }
+
     /// The group of a live pack.
     pub fn group_of(&self, pack: ObjectId) -> Option<GroupId> {
         let sequences = &self.live.get(&pack.writer())?.sequences;

@@ -7,12 +7,13 @@
 use std::collections::BTreeSet;
 
 use cairn_core::{
-    Epoch, LedgerId, NodeId, ObjectId, ObjectRef, Position, Principal, Result, WriterId, ensure, error,
+    Epoch, HostId, LedgerId, Level, NodeId, ObjectId, ObjectRef, Position, Principal, Result, SnapshotId,
+    WriterId, ensure, error,
 };
 use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, ClusterMap, Hosts, Ledger, Snapshot};
+use super::{Batch, ClusterMap, Hosts, Ledger, Packs, Snapshot, Tombstones, WriterPacks};
 
 const WRITER_BITS: u32 = 32;
 const POSITION_BITS: u32 = 40;
@@ -21,8 +22,8 @@ const HOST_BITS: u32 = 24;
 /// How far a recovery has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Recovery {
-    /// The objects before `next` have been dealt with. No backup may start, since its parent might be missing
-    /// chunks.
+    /// The objects before `next` have been dealt with. The list of snapshots and the index are partial, so no
+    /// backup, restore, listing or check may start.
     Adopting {
         next: ObjectId,
     },
@@ -55,7 +56,17 @@ pub struct Remnant {
     pub map: ClusterMap,
     pub hosts: Hosts,
     pub predecessors: BTreeSet<LedgerId>,
-    pub snapshots: u64,
+    pub tombstones: Tombstones,
+}
+
+/// The part of a lost ledger's state that is too large to fetch from every node.
+#[derive(Clone, Debug, Default)]
+pub struct Inventory {
+    /// Its successor lists these from the start, whether or not their records are found. One that lacks chunks is
+    /// then named by every check, and holds up deletion, until it is mended or forgotten.
+    pub snapshots: Vec<Snapshot>,
+    /// See [`Ledger::pack_provenance`].
+    pub packs: Packs,
 }
 
 impl Remnant {
@@ -79,19 +90,61 @@ pub struct Adoption {
 
 impl Ledger {
     pub fn remnant(&self) -> Remnant {
+        // Every field is named, so that whoever adds one must decide whether it outlives a recovery.
+        let Self {
+            position,
+            map,
+            hosts,
+            lineage,
+            tombstones,
+            // The inventory has these.
+            snapshots,
+            packs: _,
+            // A successor finds these on the disks, or starts them afresh.
+            epoch: _,
+            last_writer: _,
+            writers: _,
+            segments: _,
+            collection: _,
+            last_collected: _,
+            last_retirement: _,
+            last_removal: _,
+            recovery: _,
+        } = self;
+        let mut tombstones = tombstones.clone();
+        tombstones.retain(|&id| snapshots.get(id).is_none());
         Remnant {
-            position: self.position,
-            map: self.map.clone(),
-            hosts: self.hosts.clone(),
-            predecessors: self.lineage.predecessors.clone(),
-            snapshots: self.snapshots.count() as u64,
+            position: *position,
+            map: map.clone(),
+            hosts: hosts.clone(),
+            predecessors: lineage.predecessors.clone(),
+            tombstones,
+        }
+    }
+
+    /// [`Packs::provenance`], also for the packs that backups have yet to commit.
+    pub fn pack_provenance(&self) -> Packs {
+        let mut packs = self.packs.provenance();
+        for writer in self.writers().filter(|writer| writer.is_backup()) {
+            packs.attribute(writer.id, writer.owner.host());
+        }
+        packs
+    }
+
+    pub fn inventory(&self) -> Inventory {
+        Inventory { snapshots: self.snapshots.iter().cloned().collect(), packs: self.pack_provenance() }
+    }
+
+    pub(super) fn note_forgotten(&mut self, id: SnapshotId) {
+        if self.level() >= Level::SECOND {
+            self.tombstones.add(id);
         }
     }
 
     /// The first state of a successor. `remnant.map` must already have the new id, and the nodes and groups as
     /// they were found. `last_writer` is the highest on any disk.
-    pub fn succeeding(remnant: Remnant, last_writer: WriterId) -> Result<Self> {
-        let Remnant { position, mut map, mut hosts, predecessors, .. } = remnant;
+    pub fn succeeding(remnant: Remnant, inventory: &Inventory, last_writer: WriterId) -> Result<Self> {
+        let Remnant { position, mut map, mut hosts, predecessors, tombstones } = remnant;
         map.settings.check()?;
         // Half a generation of slack, for the writers that left nothing on the disks.
         let of_writers = (last_writer.0 + (1 << (WRITER_BITS - 1))) >> WRITER_BITS;
@@ -105,8 +158,10 @@ impl Ledger {
         map.widen(position);
         map.assign_ranges();
         let witnesses = map.members().filter(|node| node.up).map(|node| node.id).collect();
-        Ok(Self {
+        let mut ledger = Self {
             position,
+            packs: inventory.packs.provenance(),
+            tombstones: if map.level >= Level::SECOND { tombstones } else { Tombstones::default() },
             epoch: Epoch(first),
             last_writer: WriterId(first),
             recovery: Some(Recovery::Adopting { next: ObjectId(0) }),
@@ -114,7 +169,12 @@ impl Ledger {
             map,
             hosts,
             ..Self::default()
-        })
+        };
+        for snapshot in &inventory.snapshots {
+            let committed = order_of(&snapshot.object);
+            ledger.snapshots.list(Snapshot { committed, checked_loss: Epoch(0), ..snapshot.clone() });
+        }
+        Ok(ledger)
     }
 
     /// `None` unless a recovery is needed or under way.
@@ -143,6 +203,17 @@ impl Ledger {
         Ok(())
     }
 
+    /// Refuses to pass off a part of the snapshots, or of the index, as the whole.
+    pub fn check_not_adopting(&self) -> Result<()> {
+        ensure!(
+            !matches!(self.recovery, Some(Recovery::Adopting { .. })),
+            Denied,
+            "the cluster is being recovered, and hasn't found all its data yet; try again once `cairn recover` has \
+             ended, which the admin must run again if it was stopped"
+        );
+        Ok(())
+    }
+
     pub(super) fn adopt(&mut self, by: Principal, writer: WriterId, adoption: Adoption) -> Result<()> {
         let Adoption { batch: Batch { packs, segments }, snapshots, first, next } = adoption;
         let own = Batch { packs: Vec::new(), segments };
@@ -159,11 +230,20 @@ impl Ledger {
             Invalid,
             "only objects of an earlier ledger can be adopted"
         );
-        packs.into_iter().for_each(|pack| self.packs.commit(pack, None));
+        for pack in packs {
+            self.attribute(&pack, WriterPacks::UNKNOWN_HOST);
+            self.packs.adopt(pack);
+        }
         self.commit(writer, own);
-        snapshots.into_iter().for_each(|(record, object, bytes)| self.adopt_snapshot(record, object, bytes));
+        let forgotten = self.tombstones.ids();
+        for (record, object, bytes) in
+            snapshots.into_iter().filter(|(record, ..)| !forgotten.contains(&record.id()))
+        {
+            self.adopt_snapshot(record, object, bytes);
+        }
         self.recovery = Some(next.map_or(Recovery::AwaitingCheck, |next| Recovery::Adopting { next }));
         if next.is_none() {
+            self.packs.end_adoption();
             // As after any loss, no snapshot serves as a parent until it has been assessed (rule 18).
             self.epoch.0 += 1;
             self.snapshots.note_loss(self.epoch);
@@ -173,16 +253,23 @@ impl Ledger {
 
     fn adopt_snapshot(&mut self, record: SnapshotRecord, object: ObjectRef, bytes: u64) {
         let Some(host) = self.hosts.recall(&record.host, record.time) else { return };
-        // Writers opened in order, and their numbers are below every position of this generation.
-        let committed = Position(object.id.writer().0);
-        let newest = self.snapshots.newest(host, record.source);
+        self.attribute(&object, host);
+        let committed = order_of(&object);
         // Of the records that one writer left, only the last can have been committed.
-        if let Some(attempt) = newest.filter(|newest| newest.committed == committed).map(|newest| newest.id) {
-            self.forget(&[attempt]);
+        match self.snapshots.committed_at(host, record.source, committed) {
+            Some(listed) if listed.object.id >= object.id => return,
+            Some(attempt) => self.forget(&[attempt.id]),
+            None => {}
         }
         let snapshot = Snapshot { host, committed, ..Snapshot::new(record, object, Epoch(0), bytes) };
         if self.snapshots.get_kept(snapshot.id).is_none() {
             self.snapshots.list(snapshot);
+        }
+    }
+
+    fn attribute(&mut self, object: &ObjectRef, host: HostId) {
+        if self.level() >= Level::SECOND {
+            self.packs.attribute(object.id.writer(), host);
         }
     }
 
@@ -198,4 +285,10 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+/// Stands for the position at which an inherited snapshot was committed. Writers opened in order, and their numbers
+/// are below every position of this generation.
+fn order_of(record: &ObjectRef) -> Position {
+    Position(record.id.writer().0)
 }

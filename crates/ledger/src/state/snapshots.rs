@@ -93,6 +93,16 @@ impl Snapshots {
         self.by_source.range(range).next_back().map(|(_, id)| &self.listed[id])
     }
 
+    /// The listed snapshot of that host and source that was committed at `position`.
+    pub(super) fn committed_at(
+        &self,
+        host: HostId,
+        source: SourceId,
+        position: Position,
+    ) -> Option<&Snapshot> {
+        self.get(*self.by_source.get(&(host, source, position))?)
+    }
+
     /// The roots of collection: the listed snapshots and the pinned ones.
     pub fn kept(&self) -> impl Iterator<Item = &Snapshot> {
         self.listed.values().chain(self.pinned.values().map(|(snapshot, _)| snapshot))
@@ -191,6 +201,7 @@ impl Ledger {
             if let Some(snapshot) = self.snapshots.listed.remove(id) {
                 self.snapshots.by_source.remove(&(snapshot.host, snapshot.record.source, snapshot.committed));
                 self.snapshots.pinned.insert(*id, (snapshot, self.position));
+                self.note_forgotten(*id);
             }
         }
         self.release_snapshots();

@@ -198,7 +198,8 @@ fn a_majority_that_was_only_cut_off_stops_serving_once_it_meets_its_successor() 
         let mut remnant = cluster.nodes[0].replica.read().remnant();
         remnant.predecessors.insert(std::mem::replace(&mut remnant.map.ledger, LedgerId(8)));
         remnant.map.nodes[2..].iter_mut().for_each(|node| node.up = false);
-        let successor = Succeed(Ledger::succeeding(remnant, WriterId(0)).unwrap().encode().into());
+        let successor = Ledger::succeeding(remnant, &Default::default(), WriterId(0)).unwrap();
+        let successor = Succeed::pieces(&successor).remove(0);
         let env = cluster.admin.env().clone();
         for node in [NodeId(1), NodeId(2)] {
             env.call(&cluster.node(node).process.endpoint(), &successor).await.unwrap();
