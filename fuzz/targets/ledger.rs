@@ -23,7 +23,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let (by, position) =
             (CALLERS[usize::from(caller) % CALLERS.len()], Position(ledger.position().0 + 1));
         let mut before = ledger.clone();
-        if ledger.apply(position, Proposal { by, time: Timestamp(0), command }).is_err() {
+        if ledger.apply(position, Proposal::new(by, Timestamp(0), command)).is_err() {
             before.skip_to(position);
             assert!(ledger == before, "a refused command changed the ledger");
         }

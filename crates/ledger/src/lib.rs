@@ -7,6 +7,7 @@ mod client;
 mod lease;
 mod margin;
 pub mod messages;
+pub mod policy;
 pub mod queries;
 mod replica;
 pub mod service;

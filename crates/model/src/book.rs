@@ -128,7 +128,7 @@ impl Book {
 
     /// `None` if the ledger refuses.
     pub fn submit(&mut self, command: Command) -> Option<Outcome> {
-        let proposal = Proposal { by: Principal::Admin, time: Timestamp(0), command };
+        let proposal = Proposal::new(Principal::Admin, Timestamp(0), command);
         let outcome = self.ledger.apply(Position(self.ledger.position().0 + 1), proposal).ok()?;
         if let Outcome::Opened(_) = outcome {
             return Some(outcome);

@@ -26,7 +26,7 @@ impl Plan {
     /// Gives a new ledger to every node that answered, and returns its map.
     pub async fn carry_out(&self, env: &Env) -> Result<ClusterMap> {
         let mut halted = self.ledger.clone();
-        let halt = Proposal { by: Principal::Admin, time: env.wall_clock(), command: Command::Halt };
+        let halt = Proposal::new(Principal::Admin, env.wall_clock(), Command::Halt);
         halted.apply(Position(halted.position().0 + 1), halt)?;
         hand_over(env, &halted).await?;
         env.step("recovery.halted").await;

@@ -4,6 +4,7 @@ mod doubts;
 mod halting;
 mod liveness;
 mod machine;
+mod proposing;
 mod requests;
 mod succession;
 mod supervision;
@@ -26,15 +27,10 @@ use tokio::{
 
 use self::liveness::Liveness;
 use crate::{
-    Command, Ledger, Milestone, NodeSpec, Outcome, Proposal, Replica,
+    Command, Ledger, Milestone, NodeSpec, Proposal, Replica,
     messages::{Report, ToLeader},
 };
 
-/// With many writers at work, a few milliseconds more for each commit cost less than the processor time of many
-/// small batches. The spacing of batches grows from nothing to 10 ms between these two numbers of writers.
-const SMALL_CROWD: usize = 32;
-const LARGE_CROWD: usize = 232;
-const SPACING_PER_WRITER: Duration = Duration::from_micros(50);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
@@ -70,7 +66,7 @@ impl Settings {
 pub fn genesis(id: LedgerId, settings: crate::Settings, nodes: Vec<NodeSpec>) -> Result<Ledger> {
     let mut ledger = Ledger::default();
     let command = Command::Init { id, settings, nodes };
-    ledger.apply(Position(1), Proposal { by: Principal::Admin, time: Timestamp(0), command })?;
+    ledger.apply(Position(1), Proposal::new(Principal::Admin, Timestamp(0), command))?;
     Ok(ledger)
 }
 
@@ -88,6 +84,7 @@ pub struct LedgerService {
     raft: Arc<Raft<Replica>>,
     replica: Replica,
     liveness: Mutex<Liveness>,
+    under_way: proposing::UnderWay,
     voters_down_since: Mutex<BTreeMap<NodeId, Instant>>,
     caught_up: watch::Sender<bool>,
     /// The lock keeps two recoveries from writing one draft.
@@ -121,6 +118,7 @@ impl LedgerService {
             raft,
             replica,
             liveness,
+            under_way: Default::default(),
             voters_down_since,
             caught_up,
             disk: Mutex::new(disk),
@@ -152,18 +150,6 @@ impl LedgerService {
 
     fn status(&self) -> cairn_raft::Status {
         self.raft.status().now()
-    }
-
-    async fn propose(&self, by: Principal, command: Command) -> Result<Result<Outcome>> {
-        let proposal = Proposal { by, time: self.env.wall_clock(), command };
-        let crowd = self.replica.read().writers().take(LARGE_CROWD).count().saturating_sub(SMALL_CROWD);
-        // The level never falls, so every node that must apply this entry can read it.
-        let level = self.replica.read().level();
-        let entry = match proposal.encode(level) {
-            Ok(entry) => entry,
-            Err(refusal) => return Ok(Err(refusal)),
-        };
-        self.raft.propose(entry.into(), SPACING_PER_WRITER * crowd as u32).await
     }
 
     async fn keep_reporting(self: Arc<Self>) {

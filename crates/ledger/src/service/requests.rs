@@ -115,6 +115,12 @@ impl LedgerService {
         {
             self.replica.read().check_not_adopting()?;
         }
+        let is_raise = matches!(request.command, crate::Command::RaiseLevel { .. });
+        ensure!(
+            !is_raise,
+            Denied,
+            "the level rises by itself once every node supports it; see `cairn level`"
+        );
         let outcome = self.propose(peer, request.command).await?;
         let ledger = self.replica.read();
         let map = (request.map_version < ledger.map().version).then(|| ledger.map().clone());

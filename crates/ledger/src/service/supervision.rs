@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_core::{NodeId, Principal, WriterId};
+use cairn_core::{Level, NodeId, Principal, WriterId};
 use cairn_env::Endpoint;
 use cairn_raft::Members;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{LedgerService, voters};
-use crate::{ClusterMap, Command, messages::WhoLeads};
+use crate::{ClusterMap, Command, messages::WhoLeads, policy};
 
 const ROUND: Duration = Duration::from_millis(50);
 /// A leader that was held up for this long may have missed heartbeats that were sent in time.
@@ -27,6 +27,7 @@ enum Subject {
     Writer(WriterId),
     Node(NodeId),
     Greeting(NodeId),
+    Slots,
 }
 
 enum Chore {
@@ -108,6 +109,12 @@ impl LedgerService {
                 _ => continue,
             };
             chores.push((Subject::Node(node.id), chore));
+        }
+        if is_just_seated && ledger.level() > Level::FIRST && !ledger.is_halted() {
+            let moves = policy::slots::upkeep(&ledger);
+            chores.extend(
+                (!moves.is_empty()).then(|| (Subject::Slots, Chore::Record(Command::MoveSlots(moves)))),
+            );
         }
         chores
     }

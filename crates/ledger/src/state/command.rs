@@ -3,14 +3,16 @@
 //! Commands are stored in the log by their order here, so new ones go at the end.
 
 use cairn_core::{
-    ChunkId, Epoch, HostId, LedgerId, NodeId, ObjectId, ObjectRef, Position, Principal, Result, SegmentRef,
-    SnapshotId, SourceId, Timestamp, WriterId, ensure,
+    ChunkId, Epoch, HostId, LedgerId, Level, NodeId, ObjectId, ObjectRef, Position, Principal, Result,
+    SegmentRef, SnapshotId, SourceId, Timestamp, WriterId, ensure,
 };
 use cairn_env::Access;
 use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
-use super::{Adoption, Group, NodeSpec, PackSet, Packs, Policy, Settings, Snapshot, Wholeness};
+use super::{
+    Adoption, Decision, Group, NodeSpec, PackSet, Packs, Policy, Settings, SlotMove, Snapshot, Wholeness,
+};
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +21,15 @@ pub struct Proposal {
     /// The leader's wall clock.
     pub time: Timestamp,
     pub command: Command,
+    /// What the leader's policy chose. A command that needs a decision and has none gets that of level 1.
+    #[serde(default)]
+    pub decision: Option<Decision>,
+}
+
+impl Proposal {
+    pub fn new(by: Principal, time: Timestamp, command: Command) -> Self {
+        Self { by, time, command, decision: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -149,6 +160,13 @@ pub enum Command {
     Spread {
         writer: WriterId,
         avoid: Vec<NodeId>,
+    },
+    /// Moves slots, or adds them to groups of copies. A move that no longer fits is passed over.
+    MoveSlots(Vec<SlotMove>),
+    /// Allows newer formats. Only the leader proposes it, once every member has said that it supports them.
+    RaiseLevel {
+        level: Level,
+        client_level: Level,
     },
 }
 

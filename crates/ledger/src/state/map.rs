@@ -21,7 +21,7 @@ pub struct ClusterMap {
     /// Index servers split the id space into `2^range_bits` ranges.
     pub range_bits: u8,
     /// The index servers of each of those ranges.
-    pub(super) range_servers: Vec<Vec<NodeId>>,
+    pub(crate) range_servers: Vec<Vec<NodeId>>,
     /// What nodes may write. It never falls.
     #[serde(default)]
     pub level: Level,
@@ -142,6 +142,13 @@ impl ClusterMap {
         Ok(())
     }
 
+    /// Neither level falls, so a repeat does nothing.
+    pub(super) fn raise_level(&mut self, level: Level, client_level: Level) {
+        self.level = self.level.max(level);
+        self.client_level = self.client_level.max(client_level.min(self.level));
+        self.version += 1;
+    }
+
     pub(super) fn change_settings(&mut self, change: impl FnOnce(&mut Settings)) {
         change(&mut self.settings);
         self.version += 1;
@@ -164,22 +171,32 @@ impl ClusterMap {
         Ok(id)
     }
 
-    pub(super) fn add_node(&mut self, spec: NodeSpec, at: Position) -> Result<NodeId> {
+    /// Adds or updates a node, and says whether it has only now become a member.
+    pub(crate) fn admit_node(&mut self, spec: NodeSpec) -> Result<(NodeId, bool)> {
         let id = self.invite_node(spec.clone())?;
         let node = self.node_mut(id)?;
         node.spec = spec;
-        if node.state == NodeState::Invited {
+        let is_new = node.state == NodeState::Invited;
+        if is_new {
             (node.state, node.up) = (NodeState::Active, true);
-            self.widen(at);
-            self.assign_ranges();
         }
-        Ok(id)
+        Ok((id, is_new))
     }
 
-    pub(super) fn set_health(&mut self, id: NodeId, up: bool, full: bool, at: Position) -> Result<()> {
+    /// A node that has never started holds nothing, so it is removed at once.
+    pub(crate) fn begin_leaving(&mut self, id: NodeId) -> Result<()> {
+        let node = self.node_mut(id)?;
+        node.state = match node.state {
+            NodeState::Invited => NodeState::Removed,
+            NodeState::Active => NodeState::Draining,
+            state => state,
+        };
+        Ok(())
+    }
+
+    pub(crate) fn set_health(&mut self, id: NodeId, up: bool, full: bool) -> Result<()> {
         let node = self.node_mut(id)?;
         (node.up, node.full) = (up, full);
-        self.widen(at);
         Ok(())
     }
 }

@@ -4,8 +4,10 @@
 
 mod collection;
 mod command;
+mod decision;
 mod halt;
 mod hosts;
+mod level1_policy;
 mod map;
 mod packs;
 mod placement;
@@ -30,6 +32,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     collection::Collection,
     command::{Acknowledgement, Batch, Command, Grant, Opened, Outcome, Parent, Proposal, Role, View},
+    decision::{Decision, Layout, SlotMove},
     halt::Milestone,
     hosts::{Host, Hosts},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
@@ -70,7 +73,8 @@ impl Ledger {
     pub fn apply(&mut self, position: Position, proposal: Proposal) -> Result<Outcome> {
         assert!(position > self.position, "the ledger went back from {} to {position}", self.position);
         self.position = position;
-        let Proposal { by, time, command } = proposal;
+        let Proposal { by, time, command, decision } = proposal;
+        let decision = decision.as_ref();
         self.admit(by)?;
         command.check_access(by)?;
         self.check_halt_allows(by, &command)?;
@@ -82,19 +86,23 @@ impl Ledger {
         match command {
             Command::Init { id, settings, nodes } => self.map.init(id, settings, nodes, position)?,
             Command::SetPolicy(policy) => self.map.change_settings(|settings| settings.policy = policy),
-            Command::AddNode(node) => return self.map.add_node(node, position).map(Outcome::Node),
+            Command::AddNode(node) => return self.add_node(node, decision).map(Outcome::Node),
             Command::InviteNode(node) => return self.map.invite_node(node).map(Outcome::Node),
-            Command::SetNodeHealth { node, up, full } => self.map.set_health(node, up, full, position)?,
-            Command::Drain(node) => self.drain(node)?,
+            Command::SetNodeHealth { node, up, full } => self.set_health(node, up, full, decision)?,
+            Command::Drain(node) => self.drain(node, decision)?,
             Command::Remove(node) => self.map.remove_drained(node)?,
-            Command::Evacuate(node) => self.map.evacuate(node, position)?,
+            Command::Evacuate(node) => self.evacuate(node, decision)?,
             Command::Filled { node, as_of } => self.note_filled(node, as_of),
-            Command::SplitRanges { bits } => self.map.split_ranges(bits)?,
+            Command::SplitRanges { bits } => self.split_ranges(bits, decision)?,
             Command::AddHosts(names) => return self.hosts.add(names).map(Outcome::Hosts),
             Command::RevokeHost(name) => self.hosts.revoke(&name)?,
-            Command::Open { nonce, role } => return self.open(by, time, nonce, role),
-            Command::Grant { writer, avoid } => return self.grant(by, writer, &avoid).map(Outcome::Granted),
-            Command::Spread { writer, avoid } => return self.spread(by, writer, &avoid).map(Outcome::Groups),
+            Command::Open { nonce, role } => return self.open(by, time, nonce, role, decision),
+            Command::Grant { writer, avoid } => {
+                return self.grant(by, writer, &avoid, decision).map(Outcome::Granted);
+            }
+            Command::Spread { writer, avoid } => {
+                return self.spread(by, writer, &avoid, decision).map(Outcome::Groups);
+            }
             Command::Checkpoint { writer, batch, acknowledge } => {
                 self.checkpoint(by, writer, batch, acknowledge)?
             }
@@ -126,6 +134,8 @@ impl Ledger {
             Command::Adopt { writer, adoption } => self.adopt(by, writer, adoption)?,
             Command::EndRecovery => self.end_recovery()?,
             Command::Halt => self.recovery = Some(Recovery::Needed),
+            Command::MoveSlots(moves) => self.map.move_slots(&moves, position),
+            Command::RaiseLevel { level, client_level } => self.map.raise_level(level, client_level),
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }

@@ -67,7 +67,7 @@ impl Proposal {
         };
         ensure!(
             Level(*level) <= Level::NEWEST,
-            Invalid,
+            Newer,
             "{ENTRY} is of format level {level}, but this build supports up to {}; upgrade Cairn",
             Level::NEWEST
         );

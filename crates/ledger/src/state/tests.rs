@@ -38,7 +38,11 @@ impl Bench {
     fn run(&mut self, by: Principal, command: Command) -> Result<Outcome, ErrorKind> {
         let position = Position(self.0.position.0 + 1);
         let untouched = Ledger { position, ..self.0.clone() };
-        let proposal = Proposal { by, time: Timestamp(position.0), command };
+        let decision = match self.0.level() {
+            Level::FIRST => None,
+            _ => crate::policy::decide(&self.0, by, &command, 0).map_err(|error| error.kind)?,
+        };
+        let proposal = Proposal { by, time: Timestamp(position.0), command, decision };
         for level in [proposal.level(), Level::NEWEST] {
             assert_eq!(Proposal::decode(&proposal.encode(level).unwrap()).unwrap(), proposal);
         }

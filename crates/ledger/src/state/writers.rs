@@ -1,22 +1,21 @@
 //! A writer's life: open, then closed, then settled.
 
 use cairn_core::{
-    Epoch, NodeId, ObjectRef, Position, Principal, Result, SegmentRef, SnapshotId, Timestamp, WriterId,
-    ensure, error,
+    Epoch, Level, NodeId, ObjectRef, Position, Principal, Result, SegmentRef, SnapshotId, Timestamp,
+    WriterId, ensure, error,
 };
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Acknowledgement, Batch, Grant, Group, Ledger, Opened, Outcome, PackSet, Parent, Recovery, Role, View,
+    Acknowledgement, Batch, Decision, Grant, Group, Ledger, Opened, Outcome, PackSet, Parent, Recovery, Role,
+    View,
 };
 
 /// Keeps one faulty host from filling the ledger with writers.
 const MAX_WRITERS_PER_HOST: usize = 1024;
 /// A writer needs more than a few groups only when nodes fail, so this is far more than a week-long backup sees.
 const MAX_GROUPS_PER_WRITER: usize = 4096;
-/// How many groups a large upload may choose from. Each costs it connections, and salvage more nodes to hear from.
-const SPREAD_GROUPS: usize = 8;
 
 /// A job pins one or two. Each keeps old segments on the nodes until its writer ends.
 const MAX_VIEWS_PER_WRITER: usize = 64;
@@ -117,7 +116,15 @@ impl Ledger {
         self.writers.get_mut(&id).expect("the caller has checked this writer")
     }
 
-    pub(super) fn open(&mut self, by: Principal, time: Timestamp, nonce: u64, role: Role) -> Result<Outcome> {
+    pub(super) fn open(
+        &mut self,
+        by: Principal,
+        time: Timestamp,
+        nonce: u64,
+        role: Role,
+        decision: Option<&Decision>,
+    ) -> Result<Outcome> {
+        decision.map_or(Ok(()), |decision| self.map.check_layouts(&decision.groups))?;
         let siblings: Vec<&Writer> = self.writers.values().filter(|writer| writer.owner == by).collect();
         let id = match siblings.iter().find(|writer| writer.nonce == nonce && writer.closed.is_none()) {
             Some(writer) => writer.id,
@@ -130,7 +137,7 @@ impl Ledger {
                 self.issue(by, time, nonce, role)?
             }
         };
-        let grant = self.grant(by, id, &[]).ok();
+        let grant = self.grant(by, id, &[], decision).ok();
         let writer = &self.writers[&id];
         let parent = writer.parent.and_then(|parent| self.snapshots.get_kept(parent));
         let is_predecessor =
@@ -191,34 +198,59 @@ impl Ledger {
         Ok(id)
     }
 
-    pub(super) fn grant(&mut self, by: Principal, id: WriterId, avoid: &[NodeId]) -> Result<Grant> {
-        let grant = self.place(by, id, avoid, 0)?;
+    pub(super) fn grant(
+        &mut self,
+        by: Principal,
+        id: WriterId,
+        avoid: &[NodeId],
+        decision: Option<&Decision>,
+    ) -> Result<Grant> {
+        let is_job = self.writer_to_place(by, id)?.role == Role::Maintenance;
+        let grant = match decision.map(|decision| &decision.groups[..]) {
+            None => self.map.place(id.0, avoid, is_job)?,
+            Some(layouts @ [wide, copies]) if copies.data_shards == 1 => {
+                self.map.check_layouts(layouts)?;
+                let copies = self.map.group_of(1, &copies.nodes);
+                Grant { wide: self.map.group_of(wide.data_shards, &wide.nodes), copies }
+            }
+            Some(_) => return Err(error!(Unavailable, "no groups were chosen for writer {id}")),
+        };
         self.give(id, &grant.wide);
         self.give(id, &grant.copies);
         Ok(grant)
     }
 
-    /// The writer's own wide group, and those that follow it round the cluster.
-    pub(super) fn spread(&mut self, by: Principal, id: WriterId, avoid: &[NodeId]) -> Result<Vec<Group>> {
-        let width = self.map.settings.code.width();
-        let mut groups = vec![self.place(by, id, avoid, 0)?.wide];
-        for skipped in (0..self.map.members().count()).step_by(width).take(SPREAD_GROUPS).skip(1) {
-            // Whatever could refuse this has refused the first, before anything changed.
-            let group = self.place(by, id, avoid, skipped)?.wide;
+    pub(super) fn spread(
+        &mut self,
+        by: Principal,
+        id: WriterId,
+        avoid: &[NodeId],
+        decision: Option<&Decision>,
+    ) -> Result<Vec<Group>> {
+        let is_job = self.writer_to_place(by, id)?.role == Role::Maintenance;
+        let chosen = match decision {
+            None => self.map.place_all_over(id.0, avoid, is_job)?,
+            Some(Decision { groups, .. }) => {
+                self.map.check_layouts(groups)?;
+                groups.iter().map(|layout| self.map.group_of(layout.data_shards, &layout.nodes)).collect()
+            }
+        };
+        let mut groups = Vec::new();
+        for group in chosen {
             if !groups.contains(&group) {
+                self.give(id, &group);
                 groups.push(group);
             }
         }
-        groups.iter().for_each(|group| self.give(id, group));
         Ok(groups)
     }
 
-    /// Groups that begin `skipped` nodes after the writer's own.
-    fn place(&mut self, by: Principal, id: WriterId, avoid: &[NodeId], skipped: usize) -> Result<Grant> {
+    /// The writer, if it may be given more groups.
+    pub(crate) fn writer_to_place(&self, by: Principal, id: WriterId) -> Result<&Writer> {
         let writer = self.open_writer(by, id)?;
         ensure!(!matches!(writer.role, Role::Reader { .. }), Denied, "a reader can't write");
         ensure!(writer.groups.len() < MAX_GROUPS_PER_WRITER, Fenced, "writer {id} has tried too many groups");
-        self.map.place(id.0 + skipped as u64, avoid, writer.role == Role::Maintenance)
+        Ok(writer)
     }
 
     fn give(&mut self, id: WriterId, group: &Group) {
@@ -334,8 +366,10 @@ impl Ledger {
         for group in &writer.groups {
             self.map.note_last_write(group, self.position);
         }
-        // It may have gone round a node that was never marked down, so no change of health will widen these.
-        if writer.groups.iter().any(|group| group.code().parity < self.map.settings.code.parity) {
+        // From level 2 on the leader sees to this, in `policy::slots::upkeep`.
+        if self.level() == Level::FIRST
+            && writer.groups.iter().any(|group| group.code().parity < self.map.settings.code.parity)
+        {
             self.map.widen(self.position);
         }
         if self.collection.take_if(|collection| collection.collector == id).is_some() {

@@ -1,0 +1,88 @@
+//! How a request becomes a log entry: the leader adds its decision, and encodes both at the cluster's level.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
+
+use cairn_core::{ErrorKind, Level, Principal, Result, error};
+
+use super::LedgerService;
+use crate::{Command, Decision, Outcome, Proposal, policy};
+
+/// With many writers at work, a few milliseconds more for each commit cost less than the processor time of many
+/// small batches. The spacing of batches grows from nothing to 10 ms between these two numbers of writers.
+const SMALL_CROWD: usize = 32;
+const LARGE_CROWD: usize = 232;
+const SPACING_PER_WRITER: Duration = Duration::from_micros(50);
+/// A decision goes stale only when the map changes while it commits. After this many, the client asks again.
+const MAX_DECISIONS: usize = 8;
+
+/// What the leader has proposed and not yet applied.
+#[derive(Default)]
+pub(super) struct UnderWay {
+    opening: AtomicU64,
+    /// Index servers are chosen for all ranges at once, so each choice must see the one before.
+    choosing_servers: tokio::sync::Mutex<()>,
+}
+
+/// Counts one `Open`, until it is applied or its caller gives up.
+struct Opening<'a>(&'a AtomicU64);
+
+impl Drop for Opening<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl LedgerService {
+    /// The inner result is the ledger's verdict.
+    pub(super) async fn propose(&self, by: Principal, command: Command) -> Result<Result<Outcome>> {
+        let _turn = match command {
+            Command::AddNode(_) | Command::Drain(_) | Command::SplitRanges { .. } => {
+                Some(self.under_way.choosing_servers.lock().await)
+            }
+            _ => None,
+        };
+        let count = &self.under_way.opening;
+        let opening = matches!(command, Command::Open { .. })
+            .then(|| (count.fetch_add(1, Ordering::Relaxed), Opening(count)));
+        let ahead = opening.as_ref().map_or(0, |(ahead, _)| *ahead);
+
+        let mut proposal = Proposal::new(by, self.env.wall_clock(), command);
+        for _ in 0..MAX_DECISIONS {
+            let mut entry = self.prepare(&mut proposal, ahead);
+            if entry.is_err() {
+                // A refusal is final, so it mustn't rest on the state of a leader that has been deposed.
+                self.raft.confirm().await?;
+                entry = self.prepare(&mut proposal, ahead);
+            }
+            let entry = match entry {
+                Ok(entry) => entry,
+                Err(refusal) => return Ok(Err(refusal)),
+            };
+            let crowd = self.replica.read().writers().take(LARGE_CROWD).count().saturating_sub(SMALL_CROWD);
+            match self.raft.propose(entry.into(), SPACING_PER_WRITER * crowd as u32).await? {
+                Err(error) if error.is(ErrorKind::Stale) && proposal.decision.is_some() => {}
+                verdict => return Ok(verdict),
+            }
+        }
+        Err(error!(Unavailable, "the cluster's nodes keep changing"))
+    }
+
+    fn prepare(&self, proposal: &mut Proposal, opening: u64) -> Result<Vec<u8>> {
+        let ledger = self.replica.read();
+        // The level never falls, so every node that must apply this entry can read it.
+        let level = match proposal.command {
+            Command::RaiseLevel { level, .. } => level.max(ledger.level()),
+            _ => ledger.level(),
+        };
+        let decision: Option<Decision> = match level {
+            Level::FIRST => None,
+            _ => policy::decide(&ledger, proposal.by, &proposal.command, opening)?,
+        };
+        drop(ledger);
+        proposal.decision = decision;
+        proposal.encode(level)
+    }
+}
