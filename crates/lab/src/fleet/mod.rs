@@ -1,6 +1,9 @@
 //! A seeded fleet of hosts whose files change night by night, as `docs/performance.md` describes it.
 
 mod content;
+mod databases;
+mod mail;
+mod servers;
 
 use std::{
     fs::{self, File},
@@ -12,7 +15,10 @@ use std::{
 use anyhow::Result;
 use fastrand::Rng;
 
-pub use self::content::{Content, noise, zipf};
+pub use self::{
+    content::{Content, noise, zipf},
+    servers::{Role, Server, servers},
+};
 
 /// The share of each kind of data that changes in a night.
 const CHANGE: f64 = 0.035;

@@ -2,6 +2,7 @@
 
 mod aging;
 mod client;
+mod cold;
 mod faults;
 mod index;
 mod ingest;
@@ -33,6 +34,8 @@ struct Arguments {
 enum Command {
     /// Time a fleet's nightly window, with peers beside Cairn
     Window(window::Args),
+    /// Time the window, restores and collection of an aged fleet on cold, slow disks. It needs root
+    Cold(cold::Args),
     /// Time one client: first, unchanged and changed backups, and a restore
     Single(single::Args),
     /// Measure one client's memory, its smallest backup, and what a kill costs it
@@ -74,6 +77,7 @@ fn main() -> Result<()> {
     )?;
     match Arguments::parse().command {
         Command::Window(args) => window::run(&args),
+        Command::Cold(args) => cold::run(&args),
         Command::Faults(command) => faults::run(&command),
         Command::Transport(args) => transport::run(&args),
         Command::Index(command) => index::run(&command),

@@ -40,6 +40,10 @@ impl Bupstash {
 }
 
 impl Tool for Bupstash {
+    fn move_onto(&mut self, disks: &[&Path]) -> Result<()> {
+        super::relocate(&self.folder.join("store"), disks[0])
+    }
+
     fn prefill(&self, _: u64) -> Result<()> {
         bail!("bupstash has no index to fill")
     }

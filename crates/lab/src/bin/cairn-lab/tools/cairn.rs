@@ -44,6 +44,24 @@ impl Tool for Cairn {
             .map(drop)
     }
 
+    fn move_onto(&mut self, disks: &[&Path]) -> Result<()> {
+        let cluster = self.cluster.as_mut().context("only a local cluster's disks can be chosen")?;
+        // The first release, which benchmarks compare with, keeps all of a node's shards in one folder.
+        let takes_disks = self.admin.run(&["dev", "--help"])?.stdout.contains("--disks");
+        cluster.kill_all()?;
+        for (node, disks) in disks.chunks(disks.len() / cluster.node_count()).enumerate() {
+            let settings = cluster.node_dir(node).join("node.toml");
+            match takes_disks {
+                true => std::fs::write(
+                    &settings,
+                    format!("disks = {disks:?}\n{}", std::fs::read_to_string(&settings)?),
+                )?,
+                false => super::relocate(&cluster.node_dir(node).join("data/store"), disks[0])?,
+            }
+        }
+        cluster.reopen()
+    }
+
     fn prefill(&self, chunks: u64) -> Result<()> {
         prefill(&self.admin, chunks)
     }

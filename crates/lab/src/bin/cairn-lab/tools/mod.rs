@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Result, bail};
 use cairn_lab::{
-    harness::{ClusterSpec, Finished, LocalCluster},
+    harness::{ClusterSpec, Finished, LocalCluster, Process},
     manifest::Detail,
 };
 
@@ -56,11 +56,14 @@ impl Reading {
     ];
 }
 
-pub trait Tool: Sync {
+pub trait Tool: Send + Sync {
     /// Untimed set-up, such as credentials.
     fn enrol(&self, _hosts: &[&str]) -> Result<()> {
         Ok(())
     }
+
+    /// Keeps the store's bulk in these folders from now on. Cairn's nodes share them out.
+    fn move_onto(&mut self, disks: &[&Path]) -> Result<()>;
 
     /// Adds this many chunks to the store's index, untimed.
     fn prefill(&self, chunks: u64) -> Result<()>;
@@ -104,6 +107,13 @@ pub trait Tool: Sync {
     }
 }
 
+/// Moves a folder onto another disk, and leaves a link in its place.
+fn relocate(folder: &Path, disk: &Path) -> Result<()> {
+    let moved = disk.join("store");
+    Process::run(Command::new("mv").arg(folder).arg(&moved))?.ok()?;
+    Ok(std::os::unix::fs::symlink(moved, folder)?)
+}
+
 #[derive(clap::Args)]
 pub struct Selection {
     /// The tools to run, in turn: cairn (one node), cairn:NODES, remote (see --config), restic, rustic or
@@ -116,6 +126,9 @@ pub struct Selection {
     /// The mean chunk size of Cairn's stores, in bytes
     #[arg(long)]
     pub chunk_size: Option<u32>,
+    /// The erasure code of Cairn's stores with several nodes
+    #[arg(long)]
+    code: Option<String>,
 }
 
 impl Selection {
@@ -132,7 +145,9 @@ impl Selection {
         };
         Ok(match (name, &self.config) {
             ("cairn", _) => {
-                let spec = ClusterSpec { chunk_size: self.chunk_size, ..ClusterSpec::nodes(nodes.parse()?) };
+                let code = self.code.clone().filter(|_| nodes != "1");
+                let spec =
+                    ClusterSpec { chunk_size: self.chunk_size, code, ..ClusterSpec::nodes(nodes.parse()?) };
                 Box::new(cairn::Cairn::local(LocalCluster::start_in(folder, &binary, spec)?))
             }
             ("remote", Some(config)) => Box::new(cairn::Cairn::remote(&binary, config, folder)),

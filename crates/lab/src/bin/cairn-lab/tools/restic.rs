@@ -77,6 +77,10 @@ impl Restic {
 }
 
 impl Tool for Restic {
+    fn move_onto(&mut self, disks: &[&Path]) -> Result<()> {
+        super::relocate(&self.folder.join("store"), disks[0])
+    }
+
     /// Real chunks, cut by rustic's fixed-size chunker. The store's own chunker is then put back.
     fn prefill(&self, chunks: u64) -> Result<()> {
         let (config, filler) = (self.folder.join("store/config"), self.folder.join("filler"));
