@@ -4,25 +4,34 @@
 //! inside `sealed`, which nodes keep and pass on byte for byte, whether or not they can read it:
 //!
 //! ```text
-//! version 1:                                            nonce[12] encrypt(details)           tag
-//! version 2:  MARK[12] version:u8 len:u32 public[len]   nonce[12] encrypt(details private)   tag
+//! version 1:                                            nonce[12] encrypt(details)               tag
+//! version 2:  MARK[12] version:u8 len:u32 public[len]   nonce[12] encrypt(zstd(details private)) tag
 //! ```
 
-use aws_lc_rs::aead::{Aad, NONCE_LEN, Nonce};
+use aws_lc_rs::aead::{Aad, MAX_TAG_LEN, NONCE_LEN, Nonce};
 use bytes::Bytes;
 use cairn_core::{
-    ChunkId, Result, SnapshotId, SourceId, Timestamp, WriterId,
+    ChunkId, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure,
     envelope::{self, Envelope},
     error,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{chunk::ChunkRef, keys::HostKeys};
+use crate::{
+    chunk::ChunkRef,
+    keys::{HostKeys, Key},
+};
 
 const RECORD: Envelope = Envelope { name: "snapshot record", magic: *b"CRNS", version: 1 };
 /// Stands where version 1 has its nonce, which is a hash and so is never this.
 const MARK: &[u8; NONCE_LEN] = b"cairn record";
 const SEALED_VERSION: u8 = 2;
+/// Every node keeps all records in memory. Paths are compressed from version 2, so about 100,000 fit.
+const MAX_SEALED_BYTES: [u64; SEALED_VERSION as usize] = [256 << 10, 2 << 20];
+/// A job's label, or a run's reason, once encrypted.
+pub const MAX_NOTE_BYTES: usize = 512;
+/// Above the 6 MiB that Linux allows a command line, even if all of its paths were relative ones.
+const MAX_EXPANDED_BYTES: u64 = 64 << 20;
 
 /// What only the host and the admin may know of a snapshot. This is a stored type: add to [`Private`] instead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,15 +49,66 @@ pub struct Details {
 /// What level 2 adds in the clear, for nodes to read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Public {
-    /// Whether the backup saved all that it was asked to.
-    pub is_complete: bool,
+    /// Some files were unreadable, or changed while they were read.
+    pub is_flawed: bool,
+    /// How many paths had files earlier in the series and have none now, as when a disk isn't mounted.
+    pub emptied_paths: u32,
+    /// What it lacks, in words, from [`seal_note`]. The ledger keeps this after the snapshot has expired.
+    pub reason: Bytes,
+}
+
+impl Public {
+    pub fn is_complete(&self) -> bool {
+        !self.is_flawed && self.emptied_paths == 0
+    }
 }
 
 /// What level 2 adds to the [`Details`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Private {
-    /// The name of the series that the snapshot belongs to.
+    /// The name that the user gave the job, if any.
     pub job: Option<String>,
+    /// The machine that ran it. Clones share a credential, but not this.
+    pub machine: String,
+    /// A keyed hash of the options that decide what is saved, other than the paths.
+    pub recipe: u64,
+    /// Whether it holds a command's output.
+    pub is_stream: bool,
+    /// The mount points at, above and below its paths.
+    pub mounts: Vec<Vec<u8>>,
+    /// The first of the paths that [`Public::emptied_paths`] counts.
+    pub emptied: Vec<Vec<u8>>,
+    /// The boot and the mounts that its stamps were taken under. The next backup reads this.
+    pub uptime: Vec<u8>,
+}
+
+/// Encrypts as much of `text` as fits in a note, which nodes keep for the host and the admin. Equal contexts and texts
+/// give equal bytes.
+pub fn seal_note(keys: &HostKeys, context: u64, text: &str) -> Bytes {
+    let text = &text[..text.floor_char_boundary(MAX_NOTE_BYTES - NONCE_LEN - MAX_TAG_LEN)];
+    let digest = keys.host.derive("note nonce", &[&context.to_le_bytes(), text.as_bytes()].concat());
+    encrypt(keys.host.derive("note", &[]), digest, &[], text.into()).into()
+}
+
+pub fn open_note(keys: &HostKeys, sealed: &[u8]) -> Option<String> {
+    String::from_utf8(decrypt(keys.host.derive("note", &[]), &[], sealed)?).ok()
+}
+
+/// `digest` is a keyed hash of all that is protected, so the nonce repeats only when that does.
+fn encrypt(key: Key, digest: Key, clear: &[u8], mut secret: Vec<u8>) -> Vec<u8> {
+    let nonce = *digest.0.first_chunk::<NONCE_LEN>().expect("a hash is longer than a nonce");
+    key.cipher()
+        .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(clear), &mut secret)
+        .expect("a record is far below GCM's limit");
+    [&nonce[..], &secret].concat()
+}
+
+fn decrypt(key: Key, clear: &[u8], encrypted: &[u8]) -> Option<Vec<u8>> {
+    let (&nonce, secret) = encrypted.split_first_chunk()?;
+    let (nonce, mut secret) = (Nonce::assume_unique_for_key(nonce), secret.to_vec());
+    let len = key.cipher().open_in_place(nonce, Aad::from(clear), &mut secret).ok()?.len();
+    secret.truncate(len);
+    Some(secret)
 }
 
 /// A snapshot as nodes see it.
@@ -82,19 +142,22 @@ impl SnapshotRecord {
     ) -> Self {
         let public = envelope::encode(public);
         let preamble = [&MARK[..], &[SEALED_VERSION], &(public.len() as u32).to_le_bytes(), &public].concat();
-        self.sealing(keys, &preamble, envelope::encode(&(details, private)))
+        let secret = zstd::bulk::compress(&envelope::encode(&(details, private)), 3);
+        self.sealing(keys, &preamble, secret.expect("any bytes can be compressed"))
     }
 
-    fn sealing(self, keys: &HostKeys, preamble: &[u8], mut secret: Vec<u8>) -> Self {
+    fn sealing(self, keys: &HostKeys, preamble: &[u8], secret: Vec<u8>) -> Self {
         let clear = self.clear(preamble);
-        // The nonce is a keyed hash of all that it protects, so it repeats only when that does.
-        let digest = keys.host.derive("snapshot nonce", &[&clear[..], &secret].concat()).0;
-        let nonce = *digest.first_chunk::<NONCE_LEN>().expect("a hash is longer than a nonce");
-        let cipher = keys.host.derive("snapshot", &[]).cipher();
-        cipher
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(clear), &mut secret)
-            .expect("a record is far below GCM's limit");
-        Self { sealed: [preamble, &nonce, &secret].concat().into(), ..self }
+        let digest = keys.host.derive("snapshot nonce", &[&clear[..], &secret].concat());
+        let encrypted = encrypt(keys.host.derive("snapshot", &[]), digest, &clear, secret);
+        Self { sealed: [preamble, &encrypted].concat().into(), ..self }
+    }
+
+    /// Refuses a record whose `sealed` is too long for its version.
+    pub fn check_size(version: u8, sealed_bytes: u64) -> Result<()> {
+        let limit = MAX_SEALED_BYTES[usize::from(version >= SEALED_VERSION)];
+        ensure!(sealed_bytes <= limit, Invalid, "too many paths or tags; back up a parent folder");
+        Ok(())
     }
 
     /// The version of `sealed`, which is also the level that its writer needed.
@@ -116,16 +179,16 @@ impl SnapshotRecord {
         let refusal = || error!(Denied, "snapshot {} doesn't decrypt with this credential's key", self.id());
         let (public, encrypted) = self.split()?;
         let clear = self.clear(&self.sealed[..self.sealed.len() - encrypted.len()]);
-        let (&nonce, secret) = encrypted.split_first_chunk().ok_or_else(refusal)?;
-        let (cipher, mut secret) = (keys.host.derive("snapshot", &[]).cipher(), secret.to_vec());
-        let plain = cipher.open_in_place(Nonce::assume_unique_for_key(nonce), Aad::from(clear), &mut secret);
-        let plain = plain.map_err(|_| refusal())?;
-        match public {
-            None => Ok((envelope::decode(plain, RECORD.name)?, None)),
-            Some(_) => {
-                envelope::decode(plain, RECORD.name).map(|(details, private)| (details, Some(private)))
-            }
+        let plain = decrypt(keys.host.derive("snapshot", &[]), &clear, encrypted).ok_or_else(refusal)?;
+        if public.is_none() {
+            return Ok((envelope::decode(&plain, RECORD.name)?, None));
         }
+        let len = zstd::zstd_safe::get_frame_content_size(&plain).ok().flatten();
+        let expanded = len
+            .filter(|&len| len <= MAX_EXPANDED_BYTES)
+            .and_then(|len| zstd::bulk::decompress(&plain, len as usize).ok())
+            .ok_or_else(|| error!(Corrupt, "the record of snapshot {} doesn't decompress", self.id()))?;
+        envelope::decode(&expanded, RECORD.name).map(|(details, private)| (details, Some(private)))
     }
 
     pub fn id(&self) -> SnapshotId {
@@ -162,7 +225,7 @@ mod tests {
     use cairn_core::ErrorKind;
 
     use super::*;
-    use crate::{chunk::Chunk, keys::Key};
+    use crate::chunk::Chunk;
 
     fn keys(host: &str) -> HostKeys {
         HostKeys::derive(&Key([1; 32]), host)
@@ -206,6 +269,14 @@ mod tests {
         for (at, byte) in record.sealed.iter().enumerate() {
             assert!(with_byte(&record, at, byte ^ 1).open(&keys("a")).is_err(), "byte {at}");
         }
+    }
+
+    #[test]
+    fn only_the_hosts_key_opens_a_note() {
+        let note = seal_note(&keys("a"), 1, "/srv is missing");
+        assert_eq!(open_note(&keys("a"), &note).as_deref(), Some("/srv is missing"));
+        assert_eq!(seal_note(&keys("a"), 1, &"é".repeat(999)).len(), MAX_NOTE_BYTES);
+        assert_eq!((open_note(&keys("b"), &note), open_note(&keys("a"), &[])), (None, None));
     }
 
     #[test]

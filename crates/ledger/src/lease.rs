@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Epoch, Error, ErrorKind, NodeId, Result, WriterId, error};
+use cairn_core::{Epoch, Error, ErrorKind, NodeId, Result, SourceId, WriterId, error};
 use cairn_env::Task;
 use tokio::{
     sync::{oneshot, watch},
@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Command, Grant, Group, LedgerClient, Opened, Outcome, Role, Settings, View, messages::Heartbeat,
+    Command, Grant, Group, Intent, LedgerClient, Opened, Outcome, Role, Settings, View, messages::Heartbeat,
 };
 
 impl Settings {
@@ -41,17 +41,26 @@ struct Shared {
 
 impl Lease {
     pub async fn open(ledger: &LedgerClient, role: Role) -> Result<Self> {
+        Self::open_by(ledger, Command::Open { nonce: ledger.env().random(), role }).await
+    }
+
+    pub async fn open_backup(ledger: &LedgerClient, source: SourceId, intent: Intent) -> Result<Self> {
+        Self::open_by(ledger, Command::OpenBackup { nonce: ledger.env().random(), source, intent }).await
+    }
+
+    async fn open_by(ledger: &LedgerClient, command: Command) -> Result<Self> {
         // A caller that is cancelled in mid-commit would leave a writer that nobody knows of, and that holds up
         // repair until its lease runs out. This task outlives the caller, and closes the writer by dropping it.
         let (client, (tell, opened)) = (ledger.clone(), oneshot::channel());
-        ledger.env().spawn(async move { drop(tell.send(Self::commit_open(&client, role).await)) }).detach();
+        ledger
+            .env()
+            .spawn(async move { drop(tell.send(Self::commit_open(&client, command).await)) })
+            .detach();
         opened.await.unwrap_or_else(|_| Err(error!(Unavailable, "this process is stopping")))
     }
 
-    async fn commit_open(ledger: &LedgerClient, role: Role) -> Result<Self> {
-        let Outcome::Opened(opened) =
-            ledger.submit(Command::Open { nonce: ledger.env().random(), role }).await?
-        else {
+    async fn commit_open(ledger: &LedgerClient, command: Command) -> Result<Self> {
+        let Outcome::Opened(opened) = ledger.submit(command).await? else {
             return Err(unexpected());
         };
         let interval = ledger.map().await?.settings.heartbeat_interval();

@@ -4,6 +4,7 @@
 //! [`LedgerClient`], most often on behalf of a writer that a [`Lease`] keeps open.
 
 mod client;
+pub mod fleet;
 mod lease;
 mod margin;
 pub mod messages;

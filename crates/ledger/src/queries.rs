@@ -74,24 +74,7 @@ impl Query for ListSnapshots {
 impl ListSnapshots {
     /// What this replica lists, even if that is known not to be all.
     pub fn page_of(&self, ledger: &Ledger, peer: Principal) -> Result<SnapshotPage> {
-        let host = match self.host.as_deref() {
-            Some(name) if !peer.is_trusted() => {
-                let own = ledger.hosts().name_of(peer.host());
-                ensure!(name == own, Denied, "host {own} may list only its own snapshots");
-                Some(peer.host())
-            }
-            Some(Hosts::ADMIN) => Some(HostId(0)),
-            Some(name) => {
-                let host = ledger.hosts().named(name);
-                Some(
-                    host.ok_or_else(|| {
-                        error!(NotFound, "no host is called {name:?}; see `cairn host list`")
-                    })?
-                    .id,
-                )
-            }
-            None => (!peer.is_trusted()).then(|| peer.host()),
-        };
+        let host = host_meant(ledger, peer, self.host.as_deref())?;
         let snapshots = ledger.snapshots();
         let mut matching: Box<dyn Iterator<Item = &Snapshot>> = match host {
             Some(host) => {
@@ -110,6 +93,25 @@ impl ListSnapshots {
         }
         Ok(SnapshotPage { snapshots: page, next: matching.next().map(|snapshot| snapshot.id) })
     }
+}
+
+/// The host that a question is about. `None` is all of them, which only the admin and the nodes may mean.
+pub(crate) fn host_meant(ledger: &Ledger, peer: Principal, name: Option<&str>) -> Result<Option<HostId>> {
+    Ok(match name {
+        Some(name) if !peer.is_trusted() => {
+            let own = ledger.hosts().name_of(peer.host());
+            ensure!(name == own, Denied, "host {own} may list only its own snapshots");
+            Some(peer.host())
+        }
+        Some(Hosts::ADMIN) => Some(HostId(0)),
+        Some(name) => {
+            let host = ledger.hosts().named(name);
+            Some(
+                host.ok_or_else(|| error!(NotFound, "no host is called {name:?}; see `cairn host list`"))?.id,
+            )
+        }
+        None => (!peer.is_trusted()).then(|| peer.host()),
+    })
 }
 
 /// Which of these packs are offered for reuse (rule 8).

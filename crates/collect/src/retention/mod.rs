@@ -1,8 +1,9 @@
-//! Expiry of snapshots by policy. Each host and set of paths has its own history.
+//! Expiry of snapshots by policy. Each job's series is judged apart.
 
 mod rules;
 
 use cairn_core::{Result, SnapshotId, ensure};
+use cairn_format::snapshot::Public;
 use cairn_ledger::{Command, LedgerClient, Policy, Snapshot, Wholeness};
 
 pub use self::rules::Reason;
@@ -23,7 +24,7 @@ pub fn has_rules(policy: &Policy) -> bool {
     [policy.keep_last, policy.keep_daily, policy.keep_weekly, policy.keep_monthly] != [0; 4]
 }
 
-/// Judges the snapshots of one host, or of all, and changes nothing. They come by host, paths and age.
+/// Judges the snapshots of one host, or of all, and changes nothing. They come by host, series and age.
 pub async fn judge(ledger: &LedgerClient, policy: &Policy, host: Option<String>) -> Result<Vec<Verdict>> {
     ensure!(
         has_rules(policy),
@@ -37,10 +38,11 @@ pub async fn judge(ledger: &LedgerClient, policy: &Policy, host: Option<String>)
     snapshots.sort_by_key(|(snapshot, _)| (history_of(snapshot), snapshot.record.writer));
     let mut verdicts = Vec::with_capacity(snapshots.len());
     for history in snapshots.chunk_by(|(a, _), (b, _)| history_of(a) == history_of(b)) {
-        let dated = history.iter().map(|(snapshot, wholeness)| Dated {
-            id: snapshot.id,
-            time: snapshot.record.time,
-            is_damaged: *wholeness == Wholeness::Damaged,
+        let dated = history.iter().map(|(snapshot, wholeness)| {
+            let Public { is_flawed, emptied_paths, .. } = snapshot.public();
+            let (id, time, is_damaged) =
+                (snapshot.id, snapshot.record.time, *wholeness == Wholeness::Damaged);
+            Dated { id, time, is_damaged, is_flawed, emptied_paths, bytes: snapshot.bytes }
         });
         let mut kept = keep(policy, &dated.collect::<Vec<_>>(), now);
         // Until a loss is assessed, any of the newer snapshots may turn out to be damaged.

@@ -13,12 +13,29 @@ use serde::{Deserialize, Serialize};
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
 const DAY_MS: u64 = 86_400_000;
 
-/// One snapshot of a host and source.
+/// One snapshot of a series.
 #[derive(Clone, Copy, Debug)]
 pub struct Dated {
     pub id: SnapshotId,
     pub time: Timestamp,
     pub is_damaged: bool,
+    /// Some files were unreadable, or changed while they were read.
+    pub is_flawed: bool,
+    /// How many of its paths have lost all their files.
+    pub emptied_paths: u32,
+    pub bytes: u64,
+}
+
+impl Dated {
+    fn is_incomplete(&self) -> bool {
+        self.is_flawed || self.emptied_paths > 0
+    }
+
+    /// Whether this later snapshot may take the place of `earlier`.
+    fn replaces(&self, earlier: &Self) -> bool {
+        !self.is_incomplete()
+            || self.emptied_paths <= earlier.emptied_paths && self.bytes >= earlier.bytes / 2
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,6 +46,8 @@ pub enum Reason {
     Monthly,
     /// A pack was lost, and it isn't known yet whether the snapshots that the rules keep are whole.
     Loss,
+    /// Every later snapshot is incomplete, and lacks much that this one has.
+    Fullest,
 }
 
 impl Reason {
@@ -36,7 +55,7 @@ impl Reason {
     fn period(self, snapshot: &Dated) -> u64 {
         let day = snapshot.time.0 / DAY_MS;
         match self {
-            Self::Last | Self::Loss => snapshot.id.0,
+            Self::Last | Self::Loss | Self::Fullest => snapshot.id.0,
             Self::Daily => day,
             // Day 0 was a Thursday.
             Self::Weekly => (day + 3) / 7,
@@ -59,15 +78,16 @@ impl fmt::Display for Reason {
             Self::Weekly => "weekly",
             Self::Monthly => "monthly",
             Self::Loss => "a loss is being assessed",
+            Self::Fullest => "the later ones lack more",
         })
     }
 }
 
-/// The snapshots to keep, out of one host and source's `history`, oldest first. `now` is the time that most
+/// The snapshots to keep, out of one series' `history`, oldest first. `now` is the time that most
 /// nodes agree on.
 ///
-/// A snapshot that is damaged, or dated by a wrong clock, must not take a good one's place, and yet should
-/// expire in its turn. So the rules run twice, with and without those, and keep what either run keeps.
+/// A snapshot that is damaged, dated by a wrong clock, emptied or flawed must not take a better one's place, and yet
+/// should expire in its turn. So the rules run again without each of those kinds, and keep what any run keeps.
 pub fn keep(policy: &Policy, history: &[Dated], now: Timestamp) -> BTreeMap<SnapshotId, Vec<Reason>> {
     let mut kept = BTreeMap::<_, Vec<_>>::new();
     let rules = [
@@ -77,8 +97,10 @@ pub fn keep(policy: &Policy, history: &[Dated], now: Timestamp) -> BTreeMap<Snap
         (Reason::Monthly, policy.keep_monthly),
     ];
     let good = trustworthy(history, now);
+    let full: Vec<_> = good.iter().filter(|snapshot| snapshot.emptied_paths == 0).copied().collect();
+    let complete: Vec<_> = full.iter().filter(|snapshot| !snapshot.is_flawed).copied().collect();
     for (reason, count) in rules {
-        for snapshots in [history, &good] {
+        for snapshots in [history, &good, &full, &complete] {
             let periods = snapshots.chunk_by(|a, b| reason.period(a) == reason.period(b));
             for newest in periods.filter_map(<[_]>::last).rev().take(count as usize) {
                 let reasons = kept.entry(newest.id).or_default();
@@ -88,7 +110,26 @@ pub fn keep(policy: &Policy, history: &[Dated], now: Timestamp) -> BTreeMap<Snap
             }
         }
     }
+    for snapshot in fullest(&good) {
+        kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Fullest]);
+    }
     kept
+}
+
+/// The snapshots that no later one replaces. A job that is always a little incomplete has no complete snapshot to fall
+/// back on, and this keeps the one from before it lost more. Each has fewer emptied paths than those after it, or is
+/// twice as large, so there are few.
+fn fullest(history: &[Dated]) -> Vec<Dated> {
+    let mut found: Vec<Dated> = Vec::new();
+    for snapshot in history.iter().rev() {
+        if !found.iter().any(|later| later.replaces(snapshot)) {
+            found.push(*snapshot);
+        }
+        if !snapshot.is_incomplete() {
+            break;
+        }
+    }
+    found
 }
 
 /// Leaves out the snapshots that are damaged, dated in the future, or dated before their predecessors.
@@ -123,7 +164,8 @@ mod tests {
     };
 
     fn night(id: u64, day: u64) -> Dated {
-        Dated { id: SnapshotId(id), time: Timestamp(day * DAY_MS + 7_200_000), is_damaged: false }
+        let time = Timestamp(day * DAY_MS + 7_200_000);
+        Dated { id: SnapshotId(id), time, is_damaged: false, is_flawed: false, emptied_paths: 0, bytes: 1000 }
     }
 
     fn nights(count: u64) -> Vec<Dated> {
@@ -154,7 +196,35 @@ mod tests {
         assert!(!kept.contains_key(&SnapshotId(10)) && kept.contains_key(&SnapshotId(73)));
     }
 
+    #[test]
+    fn a_job_that_is_never_complete_keeps_the_snapshot_from_before_each_loss() {
+        let mut history = nights(400);
+        for (day, snapshot) in history.iter_mut().enumerate() {
+            snapshot.is_flawed = true;
+            snapshot.emptied_paths = [10, 20].iter().filter(|&&since| day > since).count() as u32;
+            snapshot.bytes = if day > 40 { 400 } else { 1000 };
+        }
+        let policy = Policy { keep_last: 1, ..Policy::default() };
+        let kept = keep(&policy, &history, history[399].time);
+        assert!(kept.keys().map(|id| id.0).eq([10, 20, 40, 399]), "{kept:?}");
+    }
+
     proptest! {
+        #[test]
+        fn no_incomplete_snapshot_pushes_a_complete_one_out(
+            intruders in vec((1usize..74, 0u32..3, 0u64..3000), 0..200),
+        ) {
+            let mut history = nights(74);
+            let now = history[73].time;
+            let before = keep(&POLICY, &history, now);
+            for (id, (from_end, emptied_paths, bytes)) in (1000..).zip(intruders) {
+                let (at, is_flawed) = (history.len() + 1 - from_end, emptied_paths == 0);
+                history.insert(at, Dated { id: SnapshotId(id), is_flawed, emptied_paths, bytes, ..history[at - 1] });
+            }
+            let after = keep(&POLICY, &history, now);
+            assert!(before.keys().all(|id| after.contains_key(id)));
+        }
+
         #[test]
         fn no_damaged_or_misdated_snapshot_pushes_a_good_one_out(
             intruders in vec((1usize..74, prop_oneof![0..FIRST_DAY, FIRST_DAY + 75..u64::MAX / DAY_MS], any::<bool>()), 0..200),

@@ -16,10 +16,11 @@ pub fn decide(ledger: &Ledger, by: Principal, command: &Command, opening: u64) -
     let mut decision = Decision::default();
     match command {
         Command::Open { role: Role::Reader { .. }, .. } => {}
-        Command::Open { role, .. } => {
+        Command::Open { .. } | Command::OpenBackup { .. } => {
+            let is_job = matches!(command, Command::Open { role: Role::Maintenance, .. });
             // A writer opens even when no group can be had, and asks again with `Grant`.
             let turn = ledger.last_writer().0 + 1 + opening;
-            decision.groups = groups::grant(map, turn, &[], *role == Role::Maintenance).unwrap_or_default();
+            decision.groups = groups::grant(map, turn, &[], is_job).unwrap_or_default();
         }
         Command::Grant { writer, avoid } => {
             let is_job = ledger.writer_to_place(by, *writer)?.role == Role::Maintenance;

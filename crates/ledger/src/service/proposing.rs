@@ -45,7 +45,7 @@ impl LedgerService {
             _ => None,
         };
         let count = &self.under_way.opening;
-        let opening = matches!(command, Command::Open { .. })
+        let opening = matches!(command, Command::Open { .. } | Command::OpenBackup { .. })
             .then(|| (count.fetch_add(1, Ordering::Relaxed), Opening(count)));
         let ahead = opening.as_ref().map_or(0, |(ahead, _)| *ahead);
 

@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout};
 use super::{LedgerService, supervision::SUSPICIOUS_SILENCE};
 use crate::{
     Command, Role,
+    fleet::{GetFleet, GetSeries, ListJobs},
     messages::{
         GetReport, GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit, Submitted,
         Supersede, ToLeader, WhoLeads,
@@ -45,6 +46,9 @@ impl LedgerService {
         self.on_leader(router, Self::query::<GetMap>);
         self.on_leader(router, Self::query::<GetPosition>);
         self.on_leader(router, Self::query::<ListHosts>);
+        self.on_leader(router, Self::query::<GetFleet>);
+        self.on_leader(router, Self::query::<ListJobs>);
+        self.on_leader(router, Self::query::<GetSeries>);
         self.on_leader(router, Self::query::<ListSnapshots>);
         self.on_leader(router, Self::query::<WhichOffered>);
         self.on_leader(router, Self::query::<GetLosses>);
@@ -108,6 +112,7 @@ impl LedgerService {
     async fn submit(self: Arc<Self>, peer: Principal, request: Submit) -> Result<Submitted> {
         // The state machine would refuse it too, but only after every voter had stored it.
         request.command.check_access(peer)?;
+        self.replica.read().check_limits(peer, &request.command)?;
         // Logs of level 1 may hold such commands, so the state machine can't refuse them. A ledger adopts only at
         // the start of its life, so none slips past. Nodes may read, since index servers load what is adopted.
         if matches!(request.command, Command::Open { role: Role::Reader { .. }, .. })

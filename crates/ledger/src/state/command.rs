@@ -2,6 +2,7 @@
 //!
 //! Commands are stored in the log by their order here, so new ones go at the end.
 
+use bytes::Bytes;
 use cairn_core::{
     ChunkId, Epoch, HostId, LedgerId, Level, NodeId, ObjectId, ObjectRef, Position, Principal, Result,
     SegmentRef, SnapshotId, SourceId, Timestamp, WriterId, ensure,
@@ -11,7 +12,8 @@ use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Adoption, Decision, Group, NodeSpec, PackSet, Packs, Policy, Settings, SlotMove, Snapshot, Wholeness,
+    Adoption, Decision, Group, Intent, NodeSpec, PackSet, Packs, Policy, Settings, SlotMove, Snapshot,
+    Wholeness,
 };
 
 /// One entry of the log.
@@ -168,6 +170,24 @@ pub enum Command {
         level: Level,
         client_level: Level,
     },
+    /// Opens a backup's writer, as `Open` does, with a parent of the host's choosing.
+    OpenBackup {
+        nonce: u64,
+        source: SourceId,
+        intent: Intent,
+    },
+    /// Says why one of the caller's jobs made no snapshot. `label` and `reason` are encrypted.
+    NoteFailure {
+        source: SourceId,
+        writer: Option<WriterId>,
+        label: Bytes,
+        reason: Bytes,
+    },
+    /// Stops a job from asking for attention until it runs again.
+    DismissJob {
+        host: HostId,
+        source: SourceId,
+    },
 }
 
 impl Command {
@@ -180,6 +200,9 @@ impl Command {
         match self {
             Self::Open { role: Role::Maintenance, .. } => Access::Trusted,
             Self::Open { .. }
+            | Self::OpenBackup { .. }
+            | Self::NoteFailure { .. }
+            | Self::DismissJob { .. }
             | Self::Grant { .. }
             | Self::Spread { .. }
             | Self::Checkpoint { .. }

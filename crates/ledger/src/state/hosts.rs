@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use cairn_core::{HostId, Result, Timestamp, check_name, ensure, error};
 use serde::{Deserialize, Serialize};
 
+use super::Jobs;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Host {
     pub id: HostId,
@@ -13,7 +15,7 @@ pub struct Host {
     pub credential: u32,
     pub revoked: bool,
     pub last_success: Option<Timestamp>,
-    /// When a backup ended without a snapshot, unless one has succeeded since.
+    /// When a backup ended without a snapshot, unless one of any job has succeeded since.
     pub last_failure: Option<Timestamp>,
 }
 
@@ -23,6 +25,9 @@ pub struct Hosts {
     /// A lost ledger may have issued any id or credential number up to this one.
     floor: u32,
     by_name: BTreeMap<String, HostId>,
+    /// Here, so that a recovery keeps them with the hosts.
+    #[serde(default)]
+    pub(super) jobs: Jobs,
 }
 
 impl Hosts {
@@ -43,6 +48,10 @@ impl Hosts {
 
     pub fn iter(&self) -> impl Iterator<Item = &Host> {
         self.hosts.values()
+    }
+
+    pub fn jobs(&self) -> &Jobs {
+        &self.jobs
     }
 
     pub(super) fn get_mut(&mut self, id: HostId) -> Option<&mut Host> {

@@ -7,7 +7,9 @@ mod command;
 mod decision;
 mod halt;
 mod hosts;
+mod jobs;
 mod level1_policy;
+mod limits;
 mod map;
 mod packs;
 mod placement;
@@ -35,6 +37,7 @@ pub use self::{
     decision::{Decision, Layout, SlotMove},
     halt::Milestone,
     hosts::{Host, Hosts},
+    jobs::{Ending, Intent, Job, Jobs, Run},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     packs::{PackSet, Packs, WriterPacks},
     recovery::{Adoption, Inventory, Lineage, Recovery, Remnant},
@@ -83,6 +86,9 @@ impl Ledger {
             Unavailable,
             "the cluster is still being formed"
         );
+        if self.level() >= Level::SECOND {
+            self.check_limits(by, &command)?;
+        }
         match command {
             Command::Init { id, settings, nodes } => self.map.init(id, settings, nodes, position)?,
             Command::SetPolicy(policy) => self.map.change_settings(|settings| settings.policy = policy),
@@ -96,7 +102,14 @@ impl Ledger {
             Command::SplitRanges { bits } => self.split_ranges(bits, decision)?,
             Command::AddHosts(names) => return self.hosts.add(names).map(Outcome::Hosts),
             Command::RevokeHost(name) => self.hosts.revoke(&name)?,
-            Command::Open { nonce, role } => return self.open(by, time, nonce, role, decision),
+            Command::Open { nonce, role } => return self.open(by, time, nonce, role, None, decision),
+            Command::OpenBackup { nonce, source, intent } => {
+                return self.open_backup(by, time, nonce, source, intent, decision);
+            }
+            Command::NoteFailure { source, writer, label, reason } => {
+                self.note_failure(by, time, source, writer, label, reason)
+            }
+            Command::DismissJob { host, source } => self.dismiss_job(by, host, source)?,
             Command::Grant { writer, avoid } => {
                 return self.grant(by, writer, &avoid, decision).map(Outcome::Granted);
             }

@@ -263,6 +263,7 @@ impl Ledger {
         }
         let snapshot = Snapshot { host, committed, ..Snapshot::new(record, object, Epoch(0), bytes) };
         if self.snapshots.get_kept(snapshot.id).is_none() {
+            self.recall_snapshot(&snapshot);
             self.snapshots.list(snapshot);
         }
     }

@@ -64,6 +64,11 @@ impl Segments {
         self.rewritten_entries
     }
 
+    pub(super) fn count_written_by(&self, writer: WriterId) -> usize {
+        let from_first = self.listed.range(ObjectId::new(writer, 0)..);
+        from_first.take_while(|(id, _)| id.writer() == writer).count()
+    }
+
     pub(super) fn is_kept(&self, id: ObjectId) -> bool {
         self.listed.contains_key(&id) || self.pinned.contains_key(&id)
     }

@@ -3,15 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
-    Epoch, HostId, ObjectId, ObjectRef, Position, Principal, Result, SnapshotId, SourceId, Timestamp, ensure,
+    Epoch, HostId, Level, ObjectId, ObjectRef, Position, Principal, Result, SnapshotId, SourceId, Timestamp,
+    ensure,
 };
-use cairn_format::snapshot::SnapshotRecord;
+use cairn_format::snapshot::{Public, SnapshotRecord};
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, Ledger, Role};
-
-/// A record holds a backup's paths and tags. Every node keeps all records in memory.
-const MAX_RECORD_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -31,6 +29,12 @@ pub struct Snapshot {
 impl Snapshot {
     pub(super) fn new(record: SnapshotRecord, object: ObjectRef, checked_loss: Epoch, bytes: u64) -> Self {
         Self { id: record.id(), host: HostId(0), record, object, committed: Position(0), checked_loss, bytes }
+    }
+
+    /// What it lacks. A record of level 1 doesn't say, and counts as complete. One that can't be read doesn't.
+    pub fn public(&self) -> Public {
+        let unreadable = |_| Public { is_flawed: true, ..Public::default() };
+        self.record.public().map_or_else(unreadable, Option::unwrap_or_default)
     }
 
     pub fn is_visible_to(&self, peer: Principal) -> bool {
@@ -88,9 +92,29 @@ impl Snapshots {
         self.by_source.range(range).map(|(_, id)| &self.listed[id])
     }
 
-    pub fn newest(&self, host: HostId, source: SourceId) -> Option<&Snapshot> {
+    /// One series, oldest first.
+    pub fn series(&self, host: HostId, source: SourceId) -> impl DoubleEndedIterator<Item = &Snapshot> {
         let range = (host, source, Position(0))..=(host, source, Position(u64::MAX));
-        self.by_source.range(range).next_back().map(|(_, id)| &self.listed[id])
+        self.by_source.range(range).map(|(_, id)| &self.listed[id])
+    }
+
+    pub fn newest(&self, host: HostId, source: SourceId) -> Option<&Snapshot> {
+        self.series(host, source).next_back()
+    }
+
+    /// The series in which the host has a listed snapshot.
+    pub fn sources(&self, host: HostId) -> impl Iterator<Item = SourceId> {
+        let from = move |first: u64| {
+            let (&(owner, source, _), _) =
+                self.by_source.range((host, SourceId(first), Position(0))..).next()?;
+            (owner == host).then_some(source)
+        };
+        std::iter::successors(from(0), move |source| from(source.0.checked_add(1)?))
+    }
+
+    pub(super) fn kept_of_host(&self, host: HostId) -> impl Iterator<Item = &Snapshot> {
+        let pinned = self.pinned.values().map(|(snapshot, _)| snapshot);
+        self.of_host(host).chain(pinned.filter(move |snapshot| snapshot.host == host))
     }
 
     /// The listed snapshot of that host and source that was committed at `position`.
@@ -176,11 +200,9 @@ impl Ledger {
             Denied,
             "the snapshot's host, paths or time aren't those of writer {id}"
         );
-        ensure!(
-            record.sealed.len() <= MAX_RECORD_BYTES,
-            Invalid,
-            "too many paths or tags; back up a parent folder"
-        );
+        // Level 1 knows no versions, and holds every record to the first one's size.
+        let version = if self.level() >= Level::SECOND { record.version() } else { 1 };
+        SnapshotRecord::check_size(version, record.sealed.len() as u64)?;
         ensure!(
             snapshot.checked_loss == self.snapshots.last_loss,
             Stale,
@@ -188,6 +210,7 @@ impl Ledger {
         );
         (snapshot.host, snapshot.committed) = (by.host(), self.position);
         self.commit(id, batch);
+        self.note_snapshot(&snapshot, time);
         self.snapshots.list(snapshot);
         if let Some(host) = self.hosts.get_mut(by.host()) {
             (host.last_success, host.last_failure) = (Some(time), None);

@@ -1,6 +1,8 @@
 //! The rules that the state machine enforces by itself. The model check in `cairn-sim` explores their
 //! interleavings.
 
+mod jobs;
+
 use cairn_core::{
     ChunkId, Code, ErrorKind, HostId, IdRange, NodeId, ObjectRef, SegmentRef, SnapshotId, SourceId,
 };

@@ -116,12 +116,14 @@ impl Ledger {
         self.writers.get_mut(&id).expect("the caller has checked this writer")
     }
 
+    /// A backup pins `parent`, which must be listed, or else the newest of its series.
     pub(super) fn open(
         &mut self,
         by: Principal,
         time: Timestamp,
         nonce: u64,
         role: Role,
+        parent: Option<SnapshotId>,
         decision: Option<&Decision>,
     ) -> Result<Outcome> {
         decision.map_or(Ok(()), |decision| self.map.check_layouts(&decision.groups))?;
@@ -134,7 +136,7 @@ impl Ledger {
                     Invalid,
                     "this host already has {MAX_WRITERS_PER_HOST} backups and restores under way; let some end"
                 );
-                self.issue(by, time, nonce, role)?
+                self.issue(by, time, nonce, role, parent)?
             }
         };
         let grant = self.grant(by, id, &[], decision).ok();
@@ -158,7 +160,14 @@ impl Ledger {
         })))
     }
 
-    fn issue(&mut self, owner: Principal, time: Timestamp, nonce: u64, role: Role) -> Result<WriterId> {
+    fn issue(
+        &mut self,
+        owner: Principal,
+        time: Timestamp,
+        nonce: u64,
+        role: Role,
+        parent: Option<SnapshotId>,
+    ) -> Result<WriterId> {
         ensure!(
             !matches!((role, self.recovery), (Role::Backup { .. }, Some(Recovery::Adopting { .. }))),
             Unavailable,
@@ -167,7 +176,7 @@ impl Ledger {
         // Rule 7: only a listed snapshot can be pinned. One that is merely pinned may be half collected.
         let parent = match role {
             Role::Backup { source } => {
-                self.snapshots.newest(owner.host(), source).map(|snapshot| snapshot.id)
+                parent.or_else(|| self.snapshots.newest(owner.host(), source).map(|snapshot| snapshot.id))
             }
             Role::Reader { snapshot: Some(id) } => {
                 let visible = self.snapshots.get(id).is_some_and(|snapshot| snapshot.is_visible_to(owner));
@@ -334,6 +343,7 @@ impl Ledger {
         {
             host.last_failure = Some(time);
         }
+        self.note_closed(id, time);
         self.release();
         Ok(())
     }

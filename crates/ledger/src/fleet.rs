@@ -1,0 +1,126 @@
+//! Questions about hosts and their jobs.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cairn_core::{HostId, Principal, Result, SourceId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Host, Job, Ledger, Snapshot, Wholeness, leader_rpc, queries::Query};
+
+/// What is wrong with a job, or with any of a host's jobs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trouble {
+    /// When its last run failed.
+    pub failed: Option<Timestamp>,
+    /// Its last snapshot lacks files, or is damaged.
+    pub is_incomplete: bool,
+    /// It has made no snapshot for too long.
+    pub is_old: bool,
+}
+
+/// When a backup counts as old.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Age {
+    pub now: Timestamp,
+    pub old_after: Duration,
+}
+
+impl Ledger {
+    /// Every host, and what is wrong with it. One job's success hides nothing of another's.
+    pub fn fleet(&self, age: Age) -> Vec<(Host, Trouble)> {
+        let of_host = |host: &Host| {
+            let is_old = host.last_success.is_some_and(|time| age.now.since(time) > age.old_after);
+            let mut sum = Trouble { failed: host.last_failure, is_incomplete: false, is_old };
+            for source in self.sources(host.id) {
+                let trouble = self.trouble(host.id, source, age);
+                sum.failed = sum.failed.max(trouble.failed);
+                sum.is_incomplete |= trouble.is_incomplete;
+                sum.is_old |= trouble.is_old;
+            }
+            (host.clone(), sum)
+        };
+        self.hosts().iter().map(of_host).collect()
+    }
+
+    /// A series from level 1 has no job yet, and a job that has only failed has no snapshot.
+    fn sources(&self, host: HostId) -> BTreeSet<SourceId> {
+        let of_jobs = self.hosts().jobs().of_host(host).map(|(source, _)| source);
+        self.snapshots().sources(host).chain(of_jobs).collect()
+    }
+
+    fn trouble(&self, host: HostId, source: SourceId, age: Age) -> Trouble {
+        let (job, newest) = (self.hosts().jobs().get(host, source), self.snapshots().newest(host, source));
+        if job.is_some_and(|job| job.is_dismissed) {
+            return Trouble::default();
+        }
+        let lacks_something = |snapshot: &Snapshot| {
+            !snapshot.public().is_complete() || self.snapshots().wholeness(snapshot) == Wholeness::Damaged
+        };
+        Trouble {
+            failed: job.and_then(Job::failure),
+            is_incomplete: newest.is_some_and(lacks_something),
+            is_old: newest.is_some() && job.is_some_and(|job| job.is_overdue(age.now, age.old_after)),
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetFleet(pub Age);
+leader_rpc!(GetFleet, "ledger.fleet", Trusted, Vec<(Host, Trouble)>);
+
+impl Query for GetFleet {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Self::Reply> {
+        Ok(ledger.fleet(self.0))
+    }
+}
+
+/// One page of a host's jobs, from the source `first` on. The page after the last is empty.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListJobs {
+    /// `None` is the caller.
+    pub host: Option<String>,
+    pub first: SourceId,
+    pub age: Age,
+}
+leader_rpc!(ListJobs, "ledger.jobs", Members, Vec<ListedJob>);
+
+#[derive(Serialize, Deserialize)]
+pub struct ListedJob {
+    pub host: HostId,
+    pub source: SourceId,
+    pub job: Job,
+    pub trouble: Trouble,
+}
+
+/// A job takes 5 KiB at most.
+const PAGE_JOBS: usize = 512;
+
+impl Query for ListJobs {
+    fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply> {
+        ledger.check_not_halted()?;
+        let host = crate::queries::host_meant(ledger, peer, self.host.as_deref())?.unwrap_or(peer.host());
+        let listed = |&source: &SourceId| ListedJob {
+            host,
+            source,
+            job: ledger.hosts().jobs().get(host, source).cloned().unwrap_or_default(),
+            trouble: ledger.trouble(host, source, self.age),
+        };
+        Ok(ledger.sources(host).range(self.first..).take(PAGE_JOBS).map(listed).collect())
+    }
+}
+
+/// What a backup needs of one of its host's series, oldest first: the newest snapshot, and before it the newest in
+/// which nothing was emptied, if that is another.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetSeries(pub SourceId);
+leader_rpc!(GetSeries, "ledger.series", Members, Vec<Snapshot>);
+
+impl Query for GetSeries {
+    fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply> {
+        let series = || ledger.snapshots().series(peer.host(), self.0);
+        let full = series().rfind(|snapshot| snapshot.public().emptied_paths == 0);
+        let mut found: Vec<_> = full.into_iter().chain(series().next_back()).cloned().collect();
+        found.dedup_by_key(|snapshot| snapshot.id);
+        Ok(found)
+    }
+}

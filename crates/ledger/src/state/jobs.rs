@@ -1,0 +1,208 @@
+//! How each host's jobs have gone lately.
+//!
+//! A job is a recurring backup, and its snapshots are a series that shares a [`SourceId`]. The host decides which
+//! backups belong together. Names and reasons may hold paths, so the host encrypts them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use cairn_core::{HostId, Level, Principal, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure};
+use cairn_format::snapshot::MAX_NOTE_BYTES;
+use serde::{Deserialize, Serialize};
+
+use super::{Decision, Ledger, Outcome, Role, Snapshot};
+
+/// A week of nights, and one more.
+const RUNS_KEPT: usize = 8;
+/// Allows a job for each customer of a shared server. Past this, the job that ran longest ago makes room.
+const MAX_JOBS_PER_HOST: usize = 4096;
+/// Fewer successes than this show no rhythm.
+const RUNS_FOR_RHYTHM: usize = 3;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    /// What to call it, encrypted. It is empty until a backup has given one.
+    pub label: Bytes,
+    /// Oldest first.
+    pub runs: Vec<Run>,
+    /// Someone has seen how it stands. It asks for no attention until it runs again.
+    pub is_dismissed: bool,
+    first_success: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// `None` if it failed before it had a writer.
+    pub writer: Option<WriterId>,
+    /// When it ended.
+    pub time: Timestamp,
+    pub ending: Ending,
+    /// Why it failed or is incomplete, encrypted. A backup that crashed gives none.
+    pub reason: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Complete(SnapshotId),
+    Incomplete(SnapshotId),
+    Failed,
+}
+
+/// What a backup says of itself as it begins.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Intent {
+    /// The snapshot to pin as its parent. If that isn't listed any more, the newest of its series is pinned.
+    pub parent: Option<SnapshotId>,
+    pub label: Bytes,
+    /// About how large its record will be, so that a refusal comes before the upload.
+    pub record_bytes: u64,
+}
+
+impl Job {
+    /// When its last run failed, if it did.
+    pub fn failure(&self) -> Option<Timestamp> {
+        self.runs.last().filter(|run| run.ending == Ending::Failed).map(|run| run.time)
+    }
+
+    /// Whether it used to run regularly, and has stopped. A weekly job gets longer than a nightly one.
+    pub fn is_overdue(&self, now: Timestamp, old_after: Duration) -> bool {
+        let successes = self.runs.iter().filter(|run| run.ending != Ending::Failed);
+        let times: Vec<_> = successes.map(|run| run.time).collect();
+        let (Some(first), Some(&last)) = (self.first_success, times.last()) else { return false };
+        let longest_gap = times.windows(2).map(|pair| pair[1].since(pair[0])).max().unwrap_or_default();
+        times.len() >= RUNS_FOR_RHYTHM
+            && last.since(first) >= old_after
+            && now.since(last) > old_after.max(longest_gap + longest_gap / 2)
+    }
+
+    fn push(&mut self, run: Run) {
+        if run.ending != Ending::Failed {
+            self.first_success.get_or_insert(run.time);
+        }
+        if self.runs.len() == RUNS_KEPT {
+            self.runs.remove(0);
+        }
+        self.runs.push(run);
+        self.is_dismissed = false;
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Jobs(BTreeMap<HostId, BTreeMap<SourceId, Job>>);
+
+impl Jobs {
+    pub fn get(&self, host: HostId, source: SourceId) -> Option<&Job> {
+        self.0.get(&host)?.get(&source)
+    }
+
+    pub fn of_host(&self, host: HostId) -> impl Iterator<Item = (SourceId, &Job)> {
+        self.0.get(&host).into_iter().flatten().map(|(&source, job)| (source, job))
+    }
+
+    fn entry(&mut self, host: HostId, source: SourceId) -> &mut Job {
+        let jobs = self.0.entry(host).or_default();
+        if jobs.len() >= MAX_JOBS_PER_HOST && !jobs.contains_key(&source) {
+            // A failure that nobody has seen goes last, and so does a job that is on its first run.
+            let worth = |job: &Job| {
+                let is_news = job.runs.is_empty() || job.failure().is_some();
+                (is_news && !job.is_dismissed, job.runs.last().map(|run| run.time))
+            };
+            let least = jobs.iter().min_by_key(|(_, job)| worth(job)).map(|(&source, _)| source);
+            jobs.remove(&least.expect("there are many jobs"));
+        }
+        jobs.entry(source).or_default()
+    }
+}
+
+impl Ledger {
+    /// `None` at level 1, whose state has no jobs.
+    fn job_mut(&mut self, host: HostId, source: SourceId) -> Option<&mut Job> {
+        (self.level() >= Level::SECOND).then(|| self.hosts.jobs.entry(host, source))
+    }
+
+    pub(super) fn open_backup(
+        &mut self,
+        by: Principal,
+        time: Timestamp,
+        nonce: u64,
+        source: SourceId,
+        intent: Intent,
+        decision: Option<&Decision>,
+    ) -> Result<Outcome> {
+        // Rule 7: only a listed snapshot can be pinned.
+        let is_own = |id: &SnapshotId| self.snapshots.get(*id).is_some_and(|listed| listed.host == by.host());
+        let parent = intent.parent.filter(is_own);
+        let opened = self.open(by, time, nonce, Role::Backup { source }, parent, decision)?;
+        if let Some(job) = self.job_mut(by.host(), source) {
+            job.label = intent.label;
+        }
+        Ok(opened)
+    }
+
+    pub(super) fn note_snapshot(&mut self, snapshot: &Snapshot, time: Timestamp) {
+        let Some(job) = self.job_mut(snapshot.host, snapshot.record.source) else { return };
+        let public = snapshot.public();
+        let ending = if public.is_complete() { Ending::Complete } else { Ending::Incomplete };
+        // The limits have passed a committed record's reason, but not that of one which a recovery found.
+        let reason = Some(public.reason).filter(|reason| reason.len() <= MAX_NOTE_BYTES);
+        let (writer, reason) = (Some(snapshot.record.writer), reason.unwrap_or_default());
+        job.push(Run { writer, time, ending: ending(snapshot.id), reason });
+    }
+
+    /// Notes a snapshot that a recovery found, unless the lost ledger's remains know of it or of a later run.
+    pub(super) fn recall_snapshot(&mut self, snapshot: &Snapshot) {
+        let record = &snapshot.record;
+        let last = self.hosts.jobs.get(snapshot.host, record.source).and_then(|job| job.runs.last());
+        if last.is_none_or(|last| last.writer < Some(record.writer) && last.time <= record.time) {
+            self.note_snapshot(snapshot, record.time);
+        }
+    }
+
+    /// Notes that a backup's writer was closed without a snapshot.
+    pub(super) fn note_closed(&mut self, writer: WriterId, time: Timestamp) {
+        let Some(writer) = self.writers.get(&writer) else { return };
+        let (id, host, began) = (writer.id, writer.owner.host(), writer.opened_time);
+        let Role::Backup { source } = writer.role else { return };
+        let Some(job) = self.job_mut(host, source) else { return };
+        // A crashed backup may be evicted only after the job's next run has succeeded.
+        let is_known = |run: &Run| run.writer == Some(id) || run.ending != Ending::Failed && run.time > began;
+        if !job.runs.iter().any(is_known) {
+            job.push(Run { writer: Some(id), time, ending: Ending::Failed, reason: Bytes::new() });
+        }
+    }
+
+    pub(super) fn note_failure(
+        &mut self,
+        by: Principal,
+        time: Timestamp,
+        source: SourceId,
+        writer: Option<WriterId>,
+        label: Bytes,
+        reason: Bytes,
+    ) {
+        let Some(job) = self.job_mut(by.host(), source) else { return };
+        job.label = label;
+        let is_same = |run: &&mut Run| run.writer == writer && (writer.is_some() || run.reason == reason);
+        match job.runs.iter_mut().find(is_same) {
+            Some(run) if run.ending == Ending::Failed => run.reason = reason,
+            // Its snapshot was committed, though the host never heard so.
+            Some(_) => {}
+            None => job.push(Run { writer, time, ending: Ending::Failed, reason }),
+        }
+    }
+
+    pub(super) fn dismiss_job(&mut self, by: Principal, host: HostId, source: SourceId) -> Result<()> {
+        ensure!(by.is_trusted() || by.host() == host, Denied, "a host may dismiss only its own jobs");
+        let is_known =
+            self.hosts.jobs.get(host, source).is_some() || self.snapshots.newest(host, source).is_some();
+        ensure!(is_known, NotFound, "there is no such job; see `cairn job list`");
+        if let Some(job) = self.job_mut(host, source) {
+            job.is_dismissed = true;
+        }
+        // From here on the jobs alone say whether the host has failed.
+        if let Some(host) = self.hosts.get_mut(host) {
+            host.last_failure = None;
+        }
+        Ok(())
+    }
+}

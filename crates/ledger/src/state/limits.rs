@@ -1,0 +1,111 @@
+//! How much one host can put in the ledger, which every node holds in memory.
+//!
+//! The leader checks these before it logs a command, so a refused one costs the other nodes nothing. From level 2
+//! they are checked again when it is applied, since many commands can pass the leader at once.
+
+use cairn_core::{Principal, Result, WriterId, ensure};
+use cairn_format::snapshot::{MAX_NOTE_BYTES, SnapshotRecord};
+
+use super::{Batch, Command, Ledger, Role, Writer};
+
+/// The records of one host's snapshots. That is 100,000 of a few paths, or 1,000 of 10,000 paths.
+const MAX_HOST_BYTES: u64 = 64 << 20;
+/// Lets the backups that were admitted together near the limit all commit.
+const HOST_SLACK_BYTES: u64 = 16 << 20;
+/// What a snapshot takes in the ledger besides its sealed bytes.
+const SNAPSHOT_OVERHEAD_BYTES: u64 = 384;
+/// Over all of a host's writers. A backup pins each pack that it reuses once, so this is tens of terabytes.
+const MAX_PINS_PER_HOST: usize = 4 << 20;
+/// Over all of a host's writers. Each has ten or fewer, unless nodes fail.
+const MAX_GROUPS_PER_HOST: usize = 32_768;
+/// A checkpoint comes every 32,768 chunks at the latest, so a true batch is far smaller than these.
+const MAX_BATCH_PACKS: usize = 65_536;
+const MAX_BATCH_SEGMENTS: usize = 1024;
+/// A writer's deltas that await consolidation. This is days of checkpoints.
+const MAX_DELTAS_PER_WRITER: usize = 16_384;
+
+impl Ledger {
+    /// Refuses a host's command that would pass a limit. The admin and the nodes have none.
+    pub fn check_limits(&self, by: Principal, command: &Command) -> Result<()> {
+        if by.is_trusted() {
+            return Ok(());
+        }
+        match command {
+            Command::Open { role: Role::Backup { .. }, .. } => self.check_room(by, 0, MAX_HOST_BYTES),
+            Command::OpenBackup { intent, .. } => {
+                check_note(&intent.label)?;
+                SnapshotRecord::check_size(2, intent.record_bytes)?;
+                self.check_room(by, intent.record_bytes, MAX_HOST_BYTES)
+            }
+            Command::NoteFailure { label, reason, .. } => check_note(label).and(check_note(reason)),
+            Command::Grant { avoid, .. } | Command::Spread { avoid, .. } => {
+                ensure!(avoid.len() <= 65_536, Invalid, "too many nodes to avoid");
+                let groups: usize = self.writers_of(by).map(|writer| writer.groups.len()).sum();
+                ensure!(
+                    groups < MAX_GROUPS_PER_HOST,
+                    Fenced,
+                    "this host's backups have tried too many groups"
+                );
+                Ok(())
+            }
+            Command::Checkpoint { writer, batch, acknowledge } => {
+                if let Some(acknowledge) = acknowledge {
+                    let pins: usize = self.writers_of(by).map(|writer| writer.pins.len()).sum();
+                    // A new writer starts at the present epoch, and so has nothing to pin.
+                    ensure!(
+                        pins + acknowledge.pins.len() <= MAX_PINS_PER_HOST,
+                        Fenced,
+                        "this host's backups pin over {MAX_PINS_PER_HOST} packs"
+                    );
+                }
+                self.check_batch(*writer, batch)
+            }
+            // A repeat of a commit that went through must still succeed.
+            Command::Finish { batch, snapshot, .. } if self.writer(snapshot.writer).is_some() => {
+                let bytes = snapshot.sealed.len() as u64;
+                SnapshotRecord::check_size(snapshot.version(), bytes)?;
+                self.check_batch(snapshot.writer, batch)?;
+                self.check_room(by, bytes, MAX_HOST_BYTES + HOST_SLACK_BYTES)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn writers_of(&self, by: Principal) -> impl Iterator<Item = &Writer> {
+        self.writers().filter(move |writer| writer.owner.host() == by.host())
+    }
+
+    fn check_room(&self, by: Principal, record_bytes: u64, limit: u64) -> Result<()> {
+        let sizes = self.snapshots.kept_of_host(by.host()).map(|kept| kept.record.sealed.len() as u64);
+        let used: u64 = sizes.map(|bytes| bytes + SNAPSHOT_OVERHEAD_BYTES).sum();
+        ensure!(
+            used + record_bytes <= limit,
+            Invalid,
+            "the records of this host's snapshots fill the {} MiB that the ledger allows a host; \
+             the admin must forget some, see `cairn forget` and `cairn policy`",
+            MAX_HOST_BYTES >> 20
+        );
+        Ok(())
+    }
+
+    fn check_batch(&self, writer: WriterId, batch: &Batch) -> Result<()> {
+        ensure!(
+            batch.packs.len() <= MAX_BATCH_PACKS && batch.segments.len() <= MAX_BATCH_SEGMENTS,
+            Invalid,
+            "a checkpoint may list {MAX_BATCH_PACKS} packs and {MAX_BATCH_SEGMENTS} segments at most"
+        );
+        ensure!(
+            batch.segments.is_empty()
+                || self.writer(writer).is_none()
+                || self.segments.count_written_by(writer) < MAX_DELTAS_PER_WRITER,
+            Unavailable,
+            "the consolidation of the index is far behind; see `cairn status`"
+        );
+        Ok(())
+    }
+}
+
+fn check_note(note: &[u8]) -> Result<()> {
+    ensure!(note.len() <= MAX_NOTE_BYTES, Invalid, "a job's note may have {MAX_NOTE_BYTES} bytes at most");
+    Ok(())
+}
