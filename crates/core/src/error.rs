@@ -4,7 +4,11 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
+use crate::Level;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+const FIRST_RELEASE: &str = "still runs Cairn 0.1.0, and must be upgraded";
 
 /// Kinds are split by what the caller should do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,6 +49,38 @@ impl Error {
 
     pub fn is(&self, kind: ErrorKind) -> bool {
         self.kind == kind
+    }
+
+    /// Whether stored bytes were read, and made no sense to this build.
+    pub fn is_undecodable(&self) -> bool {
+        matches!(self.kind, ErrorKind::Newer | ErrorKind::Corrupt)
+    }
+
+    /// Decides between damage and a later format, by the level that clients may write. The bytes can't decide it: any
+    /// host can claim a later version, and a later format may fail a check before its version is reached.
+    pub fn judged_at(self, client_level: Level) -> Self {
+        let cause = self.message.trim_end_matches("; upgrade Cairn");
+        match (self.kind, client_level > Level::NEWEST) {
+            (ErrorKind::Newer, false) => {
+                Self::new(ErrorKind::Corrupt, format!("{cause}; no host of this cluster may write that"))
+            }
+            (ErrorKind::Corrupt, true) => Self::new(
+                ErrorKind::Newer,
+                format!(
+                    "{cause}, or is of format level {client_level}, which this build can't read; upgrade Cairn"
+                ),
+            ),
+            _ => self,
+        }
+    }
+
+    /// Says that a node can't be reached because it has yet to be upgraded. To all but a recovery it is simply down.
+    pub fn from_first_release(address: &str) -> Self {
+        Self::new(ErrorKind::Unavailable, format!("{address} {FIRST_RELEASE}"))
+    }
+
+    pub fn is_from_first_release(&self) -> bool {
+        self.message.contains(FIRST_RELEASE)
     }
 }
 

@@ -8,6 +8,7 @@ mod os;
 mod outage;
 mod rpc;
 mod runtime;
+pub mod wire;
 
 pub use disk::{Disk, File, Space};
 pub use os::{OsDisk, OsRuntime};

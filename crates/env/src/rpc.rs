@@ -7,6 +7,8 @@ use cairn_core::{NodeId, Principal, Result, envelope, error};
 use futures::{FutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::wire;
+
 /// Who may make a call. A handler may narrow this further.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -34,19 +36,42 @@ impl Access {
 
 /// A request. The network may lose, delay or repeat it, so its handler must bear that.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
-    /// Such as `"store.put"`. A change of layout takes a new name.
+    /// Such as `"store.put"`. A change that [`wire`] doesn't allow takes a new name.
     const METHOD: &'static str;
     const ACCESS: Access;
+    /// Set for long lists of chunks, which postcard encodes over ten times as fast. Then *any* change to the request
+    /// or the reply takes a new name.
+    const IS_FROZEN: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
-/// Declares a request: `rpc!(Put, "store.put", Members, ());`.
+/// Encodes the request `R`, or its reply.
+pub(crate) fn encode<R: Rpc>(message: &impl Serialize) -> Bytes {
+    if R::IS_FROZEN { envelope::encode(message) } else { wire::encode(message) }.into()
+}
+
+pub(crate) fn decode<R: Rpc, T: DeserializeOwned>(head: &[u8]) -> Result<T> {
+    if R::IS_FROZEN {
+        envelope::decode(head, "a message").map_err(|cause| wire::not_understood(R::METHOD, cause))
+    } else {
+        wire::decode(head, R::METHOD)
+    }
+}
+
+/// Declares a request: `rpc!(Put, "store.put", Members, ());`. A last argument `frozen` sets [`Rpc::IS_FROZEN`].
 #[macro_export]
 macro_rules! rpc {
     ($request:ty, $method:literal, $access:ident, $reply:ty) => {
+        $crate::rpc!(@ $request, $method, $access, $reply, false);
+    };
+    ($request:ty, $method:literal, $access:ident, $reply:ty, frozen) => {
+        $crate::rpc!(@ $request, $method, $access, $reply, true);
+    };
+    (@ $request:ty, $method:literal, $access:ident, $reply:ty, $is_frozen:literal) => {
         impl $crate::Rpc for $request {
             const METHOD: &'static str = $method;
             const ACCESS: $crate::Access = $crate::Access::$access;
+            const IS_FROZEN: bool = $is_frozen;
             type Reply = $reply;
         }
     };
@@ -135,11 +160,10 @@ impl Router {
     {
         let service = service.clone();
         let route: Route = Box::new(move |peer, Payload { head, bulk }| {
-            let serving =
-                envelope::decode(&head, R::METHOD).map(|request| serve(service.clone(), peer, request, bulk));
+            let serving = decode::<R, R>(&head).map(|request| serve(service.clone(), peer, request, bulk));
             Box::pin(async move {
                 let (reply, bulk) = serving?.await?;
-                Ok(Payload { head: envelope::encode(&reply).into(), bulk })
+                Ok(Payload { head: encode::<R>(&reply), bulk })
             })
         });
         assert!(self.routes.insert(R::METHOD, (R::ACCESS, route)).is_none(), "{} is served twice", R::METHOD);
@@ -151,10 +175,7 @@ impl Handler for Router {
         let refusal = match self.routes.get(method) {
             Some((access, route)) if access.admits(peer) => return route(peer, request),
             Some(_) => error!(Denied, "this credential may not call {method}"),
-            None => error!(
-                Invalid,
-                "this node doesn't know the request {method:?}; upgrade whichever of the two is older"
-            ),
+            None => wire::not_understood(method, "a node doesn't know that request"),
         };
         Box::pin(std::future::ready(Err(refusal)))
     }

@@ -8,14 +8,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Result, Timestamp, envelope};
+use cairn_core::{Result, Timestamp};
 use futures::{
     FutureExt,
     future::{AbortHandle, Abortable, BoxFuture},
 };
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::{Endpoint, Network, Payload, Rpc};
+use crate::{Endpoint, Network, Payload, Rpc, rpc};
 
 /// What a process runs on.
 pub trait Runtime: Send + Sync {
@@ -98,9 +98,9 @@ impl Env {
         request: &R,
         bulk: Bytes,
     ) -> Result<(R::Reply, Bytes)> {
-        let head = envelope::encode(request).into();
+        let head = rpc::encode::<R>(request);
         let reply = self.network.call(to, R::METHOD, Payload { head, bulk }).await?;
-        Ok((envelope::decode(&reply.head, R::METHOD)?, reply.bulk))
+        Ok((rpc::decode::<R, _>(&reply.head)?, reply.bulk))
     }
 }
 

@@ -29,6 +29,7 @@ pub const MAX_CHILDREN: usize = 1 << 15;
 
 const FLAG_TREE: u8 = 1;
 const FLAG_COMPRESSED: u8 = 2;
+const KNOWN_FLAGS: u8 = FLAG_TREE | FLAG_COMPRESSED;
 const TAG_BYTES: usize = 16;
 const CHILD_BYTES: usize = 33;
 /// Less than this hardly ever repays a frame's header and a nonce.
@@ -227,14 +228,14 @@ impl Chunk {
     /// key could have encrypted other bytes under it, so decrypting alone proves too little.
     pub fn open(keys: &HostKeys, reference: &ChunkRef, stored: &[u8]) -> Result<Self> {
         let id = reference.id;
-        let parts = Parts::of(stored).ok_or_else(|| malformed(id))?;
+        let parts = Parts::checked(id, stored)?;
         let mut plain = vec![0; parts.secret.len()];
         let nonce = Nonce::assume_unique_for_key(parts.nonce.unwrap_or_default());
         let cipher = reference.key.cipher();
         cipher
             .open_separate_gather(nonce, Aad::from(parts.clear), parts.secret, parts.tag, &mut plain)
             .map_err(|_| error!(Corrupt, "chunk {id} doesn't decrypt"))?;
-        let listed = parts.children().ok_or_else(|| malformed(id))?;
+        let listed = parts.children().ok_or_else(|| newer(id, "lists a kind of chunk"))?;
         ensure!(plain.len() >= listed.len() * 32, Corrupt, "chunk {id} is cut short");
         let mut child_keys = Bytes::from(plain);
         let mut content = child_keys.split_off(listed.len() * 32);
@@ -266,13 +267,18 @@ pub fn is_tree(stored: &[u8]) -> bool {
 
 /// The children of the stored tree chunk `id`, verified against that id. This takes no key.
 pub fn children_of(id: &ChunkId, stored: &[u8]) -> Result<Vec<(ChunkKind, ChunkId)>> {
-    let parts = Parts::of(stored).ok_or_else(|| malformed(*id))?;
+    let parts = Parts::checked(*id, stored)?;
     ensure!(
         parts.listing.is_some_and(|listing| tree_id(listing) == *id),
         Corrupt,
         "chunk {id} is not the tree that its id names"
     );
-    parts.children().ok_or_else(|| malformed(*id))
+    parts.children().ok_or_else(|| newer(*id, "lists a kind of chunk"))
+}
+
+/// Any host can write such bytes, so callers ask the ledger whether hosts may: see `Error::judged_at`.
+fn newer(id: ChunkId, what: &str) -> Error {
+    error!(Newer, "chunk {id} {what} that this build doesn't know; upgrade Cairn")
 }
 
 fn malformed(id: ChunkId) -> Error {
@@ -317,9 +323,16 @@ struct Parts<'a> {
 }
 
 impl<'a> Parts<'a> {
+    fn checked(id: ChunkId, stored: &'a [u8]) -> Result<Self> {
+        match stored.first() {
+            Some(flags) if flags & !KNOWN_FLAGS != 0 => Err(newer(id, "has a flag")),
+            _ => Self::of(stored).ok_or_else(|| malformed(id)),
+        }
+    }
+
     fn of(stored: &'a [u8]) -> Option<Self> {
         let (&flags, mut rest) = stored.split_first()?;
-        if flags & !(FLAG_TREE | FLAG_COMPRESSED) != 0 {
+        if flags & !KNOWN_FLAGS != 0 {
             return None;
         }
         let mut listing = None;

@@ -47,12 +47,12 @@ pub struct Lookup {
     pub epoch: Epoch,
     pub claim: bool,
 }
-rpc!(Lookup, "index.lookup", Members, Answers<Answer>);
+rpc!(Lookup, "index.lookup", Members, Answers<Answer>, frozen);
 
 /// Asks for every place in a live pack, lost packs last.
 #[derive(Serialize, Deserialize)]
 pub struct Locate(pub Question);
-rpc!(Locate, "index.locate", Members, Answers<Vec<Place>>);
+rpc!(Locate, "index.locate", Members, Answers<Vec<Place>>, frozen);
 
 /// The most ids in one [`Search`]. Each may read every segment, so it takes more than the other requests.
 pub const MAX_SEARCH: usize = 1 << 16;

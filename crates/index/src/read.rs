@@ -57,12 +57,17 @@ impl Segments {
             listed.iter().map(decode).collect::<Vec<_>>()
         };
         let decoded = self.run(objects.iter().map(|object| object.len as usize).sum(), decode).await;
-        segments.iter().zip(decoded).map(|(segment, entries)| self.blame(segment, entries)).collect()
+        let mut judged = Vec::with_capacity(segments.len());
+        for (segment, entries) in segments.iter().zip(decoded) {
+            judged.push(self.blame(segment, self.ledger.judge_newer(entries).await));
+        }
+        judged
     }
 
     pub async fn read_header(&self, segment: &SegmentRef) -> Result<Header> {
         let bytes = self.objects.read(segment.object, 0..Header::len(segment.entries)).await;
-        self.blame(segment, bytes.and_then(|bytes| Header::decode(segment, &bytes)))
+        let header = bytes.and_then(|bytes| Header::decode(segment, &bytes));
+        self.blame(segment, self.ledger.judge_newer(header).await)
     }
 
     /// A stretch of a segment's body.

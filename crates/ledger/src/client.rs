@@ -104,6 +104,17 @@ impl LedgerClient {
         Ok(self.learn_map(self.ask(GetMap).await?))
     }
 
+    /// Passes a failure to decode stored bytes through [`cairn_core::Error::judged_at`].
+    pub async fn judge_newer<T>(&self, outcome: Result<T>) -> Result<T> {
+        let error = match outcome {
+            Err(error) if error.is_undecodable() => error,
+            outcome => return outcome,
+        };
+        // The level never falls, so one that is fetched after the bytes is at least the one they were written at.
+        let level = self.refresh_map().await?.client_level;
+        Err(error.judged_at(level))
+    }
+
     /// Keeps the map if it is the newest seen, and returns the newest.
     pub fn learn_map(&self, map: ClusterMap) -> Arc<ClusterMap> {
         let newest = &mut self.known.lock().map;

@@ -51,6 +51,7 @@ struct Call {
 pub(crate) enum Ending {
     Silent,
     Distrusted,
+    FirstRelease,
     Broken(String),
 }
 
@@ -58,6 +59,7 @@ impl Ending {
     pub fn error(&self, address: &str, node: Option<NodeId>) -> Error {
         match (self, node) {
             (Self::Silent, _) => error!(Unavailable, "{address} doesn't answer"),
+            (Self::FirstRelease, _) => Error::from_first_release(address),
             (Self::Broken(cause), _) => error!(Unavailable, "can't reach {address}: {cause}"),
             // The ledger gave us this address, so our credential is good and someone else has the port.
             (Self::Distrusted, Some(node)) => error!(Unavailable, "{address} is no longer node {node}"),
@@ -72,6 +74,7 @@ impl From<io::Error> for Ending {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             _ if tls::is_distrust(&error) => Self::Distrusted,
+            _ if tls::is_unknown_protocol(&error) => Self::FirstRelease,
             io::ErrorKind::UnexpectedEof => Self::Broken("it closed the connection".into()),
             _ => Self::Broken(error.to_string()),
         }
@@ -197,7 +200,7 @@ impl Connection {
             let reply = match header.kind {
                 Kind::Alive => continue,
                 Kind::Reply => Ok(payload),
-                Kind::Failure => envelope::decode(&payload.head, "a node's error").and_then(Err),
+                Kind::Failure => Err(decode_failure(&payload.head)),
                 Kind::Request | Kind::Cancel => return Err(frame::malformed("a request to a caller")),
             };
             self.finish(header.call, reply);
@@ -256,6 +259,16 @@ impl Connection {
             }
         }
     }
+}
+
+/// A kind of error that a later build has added keeps its text.
+fn decode_failure(head: &[u8]) -> Error {
+    envelope::decode(head, "an error").unwrap_or_else(|_| {
+        match envelope::decode::<(u32, &str)>(head, "an error") {
+            Ok((_, message)) => error!(Newer, "{message}"),
+            Err(_) => error!(Newer, "a node sent an error that this build can't read; upgrade Cairn"),
+        }
+    })
 }
 
 struct AbandonOnDrop {

@@ -5,6 +5,7 @@ mod budget;
 mod connection;
 mod crypto;
 mod drivers;
+mod first_release;
 mod frame;
 mod identity;
 mod network;

@@ -12,7 +12,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::{Identity, budget::ServerBudget, serving, tls};
+use crate::{Identity, budget::ServerBudget, first_release::Refusal, serving, tls};
 
 /// Nine each for 3,000 hosts at their busiest, and five for 1,000 nodes. Further callers wait in the backlog.
 const MAX_CONNECTIONS: usize = 32_768;
@@ -79,6 +79,7 @@ async fn serve_socket(
     budget: Arc<ServerBudget>,
 ) -> io::Result<Infallible> {
     let (stream, peer) = timeout(STRANGER_LIMIT, tls::accept(&acceptor, socket)).await??;
+    let handler = if tls::is_first_release(&stream) { Arc::new(Refusal) } else { handler };
     let serving = serving::serve(stream, peer, handler, budget.for_peer(peer));
     if peer == Principal::Stranger { timeout(STRANGER_LIMIT, serving).await? } else { serving.await }
 }

@@ -15,12 +15,12 @@ use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
-    Identity, crypto,
+    Identity, crypto, first_release,
     identity::{ANY_NODE, parse_pem, principal_of},
 };
 
-/// The wire format's name and version, agreed during the handshake.
-const PROTOCOL: &[u8] = b"cairn/1";
+/// The wire format's name and version, agreed during the handshake. Messages can grow without changing it.
+const PROTOCOL: &[u8] = b"cairn/2";
 /// How much one system call moves each way. By itself rustls reads one 16 KiB record at a time.
 const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 
@@ -79,7 +79,7 @@ pub(crate) fn acceptor(identity: &Identity) -> Result<TlsAcceptor> {
             parse_pem(&identity.private_key, "private_key")?,
         )
         .map_err(unusable)?;
-    config.alpn_protocols = vec![PROTOCOL.into()];
+    config.alpn_protocols = vec![PROTOCOL.into(), first_release::PROTOCOL.into()];
     // Each backup is a new process, which has no session to resume.
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
@@ -106,7 +106,7 @@ fn established(mut stream: Stream) -> io::Result<(Stream, Principal)> {
         Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES)),
     }
     // rustls compares versions only if both sides name one.
-    if stream.get_ref().1.alpn_protocol() != Some(PROTOCOL) {
+    if stream.get_ref().1.alpn_protocol().is_none() {
         return Err(io::Error::other("it names no version of Cairn's protocol"));
     }
     let peer = match stream.get_ref().1.peer_certificates() {
@@ -125,5 +125,18 @@ pub(crate) fn is_distrust(error: &io::Error) -> bool {
     matches!(
         error.get_ref().and_then(|inner| inner.downcast_ref()),
         Some(InvalidCertificate(_) | AlertReceived(BadCertificate | DecryptError | UnknownCA))
+    )
+}
+
+pub(crate) fn is_first_release(stream: &Stream) -> bool {
+    stream.get_ref().1.alpn_protocol() == Some(first_release::PROTOCOL)
+}
+
+/// Whether a connection failed because the node knows only the protocol before this one.
+pub(crate) fn is_unknown_protocol(error: &io::Error) -> bool {
+    use rustls::{AlertDescription::NoApplicationProtocol, Error::AlertReceived};
+    matches!(
+        error.get_ref().and_then(|inner| inner.downcast_ref()),
+        Some(AlertReceived(NoApplicationProtocol))
     )
 }

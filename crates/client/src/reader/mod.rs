@@ -33,7 +33,7 @@ const LEAST_READ_BYTES: u32 = 32 << 10;
 /// Finds, fetches and verifies chunks in batches. Cheap to clone; clones share one bound on memory.
 ///
 /// A read answers for every chunk, in the order asked, and fails as a whole only if the index can't be
-/// asked. A chunk is `Unavailable` if silent nodes may hold a good copy, and otherwise `NotFound` or `Corrupt`.
+/// asked, or a later build wrote one of them. A chunk is `Unavailable` if silent nodes may hold a good copy, and otherwise `NotFound` or `Corrupt`.
 #[derive(Clone)]
 pub struct ChunkReader(Arc<Shared>);
 
@@ -76,7 +76,11 @@ impl<T> Search<T> {
             Err(error) if error.is(ErrorKind::Unavailable) => self.silence = Some(error),
             Err(error) => {
                 self.bad.push(place);
-                self.outcome = Some(Err(error));
+                // A copy that is too new may be sound, so the loss of another copy doesn't outweigh it.
+                if !matches!(&self.outcome, Some(Err(known)) if known.is_undecodable() && !error.is_undecodable())
+                {
+                    self.outcome = Some(Err(error));
+                }
             }
             found => self.outcome = Some(found),
         }
@@ -157,7 +161,20 @@ impl ChunkReader {
             let mut position = self.0.position.lock();
             (*position, has_refreshed) = (present.max(*position), true);
         }
-        Ok(searches.into_iter().map(Search::finish).collect())
+        let mut outcomes: Vec<_> = searches.into_iter().map(Search::finish).collect();
+        let errors = outcomes.iter_mut().filter_map(|outcome| outcome.as_mut().err());
+        let undecodable: Vec<_> = errors.filter(|error| error.is_undecodable()).collect();
+        if !undecodable.is_empty() {
+            let level = self.0.cluster.ledger.refresh_map().await?.client_level;
+            for error in undecodable {
+                *error = error.clone().judged_at(level);
+                // Callers take a chunk that fails for one that is lost.
+                if error.is(ErrorKind::Newer) {
+                    return Err(error.clone());
+                }
+            }
+        }
+        Ok(outcomes)
     }
 
     /// The stored bytes at these very places. It makes one attempt, and asks no index.

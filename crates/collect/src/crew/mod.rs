@@ -26,7 +26,7 @@ use cairn_client::Cluster;
 use cairn_core::{
     Context, ErrorKind, IdRange, LedgerId, NodeId, ObjectId, Result, WriterId, ensure, envelope,
 };
-use cairn_env::{Endpoint, Env, Rpc};
+use cairn_env::{Endpoint, Env, Rpc, wire};
 use cairn_ledger::View;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -111,7 +111,7 @@ impl Roster {
 
 impl Member {
     async fn perform<S: Step>(&self, env: &Env, number: u64, step: Bytes) -> Result<S::Report> {
-        envelope::decode(&self.call(env, &Perform::<S>::new(self.address, number), step).await?, S::METHOD)
+        wire::decode(&self.call(env, &Perform::<S>::new(self.address, number), step).await?, S::METHOD)
     }
 
     async fn call<R: Rpc>(&self, env: &Env, request: &R, bulk: Bytes) -> Result<Bytes> {
@@ -199,7 +199,7 @@ impl Crew {
     /// Returns every member's report. All the parcels of the step have then arrived.
     pub async fn perform<S: Step>(&mut self, step: &S) -> Result<Vec<S::Report>> {
         self.steps_taken += 1;
-        let (env, number, bulk) = (&self.env, self.steps_taken, &Bytes::from(envelope::encode(step)));
+        let (env, number, bulk) = (&self.env, self.steps_taken, &Bytes::from(wire::encode(step)));
         let reports = self.roster.members.iter().map(|member| member.perform::<S>(env, number, bulk.clone()));
         try_join_all(reports).await
     }

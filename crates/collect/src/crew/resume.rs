@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_client::Cluster;
 use cairn_core::{Result, Timestamp, WriterId, envelope};
+use cairn_env::wire;
 use cairn_ledger::View;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -80,7 +81,7 @@ impl Crew {
         let saves = members.iter().map(|member| {
             let notes = parts.next().unwrap_or_default().to_vec();
             let step = Save { label: label.clone(), keep: self.bookmark, notes };
-            member.perform::<Save>(&self.env, id.step, envelope::encode(&step).into())
+            member.perform::<Save>(&self.env, id.step, wire::encode(&step).into())
         });
         let is_whole = !try_join_all(saves).await?.contains(&false);
         if is_whole {
@@ -92,7 +93,7 @@ impl Crew {
     /// One member that hears of this is enough: no bookmark is whole after that.
     pub async fn discard_bookmarks(mut self) {
         self.steps_taken += 1;
-        let step = envelope::encode(&Tidy { keep: None, is_unfinished: false });
+        let step = wire::encode(&Tidy { keep: None, is_unfinished: false });
         let members = self.roster.members.iter();
         join_all(
             members.map(|member| member.perform::<Tidy>(&self.env, self.steps_taken, step.clone().into())),

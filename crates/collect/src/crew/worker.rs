@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, marker::PhantomData, sync::Arc};
 use bytes::Bytes;
 use cairn_client::Cluster;
 use cairn_core::{Principal, Result, WriterId, ensure, envelope, error};
-use cairn_env::{Access, Disk, Router, Rpc, Task, rpc};
+use cairn_env::{Access, Disk, Router, Rpc, Task, rpc, wire};
 use cairn_ledger::Replica;
 use futures::{FutureExt, future::Shared};
 use parking_lot::Mutex;
@@ -201,8 +201,8 @@ impl Worker {
             let (number, report) = latest_step.get_or_insert_with(|| {
                 let share = share.clone();
                 let work = async move {
-                    let step: S = envelope::decode(&bulk, S::METHOD)?;
-                    Ok(envelope::encode(&step.run(share).await?).into())
+                    let step: S = wire::decode(&bulk, S::METHOD)?;
+                    Ok(wire::encode(&step.run(share).await?).into())
                 };
                 (request.number, self.cluster.env.spawn(work).shared())
             });

@@ -226,7 +226,8 @@ async fn ask_around(
                     testimonies.insert(testimony.node, testimony);
                 }
                 Ok(None) => loading.push(node),
-                Err(error) if error.is(ErrorKind::Unavailable) => {}
+                // A node that awaits its upgrade is not gone, and its shards mustn't be left out.
+                Err(error) if error.is(ErrorKind::Unavailable) && !error.is_from_first_release() => {}
                 Err(error) => return Err(error),
             }
         }

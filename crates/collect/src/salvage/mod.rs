@@ -157,7 +157,8 @@ impl Salvager {
     async fn copy(&self, pack: ObjectRef, host: HostId, output: &ObjectWriter) -> Result<Saved> {
         let bytes = self.objects.read(pack, 0..pack.len).await?;
         let mut builder = PackBuilder::default();
-        for Entry { chunk, place } in pack::decode_header(pack, &bytes)?.iter().map(|listed| listed.entry) {
+        let listed = self.ledger.judge_newer(pack::decode_header(pack, &bytes)).await?;
+        for Entry { chunk, place } in listed.iter().map(|listed| listed.entry) {
             builder.push(chunk, &bytes[place.offset as usize..place.range().end as usize], host);
         }
         let (len, copy) = (builder.len(), builder.finish());

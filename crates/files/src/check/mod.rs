@@ -17,7 +17,7 @@ mod trees;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_client::{ChunkReader, Cluster};
-use cairn_core::{Error, ErrorKind, HostId, ObjectId, Result, SnapshotId};
+use cairn_core::{Error, ErrorKind, HostId, Level, ObjectId, Result, SnapshotId, ensure};
 use cairn_env::Disk;
 use cairn_format::{chunk::ChunkRef, keys::HostKeys};
 use cairn_ledger::{Command, Hosts, Lease, Role, Snapshot, View, queries::ListHosts};
@@ -124,6 +124,13 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, lease: &Lease) -> Res
 
     // This fails if the lease ran out, and so proves that what was pinned was never collected.
     let now = lease.pin(false).await?;
+    // Fetched after the bytes were read, so it is at least the level that they were written at.
+    let level = cluster.ledger.refresh_map().await?.client_level;
+    ensure!(
+        level <= Level::NEWEST,
+        Newer,
+        "hosts write format level {level}, so this build can't tell their data from damage; upgrade Cairn"
+    );
     let hosts = if options.is_admin { cluster.ledger.ask(ListHosts).await? } else { Vec::new() };
     let name_of = |id| match hosts.iter().find(|host| host.id == id) {
         Some(host) => Some(host.name.clone()),
@@ -136,7 +143,8 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, lease: &Lease) -> Res
             fault.origins.iter().filter_map(|&origin| name_of(uploader.or(origin)?)).collect();
         culprits.dedup();
         let is_marked_lost = options.is_admin && !fault.error.is(ErrorKind::Unavailable);
-        report.bad_packs.push(BadPack { pack: fault.pack, error: fault.error, culprits, is_marked_lost });
+        let error = fault.error.judged_at(level);
+        report.bad_packs.push(BadPack { pack: fault.pack, error, culprits, is_marked_lost });
     }
     let marked = report.bad_packs.iter().filter(|bad| bad.is_marked_lost);
     let (wrong, gone): (Vec<_>, Vec<_>) = marked.partition(|bad| bad.error.is(ErrorKind::Corrupt));

@@ -106,8 +106,8 @@ impl Worker<'_> {
             if read.as_ref().is_err_and(is_damage)
                 && let Ok(bytes) = objects.read(pack, 0..pack.len).await
             {
-                read = decode_header(pack, &bytes);
-                is_malformed = read.is_err();
+                read = self.segments.ledger.judge_newer(decode_header(pack, &bytes)).await;
+                is_malformed = read.as_ref().is_err_and(is_damage);
             }
         }
         let error = match read {

@@ -74,7 +74,7 @@ impl Objects {
         if len as usize > tail.len() {
             tail = self.read(object, object.len - len..object.len).await?;
         }
-        pack::decode_header(object, &tail)
+        self.ledger.judge_newer(pack::decode_header(object, &tail)).await
     }
 
     /// The whole payload of one shard, read or rebuilt.

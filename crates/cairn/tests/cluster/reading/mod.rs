@@ -5,7 +5,7 @@ mod checking;
 mod fixture;
 mod menagerie;
 mod restoring;
-mod rogue;
+pub mod rogue;
 
 use std::path::{Path, PathBuf};
 

@@ -49,13 +49,7 @@ impl Rogue {
     pub fn commit_after(&mut self, root: ChunkRef, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
         // With one thread, `meanwhile` also keeps the session from answering a contested claim.
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let identity: Identity = self.credential["identity"].clone().try_into()?;
-            let addresses: Vec<String> = self.credential["nodes"].clone().try_into()?;
-            let seeds = addresses.into_iter().map(|address| Endpoint { address: address.into(), node: None });
-            let cluster = Cluster::connect(
-                Env::new(OsRuntime::current(), TcpNetwork::new(&identity)?),
-                seeds.collect(),
-            );
+            let cluster = connect(&self.credential)?;
             let paths = vec![b"/".to_vec()];
             let session = Session::open(&cluster, self.keys, Options::new(self.keys.source(&paths))).await?;
             session.store(self.chunks.drain(..).map(Offer::from).collect()).await?;
@@ -67,6 +61,14 @@ impl Rogue {
             Ok(())
         })
     }
+}
+
+/// A client of the libraries, on the runtime that the caller is in.
+pub fn connect(credential: &toml::Table) -> Result<Cluster> {
+    let identity: Identity = credential["identity"].clone().try_into()?;
+    let addresses: Vec<String> = credential["nodes"].clone().try_into()?;
+    let seeds = addresses.into_iter().map(|address| Endpoint { address: address.into(), node: None });
+    Ok(Cluster::connect(Env::new(OsRuntime::current(), TcpNetwork::new(&identity)?), seeds.collect()))
 }
 
 pub fn entry(name: &str, kind: Kind) -> Entry {
