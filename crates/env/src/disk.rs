@@ -9,10 +9,12 @@ use std::{io, sync::Arc};
 pub struct Space {
     pub total_bytes: u64,
     pub free_bytes: u64,
+    /// How many more files can be made. `None` if the file system sets no limit.
+    pub free_files: Option<u64>,
 }
 
 pub trait Disk: Send + Sync {
-    /// Opens a file for reading and writing.
+    /// Opens a file for reading and writing, or only for reading if the file system has become read-only.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Opens a file, creating it empty if it isn't there.
     fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn File>>;
@@ -24,6 +26,10 @@ pub trait Disk: Send + Sync {
     /// A folder inside this one, created durably if it isn't there.
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>>;
     fn space(&self) -> io::Result<Space>;
+    /// Where the file system that holds this folder is mounted.
+    fn mount_point(&self) -> io::Result<String>;
+    /// Like [`File::read_at`], but from the medium itself, so that a good copy in the page cache hides no damage.
+    fn read_uncached(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()>;
 
     /// The whole of a file, or `None` if it isn't there.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {

@@ -3,7 +3,7 @@
 use std::{
     fs, io,
     num::NonZero,
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::PathBuf,
     sync::{Arc, LazyLock},
     time::SystemTime,
@@ -11,7 +11,7 @@ use std::{
 
 use cairn_core::Timestamp;
 use futures::future::BoxFuture;
-use rustix::fs::FallocateFlags;
+use rustix::fs::{Advice, FallocateFlags, OFlags};
 
 use crate::{Disk, File, Runtime, Space};
 
@@ -88,10 +88,44 @@ impl OsDisk {
         Ok(Arc::new(Self(path)))
     }
 
-    fn file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
-        let mut options = fs::File::options();
-        Ok(Arc::new(options.read(true).write(true).create(create).mode(0o600).open(self.0.join(name))?))
+    /// Names a folder without touching it. It may be missing, hung or not mounted yet.
+    pub fn named(path: impl Into<PathBuf>) -> Arc<Self> {
+        Arc::new(Self(path.into()))
     }
+
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
+        let path = self.0.join(name);
+        match fs::File::options().read(true).write(true).create(create).mode(0o600).open(&path) {
+            Err(error) if is_read_only(&error) && !create => Ok(Arc::new(fs::File::open(path)?)),
+            opened => Ok(Arc::new(opened?)),
+        }
+    }
+
+    /// Fails as `InvalidInput` on a file system without `O_DIRECT`.
+    fn read_direct(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        /// `O_DIRECT` needs the address, offset and length to be multiples of the device's sector size.
+        const ALIGNMENT: usize = 4096;
+        let direct = OFlags::DIRECT.bits() as i32;
+        let file = fs::File::options().read(true).custom_flags(direct).open(self.0.join(name))?;
+        let skipped = (offset % ALIGNMENT as u64) as usize;
+        let (needed, first) = (skipped + buffer.len(), offset - skipped as u64);
+        let mut memory = vec![0u8; needed.next_multiple_of(ALIGNMENT) + ALIGNMENT];
+        let padding = memory.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+        let sectors = &mut memory[padding..][..needed.next_multiple_of(ALIGNMENT)];
+        let mut filled = 0;
+        while filled < needed {
+            match FileExt::read_at(&file, &mut sectors[filled..], first + filled as u64)? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                count => filled += count,
+            }
+        }
+        buffer.copy_from_slice(&sectors[skipped..needed]);
+        Ok(())
+    }
+}
+
+fn is_read_only(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::ReadOnlyFilesystem
 }
 
 impl Disk for OsDisk {
@@ -128,14 +162,45 @@ impl Disk for OsDisk {
     }
 
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
-        let folder = Self::at(self.0.join(name))?;
-        self.sync_dir()?;
-        Ok(folder)
+        // Its parents aren't made: if they are missing, a disk isn't mounted.
+        let path = self.0.join(name);
+        match fs::DirBuilder::new().mode(0o700).create(&path) {
+            Ok(()) => self.sync_dir()?,
+            // The last process may have died before its sync. What is on a read-only disk can still be read.
+            Err(_) if path.is_dir() => {
+                self.sync_dir().or_else(|error| if is_read_only(&error) { Ok(()) } else { Err(error) })?;
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(Self::named(path))
     }
 
     fn space(&self) -> io::Result<Space> {
         let stat = rustix::fs::statvfs(&self.0)?;
-        Ok(Space { total_bytes: stat.f_blocks * stat.f_frsize, free_bytes: stat.f_bavail * stat.f_frsize })
+        Ok(Space {
+            total_bytes: stat.f_blocks * stat.f_frsize,
+            free_bytes: stat.f_bavail * stat.f_frsize,
+            free_files: (stat.f_files > 0).then_some(stat.f_favail),
+        })
+    }
+
+    fn mount_point(&self) -> io::Result<String> {
+        let path = self.0.canonicalize()?;
+        let device = path.metadata()?.dev();
+        let is_on_device = |folder: &&std::path::Path| folder.metadata().is_ok_and(|it| it.dev() == device);
+        Ok(path.ancestors().take_while(is_on_device).last().unwrap_or(&path).to_string_lossy().into_owned())
+    }
+
+    fn read_uncached(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        match self.read_direct(name, buffer, offset) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                // The whole file, since the kernel keeps any page that is only partly in the range.
+                let file = fs::File::open(self.0.join(name))?;
+                let _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
+                file.read_exact_at(buffer, offset)
+            }
+            read => read,
+        }
     }
 }
 
@@ -163,4 +228,20 @@ impl File for fs::File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
+}
+
+#[test]
+fn an_uncached_read_takes_any_range_and_fails_past_the_end() -> io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let (disk, bytes) =
+        (OsDisk::named(folder.path()), (0..10_000).map(|at| (at % 251) as u8).collect::<Vec<_>>());
+    disk.replace("file", &bytes)?;
+    for range in [0..0, 0..4096, 1..2, 4095..8193, 9000..10_000] {
+        let mut buffer = vec![0; range.len()];
+        disk.read_uncached("file", &mut buffer, range.start as u64)?;
+        assert_eq!(buffer, bytes[range]);
+    }
+    let past_the_end = disk.read_uncached("file", &mut [0; 2], 9999).map_err(|error| error.kind());
+    assert_eq!(past_the_end, Err(io::ErrorKind::UnexpectedEof));
+    Ok(())
 }

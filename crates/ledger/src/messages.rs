@@ -152,9 +152,42 @@ pub struct NodeReport {
     pub is_only_filling: bool,
     /// Whether it has loaded its ranges of the index.
     pub index_loaded: bool,
+    pub disks: Vec<DiskReport>,
+    /// Why it can store no shard: its own folder has failed, or every one of its disks.
+    pub store_failure: Option<String>,
+    /// Why it has been unable to write the ledger's log for some seconds.
+    pub log_failure: Option<String>,
+}
+
+/// One of a node's folders for shards. The ledger itself knows nothing of them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub path: String,
+    pub state: DiskState,
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    /// Why it has failed.
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskState {
+    Loading,
+    Up,
+    /// Only its reserve is left.
+    Full,
+    Failed,
+    /// It is no longer in the node's settings, and is read until its shards have been rebuilt.
+    Leaving,
 }
 
 impl NodeReport {
+    /// Why the node can't do its work. The leader then counts it as down, though it answers.
+    pub fn failure(&self) -> Option<&str> {
+        self.store_failure.as_deref().or(self.log_failure.as_deref())
+    }
+
     /// Whether it is known to lack shards that the map says it has.
     pub fn has_gaps(&self) -> bool {
         self.missing_shards.is_some_and(|missing| missing > 0) && !self.is_only_filling
@@ -193,8 +226,12 @@ pub struct Status {
 impl Status {
     /// Whether all nodes are up and caught up, and the ledger and every object have their full redundancy.
     pub fn is_healthy(&self) -> bool {
-        let is_sound =
-            |report: &NodeReport| report.caught_up && report.index_loaded && report.missing_shards == Some(0);
+        let is_sound = |report: &NodeReport| {
+            report.failure().is_none()
+                && report.caught_up
+                && report.index_loaded
+                && report.missing_shards == Some(0)
+        };
         let parity = self.map.settings.code.parity;
         let slots = || self.map.groups.iter().flat_map(|group| &group.slots);
         self.map.members().all(|node| node.up && self.reports.get(&node.id).is_some_and(is_sound))

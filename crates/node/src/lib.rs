@@ -21,6 +21,7 @@ use cairn_ledger::{
     ClusterMap, Command, Ledger, LedgerClient, NodeSpec, NodeState, Replica,
     service::{self, LedgerService},
 };
+pub use cairn_store::DiskFolder;
 use cairn_store::Store;
 use futures::future::BoxFuture;
 
@@ -123,7 +124,7 @@ impl Node {
         .await?;
 
         self.ledger_service.replayed().await;
-        self.witness.note_loaded(store.shelf().clone());
+        self.witness.note_loaded(store.disks().clone());
 
         self.caught_up().await;
         Collector::start(

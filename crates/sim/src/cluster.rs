@@ -10,10 +10,13 @@ use cairn_collect::{Options, Progress};
 use cairn_core::{Code, LedgerId, NodeId, Principal, Result, SnapshotId};
 use cairn_env::Endpoint;
 use cairn_ledger::{Command, Ledger, NodeSpec, Outcome, Replica, Settings, messages::GetStatus};
-use cairn_node::{Config, Entrance, Node};
+use cairn_node::{Config, DiskFolder, Entrance, Node};
 use cairn_world::{Drive, Process, World};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use crate::Host;
 
@@ -26,6 +29,8 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Blueprint {
     pub nodes: usize,
     pub settings: Settings,
+    /// How many drives each node has for its shards. With none, they share its own drive.
+    pub disks: usize,
     /// Adjusts a node's settings at each start.
     pub configure: Arc<dyn Fn(&mut Config) + Send + Sync>,
 }
@@ -34,20 +39,32 @@ impl Blueprint {
     pub fn new(nodes: usize) -> Self {
         let settings =
             Settings { code: Code::default_for(nodes), lease: Duration::from_secs(5), ..Settings::default() };
-        Self { nodes, settings, configure: Arc::new(|_| {}) }
+        Self { nodes, settings, disks: 0, configure: Arc::new(|_| {}) }
     }
 }
 
-/// A node's drive, and the latest life of its process.
+/// A node's drives, and the latest life of its process.
 #[derive(Clone)]
 pub struct Machine {
     pub id: NodeId,
     pub drive: Drive,
+    /// The drives for shards. Disk `n` is at the path `disk{n}`, from 0.
+    pub disks: Vec<Drive>,
     pub process: Process,
+    listed: watch::Sender<Vec<DiskFolder>>,
     node: Arc<OnceLock<Replica>>,
 }
 
 impl Machine {
+    /// Puts the drives that `is_listed` picks by number in the node's settings, until it restarts.
+    pub fn list_disks(&self, is_listed: impl Fn(usize) -> bool) {
+        let folder =
+            |(number, drive)| DiskFolder { path: format!("disk{number}"), folder: self.process.mount(drive) };
+        self.listed.send_replace(
+            self.disks.iter().enumerate().filter(|(number, _)| is_listed(*number)).map(folder).collect(),
+        );
+    }
+
     /// `None` until this life has loaded its log.
     pub fn replica(&self) -> Option<&Replica> {
         self.node.get()
@@ -86,19 +103,22 @@ impl TestCluster {
         for id in ids() {
             let drive = world.drive();
             cairn_node::found(&*drive.mount(), &genesis, id).expect("a new drive works");
-            cluster.boot(id, drive);
+            cluster.boot(id, drive, cluster.new_disks());
         }
         cluster.until_healthy().await;
         cluster
     }
 
     /// A node that fails exits, and one that is given a new ledger starts again, as a real one does.
-    fn boot(&self, id: NodeId, drive: Drive) {
+    fn boot(&self, id: NodeId, drive: Drive, disks: Vec<Drive>) {
         let process = self.world.start(&spec(id).name, Principal::Node(id));
         let mut machines = self.machines.lock();
         let mut config = Config::new(id, spec(id), seeds(machines.len().max(self.blueprint.nodes)));
         (self.blueprint.configure)(&mut config);
-        let machine = Machine { id, drive, process: process.clone(), node: Arc::default() };
+        let listed = watch::Sender::default();
+        config.store.disks = listed.subscribe();
+        let machine = Machine { id, drive, disks, process: process.clone(), listed, node: Arc::default() };
+        machine.list_disks(|_| true);
         match machines.get_mut(id.0 as usize - 1) {
             Some(old) => *old = machine.clone(),
             None => machines.push(machine.clone()),
@@ -140,15 +160,29 @@ impl TestCluster {
     pub fn restart(&self, id: NodeId) {
         let machine = self.machine(id);
         machine.process.crash();
-        self.boot(id, machine.drive);
+        self.boot(id, machine.drive, machine.disks);
     }
 
     /// Starts one more node, on an empty drive. Add one at a time.
     pub async fn add_node(&self) -> Result<NodeId> {
         let id = NodeId(self.machines.lock().len() as u32 + 1);
         assert_eq!(self.admin.ledger.submit(Command::InviteNode(spec(id))).await?, Outcome::Node(id));
-        self.boot(id, self.world.drive());
+        self.boot(id, self.world.drive(), self.new_disks());
         Ok(id)
+    }
+
+    /// Gives a node one more empty drive for shards, without a restart.
+    pub fn add_disk(&self, id: NodeId) -> Drive {
+        let (drive, machine) = (self.world.drive(), &mut self.machines.lock()[id.0 as usize - 1]);
+        machine.disks.push(drive.clone());
+        if !machine.process.is_crashed() {
+            machine.list_disks(|_| true);
+        }
+        drive
+    }
+
+    fn new_disks(&self) -> Vec<Drive> {
+        (0..self.blueprint.disks).map(|_| self.world.drive()).collect()
     }
 
     pub(crate) fn seeds(&self) -> Vec<Endpoint> {

@@ -4,6 +4,7 @@
 //! It knows nothing of chunks or keys. The ledger says which objects to keep and where.
 
 mod client;
+mod disks;
 mod erasure;
 pub mod messages;
 mod node;
@@ -12,6 +13,7 @@ mod shard;
 mod shelf;
 
 pub use client::{Listing, ObjectWriter, Objects, Redundancy, SMALL_OBJECT_BYTES};
+pub use disks::{DiskFolder, Disks};
 pub use node::{Options, Store};
 pub use shard::{MAX_OBJECT_BYTES, ShardHeader};
 pub use shelf::Shelf;

@@ -57,7 +57,7 @@ rpc!(Survey, "store.survey", Members, Vec<Option<Held>>);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Held {
     pub header: ShardHeader,
-    /// Some block of it is known to be damaged.
+    /// It doesn't count and is being rebuilt: some block of it is damaged, or its disk can't be relied on.
     pub rotten: bool,
 }
 
@@ -76,8 +76,8 @@ rpc!(Seal, "store.seal", Trusted, Sealed);
 pub struct Sealed {
     /// [`MAX_BATCH`] of them, unless this is the last page.
     pub shards: Vec<ShardHeader>,
-    /// The node has served without a break since before the writer opened. So its disk can't have been lost
-    /// or rolled back, and it never acknowledged a shard that it lacks.
+    /// The node has served on the same disks, without a break, since before the writer opened. So none can have
+    /// been lost or rolled back, and it never acknowledged a shard that it lacks.
     pub is_witness: bool,
 }
 

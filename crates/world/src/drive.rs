@@ -15,6 +15,7 @@ use crate::{
 };
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
+const EIO: i32 = 5;
 
 type Names = BTreeMap<String, Arc<Mutex<Inode>>>;
 
@@ -75,7 +76,12 @@ struct State {
     capacity_bytes: Option<u64>,
     failing_syncs: usize,
     syncs_lack_space: bool,
+    failing_folder_syncs: usize,
     tripwire: Option<(usize, Box<dyn FnOnce() + Send>)>,
+    is_dead: bool,
+    is_out_of_inodes: bool,
+    /// While the drive isn't mounted: its own folders. `folders` is then what lies beneath its mount point.
+    hidden: Option<BTreeMap<String, Folder>>,
 }
 
 impl State {
@@ -100,11 +106,12 @@ impl State {
 pub struct Drive {
     state: Arc<Mutex<State>>,
     dice: Dice,
+    seed: u64,
 }
 
 impl Drive {
     pub fn new(seed: u64) -> Self {
-        Self { state: Arc::default(), dice: Dice::new(seed) }
+        Self { state: Arc::default(), dice: Dice::new(seed), seed }
     }
 
     /// The top folder. It works until the next [`Drive::unmount`], power cut or roll-back.
@@ -123,7 +130,8 @@ impl Drive {
     pub fn lose_power(&self) {
         self.unmount();
         let survival = || [0.0, 0.0, 0.5, 0.8, 1.0][self.dice.below(5)];
-        for folder in self.state.lock().folders.values_mut() {
+        let State { folders, hidden, .. } = &mut *self.state.lock();
+        for folder in folders.values_mut().chain(hidden.iter_mut().flat_map(BTreeMap::values_mut)) {
             let names_survival = survival();
             for relink in folder.unsynced.drain(..).filter(|_| self.dice.chance(names_survival)) {
                 relink.apply(&mut folder.durable);
@@ -163,7 +171,13 @@ impl Drive {
     /// Turns this into an old disk.
     pub fn roll_back(&self, image: &Image) {
         self.unmount();
+        self.swap_for(image);
+    }
+
+    /// Mounts another disk in this one's place, while processes run. Files that are open stay those of the old one.
+    pub fn swap_for(&self, image: &Image) {
         let mut state = self.state.lock();
+        (state.is_dead, state.hidden) = (false, None);
         state.folders.clear();
         for (path, files) in &image.0 {
             let folder = state.folder(path);
@@ -204,9 +218,37 @@ impl Drive {
         (state.failing_syncs, state.syncs_lack_space) = (count, true);
     }
 
-    /// Calls off a limit on space, and the failures and actions still to come.
+    /// Makes the next `count` syncs of folders fail.
+    pub fn fail_folder_syncs(&self, count: usize) {
+        self.state.lock().failing_folder_syncs = count;
+    }
+
+    /// Makes every call fail with `EIO`, until [`Drive::revive`].
+    pub fn die(&self) {
+        self.state.lock().is_dead = true;
+    }
+
+    pub fn revive(&self) {
+        self.state.lock().is_dead = false;
+    }
+
+    /// While it isn't mounted, processes see an empty folder of another file system.
+    pub fn set_mounted(&self, is_mounted: bool) {
+        let state = &mut *self.state.lock();
+        let own = state.hidden.take().unwrap_or_else(|| std::mem::take(&mut state.folders));
+        (state.folders, state.hidden) = if is_mounted { (own, None) } else { (BTreeMap::new(), Some(own)) };
+    }
+
+    /// No file can be made from now on, though there is room for its bytes.
+    pub fn run_out_of_inodes(&self) {
+        self.state.lock().is_out_of_inodes = true;
+    }
+
+    /// Calls off every fault and limit, and the actions still to come.
     pub fn mend(&self) {
+        self.set_mounted(true);
         let mut state = self.state.lock();
+        (state.is_dead, state.is_out_of_inodes, state.failing_folder_syncs) = (false, false, 0);
         (state.capacity_bytes, state.failing_syncs, state.tripwire) = (None, 0, None);
     }
 
@@ -230,6 +272,16 @@ impl Drive {
         let (_, inode) = state.files().find(|(other, _)| other == path).expect("the file to rot exists");
         inode.lock().rot(offset);
     }
+
+    /// The same, on the medium alone: the page cache keeps the good byte until the power is cut.
+    pub fn rot_beneath_cache(&self, path: &str, offset: u64) {
+        let state = self.state.lock();
+        let (_, inode) = state.files().find(|(other, _)| other == path).expect("the file to rot exists");
+        let mut inode = inode.lock();
+        let cached = inode.cached.clone();
+        inode.rot(offset);
+        inode.cached = cached;
+    }
 }
 
 #[derive(Clone)]
@@ -241,10 +293,10 @@ struct Handle {
 impl Handle {
     fn reading(&self) -> io::Result<MutexGuard<'_, State>> {
         let state = self.drive.state.lock();
-        if state.generation == self.generation {
-            Ok(state)
-        } else {
-            Err(io::Error::other("the process is dead"))
+        match state.generation == self.generation {
+            false => Err(io::Error::other("the process is dead")),
+            true if state.is_dead => Err(io::Error::from_raw_os_error(EIO)),
+            true => Ok(state),
         }
     }
 
@@ -276,7 +328,12 @@ impl Disk for OpenFolder {
     fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.open(name).or_else(|_| {
             let add = Some((name.to_owned(), Arc::default()));
-            self.handle.changing()?.folder(&self.path).relink(Relink { remove: None, add });
+            let mut state = self.handle.changing()?;
+            if state.is_out_of_inodes {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            state.folder(&self.path).relink(Relink { remove: None, add });
+            drop(state);
             self.open(name)
         })
     }
@@ -303,6 +360,10 @@ impl Disk for OpenFolder {
 
     fn sync_dir(&self) -> io::Result<()> {
         let mut state = self.handle.changing()?;
+        if state.failing_folder_syncs > 0 {
+            state.failing_folder_syncs -= 1;
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         let folder = state.folder(&self.path);
         for relink in folder.unsynced.drain(..) {
             relink.apply(&mut folder.durable);
@@ -317,7 +378,23 @@ impl Disk for OpenFolder {
     fn space(&self) -> io::Result<Space> {
         let state = self.handle.reading()?;
         let total_bytes = state.capacity_bytes.unwrap_or(DEFAULT_CAPACITY_BYTES);
-        Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(state.used_bytes()) })
+        let free_bytes = total_bytes.saturating_sub(state.used_bytes());
+        Ok(Space { total_bytes, free_bytes, free_files: state.is_out_of_inodes.then_some(0) })
+    }
+
+    fn mount_point(&self) -> io::Result<String> {
+        let is_mounted = self.handle.reading()?.hidden.is_none();
+        Ok(if is_mounted { format!("/{:x}", self.handle.drive.seed) } else { "/".into() })
+    }
+
+    fn read_uncached(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let inode = self.handle.reading()?.folder(&self.path).find(name)?;
+        let medium = &inode.lock().durable;
+        if medium.len.saturating_sub(offset) < buffer.len() as u64 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        medium.read(buffer, offset);
+        Ok(())
     }
 }
 

@@ -16,13 +16,16 @@ pub struct Args {
     /// Where the cluster's files are. A cluster that is there already is reopened
     #[arg(long)]
     dir: PathBuf,
+    /// Existing folders for shards, one for each disk. They are dealt to the nodes in turn
+    #[arg(long, value_name = "DIR,DIR,...", value_delimiter = ',')]
+    disks: Vec<PathBuf>,
     #[command(flatten)]
     shape: Shape,
 }
 
-pub async fn run(Args { dir, shape }: Args) -> Result<Exit> {
+pub async fn run(Args { dir, disks, shape }: Args) -> Result<Exit> {
     let stop = stop_signal()?;
-    let mut cluster = LocalCluster::start(&dir, || (shape.node_count(), shape.settings())).await?;
+    let mut cluster = LocalCluster::start(&dir, &disks, || (shape.node_count(), shape.settings())).await?;
     let ended = tokio::select! {
         ended = watch(&mut cluster, &shape) => ended,
         () = stop => Ok(()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cairn_core::{Result, error};
 use cairn_ledger::{
     LedgerClient, Node, NodeState,
-    messages::{GetStatus, Status},
+    messages::{DiskReport, GetStatus, Status},
     queries::ListHosts,
 };
 use serde::Serialize;
@@ -129,6 +129,13 @@ fn describe(status: &Status, space: &Space, hosts: Option<&Attention>) -> String
     if !status.is_seated && status.map.members().all(|node| node.up) {
         line("Voters", "the ledger is moving to other voters; keep every node running until it has".into());
     }
+    for (node, report) in status.map.members().filter_map(|node| Some((node, status.reports.get(&node.id)?)))
+    {
+        let of_disk = |disk: &DiskReport| Some(format!("{}: {}", disk.path, disk.problem.as_ref()?));
+        for problem in report.disks.iter().filter_map(of_disk).chain(report.log_failure.clone()) {
+            line("FAILED", output::escape(format!("{}, {problem}", node.spec.name)));
+        }
+    }
     if summary.lost_packs > 0 {
         let (packs, snapshots) = (summary.lost_packs, summary.damaged_snapshots);
         line(
@@ -208,6 +215,8 @@ pub struct NodeRow<'a> {
     used_bytes: Option<u64>,
     free_bytes: Option<u64>,
     missing_shards: Option<u64>,
+    /// Empty while the node is down.
+    disks: &'a [DiskReport],
 }
 
 impl<'a> NodeRow<'a> {
@@ -216,14 +225,15 @@ impl<'a> NodeRow<'a> {
         nodes.map(|node| Self::of(node, status)).collect()
     }
 
-    fn of(node: &'a Node, status: &Status) -> Self {
-        let report = status.reports.get(&node.id).filter(|_| node.up);
+    fn of(node: &'a Node, status: &'a Status) -> Self {
+        let report = status.reports.get(&node.id).filter(|report| node.up || report.failure().is_some());
         let slots = || status.map.groups.iter().flat_map(|group| &group.slots);
         let is_filling = || slots().any(|slot| slot.node == node.id && slot.filling.is_some());
         let state = match report {
             _ if node.state == NodeState::Invited => "invited",
             _ if node.state == NodeState::Draining => "draining",
             None => "down",
+            Some(report) if report.failure().is_some() => "failed",
             Some(report) if !report.caught_up || !report.index_loaded => "catching up",
             Some(report) if report.missing_shards != Some(0) || is_filling() => "repairing",
             Some(report) if report.full => "full",
@@ -244,6 +254,7 @@ impl<'a> NodeRow<'a> {
             used_bytes: report.map(|report| report.used_bytes),
             free_bytes: report.map(|report| report.free_bytes),
             missing_shards: report.and_then(|report| report.missing_shards),
+            disks: report.map_or(&[], |report| &report.disks),
         }
     }
 

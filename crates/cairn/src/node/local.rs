@@ -67,7 +67,13 @@ fn node_name(number: usize) -> String {
 
 impl LocalCluster {
     /// Starts the cluster in `dir`. If there is none, it first makes one from `plan`: a node count and settings.
-    pub async fn start(dir: &Path, plan: impl FnOnce() -> (usize, Settings)) -> Result<Self> {
+    /// Any `disks` are dealt to the nodes in turn, in place of those that they have.
+    pub async fn start(
+        dir: &Path,
+        disks: &[PathBuf],
+        plan: impl FnOnce() -> (usize, Settings),
+    ) -> Result<Self> {
+        let disks = super::disks::existing(disks).context(|| "--disks")?;
         let dir = std::path::absolute(dir).context(|| "--dir")?;
         let admin_file = dir.join("admin.toml");
         let is_new = !admin_file.exists();
@@ -92,8 +98,12 @@ impl LocalCluster {
             output::path(&dir)
         );
         // Otherwise nodes that are running already would answer for ours, and we would call that ready.
-        for name in &names {
-            process::lock(&dir.join(name)).await?;
+        for (index, name) in names.iter().enumerate() {
+            let _lock = process::lock(&dir.join(name)).await?;
+            if !disks.is_empty() {
+                let dealt = disks.iter().skip(index).step_by(names.len()).cloned().collect();
+                super::disks::replace(&dir.join(name), dealt)?;
+            }
         }
         if !is_new {
             ports.extend(names.iter().filter_map(|name| Reservation::of_node(&dir.join(name))));
@@ -112,6 +122,9 @@ impl LocalCluster {
             loop {
                 // A reopened cluster may have lost data, and must still come up for its owner to look at it.
                 match ledger.ask(GetStatus).await {
+                    Ok(status) if is_new && check_disks(&status).is_err() => {
+                        return check_disks(&status).map(|()| status);
+                    }
                     Ok(status) if status.is_healthy() || !is_new && is_serving(&status) => return Ok(status),
                     Err(error) if !error.is(cairn_core::ErrorKind::Unavailable) => return Err(error),
                     _ => tokio::time::sleep(READY_POLL).await,
@@ -136,12 +149,20 @@ impl LocalCluster {
     }
 }
 
+fn check_disks(status: &Status) -> Result<()> {
+    let mut disks = status.reports.values().flat_map(|report| &report.disks);
+    disks
+        .find_map(|disk| Some(error!(Io, "can't use {}: {}", disk.path, disk.problem.as_ref()?)))
+        .map_or(Ok(()), Err)
+}
+
 /// A halted ledger serves no better for any wait.
 fn is_serving(status: &Status) -> bool {
     status.summary.halted
         || status.map.members().all(|node| {
-            node.up
-                && status.reports.get(&node.id).is_some_and(|report| report.caught_up && report.index_loaded)
+            status.reports.get(&node.id).is_some_and(|report| {
+                report.failure().is_some() || node.up && report.caught_up && report.index_loaded
+            })
         })
 }
 

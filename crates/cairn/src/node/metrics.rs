@@ -149,6 +149,13 @@ impl Metrics {
         gauge("node_used_bytes", "Bytes of shards that it stores", report.used_bytes);
         gauge("node_free_bytes", "Bytes that it has room for", report.free_bytes);
         gauge("node_full", "Whether only its reserve is left", report.full.into());
+        gauge(
+            "node_failed",
+            "Whether its own folder or all its disks have failed",
+            report.failure().is_some().into(),
+        );
+        let failed_disks = report.disks.iter().filter(|disk| disk.problem.is_some()).count();
+        gauge("node_failed_disks", "Its disks that are out of service", failed_disks as u64);
         if let Some(shards) = report.missing_shards {
             gauge("node_missing_shards", "Shards that it has yet to rebuild", shards);
         }

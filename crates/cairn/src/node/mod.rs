@@ -1,5 +1,6 @@
 //! Nodes on real machines: their folders, and founding, joining and running them.
 
+pub mod disks;
 pub mod founding;
 pub mod local;
 mod metrics;

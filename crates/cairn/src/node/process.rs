@@ -13,6 +13,7 @@ use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{
+    disks,
     metrics::Metrics,
     milestone::MilestoneFile,
     settings::{self, NodeSettings},
@@ -38,6 +39,7 @@ pub async fn run(dir: &Path) -> Result<()> {
     let mut config = Config::new(id, settings.spec(), seeds);
     let milestones = MilestoneFile::of(dir);
     config.ledger.seen = milestones.read();
+    let _following = disks::configure(&env, dir, &settings, &mut config);
     config.store.capacity_bytes = settings.capacity.map(|capacity| capacity.0);
     if let Some(rate) = settings.repair_rate {
         config.store.repair_bytes_per_second = rate.0;

@@ -1,6 +1,11 @@
 //! A node's folder: `node.toml` with its identity and settings, and `data/` with all its state.
 
-use std::{fs, os::unix::fs::DirBuilderExt, path::Path, sync::Arc};
+use std::{
+    fs,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use cairn_core::{Context, NodeId, Principal, Result, check_name, ensure, error};
 use cairn_env::OsDisk;
@@ -30,7 +35,10 @@ pub struct NodeSettings {
     pub nodes: Vec<Address>,
     /// Where to serve `/metrics` over HTTP.
     pub metrics: Option<Address>,
-    /// The most that it may store, if not all that its file system has free.
+    /// Folders for shards, one for each disk. Without any, shards go to `data/`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disks: Vec<PathBuf>,
+    /// The most that it may store, if not all that its disks have free.
     pub capacity: Option<bytesize::ByteSize>,
     /// How much it may rebuild each second, if not the default.
     pub repair_rate: Option<bytesize::ByteSize>,
@@ -66,6 +74,7 @@ impl NodeSettings {
             domain,
             nodes,
             metrics: None,
+            disks: Vec::new(),
             capacity: None,
             repair_rate: None,
             identity,
@@ -77,6 +86,7 @@ impl NodeSettings {
         let settings: Self = settings_file::read(&path)?;
         let check = || {
             settings_file::check_seeds(&settings.nodes)?;
+            super::disks::check(&settings.disks).context(|| "`disks`")?;
             check_name(&settings.name).and(check_name(&settings.domain)).and(settings.id())
         };
         check().context(|| output::path(&path))?;

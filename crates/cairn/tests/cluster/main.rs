@@ -7,6 +7,7 @@ mod collection;
 mod confinement;
 mod consolidation;
 mod dev;
+mod disks;
 mod faults;
 mod fleet;
 mod membership;

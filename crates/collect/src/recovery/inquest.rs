@@ -16,7 +16,7 @@ use cairn_ledger::{
     Inventory, Ledger, NodeSpec, Packs, Remnant, Replica,
     queries::{ListSnapshots, SnapshotPage},
 };
-use cairn_store::{ShardHeader, Shelf};
+use cairn_store::{Disks, ShardHeader};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -82,17 +82,17 @@ pub(super) struct Tally {
 pub struct Witness {
     spec: NodeSpec,
     replica: Replica,
-    shelf: OnceLock<Arc<Shelf>>,
+    disks: OnceLock<Arc<Disks>>,
 }
 
 impl Witness {
     /// Serve it from the node's start, so that a node that loads for long isn't taken for gone.
     pub fn serve(spec: NodeSpec, replica: Replica, router: &mut Router) -> Arc<Self> {
-        let witness = Arc::new(Self { spec, replica, shelf: OnceLock::new() });
+        let witness = Arc::new(Self { spec, replica, disks: OnceLock::new() });
         router.on(&witness, Self::examine);
         router.on(&witness, async |witness: Arc<Self>, _, ListShards { first, count }| {
             let loading = || error!(Unavailable, "node {} is loading its disk", witness.spec.name);
-            Ok(witness.shelf.get().ok_or_else(loading)?.list(first.., count.min(PAGE_SHARDS)))
+            Ok(witness.disks.get().ok_or_else(loading)?.list(first.., count.min(PAGE_SHARDS)))
         });
         router.on(&witness, async |witness: Arc<Self>, peer, RecallSnapshots(id, first)| {
             let all = ListSnapshots { host: None, ids: first..=SnapshotId(u64::MAX) };
@@ -112,20 +112,21 @@ impl Witness {
     /// The node may have restarted since it testified, and would then recall too little.
     fn recall<T>(&self, id: LedgerId, read: impl FnOnce(&Ledger) -> T) -> Result<T> {
         let ledger = self.replica.read();
-        let is_same = self.shelf.get().is_some() && ledger.id() == id;
+        let is_same = self.disks.get().is_some() && ledger.id() == id;
         ensure!(is_same, Unavailable, "node {} has restarted", self.spec.name);
         Ok(read(&ledger))
     }
 
     /// Call it once the replica too has all that the node's disk can give it.
-    pub fn note_loaded(&self, shelf: Arc<Shelf>) {
-        self.shelf.get_or_init(|| shelf);
+    pub fn note_loaded(&self, disks: Arc<Disks>) {
+        self.disks.get_or_init(|| disks);
     }
 
     async fn examine(self: Arc<Self>, _: Principal, _: Examine) -> Result<Option<Testimony>> {
-        let Some(shelf) = self.shelf.get() else { return Ok(None) };
+        // To answer without an unmounted disk would give up what only that holds.
+        let Some(disks) = self.disks.get().filter(|disks| disks.are_all_loaded()) else { return Ok(None) };
         let (mut holdings, mut after) = (BTreeMap::<_, Tally>::new(), Bound::Unbounded);
-        while let page = shelf.list((after, Bound::Unbounded), PAGE_SHARDS)
+        while let page = disks.list((after, Bound::Unbounded), PAGE_SHARDS)
             && let Some(last) = page.last()
         {
             after = Bound::Excluded(last.object.id);
@@ -244,7 +245,7 @@ pub(super) async fn wait_while_loading(env: &Env, node: &Endpoint) -> Result<Tes
         sleep(LOADING_PAUSE).await;
         pauses += 1;
         if pauses == PAUSES_UNTIL_NOTICE {
-            tracing::warn!(address = %node.address, "waiting for a node to load its disk; stop it to go on without it");
+            tracing::warn!(address = %node.address, "waiting for a node to load its disks; stop it, or take a dead disk out of its node.toml, to go on without");
         }
     }
 }

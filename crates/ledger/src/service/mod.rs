@@ -32,6 +32,8 @@ use crate::{
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// A node whose log has taken no write for this long has failed, and so can't hold up a change of voters.
+const LOG_FAILURE_BORNE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -157,8 +159,14 @@ impl LedgerService {
         self.halt_if_short_of_milestone().await;
         self.caught_up.send_replace(true);
 
+        let mut log_worked = Instant::now();
         loop {
             self.note_down_voters();
+            let log_failure = self.raft.disk_failure();
+            if log_failure.is_none() {
+                log_worked = Instant::now();
+            }
+            let log_failure = log_failure.filter(|_| log_worked.elapsed() > LOG_FAILURE_BORNE);
             let status = self.status();
             let (ledger, position) = {
                 let ledger = self.replica.read();
@@ -166,6 +174,7 @@ impl LedgerService {
             };
             let report = self.replica.report(|report| {
                 (report.position, report.caught_up) = (position, !status.is_sidelined);
+                report.log_failure = log_failure.map(|error| error.message);
                 report.clone()
             });
             let reporting = async {

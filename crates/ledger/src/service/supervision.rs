@@ -96,8 +96,8 @@ impl LedgerService {
                 _ if is_just_seated && ledger.map().is_drained(node.id) && !voters.contains(node.id) => {
                     Chore::Record(Command::Remove(node.id))
                 }
-                Some(report) if !node.up || report.full != node.full => {
-                    Chore::Record(health(true, report.full))
+                Some(report) if (node.up, node.full) != (report.failure().is_none(), report.full) => {
+                    Chore::Record(health(report.failure().is_none(), report.full))
                 }
                 None if node.up && liveness.silence(node.id) > SUSPICIOUS_SILENCE => {
                     Chore::Examine(node.endpoint(), health(false, node.full))

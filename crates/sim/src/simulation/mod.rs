@@ -89,6 +89,7 @@ impl Scenario {
 
     fn blueprint(self) -> Blueprint {
         Blueprint {
+            disks: 0,
             nodes: self.nodes,
             settings: Settings { code: self.code, lease: self.lease, ..Settings::default() },
             configure: Arc::new(move |config| {

@@ -24,7 +24,7 @@ use tokio::{
 use super::{Objects, objects::endpoint, route::Route, spread::Upload};
 use crate::{
     MAX_OBJECT_BYTES, ShardHeader,
-    messages::{Put, Stage, Survey},
+    messages::{Held, Put, Stage, Survey},
     pace::Pace,
     shard,
 };
@@ -263,7 +263,11 @@ impl Shared {
     /// Every node has had its shard by now. So one that loses it after this answer will find the object on the others.
     async fn confirm(&self, map: &ClusterMap, node: NodeId, id: ObjectId) -> Result<()> {
         let held = self.env.call(&endpoint(map, node)?, &Survey { objects: vec![id], verify: false }).await?;
-        ensure!(matches!(held[..], [Some(_)]), Unavailable, "it has lost a shard that it had just stored");
+        ensure!(
+            matches!(held[..], [Some(Held { rotten: false, .. })]),
+            Unavailable,
+            "it has lost a shard that it had just stored"
+        );
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Giving up on a node that stays down. Its slots go to other nodes, which then repair them.
+//! Giving up on a node that stays down, or whose disks have failed. Its slots go to other nodes, which then repair them.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -10,8 +10,26 @@ use super::Store;
 
 /// How often in [`super::Options::evacuate_after`] to look at the nodes.
 const LOOKS: u32 = 10;
+/// A node whose disks have failed isn't merely rebooting, so it is given up this many times as soon.
+const FAILED_HASTE: u32 = 60;
 
 impl Store {
+    /// The node asks for this itself, since the ledger doesn't know a failed node from one that is down.
+    pub(super) async fn evacuate_if_failed(self: Arc<Self>) {
+        let (node, mut looks) = (self.replica.node(), 0);
+        loop {
+            sleep(self.options.evacuate_after / LOOKS / FAILED_HASTE).await;
+            looks = if self.replica.report(|report| report.store_failure.is_some()) { looks + 1 } else { 0 };
+            // It asks again, ever more rarely, in case a node that can take its slots has been added.
+            if looks % LOOKS == 0
+                && (looks / LOOKS).is_power_of_two()
+                && let Err(error) = self.ledger.submit(Command::Evacuate(node)).await
+            {
+                tracing::warn!(%error, "can't hand over the slots of this failed node");
+            }
+        }
+    }
+
     /// Every node keeps count, so that a change of leader doesn't start the wait again.
     pub(super) async fn evacuate(self: Arc<Self>) {
         let mut times_down: BTreeMap<NodeId, u32> = BTreeMap::new();

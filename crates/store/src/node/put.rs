@@ -10,6 +10,7 @@ use tokio::{sync::oneshot, time::timeout};
 use super::{REPLICA_PATIENCE, Store};
 use crate::{
     ShardHeader,
+    disks::{Berth, Turn},
     messages::{ListWritten, MAX_BATCH, Put, Seal, Sealed, Stage, Stored},
 };
 
@@ -24,37 +25,29 @@ impl Store {
         let id = header.object.id;
         let role = self.authorise(peer, &header).await?;
         ensure!(staged as usize + body.len() == header.body_len(), Invalid, "{header} has the wrong length");
-        match self.shelf.header(id) {
-            // Objects are immutable, so a repeat changes nothing. Repair may have come first, in a wider group.
-            Some(held) => ensure!(
-                ShardHeader { code: header.code, ..held } == header,
-                Denied,
-                "object {id} is stored already, as something else"
-            ),
-            None => {
-                let turn = self.lanes.enter(peer, header.body_len()).await;
-                let room = self.space.promise(header.stored_bytes(), role == Role::Maintenance)?;
-                if staged > 0 {
-                    body = self.staging.complete(id, staged, body).await?;
-                    self.staging.discard(|other| other == id).await;
-                }
-                header.verify(&body)?;
-                // The caller may hang up, but the sweeper must still hear of the shard.
-                let ((reply, kept), store) = (oneshot::channel(), self.clone());
-                let keep = async move {
-                    let _held = (turn, room);
-                    drop(reply.send(store.keep(header, body).await));
-                };
-                self.env.spawn(keep).detach();
-                kept.await.map_err(|_| error!(Unavailable, "the node is stopping"))??;
+        let held = self.disks.find(id);
+        // Objects are immutable, so a repeat changes nothing. Repair may have come first, in a wider group.
+        ensure!(
+            held.is_none_or(|held| ShardHeader { code: header.code, ..held.header } == header),
+            Denied,
+            "object {id} is stored already, as something else"
+        );
+        if held.is_none_or(|held| held.rotten) {
+            let berth = self.disks.place(&header, role == Role::Maintenance)?;
+            let turn = berth.disk.wait_for_turn(peer, header.body_len()).await?;
+            if staged > 0 {
+                body = self.staging.complete(id, staged, body).await?;
+                self.staging.discard(|other| other == id).await;
             }
+            header.verify(&body)?;
+            self.keep(berth, turn, header, body).await?;
         }
         // The seal. The shard is listed by now, and the writer is still open. So a salvager, who is answered
         // only after the writer has closed, will see every shard that is acknowledged.
         self.replica.read().open_writer(peer, id.writer())?;
-        // Read only now, for the same reason. What an earlier process listed is unknown.
+        // Read only now, for the same reason. What an earlier life listed is unknown.
         let needs_confirming =
-            self.opened_earlier(id.writer()) || id.writer() <= *self.last_listed_writer.lock();
+            self.disks.opened_earlier(id.writer()) || id.writer() <= *self.last_listed_writer.lock();
         Ok((Stored { needs_confirming }, Bytes::new()))
     }
 
@@ -67,8 +60,10 @@ impl Store {
         let Stage { header, offset } = request;
         let role = self.authorise(peer, &header).await?;
         ensure!(offset as usize + part.len() <= header.body_len(), Invalid, "{header} has the wrong length");
-        let _turn = self.lanes.enter(peer, part.len()).await;
-        let _room = self.space.promise(header.stored_bytes(), role == Role::Maintenance)?;
+        // The upload may take minutes, so it is refused now if no disk could take it.
+        drop(self.disks.place(&header, role == Role::Maintenance)?);
+        let berth = self.disks.place_at_home(header.stored_bytes(), role == Role::Maintenance)?;
+        let _turn = berth.disk.wait_for_turn(peer, part.len()).await?;
         self.staging.write(header.object.id, offset, part).await?;
         Ok(((), Bytes::new()))
     }
@@ -82,7 +77,8 @@ impl Store {
         let awaits_salvage =
             |ledger: &Ledger| ledger.writer(writer).is_some_and(|writer| writer.closed.is_some());
         ensure!(awaits_salvage(&self.replica.read()), Stale, "writer {writer} doesn't await salvage");
-        Ok(Sealed { shards: self.page_of(writer, from)?, is_witness: !self.opened_earlier(writer) })
+        let shards = self.page_of(writer, from)?;
+        Ok(Sealed { shards, is_witness: !self.disks.opened_earlier(writer) })
     }
 
     pub(super) async fn list_written(
@@ -102,15 +98,32 @@ impl Store {
     fn page_of(&self, writer: WriterId, from: u32) -> Result<Vec<ShardHeader>> {
         ensure!(from <= ObjectId::MAX_SEQUENCE, Invalid, "{from} is not a sequence number");
         let ids = ObjectId::new(writer, from)..=ObjectId::new(writer, ObjectId::MAX_SEQUENCE);
-        Ok(self.shelf.list(ids, MAX_BATCH))
+        self.disks.check_absence_is_proof()?;
+        Ok(self.disks.list(ids, MAX_BATCH))
     }
 
     /// Stores a verified shard durably.
-    pub(super) async fn keep(&self, header: ShardHeader, body: Bytes) -> Result<()> {
-        self.shelf.put(header, body).await?;
-        self.env.step("store.shard_synced").await;
-        self.note_for_sweep(header).await;
-        Ok(())
+    pub(super) async fn keep(
+        self: &Arc<Self>,
+        berth: Berth,
+        turn: Turn,
+        header: ShardHeader,
+        body: Bytes,
+    ) -> Result<()> {
+        // The caller may hang up, but the sweeper must still hear of the shard.
+        let ((reply, kept), store) = (oneshot::channel(), self.clone());
+        let keep = async move {
+            let stored = berth.disk.put(turn, header, body).await;
+            drop(berth);
+            if stored.is_ok() {
+                store.env.step("store.shard_synced").await;
+            }
+            // Even a write that failed may have left a file.
+            store.note_for_sweep(header).await;
+            stored
+        };
+        self.env.spawn(async { drop(reply.send(keep.await)) }).detach();
+        kept.await.map_err(|_| error!(Unavailable, "the node is stopping"))?
     }
 
     /// The role of the writer, if `peer` may store this shard here.

@@ -1,13 +1,16 @@
 //! Serving shards.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use cairn_core::{ErrorKind, ObjectKind, Principal, Result, ensure, error};
+use cairn_core::{ObjectKind, Principal, Result, ensure, error};
+
+use futures::future::{join_all, try_join_all};
 
 use super::Store;
 use crate::{
     MAX_OBJECT_BYTES, ShardHeader,
+    disks::LoadedDisk,
     messages::{Held, MAX_BATCH, Piece, Read, Survey},
 };
 
@@ -21,13 +24,22 @@ impl Store {
         self.admit(peer)?;
         let bytes: usize = pieces.iter().map(|piece| piece.range.len()).sum();
         ensure!(pieces.len() <= MAX_BATCH && bytes <= MAX_OBJECT_BYTES, Invalid, "too much in one read");
-        let _turn = self.lanes.enter(peer, bytes).await;
         let found: Vec<_> = pieces.into_iter().map(|piece| self.find(peer, piece)).collect();
-        let mut served = self.read_shelf(found.iter().flatten().cloned().collect()).await.into_iter();
+        let numbered = found.iter().enumerate().filter_map(|(number, found)| {
+            found
+                .as_ref()
+                .ok()
+                .map(|(disk, header, range)| (disk.clone(), (number, (*header, range.clone()))))
+        });
+        let reads = by_disk(numbered).into_iter().map(async |(disk, numbered)| {
+            let (numbers, pieces): (Vec<_>, Vec<_>) = numbered.into_iter().unzip();
+            numbers.into_iter().zip(disk.read(peer, pieces).await)
+        });
+        let mut served: BTreeMap<_, _> = join_all(reads).await.into_iter().flatten().collect();
         let mut parts = Vec::new();
-        let results = found.into_iter().map(|found| {
+        let results = found.into_iter().enumerate().map(|(number, found)| {
             found?;
-            served.next().expect("each piece that was found was read").map(|part| parts.push(part))
+            served.remove(&number).expect("each piece that was found was read").map(|part| parts.push(part))
         });
         let results = results.collect();
         Ok((results, if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }))
@@ -41,33 +53,34 @@ impl Store {
         self.admit(peer)?;
         ensure!(request.objects.len() <= MAX_BATCH, Invalid, "too many objects in one survey");
         if request.verify {
-            for header in request.objects.iter().filter_map(|&id| self.shelf.header(id)) {
-                self.verify(header).await?;
-            }
+            let found = request.objects.iter().filter_map(|&id| self.disks.locate(id));
+            let verifications = by_disk(found).into_iter().map(async |(disk, shards)| {
+                for held in shards {
+                    disk.verify(held.header).await?;
+                }
+                Result::<()>::Ok(())
+            });
+            try_join_all(verifications).await?;
         }
-        let held =
-            |header: ShardHeader| Held { header, rotten: self.rotten.lock().contains(&header.object.id) };
-        Ok(request.objects.iter().map(|&id| self.shelf.header(id).map(held)).collect())
-    }
-
-    /// Reads a whole shard, to find out whether it is rotten. It fails only if it can't tell.
-    pub(super) async fn verify(&self, header: ShardHeader) -> Result<()> {
-        let _turn = self.lanes.enter_maintenance().await;
-        match self.read_shelf(vec![(header, 0..header.payload_len())]).await.remove(0) {
-            Err(error) if error.is(ErrorKind::Io) => Err(error),
-            _ => Ok(()),
+        let held: Vec<_> = request.objects.iter().map(|&id| self.disks.find(id)).collect();
+        if held.iter().any(Option::is_none) {
+            self.disks.check_absence_is_proof()?;
         }
+        Ok(held)
     }
 
     fn find(
         &self,
         peer: Principal,
         Piece { object, slot, range }: Piece,
-    ) -> Result<(ShardHeader, Range<u32>)> {
-        let header =
-            self.shelf.header(object.id).filter(|header| header.object == object && header.fits(slot));
-        let header =
-            header.ok_or_else(|| error!(NotFound, "node {} lacks shard {slot}", self.replica.node()))?;
+    ) -> Result<(Arc<LoadedDisk>, ShardHeader, Range<u32>)> {
+        let found = self.disks.locate(object.id);
+        let Some((disk, Held { header, .. })) =
+            found.filter(|(_, held)| held.header.object == object && held.header.fits(slot))
+        else {
+            self.disks.check_absence_is_proof()?;
+            return Err(error!(NotFound, "node {} lacks shard {slot}", self.replica.node()));
+        };
         ensure!(
             range.start <= range.end && range.end <= header.payload_len(),
             Invalid,
@@ -79,21 +92,18 @@ impl Store {
             Denied,
             "a host may read neither snapshot records nor the index"
         );
-        Ok((header, range))
+        Ok((disk, header, range))
     }
+}
 
-    /// Reads pieces, and has any damage that turns up mended.
-    async fn read_shelf(&self, pieces: Vec<(ShardHeader, Range<u32>)>) -> Vec<Result<Bytes>> {
-        let results = self.shelf.read(pieces.clone()).await;
-        for ((header, _), result) in pieces.iter().zip(&results) {
-            if let Err(error) = result
-                && error.is(ErrorKind::Corrupt)
-                && self.rotten.lock().insert(header.object.id)
-            {
-                tracing::warn!(%error, "found a rotten shard");
-                self.rot_found.notify_one();
-            }
+/// Splits work by its disk, so that the disks do it at once. Each share keeps its order.
+fn by_disk<T>(work: impl Iterator<Item = (Arc<LoadedDisk>, T)>) -> Vec<(Arc<LoadedDisk>, Vec<T>)> {
+    let mut shares: Vec<(Arc<LoadedDisk>, Vec<T>)> = Vec::new();
+    for (disk, item) in work {
+        match shares.iter_mut().find(|(known, _)| Arc::ptr_eq(known, &disk)) {
+            Some((_, share)) => share.push(item),
+            None => shares.push((disk, vec![item])),
         }
-        results
     }
+    shares
 }

@@ -102,7 +102,7 @@ impl Store {
         self.admit(peer)?;
         let _ = self.sweeper.swept.subscribe().wait_for(|&swept| swept >= position).await;
         // A backup that follows a collection mustn't be refused on old news.
-        if !self.space.report(&self.replica) {
+        if !self.disks.report() {
             let has_room =
                 |ledger: &Ledger| ledger.map().node(self.replica.node()).is_some_and(|node| !node.full);
             let _ = timeout(REPLICA_PATIENCE, self.replica.until(has_room)).await;
@@ -157,7 +157,7 @@ impl Store {
         for range in ranges {
             let mut start = Bound::Included(*range.start());
             loop {
-                let page = self.shelf.list((start, Bound::Included(*range.end())), MAX_BATCH);
+                let page = self.disks.list((start, Bound::Included(*range.end())), MAX_BATCH);
                 for header in &page {
                     // In this order, so that a writer that settles in between is not missed.
                     if range == ALL {
@@ -187,10 +187,8 @@ impl Store {
     }
 
     async fn remove(&self, ids: Vec<ObjectId>) -> Result<()> {
-        if !ids.is_empty() || self.shelf.is_untidy() {
-            self.shelf.remove(ids).await?;
+        if self.disks.remove(&ids).await? {
             self.env.step("store.swept").await;
-            self.space.measure().await?;
         }
         Ok(())
     }
@@ -207,7 +205,7 @@ impl Store {
         let is_ahead = |header: &ShardHeader| {
             header.ledger == ledger && !self.replica.read().has_issued(header.object.id.writer())
         };
-        let has_gone_back = self.shelf.list(unissued, MAX_BATCH).iter().any(is_ahead);
+        let has_gone_back = self.disks.list(unissued, MAX_BATCH).iter().any(is_ahead);
         if has_gone_back {
             self.env.spawn(halt(self.ledger.clone())).detach();
         }

@@ -3,9 +3,10 @@
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use cairn_core::ObjectId;
+use cairn_core::{ObjectId, Result};
 use cairn_env::Disk;
 
+use super::{Source, unless_damaged};
 use crate::ShardHeader;
 
 /// Keeps each folder of a 33 TB node to two million names, and spreads the syncs that every write needs.
@@ -19,24 +20,23 @@ impl Files {
         (0..FOLDERS).map(|number| parent.folder(&format!("{number:x}"))).collect::<io::Result<_>>().map(Self)
     }
 
-    /// The shards in one folder.
-    pub fn load(&self, number: usize) -> io::Result<Vec<ShardHeader>> {
+    /// The shards in one folder, and whether their names are known to be durable.
+    pub fn load(&self, number: usize) -> Result<(Vec<ShardHeader>, io::Result<()>)> {
         let (folder, mut headers) = (&self.0[number], Vec::new());
         let names = folder.list()?;
         for name in &names {
             if name.ends_with(".new") {
-                folder.remove(name)?;
+                // A disk that takes no writes can still be read.
+                let _ = folder.remove(name);
+            } else if let Ok(bytes) = hex::decode(name) {
+                headers.extend(unless_damaged(ShardHeader::decode(&bytes))?);
             }
-            headers.extend(hex::decode(name).ok().and_then(|bytes| ShardHeader::decode(&bytes).ok()));
         }
         // The last process may have died between a rename and its sync.
-        if !names.is_empty() {
-            folder.sync_dir()?;
-        }
-        Ok(headers)
+        Ok((headers, if names.is_empty() { Ok(()) } else { folder.sync_dir() }))
     }
 
-    /// `nonce` keeps two writes of one shard apart.
+    /// `nonce` keeps two writes of one shard apart. The name isn't durable until [`Self::sync_name`].
     pub fn write(&self, header: &ShardHeader, body: &[u8], nonce: u64) -> io::Result<()> {
         let (folder, draft) = (self.folder(header.object.id), format!("{nonce:016x}.new"));
         let written = folder.open_or_create(&draft).and_then(|file| {
@@ -45,15 +45,27 @@ impl Files {
             file.sync()?;
             folder.rename(&draft, &file_name(header))
         });
-        written.inspect_err(|_| drop(folder.remove(&draft)))?;
-        folder.sync_dir()
+        written.inspect_err(|_| drop(folder.remove(&draft)))
+    }
+
+    pub fn sync_name(&self, header: &ShardHeader) -> io::Result<()> {
+        self.folder(header.object.id).sync_dir()
     }
 
     /// Reads from `offset` of the body.
-    pub fn read(&self, header: &ShardHeader, buffer: &mut [u8], offset: usize) -> io::Result<()> {
-        self.folder(header.object.id)
-            .open(&file_name(header))?
-            .read_at(buffer, (ShardHeader::BYTES + offset) as u64)
+    pub fn read(
+        &self,
+        header: &ShardHeader,
+        buffer: &mut [u8],
+        offset: usize,
+        source: Source,
+    ) -> io::Result<()> {
+        source.read(
+            self.folder(header.object.id),
+            &file_name(header),
+            buffer,
+            (ShardHeader::BYTES + offset) as u64,
+        )
     }
 
     pub fn remove(&self, headers: &[ShardHeader]) -> io::Result<()> {

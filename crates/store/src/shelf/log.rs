@@ -1,17 +1,16 @@
 //! Small shards, appended to volumes many to a sync. Every call blocks.
 
-use std::{
-    io::{self, ErrorKind},
-    sync::Arc,
-};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
+use cairn_core::{Context, Result};
 use cairn_env::{Disk, Env, File};
 use parking_lot::Mutex;
 
 use super::{
+    Source,
     catalog::{Catalog, Home},
-    is_damage, remove_if_there,
+    is_damage, remove_if_there, unless_damaged,
     volume::{PREFIX_BYTES, Record, Table, VolumeName, record_bytes},
 };
 use crate::ShardHeader;
@@ -24,6 +23,8 @@ const VOLUME_RECORDS: usize = 8192;
 const BUFFERED_BYTES: usize = 16 << 10;
 /// Compaction moves this much at a time. That is what a put may wait behind, and the room that it needs.
 const MOVED_AT_ONCE_BYTES: u32 = 2 << 20;
+/// After this many volumes have failed, the disk is at fault and the rest can wait.
+const MAX_TIDY_FAILURES: usize = 4;
 
 pub struct Append {
     pub header: ShardHeader,
@@ -57,7 +58,7 @@ struct Open {
 
 impl Log {
     /// Loads the volumes into the catalog. None of them is appended to again, since its tail may be torn.
-    pub fn open(env: Env, disk: &dyn Disk, catalog: Arc<Mutex<Catalog>>) -> io::Result<Self> {
+    pub fn open(env: Env, disk: &dyn Disk, catalog: Arc<Mutex<Catalog>>) -> Result<Self> {
         let log = Self {
             env,
             folder: disk.folder("volumes")?,
@@ -68,7 +69,7 @@ impl Log {
         let files = log.folder.list()?;
         let volumes: Vec<_> = files.iter().filter_map(|file| VolumeName::parse(file)).collect();
         for &name in &volumes {
-            log.load(name)?;
+            log.load(name).context(|| format!("volumes/{}", name.file()))?;
             log.head.lock().last_number = name.number;
         }
         let is_orphan = |file: &str| {
@@ -76,32 +77,46 @@ impl Log {
                 .is_some_and(|stem| files.binary_search(&format!("{stem}.volume")).is_err())
         };
         for file in files.iter().filter(|file| file.ends_with(".new") || is_orphan(file)) {
-            log.folder.remove(file)?;
+            // A disk that takes no writes can still be read.
+            let _ = log.folder.remove(file);
         }
         Ok(log)
     }
 
-    fn load(&self, name: VolumeName) -> io::Result<()> {
-        let file = self.folder.open(&name.file())?;
-        let len = u32::try_from(file.size()?).unwrap_or(u32::MAX);
-        let table =
-            self.folder.read(&name.table_file()).ok().flatten().and_then(|bytes| Table::decode(&bytes).ok());
+    fn load(&self, name: VolumeName) -> Result<()> {
+        let (file, len) = match self.folder.open(&name.file()).and_then(|file| Ok((file.size()?, file))) {
+            Ok((size, file)) => (file, u32::try_from(size).unwrap_or(u32::MAX)),
+            Err(error) if is_damage(&error) => {
+                tracing::warn!(%error, volume = name.file(), "can't open a volume, so its shards will be rebuilt");
+                return Ok(());
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let table = self.folder.read(&name.table_file()).ok().flatten();
+        let table = table.map_or(Ok(None), |bytes| unless_damaged(Table::decode(&bytes)))?;
         let Table { covered, mut records } = table.filter(|table| table.covered <= len).unwrap_or_default();
+        let mut unsynced = Vec::new();
         if covered < len {
             let mut tail = vec![0; (len - covered) as usize];
             read_around_damage(&*file, &mut tail, covered.into())?;
-            let mut found = name.scan(&tail, covered);
-            if !make_durable(&*file, &found, &tail, covered)? {
+            let found = name.scan(&tail, covered)?;
+            if make_durable(&*file, &found, &tail, covered).is_ok() {
+                records.extend(found);
+            } else {
                 // Compaction's copies may be only in the page cache, and it would go on to delete their originals.
-                found.retain(|record| !self.has_sound_copy(record.header));
+                unsynced.extend(found.into_iter().filter(|record| !self.has_sound_copy(record.header)));
             }
-            records.extend(found);
         }
         let mut catalog = self.catalog.lock();
         catalog.extend_volume(name, len);
-        catalog.outdated_tables.extend((covered < len).then_some(name));
+        if covered < len || len == 0 {
+            catalog.outdate_table(name);
+        }
         for Record { header, offset } in records {
             catalog.insert(header, Home::Volume { name, offset });
+        }
+        for Record { header, offset } in unsynced {
+            catalog.insert_unsynced(header, Home::Volume { name, offset });
         }
         Ok(())
     }
@@ -111,7 +126,7 @@ impl Log {
         let listed = self.catalog.lock().get(header.object.id).filter(|(listed, _)| *listed == header);
         let Some((_, Home::Volume { name, offset })) = listed else { return false };
         let mut body = vec![0; header.body_len()];
-        self.read(name, offset, &mut body, 0).is_ok() && header.verify(&body).is_ok()
+        self.read(name, offset, &mut body, 0, Source::Cache).is_ok() && header.verify(&body).is_ok()
     }
 
     /// Makes the shards durable with one sync, and then lists them.
@@ -126,7 +141,7 @@ impl Log {
             // After a failed sync the bytes can still be read, but will never reach the disk. They are cut off
             // so that a restart doesn't list them.
             let _ = open.file.set_size(open.len.into());
-            self.catalog.lock().outdated_tables.insert(name);
+            self.catalog.lock().outdate_table(name);
             return Err(error);
         }
         let mut catalog = self.catalog.lock();
@@ -135,10 +150,13 @@ impl Log {
             open.len + batch.iter().map(|append| record_bytes(&append.header)).sum::<u32>(),
         );
         for &Append { header, from, .. } in batch {
-            if from.is_none_or(|from| catalog.get(header.object.id) == Some((header, from))) {
-                catalog.insert(header, Home::Volume { name, offset: open.len });
-            } else {
-                catalog.outdated_tables.insert(name);
+            let home = Home::Volume { name, offset: open.len };
+            match from {
+                None => drop(catalog.insert(header, home)),
+                Some(from) if catalog.get(header.object.id) == Some((header, from)) => {
+                    catalog.relocate(header, home)
+                }
+                Some(_) => catalog.outdate_table(name),
             }
             open.len += record_bytes(&header);
         }
@@ -146,17 +164,24 @@ impl Log {
         if open.len < VOLUME_BYTES && open.records < VOLUME_RECORDS {
             head.open = Some(open);
         } else {
-            catalog.outdated_tables.insert(name);
+            catalog.outdate_table(name);
         }
         Ok(())
     }
 
+    /// Lets go of the open volume, so that a failed disk can be unmounted. It does nothing while a write hangs.
+    pub fn close(&self) {
+        if let Some(open) = self.head.try_lock().and_then(|mut head| head.open.take()) {
+            self.catalog.lock().outdate_table(open.name);
+        }
+    }
+
     fn create(&self, last_number: &mut u32) -> io::Result<Open> {
-        *last_number += 1;
+        *last_number = last_number.saturating_add(1);
         let name = VolumeName { number: *last_number, mark: self.env.random() };
         let file = self.folder.open_or_create(&name.file())?;
         self.catalog.lock().extend_volume(name, 0);
-        self.folder.sync_dir()?;
+        self.folder.sync_dir().inspect_err(|_| self.catalog.lock().outdate_table(name))?;
         Ok(Open { name, file, len: 0, records: 0 })
     }
 
@@ -167,10 +192,14 @@ impl Log {
         record_offset: u32,
         buffer: &mut [u8],
         offset: usize,
+        source: Source,
     ) -> io::Result<()> {
-        self.folder
-            .open(&name.file())?
-            .read_at(buffer, u64::from(record_offset) + (PREFIX_BYTES + offset) as u64)
+        source.read(
+            &*self.folder,
+            &name.file(),
+            buffer,
+            u64::from(record_offset) + (PREFIX_BYTES + offset) as u64,
+        )
     }
 
     /// Gives garbage's space back, if there is enough of it, and brings the tables up to date.
@@ -179,18 +208,23 @@ impl Log {
         while let Some(name) = { self.catalog.lock().next_to_compact() } {
             self.compact(name)?;
         }
-        while let Some(name) = { self.catalog.lock().outdated_tables.pop_first() } {
-            let table = self.catalog.lock().table(name);
-            let written = match table.covered {
-                0 => self.compact(name),
-                _ => self.folder.replace(&name.table_file(), &table.encode()),
-            };
-            if written.is_err() {
-                self.catalog.lock().outdated_tables.insert(name);
-                return written;
-            }
+        // One volume that can't be tidied holds up no other.
+        let mut failures = Vec::new();
+        while failures.len() < MAX_TIDY_FAILURES
+            && let Some(name) = { self.catalog.lock().take_outdated_table() }
+        {
+            failures.extend(self.update_table(name).err().map(|error| (name, error)));
         }
-        Ok(())
+        failures.iter().for_each(|&(name, _)| self.catalog.lock().outdate_table(name));
+        failures.pop().map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    fn update_table(&self, name: VolumeName) -> io::Result<()> {
+        let table = self.catalog.lock().table(name);
+        if table.covered == 0 || self.catalog.lock().is_unsynced(name) {
+            return self.compact(name);
+        }
+        self.folder.replace(&name.table_file(), &table.encode())
     }
 
     /// Moves a volume's shards to the open one, and removes it. A crash in between leaves two copies.
@@ -207,7 +241,7 @@ impl Log {
             let copy = |&Record { header, offset }: &Record| {
                 let mut body = vec![0; header.body_len()];
                 // A shard that can't be read stays listed, and fails its checksums until it is mended.
-                match self.read(name, offset, &mut body, 0) {
+                match self.read(name, offset, &mut body, 0, Source::Cache) {
                     Err(error) if !is_damage(&error) => Err(error),
                     _ => Ok(Append { header, body: body.into(), from: Some(Home::Volume { name, offset }) }),
                 }
@@ -242,18 +276,13 @@ fn write(open: &Open, batch: &[Append]) -> io::Result<()> {
 
 /// Only durable shards may be listed, and the last process may have died before its sync, or just after one that
 /// failed. That leaves pages readable but clean, so a sync alone would pass them over. `tail` begins at `start`.
-/// Returns false if the disk is too full for it.
-fn make_durable(file: &dyn File, records: &[Record], tail: &[u8], start: u32) -> io::Result<bool> {
+/// A full disk that copies on write refuses even this, perhaps only at the sync.
+fn make_durable(file: &dyn File, records: &[Record], tail: &[u8], start: u32) -> io::Result<()> {
     let rewrite = |&Record { header, offset }: &Record| {
         file.write_at(&tail[(offset - start) as usize..][..record_bytes(&header) as usize], offset.into())
     };
-    // A full disk that copies on write refuses even this, perhaps only at the sync. The node must start in order to sweep.
-    let unless_full = |outcome: io::Result<()>| match outcome {
-        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(false),
-        outcome => outcome.map(|()| true),
-    };
-    let is_rewritten = unless_full(records.iter().try_for_each(rewrite))?;
-    Ok(unless_full(file.sync())? && is_rewritten)
+    records.iter().try_for_each(rewrite)?;
+    file.sync()
 }
 
 /// Leaves zeros for the stretches that the medium has lost, so that one bad sector doesn't stop the node.

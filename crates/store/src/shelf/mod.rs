@@ -1,4 +1,4 @@
-//! The shards on one node's disk. A large one has a file of its own, which is cheap to remove. Small ones
+//! The shards on one disk. A large one has a file of its own, which is cheap to remove. Small ones
 //! share volumes, which is cheap to sync.
 
 mod catalog;
@@ -9,7 +9,7 @@ mod volume;
 use std::{
     io,
     ops::{Range, RangeBounds},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
@@ -27,20 +27,36 @@ use self::{
 use crate::ShardHeader;
 
 /// From this size on a shard gets its own file. Shards of full packs do, up to the code 8+3.
-const OWN_FILE_BYTES: usize = 1 << 20;
+pub(crate) const OWN_FILE_BYTES: usize = 1 << 20;
 /// Hides the seeks of a restart. Each folder's names are in memory meanwhile.
 const FOLDERS_AT_ONCE: usize = 4;
 
 type Waiter = (Append, oneshot::Sender<Result<()>>);
 
+/// Where a read may get its bytes from.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Cache,
+    Medium,
+}
+
+impl Source {
+    fn read(self, folder: &dyn Disk, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        match self {
+            Self::Cache => folder.open(name)?.read_at(buffer, offset),
+            Self::Medium => folder.read_uncached(name, buffer, offset),
+        }
+    }
+}
+
 pub struct Shelf {
     env: Env,
-    /// Lists only shards that are durable.
     catalog: Arc<Mutex<Catalog>>,
     files: Arc<Files>,
     log: Log,
     /// The appends that wait for the next sync. `None` while nobody is syncing.
     waiting: Mutex<Option<Vec<Waiter>>>,
+    load_failure: OnceLock<Error>,
 }
 
 impl Shelf {
@@ -48,15 +64,12 @@ impl Shelf {
         let catalog = Arc::<Mutex<Catalog>>::default();
         let (log_env, log_catalog) = (env.clone(), catalog.clone());
         let open = move || {
-            io::Result::Ok((Arc::new(Files::open(&*disk)?), Log::open(log_env, &*disk, log_catalog)?))
+            Result::<_>::Ok((Arc::new(Files::open(&*disk)?), Log::open(log_env, &*disk, log_catalog)?))
         };
         let (files, log) = env.blocking(open).await?;
-        let shelf = Arc::new(Self { env: env.clone(), catalog, files, log, waiting: Mutex::new(None) });
-        let load = |number| {
-            shelf.blocking(move |shelf| {
-                shelf.files.load(number)?.into_iter().try_for_each(|header| shelf.list_file(header))
-            })
-        };
+        let (waiting, load_failure) = Default::default();
+        let shelf = Arc::new(Self { env: env.clone(), catalog, files, log, waiting, load_failure });
+        let load = |number| shelf.blocking(move |shelf| shelf.load_files(number));
         let mut loads = stream::iter(0..FOLDERS).map(load).buffered(FOLDERS_AT_ONCE);
         while let Some(loaded) = loads.next().await {
             loaded?;
@@ -65,13 +78,38 @@ impl Shelf {
         Ok(shelf)
     }
 
+    fn load_files(&self, folder: usize) -> Result<()> {
+        let (headers, synced) = self.files.load(folder)?;
+        if let Err(error) =
+            headers.into_iter().map(|header| self.list_file(header)).fold(synced, io::Result::and)
+        {
+            self.load_failure.get_or_init(|| error.into());
+        }
+        Ok(())
+    }
+
+    /// Set if the shelf lists files that it couldn't make durable. They can be read, but mustn't be counted on.
+    pub fn load_failure(&self) -> Option<&Error> {
+        self.load_failure.get()
+    }
+
     /// Includes what removed shards still take.
     pub fn used_bytes(&self) -> u64 {
         self.catalog.lock().used_bytes()
     }
 
-    pub fn header(&self, id: ObjectId) -> Option<ShardHeader> {
-        self.catalog.lock().get(id).map(|(header, _)| header)
+    /// A shard's header, and whether the shard is sound: durable, and with no block known to be damaged.
+    pub fn find(&self, id: ObjectId) -> Option<(ShardHeader, bool)> {
+        let catalog = self.catalog.lock();
+        catalog.get(id).map(|(header, _)| (header, catalog.is_sound(id)))
+    }
+
+    pub fn unsound(&self) -> Vec<ShardHeader> {
+        self.catalog.lock().unsound()
+    }
+
+    pub fn last_id(&self) -> ObjectId {
+        self.catalog.lock().last_id()
     }
 
     /// The first `limit` shards in a range of ids.
@@ -79,15 +117,12 @@ impl Shelf {
         self.catalog.lock().list(ids, limit)
     }
 
-    /// Stores a shard in place of any other of its object. It is durable by the time it is listed.
+    /// Stores a shard in place of any other of its object. It is durable by the time it is listed as sound.
     pub async fn put(self: &Arc<Self>, header: ShardHeader, body: Bytes) -> Result<()> {
         assert_eq!(body.len(), header.body_len(), "the caller has verified {header}");
         let stored = if body.len() >= OWN_FILE_BYTES {
             let nonce = self.env.random();
-            let write = move |shelf: &Self| {
-                shelf.files.write(&header, &body, nonce).and_then(|()| shelf.list_file(header))
-            };
-            self.blocking(write).await.map_err(Error::from)
+            self.blocking(move |shelf| shelf.put_file(header, &body, nonce)).await.map_err(Error::from)
         } else {
             let (reply, synced) = oneshot::channel();
             let is_first = {
@@ -119,6 +154,19 @@ impl Shelf {
         }
     }
 
+    fn put_file(&self, header: ShardHeader, body: &[u8], nonce: u64) -> io::Result<()> {
+        self.files.write(&header, body, nonce)?;
+        if let Err(error) = self.files.sync_name(&header) {
+            // The file stays, since it may have replaced one that was acknowledged. Listed, it can be swept.
+            let mut catalog = self.catalog.lock();
+            if catalog.get(header.object.id).is_none() {
+                catalog.insert_unsynced(header, Home::OwnFile);
+            }
+            return Err(error);
+        }
+        self.list_file(header)
+    }
+
     fn list_file(&self, header: ShardHeader) -> io::Result<()> {
         let replaced = self.catalog.lock().insert(header, Home::OwnFile);
         match replaced {
@@ -127,15 +175,23 @@ impl Shelf {
         }
     }
 
-    /// Ranges of the payloads of shards, verified.
+    /// Ranges of the payloads of shards, verified. A shard that fails as `Corrupt` is no longer sound.
     pub async fn read(self: &Arc<Self>, pieces: Vec<(ShardHeader, Range<u32>)>) -> Vec<Result<Bytes>> {
         self.blocking(move |shelf| {
-            pieces.iter().map(|(header, range)| shelf.read_now(header, range)).collect()
+            pieces.iter().map(|(header, range)| shelf.read_now(header, range, Source::Cache)).collect()
         })
         .await
     }
 
-    fn read_now(&self, header: &ShardHeader, range: &Range<u32>) -> Result<Bytes> {
+    /// Reads a whole shard from the medium, past the page cache.
+    pub async fn verify(self: &Arc<Self>, header: ShardHeader) -> Result<()> {
+        self.blocking(move |shelf| {
+            shelf.read_now(&header, &(0..header.payload_len()), Source::Medium).map(drop)
+        })
+        .await
+    }
+
+    fn read_now(&self, header: &ShardHeader, range: &Range<u32>, source: Source) -> Result<Bytes> {
         let locate = || {
             self.catalog.lock().get(header.object.id).filter(|(held, _)| held == header).map(|(_, home)| home)
         };
@@ -144,8 +200,8 @@ impl Shelf {
             let span = header.frames(range);
             let mut frames = vec![0; span.len()];
             let read = match home {
-                Home::OwnFile => self.files.read(header, &mut frames, span.start),
-                Home::Volume { name, offset } => self.log.read(name, offset, &mut frames, span.start),
+                Home::OwnFile => self.files.read(header, &mut frames, span.start, source),
+                Home::Volume { name, offset } => self.log.read(name, offset, &mut frames, span.start, source),
             };
             let unreadable = |cause: io::Error| {
                 let kind = if is_damage(&cause) { ErrorKind::Corrupt } else { ErrorKind::Io };
@@ -153,9 +209,16 @@ impl Shelf {
             };
             let payload = read.map_err(unreadable).and_then(|()| header.unframe(frames, range));
             // A failure means nothing if the shard has been moved or removed meanwhile.
-            if payload.is_ok() || locate() == Some(home) {
-                return payload;
+            if payload.is_err() && locate() != Some(home) {
+                continue;
             }
+            if let Err(error) = &payload
+                && error.is(ErrorKind::Corrupt)
+                && self.catalog.lock().note_rotten(header.object.id)
+            {
+                tracing::warn!(%error, "found a rotten shard");
+            }
+            return payload;
         }
     }
 
@@ -174,8 +237,12 @@ impl Shelf {
 
     /// Whether [`Self::remove`] has work to do even without shards to remove.
     pub fn is_untidy(&self) -> bool {
-        let catalog = self.catalog.lock();
-        !catalog.outdated_tables.is_empty() || catalog.next_to_compact().is_some()
+        self.catalog.lock().is_untidy()
+    }
+
+    /// Closes the files that are open between calls, so that the disk can be unmounted.
+    pub fn close(self: &Arc<Self>) {
+        self.blocking(|shelf| shelf.log.close()).detach();
     }
 
     fn blocking<T: Send + 'static>(
@@ -189,9 +256,17 @@ impl Shelf {
 
 /// Whether the medium has lost the bytes. Running out of descriptors, say, mustn't pass for a loss.
 fn is_damage(error: &io::Error) -> bool {
-    // EIO, and what ext4 and XFS give for bad metadata: EBADMSG and EUCLEAN.
+    // EIO, the block layer's ENODATA and EILSEQ, and what ext4 and XFS give for bad metadata: EBADMSG and EUCLEAN.
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-        || matches!(error.raw_os_error(), Some(5 | 74 | 117))
+        || matches!(error.raw_os_error(), Some(5 | 61 | 84 | 74 | 117))
+}
+
+/// `None` for bytes that don't decode. What a later build wrote is not damage, and stays an error.
+pub(crate) fn unless_damaged<T>(decoded: Result<T>) -> Result<Option<T>> {
+    match decoded {
+        Err(error) if error.is(ErrorKind::Newer) => Err(error),
+        decoded => Ok(decoded.ok()),
+    }
 }
 
 fn remove_if_there(folder: &dyn Disk, name: &str) -> io::Result<()> {

@@ -7,6 +7,7 @@
 
 use cairn_core::{Result, ensure, envelope::Envelope, error};
 
+use super::unless_damaged;
 use crate::ShardHeader;
 
 const TABLE: Envelope = Envelope { name: "volume table", magic: *b"CRNV", version: 1 };
@@ -16,7 +17,7 @@ pub const PREFIX_BYTES: usize = MARK_BYTES + ShardHeader::BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct VolumeName {
-    /// Counts from 1. If two volumes hold a shard, the later one has the copy to use.
+    /// Counts from 1. If two volumes hold a shard, the later one has the copy to use. Two may have one number.
     pub number: u32,
     /// Starts each record. It is random and never leaves the node, so a scan can find the next record after
     /// a damaged one, and no host can plant a record inside its shard.
@@ -44,20 +45,25 @@ impl VolumeName {
     }
 
     /// The whole records in `bytes`, which start at offset `start` of the volume.
-    pub fn scan(self, bytes: &[u8], start: u32) -> Vec<Record> {
+    pub fn scan(self, bytes: &[u8], start: u32) -> Result<Vec<Record>> {
         let whole_record = |bytes: &[u8]| {
-            let (header, rest) =
-                bytes.strip_prefix(&self.mark.to_le_bytes())?.split_at_checked(ShardHeader::BYTES)?;
-            let header = ShardHeader::decode(header).ok()?;
-            header.verify(rest.get(..header.body_len())?).is_ok().then_some(header)
+            let marked = bytes.strip_prefix(&self.mark.to_le_bytes());
+            let Some((header, rest)) = marked.and_then(|record| record.split_at_checked(ShardHeader::BYTES))
+            else {
+                return Ok(None);
+            };
+            let is_whole = |header: &ShardHeader| {
+                rest.get(..header.body_len()).is_some_and(|body| header.verify(body).is_ok())
+            };
+            unless_damaged(ShardHeader::decode(header)).map(|header| header.filter(is_whole))
         };
         let (mut records, mut at) = (Vec::new(), 0);
         while at < bytes.len() {
-            let header = whole_record(&bytes[at..]);
+            let header = whole_record(&bytes[at..])?;
             records.extend(header.map(|header| Record { header, offset: start + at as u32 }));
             at += header.map_or(1, |header| record_bytes(&header) as usize);
         }
-        records
+        Ok(records)
     }
 }
 
@@ -128,13 +134,13 @@ mod tests {
             }
             let table = Table { covered: volume.len() as u32, records: records.clone() };
             let mut encoded = table.encode();
-            assert_eq!(name.scan(&volume, 0), records);
+            assert_eq!(name.scan(&volume, 0).unwrap(), records);
             assert_eq!(Table::decode(&encoded), Ok(table));
 
             records.remove(records.partition_point(|record| record.offset as usize <= at.index(volume.len())) - 1);
             *at.get_mut(&mut volume) ^= flip;
             *at.get_mut(&mut encoded) ^= flip;
-            assert_eq!(name.scan(&volume, 0), records);
+            assert_eq!(name.scan(&volume, 0).unwrap(), records);
             assert!(Table::decode(&encoded).is_err());
         }
     }

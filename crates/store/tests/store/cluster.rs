@@ -139,10 +139,10 @@ impl Cluster {
         self.nodes.push(self.boot(node, self.world.drive()));
     }
 
-    /// The store's files on a node, with their sizes, the largest first.
+    /// The files that hold or list shards on a node, with their sizes, the largest first.
     pub fn shard_files(&self, node: NodeId) -> Vec<(String, u64)> {
         let mut files = self.node(node).drive.files();
-        files.retain(|(path, _)| path.starts_with("store/"));
+        files.retain(|(path, _)| path.starts_with("store/") && path.matches('/').count() > 1);
         files.sort_by_key(|(_, size)| std::cmp::Reverse(*size));
         files
     }

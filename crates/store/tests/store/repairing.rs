@@ -129,6 +129,25 @@ fn scrubbing_mends_rot_that_nobody_reads() {
 }
 
 #[test]
+fn the_scrub_and_a_survey_find_rot_that_the_page_cache_hides() {
+    for is_scrubbed in [false, true] {
+        let scrub_period = SECOND * if is_scrubbed { 100 } else { 1_000_000 };
+        on_cluster(6, "4+2", Options { scrub_period, ..Options::default() }, async |cluster| {
+            let packs = cluster.store(&[MEDIUM, LARGE]).await;
+            let synced = cluster.world.steps()["store.shard_synced"];
+            for (path, _) in &cluster.shard_files(NodeId(4))[..2] {
+                cluster.node(NodeId(4)).drive.rot_beneath_cache(path, 30_000);
+            }
+            if !is_scrubbed {
+                cluster.objects().count_shards(&packs, true).await.unwrap();
+            }
+            until("both are rewritten", async || cluster.world.steps()["store.shard_synced"] == synced + 2)
+                .await;
+        });
+    }
+}
+
+#[test]
 fn a_pack_is_lost_only_on_proof_and_found_when_a_disk_returns() {
     on_cluster(6, "4+2", Options::default(), async |cluster| {
         let packs = cluster.store(&[MEDIUM]).await;

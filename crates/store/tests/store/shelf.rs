@@ -87,6 +87,7 @@ fn at_every_change(fault: fn(&Process, &Drive)) {
             }
             process.crash();
             drive.fail_syncs(0);
+            drive.fail_folder_syncs(0);
             let (process, shelf) = open(&world, &drive).await;
             let listed = sound_shards(&shelf).await;
             for (len, is_kept) in promises.lock().clone() {
@@ -116,6 +117,80 @@ fn promises_outlast_a_crash_at_any_point() {
 #[test]
 fn promises_outlast_a_failed_sync_at_any_point() {
     at_every_change(|_, drive| drive.fail_syncs(1));
+}
+
+#[test]
+fn promises_outlast_failed_syncs_of_folders_at_any_point() {
+    at_every_change(|_, drive| drive.fail_folder_syncs(1));
+    at_every_change(|_, drive| drive.fail_folder_syncs(3));
+}
+
+/// The failed put leaves an empty volume, which tidying drops before it syncs the folder.
+#[test]
+fn tidying_goes_on_after_a_failure_at_any_point() {
+    for changes in 0..5 {
+        World::run(0, async |world| {
+            let drive = world.drive();
+            let (_process, shelf) = open(&world, &drive).await;
+            drive.fail_syncs(1);
+            put(&shelf, 100).await.unwrap_err();
+            let faulty = drive.clone();
+            drive.after_changes(changes, move || faulty.fail_folder_syncs(1));
+            let _ = remove(&shelf, &[]).await;
+            drive.mend();
+            remove(&shelf, &[]).await.unwrap();
+            assert!(!shelf.is_untidy() && drive.files().is_empty());
+        });
+    }
+}
+
+#[test]
+fn a_folder_that_was_copied_over_another_keeps_the_shards_of_both_and_comes_to_rest() {
+    World::run(0, async |world| {
+        let (old, new) = (world.drive(), world.drive());
+        for (drive, lens) in [(&old, [100_000, 110_000]), (&new, [120_000, 30_000])] {
+            let (process, shelf) = open(&world, drive).await;
+            join_all(lens.map(|len| put(&shelf, len))).await;
+            process.crash();
+        }
+        let [from, to] = [&old, &new].map(|drive| drive.mount().folder("volumes").unwrap());
+        for name in from.list().unwrap() {
+            to.replace(&name, &from.read(&name).unwrap().unwrap()).unwrap();
+        }
+        let (_process, shelf) = open(&world, &new).await;
+        assert_eq!(sound_shards(&shelf).await, [30_000, 100_000, 110_000, 120_000]);
+        new.after_changes(100, || panic!("compaction doesn't end"));
+        remove(&shelf, &[100_000, 120_000]).await.unwrap();
+        assert_eq!(sound_shards(&shelf).await, [30_000, 110_000]);
+        assert!(!shelf.is_untidy() && new.used_bytes() < 160_000);
+    });
+}
+
+#[test]
+fn a_shard_that_a_start_cannot_sync_is_served_but_counts_only_once_it_is_durable() {
+    for fault in [Drive::fail_syncs, Drive::fail_syncs_for_space] {
+        World::run(0, async |world| {
+            let (drive, shard) = (world.drive(), header(5000));
+            let (process, shelf) = open(&world, &drive).await;
+            let victim = process.clone();
+            // It dies between the write and the sync.
+            drive.after_changes(3, move || victim.crash());
+            assert!(process.run(async move { put(&shelf, 5000).await }).await.is_none());
+            for _ in 0..2 {
+                fault(&drive, usize::MAX);
+                let (process, shelf) = open(&world, &drive).await;
+                remove(&shelf, &[]).await.unwrap_err();
+                assert_eq!((sound_shards(&shelf).await, shelf.unsound()), (vec![5000], vec![shard]));
+                process.crash();
+            }
+            let (process, shelf) = open(&world, &drive).await;
+            drive.mend();
+            remove(&shelf, &[]).await.unwrap();
+            assert_eq!(shelf.find(shard.object.id), Some((shard, true)));
+            process.lose_power();
+            assert_eq!(sound_shards(&open(&world, &drive).await.1).await, [5000]);
+        });
+    }
 }
 
 #[test]

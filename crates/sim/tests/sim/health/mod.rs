@@ -1,5 +1,6 @@
 //! "Healthy" tells an operator that as many nodes may go as the cluster's size promises.
 
+mod disks;
 mod domains;
 mod seating;
 mod unreadable;

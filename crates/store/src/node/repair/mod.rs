@@ -5,7 +5,12 @@ mod duties;
 mod rebuild;
 mod unsettled;
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ops::{Bound, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
 
 use cairn_core::{GroupId, ObjectId, Position, Result, WriterId};
 use cairn_ledger::{Command, Group, Ledger};
@@ -18,7 +23,7 @@ use self::{
     unsettled::Unsettled,
 };
 use super::Store;
-use crate::{Redundancy, messages::MAX_BATCH, pace::Pace};
+use crate::{Redundancy, ShardHeader, messages::MAX_BATCH, pace::Pace};
 
 /// Enough to hide seeks and syncs. Each holds `k` shards in memory.
 const REBUILDS_AT_ONCE: usize = 16;
@@ -39,7 +44,8 @@ struct Prompt {
 
 /// One go through the node's duties.
 struct Pass<'a> {
-    store: &'a Store,
+    store: &'a Arc<Store>,
+    life: u64,
     pace: &'a Pace,
     duties: Duties,
     unsettled: &'a mut Unsettled,
@@ -50,10 +56,14 @@ struct Pass<'a> {
 }
 
 impl Store {
-    pub(super) async fn repair(self: Arc<Self>) {
+    /// Runs for one `life` of the disks.
+    pub(super) async fn repair(self: Arc<Self>, life: u64) {
         let pace = Pace::new(self.options.repair_bytes_per_second);
         let mut pause = SHORTEST_PAUSE;
         let mut unsettled = Unsettled::at_start(&self.replica.read(), self.replica.node());
+        // Until a recovery has adopted everything, this node would count too few duties, and call its slots filled.
+        self.replica.until(|ledger| ledger.check_not_adopting().is_ok()).await;
+        let mut has_spare_copies = true;
         loop {
             let (prompt, mut duties) = {
                 let ledger = self.replica.read();
@@ -62,13 +72,13 @@ impl Store {
             };
             unsettled.search(&self).await;
             let began = Instant::now();
-            self.rotten.lock().retain(|&id| self.shelf.header(id).is_some());
-            let rotten: Vec<_> = self.rotten.lock().iter().filter_map(|&id| self.shelf.header(id)).collect();
-            duties.add_uncommitted(unsettled.lacking().chain(rotten.into_iter().map(Duty::from)));
+            let rotten = self.disks.unsound();
+            duties.add_uncommitted(unsettled.lacking().chain(rotten.iter().copied().map(Duty::from)));
             let pending = duties.count(|duty| self.needs_mending(&duties, duty)).await;
             let rest = (began.elapsed() * REST_PER_SCAN).clamp(SHORTEST_PAUSE, LONGEST_PAUSE * REST_PER_SCAN);
             let outcome = Pass {
                 store: &self,
+                life,
                 pace: &pace,
                 duties,
                 unsettled: &mut unsettled,
@@ -77,16 +87,31 @@ impl Store {
             }
             .run()
             .await;
+            let tidied = self.remove_spare_copies(has_spare_copies, &rotten).await;
+            has_spare_copies = tidied.is_err();
+            let outcome =
+                outcome.and_then(|is_done| tidied.map(|()| is_done && self.disks.unsound().is_empty()));
             let is_done =
                 outcome.inspect_err(|error| tracing::warn!(%error, "can't repair")).unwrap_or(false);
             sleep(rest).await;
             pause = tokio::select! {
                 biased;
-                () = self.rot_found.notified() => SHORTEST_PAUSE,
+                () = self.disks.rot_found.notified() => SHORTEST_PAUSE,
                 () = self.replica.until(|ledger| self.prompt(ledger) != prompt) => SHORTEST_PAUSE,
                 () = sleep(pause), if !is_done || !prompt.earlier_writers.is_empty() => (pause * 2).min(LONGEST_PAUSE),
             };
         }
+    }
+
+    /// A disk that returns may bring any number of spare copies. Later, only a shard that is rebuilt elsewhere leaves one.
+    async fn remove_spare_copies(&self, may_be_any: bool, rebuilt: &[ShardHeader]) -> Result<()> {
+        if may_be_any {
+            return self.disks.remove_spare_copies((Bound::Unbounded, Bound::Unbounded)).await;
+        }
+        for id in rebuilt.iter().map(|header| Bound::Included(header.object.id)) {
+            self.disks.remove_spare_copies((id, id)).await?;
+        }
+        Ok(())
     }
 
     fn prompt(&self, ledger: &Ledger) -> Prompt {
@@ -96,7 +121,7 @@ impl Store {
         let writers = ledger.writers().map(|writer| writer.id);
         Prompt {
             filling: ledger.map().groups.iter().filter_map(filling).collect(),
-            earlier_writers: writers.take_while(|&id| self.opened_earlier(id)).collect(),
+            earlier_writers: writers.take_while(|&id| self.disks.opened_earlier(id)).collect(),
             lost_packs: ledger.packs().lost().len(),
         }
     }
@@ -123,7 +148,8 @@ impl Pass<'_> {
             store.replica.report(|report| report.is_only_filling = is_only_filling);
             self.report();
             store.env.step("store.counted_missing").await;
-            let mut round = Some(0..=0);
+            // Without a disk to write to, it would only read the others' shards again and again.
+            let mut round = store.disks.can_store().then_some(0..=0);
             while let Some(spares) = round {
                 let done = *spares.end();
                 round = self.round(spares).await?.map(|next| done + 1..=next);
@@ -148,7 +174,6 @@ impl Pass<'_> {
         let lost = self.duties.packs.lost();
         Ok(self.pending == 0
             && self.unsettled.is_searched()
-            && store.rotten.lock().is_empty()
             && self.gone.is_empty()
             && !lost.iter().any(|&id| self.duties.packs.may_be_found(id)))
     }
@@ -156,7 +181,7 @@ impl Pass<'_> {
     /// Mends the objects that could bear to lose `spares` more shards. Returns the fewest that any
     /// better protected one could. Asking again in each round is cheap beside rebuilding, and needs no queue.
     async fn round(&mut self, spares: RangeInclusive<usize>) -> Result<Option<usize>> {
-        let Self { store, pace, duties, unsettled, pending, gone } = self;
+        let Self { store, life, pace, duties, unsettled, pending, gone } = self;
         let (store, pace, duties) = (*store, *pace, &*duties);
         let spare = |shards: usize, state: &Redundancy| shards.saturating_sub(state.code.data.into());
         let mut needy = duties.iter().filter(|&duty| store.needs_mending(duties, duty));
@@ -188,7 +213,7 @@ impl Pass<'_> {
                 }
                 unsettled.forget(id);
                 *pending = pending.saturating_sub(1);
-                store.replica.report(|report| report.missing_shards = Some((*pending).max(1)));
+                store.report_missing(*life, Some((*pending).max(1)));
             }
             store.tell_ledger(lost, found).await?;
         }
@@ -197,11 +222,20 @@ impl Pass<'_> {
 
     fn report(&self) {
         let is_known = self.pending > 0 || self.unsettled.is_searched();
-        self.store.replica.report(|report| report.missing_shards = is_known.then_some(self.pending));
+        self.store.report_missing(self.life, is_known.then_some(self.pending));
     }
 }
 
 impl Store {
+    /// A pass that began before a disk was lost mustn't say that nothing is missing.
+    fn report_missing(&self, life: u64, shards: Option<u64>) {
+        self.replica.report(|report| {
+            if self.disks.life() == life {
+                report.missing_shards = shards;
+            }
+        });
+    }
+
     async fn tell_ledger(&self, lost: Vec<ObjectId>, found: Vec<ObjectId>) -> Result<()> {
         if !lost.is_empty() {
             tracing::error!(packs = ?lost, "too few shards are left of these packs; run `cairn check`");

@@ -1,5 +1,7 @@
 //! Rebuilding one shard.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cairn_core::{ErrorKind, ObjectKind, Principal, Result, ensure, error};
 
@@ -18,11 +20,16 @@ pub enum Mending {
 impl Store {
     pub(super) fn holds(&self, duties: &Duties, duty: Duty) -> bool {
         let (group, slot) = duties.slot(duty);
-        self.shelf.header(duty.id).is_some_and(|header| header.belongs(group, slot))
-            && !self.rotten.lock().contains(&duty.id)
+        self.disks.sound(duty.id).is_some_and(|header| header.belongs(group, slot))
     }
 
-    pub(super) async fn mend(&self, duties: &Duties, duty: Duty, state: Redundancy, pace: &Pace) -> Mending {
+    pub(super) async fn mend(
+        self: &Arc<Self>,
+        duties: &Duties,
+        duty: Duty,
+        state: Redundancy,
+        pace: &Pace,
+    ) -> Mending {
         let stored = match self.rebuild(duties, duty, state, pace).await {
             Ok(Some((header, payload))) => self.store_rebuilt(header, payload).await,
             Ok(None) => Ok(()),
@@ -77,12 +84,10 @@ impl Store {
         Ok(Some((own(sibling), self.objects.read_shard(sibling.object, slot).await?)))
     }
 
-    async fn store_rebuilt(&self, header: ShardHeader, payload: Bytes) -> Result<()> {
-        let _turn = self.lanes.enter(Principal::Node(self.replica.node()), payload.len()).await;
-        let _room = self.space.promise(header.stored_bytes(), true)?;
+    async fn store_rebuilt(self: &Arc<Self>, header: ShardHeader, payload: Bytes) -> Result<()> {
+        let berth = self.disks.place(&header, true)?;
+        let turn = berth.disk.wait_for_turn(Principal::Node(self.replica.node()), payload.len()).await?;
         let body = self.env.compute(move || header.frame(&payload)).await;
-        self.keep(header, body).await?;
-        self.rotten.lock().remove(&header.object.id);
-        Ok(())
+        self.keep(berth, turn, header, body).await
     }
 }

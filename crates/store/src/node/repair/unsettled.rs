@@ -24,7 +24,7 @@ pub struct Unsettled {
 }
 
 impl Unsettled {
-    /// A node that starts can't tell whether its disk is the one that it had.
+    /// A node that starts, or loses a disk, can't tell which shards it had acknowledged.
     pub fn at_start(ledger: &Ledger, node: NodeId) -> Self {
         let mut unsettled = Self { node, unasked: BTreeMap::new(), lacking: BTreeMap::new() };
         unsettled.suspect(ledger, |_| true);
@@ -77,7 +77,7 @@ impl Unsettled {
             let ledger = store.replica.read().id();
             shards.retain(|shard| {
                 (shard.ledger, shard.object.group) == (ledger, group)
-                    && store.shelf.header(shard.object.id).is_none()
+                    && store.disks.sound(shard.object.id).is_none()
             });
             answers.push(((writer, group), shards.into_iter().map(Duty::from).collect()));
         }

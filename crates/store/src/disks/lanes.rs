@@ -1,4 +1,4 @@
-//! Separate queues for the disk, so that small requests wait neither for huge ones nor for maintenance.
+//! Separate queues for one disk, so that small requests wait neither for huge ones nor for maintenance.
 
 use std::sync::Arc;
 
@@ -11,6 +11,9 @@ const SMALL_BYTES: usize = 256 << 10;
 const SMALL_AT_ONCE: usize = 64;
 const LARGE_AT_ONCE: usize = 16;
 const MAINTENANCE_AT_ONCE: usize = 4;
+
+/// The right to use the disk, until it is dropped.
+pub type Turn = OwnedSemaphorePermit;
 
 pub struct Lanes {
     small: Arc<Semaphore>,
@@ -28,7 +31,7 @@ impl Default for Lanes {
 
 impl Lanes {
     /// Waits for a turn at the disk.
-    pub async fn enter(&self, peer: Principal, bytes: usize) -> OwnedSemaphorePermit {
+    pub async fn enter(&self, peer: Principal, bytes: usize) -> Turn {
         match peer {
             _ if bytes <= SMALL_BYTES => turn(&self.small).await,
             Principal::Node(_) => self.enter_maintenance().await,
@@ -36,11 +39,11 @@ impl Lanes {
         }
     }
 
-    pub async fn enter_maintenance(&self) -> OwnedSemaphorePermit {
+    pub async fn enter_maintenance(&self) -> Turn {
         turn(&self.maintenance).await
     }
 }
 
-async fn turn(lane: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+async fn turn(lane: &Arc<Semaphore>) -> Turn {
     lane.clone().acquire_owned().await.expect("a lane is never closed")
 }

@@ -1,0 +1,185 @@
+//! A disk whose shards have been loaded. Every read and write of a shard goes through here, and waits for its turn.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use cairn_core::{ErrorKind, ObjectId, Principal, Result, error};
+use cairn_env::{Disk, Env, Space};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use super::{
+    label::DiskId,
+    lanes::{Lanes, Turn},
+    space::{Promised, Room},
+};
+use crate::{ShardHeader, Shelf};
+
+/// A disk never returns to service. If it works again, it is loaded anew.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Service {
+    Full,
+    /// Its shards don't count and are rebuilt, but it may yet have the only copy of a block.
+    ReadOnly,
+    /// It hangs or has gone, so no call waits for it.
+    None,
+}
+
+pub struct LoadedDisk {
+    env: Env,
+    folder: Arc<dyn Disk>,
+    /// `None` if the disk had no label, and couldn't take one.
+    pub id: Option<DiskId>,
+    pub mount_point: String,
+    pub shelf: Arc<Shelf>,
+    lanes: Lanes,
+    pub promised: Promised,
+    pub service: watch::Sender<Service>,
+    /// What the file system last said, and what the shelf held then.
+    measured: Mutex<(Space, u64)>,
+    /// How many shards it has stored, which shows that it is alive however long its queue.
+    pub writes: AtomicU64,
+    /// How many have failed since, other than for want of room.
+    pub failed_writes: AtomicU32,
+    /// A write has failed since the disk was last looked at.
+    pub is_suspect: AtomicBool,
+    rot_found: Arc<Notify>,
+}
+
+impl LoadedDisk {
+    pub async fn load(
+        env: Env,
+        folder: Arc<dyn Disk>,
+        id: Option<DiskId>,
+        mount_point: String,
+        rot_found: Arc<Notify>,
+    ) -> Result<Arc<Self>> {
+        let disk = Arc::new(Self {
+            shelf: Shelf::open(&env, folder.clone()).await?,
+            lanes: Lanes::default(),
+            promised: Promised::default(),
+            service: watch::Sender::new(Service::Full),
+            measured: Mutex::default(),
+            writes: 0.into(),
+            failed_writes: 0.into(),
+            is_suspect: false.into(),
+            env,
+            folder,
+            id,
+            mount_point,
+            rot_found,
+        });
+        disk.measure().await?;
+        Ok(disk)
+    }
+
+    pub fn is_in_service(&self) -> bool {
+        *self.service.borrow() == Service::Full
+    }
+
+    /// The shard, and whether it counts.
+    pub fn find(&self, id: ObjectId) -> Option<(ShardHeader, bool)> {
+        self.shelf.find(id).map(|(header, is_sound)| (header, is_sound && self.is_in_service()))
+    }
+
+    /// Waits until a write of this size may begin.
+    pub async fn wait_for_turn(&self, peer: Principal, bytes: usize) -> Result<Turn> {
+        self.until(|service| service != Service::Full, self.lanes.enter(peer, bytes)).await
+    }
+
+    /// Stores a verified shard durably.
+    pub async fn put(&self, _turn: Turn, header: ShardHeader, body: Bytes) -> Result<()> {
+        let put = async {
+            let stored = self.shelf.put(header, body).await;
+            match &stored {
+                Ok(()) => {
+                    self.writes.fetch_add(1, Relaxed);
+                    self.failed_writes.store(0, Relaxed);
+                }
+                Err(error) => {
+                    self.is_suspect.store(true, Relaxed);
+                    self.failed_writes.fetch_add((!error.is(ErrorKind::Full)).into(), Relaxed);
+                }
+            }
+            stored
+        };
+        self.until(|service| service != Service::Full, put).await?
+    }
+
+    /// Ranges of the payloads of shards, verified.
+    pub async fn read(&self, peer: Principal, pieces: Vec<(ShardHeader, Range<u32>)>) -> Vec<Result<Bytes>> {
+        let count = pieces.len();
+        let read = async {
+            let _turn = self.lanes.enter(peer, pieces.iter().map(|(_, range)| range.len()).sum()).await;
+            self.shelf.read(pieces).await
+        };
+        let results = self.until(|service| service == Service::None, read).await;
+        let results = results.unwrap_or_else(|error| vec![Err(error); count]);
+        if results.iter().any(|result| result.as_ref().is_err_and(|error| error.is(ErrorKind::Corrupt))) {
+            self.rot_found.notify_one();
+        }
+        results
+    }
+
+    /// Reads a whole shard from the medium, to find out whether it is rotten. It fails only if it can't tell.
+    pub async fn verify(&self, header: ShardHeader) -> Result<()> {
+        let verify = async {
+            let _turn = self.lanes.enter_maintenance().await;
+            self.shelf.verify(header).await
+        };
+        match self.until(|service| service != Service::Full, verify).await {
+            Ok(Err(error)) if error.is(ErrorKind::Io) => return Err(error),
+            Ok(Err(error)) if error.is(ErrorKind::Corrupt) => self.rot_found.notify_one(),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Removes those of the shards that are here. Says whether there was anything to do.
+    pub async fn remove(&self, ids: &[ObjectId]) -> Result<bool> {
+        let ids: Vec<_> = ids.iter().copied().filter(|&id| self.shelf.find(id).is_some()).collect();
+        if ids.is_empty() && !self.shelf.is_untidy() {
+            return Ok(false);
+        }
+        let remove = async {
+            self.shelf.remove(ids).await?;
+            self.measure().await.map(|()| true)
+        };
+        self.until(|service| service != Service::Full, remove).await.unwrap_or(Ok(false))
+    }
+
+    pub fn room(&self, capacity_bytes: u64) -> Room {
+        let (space, used_then) = *self.measured.lock();
+        Room::on_disk(space, self.shelf.used_bytes().saturating_sub(used_then), capacity_bytes)
+    }
+
+    /// Call it straight after asking the file system.
+    pub fn note_space(&self, space: Space) {
+        *self.measured.lock() = (space, self.shelf.used_bytes());
+    }
+
+    async fn measure(&self) -> Result<()> {
+        let (folder, shelf) = (self.folder.clone(), self.shelf.clone());
+        let measured =
+            self.env.blocking(move || folder.space().map(|space| (space, shelf.used_bytes()))).await?;
+        *self.measured.lock() = measured;
+        Ok(())
+    }
+
+    /// Gives up on `work`, or doesn't begin it, once the disk's service is over for it.
+    async fn until<T>(&self, is_over: fn(Service) -> bool, work: impl Future<Output = T>) -> Result<T> {
+        let mut service = self.service.subscribe();
+        let over = async { drop(service.wait_for(|&service| is_over(service)).await) };
+        tokio::select! {
+            biased;
+            () = over => Err(error!(Unavailable, "its disk has failed")),
+            done = work => Ok(done),
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! A node's disks, behind one face: which disk holds a shard, and which takes the next.
+//!
+//! The ledger knows nothing of them. To the rest of the cluster, a node that loses a disk looks like one that has
+//! restarted with some shards missing. So each such change begins a new *life* of the store (rule 5 and rule 19).
+
+mod bay;
+mod label;
+mod lanes;
+mod loaded;
+mod probe;
+mod report;
+mod routing;
+mod scrub;
+mod space;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::SeqCst},
+};
+
+use cairn_core::{Context, Error, ErrorKind, Result, WriterId};
+use cairn_env::{Disk, Env};
+use cairn_ledger::Replica;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, watch};
+
+use self::{
+    bay::{Bay, Claims},
+    label::Mounts,
+    loaded::Service,
+};
+pub(crate) use self::{lanes::Turn, loaded::LoadedDisk, routing::Berth};
+use crate::Options;
+
+/// A folder for shards, on a disk of its own.
+#[derive(Clone)]
+pub struct DiskFolder {
+    /// What the admin calls it.
+    pub path: String,
+    pub folder: Arc<dyn Disk>,
+}
+
+impl std::fmt::Debug for DiskFolder {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.path.fmt(f)
+    }
+}
+
+#[derive(Clone, PartialEq)]
+enum Condition {
+    Loading,
+    Working,
+    Failed(Error),
+    /// It has left the node's settings, and is read until its shards have been rebuilt.
+    Leaving,
+}
+
+/// What is known of one bay.
+#[derive(Clone)]
+struct Entry {
+    path: String,
+    is_listed: bool,
+    condition: Condition,
+    disk: Option<Arc<LoadedDisk>>,
+}
+
+pub struct Disks {
+    env: Env,
+    replica: Replica,
+    options: Options,
+    mounts: Mounts,
+    claims: Claims,
+    /// The first is the store's own folder, its *home*. That takes new shards only if no other is listed.
+    entries: RwLock<Vec<Entry>>,
+    /// Taken before `entries` and before the replica, by whoever changes the entries or reports on them.
+    changing: Mutex<()>,
+    /// Held from the choice of a disk until its room is promised.
+    placing: Mutex<()>,
+    changed: watch::Sender<()>,
+    life: watch::Sender<u64>,
+    /// The last writer that had opened when this life began.
+    last_earlier_writer: AtomicU64,
+    pub(crate) rot_found: Arc<Notify>,
+}
+
+impl Disks {
+    /// Waits until each disk has been loaded or has failed, and from then on follows [`Options::disks`].
+    pub(crate) async fn open(
+        env: Env,
+        replica: Replica,
+        options: Options,
+        home: Arc<dyn Disk>,
+    ) -> Result<Arc<Self>> {
+        let (mut listed, home) =
+            (options.disks.clone(), DiskFolder { path: options.home_path.clone(), folder: home });
+        let disks = Arc::new(Self {
+            env,
+            replica,
+            options,
+            mounts: Mounts(home.folder.clone()),
+            claims: Claims::default(),
+            entries: RwLock::default(),
+            changing: Mutex::default(),
+            placing: Mutex::default(),
+            changed: watch::Sender::default(),
+            life: watch::Sender::default(),
+            last_earlier_writer: u64::MAX.into(),
+            rot_found: Arc::default(),
+        });
+        // The home goes first, so that it keeps its shelf if another path leads to the same folder.
+        disks.add_bay(home, true);
+        disks.until_loaded().await?;
+        disks.follow(listed.borrow_and_update().clone());
+        disks.until_loaded().await?;
+        let following = disks.clone();
+        let follow = async move {
+            while listed.changed().await.is_ok() {
+                following.follow(listed.borrow_and_update().clone());
+            }
+        };
+        disks.env.spawn(follow).detach();
+        disks.env.spawn(disks.clone().keep_reporting()).detach();
+        Ok(disks)
+    }
+
+    /// Fails if a later build has written to a disk. Leaving that disk out would pass its shards off as lost.
+    async fn until_loaded(&self) -> Result<()> {
+        let is_loading = |entry: &Entry| entry.condition == Condition::Loading;
+        let mut changes = self.changed.subscribe();
+        while self.entries.read().iter().any(is_loading) {
+            changes.changed().await.expect("this holds the sender");
+        }
+        self.entries.read().iter().try_for_each(|entry| match &entry.condition {
+            Condition::Failed(error) if error.is(ErrorKind::Newer) => {
+                Err(error.clone()).context(|| &entry.path)
+            }
+            _ => Ok(()),
+        })
+    }
+
+    fn follow(self: &Arc<Self>, listed: Vec<DiskFolder>) {
+        let paths: Vec<String> = listed.iter().map(|place| place.path.clone()).collect();
+        // In this order, so that the home takes no shards between one list and the next.
+        listed.into_iter().for_each(|place| self.add_bay(place, false));
+        self.entries.write()[1..].iter_mut().for_each(|entry| entry.is_listed = paths.contains(&entry.path));
+        let mounts = self.mounts.clone();
+        // A note that stays does no harm until its path is listed again.
+        self.env.blocking(move || drop(mounts.keep_only(&paths))).detach();
+    }
+
+    fn add_bay(self: &Arc<Self>, place: DiskFolder, is_home: bool) {
+        let mut entries = self.entries.write();
+        if let Some(entry) = entries.iter_mut().find(|entry| entry.path == place.path) {
+            entry.is_listed = true;
+            return;
+        }
+        entries.push(Entry {
+            path: place.path.clone(),
+            is_listed: true,
+            condition: Condition::Loading,
+            disk: None,
+        });
+        self.env.spawn(Bay { disks: self.clone(), place, is_home }.tend()).detach();
+    }
+
+    fn is_listed(&self, path: &str) -> bool {
+        self.entries.read().iter().any(|entry| entry.path == path && entry.is_listed)
+    }
+
+    /// Drops the entry of a path that is no longer listed, and says whether it did. Its bay must then end.
+    fn drop_if_unlisted(&self, path: &str) -> bool {
+        let is_dropped =
+            self.entries.write().extract_if(.., |entry| entry.path == path && !entry.is_listed).count() > 0;
+        self.changed.send_if_modified(|()| is_dropped)
+    }
+
+    /// Records what a bay has found. A disk that it no longer names is done with.
+    fn set(&self, path: &str, disk: Option<(&Arc<LoadedDisk>, Service)>, condition: Condition) {
+        let changing = self.changing.lock();
+        let old = self.entries.read().iter().find(|entry| entry.path == path).cloned();
+        let old = old.expect("a bay has an entry until it ends");
+        match &condition {
+            same if *same == old.condition => {}
+            Condition::Failed(error) => tracing::error!(path, %error, "a disk is out of service"),
+            Condition::Working => tracing::info!(path, "a disk is in service"),
+            Condition::Leaving => tracing::info!(path, "a disk is leaving, so its shards are rebuilt"),
+            Condition::Loading => {}
+        }
+        let was_working = old.condition == Condition::Working;
+        let is_new_life = was_working != (condition == Condition::Working);
+        let change = || {
+            match (disk, &old.disk) {
+                (Some((disk, service)), _) => drop(disk.service.send_replace(service)),
+                (None, Some(old)) => drop(old.service.send_replace(Service::None)),
+                (None, None) => {}
+            }
+            let mut entries = self.entries.write();
+            let entry = entries.iter_mut().find(|entry| entry.path == path).expect("only its bay drops it");
+            (entry.disk, entry.condition) = (disk.map(|(disk, _)| disk.clone()), condition);
+        };
+        // Before the first life, the replica may be behind, and no request is served.
+        if is_new_life && self.life() > 0 {
+            self.begin_life_with(change)
+        } else {
+            change()
+        }
+        drop(changing);
+        self.changed.send_replace(());
+        self.report();
+    }
+
+    /// Call it once the replica has caught up.
+    pub(crate) fn begin_first_life(&self) {
+        let _changing = self.changing.lock();
+        self.begin_life_with(|| {});
+    }
+
+    fn begin_life_with(&self, change: impl FnOnce()) {
+        // Whoever sees the effect of the change must also see that the node is no witness for the writers up to now.
+        self.last_earlier_writer.store(u64::MAX, SeqCst);
+        change();
+        self.last_earlier_writer.store(self.replica.read().last_writer().0, SeqCst);
+        self.life.send_modify(|life| *life += 1);
+        self.replica.report(|report| report.missing_shards = None);
+    }
+
+    /// Counts from 1. It rises whenever a disk enters or leaves service.
+    pub(crate) fn life(&self) -> u64 {
+        *self.life.borrow()
+    }
+
+    pub(crate) async fn until_after_life(&self, life: u64) {
+        self.life.subscribe().wait_for(|&now| now > life).await.expect("this holds the sender");
+    }
+
+    /// Whether the node may lack shards of `writer` that it has acknowledged. Ask after looking for the shards.
+    pub(crate) fn opened_earlier(&self, writer: WriterId) -> bool {
+        writer.0 <= self.last_earlier_writer.load(SeqCst)
+    }
+}

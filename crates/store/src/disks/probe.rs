@@ -1,0 +1,46 @@
+//! One look at whether a disk works. It blocks.
+
+use std::sync::Arc;
+
+use cairn_core::{Context, Error, ErrorKind, Result, ensure};
+use cairn_env::Disk;
+
+use super::{LoadedDisk, label::Label};
+
+const PROBE_FILE: &str = "probe";
+/// A disk that refuses a write for want of room although this much is free isn't merely full.
+const AMPLE_BYTES: u64 = 64 << 20;
+
+pub enum Fault {
+    /// The disk that was loaded is no longer at this path.
+    Gone,
+    Hung,
+    Failing(Error),
+}
+
+/// `loaded` is the disk that should be in `folder`, if there is one. Its free space is brought up to date.
+pub fn probe(folder: &dyn Disk, loaded: Option<Arc<LoadedDisk>>, must_write: bool) -> Result<(), Fault> {
+    let found = Label::read(folder).map_err(Fault::Failing)?.map(|label| label.disk);
+    // This comes first, so that nothing is written to a disk that isn't the node's.
+    if loaded.as_ref().is_some_and(|disk| disk.id != found) {
+        return Err(Fault::Gone);
+    }
+    let check = || {
+        let space = folder.space()?;
+        loaded.inspect(|disk| disk.note_space(space));
+        // Some file systems make inodes out of free space, and so have none left when they are full.
+        let has_room = space.free_bytes >= AMPLE_BYTES.min(space.total_bytes / 4).max(1);
+        ensure!(space.free_files != Some(0) || !has_room, Io, "it is out of inodes");
+        match must_write.then(|| write(folder)) {
+            Some(Err(error)) if has_room || !error.is(ErrorKind::Full) => Err(error),
+            _ => Ok(()),
+        }
+    };
+    check().map_err(Fault::Failing)
+}
+
+/// It writes in place, which costs a spinning disk least.
+fn write(folder: &dyn Disk) -> Result<()> {
+    let file = folder.open_or_create(PROBE_FILE).context(|| "it takes no writes")?;
+    file.write_at(b"cairn", 0).and_then(|()| file.sync()).context(|| "it takes no writes")
+}

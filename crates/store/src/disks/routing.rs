@@ -1,0 +1,192 @@
+//! Finding shards on the disks, and choosing a disk for a new one.
+//!
+//! No table says which disk holds what: each shelf's catalog is asked in turn, so a disk comes and goes with its
+//! shelf alone. An object may then have copies on two disks, as when a disk returns after it was rebuilt.
+
+use std::{
+    ops::{Bound, RangeBounds},
+    sync::Arc,
+};
+
+use cairn_core::{ErrorKind, ObjectId, Result, ensure, error};
+use futures::future::join_all;
+
+use super::{
+    Condition, Disks, Entry, LoadedDisk,
+    space::{Promise, Room},
+};
+use crate::{
+    ShardHeader,
+    messages::{Held, MAX_BATCH},
+};
+
+/// Room for one write, on one disk.
+pub struct Berth {
+    pub disk: Arc<LoadedDisk>,
+    _promise: Promise,
+}
+
+/// The entries that are meant to take new shards.
+pub(super) fn stores(entries: &[Entry]) -> impl Iterator<Item = &Entry> {
+    let has_others = entries.iter().skip(1).any(|entry| entry.is_listed);
+    entries.iter().skip(has_others.into()).filter(|entry| entry.is_listed)
+}
+
+pub(super) fn working<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+) -> impl Iterator<Item = &'a Arc<LoadedDisk>> {
+    entries.filter(|entry| entry.condition == Condition::Working).flat_map(|entry| &entry.disk)
+}
+
+impl Disks {
+    /// The copy of an object to use: the first that is sound, or else the first on a disk in service, or else any.
+    pub(crate) fn locate(&self, id: ObjectId) -> Option<(Arc<LoadedDisk>, Held)> {
+        let mut best: Option<(Arc<LoadedDisk>, Held)> = None;
+        for disk in self.entries.read().iter().flat_map(|entry| &entry.disk) {
+            let Some((header, is_sound)) = disk.find(id) else { continue };
+            let found = (disk.clone(), Held { header, rotten: !is_sound });
+            if is_sound {
+                return Some(found);
+            }
+            best = best.filter(|(disk, _)| disk.is_in_service()).or(Some(found));
+        }
+        best
+    }
+
+    pub(crate) fn find(&self, id: ObjectId) -> Option<Held> {
+        self.locate(id).map(|(_, held)| held)
+    }
+
+    /// The node's shard of an object, if it has one that counts.
+    pub(crate) fn sound(&self, id: ObjectId) -> Option<ShardHeader> {
+        self.find(id).filter(|held| !held.rotten).map(|held| held.header)
+    }
+
+    /// The first `limit` shards in a range of ids.
+    pub fn list(&self, ids: impl RangeBounds<ObjectId>, limit: usize) -> Vec<ShardHeader> {
+        let (start, mut end) = (ids.start_bound().cloned(), ids.end_bound().cloned());
+        let mut headers = Vec::new();
+        for disk in self.loaded() {
+            headers.extend(disk.shelf.list((start, end), limit));
+            headers.sort_by_key(|header| header.object.id);
+            headers.dedup_by_key(|header| header.object.id);
+            headers.truncate(limit);
+            // A full page spares the other disks from listing anything beyond it.
+            if let Some(last) = headers.last().filter(|_| headers.len() == limit) {
+                end = Bound::Included(last.object.id);
+            }
+        }
+        headers
+    }
+
+    /// The shards on disks in service that are rotten or unsynced.
+    pub(crate) fn unsound(&self) -> Vec<ShardHeader> {
+        self.in_service().iter().flat_map(|disk| disk.shelf.unsound()).collect()
+    }
+
+    /// Fails unless the node's lack of a shard proves that it has lost it. A node with no disk to show proves nothing,
+    /// like one that is down.
+    pub(crate) fn check_absence_is_proof(&self) -> Result<()> {
+        let entries = self.entries.read();
+        let is_unread = |entry: &Entry| match &entry.condition {
+            Condition::Failed(error) => error.is(ErrorKind::Newer),
+            condition => *condition == Condition::Loading,
+        };
+        let node = self.replica.node();
+        ensure!(!entries.iter().any(is_unread), Unavailable, "node {node} is loading a disk");
+        ensure!(stores(&entries).any(|entry| entry.disk.is_some()), Unavailable, "node {node} has no disk");
+        Ok(())
+    }
+
+    /// Whether [`Self::list`] covers every disk in the node's settings.
+    pub fn are_all_loaded(&self) -> bool {
+        self.entries.read().iter().all(|entry| entry.disk.is_some() || !entry.is_listed)
+    }
+
+    pub(crate) fn can_store(&self) -> bool {
+        working(stores(&self.entries.read())).next().is_some()
+    }
+
+    /// Sets room aside for a shard, on the disk with the shortest queue of writes, and of those the emptiest.
+    pub(crate) fn place(&self, header: &ShardHeader, is_maintenance: bool) -> Result<Berth> {
+        let (bytes, held) = (header.stored_bytes(), self.locate(header.object.id));
+        let mut disks: Vec<_> = working(stores(&self.entries.read())).cloned().collect();
+        ensure!(!disks.is_empty(), Unavailable, "its disk has failed");
+        let _placing = self.placing.lock();
+        let (capacity_bytes, allowed_bytes) = self.capacity();
+        let allowed_bytes =
+            allowed_bytes.saturating_sub(disks.iter().map(|disk| disk.promised.bytes()).sum());
+        let room = |disk: &LoadedDisk| -> Room {
+            let room = disk.room(capacity_bytes);
+            room.at_most(room.free_bytes.saturating_sub(disk.promised.bytes()).min(allowed_bytes))
+        };
+        // A sound shard for another slot must be replaced where it lies, or `locate` might go on finding it.
+        if let Some((disk, Held { rotten: false, .. })) = &held {
+            disks = vec![disk.clone()];
+        }
+        let rank = |disk: &Arc<LoadedDisk>| {
+            let used_bytes = u128::from(disk.shelf.used_bytes());
+            let size_bytes = used_bytes + u128::from(disk.room(capacity_bytes).free_bytes);
+            let is_elsewhere = held.as_ref().is_some_and(|(holder, _)| !Arc::ptr_eq(holder, disk));
+            (is_elsewhere, disk.promised.bytes(), (used_bytes << 64) / size_bytes.max(1))
+        };
+        let fitting = disks.into_iter().filter(|disk| room(disk).fits(bytes, is_maintenance));
+        let disk = fitting.min_by_key(rank).ok_or_else(|| error!(Full, "its disk is full"))?;
+        Ok(Berth { _promise: disk.promised.add(bytes), disk })
+    }
+
+    /// Sets room aside in the store's own folder, for the beginning of a shard.
+    pub(crate) fn place_at_home(&self, bytes: u64, is_maintenance: bool) -> Result<Berth> {
+        let home = working(self.entries.read().iter().take(1)).next().cloned();
+        let disk = home.ok_or_else(|| error!(Unavailable, "its disk has failed"))?;
+        ensure!(disk.room(self.capacity().0).fits(bytes, is_maintenance), Full, "its disk is full");
+        Ok(Berth { _promise: disk.promised.add(bytes), disk })
+    }
+
+    /// The most that the node may store, and how much of that is left.
+    pub(super) fn capacity(&self) -> (u64, u64) {
+        let capacity_bytes = self.options.capacity_bytes.unwrap_or(u64::MAX);
+        let used_bytes = working(self.entries.read().iter()).map(|disk| disk.shelf.used_bytes()).sum();
+        (capacity_bytes, capacity_bytes.saturating_sub(used_bytes))
+    }
+
+    /// Removes every copy of these objects, on all disks at once. Says whether there was anything to do.
+    pub(crate) async fn remove(&self, ids: &[ObjectId]) -> Result<bool> {
+        let outcomes = join_all(self.in_service().iter().map(|disk| disk.remove(ids))).await;
+        outcomes.into_iter().try_fold(false, |has_worked, outcome| Ok(outcome? || has_worked))
+    }
+
+    /// Removes each copy, in this range of ids, of which another disk has the sound one. Only repair may call this, so
+    /// that no copy is chosen for removal just as it is being rebuilt.
+    pub(crate) async fn remove_spare_copies(&self, ids: (Bound<ObjectId>, Bound<ObjectId>)) -> Result<()> {
+        let disks = self.in_service();
+        for disk in disks.iter().filter(|_| disks.len() > 1) {
+            let is_spare = |header: &&ShardHeader| {
+                self.locate(header.object.id).is_some_and(|(holder, held)| {
+                    let is_same = ShardHeader { code: header.code, ..held.header } == **header;
+                    is_same && !held.rotten && !Arc::ptr_eq(&holder, disk)
+                })
+            };
+            let mut start = ids.0;
+            while let page = disk.shelf.list((start, ids.1), MAX_BATCH)
+                && let Some(last) = page.last()
+            {
+                let spare: Vec<_> = page.iter().filter(is_spare).map(|header| header.object.id).collect();
+                if !spare.is_empty() {
+                    disk.remove(&spare).await?;
+                }
+                start = Bound::Excluded(last.object.id);
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    fn loaded(&self) -> Vec<Arc<LoadedDisk>> {
+        self.entries.read().iter().filter_map(|entry| entry.disk.clone()).collect()
+    }
+
+    fn in_service(&self) -> Vec<Arc<LoadedDisk>> {
+        working(self.entries.read().iter()).cloned().collect()
+    }
+}
