@@ -129,6 +129,32 @@ fn an_interrupted_backup_fails_and_leaves_its_uploads_for_the_next() -> Result<(
 }
 
 #[test]
+fn a_stalled_command_and_its_children_end_with_the_backup() -> Result<()> {
+    let (cluster, host, _) = host_with_files()?;
+    for (number, signal) in [Signal::TERM, Signal::KILL].into_iter().enumerate() {
+        let pid = cluster.path(&format!("pid{number}"));
+        let script = format!("sleep 600 & echo $! > {}; wait", text(&pid));
+        let backup = Process::start(&mut host.command(&[
+            "backup",
+            "--stdin-from-command",
+            "--",
+            "sh",
+            "-c",
+            &script,
+        ]))?;
+        let pid: u32 = wait_for("the command", || {
+            Ok(fs::read_to_string(&pid).ok().and_then(|pid| pid.trim().parse().ok()))
+        })?;
+        backup.signal(signal);
+        assert_ne!(backup.wait()?.code, Some(0));
+        // A process that has ended has no command line, even before it is reaped.
+        let has_ended = || fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default().is_empty();
+        wait_for("the command's child to end", || Ok(has_ended().then_some(())))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn wrong_usage_exits_2_and_a_missing_path_1() -> Result<()> {
     let (cluster, host, source) = host_with_files()?;
     for option in [
