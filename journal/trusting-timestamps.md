@@ -48,7 +48,7 @@ cut the same bytes differently. Deriving holes from the content would cure that,
 The second read now follows the first one's holes, and checks that they are still zeros. Content decides only where the file system
 isn't believed, and for devices and pipes.
 
-ZFS and F2FS weren't at hand. What is assumed of their locks is from memory of their source, and untested.
+ZFS and F2FS weren't at hand. Their locks were read in `zfs_read` and `f2fs_seek_block`, and nothing was run on them.
 
 ## The page cache
 
