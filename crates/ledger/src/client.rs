@@ -63,6 +63,10 @@ impl LedgerClient {
         &self.env
     }
 
+    pub fn seeds(&self) -> Vec<Endpoint> {
+        self.known.lock().seeds.clone()
+    }
+
     /// Commits a command. After `Unavailable` it may or may not have been committed.
     pub async fn submit(&self, command: Command) -> Result<Outcome> {
         let map_version = self.known_map().map_or(0, |map| map.version);

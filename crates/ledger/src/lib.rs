@@ -6,6 +6,7 @@
 mod client;
 pub mod fleet;
 mod lease;
+pub mod level;
 mod margin;
 pub mod messages;
 pub mod policy;

@@ -152,6 +152,7 @@ pub struct NodeReport {
     pub is_only_filling: bool,
     /// Whether it has loaded its ranges of the index.
     pub index_loaded: bool,
+    pub support: crate::level::Support,
     pub disks: Vec<DiskReport>,
     /// Why it can store no shard: its own folder has failed, or every one of its disks.
     pub store_failure: Option<String>,

@@ -105,8 +105,17 @@ impl Node {
         }))
     }
 
-    /// Catches up, opens the other services and runs their jobs. It ends only if the disk can't be loaded.
+    /// Catches up, opens the other services and runs their jobs. It ends only if the disk can't be loaded, or the
+    /// ledger can't be followed.
     pub async fn run(self: Arc<Self>) -> Result<Infallible> {
+        tokio::select! {
+            biased;
+            error = self.ledger_service.stopped() => Err(error),
+            ended = self.clone().serve() => ended,
+        }
+    }
+
+    async fn serve(self: Arc<Self>) -> Result<Infallible> {
         let Self { env, disk, config, replica, ledger, .. } = &*self;
         let _registering = env.spawn(self.clone().keep_registering());
 

@@ -1,13 +1,19 @@
 //! A node's files: which ledger it belongs to and, for a voter, a snapshot and a log of records.
 //! `docs/formats/ledger.md` has the layout.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU8, Ordering},
+};
 
 use bytes::Bytes;
-use cairn_core::{Context, ErrorKind, LedgerId, NodeId, Result, ensure, envelope::Envelope};
+use cairn_core::{
+    Context, ErrorKind, LedgerId, Level, NodeId, Result, ensure,
+    envelope::{self, Envelope},
+};
 use cairn_env::{Disk, File};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     log::{EntryId, Index, Snapshot},
@@ -18,7 +24,9 @@ use crate::{
 const IDENTITY_FILE: &str = "identity";
 const SNAPSHOT_FILE: &str = "snapshot";
 const LOG_FILE: &str = "log";
-const IDENTITY: Envelope = Envelope { name: "ledger identity", magic: *b"CRRI", version: 1 };
+/// Its version is the highest level that the node has stored or applied. Every release reads this file first, and
+/// refuses to start on a version that it doesn't know. The body is the same in all versions.
+const IDENTITY: Envelope = Envelope { name: "ledger identity", magic: *b"CRRI", version: u8::MAX };
 const SNAPSHOT: Envelope = Envelope { name: "ledger snapshot", magic: *b"CRRS", version: 1 };
 const RECORD: Envelope = Envelope { name: "ledger log record", magic: *b"CRRL", version: 1 };
 
@@ -33,6 +41,7 @@ pub struct Genesis {
     pub voters: Members,
     pub index: Index,
     pub state: Bytes,
+    pub level: Level,
 }
 
 impl Genesis {
@@ -42,14 +51,14 @@ impl Genesis {
     /// No log begins in any other way: a node with an empty disk waits for the others.
     pub fn found(&self, disk: Arc<dyn Disk>, node: NodeId) -> Result<()> {
         // The identity is written last, so it shows that all this has been done, and perhaps built upon.
-        if read_intact(&*disk, IDENTITY_FILE, &IDENTITY)? == Some(self.ledger) {
+        if read_identity(&*disk)?.0 == Some(self.ledger) {
             return Ok(());
         }
         let last = EntryId { term: 0, index: self.index };
         let standing = Standing { is_witness: self.voters.contains_key(&node), ..Standing::default() };
         let record = Record { standing, commit: last.index, previous: last, entries: Vec::new() };
         let snapshot = Snapshot::new(last, Voters::settled(self.voters.clone()), self.state.clone());
-        let storage = Storage::new(disk, None, 0);
+        let storage = Storage::new(disk, None, self.level, 0);
         storage.write(self.ledger, &Write { snapshot: Some(snapshot), is_afresh: true, record })?;
         storage.adopt(self.ledger).map(drop)
     }
@@ -64,6 +73,8 @@ pub struct Loaded {
 pub struct Storage {
     disk: Arc<dyn Disk>,
     ledger: Mutex<Option<LedgerId>>,
+    /// As the identity file has it. It changes under the lock of `ledger`.
+    level: AtomicU8,
     /// Of the snapshot on disk. Its own lock, so that a large snapshot holds up no append.
     snapshot_index: Mutex<Index>,
     tail: Mutex<Option<Tail>>,
@@ -76,30 +87,39 @@ struct Tail {
 }
 
 impl Storage {
-    fn new(disk: Arc<dyn Disk>, ledger: Option<LedgerId>, snapshot_index: Index) -> Self {
-        Self { disk, ledger: ledger.into(), snapshot_index: snapshot_index.into(), tail: Mutex::new(None) }
+    fn new(disk: Arc<dyn Disk>, ledger: Option<LedgerId>, level: Level, snapshot_index: Index) -> Self {
+        Self {
+            disk,
+            ledger: ledger.into(),
+            level: level.0.into(),
+            snapshot_index: snapshot_index.into(),
+            tail: Mutex::new(None),
+        }
     }
 
-    /// A torn last record is dropped. Any other damage leaves what precedes it, and the node no witness.
-    pub fn load(disk: Arc<dyn Disk>) -> Result<Loaded> {
-        let identity = read_intact(&*disk, IDENTITY_FILE, &IDENTITY)?;
-        let snapshot = read_intact::<(LedgerId, Snapshot)>(&*disk, SNAPSHOT_FILE, &SNAPSHOT)?;
+    /// A torn last record is dropped. Any other damage leaves what precedes it, and the node no witness. What a
+    /// build above level `newest` wrote is neither: it fails as `Newer`.
+    pub fn load(disk: Arc<dyn Disk>, newest: Level) -> Result<Loaded> {
+        let (identity, level) = read_identity(&*disk)?;
+        check_level(level, newest)?;
+        let snapshot =
+            read_intact(&*disk, SNAPSHOT_FILE, |bytes| SNAPSHOT.decode::<(LedgerId, Snapshot)>(bytes))?;
         let Some((ledger, snapshot)) = snapshot.filter(|(owner, _)| identity.is_none_or(|id| id == *owner))
         else {
             return Ok(Loaded {
-                storage: Self::new(disk, identity, 0),
+                storage: Self::new(disk, identity, level, 0),
                 ledger: identity,
                 saved: Saved::default(),
             });
         };
         let bytes = read(&*disk, LOG_FILE)?.unwrap_or_default();
         let (mut records, mut rest) = (Vec::new(), &bytes[..]);
-        while let Some((record, after)) = split_record(rest, ledger) {
+        while let Some((record, after)) = split_record(rest, ledger)? {
             records.push(record);
             rest = after;
         }
-        let is_damaged = (1..rest.len()).any(|skip| split_record(&rest[skip..], ledger).is_some());
-        let storage = Self::new(disk, Some(ledger), snapshot.last.index);
+        let is_damaged = (1..rest.len()).any(|skip| !matches!(split_record(&rest[skip..], ledger), Ok(None)));
+        let storage = Self::new(disk, Some(ledger), level, snapshot.last.index);
         let mut saved = Saved::replay(snapshot, records);
         if is_damaged {
             tracing::warn!(offset = bytes.len() - rest.len(), "the ledger's log is damaged");
@@ -112,11 +132,29 @@ impl Storage {
     pub fn adopt(&self, offered: LedgerId) -> Result<LedgerId> {
         let mut ledger = self.ledger.lock();
         if ledger.is_none() {
-            self.disk
-                .replace(IDENTITY_FILE, &IDENTITY.encode(&offered))
-                .context(|| "saving the ledger's id")?;
+            self.save_identity(offered, self.level())?;
         }
         Ok(*ledger.get_or_insert(offered))
+    }
+
+    pub fn level(&self) -> Level {
+        Level(self.level.load(Ordering::Acquire))
+    }
+
+    /// Call it before anything of this level is stored or applied. From then on older builds refuse the disk.
+    pub fn raise_level(&self, ledger: LedgerId, level: Level) -> Result<()> {
+        let _identity = self.ledger.lock();
+        if level > self.level() {
+            self.save_identity(ledger, level)?;
+            self.level.store(level.0, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    fn save_identity(&self, ledger: LedgerId, level: Level) -> Result<()> {
+        self.disk
+            .replace(IDENTITY_FILE, &IDENTITY.at(level.0).encode(&ledger))
+            .context(|| "saving the ledger's id")
     }
 
     /// Does nothing if a newer snapshot is there already.
@@ -177,9 +215,26 @@ fn read(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
     disk.read(name).context(|| format!("reading the ledger's {name} file"))
 }
 
+pub fn check_level(level: Level, newest: Level) -> Result<()> {
+    ensure!(
+        level <= newest,
+        Newer,
+        "the cluster has risen to format level {level}, but this build supports only up to {newest}; upgrade Cairn on this node"
+    );
+    Ok(())
+}
+
+fn read_identity(disk: &dyn Disk) -> Result<(Option<LedgerId>, Level)> {
+    let identity = read_intact(disk, IDENTITY_FILE, |bytes| {
+        let (level, body) = IDENTITY.open_versioned(bytes)?;
+        Ok((Some(envelope::decode(body, IDENTITY.name)?), Level(level)))
+    });
+    Ok(identity?.unwrap_or_default())
+}
+
 /// A damaged file counts as a missing one.
-fn read_intact<T: DeserializeOwned>(disk: &dyn Disk, name: &str, format: &Envelope) -> Result<Option<T>> {
-    match read(disk, name)?.map(|bytes| format.decode(&bytes)).transpose() {
+fn read_intact<T>(disk: &dyn Disk, name: &str, decode: impl Fn(&[u8]) -> Result<T>) -> Result<Option<T>> {
+    match read(disk, name)?.map(|bytes| decode(&bytes)).transpose() {
         Err(error) if error.is(ErrorKind::Corrupt) => {
             tracing::warn!(%error, "this node must fetch the ledger from the others");
             Ok(None)
@@ -189,14 +244,18 @@ fn read_intact<T: DeserializeOwned>(disk: &dyn Disk, name: &str, format: &Envelo
 }
 
 /// The record at the start of `bytes`, if a whole one of this ledger is there, and what follows it.
-fn split_record(bytes: &[u8], ledger: LedgerId) -> Option<(Record, &[u8])> {
-    let (len, rest) = bytes.split_first_chunk()?;
-    let (frame, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-    if !frame.starts_with(&RECORD.magic) {
-        return None;
+fn split_record(bytes: &[u8], ledger: LedgerId) -> Result<Option<(Record, &[u8])>> {
+    let split = bytes
+        .split_first_chunk()
+        .and_then(|(len, rest)| rest.split_at_checked(u32::from_le_bytes(*len) as usize));
+    let Some((frame, rest)) = split.filter(|(frame, _)| frame.starts_with(&RECORD.magic)) else {
+        return Ok(None);
+    };
+    match RECORD.decode::<(LedgerId, Record)>(frame) {
+        Ok((owner, record)) => Ok((owner == ledger).then_some((record, rest))),
+        Err(error) if error.is(ErrorKind::Newer) => Err(error),
+        Err(_) => Ok(None),
     }
-    let (owner, record): (LedgerId, Record) = RECORD.decode(frame).ok()?;
-    (owner == ledger).then_some((record, rest))
 }
 
 #[cfg(test)]
@@ -213,9 +272,10 @@ mod tests {
     fn drive_with(commands: &[Vec<u8>]) -> Drive {
         let drive = Drive::new(0);
         let voters = [(NodeId(1), "a".into())].into();
-        let genesis = Genesis { ledger: LEDGER, voters, index: 1, state: "state".into() };
+        let genesis =
+            Genesis { ledger: LEDGER, voters, index: 1, state: "state".into(), level: Level::FIRST };
         genesis.found(drive.mount(), NodeId(1)).unwrap();
-        let Loaded { storage, saved, .. } = Storage::load(drive.mount()).unwrap();
+        let Loaded { storage, saved, .. } = Storage::load(drive.mount(), Level::FIRST).unwrap();
         for (index, command) in (1..).zip(commands) {
             let entries = vec![Entry { term: 0, content: Content::Command(command.clone().into()) }];
             let record =
@@ -236,20 +296,37 @@ mod tests {
                 drive.after_changes(changes, move || victim.unmount());
             };
             // The process is killed between the snapshot's rename and the sync of its folder.
-            let Loaded { storage, saved, .. } = Storage::load(drive.mount()).unwrap();
+            let Loaded { storage, saved, .. } = Storage::load(drive.mount(), Level::FIRST).unwrap();
             die_after(5);
             let snapshot = Snapshot::new(last, saved.log.voters().clone(), "newer".into());
             storage.save_snapshot(LEDGER, &snapshot).unwrap_err();
 
-            let Loaded { storage, saved, .. } = Storage::load(drive.mount()).unwrap();
+            let Loaded { storage, saved, .. } = Storage::load(drive.mount(), Level::FIRST).unwrap();
             assert_eq!(saved.log.snapshot().last, last);
             die_after(changes);
             let record = Record { standing: saved.standing, commit: 3, previous: last, entries: Vec::new() };
             let _ = storage.write(LEDGER, &Write { snapshot: None, is_afresh: true, record });
             drive.lose_power();
 
-            let saved = Storage::load(drive.mount()).unwrap().saved;
+            let saved = Storage::load(drive.mount(), Level::FIRST).unwrap().saved;
             assert!(saved.standing.is_witness && saved.log.last() == last, "seed {seed}, change {changes}");
+        }
+    }
+
+    #[test]
+    fn what_a_later_build_wrote_is_no_torn_tail_and_no_empty_disk() {
+        let later = |format: Envelope| Envelope { version: 2, ..format }.wrap(b"anything");
+        let frame = [&(later(RECORD).len() as u32).to_le_bytes()[..], &later(RECORD)].concat();
+        let log = drive_with(&[vec![1]]).mount().read(LOG_FILE).unwrap().unwrap();
+        for (name, bytes) in [
+            (LOG_FILE, [log, frame].concat()),
+            (SNAPSHOT_FILE, later(SNAPSHOT)),
+            (IDENTITY_FILE, IDENTITY.at(2).encode(&LEDGER)),
+        ] {
+            let drive = drive_with(&[vec![1]]);
+            drive.mount().replace(name, &bytes).unwrap();
+            let refusal = Storage::load(drive.mount(), Level::FIRST).err();
+            assert_eq!(refusal.map(|error| error.kind), Some(ErrorKind::Newer), "{name}");
         }
     }
 
@@ -259,12 +336,12 @@ mod tests {
             commands in prop::collection::vec(any::<Vec<u8>>(), 1..6), file: Pick, offset: Pick,
         ) {
             let drive = drive_with(&commands);
-            let whole = Storage::load(drive.mount()).unwrap().saved;
+            let whole = Storage::load(drive.mount(), Level::FIRST).unwrap().saved;
             assert_eq!(whole.log.last().index, 1 + commands.len() as u64);
             let (path, size) = file.get(&drive.files()).clone();
             drive.rot(&path, offset.index(size as usize) as u64);
 
-            let Loaded { saved, ledger, .. } = Storage::load(drive.mount()).unwrap();
+            let Loaded { saved, ledger, .. } = Storage::load(drive.mount(), Level::FIRST).unwrap();
             assert_eq!(ledger, Some(LEDGER));
             assert!(saved.log.entries_from(2).zip(whole.log.entries_from(2)).all(|(kept, written)| kept == written));
             assert!(!saved.standing.is_witness || saved.log.last().index + 1 >= whole.log.last().index);

@@ -12,6 +12,7 @@ mod gc;
 mod host;
 mod index;
 mod init;
+mod level;
 mod ls;
 mod mount;
 mod node;
@@ -60,6 +61,8 @@ pub enum Command {
     Host(host::Args),
     /// Run a node, or add, list and remove nodes
     Node(node::Args),
+    /// Show, hold or raise the format level during an upgrade (admin only)
+    Level(level::Args),
     /// Make a new cluster: the admin's credential and the first node's folder
     Init(init::Args),
     /// Make a new ledger from the nodes' disks, after most of its voters are gone for good (admin only)
@@ -92,6 +95,7 @@ impl Command {
             Self::Status(args) => status::run(args, context).await,
             Self::Host(args) => host::run(args, context).await,
             Self::Node(args) => node::run(args, context).await,
+            Self::Level(args) => level::run(args, context).await,
             Self::Init(args) => init::run(args, context),
             Self::Recover(args) => recover::run(args, context).await,
             Self::Dev(args) => dev::run(args).await,

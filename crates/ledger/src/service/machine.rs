@@ -1,7 +1,7 @@
 //! The replica as Raft's state machine. A position in the ledger is an index in the log.
 
 use bytes::Bytes;
-use cairn_core::{Position, Result};
+use cairn_core::{Level, Position, Result};
 use cairn_raft::{Index, Machine};
 
 use crate::{Ledger, Outcome, Proposal, Replica};
@@ -17,6 +17,14 @@ impl Machine for Replica {
             ledger.skip_to(Position(through));
             outcomes
         }))
+    }
+
+    fn level_of_command(command: &[u8]) -> Level {
+        Proposal::level_of(command)
+    }
+
+    fn level_of_state(state: &[u8]) -> Level {
+        Ledger::level_of(state)
     }
 
     fn save(&self) -> (Index, Bytes) {

@@ -2,6 +2,7 @@
 
 mod doubts;
 mod halting;
+mod levels;
 mod liveness;
 mod machine;
 mod proposing;
@@ -16,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{LedgerId, NodeId, Position, Principal, Result, Timestamp};
+use cairn_core::{Error, LedgerId, Level, NodeId, Position, Principal, Result, Timestamp};
 use cairn_env::{Disk, Endpoint, Env, Router};
 use cairn_raft::{Genesis, Raft};
 use parking_lot::Mutex;
@@ -49,6 +50,8 @@ pub struct Settings {
     pub voter_patience: Duration,
     /// How far this node saw the ledger come, if that was noted somewhere apart from its disk.
     pub seen: Option<Milestone>,
+    /// The highest format level that this node supports. A test lowers it to stand for an older build.
+    pub newest_level: Level,
 }
 
 impl Settings {
@@ -60,6 +63,7 @@ impl Settings {
             log_bytes: 8 << 20,
             voter_patience: Duration::from_secs(120),
             seen: None,
+            newest_level: Level::NEWEST,
         }
     }
 }
@@ -77,7 +81,7 @@ pub fn genesis(id: LedgerId, settings: crate::Settings, nodes: Vec<NodeSpec>) ->
 pub fn found(disk: Arc<dyn Disk>, ledger: &Ledger, node: NodeId) -> Result<()> {
     let voters = voters::choose(ledger.map(), &voters::Seats::default());
     let (index, state) = (ledger.position().0, ledger.encode().into());
-    Genesis { ledger: ledger.id(), voters, index, state }.found(disk, node)
+    Genesis { ledger: ledger.id(), voters, index, state, level: ledger.level() }.found(disk, node)
 }
 
 pub struct LedgerService {
@@ -107,11 +111,15 @@ impl LedgerService {
         replica: Replica,
         router: &mut Router,
     ) -> Result<Arc<Self>> {
-        let Settings { node, address, seeds, log_bytes, seen, .. } = settings.clone();
+        let Settings { node, address, seeds, log_bytes, seen, newest_level, .. } = settings.clone();
         let least_to_lead_alone = seen.and_then(|seen| seen.least_to_lead_alone());
-        let raft_settings = cairn_raft::Settings { node, address, seeds, log_bytes, least_to_lead_alone };
+        let raft_settings =
+            cairn_raft::Settings { node, address, seeds, log_bytes, least_to_lead_alone, newest_level };
         let folder = disk.clone();
         env.blocking(move || succession::take_up_successor(folder, node)).await?;
+        let folder = disk.clone();
+        let held = env.blocking(move || levels::read_hold(&*folder)).await?;
+        replica.report(|report| report.support = crate::level::Support { newest: newest_level, held });
         let raft = Raft::start(env.clone(), raft_settings, disk.clone(), replica.clone(), router).await?;
         let (liveness, voters_down_since, caught_up, successor, has_successor) = Default::default();
         let service = Arc::new(Self {
@@ -143,6 +151,11 @@ impl LedgerService {
     /// Waits until the replica has all that was committed before this node started.
     pub async fn caught_up(&self) {
         self.caught_up.subscribe().wait_for(|&is| is).await.expect("this service holds the sender");
+    }
+
+    /// Waits until the replica meets a commit that it can't apply. The node must then exit.
+    pub async fn stopped(&self) -> Error {
+        self.raft.stopped().await
     }
 
     /// The node that leads, as far as this one knows.

@@ -37,6 +37,9 @@ impl LedgerService {
         router.on(self, Self::succeed);
         router.on(self, Self::greet);
         self.on_leader(router, Self::query::<GetRecovery>);
+        router.on(self, Self::get_levels);
+        router.on(self, Self::hold);
+        self.on_leader(router, Self::raise);
         self.on_leader(router, Self::submit);
         self.on_leader(router, Self::heartbeat);
         self.on_leader(router, Self::supersede);

@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered}
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{LedgerService, voters};
-use crate::{ClusterMap, Command, messages::WhoLeads, policy};
+use crate::{ClusterMap, Command, level::Patience, messages::WhoLeads, policy};
 
 const ROUND: Duration = Duration::from_millis(50);
 /// A leader that was held up for this long may have missed heartbeats that were sent in time.
@@ -28,6 +28,7 @@ enum Subject {
     Node(NodeId),
     Greeting(NodeId),
     Slots,
+    Level,
 }
 
 enum Chore {
@@ -86,9 +87,12 @@ impl LedgerService {
     fn plan_chores(&self, is_just_seated: bool) -> Vec<(Subject, Chore)> {
         let voters = self.status().voters;
         let ledger = self.replica.read();
+        let raise =
+            (is_just_seated && !ledger.is_halted()).then(|| self.next_level(&ledger, Patience::Everyone));
         let mut liveness = self.liveness.lock();
         let expired = liveness.expired(&ledger).into_iter();
         let mut chores: Vec<_> = expired.map(|id| (Subject::Writer(id), Chore::Evict(id))).collect();
+        chores.extend(raise.flatten().map(|command| (Subject::Level, Chore::Record(command))));
         for node in ledger.map().members() {
             let health = |up, full| Command::SetNodeHealth { node: node.id, up, full };
             let chore = match liveness.report(node.id, SUSPICIOUS_SILENCE / 2) {

@@ -23,6 +23,11 @@ fn state_format(level: Level) -> Envelope {
 }
 
 impl Ledger {
+    /// The level of an encoded state, read without decoding it.
+    pub fn level_of(bytes: &[u8]) -> Level {
+        bytes.get(4).copied().map(Level).unwrap_or_default()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let format = state_format(self.level());
         if self.level() > Level::FIRST {
@@ -32,14 +37,19 @@ impl Ledger {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        match bytes.get(4).copied().map(Level) {
-            Some(Level::FIRST) => convert(&state_format(Level::FIRST).decode::<level1::Ledger>(bytes)?),
+        match Self::level_of(bytes) {
+            Level::FIRST => convert(&state_format(Level::FIRST).decode::<level1::Ledger>(bytes)?),
             _ => state_format(Level::NEWEST).decode(bytes),
         }
     }
 }
 
 impl Proposal {
+    /// The level of an encoded entry, read without decoding it.
+    pub fn level_of(bytes: &[u8]) -> Level {
+        if let [LEVEL_MARK, level, ..] = bytes { Level(*level) } else { Level::FIRST }
+    }
+
     /// The lowest level whose log can hold this. It is worked out from the frozen types, so a new command, variant or
     /// field needs no entry in any list.
     pub fn level(&self) -> Level {

@@ -2,20 +2,21 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{Result, error};
+use cairn_core::{Context, Level, Result};
 use cairn_env::Task;
 use futures::FutureExt;
 use tokio::time::sleep;
 
-use super::{Machine, Raft, observing::Observer};
+use super::{DISK_RETRY_PAUSE, Machine, Raft, level_of, observing::Observer};
 use crate::{
     log::{Content, Entry, EntryId, Index, Snapshot},
+    storage::check_level,
     transfer::{Cursor, Piece},
 };
 
 /// Entries kept from before a snapshot: a few seconds' worth at peak.
 const KEPT_ENTRIES: u64 = if cfg!(test) { 4 } else { 10_000 };
-const UNREADABLE_PAUSE: Duration = Duration::from_secs(10);
+const FORK_PAUSE: Duration = Duration::from_secs(10);
 
 /// Committed steps, beginning with the next that the machine needs.
 pub(super) enum Committed {
@@ -58,32 +59,55 @@ impl<M: Machine> Raft<M> {
                 committed = self.observe(&mut observer, applied) => committed,
             };
             let last = committed.last();
-            let applying = match committed {
-                // The voters have gone back in time. Two histories in one machine would make a state that never was.
-                Committed::Entries { previous, .. } if previous != last_applied => {
-                    self.drive(|state| state.has_met_fork = true);
-                    Err(error!(Corrupt, "the ledger's log differs from what this node has applied"))
-                }
-                Committed::Entries { previous, entries } => {
-                    bytes_since_snapshot += entries.iter().map(Entry::weight_bytes).sum::<usize>();
-                    self.apply(previous.index + 1, entries)
-                }
-                Committed::Snapshot(snapshot) => self.restore(snapshot).await,
-            };
-            match applying {
-                Ok(()) => last_applied = last,
-                Err(error) => {
-                    tracing::error!(%error, "this node can't follow the ledger");
-                    let _ = self.replayed.set(());
-                    sleep(UNREADABLE_PAUSE).await;
-                }
+            // The voters have gone back in time. Two histories in one machine would make a state that never was.
+            if matches!(committed, Committed::Entries { previous, .. } if previous != last_applied) {
+                self.drive(|state| state.has_met_fork = true);
+                tracing::error!("the ledger's log differs from what this node has applied");
+                let _ = self.replayed.set(());
+                sleep(FORK_PAUSE).await;
+                continue;
             }
+            if let Committed::Entries { entries, .. } = &committed {
+                bytes_since_snapshot += entries.iter().map(Entry::weight_bytes).sum::<usize>();
+            }
+            if let Err(error) = self.take_in(committed).await.context(|| "this node can't follow the ledger")
+            {
+                // A voter with a frozen machine could be elected, and would then never serve.
+                let _ = self.stopped.set(error);
+                return;
+            }
+            last_applied = last;
             compaction.take_if(|task| task.now_or_never().is_some());
             if bytes_since_snapshot > self.settings.log_bytes
                 && compaction.is_none()
                 && bytes_since_snapshot > self.state.lock().protocol.log().snapshot().state.len()
             {
                 (bytes_since_snapshot, compaction) = (0, Some(self.env.spawn(self.clone().compact())));
+            }
+        }
+    }
+
+    async fn take_in(self: &Arc<Self>, committed: Committed) -> Result<()> {
+        let level = match &committed {
+            Committed::Entries { entries, .. } => level_of::<M>(None, entries),
+            Committed::Snapshot(snapshot) => level_of::<M>(Some(snapshot), &[]),
+        };
+        check_level(level, self.settings.newest_level)?;
+        self.mark_disk(level).await;
+        match committed {
+            Committed::Entries { previous, entries } => self.apply(previous.index + 1, entries),
+            Committed::Snapshot(snapshot) => self.restore(snapshot).await,
+        }
+    }
+
+    /// An observer keeps no log, but its other services write newer formats as soon as the machine allows them.
+    async fn mark_disk(&self, level: Level) {
+        while self.storage.level() < level {
+            let ledger = self.state.lock().ledger.expect("commits come only from a known ledger");
+            let storage = self.storage.clone();
+            if let Err(error) = self.env.blocking(move || storage.raise_level(ledger, level)).await {
+                tracing::error!(%error, "this node can't follow the ledger until its disk works again");
+                sleep(DISK_RETRY_PAUSE).await;
             }
         }
     }

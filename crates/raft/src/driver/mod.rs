@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Error, LedgerId, NodeId, Result, ensure, error};
+use cairn_core::{Error, LedgerId, Level, NodeId, Result, ensure, error};
 use cairn_env::{Disk, Endpoint, Env, Router};
 use parking_lot::Mutex;
 use tokio::{
@@ -23,7 +23,7 @@ use tokio::{
 
 pub use self::status::{Status, StatusBoard};
 use crate::{
-    log::{EntryId, Index, Term},
+    log::{Content, Entry, EntryId, Index, Snapshot, Term},
     protocol::{Barrier, Protocol, TICK},
     storage::{Loaded, Storage},
     voters::{Members, Voters},
@@ -43,6 +43,18 @@ pub trait Machine: Send + Sync + 'static {
     /// The state, and the index that it is as of.
     fn save(&self) -> (Index, Bytes);
     fn restore(&self, state: &[u8]) -> Result<()>;
+
+    /// The format level that a build must support to read this command. It may be one that this build doesn't.
+    fn level_of_command(command: &[u8]) -> Level;
+    fn level_of_state(state: &[u8]) -> Level;
+}
+
+fn level_of<M: Machine>(snapshot: Option<&Snapshot>, entries: &[Entry]) -> Level {
+    let commands = entries.iter().filter_map(|entry| match &entry.content {
+        Content::Command(command) => Some(M::level_of_command(command)),
+        _ => None,
+    });
+    commands.chain(snapshot.map(|snapshot| M::level_of_state(&snapshot.state))).max().unwrap_or_default()
 }
 
 pub struct Settings {
@@ -55,6 +67,8 @@ pub struct Settings {
     pub log_bytes: usize,
     /// If its log of this ledger ends before this index, it waits for other voters, even if that log names none.
     pub least_to_lead_alone: Option<(LedgerId, Index)>,
+    /// The highest format level that this node supports.
+    pub newest_level: Level,
 }
 
 /// One node's Raft. A node that isn't a voter observes what the voters commit.
@@ -69,6 +83,8 @@ pub struct Raft<M: Machine> {
     commit: watch::Sender<Index>,
     applied: watch::Sender<Index>,
     replayed: SetOnce<()>,
+    /// Why the machine can go no further. The node then takes no more part.
+    stopped: SetOnce<Error>,
     status: StatusBoard,
 }
 
@@ -119,7 +135,8 @@ impl<M: Machine> Raft<M> {
         machine: M,
         router: &mut Router,
     ) -> Result<Arc<Self>> {
-        let Loaded { storage, ledger, saved } = env.blocking(|| Storage::load(disk)).await?;
+        let newest = settings.newest_level;
+        let Loaded { storage, ledger, saved } = env.blocking(move || Storage::load(disk, newest)).await?;
         ensure!(
             saved.standing.is_witness || !saved.log.voters().is_only(settings.node),
             Corrupt,
@@ -159,6 +176,7 @@ impl<M: Machine> Raft<M> {
             commit: watch::Sender::default(),
             applied: watch::Sender::default(),
             replayed: SetOnce::new(),
+            stopped: SetOnce::new(),
             status: StatusBoard::default(),
         });
         router.on(&raft, Self::serve_peer);
@@ -196,6 +214,11 @@ impl<M: Machine> Raft<M> {
         });
     }
 
+    /// Waits until the machine meets a commit that it can't apply. The node has then stopped voting, and must exit.
+    pub async fn stopped(&self) -> Error {
+        self.stopped.wait().await.clone()
+    }
+
     /// Why this node can't save its log, for as long as it can't.
     pub fn disk_failure(&self) -> Option<Error> {
         self.state.lock().disk_failure.clone()
@@ -228,7 +251,7 @@ impl<M: Machine> Raft<M> {
         let calls: Vec<_> = calls.map(|call| (state.endpoint(call.receipt.to), call)).collect();
         let ledger = state.ledger;
         drop(state);
-        for (to, call) in calls {
+        for (to, call) in calls.into_iter().filter(|_| !self.stopped.initialized()) {
             self.env.spawn(self.clone().call_peer(ledger, to, call)).detach();
         }
         result
@@ -301,7 +324,11 @@ impl<M: Machine> Raft<M> {
                 continue;
             };
             let storage = self.storage.clone();
-            let failure = self.env.blocking(move || storage.write(ledger, &write)).await.err();
+            let save = move || {
+                storage.raise_level(ledger, level_of::<M>(write.snapshot.as_ref(), &write.record.entries))?;
+                storage.write(ledger, &write)
+            };
+            let failure = self.env.blocking(save).await.err();
             if failure.is_none() {
                 self.env.step("raft.saved").await;
             }

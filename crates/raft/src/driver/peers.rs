@@ -102,6 +102,7 @@ impl<M: Machine> Raft<M> {
     ) -> Result<Message<Response>> {
         let Principal::Node(from) = peer else { return Err(error!(Denied, "only nodes take part in Raft")) };
         self.meet(letter.ledger).await?;
+        ensure!(!self.stopped.initialized(), Unavailable, "node {} is stopping", self.settings.node);
         let (tell, saved) = oneshot::channel();
         let response = self.drive(|state| {
             state.addresses.insert(from, letter.address);

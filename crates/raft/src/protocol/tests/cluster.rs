@@ -1,6 +1,6 @@
 //! Nodes, a network that may hold any message for any time, and the faults to throw at them.
 
-use cairn_core::{LedgerId, NodeId};
+use cairn_core::{LedgerId, Level, NodeId};
 use cairn_world::{Dice, Drive, Image};
 
 use super::checker::{Checker, Verdict};
@@ -100,8 +100,13 @@ impl Cluster {
     /// The first `voters` of the `count` nodes vote.
     pub fn of_size(dice: Dice, count: usize, voters: usize, weakening: Weakening) -> Self {
         let (checker, index) = (Checker::default(), Checker::FIRST_SNAPSHOT);
-        let genesis =
-            Genesis { ledger: LEDGER, voters: members(0..voters), index, state: checker.state_at(index) };
+        let genesis = Genesis {
+            ledger: LEDGER,
+            voters: members(0..voters),
+            index,
+            state: checker.state_at(index),
+            level: Level::FIRST,
+        };
         let node = |node| {
             let drive = Drive::new(dice.roll());
             genesis.found(drive.mount(), NodeId(node as u32)).unwrap();
@@ -295,7 +300,7 @@ impl Cluster {
         let count = self.nodes.len() as u32;
         let node = &mut self.nodes[at];
         if node.process.is_none() {
-            let Loaded { storage, mut saved, .. } = Storage::load(node.drive.mount()).unwrap();
+            let Loaded { storage, mut saved, .. } = Storage::load(node.drive.mount(), Level::FIRST).unwrap();
             saved.standing.is_witness |= self.weakening == Weakening::EmptyWitnesses;
             let mut protocol =
                 Protocol::new(NodeId(at as u32), saved, (0..count).map(NodeId), self.dice.roll());

@@ -1,0 +1,114 @@
+//! `cairn level`
+
+use std::time::Duration;
+
+use cairn_core::{Level, Result, ensure, error};
+use cairn_env::{Endpoint, Env, Rpc};
+use cairn_ledger::level::{GetLevels, Hold, Levels, Raise, Support};
+use futures::future::join_all;
+use serde_json::json;
+
+use crate::{Exit, context::Context, output};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show the level, and what each node supports (the default)
+    Show,
+    /// Keep the present level, so that nodes can still go back to the release before
+    Hold,
+    /// End a hold. The level then rises once every node supports a higher one
+    Release,
+    /// End a hold and raise the level now, without the nodes that are down. This can't be undone
+    Raise {
+        /// Don't wait for hosts either. Those that run an older release must be upgraded before their next backup
+        #[arg(long)]
+        clients: bool,
+    },
+}
+
+/// What the nodes say of themselves. No leader is asked, since there may be none in the middle of an upgrade.
+struct Survey {
+    level: Level,
+    client_level: Level,
+    /// A node that doesn't answer has no `Support`.
+    nodes: Vec<(String, Endpoint, Option<Support>)>,
+}
+
+pub async fn run(args: Args, context: &Context) -> Result<Exit> {
+    context.credential()?.admin()?;
+    let ledger = context.ledger()?;
+    let (env, seeds) = (ledger.env(), ledger.seeds());
+    let before = Survey::take(env, &seeds).await?;
+    match args.action.unwrap_or(Action::Show) {
+        Action::Show => return before.show(context),
+        Action::Hold => before.set_hold(env, Some(before.level)).await?,
+        Action::Release => before.set_hold(env, None).await?,
+        Action::Raise { clients } => {
+            before.set_hold(env, None).await?;
+            ledger.ask(Raise { clients }).await?;
+        }
+    }
+    Survey::take(env, &seeds).await?.show(context)
+}
+
+async fn call<R: Rpc>(env: &Env, node: &Endpoint, request: &R) -> Result<R::Reply> {
+    let answer = tokio::time::timeout(PATIENCE, env.call(node, request)).await;
+    answer.unwrap_or_else(|_| Err(error!(Unavailable, "{} doesn't answer", node.address)))
+}
+
+impl Survey {
+    async fn take(env: &Env, seeds: &[Endpoint]) -> Result<Self> {
+        let answers = join_all(seeds.iter().map(|seed| call(env, seed, &GetLevels))).await;
+        let fullest =
+            answers.into_iter().max_by_key(|answer| answer.as_ref().ok().map(|said| said.members.len()));
+        let Levels { mut level, mut client_level, members, .. } = fullest.expect("a client has a seed")?;
+        ensure!(
+            !members.is_empty(),
+            Unavailable,
+            "no node that answers has the ledger yet; see `cairn status`"
+        );
+        let answers = join_all(members.iter().map(|(_, node)| call(env, node, &GetLevels))).await;
+        for said in answers.iter().flatten() {
+            (level, client_level) = (level.max(said.level), client_level.max(said.client_level));
+        }
+        let supports = answers.into_iter().map(|answer| answer.ok().map(|said| said.support));
+        let nodes = members.into_iter().zip(supports).map(|((name, at), support)| (name, at, support));
+        Ok(Self { level, client_level, nodes: nodes.collect() })
+    }
+
+    /// One node's hold is enough, since the level waits for every member.
+    async fn set_hold(&self, env: &Env, held: Option<Level>) -> Result<()> {
+        let (answering, request) = (self.nodes.iter().filter(|(.., support)| support.is_some()), Hold(held));
+        let answers = join_all(answering.map(|(_, node, _)| call(env, node, &request))).await;
+        ensure!(!answers.is_empty(), Unavailable, "no member answers at its address; see `cairn status`");
+        answers.into_iter().collect()
+    }
+
+    fn show(&self, context: &Context) -> Result<Exit> {
+        let Self { level, client_level, nodes } = self;
+        let holds = |support: &Option<Support>| support.is_some_and(|support| support.holds(*level));
+        let is_held = nodes.iter().any(|(.., support)| holds(support));
+        let describe = |(name, _, support): &(String, Endpoint, Option<Support>)| json!({ "name": name, "supports": support.map(|support| support.newest), "holds": holds(support) });
+        let described: Vec<_> = nodes.iter().map(describe).collect();
+        let report =
+            json!({ "level": level, "client_level": client_level, "held": is_held, "nodes": described });
+        context.print(&report, || {
+            let rows = nodes.iter().map(|(name, _, support)| {
+                let newest = support.map_or("no answer".into(), |support| support.newest.to_string());
+                [name.clone(), newest, if holds(support) { "yes" } else { "no" }.into()]
+            });
+            let held = if is_held { ", held until `cairn level release`" } else { "" };
+            let table = output::table(["NODE", "SUPPORTS", "HOLDS"], rows);
+            format!("level    {level}{held}\nclients  {client_level}\n\n{table}")
+        })?;
+        Ok(Exit::Complete)
+    }
+}

@@ -1,0 +1,92 @@
+//! When the format level rises, and the admin's requests to hold it or to hurry it.
+
+use cairn_core::{Level, NodeId};
+use cairn_env::{Endpoint, rpc};
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Ledger, leader_rpc, messages::NodeReport};
+
+/// What a node tells the leader about levels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Support {
+    /// The highest level that its build supports.
+    pub newest: Level,
+    /// The admin wants the cluster to stay at this level. It means nothing once the cluster is above it.
+    pub held: Option<Level>,
+}
+
+impl Support {
+    pub fn holds(&self, level: Level) -> bool {
+        self.held.is_some_and(|held| held >= level)
+    }
+}
+
+/// Asks any node about levels. It needs no leader, since there may be none in the middle of an upgrade.
+#[derive(Serialize, Deserialize)]
+pub struct GetLevels;
+rpc!(GetLevels, "ledger.levels", Admin, Levels);
+
+/// As far as one node's replica knows.
+#[derive(Serialize, Deserialize)]
+pub struct Levels {
+    pub level: Level,
+    pub client_level: Level,
+    pub support: Support,
+    /// The name and address of every member.
+    pub members: Vec<(String, Endpoint)>,
+}
+
+/// Sets or clears a node's hold. It is kept on the node's own disk, since the ledger of the level that is to be held
+/// may have no place for it.
+#[derive(Serialize, Deserialize)]
+pub struct Hold(pub Option<Level>);
+rpc!(Hold, "ledger.hold", Admin, ());
+
+/// Raises the level without waiting for the members that are down, and with `clients` for any host.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Raise {
+    pub clients: bool,
+}
+leader_rpc!(Raise, "ledger.raise", Admin, ());
+
+/// Whom a rise waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Patience {
+    Everyone,
+    /// Nodes that are down are passed over, and so is a hold.
+    NodesThatAreUp,
+    NodesThatAreUpAndNoHost,
+}
+
+/// The command that raises a level, if one may rise. `report` gives the latest word of a member.
+pub fn next<'a>(
+    ledger: &Ledger,
+    report: impl Fn(NodeId) -> Option<&'a NodeReport>,
+    patience: Patience,
+) -> Option<Command> {
+    let map = ledger.map();
+    let mut level = None::<Level>;
+    for node in map.members().filter(|node| node.up || patience == Patience::Everyone) {
+        let support = report(node.id)?.support;
+        if patience == Patience::Everyone && support.holds(map.level) {
+            return None;
+        }
+        level = Some(level.map_or(support.newest, |lowest| lowest.min(support.newest)));
+    }
+    let level = level?.max(map.level);
+    if map.client_level == level {
+        return None;
+    }
+    let client_level = match patience {
+        Patience::NodesThatAreUpAndNoHost => level,
+        _ => hosts_level(ledger).min(level),
+    };
+    (level > map.level || client_level > map.client_level)
+        .then_some(Command::RaiseLevel { level, client_level })
+}
+
+/// The highest level that every host can read.
+fn hosts_level(_: &Ledger) -> Level {
+    // A host that supports only level 1 can't connect.
+    Level::SECOND
+}

@@ -1,0 +1,75 @@
+//! A node's part in raising the format level. [`crate::level`] has the rule.
+
+use std::sync::Arc;
+
+use cairn_core::{Context, ErrorKind, Level, Principal, Result, envelope::Envelope};
+use cairn_env::Disk;
+
+use super::{LedgerService, supervision::SUSPICIOUS_SILENCE};
+use crate::{
+    Command, Ledger,
+    level::{self, GetLevels, Hold, Levels, Patience, Raise},
+};
+
+const HOLD_FILE: &str = "held-level";
+const HOLD: Envelope = Envelope { name: "note of a held level", magic: *b"CRLH", version: 1 };
+
+/// A damaged note holds every level, because a rise can't be undone.
+pub(super) fn read_hold(disk: &dyn Disk) -> Result<Option<Level>> {
+    match disk.read(HOLD_FILE)?.map(|note| HOLD.decode(&note)).transpose() {
+        Err(error) if error.is(ErrorKind::Corrupt) => Ok(Some(Level(u8::MAX))),
+        read => read,
+    }
+}
+
+impl LedgerService {
+    pub(super) async fn get_levels(self: Arc<Self>, _: Principal, _: GetLevels) -> Result<Levels> {
+        self.replayed().await;
+        let support = self.replica.report(|report| report.support);
+        let ledger = self.replica.read();
+        let map = ledger.map();
+        let members = map.members().map(|node| (node.spec.name.clone(), node.endpoint())).collect();
+        Ok(Levels { level: map.level, client_level: map.client_level, support, members })
+    }
+
+    pub(super) async fn hold(self: Arc<Self>, _: Principal, Hold(held): Hold) -> Result<()> {
+        let service = self.clone();
+        let save = move || -> Result<()> {
+            let disk = service.disk.lock();
+            match held {
+                Some(level) => disk.replace(HOLD_FILE, &HOLD.encode(&level))?,
+                None if disk.read(HOLD_FILE)?.is_none() => {}
+                None => disk.remove(HOLD_FILE).and_then(|()| disk.sync_dir())?,
+            }
+            service.replica.report(|report| report.support.held = held);
+            Ok(())
+        };
+        self.env.blocking(save).await.context(|| "saving the hold on the level")
+    }
+
+    pub(super) async fn raise(self: Arc<Self>, peer: Principal, Raise { clients }: Raise) -> Result<()> {
+        let patience = if clients { Patience::NodesThatAreUpAndNoHost } else { Patience::NodesThatAreUp };
+        // A new leader has yet to hear from the others, or to find that they are down.
+        while !self.has_heard_from_all_that_are_up() {
+            self.raft.confirm().await?;
+            tokio::time::sleep(SUSPICIOUS_SILENCE / 4).await;
+        }
+        let command = self.next_level(&self.replica.read(), patience);
+        match command {
+            Some(command) => self.propose(peer, command).await?.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    fn has_heard_from_all_that_are_up(&self) -> bool {
+        let ledger = self.replica.read();
+        let liveness = self.liveness.lock();
+        ledger.map().members().all(|node| !node.up || liveness.report(node.id, SUSPICIOUS_SILENCE).is_some())
+    }
+
+    /// A report counts only while it is fresh, since the node may have gone back to an older build.
+    pub(super) fn next_level(&self, ledger: &Ledger, patience: Patience) -> Option<Command> {
+        let liveness = self.liveness.lock();
+        level::next(ledger, |node| liveness.report(node, SUSPICIOUS_SILENCE), patience)
+    }
+}
