@@ -14,8 +14,8 @@ Compared on paper. Only the last was built.
 | An offline tool over the data folders | The disks are on many machines, and reading a pack header takes shards from several |
 | A new ledger, filled from the running nodes | Chosen. Reading, repair and the check are the ordinary code |
 
-A surviving copy of the old state is used only for what no shard says: hosts, settings and the addresses of nodes.
-Packs and snapshots always come from the disks, so there is one path, and it works when no copy survives.
+A surviving copy of the old state is used for what no shard says: hosts, settings, the addresses of nodes, and which
+snapshots should exist. Packs always come from the disks, and so does any snapshot that the copy lacks, so it works when no copy survives.
 
 ## Decisions
 
@@ -30,9 +30,36 @@ Packs and snapshots always come from the disks, so there is one path, and it wor
 - **The old ledger is stopped, not converted.** If its majority was only cut off, it may have taken backups since.
   Switching its nodes over unasked would have those swept as garbage.
 - **A node replaces its own process.** Its replica, index tables and sweeper all assume one ledger for life.
-- **A shortfall of snapshots stops the first run.** The check sees only what was adopted, so it passed when records
-  were missing, and deletion was allowed with exit 0. The number that the old ledger listed is now compared. It may
-  be a few commits stale, so a second run goes on.
+
+## Snapshots that aren't found, and ones that shouldn't be
+
+The check sees only what is listed. At first it passed when records were missing, and deletion was allowed with exit 0. The
+first fix compared the number that the old ledger had listed, and let a second run go on. That number lived in the command's
+memory, so a run that was killed and begun again exited 0, and the nodes deleted a snapshot that three absent nodes could have
+brought back. The options were compared on paper:
+
+| Option | Verdict |
+|---|---|
+| Keep the count in the new ledger | One snapshot that reappears hides one that is missing. It needs a way to accept the shortfall, and "run it again" is what a script does anyway. A level-1 ledger has no room for it |
+| Keep the missing ids in the new ledger | The same, but for the hiding |
+| List the remembered snapshots in the new ledger's first state | Chosen. The ledger holds each record in full, so a lost record is no loss. A snapshot without chunks is simply damaged: every check names it, and `forget` is the one way to give it up. It removes a mechanism, and works at level 1 |
+
+The price is a first state of about 300 bytes a snapshot, which now travels in pieces, and that a stale copy can list a snapshot
+that has since been collected, which the admin must forget again.
+
+The opposite fault: `--anew` revived snapshots that were forgotten while a node was away with their records. The first idea needed
+no state: a record whose writer is settled, and that isn't listed, was forgotten. But a ledger that has gone back in time issues numbers
+again, so that rule would disown confirmed backups in the very case that `--anew` is for. The ledger keeps tombstones
+instead. There are at most 131,072, and an older one fails in the safe direction.
+
+Packs lost their host in an adoption, and `check` then believed the pack's header, which named the admin. The first state now
+has each writer's host, and the rejected packs. With no copy of the old ledger a pack belongs to its snapshot's host, or to nobody.
+
+While it adopts, the ledger used to answer with the snapshots found so far: 1 of 40, with exit 0. It now refuses. Readers are
+refused by the leader before it proposes, since a level-1 log may hold such commands and must replay as it did.
+
+The simulation then found that nodes counted their missing shards once, before anything was adopted, and said `healthy`
+for ever after. They also called their slots filled, which let the earlier holders delete. Repair now waits for the adoption.
 
 ## Nodes that answer late
 
@@ -53,9 +80,9 @@ Now the nodes move twice. The first ledger is halted, so nothing is written unde
 drawn from what the nodes hold by then. A check after a single move would have been skipped by a recovery that was stopped and run again, whereas a halted
 ledger asks to be replaced. It costs each node one more restart, and halves the recoveries that a cluster can have, to 127.
 
-A node that hasn't yet opened its log answers nothing, and is still taken for gone; the plan names it.
+A node that hadn't yet opened its log still answered nothing, and was taken for gone. It now answers from the moment that it has its port.
 
 ## Known limits
 
 One process reads every pack's header. An old majority that can reach clients but not the new leader serves on
-until it is stopped. Snapshots whose records were only on lost nodes vanish, and only their number is shown.
+until it is stopped. If no node remembers the old ledger, snapshots whose records were only on lost nodes vanish.

@@ -80,13 +80,17 @@ impl Reread for Unchanging {
     }
 }
 
+pub(crate) fn keys_of(host: &str) -> HostKeys {
+    HostKeys::derive(&ADMIN_KEY, host)
+}
+
 fn paths() -> Vec<Vec<u8>> {
     vec![b"/".to_vec()]
 }
 
 impl Host {
     pub(crate) fn new(cluster: &TestCluster, name: &str, principal: Principal) -> Self {
-        let (keys, drive) = (HostKeys::derive(&ADMIN_KEY, name), cluster.world.drive());
+        let (keys, drive) = (keys_of(name), cluster.world.drive());
         Self {
             name: name.to_owned(),
             keys,

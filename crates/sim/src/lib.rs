@@ -5,6 +5,7 @@
 
 mod cluster;
 mod host;
+mod recovery;
 mod simulation;
 mod tree;
 

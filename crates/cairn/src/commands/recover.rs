@@ -1,8 +1,7 @@
 //! `cairn recover`
 
-use cairn_client::Cluster;
-use cairn_collect::recovery::{Adopted, Inquest, Plan, adopt, can_resume};
-use cairn_core::{Code, LedgerId, Result, error};
+use cairn_collect::recovery::{Adopted, Plan, adopt, take_over};
+use cairn_core::{Code, Result, error};
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Command, Settings};
 use serde_json::json;
@@ -40,24 +39,15 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let env = credential.env()?;
     credential.admin()?;
     let seeds = credential.seeds().into_iter().chain(args.nodes.iter().map(Address::endpoint));
-    let inquest = Inquest::hold(&env, seeds.clone().collect()).await?;
-    let mut cluster = Cluster::connect(env.clone(), inquest.endpoints());
-    if args.anew || !can_resume(&cluster.ledger, &inquest).await? {
-        env.step("recovery.decided").await;
-        // Nodes may have started during the wait for a leader.
-        let inquest = if args.anew { inquest } else { Inquest::hold(&env, seeds.collect()).await? };
-        let plan = Plan::draw(&inquest, LedgerId(env.random().max(1)), |known| args.over(known))?;
+    let approve = |plan: &Plan| {
         if !args.yes {
-            context
-                .print(&json!({ "ok": false, "silent_nodes": names(&plan, false) }), || describe(&plan))?;
+            context.print(&json!({ "ok": false, "silent_nodes": names(plan, false) }), || describe(plan))?;
             return Err(error!(Invalid, "nothing has changed; to go ahead, add --yes"));
         }
-        output::note(&describe(&plan));
-        env.step("recovery.planned").await;
-        let map = plan.carry_out(&env).await?;
-        cluster = Cluster::connect(env, inquest.endpoints());
-        cluster.ledger.learn_map(map);
-    }
+        output::note(&describe(plan));
+        Ok(())
+    };
+    let cluster = take_over(&env, seeds.collect(), args.anew, |known| args.over(known), approve).await?;
     let show = |Adopted { packs, snapshots, unreadable }| {
         output::note(&format!(
             "adopted {packs} packs and {snapshots} snapshots; {unreadable} objects unreadable"

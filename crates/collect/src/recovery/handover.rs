@@ -7,9 +7,9 @@
 
 use std::time::Duration;
 
-use cairn_core::{Context, ErrorKind, LedgerId, Position, Principal, Result, error};
+use cairn_core::{Context, ErrorKind, LedgerId, Position, Principal, Result, ensure, error};
 use cairn_env::Env;
-use cairn_ledger::{ClusterMap, Command, Ledger, Node, Proposal, messages::Succeed};
+use cairn_ledger::{ClusterMap, Command, Ledger, Node, Proposal, messages::Succeed, policy};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
@@ -25,6 +25,13 @@ const PAUSE: Duration = Duration::from_millis(200);
 impl Plan {
     /// Gives a new ledger to every node that answered, and returns its map.
     pub async fn carry_out(&self, env: &Env) -> Result<ClusterMap> {
+        // The adoption writes an index, and would wait in vain for nodes to take it.
+        ensure!(
+            policy::groups::grant(self.ledger.map(), 0, &[], true).is_ok(),
+            Invalid,
+            "too few nodes answer to keep two copies of anything, so nothing has changed; start another, if need be \
+             with a lost node's node.toml and an empty data/"
+        );
         let mut halted = self.ledger.clone();
         let halt = Proposal::new(Principal::Admin, env.wall_clock(), Command::Halt);
         halted.apply(Position(halted.position().0 + 1), halt)?;
@@ -48,6 +55,7 @@ async fn hand_over(env: &Env, ledger: &Ledger) -> Result<()> {
         for piece in &pieces {
             env.call(&node.endpoint(), piece).await?;
         }
+        env.step("recovery.handed_over").await;
         Ok(())
     };
     on_each_node(ledger, send).await.map(drop)

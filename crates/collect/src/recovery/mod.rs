@@ -1,15 +1,15 @@
 //! A new ledger from the nodes' disks, after the old one's majority is gone for good.
 //!
-//! The admin's process drives it: [`Inquest::hold`], [`can_resume`], [`Plan::draw`], [`Plan::carry_out`], [`adopt`], a check,
-//! and then `Command::EndRecovery`. It can be stopped anywhere and begun again.
+//! The admin's process drives it: [`take_over`], [`adopt`], a check, and then `Command::EndRecovery`. It can be
+//! stopped anywhere and begun again.
 
 mod adoption;
 mod handover;
 mod inquest;
 mod plan;
-mod resumption;
+mod takeover;
 
 pub use adoption::{Adopted, adopt};
 pub use inquest::{Inquest, Witness};
 pub use plan::Plan;
-pub use resumption::can_resume;
+pub use takeover::take_over;
