@@ -4,7 +4,7 @@ use std::{
     fs, io,
     num::NonZero,
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, LazyLock},
     time::SystemTime,
 };
@@ -95,10 +95,11 @@ impl OsDisk {
 
     fn file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let path = self.0.join(name);
-        match fs::File::options().read(true).write(true).create(create).mode(0o600).open(&path) {
-            Err(error) if is_read_only(&error) && !create => Ok(Arc::new(fs::File::open(path)?)),
-            opened => Ok(Arc::new(opened?)),
-        }
+        let file = match fs::File::options().read(true).write(true).create(create).mode(0o600).open(&path) {
+            Err(error) if is_read_only(&error) && !create => fs::File::open(&path),
+            opened => opened,
+        };
+        Ok(Arc::new(OsFile { file: naming(&path, file)?, path }))
     }
 
     /// Fails as `InvalidInput` on a file system without `O_DIRECT`.
@@ -124,6 +125,18 @@ impl OsDisk {
     }
 }
 
+/// Adds the path to an error that the user must mend there. Others stay as they are, since callers tell damage by
+/// the system's number for it.
+fn naming<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {
+    use io::ErrorKind::{FileTooLarge, PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+    result.map_err(|error| match error.kind() {
+        kind @ (StorageFull | QuotaExceeded | FileTooLarge | ReadOnlyFilesystem | PermissionDenied) => {
+            io::Error::new(kind, format!("can't write {path:?}: {error}"))
+        }
+        _ => error,
+    })
+}
+
 fn is_read_only(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::ReadOnlyFilesystem
 }
@@ -138,7 +151,8 @@ impl Disk for OsDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.0.join(from), self.0.join(to))
+        let to = self.0.join(to);
+        naming(&to, fs::rename(self.0.join(from), &to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -158,7 +172,7 @@ impl Disk for OsDisk {
     }
 
     fn sync_dir(&self) -> io::Result<()> {
-        fs::File::open(&self.0)?.sync_all()
+        naming(&self.0, fs::File::open(&self.0)?.sync_all())
     }
 
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
@@ -170,7 +184,7 @@ impl Disk for OsDisk {
             Err(_) if path.is_dir() => {
                 self.sync_dir().or_else(|error| if is_read_only(&error) { Ok(()) } else { Err(error) })?;
             }
-            Err(error) => return Err(error),
+            Err(error) => return naming(&path, Err(error)),
         }
         Ok(Self::named(path))
     }
@@ -187,7 +201,7 @@ impl Disk for OsDisk {
     fn mount_point(&self) -> io::Result<String> {
         let path = self.0.canonicalize()?;
         let device = path.metadata()?.dev();
-        let is_on_device = |folder: &&std::path::Path| folder.metadata().is_ok_and(|it| it.dev() == device);
+        let is_on_device = |folder: &&Path| folder.metadata().is_ok_and(|it| it.dev() == device);
         Ok(path.ancestors().take_while(is_on_device).last().unwrap_or(&path).to_string_lossy().into_owned())
     }
 
@@ -204,29 +218,39 @@ impl Disk for OsDisk {
     }
 }
 
-impl File for fs::File {
+struct OsFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+impl File for OsFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        naming(&self.path, self.file.write_all_at(bytes, offset))
     }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
+        naming(&self.path, self.file.set_len(size))
     }
 
     fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
-        Ok(rustix::fs::fallocate(self, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len)?)
+        Ok(rustix::fs::fallocate(
+            &self.file,
+            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+            offset,
+            len,
+        )?)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        naming(&self.path, self.file.sync_data())
     }
 }
 
@@ -243,5 +267,15 @@ fn an_uncached_read_takes_any_range_and_fails_past_the_end() -> io::Result<()> {
     }
     let past_the_end = disk.read_uncached("file", &mut [0; 2], 9999).map_err(|error| error.kind());
     assert_eq!(past_the_end, Err(io::ErrorKind::UnexpectedEof));
+    Ok(())
+}
+
+#[test]
+fn a_full_disk_is_named() -> io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    std::os::unix::fs::symlink("/dev/full", folder.path().join("scratch"))?;
+    let error = OsDisk::named(folder.path()).open("scratch")?.write_at(b"marks", 0).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    assert!(error.to_string().contains(&format!("{}/scratch", folder.path().display())), "{error}");
     Ok(())
 }
