@@ -31,6 +31,8 @@ use rustc_hash::FxHashMap;
 const INDEX: Envelope = Envelope { name: "file cache index", magic: *b"CRNF", version: 1 };
 const RECORD: Envelope = Envelope { name: "file cache record", magic: *b"CRNR", version: 1 };
 const NAME_PREFIX: &str = "trees-";
+/// It is left out of every snapshot, so it has a name that no folder of the user's would.
+const FOLDER_NAME: &str = "cairn-backup-cache";
 const ABANDONED_AFTER: Duration = Duration::from_secs(60 * 24 * 3600);
 const CHILD_BYTES: usize = 65;
 const LISTED_BYTES: usize = 12;
@@ -93,6 +95,30 @@ impl Block {
     }
 }
 
+/// The folder for all that backups cache, inside the one that the user chose.
+pub fn folder_in(cache_dir: &Path) -> PathBuf {
+    let (folder, former) = (cache_dir.join(FOLDER_NAME), cache_dir.join("backup"));
+    // Version 0.1 used that name. Left there, its keys would be backed up.
+    if !folder.exists() && holds_only_a_cache(&former).is_ok_and(|holds| holds) {
+        fs::rename(former, &folder).ok();
+    }
+    folder
+}
+
+fn holds_only_a_cache(folder: &Path) -> io::Result<bool> {
+    let mut has_log = false;
+    for entry in fs::read_dir(folder)? {
+        let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
+        if name.as_encoded_bytes().starts_with(NAME_PREFIX.as_bytes()) && path.is_file() {
+            let file = File::open(&path)?;
+            has_log = has_log || !FileCache::load(path, file)?.began_empty();
+        } else if name != "index" && name != "index.old" {
+            return Ok(false);
+        }
+    }
+    Ok(has_log)
+}
+
 impl FileCache {
     pub fn of(folder: &Path, source: SourceId) -> io::Result<Self> {
         let cache = Self::open(folder.join(format!("{NAME_PREFIX}{source}")))?;
@@ -109,6 +135,15 @@ impl FileCache {
     /// The log holds names and keys in the clear, so only its owner may read it.
     fn open(path: PathBuf) -> io::Result<Self> {
         let file = File::options().read(true).append(true).create(true).mode(0o600).open(&path)?;
+        Self::load(path, file)
+    }
+
+    /// Another view of the log, which has what was appended since this one was opened.
+    pub fn reload(&self) -> io::Result<Self> {
+        Self::load(self.path.clone(), self.file.try_clone()?)
+    }
+
+    fn load(path: PathBuf, file: File) -> io::Result<Self> {
         let size = file.metadata()?.len();
         let (places, appending) = Default::default();
         let mut cache = Self { path, file, places, live_bytes: 0, sound_bytes: 0, appending };

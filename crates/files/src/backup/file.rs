@@ -89,6 +89,10 @@ impl OpenFile {
         Ok(Self { file, name, path, status, size, assurance, old })
     }
 
+    pub fn status(&self) -> &Status {
+        &self.status
+    }
+
     pub fn size(&self) -> u64 {
         self.size
     }

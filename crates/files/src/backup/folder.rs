@@ -6,7 +6,7 @@ use std::{
     ffi::OsStr,
     iter,
     os::{
-        fd::{AsFd, OwnedFd},
+        fd::{AsFd, BorrowedFd, OwnedFd},
         unix::ffi::OsStrExt,
     },
     path::PathBuf,
@@ -38,23 +38,23 @@ pub struct Folder {
 }
 
 impl Folder {
-    pub fn root(flags: OFlags) -> Result<Arc<Self>> {
-        Self::open_in(None, b"/".to_vec(), flags)
-    }
-
-    pub fn open(self: &Arc<Self>, name: &[u8], flags: OFlags) -> Result<Arc<Self>> {
-        Self::open_in(Some(self), name.to_vec(), flags)
-    }
-
-    fn open_in(parent: Option<&Arc<Self>>, name: Vec<u8>, flags: OFlags) -> Result<Arc<Self>> {
+    /// Opens `name` in `parent`, or else `/`. The folder's status is taken after `list` has run, so that it
+    /// shows whether the folder changed meanwhile.
+    pub fn open<T>(
+        parent: Option<&Arc<Self>>,
+        name: &[u8],
+        flags: OFlags,
+        list: impl FnOnce(BorrowedFd) -> Result<T>,
+    ) -> Result<(Arc<Self>, T)> {
         let flags = flags | OFlags::DIRECTORY;
         let descriptor = match parent {
-            Some(parent) => inspect::open(parent.descriptor()?.as_fd(), &name, flags)?,
-            None => inspect::open(rustix::fs::CWD, &name, flags)?,
+            Some(parent) => inspect::open(parent.descriptor()?.as_fd(), name, flags)?,
+            None => inspect::open(rustix::fs::CWD, name, flags)?,
         };
+        let listed = list(descriptor.as_fd())?;
         let folder = Arc::new(Self {
             parent: parent.cloned(),
-            name,
+            name: name.to_vec(),
             depth: parent.map_or(0, |parent| parent.depth + 1),
             flags,
             status: Status::of(descriptor.as_fd())?,
@@ -62,7 +62,7 @@ impl Folder {
             deep: parent.map(|parent| parent.deep.clone()).unwrap_or_default(),
         });
         folder.keep(Arc::new(descriptor));
-        Ok(folder)
+        Ok((folder, listed))
     }
 
     /// Fails with `ESTALE` if the directory had to be opened again, and its path no longer leads to it.
@@ -77,12 +77,17 @@ impl Folder {
             folder = folder.parent.as_ref().expect("the root stays open");
         };
         for folder in closed.into_iter().rev() {
-            descriptor = Arc::new(inspect::open(descriptor.as_fd(), &folder.name, folder.flags)?);
-            if Status::of(descriptor.as_fd())?.identity() != folder.status.identity() {
-                return Err(Errno::STALE);
-            }
-            folder.keep(descriptor.clone());
+            descriptor = folder.reopen(descriptor.as_fd(), &folder.name)?;
         }
+        Ok(descriptor)
+    }
+
+    fn reopen(self: &Arc<Self>, from: BorrowedFd, name: &[u8]) -> Result<Arc<OwnedFd>> {
+        let descriptor = Arc::new(inspect::open(from, name, self.flags)?);
+        if Status::of(descriptor.as_fd())?.identity() != self.status.identity() {
+            return Err(Errno::STALE);
+        }
+        self.keep(descriptor.clone());
         Ok(descriptor)
     }
 
@@ -92,31 +97,52 @@ impl Folder {
             let mut deep = self.deep.lock();
             deep.retain(|folder| folder.strong_count() > 0);
             deep.push_back(Arc::downgrade(self));
-            if deep.len() > DEEP_OPEN
-                && let Some(oldest) = deep.pop_front().and_then(|folder| folder.upgrade())
-            {
+            let oldest = if deep.len() > DEEP_OPEN { deep.pop_front() } else { None };
+            // If ours is the last reference to it, dropping it comes back here.
+            drop(deep);
+            if let Some(oldest) = oldest.and_then(|folder| folder.upgrade()) {
                 *oldest.descriptor.lock() = None;
             }
         }
     }
 
-    /// For patterns and messages. It may be too long to open.
+    pub fn name(&self) -> &[u8] {
+        &self.name
+    }
+
+    /// This folder and those above it, up to `/`.
+    pub fn chain(&self) -> impl Iterator<Item = &Self> {
+        iter::successors(Some(self), |folder| folder.parent.as_deref())
+    }
+
+    /// For messages. It may be too long to open.
     pub fn path(&self) -> PathBuf {
-        let chain: Vec<_> = iter::successors(Some(self), |folder| folder.parent.as_deref()).collect();
+        let chain: Vec<_> = self.chain().collect();
         chain.iter().rev().map(|folder| OsStr::from_bytes(&folder.name)).collect()
     }
 
     pub fn path_of(&self, name: &[u8]) -> PathBuf {
         self.path().join(OsStr::from_bytes(name))
     }
+
+    /// Opens the parent again by way of `..`. From above, a deep tree would cost the square of its depth.
+    fn leave(&mut self) -> Option<Arc<Self>> {
+        let parent = self.parent.take()?;
+        let is_closed = parent.descriptor.lock().is_none();
+        if let Some(descriptor) = self.descriptor.get_mut().take().filter(|_| is_closed) {
+            // If this folder was moved, the way from above may still work.
+            let _ = parent.reopen(descriptor.as_fd(), b"..");
+        }
+        Some(parent)
+    }
 }
 
 impl Drop for Folder {
     /// Dropping a deep chain by recursion would overflow the stack.
     fn drop(&mut self) {
-        let mut next = self.parent.take();
+        let mut next = self.leave();
         while let Some(mut parent) = next.and_then(Arc::into_inner) {
-            next = parent.parent.take();
+            next = parent.leave();
         }
     }
 }

@@ -45,6 +45,10 @@ impl Status {
         }
     }
 
+    pub fn mtime(&self) -> Time {
+        self.mtime
+    }
+
     pub fn identity(&self) -> (u64, u64) {
         (self.device, self.stamp.inode)
     }

@@ -10,10 +10,12 @@ mod file;
 mod filter;
 mod folder;
 mod inspect;
+mod mounts;
 mod outbox;
 mod page_cache;
 mod parent;
 mod pass;
+mod patterns;
 mod pipe;
 mod section;
 mod selection;
@@ -46,12 +48,13 @@ use cairn_format::{
 use parking_lot::Mutex;
 
 use self::{
-    cache::FileCache, destination::Remote, pass::Pass, pipe::Pipes, selection::Selection, trust::Trust,
-    walk::Scope,
+    cache::FileCache, destination::Remote, mounts::Mounts, pass::Pass, pipe::Pipes, selection::Selection,
+    trust::Trust, walk::Scope,
 };
 pub use self::{
-    filter::{Filter, Patterns},
+    filter::Filter,
     pass::{Counters, Flaw, Observer},
+    patterns::Patterns,
 };
 
 /// Each walking thread holds about 2 MB of buffers.
@@ -64,14 +67,30 @@ pub struct Source {
 }
 
 enum SourceKind {
-    Files(Selection, Filter),
+    Files(Box<Files>),
     Stream(Mutex<Box<dyn Read + Send>>),
+}
+
+struct Files {
+    selection: Selection,
+    filter: Filter,
+    mounts: Mounts,
+}
+
+impl Files {
+    fn scope(&self, own_cache: Option<(u64, u64)>) -> Scope<'_> {
+        Scope { selection: &self.selection, filter: &self.filter, mounts: &self.mounts, own_cache }
+    }
 }
 
 impl Source {
     pub fn files(paths: &[PathBuf], filter: Filter) -> Result<Self> {
-        let paths = selection::resolve(paths)?;
-        Ok(Self { kind: SourceKind::Files(Selection::of(&paths), filter), paths })
+        Self::files_among(Mounts::read(mounts::PATIENCE), paths, filter)
+    }
+
+    fn files_among(mounts: Mounts, paths: &[PathBuf], filter: Filter) -> Result<Self> {
+        let (selection, paths) = Selection::of(paths, &mounts)?;
+        Ok(Self { kind: SourceKind::Files(Box::new(Files { selection, filter, mounts })), paths })
     }
 
     /// A file at `path`, counted from `/`, with what `stream` gives. If that fails, no snapshot is saved.
@@ -88,21 +107,21 @@ impl Source {
 
     /// Adds up the files' sizes without reading them. A stream has no size yet.
     pub fn measure_bytes(&self) -> Option<u64> {
-        let SourceKind::Files(selection, filter) = &self.kind else { return None };
+        let SourceKind::Files(files) = &self.kind else { return None };
         let counters = Counters::default();
         let pass = Pass::new(HostKeys { fleet: Key([0; 32]), host: Key([0; 32]) }, 1 << 16, &counters);
-        walk::walk(&pass, &Scope { selection, filter, own_cache: None }, 2).ok()?;
+        walk::walk(&pass, &files.scope(None), 2).ok()?;
         Some(counters.bytes.load(Relaxed))
     }
 
     /// Returns the snapshot's root.
     fn read(&self, pass: &Pass, cache_folder: Option<&Path>, cores: usize) -> Result<ChunkRef> {
         match &self.kind {
-            SourceKind::Files(selection, filter) => {
+            SourceKind::Files(files) => {
                 let own_cache =
                     cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
                 let most_threads = cores.clamp(2, MOST_THREADS) as u32;
-                walk::walk(pass, &Scope { selection, filter, own_cache }, most_threads)
+                walk::walk(pass, &files.scope(own_cache), most_threads)
             }
             SourceKind::Stream(stream) => stream::save(pass, &self.paths[0], &mut **stream.lock()),
         }
@@ -135,7 +154,7 @@ pub async fn backup(
 ) -> Result<Summary> {
     let paths: Vec<Vec<u8>> =
         request.source.paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect();
-    let cache_folder = request.cache_dir.join("backup");
+    let cache_folder = cache::folder_in(&request.cache_dir);
     let cache_disk = OsDisk::at(&cache_folder)
         .inspect_err(|error| tracing::warn!(%error, folder = ?cache_folder, "going on without a cache"))
         .ok();

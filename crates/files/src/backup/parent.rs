@@ -1,7 +1,7 @@
 //! Reads the parent snapshot beside the walk. Whatever of it can't be read is taken to be absent, and so is
 //! read from the source again.
 
-use std::{iter::Peekable, ops::Range, vec};
+use std::ops::Range;
 
 use cairn_core::ChunkId;
 use cairn_format::chunk::{Chunk, ChunkKind, ChunkRef};
@@ -12,54 +12,10 @@ use super::{
     destination::Destination,
     pass::Pass,
 };
-use crate::tree::{Content, DirectoryNode, Entry, Extent, Kind};
+use crate::tree::{Content, Entry, Extent, Kind};
 
 /// Tree chunks in one request: a few megabytes.
 const FETCH_BATCH: usize = 1024;
-
-/// One of the parent's directories, read once in the order of its names.
-pub struct OldListing {
-    /// The nodes still to read, the next one last.
-    nodes: Vec<ChunkRef>,
-    leaf: Peekable<vec::IntoIter<Entry>>,
-    /// The nodes read lately that the new snapshot may refer to without storing them.
-    pub reusable: Vec<ChunkId>,
-}
-
-impl OldListing {
-    pub fn new(top: Option<ChunkRef>) -> Self {
-        Self {
-            nodes: top.into_iter().collect(),
-            leaf: Vec::new().into_iter().peekable(),
-            reusable: Vec::new(),
-        }
-    }
-
-    /// Skips the entries before `name`, and takes its own.
-    pub fn take(&mut self, pass: &Pass, name: &[u8]) -> Option<Entry> {
-        loop {
-            while self.leaf.next_if(|entry| entry.name.as_slice() < name).is_some() {}
-            if self.leaf.peek().is_some() {
-                return self.leaf.next_if(|entry| entry.name == name);
-            }
-            self.advance(pass)?;
-        }
-    }
-
-    /// Reads the next node, if there is one.
-    pub fn advance(&mut self, pass: &Pass) -> Option<()> {
-        let reference = self.nodes.pop()?;
-        match pass.old_node(reference).and_then(|node| DirectoryNode::decode(&node).ok()) {
-            Some(DirectoryNode::Entries(entries)) => self.leaf = entries.into_iter().peekable(),
-            Some(DirectoryNode::Branches(branches)) => {
-                self.nodes.extend(branches.iter().rev().map(|branch| branch.node))
-            }
-            None => return Some(()),
-        }
-        self.reusable.extend(pass.reusable(vec![reference]));
-        Some(())
-    }
-}
 
 /// What the parent holds of a changed file, in and around one section.
 #[derive(Default)]
@@ -77,12 +33,12 @@ impl Pass<'_> {
 
     /// Those of the parent's chunks that needn't be stored again. Offering the others to the session would work too,
     /// but it would download each to verify it.
-    fn reusable(&self, chunks: Vec<ChunkRef>) -> impl Iterator<Item = ChunkId> {
+    pub fn reusable(&self, chunks: Vec<ChunkRef>) -> impl Iterator<Item = ChunkId> {
         let held = if self.trusts_parent() { vec![true; chunks.len()] } else { self.held(&chunks) };
         chunks.into_iter().zip(held).filter_map(|(chunk, is_held)| is_held.then_some(chunk.id))
     }
 
-    fn old_node(&self, reference: ChunkRef) -> Option<Chunk> {
+    pub fn old_node(&self, reference: ChunkRef) -> Option<Chunk> {
         self.cache.and_then(|cache| cache.get(&reference)).or_else(|| {
             let destination = self.destination.filter(|_| !self.is_stopped())?;
             let node = destination.fetch(&[reference]).pop()?;

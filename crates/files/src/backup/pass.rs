@@ -27,6 +27,8 @@ pub enum Flaw {
     ChangedWhileRead,
     /// It is saved without them.
     XattrsUnreadable(io::Error),
+    /// It, or something in it, may be left out.
+    KeptMoving,
 }
 
 impl<E: Into<io::Error>> From<E> for Flaw {
@@ -39,6 +41,7 @@ impl fmt::Display for Flaw {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Unreadable(cause) => write!(f, "can't be read: {cause}"),
+            Self::KeptMoving => f.write_str("it or its files kept being renamed, so some may be missing"),
             Self::ChangedWhileRead => f.write_str("changed while it was read"),
             Self::XattrsUnreadable(cause) => write!(f, "its extended attributes can't be read: {cause}"),
         }

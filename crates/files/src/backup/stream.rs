@@ -13,9 +13,9 @@ use rustix::process::{getegid, geteuid};
 
 use super::{
     outbox::Outbox,
-    parent::OldListing,
     pass::Pass,
     section::{self, Section},
+    walk::{OldListing, OldTrees},
 };
 use crate::tree::{Content, DirectoryBuilder, Entry, Extent, Kind, Time};
 
@@ -56,7 +56,7 @@ fn old_file(pass: &Pass, names: &[&[u8]]) -> Option<Extent> {
     let mut kind = Kind::Directory(pass.parent?.root);
     for name in names {
         let Kind::Directory(listing) = kind else { return None };
-        kind = OldListing::new(Some(listing)).take(pass, name)?.kind;
+        kind = OldListing::new(Some(listing)).take(&OldTrees::new(pass), name)?.kind;
     }
     kind.extent()
 }

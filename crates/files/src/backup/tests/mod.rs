@@ -2,6 +2,9 @@
 
 mod changes;
 mod mapping;
+mod mounting;
+mod moving;
+mod rig;
 mod selecting;
 mod shapes;
 mod trusting;
@@ -89,6 +92,8 @@ struct Outcome {
     flaws: Vec<String>,
     offered: u64,
     fetches: u64,
+    /// The files and bytes that the snapshot's record would claim.
+    totals: (u64, u64),
 }
 
 struct Host {
@@ -149,7 +154,8 @@ impl Host {
         read.sort();
         let [offered, fetches] =
             [&self.store.offered, &self.store.fetches].map(|count| count.swap(0, Relaxed));
-        Ok(Outcome { read, flaws: record.flaws.into_inner(), offered, fetches })
+        let totals = (record.counters.files.load(Relaxed), record.counters.bytes.load(Relaxed));
+        Ok(Outcome { totals, read, flaws: record.flaws.into_inner(), offered, fetches })
     }
 
     fn chunk(&self, reference: ChunkRef) -> Chunk {

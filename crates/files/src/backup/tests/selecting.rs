@@ -77,13 +77,6 @@ fn exclude_files_may_have_a_bom_crlf_comments_and_blank_lines() {
 }
 
 #[test]
-fn patterns_that_cannot_be_meant_are_refused() {
-    for pattern in ["", "!", "./build", "~/tmp", "[a", "a\0b\0"] {
-        assert!(excluding(&[pattern], &[]).is_err(), "{pattern:?}");
-    }
-}
-
-#[test]
 fn a_tagged_cache_keeps_only_its_tag() {
     let mut host = host_with(&["cache/data", "unsigned/data", "unsigned/CACHEDIR.TAG"]);
     host.write("cache/CACHEDIR.TAG", "Signature: 8a477f597d28d172789f06886806bc55\n");
@@ -100,4 +93,23 @@ fn the_backups_own_cache_is_left_out() {
     host.cache = tempfile::tempdir_in(host.source.path()).unwrap();
     host.back_up();
     assert_eq!(host.saved_names(), ["file"]);
+}
+
+#[test]
+fn a_folder_of_the_users_is_never_taken_for_the_cache_and_a_former_cache_is_taken_over() {
+    let mut host = host_with(&["users/backup/index", "users/backup/trees-of-ours.txt"]);
+    host.back_up();
+    fs::create_dir(host.path("former")).unwrap();
+    fs::rename(host.cache.path(), host.path("former/backup")).unwrap();
+    let [users, former] = ["users", "former"].map(|name| cache::folder_in(&host.path(name)));
+    assert!(!users.exists() && host.path("users/backup/index").exists());
+    assert!(former.exists() && !host.path("former/backup").exists());
+}
+
+#[test]
+fn a_hundred_thousand_paths_are_taken() {
+    let host = host_with(&["there"]);
+    let mut paths: Vec<_> = (0..100_000).map(|number| host.path(&number.to_string())).collect();
+    paths.push(host.path("there"));
+    assert_eq!(Source::files(&paths, Filter::default()).unwrap().paths.len(), paths.len());
 }

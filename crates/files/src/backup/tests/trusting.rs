@@ -3,54 +3,13 @@
 use std::{
     io::Write,
     os::unix::fs::{FileExt, OpenOptionsExt},
-    process::Command,
     sync::atomic::AtomicBool,
     thread,
 };
 
-use rustix::{
-    fs::{Advice, CWD, FallocateFlags, Mode, fadvise, fallocate, mkfifoat},
-    process::geteuid,
-};
+use rustix::fs::{Advice, CWD, FallocateFlags, Mode, fadvise, fallocate, mkfifoat};
 
-use super::*;
-
-/// Runs a shell script in `folder`, and returns its output.
-fn shell(folder: &Path, script: &str) -> Option<String> {
-    let output = Command::new("sh").args(["-ec", script]).current_dir(folder).output().unwrap();
-    output.status.success().then(|| String::from_utf8(output.stdout).unwrap().trim().into())
-}
-
-/// A folder for images, and a host whose source is where they are mounted.
-struct Rig {
-    host: Host,
-    work: TempDir,
-}
-
-impl Rig {
-    fn with(programs: &str) -> Option<Self> {
-        let work = tempfile::tempdir().unwrap();
-        if !geteuid().is_root() || shell(work.path(), &format!("which {programs}; losetup -f")).is_none() {
-            eprintln!("skipped: it takes root, loop devices and {programs}");
-            return None;
-        }
-        Some(Self { host: Host::new(), work })
-    }
-
-    /// `$M` is the mount point. `unmount` waits for it, since a process that another test is just starting has
-    /// a copy of every open descriptor.
-    fn run(&self, script: &str) -> String {
-        let unmount = "unmount() { timeout 60 sh -c \"until umount $M; do sleep 0.1; done\"; }";
-        let script = format!("M='{}'; {unmount}; {script}", self.host.source.path().display());
-        shell(self.work.path(), &script).unwrap_or_else(|| panic!("{script} failed"))
-    }
-}
-
-impl Drop for Rig {
-    fn drop(&mut self) {
-        self.run("umount -l $M || true; umount -l lower || true");
-    }
-}
+use super::{rig::Rig, *};
 
 #[test]
 fn a_new_image_with_the_old_timestamps_is_read() {
@@ -66,7 +25,7 @@ fn a_new_image_with_the_old_timestamps_is_read() {
         for release in [1, 2] {
             rig.run(&format!("mkdir -p tree lower empty; rm -f image; yes {release} | head -999 >tree/file"));
             rig.run(&format!("{build}; {mount}"));
-            assert!(rig.host.back_up().flaws.is_empty());
+            assert_eq!(rig.host.back_up().flaws, [""; 0], "{build}; {mount}");
             rig.host.assert_saved();
             rig.run("unmount; umount -l lower || true");
         }

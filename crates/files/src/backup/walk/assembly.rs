@@ -11,10 +11,12 @@ use std::{
 };
 
 use cairn_core::ChunkId;
-use cairn_format::{chunk::ChunkRef, keys::HostKeys};
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    keys::HostKeys,
+};
 use parking_lot::Mutex;
 
-use crate::backup::outbox::Outbox;
 use crate::tree::{DirectoryBuilder, Entry, Kind};
 
 /// How far the runs of a directory may get ahead of one that is slow. It bounds what waits in memory.
@@ -68,9 +70,9 @@ pub struct OpenRun<C> {
 }
 
 /// What finishing an entry may need.
-pub struct Tools<'t, 'a, C> {
+pub struct Tools<'t, C> {
     pub keys: &'t HostKeys,
-    pub outbox: &'t mut Outbox<'a>,
+    pub store: &'t mut dyn FnMut(Vec<Chunk>),
     pub resume: &'t dyn Fn(C),
 }
 
@@ -136,7 +138,7 @@ impl<C> Assembly<C> {
         let (paused, target) = (state.paused.take(), top.and_then(|_| state.target.take()));
         drop(guard);
         paused.map(tools.resume);
-        tools.outbox.push_nodes(nodes, |_| false);
+        (tools.store)(nodes);
         match (target?, top?) {
             (Target::Entry(slot, entry), top) => Some((slot, entry(Kind::Directory(top)))),
             (Target::Root(root), top) => {

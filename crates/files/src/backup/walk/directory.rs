@@ -1,32 +1,33 @@
-//! Jobs that list a directory, and compare its names with the parent snapshot.
+//! Jobs that list a directory, and compare its names with the parent snapshot or with the last look.
 
 use std::{
-    mem,
-    os::{
-        fd::{AsFd, BorrowedFd},
-        unix::ffi::OsStringExt,
-    },
+    io,
+    os::{fd::AsFd, unix::ffi::OsStringExt},
     sync::Arc,
 };
 
 use cairn_format::chunk::ChunkRef;
 use rustix::{
     fs::{FileType, OFlags},
-    io::Result,
+    io::Errno,
 };
 
 use super::{
     Found, Job, Slot, Worker,
+    again::Verdict,
     assembly::{Assembly, OpenRun, Target},
-    names::Page,
-    scope::{Scope, Standing},
+    looks::Look,
+    moment::Moment,
+    names::{Hint, Page},
+    old::{OldListing, OldTrees},
+    scope::Standing,
+    sight::{Seen, Sight, Site},
 };
 use crate::{
     backup::{
         folder::Folder,
         inspect::{self, Status},
-        parent::OldListing,
-        pass::Pass,
+        patterns::Progress,
     },
     tree::{Entry, Kind},
 };
@@ -34,7 +35,7 @@ use crate::{
 /// The names that one job deals with.
 const RUN_NAMES: usize = 64;
 /// A larger file gets jobs of its own.
-const SMALL_FILE_BYTES: u64 = 256 << 10;
+pub const SMALL_FILE_BYTES: u64 = 256 << 10;
 /// The rough cost of a name with a warm page cache, by which the pool grows.
 const NAME_NANOSECONDS: u64 = 1200;
 
@@ -42,81 +43,130 @@ const NAME_NANOSECONDS: u64 = 1200;
 pub struct Listing<'a> {
     folder: Arc<Folder>,
     standing: Standing<'a>,
+    progress: Progress,
     names: Page,
+    /// If not, `names` is empty, or holds only those on the way to the paths asked for.
+    is_listed: bool,
     old: OldListing,
+    /// Whether `old` is from the last look. All its names are then dealt out, whether they are listed or not.
+    was_saved: bool,
     assembly: Arc<Assembly<Box<Listing<'a>>>>,
     next_run: u64,
 }
 
-/// A name, and what the parent snapshot has under it.
-type Name = (Vec<u8>, Option<Entry>);
-
-/// A directory on the way to a path need only be searchable.
-fn open_flags(standing: Standing) -> OFlags {
-    let access = if standing.is_wanted { OFlags::RDONLY } else { OFlags::PATH };
-    if standing.follows_symlink { access } else { access | OFlags::NOFOLLOW }
+pub struct Name {
+    pub name: Vec<u8>,
+    pub hint: Hint,
+    /// What the parent snapshot, or the last look, has under it.
+    pub old: Option<Entry>,
 }
 
-impl<'a> Listing<'a> {
-    pub fn root(scope: &Scope<'a>, old: Option<ChunkRef>, target: Target<Box<Self>>) -> Result<Box<Self>> {
-        let folder = Folder::root(open_flags(scope.root()))?;
-        let names = scope.list(&folder, scope.root())?;
-        Ok(Self::new(folder, scope.root(), names, old, target))
+/// A directory that was just opened.
+struct Opened {
+    folder: Arc<Folder>,
+    names: Page,
+    is_listed: bool,
+}
+
+impl Listing<'_> {
+    fn next_name(&mut self, trees: &OldTrees) -> Option<Name> {
+        let is_old_next = self.was_saved
+            && self.old.peek(trees).is_some_and(|old| match self.names.peek() {
+                Some(listed) => old < listed,
+                None => self.names.is_finished(),
+            });
+        if is_old_next {
+            let old = self.old.pop(trees)?;
+            return Some(Name { name: old.name.clone(), hint: Hint::NONE, old: Some(old) });
+        }
+        let (name, hint) = self.names.pop()?;
+        Some(Name { old: self.old.take(trees, &name), name, hint })
     }
 
-    fn new(
-        folder: Arc<Folder>,
-        standing: Standing<'a>,
-        names: Page,
-        old: Option<ChunkRef>,
-        target: Target<Box<Self>>,
-    ) -> Box<Self> {
-        Box::new(Self {
-            folder,
-            standing,
-            names,
-            old: OldListing::new(old),
-            assembly: Assembly::new(target),
-            next_run: 0,
-        })
-    }
-
-    fn deal(&mut self, pass: &Pass) -> (Vec<Name>, OpenRun<Box<Self>>) {
+    /// Also returns whether names are left for another run.
+    fn deal(&mut self, trees: &OldTrees) -> (Vec<Name>, OpenRun<Box<Self>>, bool) {
         let mut names = Vec::with_capacity(self.names.len().min(RUN_NAMES));
-        while names.len() < RUN_NAMES
-            && let Some(name) = self.names.pop()
-        {
-            let old = self.old.take(pass, &name);
-            names.push((name, old));
-        }
+        names.extend(std::iter::from_fn(|| self.next_name(trees)).take(RUN_NAMES));
         if names.is_empty() {
-            // The parent's node for an empty directory is reusable too.
-            self.old.advance(pass);
+            // The old node for an empty directory is reusable too.
+            self.old.peek(trees);
         }
-        let reusable = mem::take(&mut self.old.reusable);
-        let run = self.assembly.begin_run(self.next_run, names.len(), reusable, self.names.is_finished());
+        let has_more = !self.names.is_finished() || self.was_saved && self.old.peek(trees).is_some();
+        let run = self.assembly.begin_run(self.next_run, names.len(), self.old.take_reusable(), !has_more);
         self.next_run += 1;
-        (names, run)
+        (names, run, has_more)
     }
 }
 
 impl<'a> Worker<'_, 'a> {
-    pub fn enter(&mut self, slot: Slot<'a>, found: Found<'a>) {
+    /// `old` is the root of the parent snapshot, or of the last look.
+    pub fn enter_root(&mut self, old: Option<ChunkRef>, target: Target<Box<Listing<'a>>>) -> io::Result<()> {
+        let seen = Seen { standing: self.scope.root(), status: Status::at(rustix::fs::CWD, b"/", true)? };
+        let opened = self.open_folder(None, b"/", &seen, old.is_some())?;
+        let progress =
+            self.scope.filter.patterns.as_ref().map(|patterns| patterns.start()).unwrap_or_default();
+        self.begin(opened, seen.standing, progress, old, target);
+        Ok(())
+    }
+
+    fn open_folder(
+        &self,
+        above: Option<&Arc<Folder>>,
+        name: &[u8],
+        seen: &Seen,
+        has_old: bool,
+    ) -> io::Result<Opened> {
+        let Seen { standing, status: before } = *seen;
+        // A directory on the way to a path need only be searchable.
+        let access = if standing.is_wanted { OFlags::RDONLY } else { OFlags::PATH };
+        let flags = if standing.follows_symlink { access } else { access | OFlags::NOFOLLOW };
+        let was_saved = has_old && self.moves.look != Look::First;
+        let must_list = !was_saved || self.moves.has_changed(&before);
+        let ctime = before.stamp.ctime;
+        // Within the tick of its last change, another would leave the same ctime.
+        let changes_show = must_list
+            && standing.is_wanted
+            && (self.pass.trust.clock.has_left(ctime) || Moment::now().is_far_before(ctime));
+        let (folder, (names, is_listed)) = Folder::open(above, name, flags, |directory| {
+            Ok(match must_list.then(|| self.scope.chosen_names(directory, standing)) {
+                Some(None) => (Page::first(directory)?, true),
+                Some(Some(chosen)) if !was_saved => (chosen, false),
+                _ => (Page::default(), false),
+            })
+        })?;
+        // Opening an automounter's folder leads to the file system that it then mounts.
+        if folder.status.device == before.device && folder.status.stamp.inode != before.stamp.inode {
+            if let Some(above) = above {
+                self.moves.note_escape(above, name, before.stamp.inode);
+            }
+            if was_saved {
+                return Err(io::ErrorKind::NotFound.into());
+            }
+        }
+        if is_listed {
+            self.moves.note_listed(&folder, changes_show && folder.status.stamp == before.stamp);
+            let asked_for = standing.selection.iter().flat_map(|selection| selection.children.keys());
+            for name in asked_for.filter(|name| self.moves.look == Look::First && names.lacks(name)) {
+                self.flaw(&folder, name, Errno::NOENT.into());
+            }
+        }
+        Ok(Opened { folder, names, is_listed })
+    }
+
+    pub fn enter(&mut self, slot: Slot<'a>, found: Found<'a>, progress: Progress) {
         let Found { folder: above, name, status, old, standing } = found;
-        let is_foreign = self.scope.filter.one_file_system && status.device != above.status.device;
-        let standing = if is_foreign { standing.excluded() } else { standing };
-        let opened = above.open(&name, open_flags(standing));
-        let (names, folder) =
-            match opened.and_then(|folder| Ok((self.scope.list(&folder, standing)?, folder))) {
-                Ok(listed) => listed,
-                Err(cause) => {
-                    self.unreadable(&above, &name, standing, cause);
-                    return self.with_tools(|tools| slot.fill(None, tools));
-                }
-            };
-        let status = folder.status;
         let old_top =
             old.as_ref().filter(|old| matches!(old.kind, Kind::Directory(_))).and_then(Entry::chunk);
+        let opened =
+            match self.open_folder(Some(&above), &name, &Seen { standing, status }, old_top.is_some()) {
+                Ok(opened) => opened,
+                Err(cause) => {
+                    self.unreadable(&above, &name, standing, &status, cause);
+                    let kept = old.filter(|_| self.moves.look != Look::First);
+                    return self.with_tools(|tools| slot.fill(kept, tools));
+                }
+            };
+        let (folder, status) = (&opened.folder, opened.folder.status);
         let is_unchanged = |old: &Entry| {
             let open = folder.descriptor();
             open.is_ok_and(|open| {
@@ -133,79 +183,173 @@ impl<'a> Worker<'_, 'a> {
                 }
             }),
         };
+        self.note_folder_saved(&above, &name, folder, stamped, old_top.is_none());
         let target = Target::Entry(slot, Box::new(move |kind| status.entry(name, kind, xattrs, stamped)));
-        self.take_run(Listing::new(folder, standing, names, old_top, target));
+        self.begin(opened, standing, progress, old_top, target);
+    }
+
+    fn note_folder_saved(
+        &self,
+        above: &Folder,
+        name: &[u8],
+        folder: &Arc<Folder>,
+        stamped: bool,
+        is_new: bool,
+    ) {
+        let (moves, status) = (self.moves, &folder.status);
+        if !stamped {
+            moves.note_unstamped(above, name, status.stamp);
+        }
+        let is_arrival = is_new && moves.look != Look::First;
+        if is_arrival {
+            moves.note_caught(above, status.stamp.inode);
+        }
+        // A new folder may have the inode of one that was removed, and would be taken for it.
+        let is_newborn =
+            || folder.descriptor().is_ok_and(|own| moves.pass_start.precedes_birth_of(own.as_fd(), b"."));
+        if moves.may_have_moved(status.stamp.ctime) && !is_newborn() {
+            moves.set_folder_home(above, name, status.identity(), is_arrival);
+        }
+    }
+
+    fn begin(
+        &mut self,
+        Opened { folder, names, is_listed }: Opened,
+        standing: Standing<'a>,
+        progress: Progress,
+        old: Option<ChunkRef>,
+        target: Target<Box<Listing<'a>>>,
+    ) {
+        self.take_run(Box::new(Listing {
+            folder,
+            standing,
+            progress,
+            names,
+            is_listed,
+            old: OldListing::new(old),
+            was_saved: old.is_some() && self.moves.look != Look::First,
+            assembly: Assembly::new(target),
+            next_run: 0,
+        }));
     }
 
     pub fn take_run(&mut self, mut listing: Box<Listing<'a>>) {
-        let (folder, standing) = (listing.folder.clone(), listing.standing);
+        let Listing { standing, is_listed, was_saved, .. } = *listing;
+        let (folder, progress) = (listing.folder.clone(), listing.progress.clone());
         let descriptor = folder.descriptor().and_then(|open| listing.names.turn(open.as_fd()).map(|()| open));
-        let descriptor = descriptor.map_err(|cause| self.pass.flaw(&folder.path(), cause.into())).ok();
-        if descriptor.is_none() || self.pass.is_stopped() {
+        let descriptor = descriptor.map_err(|cause| self.lost_folder(&folder, cause.into())).ok();
+        if descriptor.is_none() {
             listing.names = Page::default();
         }
-        let (mut names, mut run) = listing.deal(self.pass);
+        if self.pass.is_stopped() || self.old_trees.has_lost_node() {
+            (listing.names, listing.was_saved) = (Page::default(), false);
+        }
+        let (names, mut run, has_more) = listing.deal(self.old_trees);
         self.hand.expect(names.len() as u64 * NAME_NANOSECONDS);
-        if !listing.names.is_finished()
-            && let Some(listing) = listing.assembly.clone().pace(listing.next_run, listing)
-        {
+        if has_more && let Some(listing) = listing.assembly.clone().pace(listing.next_run, listing) {
             self.hand.push(Job::Run(listing));
         }
-        self.pass.doubt_lost_files(names.iter_mut().filter_map(|(_, old)| old.as_mut()));
-        let jobs = descriptor.map(|open| self.examine(&folder, open.as_fd(), standing, names, &mut run));
+        let mut jobs = Vec::new();
+        match &descriptor {
+            Some(descriptor) => {
+                let (folder, progress, directory) = (&folder, &progress, descriptor.as_fd());
+                let site = Site { folder, descriptor, directory, standing, progress, was_saved };
+                jobs = match self.moves.look {
+                    Look::First => self.examine(&site, names, &mut run),
+                    Look::Sweep | Look::Quick => self.examine_again(&site, is_listed, names, &mut run),
+                };
+            }
+            None => names.into_iter().for_each(|name| run.push(name.old)),
+        }
         self.with_tools(|tools| run.close(tools));
-        jobs.into_iter().flatten().rev().for_each(|job| self.hand.push(job));
+        jobs.into_iter().rev().for_each(|job| self.hand.push(job));
     }
 
     /// Finishes what is quick, and returns jobs for the rest.
-    fn examine(
-        &mut self,
-        folder: &Arc<Folder>,
-        directory: BorrowedFd,
-        above: Standing<'a>,
-        names: Vec<Name>,
-        run: &mut OpenRun<Box<Listing<'a>>>,
-    ) -> Vec<Job<'a>> {
-        let folder_path = self.scope.filter.patterns.as_ref().map(|_| folder.path()).unwrap_or_default();
+    fn examine(&mut self, site: &Site<'_, 'a>, mut names: Vec<Name>, run: &mut Run<'a>) -> Vec<Job<'a>> {
+        self.pass.doubt_lost_files(names.iter_mut().filter_map(|name| name.old.as_mut()));
         let (mut jobs, mut unread_files, mut unread_bytes) = (Vec::new(), 0, 0);
-        let trust = self.pass.trust.within(directory, &folder.status);
-        for (name, old) in names {
-            let mut standing = above.child(&name);
-            let status = Status::at(directory, &name, standing.follows_symlink);
-            if self.scope.excludes(&folder_path, &name, status.as_ref().ok()) {
-                standing = standing.excluded();
-                if standing.selection.is_none() {
+        let trust = self.pass.trust.within(site.directory, &site.folder.status);
+        for Name { name, hint, old } in names {
+            let seen = match self.see(site, &name, hint) {
+                Sight::Seen(seen) => seen,
+                Sight::LeftOut => continue,
+                Sight::Gone => {
+                    self.moves.note_escape(site.folder, &name, hint.inode);
                     continue;
                 }
-            }
-            let Ok(status) = status.map_err(|cause| self.unreadable(folder, &name, standing, cause)) else {
-                continue;
+                Sight::MountPoint(entry) => {
+                    run.push(Some(entry));
+                    continue;
+                }
             };
-            // Whoever names a volume or a pipe means its content.
-            let is_stream =
-                standing.is_named() && matches!(status.file_type, FileType::BlockDevice | FileType::Fifo);
-            let is_file = status.file_type == FileType::RegularFile || is_stream;
+            let status = &seen.status;
+            let is_file = status.file_type == FileType::RegularFile || is_stream(&seen);
             let is_unchanged = status.file_type != FileType::Directory
-                && !is_stream
-                && old.as_ref().is_some_and(|old| trust.is_unchanged(&name, &status, old));
+                && !is_stream(&seen)
+                && old.as_ref().is_some_and(|old| trust.is_unchanged(&name, status, old));
             if is_unchanged || (is_file && self.pass.destination.is_none()) {
                 unread_files += u64::from(is_file);
                 unread_bytes += if is_file { status.size } else { 0 };
                 run.push(old.map(|old| status.entry(name, old.kind, old.xattrs, true)));
-                continue;
-            }
-            let found = Found { folder: folder.clone(), name, status, old, standing };
-            match status.file_type {
-                FileType::Directory => jobs.push(Job::Directory(run.reserve(), Box::new(found))),
-                FileType::Fifo if is_stream => jobs.push(Job::Pipe(run.reserve(), Box::new(found))),
-                _ if is_stream || is_file && status.size > SMALL_FILE_BYTES => {
-                    jobs.push(Job::BigFile(run.reserve(), Box::new(found)))
-                }
-                _ if is_file => run.push(self.read_small_file(found)),
-                _ => run.push(self.read_other(found, directory)),
+            } else {
+                jobs.extend(self.read(site, name, seen, old, run));
             }
         }
         self.pass.count(unread_files, unread_bytes);
         jobs
     }
+
+    fn examine_again(
+        &mut self,
+        site: &Site<'_, 'a>,
+        is_listed: bool,
+        names: Vec<Name>,
+        run: &mut Run<'a>,
+    ) -> Vec<Job<'a>> {
+        let mut jobs = Vec::new();
+        for Name { name, hint, old } in names {
+            // A folder that is new to this look has no names but those just found.
+            match self.judge_again(site, is_listed || !site.was_saved, &name, hint, old) {
+                Verdict::Settled(entry) => run.push(entry),
+                Verdict::Read(seen, old) => jobs.extend(self.read(site, name, seen, old, run)),
+            }
+        }
+        jobs
+    }
+
+    /// Reads it now, or returns the job that will.
+    fn read(
+        &mut self,
+        site: &Site<'_, 'a>,
+        name: Vec<u8>,
+        seen: Seen<'a>,
+        old: Option<Entry>,
+        run: &mut Run<'a>,
+    ) -> Option<Job<'a>> {
+        let (is_stream, Seen { standing, status }) = (is_stream(&seen), seen);
+        let found = Found { folder: site.folder.clone(), name, status, old, standing };
+        let entry = match status.file_type {
+            FileType::Directory => {
+                let patterns = self.scope.filter.patterns.as_ref();
+                let progress = patterns.map(|patterns| patterns.enter(site.progress, &found.name));
+                return Some(Job::Directory(run.reserve(), Box::new(found), progress.unwrap_or_default()));
+            }
+            FileType::Fifo if is_stream => return Some(Job::Pipe(run.reserve(), Box::new(found))),
+            FileType::RegularFile if status.size <= SMALL_FILE_BYTES => self.read_small_file(found),
+            kind if kind == FileType::RegularFile || is_stream => {
+                return Some(Job::BigFile(run.reserve(), Box::new(found)));
+            }
+            _ => self.read_other(found, site.directory),
+        };
+        run.push(entry);
+        None
+    }
+}
+
+type Run<'a> = OpenRun<Box<Listing<'a>>>;
+
+/// Whoever names a volume or a pipe means its content.
+fn is_stream(Seen { standing, status }: &Seen) -> bool {
+    standing.is_named() && matches!(status.file_type, FileType::BlockDevice | FileType::Fifo)
 }

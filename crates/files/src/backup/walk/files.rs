@@ -16,9 +16,10 @@ use super::{Found, Job, Slot, Worker};
 use crate::{
     backup::{
         file::{OpenFile, Part},
-        inspect,
+        folder::Folder,
+        inspect::{self, Status},
     },
-    tree::{Entry, Kind},
+    tree::{Entry, Kind, Stamp},
 };
 
 /// Rough costs with a warm page cache, by which the pool grows.
@@ -27,6 +28,7 @@ const BYTES_PER_NANOSECOND: u64 = 2;
 
 pub struct BigFile<'a> {
     file: OpenFile,
+    found: Found<'a>,
     state: Mutex<Sections<'a>>,
 }
 
@@ -47,24 +49,51 @@ impl<'a> Worker<'_, 'a> {
             Some(special) => Ok(Kind::Special(special)),
             None => inspect::link_target(directory, &name).map(Kind::Symlink),
         };
-        let kind = kind.map_err(|cause| self.unreadable(&folder, &name, standing, cause)).ok()?;
-        Some(status.entry(name, kind, xattrs, stamped))
+        let kind = kind.map_err(|cause| self.unreadable(&folder, &name, standing, &status, cause)).ok()?;
+        let entry = status.entry(name, kind, xattrs, stamped);
+        self.note_saved(&folder, &status, &entry);
+        Some(entry)
     }
 
-    fn open_file(&self, found: Found) -> Option<OpenFile> {
+    /// Notes what a later look needs, to tell whether the file has moved.
+    fn note_saved(&self, folder: &Folder, status: &Status, entry: &Entry) {
+        let Stamp { inode, ctime } = status.stamp;
+        if entry.stamp.is_none() {
+            self.moves.note_unstamped(folder, &entry.name, status.stamp);
+        }
+        if self.moves.may_have_moved(ctime) && status.device == folder.status.device {
+            self.moves.set_file_home(folder, &entry.name, inode);
+        }
+        self.moves.note_caught(folder, inode);
+    }
+
+    fn finish(&mut self, found: &Found, file: &OpenFile, parts: io::Result<Vec<Part>>) -> Option<Entry> {
+        let entry = file.finish(self.pass, &mut self.outbox, &mut self.buffer, parts);
+        match &entry {
+            Some(entry) => self.note_saved(&found.folder, file.status(), entry),
+            None => drop(self.moves.note_flaw(&found.folder, &found.name)),
+        }
+        entry
+    }
+
+    fn open_file(&self, found: &Found) -> Option<OpenFile> {
         let old = found.old.as_ref().and_then(|old| old.kind.extent());
         if self.pass.is_stopped() {
             return None;
         }
-        OpenFile::open(
+        let Found { folder, name, status, standing, .. } = found;
+        let file = OpenFile::open(
             self.pass,
-            &found.folder,
-            found.name.clone(),
-            (found.status.file_type, found.standing.follows_symlink),
+            folder,
+            name.clone(),
+            (status.file_type, standing.follows_symlink),
             old,
-        )
-        .map_err(|cause| self.unreadable(&found.folder, &found.name, found.standing, cause))
-        .ok()
+        );
+        let file = file.map_err(|cause| self.unreadable(folder, name, *standing, status, cause)).ok()?;
+        if file.status().stamp.inode != status.stamp.inode {
+            self.moves.note_escape(folder, name, status.stamp.inode);
+        }
+        Some(file)
     }
 
     fn read_part(&mut self, file: &OpenFile, range: Range<u64>) -> io::Result<Part> {
@@ -80,25 +109,25 @@ impl<'a> Worker<'_, 'a> {
             let place = (open.as_fd(), &name[..], standing.follows_symlink);
             self.pass.pipes.read(self.pass, &mut self.outbox, place, old)
         });
-        let content = content.map_err(|cause| self.unreadable(&folder, &name, standing, cause)).ok();
+        let content = content.map_err(|cause| self.unreadable(&folder, &name, standing, &status, cause)).ok();
         self.pass.count(content.is_some().into(), 0);
         let entry = content.map(|content| status.entry(name, Kind::File(content), Vec::new(), false));
         self.with_tools(|tools| slot.fill(entry, tools));
     }
 
     pub fn read_small_file(&mut self, found: Found) -> Option<Entry> {
-        let file = self.open_file(found)?;
+        let file = self.open_file(&found)?;
         self.hand.expect(FILE_NANOSECONDS + file.size() / BYTES_PER_NANOSECOND);
         let part = self.read_part(&file, 0..file.size());
-        file.finish(self.pass, &mut self.outbox, &mut self.buffer, part.map(|part| vec![part]))
+        self.finish(&found, &file, part.map(|part| vec![part]))
     }
 
-    pub fn open_big_file(&mut self, slot: Slot<'a>, found: Found) {
-        let Some(file) = self.open_file(found) else {
+    pub fn open_big_file(&mut self, slot: Slot<'a>, found: Found<'a>) {
+        let Some(file) = self.open_file(&found) else {
             return self.with_tools(|tools| slot.fill(None, tools));
         };
         let state = Mutex::new(Sections { read: Vec::new(), unread_bytes: file.size(), slot: Some(slot) });
-        self.read_section(Arc::new(BigFile { file, state }), 0);
+        self.read_section(Arc::new(BigFile { file, found, state }), 0);
     }
 
     pub fn read_section(&mut self, big: Arc<BigFile<'a>>, offset: u64) {
@@ -122,7 +151,7 @@ impl<'a> Worker<'_, 'a> {
         drop(state);
         let mut parts: io::Result<Vec<Part>> = read.into_iter().collect();
         parts.iter_mut().for_each(|parts| parts.sort_by_key(|part| part.range.start));
-        let entry = file.finish(self.pass, &mut self.outbox, &mut self.buffer, parts);
+        let entry = self.finish(&big.found, file, parts);
         self.with_tools(|tools| slot.fill(entry, tools));
     }
 }

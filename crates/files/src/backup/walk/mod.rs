@@ -1,43 +1,63 @@
 //! The walk: a [`pool`] of threads runs jobs that list a [`directory`] or read its [`files`], and their results
 //! meet in the [`assembly`] of each directory.
+//!
+//! If folders changed meanwhile, more [`looks`] follow. Each goes over the tree that the last one built, and
+//! judges the changed folders' names [`again`], with what the pass remembers of [`moves`].
 
+mod again;
 mod assembly;
 mod directory;
 mod files;
+mod looks;
+mod moment;
+mod moves;
 mod names;
+mod old;
 mod pool;
 mod scope;
+mod sight;
 
 use std::{
     io,
-    sync::{Arc, OnceLock},
+    path::PathBuf,
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
+    thread,
+    time::Duration,
 };
 
 use cairn_core::{Context, Result};
-use cairn_format::chunk::ChunkRef;
+use cairn_format::chunk::{Chunk, ChunkRef};
+use rustix::io::Errno;
 
-pub use self::scope::Scope;
 use self::{
     assembly::{Target, Tools},
     directory::Listing,
     files::BigFile,
+    looks::{Look, Next, Schedule},
+    moves::Moves,
     pool::{Hand, Pool},
     scope::Standing,
+};
+pub use self::{
+    old::{OldListing, OldTrees},
+    scope::Scope,
 };
 use super::{
     folder::Folder,
     inspect::Status,
     outbox::Outbox,
-    pass::{Flaw, Pass},
+    pass::{Counters, Flaw, Pass},
+    patterns::Progress,
 };
 use crate::tree::{Entry, Xattr};
 
 type Slot<'a> = assembly::Slot<Box<Listing<'a>>>;
 
 enum Job<'a> {
+    Root,
     /// Takes the next run of a directory's names.
     Run(Box<Listing<'a>>),
-    Directory(Slot<'a>, Box<Found<'a>>),
+    Directory(Slot<'a>, Box<Found<'a>>, Progress),
     BigFile(Slot<'a>, Box<Found<'a>>),
     Pipe(Slot<'a>, Box<Found<'a>>),
     /// Reads the section at this offset.
@@ -54,45 +74,139 @@ struct Found<'a> {
 }
 
 /// Returns the listing of `/`. Every chunk that it needs has been given to the pass's destination.
-pub fn walk(pass: &Pass, scope: &Scope, most_threads: u32) -> Result<ChunkRef> {
-    let root = Arc::new(OnceLock::new());
-    let listing = Listing::root(scope, pass.parent.map(|parent| parent.root), Target::Root(root.clone()));
-    let listing = listing.map_err(io::Error::from).context(|| "can't read /")?;
-    Pool::run(Job::Run(listing), most_threads, |hand| {
-        let mut worker = Worker { pass, scope, hand: &hand, outbox: Outbox::new(pass), buffer: Vec::new() };
-        while let Some(job) = hand.pop() {
-            match job {
-                Job::Run(listing) => worker.take_run(listing),
-                Job::Directory(slot, found) => worker.enter(slot, *found),
-                Job::BigFile(slot, found) => worker.open_big_file(slot, *found),
-                Job::Pipe(slot, found) => worker.read_pipe(slot, *found),
-                Job::Section(file, offset) => worker.read_section(file, offset),
-            }
+pub fn walk<'a>(pass: &'a Pass<'a>, scope: &'a Scope<'a>, most_threads: u32) -> Result<ChunkRef> {
+    let mut walk = Walk { pass, scope, most_threads, moves: Moves::new(), old_trees: OldTrees::new(pass) };
+    let mut root = walk.look(pass.parent.map(|parent| parent.root))?;
+    if pass.destination.is_none() {
+        return Ok(root);
+    }
+    let (mut schedule, mut look) = (Schedule::default(), Look::First);
+    let mut unsettled = loop {
+        look = match schedule.after(look, walk.moves.outcome()) {
+            Next::Look(next) => next,
+            Next::Proved => break Vec::new(),
+            Next::Searched => break walk.moves.uncaught(),
+            Next::GiveUp => break walk.moves.restless(),
+        };
+        let restless = walk.moves.restless();
+        match walk.look_again(look, root)? {
+            Some(next) => root = next,
+            None => break if restless.is_empty() { vec![PathBuf::from("/")] } else { restless },
         }
-    });
-    pass.verdict()?;
-    Ok(*root.get().expect("every slot was filled"))
+    };
+    unsettled.sort();
+    unsettled.iter().for_each(|path| pass.flaw(path, Flaw::KeptMoving));
+    Ok(root)
+}
+
+struct Walk<'a> {
+    pass: &'a Pass<'a>,
+    scope: &'a Scope<'a>,
+    most_threads: u32,
+    moves: Moves,
+    old_trees: OldTrees<'a>,
+}
+
+impl Walk<'_> {
+    fn look(&self, old: Option<ChunkRef>) -> Result<ChunkRef> {
+        let Self { pass, scope, moves, old_trees, .. } = self;
+        let root = Arc::new(OnceLock::new());
+        Pool::run(Job::Root, self.most_threads, |hand| {
+            let (outbox, buffer) = (Outbox::new(pass), Vec::new());
+            let mut worker = Worker { pass, scope, moves, old_trees, hand: &hand, outbox, buffer };
+            while let Some(job) = hand.pop() {
+                match job {
+                    Job::Root => {
+                        let entered = worker.enter_root(old, Target::Root(root.clone()));
+                        entered.context(|| "can't read /").unwrap_or_else(|error| pass.fail(error));
+                    }
+                    Job::Run(listing) => worker.take_run(listing),
+                    Job::Directory(slot, found, progress) => worker.enter(slot, *found, progress),
+                    Job::BigFile(slot, found) => worker.open_big_file(slot, *found),
+                    Job::Pipe(slot, found) => worker.read_pipe(slot, *found),
+                    Job::Section(file, offset) => worker.read_section(file, offset),
+                }
+            }
+        });
+        pass.verdict()?;
+        Ok(*root.get().expect("every slot was filled"))
+    }
+
+    /// `None` if the tree at `last` couldn't be read back, for want of room in the cache.
+    fn look_again(&mut self, look: Look, last: ChunkRef) -> Result<Option<ChunkRef>> {
+        // The pause lets a tick of the clock pass. It varies, so that no rhythm of renames keeps in step.
+        thread::sleep(Duration::from_micros(1000 + u64::from(self.moves.number) * 1237 % 3000));
+        self.moves.begin(look);
+        self.old_trees.begin_later_look();
+        let Counters { files, bytes, .. } = self.pass.observer.counters();
+        let totals = [files, bytes].map(|counter| (counter, counter.load(Relaxed)));
+        let root = self.look(Some(last))?;
+        tracing::debug!(?look, "looked again at the folders that changed");
+        if self.old_trees.has_lost_node() {
+            tracing::warn!("folders changed during the backup, and looking again needs room for the cache");
+            totals.iter().for_each(|(counter, total)| counter.store(*total, Relaxed));
+            return Ok(None);
+        }
+        Ok(Some(root))
+    }
 }
 
 struct Worker<'w, 'a> {
     pass: &'a Pass<'a>,
     scope: &'a Scope<'a>,
+    moves: &'w Moves,
+    old_trees: &'w OldTrees<'a>,
     hand: &'w Hand<'w, Job<'a>>,
     outbox: Outbox<'a>,
     buffer: Vec<u8>,
 }
 
 impl<'a> Worker<'_, 'a> {
-    fn with_tools(&mut self, act: impl FnOnce(&mut Tools<'_, 'a, Box<Listing<'a>>>)) {
+    fn with_tools(&mut self, act: impl FnOnce(&mut Tools<Box<Listing<'a>>>)) {
         let resume = |listing| self.hand.push(Job::Run(listing));
-        act(&mut Tools { keys: &self.pass.keys, outbox: &mut self.outbox, resume: &resume });
+        let mut store = |nodes: Vec<Chunk>| {
+            self.old_trees.keep(&nodes);
+            self.outbox.push_nodes(nodes, |_| false);
+        };
+        act(&mut Tools { keys: &self.pass.keys, store: &mut store, resume: &resume });
     }
 
-    /// A file that is gone is no flaw, unless it was asked for by name.
-    fn unreadable(&self, folder: &Folder, name: &[u8], standing: Standing, cause: impl Into<io::Error>) {
-        let cause = cause.into();
-        if cause.kind() != io::ErrorKind::NotFound || standing.selection.is_some() {
-            self.pass.flaw(&folder.path_of(name), Flaw::Unreadable(cause));
+    /// Reports each name once, however many looks meet it.
+    fn flaw(&self, folder: &Folder, name: &[u8], flaw: Flaw) {
+        if self.moves.note_flaw(folder, name) {
+            self.pass.flaw(&folder.path_of(name), flaw);
+        }
+    }
+
+    /// A name that is gone is no flaw, unless it was asked for and never seen. Returns whether it is one.
+    fn report_unless_gone(&self, folder: &Folder, name: &[u8], standing: Standing, cause: io::Error) -> bool {
+        let is_missed = standing.selection.is_some() && self.moves.look == Look::First;
+        let is_flaw = cause.kind() != io::ErrorKind::NotFound || is_missed;
+        if is_flaw {
+            self.flaw(folder, name, Flaw::Unreadable(cause));
+        }
+        is_flaw
+    }
+
+    /// For a name that was found with this status, and then couldn't be read.
+    fn unreadable(
+        &self,
+        folder: &Folder,
+        name: &[u8],
+        standing: Standing,
+        status: &Status,
+        cause: impl Into<io::Error>,
+    ) {
+        if !self.report_unless_gone(folder, name, standing, cause.into()) {
+            self.moves.note_escape(folder, name, status.stamp.inode);
+        }
+    }
+
+    /// For a folder that can't be read on, in the middle of its names.
+    fn lost_folder(&self, folder: &Folder, cause: io::Error) {
+        match folder.chain().nth(1) {
+            Some(above) => self.flaw(above, folder.name(), cause.into()),
+            None => self.pass.flaw(&folder.path(), cause.into()),
         }
     }
 
@@ -107,8 +221,8 @@ impl<'a> Worker<'_, 'a> {
     ) -> (Vec<Xattr>, bool) {
         let writes_show = self.pass.trust.clock.has_left(status.stamp.ctime);
         read().map(|xattrs| (xattrs, writes_show)).unwrap_or_else(|cause| {
-            if are_wanted && cause != rustix::io::Errno::NOENT {
-                self.pass.flaw(&folder.path_of(name), Flaw::XattrsUnreadable(cause.into()));
+            if are_wanted && cause != Errno::NOENT {
+                self.flaw(folder, name, Flaw::XattrsUnreadable(cause.into()));
             }
             (Vec::new(), false)
         })

@@ -3,15 +3,30 @@
 use std::{mem::MaybeUninit, os::fd::BorrowedFd};
 
 use rustix::{
-    fs::{RawDir, SeekFrom},
+    fs::{FileType, RawDir, SeekFrom},
     io::{Errno, Result},
 };
 
-/// About a million names. A directory that holds more is read again for each page, which needs no scratch
+/// Nearly a million names. A directory that holds more is read again for each page, which needs no scratch
 /// space on a host whose disk may be full.
 const PAGE_BYTES: usize = 32 << 20;
 /// What one `getdents` call may return.
 const READ_BYTES: usize = 32 << 10;
+
+/// What follows each name in a page: its inode and its type.
+const HINT_BYTES: usize = 9;
+
+/// What a listing says of a name. It may be out of date, and at a mount point it describes what lies beneath.
+#[derive(Clone, Copy)]
+pub struct Hint {
+    /// Zero if it isn't known.
+    pub inode: u64,
+    pub file_type: FileType,
+}
+
+impl Hint {
+    pub const NONE: Self = Self { inode: 0, file_type: FileType::Unknown };
+}
 
 /// The next names of a directory.
 #[derive(Default)]
@@ -26,7 +41,7 @@ pub struct Page {
 impl Page {
     pub fn of<'a>(sorted_names: impl DoubleEndedIterator<Item = &'a [u8]>) -> Self {
         let mut page = Self::default();
-        sorted_names.rev().for_each(|name| page.add(name));
+        sorted_names.rev().for_each(|name| page.add(name, Hint::NONE));
         page
     }
 
@@ -53,8 +68,21 @@ impl Page {
         Ok(())
     }
 
-    pub fn pop(&mut self) -> Option<Vec<u8>> {
-        self.spans.pop().map(|span| name(&self.bytes, span).to_vec())
+    /// Whether the directory is known not to have this name. None may have been taken yet.
+    pub fn lacks(&self, wanted: &[u8]) -> bool {
+        self.next.as_deref().is_none_or(|next| wanted < next)
+            && self.spans.binary_search_by(|&span| wanted.cmp(name(&self.bytes, span))).is_err()
+    }
+
+    pub fn peek(&self) -> Option<&[u8]> {
+        self.spans.last().map(|&span| name(&self.bytes, span))
+    }
+
+    pub fn pop(&mut self) -> Option<(Vec<u8>, Hint)> {
+        let (start, len) = self.spans.pop()?;
+        let [inode @ .., kind] = *self.bytes[(start + len) as usize..].first_chunk::<HINT_BYTES>()?;
+        let file_type = FileType::from_raw_mode(u32::from(kind) << 12);
+        Some((name(&self.bytes, (start, len)).to_vec(), Hint { inode: u64::from_le_bytes(inode), file_type }))
     }
 
     fn read(directory: BorrowedFd, from: &[u8], page_bytes: usize) -> Result<Self> {
@@ -70,7 +98,7 @@ impl Page {
             let found = entry.file_name().to_bytes();
             let fits = found >= from && page.next.as_deref().is_none_or(|next| found < next);
             if fits && found != b"." && found != b".." {
-                page.add(found);
+                page.add(found, Hint { inode: entry.ino(), file_type: entry.file_type() });
                 if page.bytes.len() + size_of_val(&page.spans[..]) > page_bytes {
                     page.shed();
                 }
@@ -83,9 +111,11 @@ impl Page {
         Ok(page)
     }
 
-    fn add(&mut self, name: &[u8]) {
+    fn add(&mut self, name: &[u8], hint: Hint) {
         self.spans.push((self.bytes.len() as u32, name.len() as u32));
         self.bytes.extend_from_slice(name);
+        self.bytes.extend(hint.inode.to_le_bytes());
+        self.bytes.push((hint.file_type.as_raw_mode() >> 12) as u8);
     }
 
     /// Leaves the last quarter of the names to a later page.
@@ -97,8 +127,9 @@ impl Page {
         spans.retain(|&span| name(bytes, span) < &next[..]);
         let mut end = 0;
         for (start, len) in spans {
-            bytes.copy_within(*start as usize..(*start + *len) as usize, end as usize);
-            (*start, end) = (end, end + *len);
+            let len = *len + HINT_BYTES as u32;
+            bytes.copy_within(*start as usize..(*start + len) as usize, end as usize);
+            (*start, end) = (end, end + len);
         }
         bytes.truncate(end as usize);
         self.next = Some(next);
@@ -111,7 +142,10 @@ fn name(bytes: &[u8], (start, len): (u32, u32)) -> &[u8] {
 
 #[test]
 fn small_pages_together_give_every_name_once_and_in_order() {
-    use std::{fs::File, os::fd::AsFd};
+    use std::{
+        fs::File,
+        os::{fd::AsFd, unix::fs::MetadataExt},
+    };
 
     let folder = tempfile::tempdir().unwrap();
     let mut expected: Vec<Vec<u8>> = (0..1000u32).map(|number| number.pow(2).to_string().into()).collect();
@@ -122,7 +156,11 @@ fn small_pages_together_give_every_name_once_and_in_order() {
     let (mut found, mut next, mut pages) = (Vec::new(), Some(Vec::new()), 0);
     while let Some(from) = next {
         let mut page = Page::read(File::open(folder.path()).unwrap().as_fd(), &from, 1000).unwrap();
-        found.extend(std::iter::from_fn(|| page.pop()));
+        while let Some((name, hint)) = page.pop() {
+            let metadata = folder.path().join(str::from_utf8(&name).unwrap()).metadata().unwrap();
+            assert_eq!((hint.inode, hint.file_type), (metadata.ino(), FileType::RegularFile));
+            found.push(name);
+        }
         (next, pages) = (page.next, pages + 1);
     }
     assert_eq!(found, expected);

@@ -1,25 +1,18 @@
 //! Which names belong in the snapshot.
 
-use std::{
-    ffi::OsStr,
-    os::{fd::AsFd, unix::ffi::OsStrExt},
-    path::Path,
-    sync::Arc,
-};
-
-use rustix::{fs::FileType, io::Result};
+use std::os::fd::BorrowedFd;
 
 use super::names::Page;
 use crate::backup::{
     filter::{self, CACHE_TAG_NAME, Filter},
-    folder::Folder,
-    inspect::Status,
+    mounts::Mounts,
     selection::Selection,
 };
 
 pub struct Scope<'a> {
     pub selection: &'a Selection,
     pub filter: &'a Filter,
+    pub mounts: &'a Mounts,
     /// The identity of the cache's folder, which changes during every backup and holds keys.
     pub own_cache: Option<(u64, u64)>,
 }
@@ -56,29 +49,20 @@ impl<'a> Scope<'a> {
         Standing { selection: Some(self.selection), is_wanted: self.selection.named, follows_symlink: true }
     }
 
-    /// The names to look at in a directory that was just opened.
-    pub(super) fn list(&self, folder: &Arc<Folder>, standing: Standing) -> Result<Page> {
-        let descriptor = folder.descriptor()?;
+    /// The only names to look at in a directory that was just opened, or `None` for all that it has.
+    pub(super) fn chosen_names(&self, directory: BorrowedFd, standing: Standing) -> Option<Page> {
         let is_cache = self.filter.skip_caches
             && standing.is_wanted
             && !standing.is_named()
-            && filter::is_tagged_as_cache(descriptor.as_fd());
+            && filter::is_tagged_as_cache(directory);
         if standing.is_wanted && !is_cache {
-            return Page::first(descriptor.as_fd());
+            return None;
         }
         let on_the_way = standing.selection.iter().flat_map(|selection| selection.children.keys());
         let mut names: Vec<&[u8]> = on_the_way.map(Vec::as_slice).collect();
         names.extend(is_cache.then_some(CACHE_TAG_NAME));
         names.sort();
         names.dedup();
-        Ok(Page::of(names.into_iter()))
-    }
-
-    /// `status` is absent if it couldn't be read.
-    pub(super) fn excludes(&self, folder_path: &Path, name: &[u8], status: Option<&Status>) -> bool {
-        let is_directory = status.is_none_or(|status| status.file_type == FileType::Directory);
-        let path = || folder_path.join(OsStr::from_bytes(name));
-        status.is_some_and(|status| self.own_cache == Some(status.identity()))
-            || self.filter.patterns.as_ref().is_some_and(|patterns| patterns.exclude(&path(), is_directory))
+        Some(Page::of(names.into_iter()))
     }
 }

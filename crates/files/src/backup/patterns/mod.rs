@@ -1,0 +1,218 @@
+//! Exclude patterns, as a tree with one step for each name in a path.
+//!
+//! Each folder of the walk carries the [`Progress`] that its path has made in that tree, so the cost of a name
+//! depends neither on its depth nor on the number of patterns that can't match it.
+
+mod glob;
+mod syntax;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+
+use aho_corasick::{AhoCorasick, AhoCorasickKind};
+use cairn_core::{Context, Result, ensure, error};
+use rustc_hash::FxHashMap;
+
+use self::{glob::Glob, syntax::Pattern};
+
+/// Some 300 MB: a million patterns with three names each that no other has.
+const MAX_STEPS: usize = 3_000_000;
+/// Up to this many globs are quicker to try one by one than to look up.
+const FEW_GLOBS: usize = 8;
+
+/// A point in the tree of patterns. The root is 0.
+type Step = u32;
+
+pub struct Patterns {
+    steps: Vec<Ending>,
+    /// Where a name without wildcards leads, from each step that has it.
+    literals: FxHashMap<Box<[u8]>, u32>,
+    literal_steps: FxHashMap<(Step, u32), Step>,
+    globs: FxHashMap<Step, Globs>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Ending {
+    /// The last patterns that end here, for files and for folders.
+    rules: Rules,
+    /// Where `**` leads from here. That step leads to itself.
+    any_depth: Option<Step>,
+}
+
+/// For a file and for a folder: the number of the last pattern that matches, and whether it excludes.
+#[derive(Clone, Copy, Default)]
+pub struct Rules([(u32, bool); 2]);
+
+/// The steps that a folder's path has reached.
+#[derive(Clone, Default)]
+pub struct Progress(Vec<Step>);
+
+/// The names with wildcards that lead on from one step.
+#[derive(Default)]
+struct Globs {
+    /// Those that are tried on every name.
+    always: Vec<(Glob, Step)>,
+    /// The others, under a piece of text that a name must contain.
+    by_text: Option<Box<ByText>>,
+}
+
+struct ByText {
+    texts: AhoCorasick,
+    globs: Vec<Vec<(Glob, Step)>>,
+}
+
+impl Rules {
+    pub fn exclude(self, is_folder: bool) -> bool {
+        self.0[usize::from(is_folder)].1
+    }
+}
+
+impl Patterns {
+    /// The patterns in `files`, and then `patterns`. The last that matches a path decides.
+    pub fn new(patterns: &[String], files: &[impl AsRef<Path>]) -> Result<Option<Self>> {
+        if patterns.is_empty() && files.is_empty() {
+            return Ok(None);
+        }
+        let mut builder = Builder::new();
+        for file in files.iter().map(AsRef::as_ref) {
+            let text = std::fs::read_to_string(file)
+                .context(|| format!("can't read the exclude file {file:?} as UTF-8 text"))?;
+            for (number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
+                // Files that were joined with `cat` have a byte order mark at the start of each.
+                let line = line.trim_start_matches('\u{feff}').trim_start();
+                if !line.is_empty() && !line.starts_with('#') {
+                    builder.add(line).context(|| format!("{file:?}, line {number}"))?;
+                }
+            }
+        }
+        patterns.iter().try_for_each(|pattern| builder.add(pattern))?;
+        builder.finish().map(Some)
+    }
+
+    /// That of `/`.
+    pub(super) fn start(&self) -> Progress {
+        Progress([0].into_iter().chain(self.steps[0].any_depth).collect())
+    }
+
+    pub(super) fn rules(&self, folder: &Progress, name: &[u8]) -> Rules {
+        let mut last = Rules::default();
+        self.follow(folder, name, |step| {
+            let Rules([file, folder]) = self.steps[step as usize].rules;
+            last.0 = [last.0[0].max(file), last.0[1].max(folder)];
+        });
+        last
+    }
+
+    /// That of the folder called `name`.
+    pub(super) fn enter(&self, above: &Progress, name: &[u8]) -> Progress {
+        let any_depth = |step: Step| self.steps[step as usize].any_depth;
+        let mut reached: Vec<_> =
+            above.0.iter().copied().filter(|&step| any_depth(step) == Some(step)).collect();
+        self.follow(above, name, |step| reached.extend([step].into_iter().chain(any_depth(step))));
+        reached.sort_unstable();
+        reached.dedup();
+        Progress(reached)
+    }
+
+    /// It may visit a step twice.
+    fn follow(&self, from: &Progress, name: &[u8], mut visit: impl FnMut(Step)) {
+        let literal = self.literals.get(name);
+        for &step in &from.0 {
+            if let Some(&next) = literal.and_then(|&literal| self.literal_steps.get(&(step, literal))) {
+                visit(next);
+            }
+            let Some(Globs { always, by_text }) = self.globs.get(&step) else { continue };
+            let likely = by_text.iter().flat_map(|by_text| {
+                by_text.texts.find_overlapping_iter(name).flat_map(|found| &by_text.globs[found.pattern()])
+            });
+            always
+                .iter()
+                .chain(likely)
+                .filter(|(glob, _)| glob.matches(name))
+                .for_each(|&(_, next)| visit(next));
+        }
+    }
+}
+
+struct Builder {
+    patterns: Patterns,
+    glob_steps: FxHashMap<(Step, Glob), Step>,
+    count: u32,
+}
+
+impl Builder {
+    fn new() -> Self {
+        let (literals, literal_steps, globs, glob_steps) = Default::default();
+        let patterns = Patterns { steps: vec![Ending::default()], literals, literal_steps, globs };
+        Self { patterns, glob_steps, count: 0 }
+    }
+
+    fn add(&mut self, text: &str) -> Result<()> {
+        let shown: String = text.chars().take(200).collect();
+        let parsed = syntax::parse(text);
+        let parsed = parsed.map_err(|cause| error!(Invalid, "bad exclude pattern {shown:?}: {cause}"))?;
+        self.count += 1;
+        for Pattern { names, is_negated, is_for_folders } in parsed {
+            let end = names.into_iter().fold(0, |from, name| self.step(from, name));
+            let rules = &mut self.patterns.steps[end as usize].rules.0;
+            rules[usize::from(is_for_folders)..].fill((self.count, !is_negated));
+            ensure!(
+                self.patterns.steps.len() <= MAX_STEPS,
+                Invalid,
+                "the exclude patterns hold more than {MAX_STEPS} names; exclude whole folders, or use wildcards"
+            );
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, from: Step, name: Glob) -> Step {
+        let Patterns { steps, literals, literal_steps, .. } = &mut self.patterns;
+        let (new, is_any_depth) = (steps.len() as Step, name.is_any_depth());
+        let next = match name.literal() {
+            Some(text) => {
+                let count = literals.len() as u32;
+                let literal = *literals.entry(text.as_bytes().into()).or_insert(count);
+                *literal_steps.entry((from, literal)).or_insert(new)
+            }
+            None if is_any_depth => *steps[from as usize].any_depth.get_or_insert(new),
+            None => *self.glob_steps.entry((from, name)).or_insert(new),
+        };
+        if next == new {
+            steps.push(Ending { any_depth: is_any_depth.then_some(new), ..Ending::default() });
+        }
+        next
+    }
+
+    fn finish(mut self) -> Result<Patterns> {
+        for ((from, glob), to) in self.glob_steps {
+            let always = &mut self.patterns.globs.entry(from).or_default().always;
+            // Most steps have one glob, and a vector would make room for four.
+            always.reserve_exact(usize::from(always.is_empty()));
+            always.push((glob, to));
+        }
+        let mut crowded = self.patterns.globs.values_mut().filter(|globs| globs.always.len() > FEW_GLOBS);
+        crowded.try_for_each(Globs::index)?;
+        Ok(self.patterns)
+    }
+}
+
+impl Globs {
+    /// Files each glob under the piece of its text that the fewest others share.
+    fn index(&mut self) -> Result<()> {
+        let mut uses = FxHashMap::<String, usize>::default();
+        for text in self.always.iter().flat_map(|(glob, _)| glob.texts()) {
+            *uses.entry(text.into()).or_default() += 1;
+        }
+        let mut filed = FxHashMap::<String, Vec<_>>::default();
+        for (glob, to) in std::mem::take(&mut self.always) {
+            let rarest = glob.texts().min_by_key(|&text| (uses[text], usize::MAX - text.len()));
+            rarest.map_or(&mut self.always, |text| filed.entry(text.into()).or_default()).push((glob, to));
+        }
+        let (texts, globs): (Vec<_>, Vec<_>) = filed.into_iter().unzip();
+        let texts = AhoCorasick::builder().kind(Some(AhoCorasickKind::ContiguousNFA)).build(texts);
+        let texts = texts.map_err(|cause| error!(Invalid, "can't use the exclude patterns: {cause}"))?;
+        self.by_text = Some(Box::new(ByText { texts, globs }));
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! Mount points below the source: which are entered, and those whose server is gone or silent.
+
+use std::ffi::CString;
+
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+
+use super::{rig::Rig, *};
+
+fn one_file_system() -> Filter {
+    Filter { one_file_system: true, ..Filter::default() }
+}
+
+#[test]
+fn one_file_system_takes_in_subvolumes_and_keeps_out_of_every_mount() {
+    let Some(mut rig) = Rig::with("mkfs.btrfs btrfs") else { return };
+    rig.run(
+        "truncate -s 200M image; mkfs.btrfs image; mount image $M; cd $M; btrfs subvolume create volume
+        mkdir plain 'bound here' mounted; touch volume/a plain/b
+        mount --bind plain 'bound here'; mount --bind volume mounted",
+    );
+    assert_eq!(rig.host.back_up_only(&[""], one_file_system()).flaws, [""; 0]);
+    assert_eq!(rig.host.saved_names(), ["bound here", "mounted", "plain", "plain/b", "volume", "volume/a"]);
+    rig.host.back_up_only(&["", "mounted"], one_file_system());
+    assert!(rig.host.saved_names().contains(&"mounted/a".into()));
+}
+
+#[test]
+fn a_mount_that_another_hides_keeps_nothing_out() {
+    let Some(mut rig) = Rig::with("mount") else { return };
+    rig.run(
+        "mount -t tmpfs x $M; mkdir -p $M/a/b; mount -t tmpfs x $M/a/b
+        mount -t tmpfs x $M/a; mkdir $M/a/b; touch $M/a/b/file",
+    );
+    rig.host.back_up_only(&["a"], one_file_system());
+    assert_eq!(rig.host.saved_names(), ["a", "a/b", "a/b/file"]);
+}
+
+/// A FUSE mount whose requests nobody reads. Once the file is closed, they all fail.
+struct Share(PathBuf, Option<fs::File>);
+
+impl Share {
+    fn in_source_of(host: &Host) -> Option<Self> {
+        use std::os::fd::AsRawFd;
+
+        host.write("file", "content");
+        fs::create_dir(host.path("share")).unwrap();
+        let mounted = fs::File::options().read(true).write(true).open("/dev/fuse").and_then(|server| {
+            let options = format!("fd={},rootmode=40000,user_id=0,group_id=0", server.as_raw_fd());
+            mount("x", host.path("share"), "fuse", MountFlags::empty(), &*CString::new(options)?)?;
+            Ok(Self(host.path("share"), Some(server)))
+        });
+        mounted.inspect_err(|cause| eprintln!("skipped: can't mount a FUSE file system: {cause}")).ok()
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        unmount(&self.0, UnmountFlags::DETACH).unwrap();
+    }
+}
+
+#[test]
+fn a_silent_or_dead_mount_that_is_left_out_is_not_asked() {
+    let mut host = Host::new();
+    let Some(mut share) = Share::in_source_of(&host) else { return };
+    for _ in ["silent", "dead"] {
+        assert_eq!(host.back_up_only(&[""], one_file_system()).flaws, [""; 0]);
+        assert_eq!(host.saved_names(), ["file", "share"]);
+        for pattern in ["share", "share/"] {
+            let patterns = Patterns::new(&[pattern.into()], &[""; 0]).unwrap();
+            assert_eq!(host.back_up_only(&[""], Filter { patterns, ..Filter::default() }).flaws, [""; 0]);
+            assert_eq!(host.saved_names(), ["file"]);
+        }
+        share.1 = None;
+    }
+}
+
+#[test]
+fn a_silent_or_dead_mount_that_is_wanted_is_named() {
+    let mut host = Host::new();
+    let Some(mut share) = Share::in_source_of(&host) else { return };
+    std::os::unix::fs::symlink("share/inner", host.path("link")).unwrap();
+    for _ in ["silent", "dead"] {
+        for (names, flawed) in
+            [(&[""][..], "share"), (&["share/inner", "file"], "share"), (&["link", "file"], "link")]
+        {
+            let paths: Vec<_> = names.iter().map(|name| host.path(name)).collect();
+            let source =
+                Source::files_among(Mounts::read(Duration::from_millis(500)), &paths, Filter::default());
+            let flaws = host.try_back_up(&source.unwrap()).unwrap().flaws;
+            assert!(flaws.len() == 1 && flaws[0].starts_with(flawed), "{flaws:?}");
+            assert!(host.saved_names().contains(&"file".into()));
+        }
+        share.1 = None;
+    }
+}

@@ -1,0 +1,52 @@
+//! Compares the times of files with the start of a pass or of a look.
+
+use std::os::fd::BorrowedFd;
+
+use rustix::{
+    fs::{AtFlags, StatxFlags, fstatfs, statx},
+    time::{ClockId, clock_gettime},
+};
+
+use crate::tree::Time;
+
+const OVERLAY_MAGIC: u32 = 0x794c_7630;
+/// A ctime this far ahead comes from another clock, or from before ours was set back.
+const FUTURE_SECONDS: i64 = 5;
+
+#[derive(Clone, Copy)]
+pub struct Moment {
+    exact: Time,
+    /// By the clock that stamps files, which lags by up to a tick.
+    tick: Time,
+}
+
+impl Moment {
+    pub fn now() -> Self {
+        let [tick, exact] = [ClockId::RealtimeCoarse, ClockId::Realtime]
+            .map(clock_gettime)
+            .map(|now| Time { seconds: now.tv_sec, nanoseconds: now.tv_nsec as u32 });
+        Self { exact, tick }
+    }
+
+    /// Whether a change after this moment could have left `ctime`. FAT rounds it down by up to two seconds.
+    pub fn may_precede(self, ctime: Time) -> bool {
+        ctime >= self.tick || ctime.nanoseconds == 0 && ctime.seconds >= self.tick.seconds - 2
+    }
+
+    pub fn is_far_before(self, ctime: Time) -> bool {
+        ctime.seconds > self.exact.seconds + FUTURE_SECONDS
+    }
+
+    /// Whether `name` was created after this moment. Where the time of birth isn't known, having been written
+    /// since then must do.
+    pub fn precedes_birth_of(self, directory: BorrowedFd, name: &[u8]) -> bool {
+        let wanted = StatxFlags::BTIME | StatxFlags::MTIME;
+        let Ok(found) = statx(directory, name, AtFlags::SYMLINK_NOFOLLOW, wanted) else { return false };
+        // Renaming a file of an overlay's lower layer copies it, with a new time of birth.
+        let is_known = found.stx_mask & StatxFlags::BTIME.bits() != 0
+            && fstatfs(directory).is_ok_and(|found| found.f_type as u32 != OVERLAY_MAGIC);
+        let time = if is_known { found.stx_btime } else { found.stx_mtime };
+        let time = Time { seconds: time.tv_sec, nanoseconds: time.tv_nsec };
+        time > self.exact && !Self::now().is_far_before(time)
+    }
+}

@@ -1,0 +1,142 @@
+//! Reads stored directories beside the walk: the parent snapshot's in the first look, and in each later look
+//! those that the look before it built.
+
+use std::{
+    iter::Peekable,
+    mem,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    vec,
+};
+
+use cairn_core::ChunkId;
+use cairn_format::chunk::{Chunk, ChunkRef};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::{
+    backup::{cache::FileCache, pass::Pass},
+    tree::{DirectoryNode, Entry},
+};
+
+/// How much of its new nodes a pass keeps in memory, with a file cache and without one. A megabyte lists some
+/// 7,000 files.
+const KEPT_BYTES: usize = 2 << 20;
+const KEPT_BYTES_WITHOUT_CACHE: usize = 64 << 20;
+
+/// Where the nodes of stored directories are found.
+pub struct OldTrees<'a> {
+    pass: &'a Pass<'a>,
+    /// The cluster can't give back a new node until its pack is full.
+    new: Mutex<NewNodes>,
+    /// The file cache, loaded again to take in the new nodes that didn't fit in memory.
+    reloaded: Option<FileCache>,
+    is_first_look: bool,
+    has_lost_node: AtomicBool,
+}
+
+#[derive(Default)]
+struct NewNodes {
+    nodes: FxHashMap<ChunkId, Chunk>,
+    bytes: usize,
+    has_overflowed: bool,
+}
+
+impl<'a> OldTrees<'a> {
+    pub fn new(pass: &'a Pass<'a>) -> Self {
+        Self { pass, new: Mutex::default(), reloaded: None, is_first_look: true, has_lost_node: false.into() }
+    }
+
+    pub fn keep(&self, nodes: &[Chunk]) {
+        let room = if self.pass.cache.is_some() { KEPT_BYTES } else { KEPT_BYTES_WITHOUT_CACHE };
+        for node in nodes.iter().filter(|_| self.pass.destination.is_some()) {
+            let mut new = self.new.lock();
+            new.has_overflowed |= new.bytes > room;
+            if !new.has_overflowed && new.nodes.insert(node.id(), node.clone()).is_none() {
+                new.bytes += size_of::<Chunk>() + node.content.len() + size_of_val(&node.children[..]);
+            }
+        }
+    }
+
+    pub fn begin_later_look(&mut self) {
+        self.is_first_look = false;
+        if let Some(cache) = self.pass.cache.filter(|_| self.new.get_mut().has_overflowed) {
+            (self.reloaded, self.new) = (cache.reload().ok(), Mutex::default());
+        }
+    }
+
+    /// Whether this look is worthless, as it couldn't read what the one before had built.
+    pub fn has_lost_node(&self) -> bool {
+        self.has_lost_node.load(Relaxed)
+    }
+
+    fn node(&self, reference: ChunkRef) -> Option<DirectoryNode> {
+        let new = || {
+            let in_memory = self.new.lock().nodes.get(&reference.id).cloned();
+            in_memory.or_else(|| self.reloaded.as_ref()?.get(&reference))
+        };
+        let chunk = match self.is_first_look {
+            true => self.pass.old_node(reference),
+            false if self.has_lost_node() => None,
+            false => new().or_else(|| self.pass.old_node(reference)),
+        };
+        let node = chunk.and_then(|chunk| DirectoryNode::decode(&chunk).ok());
+        if node.is_none() && !self.is_first_look {
+            self.has_lost_node.store(true, Relaxed);
+        }
+        node
+    }
+}
+
+/// One stored directory, read once in the order of its names. What can't be read seems absent.
+pub struct OldListing {
+    /// The nodes still to read, the next one last.
+    nodes: Vec<ChunkRef>,
+    leaf: Peekable<vec::IntoIter<Entry>>,
+    reusable: Vec<ChunkId>,
+}
+
+impl OldListing {
+    pub fn new(top: Option<ChunkRef>) -> Self {
+        Self {
+            nodes: top.into_iter().collect(),
+            leaf: Vec::new().into_iter().peekable(),
+            reusable: Vec::new(),
+        }
+    }
+
+    pub fn peek(&mut self, trees: &OldTrees) -> Option<&[u8]> {
+        while self.leaf.peek().is_none() {
+            let reference = self.nodes.pop()?;
+            match trees.node(reference) {
+                Some(DirectoryNode::Entries(entries)) => self.leaf = entries.into_iter().peekable(),
+                Some(DirectoryNode::Branches(branches)) => {
+                    self.nodes.extend(branches.iter().rev().map(|branch| branch.node))
+                }
+                None => continue,
+            }
+            match trees.is_first_look {
+                true => self.reusable.extend(trees.pass.reusable(vec![reference])),
+                false => self.reusable.push(reference.id),
+            }
+        }
+        self.leaf.peek().map(|entry| &entry.name[..])
+    }
+
+    pub fn pop(&mut self, trees: &OldTrees) -> Option<Entry> {
+        self.peek(trees)?;
+        self.leaf.next()
+    }
+
+    /// Skips the entries before `name`, and takes its own.
+    pub fn take(&mut self, trees: &OldTrees, name: &[u8]) -> Option<Entry> {
+        while self.peek(trees)? < name {
+            self.leaf.next();
+        }
+        self.leaf.next_if(|entry| entry.name == name)
+    }
+
+    /// The nodes read lately that the new snapshot may refer to without storing them.
+    pub fn take_reusable(&mut self) -> Vec<ChunkId> {
+        mem::take(&mut self.reusable)
+    }
+}
