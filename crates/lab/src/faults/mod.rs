@@ -6,10 +6,12 @@ mod inject;
 mod load;
 mod operator;
 mod record;
+mod upgrade;
 
 pub use self::{
     check::{Verdict, check},
     inject::run_under_faults,
     load::Load,
     record::{Entry, read_record},
+    upgrade::Upgrade,
 };

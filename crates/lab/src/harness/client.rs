@@ -101,6 +101,16 @@ impl Client {
         self.wait_for_status("a healthy cluster", |status| status["healthy"] == true)
     }
 
+    /// The highest format level that any node knows the cluster to be at.
+    pub fn level(&self) -> Result<u64> {
+        Ok(self.json(&["level"])?["level"].as_u64().unwrap_or_default())
+    }
+
+    /// Waits until the cluster has left the level of the first release.
+    pub fn wait_upgraded(&self) -> Result<()> {
+        wait_for("the level to rise", || Ok(self.level().is_ok_and(|level| level > 1).then_some(())))
+    }
+
     /// Waits until no backup is open or awaits salvage.
     pub fn wait_settled(&self) -> Result<Value> {
         self.wait_for_status("all writers to settle", |status| status["unsettled_writers"] == 0)

@@ -187,9 +187,21 @@ impl LocalCluster {
 
     /// Starts a node that was killed. It doesn't wait for it to serve.
     pub fn restart(&mut self, node: usize) -> Result<()> {
-        let mut command = self.admin.command(&["node", "--dir"]);
+        self.restart_with(node, &self.admin.binary.clone())
+    }
+
+    /// The same, with another build.
+    pub fn restart_with(&mut self, node: usize, binary: &Path) -> Result<()> {
+        let mut command = Client { binary: binary.into(), ..self.admin.clone() }.command(&["node", "--dir"]);
         self.nodes[node].pid = self.launch(command.arg(&self.nodes[node].dir).stdout(Stdio::null()))?;
         Ok(())
+    }
+
+    /// Stops every node, and starts them all with another build.
+    pub fn upgrade(&mut self, binary: &Path) -> Result<()> {
+        self.kill_all()?;
+        self.admin.binary = binary.into();
+        self.reopen()
     }
 
     /// Gives a killed node an empty disk.

@@ -20,6 +20,11 @@ impl Hooks {
         wait_for(step, || Ok(fs::read_to_string(self.hit(step)).ok().and_then(|pid| pid.parse().ok())))
     }
 
+    /// Takes the hook away, unless a process has reached it already. Then it returns that process's id.
+    pub fn disarm(&self, step: &str) -> Result<Option<u32>> {
+        if fs::remove_file(self.0.join(step)).is_ok() { Ok(None) } else { self.reached(step).map(Some) }
+    }
+
     pub fn release(&self, step: &str) -> Result<()> {
         Ok(fs::remove_file(self.hit(step))?)
     }

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use cairn_lab::{
-    faults::{Load, check, read_record, run_under_faults},
+    faults::{Load, Upgrade, check, read_record, run_under_faults},
     harness::{Client, ClusterSpec, LocalCluster},
 };
 
@@ -32,6 +32,13 @@ pub enum Command {
         #[arg(long)]
         stop_file: PathBuf,
     },
+    /// Upgrade a cluster of the first release node by node under the load, and check the record
+    Upgrade {
+        #[command(flatten)]
+        load: Load,
+        #[command(flatten)]
+        upgrade: Upgrade,
+    },
     /// Check a record against the promises
     Check { record: PathBuf },
 }
@@ -54,6 +61,10 @@ pub fn run(command: &Command) -> Result<()> {
                 stop.store(true, Ordering::Relaxed);
                 clients.join().expect("the load panicked")
             })?;
+            &load.record
+        }
+        Command::Upgrade { load, upgrade } => {
+            upgrade.run(&crate::cairn_binary()?, load)?;
             &load.record
         }
         Command::Check { record } => record,

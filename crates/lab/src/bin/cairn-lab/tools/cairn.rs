@@ -62,6 +62,12 @@ impl Tool for Cairn {
         cluster.reopen()
     }
 
+    fn upgrade(&mut self, binary: &Path) -> Result<()> {
+        self.cluster.as_mut().context("only a local cluster can be upgraded")?.upgrade(binary)?;
+        self.admin.binary = binary.into();
+        self.admin.wait_upgraded()
+    }
+
     fn prefill(&self, chunks: u64) -> Result<()> {
         prefill(&self.admin, chunks)
     }

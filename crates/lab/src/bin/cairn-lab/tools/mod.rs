@@ -65,6 +65,11 @@ pub trait Tool: Send + Sync {
     /// Keeps the store's bulk in these folders from now on. Cairn's nodes share them out.
     fn move_onto(&mut self, disks: &[&Path]) -> Result<()>;
 
+    /// Has the store and its hosts run this `cairn` from now on.
+    fn upgrade(&mut self, _binary: &Path) -> Result<()> {
+        bail!("only Cairn can be upgraded")
+    }
+
     /// Adds this many chunks to the store's index, untimed.
     fn prefill(&self, chunks: u64) -> Result<()>;
 

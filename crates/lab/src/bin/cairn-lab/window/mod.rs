@@ -39,6 +39,9 @@ pub struct Args {
     /// Timed nights
     #[arg(long, default_value_t = 3)]
     nights: u64,
+    /// Move to the `cairn` beside this program before the first timed night. Name the older one in --tools
+    #[arg(long)]
+    upgrade: bool,
     /// Leave out expiry and collection
     #[arg(long)]
     no_expiry: bool,
@@ -137,6 +140,9 @@ pub fn run(args: &Args) -> Result<()> {
         let count = contenders.len();
         for offset in 0..count {
             let contender = &mut contenders[(night as usize + offset) % count];
+            if args.upgrade && turn == Some(0) {
+                contender.tool.upgrade(&crate::cairn_binary()?)?;
+            }
             let is_spared = args.no_expiry || args.no_peer_expiry && !contender.tool.expires_during_backups();
             let expired = (turn.is_some() && !is_spared).then(|| contender.kept.pop_front()).flatten();
             rustix::fs::sync();
