@@ -1,5 +1,6 @@
 //! Linux file trees: how they are stored ([`tree`]), backed up and restored.
 
+mod acl;
 pub mod backup;
 pub mod check;
 pub mod mount;

@@ -2,7 +2,7 @@ use std::io::{self, BufWriter, IsTerminal, Write};
 
 use cairn_core::{Result, ensure, error};
 use cairn_files::{
-    read::{SnapshotPath, Tree, write_file, write_tar},
+    read::{Pinned, SnapshotPath, write_file, write_tar},
     tree::{Entry, Kind},
 };
 
@@ -26,11 +26,12 @@ pub struct Args {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     ensure!(!context.json(), Invalid, "dump writes a file's own bytes; leave out --json");
-    args.whose.read(context, &args.snapshot, async |pinned| dump(&pinned.tree, &args.path).await).await?;
+    args.whose.read(context, &args.snapshot, async |pinned| dump(pinned, &args.path).await).await?;
     Ok(Exit::Complete)
 }
 
-async fn dump(tree: &Tree, path: &SnapshotPath) -> Result<()> {
+async fn dump(pinned: &Pinned, path: &SnapshotPath) -> Result<()> {
+    let tree = &pinned.tree;
     let mut out = BufWriter::with_capacity(256 << 10, Stdout);
     match tree.resolve(path).await?.pop() {
         Some(file @ Entry { kind: Kind::File(_), .. }) => {
@@ -42,7 +43,7 @@ async fn dump(tree: &Tree, path: &SnapshotPath) -> Result<()> {
                 Invalid,
                 "{path} is a folder; send its archive to a file or a pipe"
             );
-            write_tar(tree, path.clone(), &mut out).await?;
+            write_tar(tree, &pinned.paths(), path.clone(), &mut out).await?;
         }
         Some(_) => {
             return Err(error!(Invalid, "{path} is neither a file nor a folder; see `cairn ls --long`"));

@@ -7,7 +7,7 @@ use std::{
 use cairn_core::Result;
 use cairn_files::{
     read::{Pinned, SnapshotPath},
-    restore::{Problem, Progress, restore},
+    restore::{Problem, Progress, Request, restore},
 };
 use serde_json::json;
 
@@ -35,6 +35,9 @@ pub struct Args {
     /// Restore only this file or folder. May be repeated
     #[arg(long, value_parser = path_parser())]
     path: Vec<SnapshotPath>,
+    /// Don't wait for the disk. A power cut soon afterwards may then leave files empty
+    #[arg(long)]
+    no_sync: bool,
     /// Show no progress
     #[arg(short, long)]
     quiet: bool,
@@ -59,6 +62,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         if args.path.is_empty() {
             meter.set_total(pinned.details.bytes);
         }
+        let backed_up = &pinned.paths();
+        let request = Request { backed_up, chosen: &args.path, target: &args.target, syncs: !args.no_sync };
         let stop = stop_signal()?;
         let wind_down = async {
             stop.await;
@@ -66,7 +71,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             tokio::time::sleep(WIND_DOWN).await;
         };
         tokio::select! {
-            restored = restore(&pinned.tree, &args.path, &args.target, progress.clone(), report) => restored?,
+            restored = restore(&pinned.tree, request, progress.clone(), report) => restored?,
             () = wind_down => progress.ensure_wanted()?,
         }
         Ok(pinned.snapshot.id)

@@ -57,7 +57,7 @@ impl Browser {
         Ok(bytes)
     }
 
-    fn node(&self, node: ChunkRef) -> impl Future<Output = Result<Chunk>> + use<> {
+    pub fn node(&self, node: ChunkRef) -> impl Future<Output = Result<Chunk>> + use<> {
         self.nodes.get(node, || {
             let tree = self.tree.clone();
             self.tree.env.spawn(async move { tree.reader.read_one(&tree.keys, node).await })

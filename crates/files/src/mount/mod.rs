@@ -2,9 +2,11 @@
 
 mod browser;
 mod cache;
+mod holes;
+mod listing;
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::HashMap,
     ffi::OsStr,
     os::unix::ffi::OsStrExt,
     path::Path,
@@ -19,20 +21,27 @@ use cairn_core::{Context, Error, Result};
 use cairn_env::Task;
 use cairn_format::chunk::ChunkRef;
 use fuser::{
-    Config, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, LockOwner,
-    MountOption, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen,
-    ReplyXattr, Request, Session, SessionUnmounter,
+    Config, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, MountOption, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen, ReplyXattr, Request, Session,
+    SessionUnmounter, Whence,
 };
 use parking_lot::Mutex;
 
-use self::browser::Browser;
+use self::{
+    browser::Browser,
+    holes::{estimated_blocks, needs_counting},
+    listing::Listing,
+};
 use crate::{
-    read::{Depth, Identity, SnapshotPath, Step, Tree, Walk},
+    read::{Identity, Tree},
     tree::{Entry, Kind, Special, Time},
 };
 
 /// A snapshot never changes, so the kernel may keep what it has learnt.
 const VALID_FOR: Duration = Duration::from_secs(24 * 3600);
+/// Every listing begins with these.
+const DOTS: [&[u8]; 2] = [b".", b".."];
 
 pub struct Mounted {
     pub unmounter: SessionUnmounter,
@@ -79,45 +88,6 @@ struct Files {
     next_handle: AtomicU64,
 }
 
-/// An open folder.
-struct Listing {
-    node: ChunkRef,
-    walk: Option<Walk>,
-    /// The entries that were walked but may be asked for again, and how many came before them.
-    recent: VecDeque<Entry>,
-    passed: u64,
-}
-
-impl Listing {
-    /// The entry that has `index` others before it. Going back before `first_needed` starts afresh.
-    async fn get(&mut self, tree: &Tree, index: u64, first_needed: u64) -> Result<Option<&Entry>> {
-        if index < self.passed {
-            (self.walk, self.recent, self.passed) = (None, VecDeque::new(), 0);
-        }
-        let walk = self
-            .walk
-            .get_or_insert_with(|| Walk::inside(tree, SnapshotPath::root(), self.node, Depth::Shallow));
-        loop {
-            while self.passed < first_needed && self.recent.pop_front().is_some() {
-                self.passed += 1;
-            }
-            if index < self.passed + self.recent.len() as u64 {
-                return Ok(self.recent.get((index - self.passed) as usize));
-            }
-            match walk.next().await {
-                Ok(Some(Step::Entry(entry))) => self.recent.push_back(entry),
-                Ok(None) => return Ok(None),
-                Ok(Some(Step::LostEntries(error))) | Err(error) => {
-                    // The walk has moved on, and asking again mustn't seem to succeed.
-                    self.passed = u64::MAX;
-                    return Err(error);
-                }
-                Ok(Some(_)) => {}
-            }
-        }
-    }
-}
-
 impl Files {
     fn entry(&self, inode: INodeNo) -> Option<Arc<Entry>> {
         self.inodes.lock().get(&inode).map(|(entry, _)| entry.clone())
@@ -130,16 +100,67 @@ impl Files {
     fn answer<F: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Arc<Browser>) -> F) {
         self.browser.tree.env.spawn(work(self.browser.clone())).detach();
     }
+
+    /// Passes `add` each entry from `offset` on, with the next offset and its inode, until it says that it is full.
+    fn list<R: Send + 'static>(
+        &self,
+        inode: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        mut reply: R,
+        add: impl Fn(&mut R, u64, INodeNo, &Entry) -> bool + Send + 'static,
+        end: fn(R, Result<(), Errno>),
+    ) {
+        let (Some(listing), Some(folder)) = (self.listings.lock().get(&handle).cloned(), self.entry(inode))
+        else {
+            return end(reply, Err(Errno::EBADF));
+        };
+        self.answer(async move |browser| {
+            let mut listing = listing.lock().await;
+            let first_needed = offset.saturating_sub(DOTS.len() as u64);
+            for position in offset.. {
+                let is_full = match position.checked_sub(DOTS.len() as u64) {
+                    None => {
+                        let dot = Entry { name: DOTS[position as usize].into(), ..(*folder).clone() };
+                        add(&mut reply, position + 1, inode, &dot)
+                    }
+                    Some(index) => match listing.get(&browser.tree, index, first_needed).await {
+                        Ok(Some(entry)) => add(&mut reply, position + 1, inode_of(inode, entry), entry),
+                        Ok(None) => true,
+                        Err(error) if position == offset => return end(reply, Err(failed(&error))),
+                        // The entries so far count as looked up, so they must arrive. The next call fails.
+                        Err(_) => true,
+                    },
+                };
+                if is_full {
+                    break;
+                }
+            }
+            end(reply, Ok(()));
+        });
+    }
+}
+
+fn count_lookup(inodes: &Mutex<Inodes>, inode: INodeNo, entry: &Entry) {
+    inodes.lock().entry(inode).or_insert_with(|| (Arc::new(entry.clone()), 0)).1 += 1;
 }
 
 impl Filesystem for Files {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> std::io::Result<()> {
+        // A kernel that lacks one is only slower.
+        for capability in [InitFlags::FUSE_DO_READDIRPLUS, InitFlags::FUSE_PARALLEL_DIROPS] {
+            let _ = config.add_capabilities(capability);
+        }
+        Ok(())
+    }
+
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let Some(listing) = self.listing_of(parent) else { return reply.error(Errno::ENOTDIR) };
         let (inodes, name) = (self.inodes.clone(), name.as_bytes().to_vec());
         self.answer(async move |browser| match browser.find(listing, &name).await {
             Ok(Some(entry)) => {
-                let attributes = attributes(inode_of(parent, &entry), &entry);
-                inodes.lock().entry(attributes.ino).or_insert_with(|| (Arc::new(entry), 0)).1 += 1;
+                let attributes = attributes(inode_of(parent, &entry), &entry, browser.blocks(&entry).await);
+                count_lookup(&inodes, attributes.ino, &entry);
                 reply.entry(&VALID_FOR, &attributes, Generation(0));
             }
             Ok(None) => reply.error(Errno::ENOENT),
@@ -158,10 +179,10 @@ impl Filesystem for Files {
     }
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        match self.entry(inode) {
-            Some(entry) => reply.attr(&VALID_FOR, &attributes(inode, &entry)),
-            None => reply.error(Errno::ENOENT),
-        }
+        let Some(entry) = self.entry(inode) else { return reply.error(Errno::ENOENT) };
+        self.answer(async move |browser| {
+            reply.attr(&VALID_FOR, &attributes(inode, &entry, browser.blocks(&entry).await));
+        });
     }
 
     fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
@@ -198,47 +219,74 @@ impl Filesystem for Files {
         });
     }
 
+    fn lseek(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let entry = self.entry(inode);
+        self.answer(async move |browser| {
+            let Some(Entry { kind: Kind::File(content), .. }) = entry.as_deref() else {
+                return reply.error(Errno::EINVAL);
+            };
+            match browser.seek(content, offset, matches!(whence, Whence::Hole)).await {
+                Ok(Some(found)) => reply.offset(found),
+                Ok(None) => reply.error(Errno::ENXIO),
+                Err(error) => reply.error(failed(&error)),
+            }
+        });
+    }
+
     fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let Some(node) = self.listing_of(inode) else { return reply.error(Errno::ENOTDIR) };
         let handle = FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed));
-        let listing = Listing { node, walk: None, recent: VecDeque::new(), passed: 0 };
+        let listing = Listing::new(node);
         self.listings.lock().insert(handle, Arc::new(listing.into()));
         reply.opened(handle, FopenFlags::empty());
     }
 
-    fn readdir(
+    fn readdir(&self, _: &Request, inode: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory) {
+        let add = |reply: &mut ReplyDirectory, next, inode, entry: &Entry| {
+            reply.add(inode, next, type_of(entry), OsStr::from_bytes(&entry.name))
+        };
+        let end = |reply: ReplyDirectory, outcome: Result<(), Errno>| match outcome {
+            Ok(()) => reply.ok(),
+            Err(errno) => reply.error(errno),
+        };
+        self.list(inode, handle, offset, reply, add, end);
+    }
+
+    /// Hands over the attributes with the names, which spares `ls -l` and `find` a search of the folder for each.
+    fn readdirplus(
         &self,
         _: &Request,
         inode: INodeNo,
         handle: FileHandle,
         offset: u64,
-        mut reply: ReplyDirectory,
+        reply: ReplyDirectoryPlus,
     ) {
-        const DOTS: [&str; 2] = [".", ".."];
-        let Some(listing) = self.listings.lock().get(&handle).cloned() else {
-            return reply.error(Errno::EBADF);
-        };
-        self.answer(async move |browser| {
-            let mut listing = listing.lock().await;
-            let first_needed = offset.saturating_sub(DOTS.len() as u64);
-            for position in offset.. {
-                let is_full = match position.checked_sub(DOTS.len() as u64) {
-                    None => reply.add(inode, position + 1, FileType::Directory, DOTS[position as usize]),
-                    Some(index) => match listing.get(&browser.tree, index, first_needed).await {
-                        Ok(Some(entry)) => {
-                            let name = OsStr::from_bytes(&entry.name);
-                            reply.add(inode_of(inode, entry), position + 1, type_of(entry), name)
-                        }
-                        Ok(None) => true,
-                        Err(error) => return reply.error(failed(&error)),
-                    },
-                };
-                if is_full {
-                    break;
-                }
+        let inodes = self.inodes.clone();
+        let add = move |reply: &mut ReplyDirectoryPlus, next, inode, entry: &Entry| {
+            let name = OsStr::from_bytes(&entry.name);
+            if DOTS.contains(&&entry.name[..]) || needs_counting(entry) {
+                return reply.add_without_attr(inode, next, type_of(entry), name);
             }
-            reply.ok();
-        });
+            let attributes = attributes(inode, entry, estimated_blocks(entry));
+            let is_full = reply.add(next, name, &VALID_FOR, &attributes, Generation(0));
+            if !is_full {
+                count_lookup(&inodes, inode, entry);
+            }
+            is_full
+        };
+        let end = |reply: ReplyDirectoryPlus, outcome: Result<(), Errno>| match outcome {
+            Ok(()) => reply.ok(),
+            Err(errno) => reply.error(errno),
+        };
+        self.list(inode, handle, offset, reply, add, end);
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
@@ -299,7 +347,7 @@ fn type_of(entry: &Entry) -> FileType {
     }
 }
 
-fn attributes(inode: INodeNo, entry: &Entry) -> FileAttr {
+fn attributes(inode: INodeNo, entry: &Entry, blocks: u64) -> FileAttr {
     let Time { seconds, nanoseconds } = entry.mtime;
     let span = Duration::from_secs(seconds.unsigned_abs());
     let whole = if seconds < 0 { UNIX_EPOCH.checked_sub(span) } else { UNIX_EPOCH.checked_add(span) };
@@ -315,7 +363,7 @@ fn attributes(inode: INodeNo, entry: &Entry) -> FileAttr {
     FileAttr {
         ino: inode,
         size: entry.size(),
-        blocks: entry.size().div_ceil(512),
+        blocks,
         atime: time,
         mtime: time,
         ctime: time,

@@ -10,28 +10,31 @@ use std::{
 use bytes::Bytes;
 use cairn_core::{Context, Result};
 use cairn_env::Task;
-use tar::{EntryType, Header};
 use tokio::sync::mpsc;
 
-use super::{Depth, Identity, SnapshotPath, Step, Tree, Walk, bytes_of};
-use crate::tree::{Content, Entry, Extent, Kind, Special};
+use super::{Depth, Identity, Scope, SnapshotPath, Step, Tree, Walk, bytes_of, tar};
+use crate::tree::{Content, Entry, Extent, Kind};
 
 /// The content that is read in one go, and how many such batches are read ahead of the output.
 const BATCH_BYTES: u64 = 2 << 20;
 const BATCHES_AHEAD: usize = 16;
-const TAR_BLOCK_BYTES: u64 = 512;
-/// The longest name that a tar header holds.
-const TAR_NAME_BYTES: usize = 100;
 
 /// Writes the bytes of `file`, an entry of `folder`. It stops at the first damage.
 pub async fn write_file(tree: &Tree, folder: SnapshotPath, file: Entry, out: &mut impl Write) -> Result<()> {
     let bare = |_: &SnapshotPath, _: &Entry| Ok(Frame { head: Vec::new(), has_content: true, padding: 0 });
-    pour(tree, Walk::from_entry(tree, folder, file, Depth::Content), bare, out).await
+    pour(tree, Walk::from_entry(tree, folder, file, Depth::Content), Scope::new(&[], &[]), bare, out).await
 }
 
-/// Writes a POSIX archive that unpacks as a restore of `path` would. Holes become zeros, and sockets, which tar
-/// has no form for, are left out. It stops at the first damage.
-pub async fn write_tar(tree: &Tree, path: SnapshotPath, out: &mut impl Write) -> Result<()> {
+/// Writes an archive of `path`, with holes as zeros. It stops at the first damage.
+///
+/// It has no members for the folders above `path` or above what was `backed_up`. Unpacked in place, those would
+/// replace symlinks and change the folders that are there.
+pub async fn write_tar(
+    tree: &Tree,
+    backed_up: &[SnapshotPath],
+    path: SnapshotPath,
+    out: &mut impl Write,
+) -> Result<()> {
     let mut first_names = HashMap::new();
     let frame = move |path: &SnapshotPath, entry: &Entry| {
         let first_name = match Identity::of(entry).map(|identity| first_names.entry(identity)) {
@@ -42,81 +45,22 @@ pub async fn write_tar(tree: &Tree, path: SnapshotPath, out: &mut impl Write) ->
             }
             None => None,
         };
-        tar_frame(path, entry, first_name.as_deref())
+        let has_content = first_name.is_none() && matches!(entry.kind, Kind::File(_));
+        let padding = if has_content { entry.size().wrapping_neg() % tar::BLOCK_BYTES } else { 0 };
+        let head = tar::head(path, entry, first_name.as_deref())?.unwrap_or_default();
+        Ok(Frame { head, has_content, padding })
     };
-    pour(tree, Walk::selected(tree, &[path], Depth::Content).await?, frame, out).await?;
-    Ok(write_zeros(2 * TAR_BLOCK_BYTES, out)?)
+    let chosen = [path];
+    let scope = Scope::new(backed_up, &chosen);
+    pour(tree, Walk::selected(tree, &chosen, Depth::Content).await?, scope, frame, out).await?;
+    Ok(write_zeros(2 * tar::BLOCK_BYTES, out)?)
 }
 
 /// What surrounds an entry's content in the stream.
-#[derive(Default)]
 struct Frame {
     head: Vec<u8>,
     has_content: bool,
     padding: u64,
-}
-
-fn tar_frame(path: &SnapshotPath, entry: &Entry, first_name: Option<&SnapshotPath>) -> io::Result<Frame> {
-    let mut header = Header::new_ustar();
-    let (mut size, mut link) = (0, &[][..]);
-    let mut device = |kind, major, minor| {
-        header.set_device_major(major).and(header.set_device_minor(minor)).map(|()| kind)
-    };
-    let kind = match (&entry.kind, first_name) {
-        (Kind::Special(Special::Socket), _) => return Ok(Frame::default()),
-        (_, Some(first_name)) => {
-            link = first_name.relative();
-            EntryType::Link
-        }
-        (Kind::File(content), _) => {
-            size = content.size();
-            EntryType::Regular
-        }
-        (Kind::Symlink(target), _) => {
-            link = target;
-            EntryType::Symlink
-        }
-        (Kind::Directory(_), _) => EntryType::Directory,
-        (Kind::Special(Special::Fifo), _) => EntryType::Fifo,
-        (&Kind::Special(Special::CharacterDevice { major, minor }), _) => {
-            device(EntryType::Char, major, minor)?
-        }
-        (&Kind::Special(Special::BlockDevice { major, minor }), _) => device(EntryType::Block, major, minor)?,
-    };
-    header.set_entry_type(kind);
-    header.set_size(size);
-    header.set_mode(entry.permissions.into());
-    header.set_uid(entry.uid.into());
-    header.set_gid(entry.gid.into());
-    header.set_mtime(entry.mtime.seconds.try_into().unwrap_or(0));
-
-    let nanoseconds = i128::from(entry.mtime.seconds) * 1_000_000_000 + i128::from(entry.mtime.nanoseconds);
-    let (sign, span) = (if nanoseconds < 0 { "-" } else { "" }, nanoseconds.abs());
-    let mtime = format!("{sign}{}.{:09}", span / 1_000_000_000, span % 1_000_000_000);
-    let mut extensions = vec![("mtime".to_owned(), mtime.as_bytes())];
-    let fields = header.as_old_mut();
-    for (key, value, field) in
-        [("path", path.relative(), &mut fields.name), ("linkpath", link, &mut fields.linkname)]
-    {
-        let kept = value.len().min(TAR_NAME_BYTES);
-        field[..kept].copy_from_slice(&value[..kept]);
-        extensions.extend((kept < value.len()).then(|| (key.to_owned(), value)));
-    }
-    for xattr in &entry.xattrs {
-        // GNU tar's way to keep a name's `=` from ending the key.
-        let name = String::from_utf8_lossy(&xattr.name).replace('%', "%25").replace('=', "%3D");
-        extensions.push((format!("SCHILY.xattr.{name}"), &xattr.value));
-    }
-    header.set_cksum();
-
-    let mut builder = tar::Builder::new(Vec::new());
-    builder.append_pax_extensions(extensions.iter().map(|(key, value)| (key.as_str(), *value)))?;
-    let head = [&builder.get_ref()[..], header.as_bytes()].concat();
-    Ok(Frame {
-        head,
-        has_content: kind == EntryType::Regular,
-        padding: size.wrapping_neg() % TAR_BLOCK_BYTES,
-    })
 }
 
 enum Part {
@@ -128,11 +72,12 @@ enum Part {
 async fn pour(
     tree: &Tree,
     walk: Walk,
+    scope: Scope,
     frame: impl FnMut(&SnapshotPath, &Entry) -> io::Result<Frame> + Send + 'static,
     out: &mut impl Write,
 ) -> Result<()> {
     let (send, mut batches) = mpsc::channel(BATCHES_AHEAD);
-    let starting = tree.env.spawn(start_batches(tree.clone(), walk, frame, send));
+    let starting = tree.env.spawn(start_batches(tree.clone(), walk, scope, frame, send));
     while let Some(batch) = batches.recv().await {
         for part in batch.await? {
             match part {
@@ -148,6 +93,7 @@ async fn pour(
 async fn start_batches(
     tree: Tree,
     mut walk: Walk,
+    mut scope: Scope,
     mut frame: impl FnMut(&SnapshotPath, &Entry) -> io::Result<Frame>,
     batches: mpsc::Sender<Task<Result<Vec<Part>>>>,
 ) -> Result<()> {
@@ -160,7 +106,13 @@ async fn start_batches(
             parts.push(Part::Zeros(mem::take(&mut padding)));
         }
         let is_last = step.is_none();
+        let is_above = match &step {
+            Some(Step::Entry(Entry { name, kind: Kind::Directory(_), .. })) => scope.enter(name),
+            _ => false,
+        };
         match (step, &file) {
+            _ if is_above => {}
+            (Some(Step::Leave), _) => scope.leave(),
             (Some(Step::Entry(entry)), _) => {
                 let path = walk.folder().join(&entry.name);
                 let Frame { mut head, has_content, padding: after } = frame(&path, &entry)?;

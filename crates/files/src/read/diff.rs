@@ -2,15 +2,21 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use cairn_core::{Context, Result};
+use cairn_core::{Context, ErrorKind, Result};
 use cairn_format::chunk::ChunkRef;
-use futures::future::{try_join, try_join_all};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{try_join, try_join_all},
+    stream,
+};
 
-use super::{SnapshotPath, Tree};
+use super::{SnapshotPath, Tree, compare::has_same_bytes};
 use crate::tree::{DirectoryNode, Entry, Kind};
 
 /// How many folders share each round trip.
 const FOLDERS_AT_ONCE: usize = 256;
+/// How many pairs of files are compared at a time. Each holds two chunks.
+const FILES_AT_ONCE: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -41,6 +47,7 @@ pub async fn diff(old: &Tree, new: &Tree) -> Result<Vec<Difference>> {
         let read = async |(path, listings): &(SnapshotPath, Listings)| {
             unshared_entries([old, new], *listings).await.context(|| format!("can't list {path}"))
         };
+        let mut pairs = Vec::new();
         for ((folder, _), entries) in now.iter().zip(try_join_all(now.iter().map(read)).await?) {
             for (name, pair) in entries {
                 let listings = pair.each_ref().map(|entry| match entry {
@@ -50,9 +57,16 @@ pub async fn diff(old: &Tree, new: &Tree) -> Result<Vec<Difference>> {
                 if listings[0] != listings[1] {
                     folders.push((folder.join(&name), listings));
                 }
-                differences
-                    .extend(compare(&pair).map(|change| Difference { path: folder.join(&name), change }));
+                pairs.push((folder.join(&name), pair));
             }
+        }
+        let judge = async |(path, pair)| {
+            let change = compare([old, new], &pair).await.context(|| format!("can't compare {path}"))?;
+            Result::<_>::Ok(change.map(|change| Difference { path, change }))
+        };
+        let mut judged = stream::iter(pairs).map(judge).buffer_unordered(FILES_AT_ONCE);
+        while let Some(difference) = judged.try_next().await? {
+            differences.extend(difference);
         }
     }
     differences.sort_unstable_by(|a, b| a.path.cmp(&b.path));
@@ -87,22 +101,29 @@ async fn unshared_entries(
     Ok(entries)
 }
 
-fn compare(pair: &[Option<Entry>; 2]) -> Option<Change> {
+async fn compare(trees: [&Tree; 2], pair: &[Option<Entry>; 2]) -> Result<Option<Change>> {
     let (old, new) = match pair {
         [Some(old), Some(new)] => (old, new),
-        [Some(_), None] => return Some(Change::Removed),
-        [None, new] => return new.as_ref().map(|_| Change::Added),
+        [Some(_), None] => return Ok(Some(Change::Removed)),
+        [None, new] => return Ok(new.as_ref().map(|_| Change::Added)),
     };
     let attributes = |entry: &Entry| (entry.permissions, entry.uid, entry.gid, entry.mtime);
-    if std::mem::discriminant(&old.kind) != std::mem::discriminant(&new.kind) {
+    Ok(if std::mem::discriminant(&old.kind) != std::mem::discriminant(&new.kind) {
         Some(Change::Type)
-    } else if !has_same_content(&old.kind, &new.kind) {
+    } else if !has_same_content(trees, &old.kind, &new.kind).await? {
         Some(Change::Content)
     } else {
         (attributes(old) != attributes(new) || old.xattrs != new.xattrs).then_some(Change::Attributes)
-    }
+    })
 }
 
-fn has_same_content(old: &Kind, new: &Kind) -> bool {
-    matches!(old, Kind::Directory(_)) || old == new
+async fn has_same_content(trees: [&Tree; 2], old: &Kind, new: &Kind) -> Result<bool> {
+    let (Kind::File(old), Kind::File(new)) = (old, new) else {
+        return Ok(matches!(old, Kind::Directory(_)) || old == new);
+    };
+    match has_same_bytes(trees, [old, new]).await {
+        // Where a chunk is lost, all that is known is that the lists differ.
+        Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::NotFound) => Ok(false),
+        compared => compared,
+    }
 }

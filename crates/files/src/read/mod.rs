@@ -1,12 +1,15 @@
 //! Reading a snapshot's tree. Read [`Tree`] and [`Walk`] first.
 
 mod archive;
+mod compare;
 mod content;
 mod diff;
 mod frontier;
 mod node;
 mod path;
 mod pin;
+mod scope;
+mod tar;
 mod walk;
 
 use cairn_client::ChunkReader;
@@ -26,6 +29,7 @@ pub use self::{
 pub(crate) use self::{
     content::{Identity, bytes_of},
     node::Node,
+    scope::Scope,
 };
 use crate::tree::{Branch, DirectoryNode, Entry, Kind};
 

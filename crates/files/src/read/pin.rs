@@ -9,7 +9,7 @@ use cairn_format::{keys::HostKeys, snapshot::Details};
 use cairn_ledger::{Lease, LedgerClient, Role, Snapshot};
 use parking_lot::Mutex;
 
-use super::Tree;
+use super::{SnapshotPath, Tree};
 
 const ID_DIGITS: usize = 16;
 
@@ -96,6 +96,11 @@ impl Pinned {
         let lease = Arc::new(Mutex::new(lease));
         let keeper = cluster.env.spawn(keep_pinned(lease.clone(), id));
         Ok(Self { snapshot, details, tree, lease, keeper })
+    }
+
+    /// The paths that the backup was given.
+    pub fn paths(&self) -> Vec<SnapshotPath> {
+        self.details.paths.iter().filter_map(|path| SnapshotPath::parse(path).ok()).collect()
     }
 
     /// Lets go now. If the cluster can't be told, the lease runs out by itself.

@@ -11,11 +11,12 @@ use rustix::{
     process::{getegid, geteuid},
 };
 
-use super::target::{Folder, path_of};
-use crate::tree::{Entry, Kind};
+use super::{folder::Folder, target::path_of};
+use crate::{
+    acl::ACCESS_ACL,
+    tree::{Entry, Kind},
+};
 
-pub const DEFAULT_ACL: &str = "system.posix_acl_default";
-const ACCESS_ACL: &str = "system.posix_acl_access";
 /// The kernel's limit on the names of one file's xattrs.
 const XATTR_LIST_BYTES: usize = 64 << 10;
 

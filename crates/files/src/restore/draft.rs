@@ -1,36 +1,30 @@
-//! A file that gets its real name only once all its bytes are there.
+//! A file that gets its real name only once all its bytes are there, and durable.
 
-use std::{
-    fs::File,
-    io,
-    os::fd::{AsFd, OwnedFd},
-};
+use std::{fs::File, io, os::fd::AsFd};
 
-use cairn_core::{Error, ErrorKind, Result, error, escape};
+use cairn_core::{Context, Error, ErrorKind, Result, error};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, Mode};
+use rustix::fs::Mode;
 
 use super::{
     attributes::{Made, Restorer},
     filling::Filling,
+    folder::{DraftName, Folder},
     plan::Destination,
-    target::Folder,
 };
 
-/// Leaves room for a suffix within the 255 bytes that a name may have.
-const KEPT_NAME_BYTES: usize = 200;
-
+/// A file that is written in several stretches, or that lacks some.
 pub struct Draft {
-    pub destination: Destination,
     /// Its batches queue for memory one at a time, so long files take turns and several are written at once.
     pub turnstile: tokio::sync::Mutex<()>,
+    pub destination: Destination,
     /// The kernel lets one thread at a time write to a file, and has the others spin. Here they sleep.
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    file: Option<Unnamed>,
+    file: Option<(File, DraftName)>,
     covered_bytes: u64,
     has_bytes: bool,
     /// Why the first of the missing bytes couldn't be read, and how many are missing.
@@ -41,31 +35,25 @@ struct State {
 /// A draft whose every stretch has arrived. Only one thread gets it: a second would publish an empty file.
 pub struct Covered(State);
 
-/// A file under a draft's name, which goes when this does.
-struct Unnamed {
-    file: File,
-    folder: OwnedFd,
-    name: Option<Vec<u8>>,
+/// A draft that lacks only its name.
+pub struct Ready {
+    pub name: DraftName,
+    /// If not, its file system must be synced first.
+    pub is_durable: bool,
+    /// Whether it got all its attributes. It is published either way.
+    pub adorned: io::Result<()>,
 }
 
-impl Drop for Unnamed {
-    fn drop(&mut self) {
-        if let Some(name) = &self.name {
-            let _ = rustix::fs::unlinkat(&self.folder, &name[..], AtFlags::empty());
-        }
+impl Ready {
+    pub fn close(file: File, name: DraftName, folder: &Folder, adorned: io::Result<()>) -> Result<Self> {
+        let is_durable = folder.entered().file_system.close(file).context(|| "not restored")?;
+        Ok(Self { name, is_durable, adorned })
     }
 }
 
 impl State {
-    fn open(&mut self, folder: &Folder) -> io::Result<&mut Unnamed> {
-        match &mut self.file {
-            Some(file) => Ok(file),
-            unopened => {
-                let (name, kept_open) = (folder.draft_name(), folder.as_fd().try_clone_to_owned()?);
-                let file = folder.create(&name, Mode::RUSR | Mode::WUSR)?;
-                Ok(unopened.insert(Unnamed { file, folder: kept_open, name: Some(name) }))
-            }
-        }
+    fn take_file(&mut self, folder: &Folder) -> io::Result<(File, DraftName)> {
+        self.file.take().map_or_else(|| folder.create(Mode::RUSR | Mode::WUSR), Ok)
     }
 }
 
@@ -79,7 +67,11 @@ impl Draft {
     pub fn write(&self, folder: Result<&Folder>, filling: Filling) -> Result<Option<Covered>> {
         let mut state = self.state.lock();
         if state.failure.is_none() {
-            match folder.and_then(|folder| Ok(filling.write_to(&state.open(folder)?.file)?)) {
+            let write = |folder| {
+                let opened = state.take_file(folder)?;
+                Ok(filling.write_to(&state.file.insert(opened).0)?)
+            };
+            match folder.and_then(write) {
                 Err(error) if error.is(ErrorKind::Full) => return Err(error),
                 written => state.failure = written.err(),
             }
@@ -87,6 +79,7 @@ impl Draft {
         state.has_bytes |= filling.data_bytes() > 0;
         if let Some((error, bytes)) = filling.damage {
             state.damage.get_or_insert((error, 0)).1 += bytes;
+            self.destination.note_damaged();
         }
         state.covered_bytes += filling.len;
         let is_covered = state.covered_bytes == self.destination.entry.size();
@@ -94,7 +87,7 @@ impl Draft {
     }
 
     /// A damaged file is kept under a name that says so.
-    pub fn finish(&self, Covered(mut state): Covered, folder: &Folder, restorer: &Restorer) -> Result<()> {
+    pub fn finish(&self, Covered(mut state): Covered, folder: &Folder, restorer: &Restorer) -> Result<Ready> {
         let entry = &self.destination.entry;
         let damage = state.damage.take();
         match (state.failure.take(), &damage) {
@@ -104,22 +97,17 @@ impl Draft {
             }
             _ => {}
         }
-        let unnamed = state.open(folder)?;
-        unnamed.file.set_len(entry.size())?;
-        let draft = unnamed.name.take().expect("a draft is finished once");
+        let (file, name) = state.take_file(folder)?;
+        file.set_len(entry.size())?;
         if let Some((cause, missing_bytes)) = damage {
-            let stem = &entry.name[..entry.name.len().min(KEPT_NAME_BYTES)];
-            let name = [stem, folder.unique_name(".damaged").as_slice()].concat();
-            folder.publish(&draft, &name)?;
-            let name = escape(&name);
+            let kept = Ready::close(file, name, folder, Ok(()))?.name;
+            let name = kept.publish_beside(folder, &entry.name, ".damaged")?;
             return Err(error!(
                 Corrupt,
                 "{missing_bytes} bytes are missing, and the rest is saved as {name}: {cause}"
             ));
         }
-        let adorned = restorer.adorn_new(Made::Open(unnamed.file.as_fd()), entry, folder);
-        folder.publish(&draft, &entry.name)?;
-        self.destination.note_restored();
-        Ok(adorned?)
+        let adorned = restorer.adorn_new(Made::Open(file.as_fd()), entry, folder);
+        Ready::close(file, name, folder, adorned)
     }
 }

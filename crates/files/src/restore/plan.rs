@@ -11,23 +11,25 @@ use std::{
 
 use cairn_core::Error;
 use cairn_format::chunk::ChunkRef;
+use parking_lot::Mutex;
 
-use super::draft::Draft;
+use super::{draft::Draft, place::Place};
 use crate::{
-    read::{Identity, SnapshotPath, Step},
-    tree::{Content, Entry, Extent, Kind},
+    read::{Identity, Scope, SnapshotPath, Step},
+    tree::{Entry, Extent, Kind},
 };
 
 /// A batch ends once it holds this much content. Larger ones merge more reads; smaller ones spread better.
 pub const BATCH_BYTES: u64 = 2 << 20;
 /// Ends a batch of tiny files, which costs a system call's time for each rather than memory.
 const BATCH_STEPS: usize = 512;
-/// A longer file is spread over batches, and written as a draft.
+/// A longer file is spread over batches.
 const WHOLE_FILE_BYTES: u64 = 1 << 20;
 
 /// An entry, and the folder that it goes in.
+#[derive(Clone)]
 pub struct Destination {
-    pub folder: Arc<SnapshotPath>,
+    pub folder: Arc<Place>,
     pub entry: Entry,
     /// Set for the first name of a file that may have more.
     pub original: Option<Arc<Original>>,
@@ -35,22 +37,45 @@ pub struct Destination {
 
 impl Destination {
     pub fn path(&self) -> SnapshotPath {
-        self.folder.join(&self.entry.name)
+        self.folder.path().join(&self.entry.name)
     }
 
     pub fn note_restored(&self) {
         if let Some(original) = &self.original {
-            original.is_restored.store(true, Ordering::Release);
+            original.is_restored.store(true, Ordering::Relaxed);
         }
+    }
+
+    pub fn note_damaged(&self) {
+        if let Some(original) = &self.original {
+            original.is_damaged.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Makes this a name that others may be linked to.
+    fn make_original(&mut self) -> Arc<Original> {
+        let (folder, name) = (self.folder.clone(), self.entry.name[..].into());
+        let (is_restored, is_damaged, copy) = Default::default();
+        self.original.insert(Arc::new(Original { folder, name, is_restored, is_damaged, copy })).clone()
     }
 }
 
 /// The name that a file's other names are linked to.
 pub struct Original {
-    pub folder: Arc<SnapshotPath>,
+    pub folder: Arc<Place>,
     pub name: Box<[u8]>,
     /// Until this is set, whatever has that name isn't the snapshot's.
     pub is_restored: AtomicBool,
+    /// The store lacks some of its bytes, so a copy would too.
+    pub is_damaged: AtomicBool,
+    /// The last name that couldn't be linked to this one.
+    pub copy: Mutex<Option<Arc<Original>>>,
+}
+
+/// A further name of a file. It must wait for all the writes before it.
+pub struct Link {
+    pub destination: Destination,
+    pub original: Arc<Original>,
 }
 
 pub enum Piece {
@@ -68,20 +93,22 @@ pub enum Write {
     Part(Arc<Draft>, u64, Vec<Piece>),
 }
 
-/// Work that must wait for all the writes before it.
+/// Work that must wait for all the writes and links before it.
 pub enum Closing {
-    Link(Destination, Arc<Original>),
     /// Adding to a folder changes its time, and its own mode or default ACL may get in the way.
-    Folder(Destination),
-    LostEntries(Arc<SnapshotPath>, Error),
+    /// The target itself has no entry.
+    Folder(Arc<Place>, Option<Entry>),
+    LostEntries(Arc<Place>, Error),
 }
 
-/// Folders are made in the order of batches, and so are closings. Writes need no order.
+/// Folders are entered in the order of batches, and links and closings follow it too. Writes need no order.
 #[derive(Default)]
 pub struct Batch {
-    pub folders: Vec<(Arc<SnapshotPath>, Vec<u8>)>,
+    /// Those above what was asked for come with their entries.
+    pub folders: Vec<(Arc<Place>, Option<Box<Entry>>)>,
     pub chunks: Vec<ChunkRef>,
     pub writes: Vec<Write>,
+    pub links: Vec<Link>,
     pub closings: Vec<Closing>,
     content_bytes: u64,
     entry_bytes: usize,
@@ -91,8 +118,9 @@ pub struct Batch {
 impl Batch {
     /// About how much memory it takes before its chunks are read.
     pub fn planned_bytes(&self) -> usize {
-        let writes =
-            self.writes.capacity() * size_of::<Write>() + self.closings.capacity() * size_of::<Closing>();
+        let writes = self.writes.capacity() * size_of::<Write>()
+            + self.closings.capacity() * size_of::<Closing>()
+            + self.links.capacity() * size_of::<Link>();
         writes + self.entry_bytes + self.chunks.capacity() * (size_of::<ChunkRef>() + size_of::<Piece>())
     }
 
@@ -112,17 +140,19 @@ struct Current {
 
 pub struct Planner {
     batch: Batch,
-    folder: Arc<SnapshotPath>,
-    open_folders: Vec<Destination>,
+    scope: Scope,
+    folder: Arc<Place>,
+    open_folders: Vec<Entry>,
     current: Option<Current>,
     originals: HashMap<Identity, Arc<Original>>,
 }
 
 impl Planner {
-    pub fn new() -> Self {
+    pub fn new(root: Arc<Place>, scope: Scope) -> Self {
         Self {
             batch: Batch::default(),
-            folder: Arc::new(SnapshotPath::root()),
+            scope,
+            folder: root,
             open_folders: Vec::new(),
             current: None,
             originals: HashMap::new(),
@@ -135,9 +165,10 @@ impl Planner {
         match step {
             Step::Entry(entry) => self.push_entry(entry),
             Step::Leave => {
-                let left = self.open_folders.pop().expect("a walk leaves only what it entered");
-                self.folder = left.folder.clone();
-                self.batch.closings.push(Closing::Folder(left));
+                let parent = self.folder.parent.clone().expect("a walk leaves only what it entered");
+                let left = mem::replace(&mut self.folder, parent);
+                self.scope.leave();
+                self.batch.closings.push(Closing::Folder(left, self.open_folders.pop()));
             }
             Step::Piece(hole @ Extent { chunk: None, .. }) => {
                 self.push_piece(hole.len, Piece::Hole(hole.len))
@@ -167,25 +198,35 @@ impl Planner {
         Some(mem::take(&mut self.batch))
     }
 
-    pub fn finish(self) -> Batch {
+    pub fn finish(mut self) -> Batch {
+        self.batch.closings.push(Closing::Folder(self.folder, None));
         self.batch
+    }
+
+    /// Plans a copy in place of a link. Its pieces follow as steps.
+    pub fn push_copy(&mut self, Link { mut destination, original }: Link) {
+        *original.copy.lock() = Some(destination.make_original());
+        self.push_file(destination, None);
     }
 
     fn push_entry(&mut self, entry: Entry) {
         self.batch.entry_bytes += entry.weight();
+        if let Kind::Directory(_) = entry.kind {
+            let is_above = self.scope.enter(&entry.name);
+            self.folder = self.folder.child(&entry.name, is_above);
+            self.batch.folders.push((self.folder.clone(), is_above.then(|| entry.clone().into())));
+            return self.open_folders.push(entry);
+        }
         let mut destination = Destination { folder: self.folder.clone(), entry, original: None };
-        let size = match destination.entry.kind {
-            Kind::Directory(_) => {
-                self.batch.folders.push((self.folder.clone(), destination.entry.name.clone()));
-                self.folder = Arc::new(destination.path());
-                return self.open_folders.push(destination);
-            }
-            Kind::File(Content::Extent(extent)) => extent.len,
-            _ => 0,
-        };
-        let write = match self.earlier_name(&mut destination) {
+        let original = self.earlier_name(&mut destination);
+        self.push_file(destination, original);
+    }
+
+    fn push_file(&mut self, destination: Destination, original: Option<Arc<Original>>) {
+        let size = destination.entry.kind.extent().map_or(0, |extent| extent.len);
+        let write = match original {
             Some(original) => {
-                self.batch.closings.push(Closing::Link(destination, original));
+                self.batch.links.push(Link { destination, original });
                 None
             }
             None if size <= WHOLE_FILE_BYTES => Some(Write::Whole(destination, Vec::new())),
@@ -199,9 +240,7 @@ impl Planner {
         match self.originals.entry(Identity::of(&destination.entry)?) {
             hash_map::Entry::Occupied(known) => Some(known.get().clone()),
             hash_map::Entry::Vacant(place) => {
-                let (folder, name) = (destination.folder.clone(), destination.entry.name[..].into());
-                let original = Arc::new(Original { folder, name, is_restored: false.into() });
-                destination.original = Some(place.insert(original).clone());
+                place.insert(destination.make_original());
                 None
             }
         }

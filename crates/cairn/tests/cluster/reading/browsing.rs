@@ -1,6 +1,10 @@
 use std::{
+    ffi::OsString,
     fs,
-    os::unix::fs::{FileExt, PermissionsExt},
+    os::unix::{
+        ffi::OsStringExt,
+        fs::{FileExt, MetadataExt, PermissionsExt, symlink},
+    },
     process::Command,
 };
 
@@ -10,6 +14,7 @@ use cairn_lab::{
     harness::{Process, Signal, wait_for},
     manifest::Manifest,
 };
+use rustix::fs::{SeekFrom, XattrFlags, seek, setxattr};
 use serde_json::{Value, json};
 
 use super::{Scene, assert_refused, menagerie, text};
@@ -95,6 +100,69 @@ fn diff_names_each_change_in_a_huge_folder() -> Result<()> {
 }
 
 #[test]
+fn diff_marks_a_file_only_if_its_bytes_differ() -> Result<()> {
+    let scene = Scene::new()?;
+    let mut sparse = vec![0; 6 << 20];
+    sparse[3 << 20..][..200_000].copy_from_slice(&noise(1, 200_000));
+    for name in ["filled", "last-byte", "in-a-hole"] {
+        let file = fs::File::create(scene.source.join(name))?;
+        file.set_len(6 << 20).and(file.write_all_at(&sparse[3 << 20..][..200_000], 3 << 20))?;
+    }
+    let old = scene.back_up()?;
+    scene.write("filled", &sparse)?;
+    for (name, offset) in [("last-byte", sparse.len() - 1), ("in-a-hole", 1 << 20)] {
+        let mut changed = sparse.clone();
+        changed[offset] = 1;
+        scene.write(name, &changed)?;
+    }
+    let new = scene.back_up()?;
+    let expected = ["in-a-hole", "last-byte"].map(|name| format!("M {}\n", scene.name(name))).concat();
+    for [from, to] in [[&old, &new], [&new, &old]] {
+        assert_eq!(scene.host.run(&["diff", from, to])?.ok()?.stdout, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn each_tar_keeps_acls_and_odd_names_and_leaves_the_folders_above_alone() -> Result<()> {
+    let scene = Scene::new()?;
+    scene.write("shared/payroll", b"for the owner and one clerk")?;
+    for (name, which) in [("shared/payroll", "access"), ("shared", "access"), ("shared", "default")] {
+        setxattr(
+            scene.source.join(name),
+            format!("system.posix_acl_{which}"),
+            &menagerie::acl(),
+            XattrFlags::empty(),
+        )?;
+    }
+    for (number, odd) in [&b"latin-1 \xe9"[..], "decomposed e\u{301}".as_bytes()].into_iter().enumerate() {
+        let name = OsString::from_vec(odd.repeat(12));
+        fs::write(scene.source.join(&name), odd)?;
+        symlink(&name, scene.source.join(format!("link-{number}")))?;
+    }
+    let odd_xattr = &b"user.100%\xff"[..];
+    setxattr(scene.source.join("shared/payroll"), odd_xattr, b"kept", XattrFlags::empty())?;
+    scene.back_up()?;
+    let archive = scene.cluster.path("archive.tar");
+    fs::write(&archive, scene.host.command(&["dump", "latest", "/"]).output()?.stdout)?;
+    for (tar, locale) in [("tar", "C"), ("tar", "C.UTF-8"), ("bsdtar", "C"), ("bsdtar", "C.UTF-8")] {
+        if Command::new(tar).arg("--version").output().is_err() {
+            eprintln!("skipped: this machine has no {tar}");
+            continue;
+        }
+        let target = scene.cluster.path(&format!("{tar}-{locale}"));
+        let above = scene.beneath(&target).with_file_name("");
+        fs::create_dir_all(&above)?;
+        fs::set_permissions(&above, PermissionsExt::from_mode(0o711))?;
+        let options = ["-xpf", text(&archive), "-C", text(&target), "--xattrs", "--acls"];
+        Process::run(Command::new(tar).args(options).env("LC_ALL", locale))?.ok()?;
+        Manifest::of(&scene.source)?.expect_same(&Manifest::of(&scene.beneath(&target))?)?;
+        assert_eq!(above.metadata()?.mode() & 0o777, 0o711);
+    }
+    Ok(())
+}
+
+#[test]
 fn dump_gives_a_files_bytes_or_an_archive_that_tar_unpacks_in_full() -> Result<()> {
     let scene = Scene::new()?;
     menagerie::populate(&scene.source)?;
@@ -137,6 +205,25 @@ fn a_mounted_snapshot_looks_like_its_source() -> Result<()> {
         fs::File::open(mounted.join("a/b/large"))?.read_exact_at(&mut middle, offset as u64)?;
         anyhow::ensure!(middle == noise(4, 5_000_000)[offset..][..10_000], "a read at an offset differs");
         anyhow::ensure!(fs::write(mounted.join("tiny"), "").is_err(), "the mount is writable");
+        for name in ["sparse-small", "sparse-large", "all-hole", "a/b/large", "tiny"] {
+            let [source, shown] = [&scene.source, &mounted].map(|root| fs::File::open(root.join(name)));
+            let (source, shown) = (source?, shown?);
+            let size = source.metadata()?.len();
+            for offset in [0, 1, 300_000, 310_000, 20 << 20, 21 << 20, size - 1, size] {
+                for whence in [SeekFrom::Data(offset), SeekFrom::Hole(offset)] {
+                    anyhow::ensure!(
+                        seek(&source, whence) == seek(&shown, whence),
+                        "{name}: {whence:?} differs"
+                    );
+                }
+            }
+            let seems_sparse = shown.metadata()?.blocks() < size / 512;
+            anyhow::ensure!(
+                seems_sparse == (name.contains("sparse") || name == "all-hole"),
+                "{name} hides its holes"
+            );
+        }
+        anyhow::ensure!(mounted.join("sparse-large").metadata()?.blocks() < 100, "its holes take room");
         Manifest::of(&mounted)
     };
     let found = look();

@@ -105,7 +105,7 @@ fn a_tree_deeper_than_a_path_can_name_comes_back() -> Result<()> {
     Ok(())
 }
 
-/// A kill can leave a file short. A power cut can also leave zeros under the right size and time.
+/// With `--no-sync`, a power cut can leave a file short, or zeros under the right size and time.
 #[test]
 fn a_second_restore_trusts_nothing_that_an_interrupted_one_left() -> Result<()> {
     let scene = Scene::new()?;
@@ -318,4 +318,56 @@ fn an_evicted_restore_pins_its_snapshot_again() -> Result<()> {
         scene.cluster.hooks().reached("reader.pinned_again")?;
         scene.cluster.admin().run(&["forget", id])?.ok().map(drop)
     })
+}
+
+#[test]
+fn folders_above_the_path_that_was_backed_up_stay_as_they_are() -> Result<()> {
+    let scene = Scene::new()?;
+    scene.write("home/user/file", b"good")?;
+    scene.host.snapshot(&scene.source.join("home/user"))?;
+    let live = scene.beneath(&scene.cluster.path("target"));
+    write(&live.join("disk/other/file"), b"another customer's")?;
+    symlink("disk", live.join("home"))?;
+    for folder in
+        live.join("disk").ancestors().take_while(|folder| folder.starts_with(scene.cluster.path("target")))
+    {
+        fs::set_permissions(folder, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
+    }
+    scene.restore("target", &[])?.1.ok()?;
+    assert!(live.join("home/other/file").exists() && fs::read(live.join("disk/user/file"))? == b"good");
+    assert_eq!(
+        (live.metadata()?.mode() & 0o777, live.join("disk").metadata()?.mode() & 0o777),
+        (0o700, 0o700)
+    );
+    Ok(())
+}
+
+#[test]
+fn names_of_one_file_on_two_file_systems_come_back_as_one_copy_on_each() -> Result<()> {
+    let scene = Scene::new()?;
+    fs::create_dir(scene.source.join("disk"))?;
+    for (name, len) in [("a-tiny", 10), ("a-small", 5000), ("a-large", 5 << 20)] {
+        scene.write(name, &noise(0, len))?;
+        for other in [format!("disk/{name}-1"), format!("disk/{name}-2"), format!("z-{name}")] {
+            fs::hard_link(scene.source.join(name), scene.source.join(other))?;
+        }
+    }
+    scene.back_up()?;
+    let target = scene.cluster.path("target");
+    fs::create_dir_all(scene.beneath(&target).join("disk"))?;
+    let script = r#"mount -t tmpfs none "$1$2/disk" || exit 77
+        "$0" restore latest "$1" >&2 && diff -r "$2" "$1$2" && find "$1$2" -type f -printf %n"#;
+    let mut shell = Command::new("unshare");
+    shell.args(["--map-root-user", "--mount", "sh", "-c", script]).args([
+        &scene.host.binary,
+        &target,
+        &scene.source,
+    ]);
+    let finished = Process::run(shell.env("CAIRN_CONFIG", &scene.host.config))?;
+    if finished.code == Some(77) || finished.stderr.starts_with("unshare") {
+        eprintln!("skipped: this machine allows no private mount");
+        return Ok(());
+    }
+    assert_eq!(finished.ok()?.stdout, "2".repeat(12));
+    Ok(())
 }

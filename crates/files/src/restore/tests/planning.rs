@@ -2,15 +2,17 @@
 
 use std::iter;
 
-use super::{
-    draft::Draft,
-    filling::Filling,
-    plan::{Destination, Piece, Write},
-    *,
-};
+use super::{Scope, Target, entry};
 use crate::{
     read::Step,
-    tree::{Content, Entry, Extent, Kind, Time},
+    restore::{
+        draft::Draft,
+        filling::Filling,
+        folder::Folder,
+        place::Place,
+        plan::{BATCH_BYTES, Destination, Piece, Planner, Write},
+    },
+    tree::{Content, Entry, Extent, Kind},
 };
 
 const HALF: Extent = Extent { len: BATCH_BYTES, chunk: None };
@@ -24,7 +26,7 @@ fn wherever_a_batch_ends_the_parts_of_a_long_file_cover_it_and_none_is_empty() {
     for files_before in 0..1100 {
         let tiny = || Step::Entry(entry(b"tiny", Kind::File(Content::Inline(Vec::new()))));
         let long = [Step::Entry(long_file()), Step::Piece(HALF), Step::Piece(HALF)];
-        let mut planner = Planner::new();
+        let mut planner = Planner::new(Place::root(), Scope::new(&[], &[]));
         let steps = iter::repeat_with(tiny).take(files_before).chain(long);
         let mut batches: Vec<_> = steps.filter_map(|step| planner.push(step)).collect();
         batches.push(planner.finish());
@@ -43,28 +45,13 @@ fn wherever_a_batch_ends_the_parts_of_a_long_file_cover_it_and_none_is_empty() {
 #[test]
 fn only_one_write_may_finish_a_draft() {
     let scratch = tempfile::tempdir().unwrap();
-    let target = Target::open(scratch.path(), 0).unwrap();
-    let folder = target.folder(b"").unwrap();
-    let draft =
-        Draft::new(Destination { folder: SnapshotPath::root().into(), entry: long_file(), original: None });
+    let target = Target::open(scratch.path(), 0, None).unwrap();
+    let folder = Folder::enter_root(&target, &Place::root()).unwrap();
+    let draft = Draft::new(Destination { folder: folder.place.clone(), entry: long_file(), original: None });
     let finishes = |offset, pieces| {
         draft.write(Ok(&folder), Filling::gather(offset, pieces, &mut iter::empty())).unwrap().is_some()
     };
     assert!(!finishes(HALF.len, vec![Piece::Hole(HALF.len)]));
     assert!(finishes(0, vec![Piece::Hole(HALF.len)]));
     assert!(!finishes(0, Vec::new()));
-}
-
-fn entry(name: &[u8], kind: Kind) -> Entry {
-    Entry {
-        name: name.to_vec(),
-        kind,
-        permissions: 0o644,
-        uid: 1000,
-        gid: 100,
-        mtime: Time::default(),
-        xattrs: Vec::new(),
-        hard_link: None,
-        stamp: None,
-    }
 }

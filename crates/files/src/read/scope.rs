@@ -1,0 +1,52 @@
+//! Tells the folders that a restore or an archive was asked for from those that only lead there.
+
+use std::collections::BTreeSet;
+
+use super::SnapshotPath;
+
+/// Follows a walk from `/`. A folder only leads somewhere if it is above a path that was backed up, or above one that
+/// the user chose, and lies within no other of that kind.
+pub struct Scope {
+    lists: [List; 2],
+    folder: SnapshotPath,
+    depth: usize,
+}
+
+struct List {
+    paths: BTreeSet<SnapshotPath>,
+    /// The depth of the listed path that the walk is within.
+    within: Option<usize>,
+}
+
+impl Scope {
+    /// An empty list stands for `/`.
+    pub fn new(backed_up: &[SnapshotPath], chosen: &[SnapshotPath]) -> Self {
+        let lists = [backed_up, chosen].map(|paths| List {
+            paths: paths.iter().cloned().collect(),
+            within: (paths.is_empty() || paths.contains(&SnapshotPath::root())).then_some(0),
+        });
+        Self { lists, folder: SnapshotPath::root(), depth: 0 }
+    }
+
+    /// Returns whether the folder is above what was asked for.
+    pub fn enter(&mut self, name: &[u8]) -> bool {
+        self.folder.push(name);
+        self.depth += 1;
+        for list in &mut self.lists {
+            list.within = list.within.or_else(|| list.paths.contains(&self.folder).then_some(self.depth));
+        }
+        // Paths sort as a walk meets them, so any that lies beneath this folder comes next.
+        let leads_on = |list: &List| {
+            list.paths.range(&self.folder..).next().is_some_and(|next| self.folder.contains(next))
+        };
+        self.lists.iter().any(|list| list.within.is_none() && leads_on(list))
+    }
+
+    pub fn leave(&mut self) {
+        for list in &mut self.lists {
+            list.within.take_if(|depth| *depth == self.depth);
+        }
+        self.folder.pop();
+        self.depth -= 1;
+    }
+}

@@ -1,0 +1,137 @@
+//! Getting files onto the disk before they get their names, so that a power cut leaves no short file under one.
+//!
+//! A sync for each file would make a large restore wait for the disk once a file. A sync of the whole file system
+//! would make a small one wait for what other programs have written. So the first few files are synced singly, and
+//! the others share syncs of their file system. See `journal/safe-restores.md`.
+
+use std::{
+    fs::File,
+    io,
+    os::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use cairn_core::{Context, Result};
+use cairn_env::Env;
+use rustix::{fs, io::Errno};
+
+/// About a second's worth on a spinning disk.
+const SINGLE_SYNCS: u64 = 32;
+
+/// The calls that make data durable. Tests put their own in, to see the order and to fail them.
+pub trait Syncs: Send + Sync {
+    fn sync_one(&self, file: BorrowedFd) -> io::Result<()>;
+    fn sync_all(&self, file_system: BorrowedFd) -> io::Result<()>;
+}
+
+pub struct Kernel;
+
+impl Syncs for Kernel {
+    fn sync_one(&self, file: BorrowedFd) -> io::Result<()> {
+        match fs::fsync(file) {
+            // The file system has no such call, or this is a folder that we may not read.
+            Err(Errno::INVAL | Errno::NOTSUP | Errno::BADF) => Ok(()),
+            synced => Ok(synced?),
+        }
+    }
+
+    fn sync_all(&self, file_system: BorrowedFd) -> io::Result<()> {
+        Ok(fs::syncfs(file_system)?)
+    }
+}
+
+/// One of the file systems beneath the target.
+pub struct FileSystem {
+    /// `None` with `--no-sync`.
+    syncs: Option<Arc<dyn Syncs>>,
+    /// `None` if only single syncs can be relied on. A sync of all reports the write errors since this was opened.
+    whole: Option<OwnedFd>,
+    wanted: AtomicU64,
+    begun: AtomicU64,
+    /// The number of the last sync of all. The kernel reports an error only once, so it stays here.
+    finished: tokio::sync::Mutex<Result<u64>>,
+}
+
+impl FileSystem {
+    pub fn new(folder: BorrowedFd, syncs: Option<Arc<dyn Syncs>>) -> Arc<Self> {
+        let whole = (syncs.is_some() && can_sync_all(folder)).then(|| {
+            fs::openat(folder, ".", fs::OFlags::RDONLY | fs::OFlags::CLOEXEC, fs::Mode::empty()).ok()
+        });
+        Arc::new(Self {
+            syncs,
+            whole: whole.flatten(),
+            wanted: 0.into(),
+            begun: 0.into(),
+            finished: Ok(0).into(),
+        })
+    }
+
+    /// Whether the folders beneath, on the same device, should use this too.
+    pub fn is_worth_sharing(&self) -> bool {
+        self.whole.is_some() || self.syncs.is_none()
+    }
+
+    /// Syncs a file or folder, or returns false if it must wait for a sync of all.
+    pub fn sync_singly(&self, file: BorrowedFd) -> io::Result<bool> {
+        let Some(syncs) = &self.syncs else { return Ok(true) };
+        if self.whole.is_some() && self.wanted.fetch_add(1, SeqCst) >= SINGLE_SYNCS {
+            return Ok(false);
+        }
+        syncs.sync_one(file).map(|()| true)
+    }
+
+    /// Like [`Self::sync_singly`], and closes the file. NFS and FUSE may report a failed write only then.
+    #[allow(unsafe_code)]
+    pub fn close(&self, file: File) -> io::Result<bool> {
+        let is_synced = self.sync_singly(file.as_fd())?;
+        // SAFETY: the descriptor is ours, and isn't used again. Linux frees it also if the call fails.
+        match unsafe { libc::close(file.into_raw_fd()) } {
+            0 => Ok(is_synced),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    /// Returns once all that was written before the call is durable. Those who wait together share one sync.
+    pub async fn sync_all(self: &Arc<Self>, env: &Env) -> Result<()> {
+        // A sync that has begun already may have passed our files.
+        let needed = self.begun.load(SeqCst) + 1;
+        let mut finished = self.finished.lock().await;
+        if finished.as_ref().is_ok_and(|&number| number < needed) {
+            let (number, this) = (self.begun.fetch_add(1, SeqCst) + 1, self.clone());
+            let synced = env.blocking(move || this.sync_what_was_put_off()).await;
+            *finished = synced.map(|()| number).context(|| "can't sync the target");
+        }
+        finished.clone().map(drop)
+    }
+
+    /// Blocks. It does nothing if everything was synced singly.
+    pub fn sync_what_was_put_off(&self) -> io::Result<()> {
+        match (&self.syncs, &self.whole) {
+            (Some(syncs), Some(whole)) if self.wanted.load(SeqCst) > SINGLE_SYNCS => {
+                syncs.sync_all(whole.as_fd())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// FUSE and SMB, for example, don't pass a sync of all on to their servers. The numbers are those of
+/// `linux/magic.h`, and ZFS's own.
+fn can_sync_all(folder: BorrowedFd) -> bool {
+    // ext2 to ext4, XFS, Btrfs, F2FS, bcachefs, ZFS, overlays, tmpfs and NFS.
+    const KNOWN: [u32; 9] = [
+        0xef53,
+        0x5846_5342,
+        0x9123_683e,
+        0xf2f5_2010,
+        0xca45_1a4e,
+        0x2fc1_2fc1,
+        0x794c_7630,
+        0x0102_1994,
+        0x6969,
+    ];
+    fs::fstatfs(folder).is_ok_and(|found| KNOWN.contains(&(found.f_type as u32)))
+}

@@ -1,0 +1,99 @@
+//! A folder of the snapshot, and what the restore has found out about it in the target.
+
+use std::{
+    iter,
+    sync::{Arc, OnceLock, atomic::AtomicBool},
+};
+
+use parking_lot::Mutex;
+
+use super::{durable::FileSystem, names::Names};
+use crate::read::SnapshotPath;
+
+/// It holds one name and not a whole path, so that memory grows no faster than a tree's depth.
+pub struct Place {
+    pub parent: Option<Arc<Place>>,
+    pub name: Box<[u8]>,
+    pub depth: usize,
+    /// It only leads to what was asked for. If the target has it already, it stays as it is.
+    pub is_above: bool,
+    /// Set before anything is written there. If it stays unset, the folder was named as a failure, and all that lies
+    /// beneath it is passed over.
+    pub entered: OnceLock<Entered>,
+}
+
+pub struct Entered {
+    pub is_new: bool,
+    /// Its device and inode.
+    pub identity: (u64, u64),
+    /// Where it is beneath the target, if the target has a symlink under its name.
+    pub detour: Option<Vec<u8>>,
+    pub file_system: Arc<FileSystem>,
+    pub names: Mutex<Names>,
+    /// Whether the restore has added a name to it.
+    pub is_changed: AtomicBool,
+}
+
+impl Place {
+    /// The target itself.
+    pub fn root() -> Arc<Self> {
+        Arc::new(Self { parent: None, name: [].into(), depth: 0, is_above: true, entered: OnceLock::new() })
+    }
+
+    pub fn child(self: &Arc<Self>, name: &[u8], is_above: bool) -> Arc<Self> {
+        let (parent, depth) = (Some(self.clone()), self.depth + 1);
+        Arc::new(Self { parent, name: name.into(), depth, is_above, entered: OnceLock::new() })
+    }
+
+    pub fn is_entered(&self) -> bool {
+        self.entered.get().is_some()
+    }
+
+    /// This folder, its parent, and so on up to the root.
+    pub fn upwards(&self) -> impl Iterator<Item = &Self> {
+        iter::successors(Some(self), |place| place.parent.as_deref())
+    }
+
+    pub fn path(&self) -> SnapshotPath {
+        let mut path = SnapshotPath::root();
+        self.upwards().collect::<Vec<_>>().iter().rev().skip(1).for_each(|place| path.push(&place.name));
+        path
+    }
+
+    /// The path without symlinks that leads here from the folder above at `depth`. If a detour lies between them,
+    /// the path starts at the target, and the flag is set.
+    pub fn route_from(&self, depth: usize) -> (Vec<u8>, bool) {
+        let (mut names, mut is_detour) = (Vec::new(), false);
+        for place in self.upwards().take(self.depth - depth) {
+            let detour = place.entered.get().and_then(|entered| entered.detour.as_deref());
+            names.push(detour.unwrap_or(&place.name));
+            is_detour = detour.is_some();
+            if is_detour {
+                break;
+            }
+        }
+        names.reverse();
+        (names.join(&b'/'), is_detour)
+    }
+
+    /// The depth of the lowest folder that holds both.
+    pub fn shared_depth(&self, other: &Self) -> usize {
+        let depth = self.depth.min(other.depth);
+        let pairs = self.upwards().skip(self.depth - depth).zip(other.upwards().skip(other.depth - depth));
+        pairs
+            .filter(|(ours, theirs)| std::ptr::eq(*ours, *theirs))
+            .map(|(ours, _)| ours.depth)
+            .next()
+            .unwrap_or(0)
+    }
+}
+
+/// Without this, dropping the last of a long chain would recurse once for each level.
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut above = self.parent.take();
+        while let Some(mut place) = above.and_then(Arc::into_inner) {
+            above = place.parent.take();
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! The tasks and threads that take batches from a walk to the target.
+
+use std::{
+    collections::{HashSet, VecDeque},
+    io, mem,
+    sync::Arc,
+};
+
+use cairn_core::{Error, Result, error};
+use cairn_env::Task;
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use super::{
+    Problem, Progress,
+    attributes::Restorer,
+    folder::Folder,
+    place::Place,
+    plan::{BATCH_BYTES, Batch, Closing, Link, Planner},
+    source::{Source, Steps},
+    target::Target,
+    write::{Done, Tools, Worker},
+};
+use crate::read::Scope;
+
+/// The content in flight. It sets the speed over a long round trip.
+const IN_FLIGHT_BYTES: u64 = 48 << 20;
+/// More threads than this only contend for the file system's locks.
+const MAX_WRITERS: usize = 16;
+/// The batches that are planned and not yet closed. This reaches some 4 GB ahead, to find other long files.
+const PLANNED_BYTES: usize = 12 << 20;
+/// How many batches of copies are under way.
+const COPIES_AT_ONCE: usize = 64;
+
+pub struct Pool<S> {
+    source: S,
+    tools: Tools,
+    root: Arc<Place>,
+    /// Counts batches. It is closed when the restore has failed, which ends those that haven't begun.
+    in_flight: Semaphore,
+    writers: Semaphore,
+}
+
+type Writing = Task<Result<Vec<Problem>>>;
+
+/// A batch that has been started.
+struct Started {
+    writing: Writing,
+    problems: Vec<Problem>,
+    links: Vec<Link>,
+    closings: Vec<Closing>,
+    _planned: OwnedSemaphorePermit,
+}
+
+impl<S: Source> Pool<S> {
+    pub fn new(source: S, target: Arc<Target>, progress: Arc<Progress>) -> io::Result<Arc<Self>> {
+        let root = Place::root();
+        Folder::enter_root(&target, &root)?;
+        Ok(Arc::new(Self {
+            tools: Tools { target, restorer: Restorer::current(), progress },
+            root,
+            in_flight: Semaphore::new((IN_FLIGHT_BYTES / BATCH_BYTES) as usize),
+            writers: Semaphore::new((2 * source.env().cores()).min(MAX_WRITERS)),
+            source,
+        }))
+    }
+
+    /// `steps` are those of a walk from `/`.
+    pub async fn run(
+        self: Arc<Self>,
+        steps: Steps,
+        scope: Scope,
+        mut report: impl FnMut(Problem),
+    ) -> Result<()> {
+        let (send, mut batches) = mpsc::unbounded_channel();
+        let starting = self.source.env().spawn(self.clone().start_batches(steps, scope, send));
+        let mut outcome = Ok(());
+        while let Some(Started { writing, problems, links, closings, _planned }) = batches.recv().await {
+            // After a failure this only waits for the batches under way, so that each removes its drafts.
+            let written = writing.await;
+            let close = async || {
+                problems.into_iter().chain(written?).for_each(&mut report);
+                self.link(links, &mut report).await?;
+                if !closings.is_empty() {
+                    self.work(|worker| worker.close(closings))
+                        .await?
+                        .problems
+                        .into_iter()
+                        .for_each(&mut report);
+                }
+                Ok(())
+            };
+            if outcome.is_ok() {
+                outcome = close().await;
+            }
+            if outcome.is_err() {
+                self.in_flight.close();
+                batches.close();
+            }
+        }
+        outcome.and(starting.await)
+    }
+
+    async fn start_batches(
+        self: Arc<Self>,
+        mut steps: Steps,
+        scope: Scope,
+        batches: mpsc::UnboundedSender<Started>,
+    ) -> Result<()> {
+        let mut planner = Planner::new(self.root.clone(), scope);
+        let planned = Arc::new(Semaphore::new(PLANNED_BYTES));
+        let start = async |mut batch: Batch| {
+            let room =
+                planned.clone().acquire_many_owned(batch.planned_bytes().min(PLANNED_BYTES) as u32).await;
+            let (folders, links) = (mem::take(&mut batch.folders), mem::take(&mut batch.links));
+            let closings = mem::take(&mut batch.closings);
+            let mut problems = Vec::new();
+            if !folders.is_empty() {
+                problems = self.work(|worker| worker.enter_folders(folders)).await?.problems;
+            }
+            let (writing, _planned) = (self.start_writing(batch), room.expect("it is never closed"));
+            let Err(mpsc::error::SendError(unwanted)) =
+                batches.send(Started { writing, problems, links, closings, _planned })
+            else {
+                return Ok::<_, Error>(true);
+            };
+            // Aborted, it would let go of its draft on another thread, perhaps after the process has exited.
+            let _ = unwanted.writing.await;
+            Ok(false)
+        };
+        while let Some(step) = steps.try_next().await? {
+            if let Some(batch) = planner.push(step)
+                && !start(batch).await?
+            {
+                return Ok(());
+            }
+        }
+        start(planner.finish()).await.map(drop)
+    }
+
+    fn start_writing(self: &Arc<Self>, batch: Batch) -> Writing {
+        self.source.env().spawn(self.clone().write_batch(batch))
+    }
+
+    async fn write_batch(self: Arc<Self>, batch: Batch) -> Result<Vec<Problem>> {
+        let Done { mut problems, ready, .. } = self.write_drafts(batch).await?;
+        // The batch holds no content now, so later ones are written while the disk is waited for.
+        let waiting = ready.iter().filter(|(_, ready)| !ready.is_durable);
+        let mut file_systems: Vec<_> =
+            waiting.filter_map(|(to, _)| Some(to.folder.entered.get()?.file_system.clone())).collect();
+        file_systems.dedup_by(|a, b| Arc::ptr_eq(a, b));
+        for file_system in file_systems {
+            file_system.sync_all(self.source.env()).await?;
+        }
+        if !ready.is_empty() {
+            let _turn = self.writers.acquire().await;
+            problems.extend(self.work(|worker| worker.publish(ready)).await?.problems);
+        }
+        Ok(problems)
+    }
+
+    async fn write_drafts(self: &Arc<Self>, batch: Batch) -> Result<Done> {
+        let _room = match batch.last_draft() {
+            Some(draft) => {
+                let _turn = draft.turnstile.lock().await;
+                self.in_flight.acquire().await
+            }
+            None => self.in_flight.acquire().await,
+        }
+        .map_err(|_| error!(Io, "the restore has failed"))?;
+        let Batch { chunks, writes, .. } = batch;
+        let stored = self.source.fetch(&chunks).await?;
+        let _turn = self.writers.acquire().await;
+        let pool = self.clone();
+        let opened =
+            chunks.into_iter().zip(stored).map(move |(chunk, stored)| pool.source.open(chunk, &stored?));
+        self.work(|worker| worker.write(writes, opened)).await
+    }
+
+    /// Where a file's names can't be linked, the first is restored as a copy, and the others are tried against that.
+    async fn link(self: &Arc<Self>, mut links: Vec<Link>, report: &mut impl FnMut(Problem)) -> Result<()> {
+        for is_last_try in [false, true] {
+            if links.is_empty() {
+                break;
+            }
+            let Done { problems, unlinked, .. } = self.work(|worker| worker.link(links)).await?;
+            problems.into_iter().for_each(&mut *report);
+            let (mut seen, copies) = (HashSet::new(), unlinked.into_iter());
+            let (copies, others) =
+                copies.partition(|link| is_last_try || seen.insert(Arc::as_ptr(&link.original).addr()));
+            links = others;
+            let mut writing = VecDeque::new();
+            let mut outcome = self.start_copies(copies, &mut writing, report).await;
+            for batch in writing {
+                outcome =
+                    outcome.and(batch.await.map(|problems| problems.into_iter().for_each(&mut *report)));
+            }
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// Copies come from the store. The file that was restored may be unreadable, or a user's to change by now.
+    async fn start_copies(
+        self: &Arc<Self>,
+        copies: Vec<Link>,
+        writing: &mut VecDeque<Writing>,
+        report: &mut impl FnMut(Problem),
+    ) -> Result<()> {
+        if copies.is_empty() {
+            return Ok(());
+        }
+        let mut planner = Planner::new(self.root.clone(), Scope::new(&[], &[]));
+        for link in copies {
+            let mut pieces = self.source.steps_of(link.destination.entry.clone()).skip(1);
+            planner.push_copy(link);
+            while let Some(piece) = pieces.try_next().await? {
+                writing.extend(planner.push(piece).map(|batch| self.start_writing(batch)));
+                if writing.len() > COPIES_AT_ONCE
+                    && let Some(oldest) = writing.pop_front()
+                {
+                    oldest.await?.into_iter().for_each(&mut *report);
+                }
+            }
+        }
+        writing.push_back(self.start_writing(planner.finish()));
+        Ok(())
+    }
+
+    fn work(
+        self: &Arc<Self>,
+        job: impl FnOnce(&mut Worker) -> Result<()> + Send + 'static,
+    ) -> Task<Result<Done>> {
+        let pool = self.clone();
+        self.source.env().blocking(move || Worker::run(&pool.tools, |worker| job(worker)))
+    }
+}

@@ -1,0 +1,189 @@
+//! What a restore must leave alone, and what it must not pass over in silence.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::{MetadataExt, PermissionsExt, lchown, symlink},
+    path::Path,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use fuser::{Errno, FileAttr, FileHandle, FileType, Filesystem, INodeNo, LockOwner, Request};
+use rustix::process::geteuid;
+
+use super::{FOLDER_MODE, Script, files_in, restore};
+use crate::restore::durable::FileSystem;
+
+fn mode_of(path: &Path) -> u16 {
+    path.metadata().unwrap().mode() as u16 & 0o7777
+}
+
+fn site() -> Script {
+    Script::default().enter("home").enter("user").enter("www").file("index", b"good").leave().leave().leave()
+}
+
+fn text(path: &Path) -> String {
+    fs::read_to_string(path).unwrap()
+}
+
+fn make_folders(root: &Path, path: &str) {
+    fs::create_dir_all(root.join(path)).unwrap();
+    for folder in root.join(path).ancestors().take_while(|folder| folder.starts_with(root)) {
+        fs::set_permissions(folder, Permissions::from_mode(0o700)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn only_the_folders_asked_for_and_new_ones_get_the_snapshots_attributes() {
+    let target = tempfile::tempdir().unwrap();
+    let at = |path| target.path().join(path);
+    make_folders(target.path(), "home");
+    let modes = || ["home", "home/user", "home/user/www"].map(|path| mode_of(&at(path)));
+    assert_eq!(restore(&site(), target.path(), "/home/user/www").await, [""; 0]);
+    assert_eq!(modes(), [0o700, FOLDER_MODE, FOLDER_MODE]);
+
+    make_folders(target.path(), "home/user/www");
+    assert_eq!(restore(&site(), target.path(), "/home/user/www").await, [""; 0]);
+    assert_eq!(modes(), [0o700, 0o700, FOLDER_MODE]);
+}
+
+#[tokio::test]
+async fn a_symlink_above_the_path_is_followed_within_the_target() {
+    for link in ["data/homes", "/data/homes", "../../data/./homes/", "other"] {
+        let target = tempfile::tempdir().unwrap();
+        let at = |path| target.path().join(path);
+        make_folders(target.path(), "data/homes");
+        symlink(link, at("home")).unwrap();
+        symlink("data/homes", at("other")).unwrap();
+        assert_eq!(restore(&site(), target.path(), "/home/user/www/index").await, [""; 0]);
+        assert!(at("home").is_symlink() && mode_of(&at("data/homes")) == 0o700, "{link}");
+        assert_eq!(text(&at("data/homes/user/www/index")), "good");
+    }
+}
+
+#[tokio::test]
+async fn what_leads_nowhere_stays_and_is_named_once() {
+    let outside = tempfile::tempdir().unwrap();
+    for link in [None, Some(Path::new("unmounted/disk")), Some(Path::new("home")), Some(outside.path())] {
+        let target = tempfile::tempdir().unwrap();
+        let home = target.path().join("home");
+        link.map_or_else(|| fs::write(&home, "a file"), |link| symlink(link, &home)).unwrap();
+        let problems = restore(&site(), target.path(), "/home/user/www").await;
+        assert!(problems.len() == 1 && problems[0].starts_with("/home: "), "{problems:?}");
+        assert!(!home.symlink_metadata().unwrap().is_dir() && files_in(outside.path()).is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_symlink_that_a_user_can_have_planted_redirects_nothing() {
+    if !geteuid().is_root() {
+        eprintln!("skipped: only root can make another user's files");
+        return;
+    }
+    // A user owns the link, or can have moved one of root's there.
+    for (owned, mode) in [("home/user/www", 0o755), ("home/user", 0o755), ("home", 0o755), ("etc", 0o777)] {
+        let target = tempfile::tempdir().unwrap();
+        let at = |path| target.path().join(path);
+        ["home/user", "etc"].iter().for_each(|path| make_folders(target.path(), path));
+        symlink("/etc", at("home/user/www")).unwrap();
+        lchown(at(owned), Some(1234), None).unwrap();
+        fs::set_permissions(at("home/user"), Permissions::from_mode(mode)).unwrap();
+        let problems = restore(&site(), target.path(), "/home/user/www/index").await;
+        assert!(problems.len() == 1 && problems[0].contains("another user"), "{problems:?}");
+        assert!(at("home/user/www").is_symlink() && files_in(target.path()).is_empty(), "{owned}");
+    }
+}
+
+/// To the restore, one name given twice looks just like two that the target can't tell apart.
+#[tokio::test]
+async fn names_that_the_target_takes_for_one_do_not_overwrite_each_other() {
+    let script = Script::default().file("notes", b"one").file("notes", b"two");
+    let script = script.enter("x").file("a", b"three").leave().enter("x").file("a", b"four").leave();
+    let target = tempfile::tempdir().unwrap();
+    for round in 1..=2 {
+        let mut problems = restore(&script, target.path(), "/").await;
+        problems.sort();
+        assert!(problems.len() == 2 && problems[0].contains("saved as notes.twin-"), "{problems:?}");
+        assert!(problems[1].starts_with("/x: nothing in this folder"), "{problems:?}");
+        let files = files_in(target.path());
+        assert_eq!(
+            files.iter().map(|file| text(file)).collect::<Vec<_>>(),
+            ["one", "two", "three"],
+            "{round}"
+        );
+        fs::remove_file(&files[1]).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn names_that_differ_in_case_each_replace_their_own() {
+    let target = tempfile::tempdir().unwrap();
+    fs::write(target.path().join("notes"), "old").unwrap();
+    let script = Script::default().file("NOTES", b"one").enter("Notes").leave().file("notes", b"two");
+    for _ in 0..2 {
+        assert_eq!(restore(&script, target.path(), "/").await, [""; 0]);
+        assert_eq!(files_in(target.path()).iter().map(|file| text(file)).collect::<Vec<_>>(), ["one", "two"]);
+    }
+}
+
+#[tokio::test]
+async fn the_drafts_of_a_killed_restore_go_and_those_of_a_running_one_stay() {
+    let target = tempfile::tempdir().unwrap();
+    // No process has an id above 2^22.
+    let [dead, alive] =
+        [(1 << 22) + 1, 1].map(|pid| target.path().join(format!(".cairn-draft-{pid}-{:016x}", 7)));
+    [&dead, &alive].iter().for_each(|draft| fs::write(draft, "half").unwrap());
+    assert_eq!(restore(&Script::default(), target.path(), "/").await, [""; 0]);
+    assert_eq!(files_in(target.path()), [alive]);
+}
+
+#[tokio::test]
+async fn deep_folders_are_reached_from_their_neighbours() {
+    let mut script = Script::default();
+    for level in 0..100 {
+        script = script.enter("a").file("in", format!("a{level}").as_bytes()).leave().enter("b");
+    }
+    for level in (0..100).rev() {
+        script = script.leave().file("c", format!("c{level}").as_bytes());
+    }
+    let target = tempfile::tempdir().unwrap();
+    assert_eq!(restore(&script, target.path(), "/").await, [""; 0]);
+    for level in 0..100 {
+        let folder = target.path().join("b/".repeat(level));
+        assert_eq!(
+            (text(&folder.join("a/in")), text(&folder.join("c"))),
+            (format!("a{level}"), format!("c{level}"))
+        );
+        assert_eq!(mode_of(&folder.join("b")), FOLDER_MODE);
+    }
+}
+
+/// Like a full NFS server, it takes every write and refuses them when the file is closed.
+struct FullAtClose;
+
+impl Filesystem for FullAtClose {
+    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: fuser::ReplyAttr) {
+        let (kind, time) = (FileType::RegularFile, UNIX_EPOCH);
+        #[rustfmt::skip]
+        let attributes = FileAttr {
+            ino, kind, size: 0, blocks: 0, atime: time, mtime: time, ctime: time, crtime: time,
+            perm: 0o666, nlink: 1, uid: 0, gid: 0, rdev: 0, blksize: 512, flags: 0,
+        };
+        reply.attr(&Duration::ZERO, &attributes);
+    }
+
+    fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: fuser::ReplyEmpty) {
+        reply.error(Errno::ENOSPC);
+    }
+}
+
+#[test]
+fn an_error_that_only_closing_shows_is_not_lost() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let Ok(_mounted) = fuser::spawn_mount(FullAtClose, file.path(), &fuser::Config::default()) else {
+        eprintln!("skipped: this machine has no FUSE");
+        return;
+    };
+    let opened = fs::File::options().write(true).open(file.path()).unwrap();
+    let file_system = FileSystem::new(std::os::fd::AsFd::as_fd(&opened), None);
+    assert_eq!(file_system.close(opened).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+}
