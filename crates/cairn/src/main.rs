@@ -11,6 +11,7 @@ mod logging;
 mod node;
 mod output;
 mod progress;
+mod redundancy;
 mod settings_file;
 mod snapshot_choice;
 mod units;

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use cairn_client::Cluster;
-use cairn_core::{ErrorKind, Principal, Result};
+use cairn_core::{ErrorKind, Principal, Result, error};
 use cairn_env::{Disk, Router, Task};
 use cairn_ledger::{
     Command, Ledger, LedgerClient, Replica, leader_rpc,
@@ -186,6 +186,14 @@ impl Collector {
                     tracing::info!(%epoch, packs_retired, bytes_freed, bytes_copied, options.dry_run, "collected");
                     return Ok(());
                 }
+                Err(error) if error.is(ErrorKind::Unavailable) && self.stays_out_of_reach().await => {
+                    tracing::error!(%error, "collection failed");
+                    return Err(error!(
+                        Unavailable,
+                        "more nodes are down than the code bears; start them, or run `cairn node drain` for those \
+                         that are gone for good ({error})"
+                    ));
+                }
                 Err(error) => {
                     failures = if std::mem::take(&mut attempt.has_advanced) { 1 } else { failures + 1 };
                     let is_halted = self.replica.read().is_halted();
@@ -204,6 +212,12 @@ impl Collector {
             });
             sleep((Duration::from_millis(50) * (1 << failures)).min(LONGEST_PAUSE)).await;
         }
+    }
+
+    /// Whether some data is on nodes that are down, and still is after time enough for a restart.
+    async fn stays_out_of_reach(&self) -> bool {
+        let patience = self.replica.read().settings().lease;
+        timeout(patience, self.replica.until(|ledger| !ledger.has_data_out_of_reach())).await.is_err()
     }
 
     /// Its failure has been logged, and there is nobody else to tell.

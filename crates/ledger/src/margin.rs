@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cairn_core::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, Group, Slot, messages::Status};
+use crate::{ClusterMap, Group, Ledger, Slot, messages::Status, policy};
 
 /// How many more nodes, or else whole failure domains, may be lost, whichever they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,18 +70,46 @@ impl ClusterMap {
     }
 }
 
+impl Ledger {
+    /// The groups that have a live pack or a listed segment, with repeats.
+    pub fn groups_in_use(&self) -> impl Iterator<Item = GroupId> {
+        self.packs().groups().chain(self.segments().iter().map(|segment| segment.object.group))
+    }
+
+    /// Whether some stored data can't be read until nodes return. What lay on nodes that are gone is lost instead.
+    pub fn has_data_out_of_reach(&self) -> bool {
+        let map = self.map();
+        let doubtful = map.doubtful_groups(|_| true);
+        let is_silent = |node| map.node(node).is_some_and(|node| !node.up) && !map.is_gone(node);
+        let waits = |group: &Group| group.slots.iter().flat_map(Slot::holders).any(is_silent);
+        self.groups_in_use().any(|id| doubtful.contains(&id) && map.group(id).is_some_and(waits))
+    }
+}
+
 impl Status {
-    /// What all stored data can lose now. `None` if some of it may be unreadable. With nothing stored, the margin
-    /// has no bound.
+    /// What all stored data can lose now. `None` if some of it may be unreadable. With nothing stored, it is
+    /// that of the first group to come.
     pub fn margin(&self) -> Option<Margin> {
         let is_whole = |node| {
             self.reports
                 .get(&node)
                 .is_some_and(|report| report.missing_shards.is_some() && !report.has_gaps())
         };
-        let mut margins = self.map.groups.iter().map(|group| self.map.margin_of(group, is_whole));
-        margins
-            .try_fold(Margin { nodes: usize::MAX, domains: usize::MAX }, |least, next| Some(least.min(next?)))
+        let margins = self.map.groups.iter().map(|group| self.map.margin_of(group, is_whole));
+        margins.reduce(|least, next| Some(least?.min(next?))).unwrap_or_else(|| {
+            let wide = policy::groups::grant(&self.map, 0, &[], true).ok()?.remove(0);
+            Margin::of(&self.map, wide.nodes.into_iter().map(|node| [node]), wide.data_shards.into())
+        })
+    }
+
+    /// What the ledger can lose now, and still commit.
+    pub fn ledger_margin(&self) -> Option<Margin> {
+        let can_vote = |node: &&NodeId| self.reports.get(node).is_some_and(|report| report.caught_up);
+        Margin::of(
+            &self.map,
+            self.voters.iter().filter(can_vote).map(|&node| [node]),
+            self.voters.len() / 2 + 1,
+        )
     }
 }
 

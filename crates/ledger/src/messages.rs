@@ -6,7 +6,7 @@ use cairn_core::{Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Result, W
 use cairn_env::{Access, Endpoint, Rpc, rpc};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{ClusterMap, Command, Ledger, Outcome, queries::Summary};
+use crate::{ClusterMap, Command, Ledger, Outcome, policy::domains::Domains, queries::Summary};
 
 /// A request that only the leader serves. It travels inside a [`ToLeader`].
 pub trait LeaderRpc: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -226,6 +226,7 @@ pub struct Status {
 
 impl Status {
     /// Whether all nodes are up and caught up, and the ledger and every object have their full redundancy.
+    /// That includes surviving the loss of a failure domain, if the layout of the nodes allows it.
     pub fn is_healthy(&self) -> bool {
         let is_sound = |report: &NodeReport| {
             report.failure().is_none()
@@ -234,12 +235,12 @@ impl Status {
                 && report.missing_shards == Some(0)
         };
         let parity = self.map.settings.code.parity;
-        let slots = || self.map.groups.iter().flat_map(|group| &group.slots);
         self.map.members().all(|node| node.up && self.reports.get(&node.id).is_some_and(is_sound))
             && self.is_seated
             && self.map.members().count() > parity.into()
             && self.map.groups.iter().all(|group| group.code().parity >= parity)
-            && slots().all(|slot| slot.filling.is_none())
+            && !self.map.has_moves()
+            && Domains::of(&self.map).crowded().next().is_none()
             && self.summary.lost_packs == 0
             && !self.summary.recovering
     }

@@ -2,7 +2,7 @@
 //! made before it was asked.
 
 use cairn_core::{
-    Epoch, HostId, ObjectId, Position, Principal, Result, SnapshotId, Timestamp, ensure, error,
+    Epoch, HostId, ObjectId, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure, error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -146,6 +146,48 @@ impl Query for GetLosses {
             |id| snapshots.get_kept(id).map_or(Wholeness::Damaged, |parent| snapshots.wholeness(parent));
         let parent = self.parent.map_or(Wholeness::Whole, wholeness);
         Ok(Losses { last_loss: snapshots.last_loss(), packs: ledger.packs().lost().clone(), parent })
+    }
+}
+
+/// Whether moves wait for this writer (rule 22). If so, the answer is the version of the map.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HoldsUpMoves(pub WriterId);
+leader_rpc!(HoldsUpMoves, "ledger.holds_up_moves", Members, Option<u64>);
+
+impl Query for HoldsUpMoves {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Option<u64>> {
+        let map = ledger.map();
+        Ok(ledger.writer(self.0).is_some_and(|writer| map.waits_for(writer)).then_some(map.version))
+    }
+}
+
+/// The writers that moves or a collection wait for, and the dead backups that await salvage, oldest first.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListAwaited;
+leader_rpc!(ListAwaited, "ledger.awaited", Trusted, Vec<Awaited>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Awaited {
+    /// `None` for one of the cluster's own jobs.
+    pub host: Option<String>,
+    pub began: Timestamp,
+    pub awaits_salvage: bool,
+    pub holds_up_moves: bool,
+    pub holds_up_collection: bool,
+}
+
+impl Query for ListAwaited {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Vec<Awaited>> {
+        let undrained = ledger.collection().into_iter().flat_map(|round| ledger.undrained(round.epoch));
+        let undrained: Vec<WriterId> = undrained.map(|writer| writer.id).collect();
+        let all = ledger.writers().map(|writer| Awaited {
+            host: writer.is_backup().then(|| ledger.hosts().name_of(writer.owner.host()).to_owned()),
+            began: writer.opened_time,
+            awaits_salvage: writer.closed.is_some(),
+            holds_up_moves: ledger.map().waits_for(writer),
+            holds_up_collection: undrained.binary_search(&writer.id).is_ok(),
+        });
+        Ok(all.filter(|w| w.awaits_salvage || w.holds_up_moves || w.holds_up_collection).collect())
     }
 }
 

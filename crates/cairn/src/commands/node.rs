@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Context as _, Principal, Result, ensure, error};
+use cairn_core::{Context as _, Level, Principal, Result, ensure, error};
 use cairn_env::{Env, OsRuntime};
 use cairn_ledger::{Command, NodeSpec, Outcome};
 use cairn_net::TcpNetwork;
@@ -65,7 +65,7 @@ enum Action {
     },
     /// List the nodes
     List,
-    /// Move a node's shards to the others, and then remove it for good (admin only). It may be dead
+    /// Move a node's shards to the others, and then remove it for good (admin only). One that is down is taken to be gone
     Drain { name: String },
 }
 
@@ -166,7 +166,16 @@ async fn drain(context: &Context, name: &str) -> Result<()> {
     let node = ledger.map().await?.named(name).map(|node| node.id);
     let node = node.ok_or_else(|| error!(NotFound, "no node is called {name:?}; see `cairn node list`"))?;
     ledger.submit(Command::Drain(node)).await?;
-    context.print(&json!({ "draining": name }), || {
-        format!("draining {name}; it can be switched off once `cairn node list` no longer shows it")
+    let map = ledger.map().await?;
+    if map.level >= Level::SECOND && map.node(node).is_some_and(|node| !node.up) {
+        ledger.submit(Command::GiveUp(node)).await?;
+    }
+    let is_gone = ledger.map().await?.is_gone(node);
+    context.print(&json!({ "draining": name, "gone": is_gone }), || match is_gone {
+        true => format!(
+            "{name} is down, so it is taken to be gone, and its shards are rebuilt from the other nodes; keep its \
+             disks until `cairn status` says healthy"
+        ),
+        false => format!("draining {name}; it can be switched off once `cairn node list` no longer shows it"),
     })
 }

@@ -6,7 +6,7 @@ use cairn_core::{Result, error};
 use cairn_ledger::{
     LedgerClient, Node, NodeState,
     messages::{DiskReport, GetStatus, Status},
-    queries::ListHosts,
+    queries::{ListAwaited, ListHosts},
 };
 use serde::Serialize;
 use serde_json::json;
@@ -15,7 +15,9 @@ use crate::{
     Exit,
     context::Context,
     fleet::{Attention, OLD_AFTER},
-    output, units,
+    output,
+    redundancy::Redundancy,
+    units,
 };
 
 /// A backup waits out a long outage, but someone who asks for the status wants to hear of it.
@@ -40,10 +42,12 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
         Err(_) => None,
     };
+    let awaited = if hosts.is_some() { ledger.ask(ListAwaited).await? } else { Vec::new() };
+    let redundancy = Redundancy { status: &status, awaited };
     let nodes = NodeRow::all(&status);
     let summary = &status.summary;
     let space = Space::of(&status);
-    let value = json!({
+    let mut value = json!({
         "healthy": status.is_healthy(),
         "epoch": summary.epoch,
         "segments": summary.segments,
@@ -67,7 +71,9 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         "nodes": nodes,
         "hosts": hosts,
     });
-    context.print(&value, || describe(&status, &space, hosts.as_ref()) + "\n" + &NodeRow::table(&nodes))?;
+    redundancy.extend_json(&mut value);
+    context
+        .print(&value, || describe(&redundancy, &space, hosts.as_ref()) + "\n" + &NodeRow::table(&nodes))?;
     Ok(Exit::Complete)
 }
 
@@ -106,7 +112,8 @@ impl Space {
     }
 }
 
-fn describe(status: &Status, space: &Space, hosts: Option<&Attention>) -> String {
+fn describe(redundancy: &Redundancy, space: &Space, hosts: Option<&Attention>) -> String {
+    let status = redundancy.status;
     let summary = &status.summary;
     let mut text = String::new();
     let mut line = |label: &str, value: String| text += &format!("{label:<12}{value}\n");
@@ -119,13 +126,7 @@ fn describe(status: &Status, space: &Space, hosts: Option<&Attention>) -> String
     } else if summary.recovering {
         line("RECOVERING", "nothing is deleted until `cairn recover` has ended well".into());
     }
-    line("Redundancy", redundancy(status));
-    if status.map.groups.iter().flat_map(|group| &group.slots).any(|slot| slot.filling.is_some()) {
-        line(
-            "Moving",
-            "shards go to other nodes; that can't end before the backups that were running then".into(),
-        );
-    }
+    redundancy.lines().into_iter().for_each(|(label, value)| line(label, value));
     if !status.is_seated && status.map.members().all(|node| node.up) {
         line("Voters", "the ledger is moving to other voters; keep every node running until it has".into());
     }
@@ -177,33 +178,6 @@ fn describe(status: &Status, space: &Space, hosts: Option<&Attention>) -> String
     text
 }
 
-/// How many more nodes the weakest group can lose.
-fn redundancy(status: &Status) -> String {
-    let map = &status.map;
-    let is_whole = |node| {
-        map.node(node).is_some_and(|node| node.up)
-            && status.reports.get(&node).is_some_and(|report| report.missing_shards == Some(0))
-    };
-    let spare = |group: &cairn_ledger::Group| {
-        let whole = group.slots.iter().filter(|slot| slot.filling.is_none() && is_whole(slot.node)).count();
-        whole.checked_sub(group.data_shards.into())
-    };
-    let code = map.settings.code;
-    let nodes = map.members().count();
-    match map.groups.iter().map(spare).min() {
-        _ if nodes <= code.parity.into() => {
-            format!(
-                "code {code} is {} nodes wide, and the cluster has {nodes}; see `cairn node invite`",
-                code.width()
-            )
-        }
-        None => format!("code {code}, nothing stored yet"),
-        Some(Some(0)) => format!("code {code}; losing one more node may lose data"),
-        Some(Some(nodes)) => format!("code {code}; all data outlives the loss of any {nodes} of the nodes"),
-        Some(None) => format!("code {code}; some data may be unreadable until nodes return or repair ends"),
-    }
-}
-
 #[derive(Serialize)]
 pub struct NodeRow<'a> {
     name: &'a str,
@@ -221,7 +195,11 @@ pub struct NodeRow<'a> {
 
 impl<'a> NodeRow<'a> {
     pub fn all(status: &'a Status) -> Vec<Self> {
-        let nodes = status.map.nodes.iter().filter(|node| node.state != NodeState::Removed);
+        let nodes = status
+            .map
+            .nodes
+            .iter()
+            .filter(|node| !matches!(node.state, NodeState::Removed | NodeState::Gone));
         nodes.map(|node| Self::of(node, status)).collect()
     }
 

@@ -25,7 +25,7 @@ const ASSESSMENT_PATIENCE: Duration = Duration::from_secs(10);
 pub(super) struct Checkpoints {
     unpublished: Mutex<Unpublished>,
     /// Held from taking a batch until it is committed, so that the snapshot can't overtake a checkpoint.
-    turn: tokio::sync::Mutex<()>,
+    pub(super) turn: tokio::sync::Mutex<()>,
     hurry: Notify,
 }
 
@@ -83,6 +83,11 @@ impl Shared {
             let _ = timeout(patience, self.upload_open_pack()).await;
         }
         let _turn = self.checkpoints.turn.lock().await;
+        self.publish().await
+    }
+
+    /// Commits every durable pack. The caller must have the turn.
+    pub(super) async fn publish(&self) -> Result<()> {
         let published = async {
             let (batch, entries) = self.write_delta().await?;
             if !batch.packs.is_empty() {

@@ -2,12 +2,14 @@
 //!
 //! A chunk flows through [`dedup`] (is it stored already?), perhaps [`claims`] (is another host storing it?)
 //! and [`packer`] (seal, pack, upload). [`checkpoint`] publishes what is durable, and [`reuse`] keeps the
-//! books that make collection safe meanwhile. [`reach`] keeps it from relying on packs whose nodes are away.
+//! books that make collection safe meanwhile. [`reach`] keeps it from relying on packs whose nodes are away,
+//! and [`moves`] from holding up a drain.
 
 mod cache;
 mod checkpoint;
 mod claims;
 mod dedup;
+mod moves;
 mod packer;
 mod reach;
 mod reuse;
@@ -200,6 +202,7 @@ impl Session {
         });
         shared.work.watch(shared.clone().follow_epochs());
         shared.work.watch(shared.clone().follow_doubts());
+        shared.work.watch(shared.clone().follow_moves());
         shared.work.watch(shared.clone().checkpoint_on_timer());
         shared.work.watch(shared.clone().resolve_claims());
         shared.work.watch(shared.clone().keep_claims());

@@ -68,6 +68,11 @@ impl Packer {
         !self.open.lock().data.is_empty() || self.uploads.available_permits() < self.max_uploads
     }
 
+    /// Waits for the uploads under way. No other starts until the result is dropped.
+    pub(super) async fn pause_uploads(&self) -> impl Sized {
+        self.uploads.acquire_many(self.max_uploads as u32).await.expect("the semaphore is never closed")
+    }
+
     /// Adds chunks to the open packs, and returns those that this fills.
     fn add(&self, chunks: &[Chunk], effort: Effort) -> Result<Vec<PackBuilder>> {
         let bytes: usize = chunks.iter().map(Chunk::most_stored_bytes).sum();

@@ -1,6 +1,7 @@
 //! Which nodes to use for what. The leader runs this before it proposes a command, and the log holds only the
 //! result, so any release may change it.
 
+pub mod domains;
 pub mod groups;
 pub mod slots;
 

@@ -2,7 +2,7 @@
 
 use cairn_core::NodeId;
 
-use super::groups::next_member;
+use super::{domains::Domains, groups::next_member};
 use crate::{ClusterMap, Group, Ledger, SlotMove};
 
 /// A node that could take a slot of the group, beside the nodes in `staying`.
@@ -15,7 +15,11 @@ pub fn evacuate(map: &ClusterMap, node: NodeId) -> Vec<SlotMove> {
     let replace = |group: &Group| {
         let slot = group.nodes().position(|member| member == node)? as u8;
         let staying: Vec<NodeId> = group.nodes().filter(|&member| member != node).collect();
-        Some(SlotMove { group: group.id, slot, from: Some(node), to: recruit(map, group, &staying)? })
+        // A node that the slot was leaving still has most of its shards.
+        let is_fit = |id: &NodeId| map.is_active(*id) && map.node(*id).is_some_and(|node| node.up);
+        let earlier = group.slots[usize::from(slot)].previous.iter().copied().find(is_fit);
+        let to = earlier.or_else(|| recruit(map, group, &staying))?;
+        Some(SlotMove { group: group.id, slot, from: Some(node), to })
     };
     map.groups.iter().filter_map(replace).collect()
 }
@@ -40,10 +44,12 @@ pub fn widen(map: &ClusterMap, may_widen: impl Fn(&Group) -> bool) -> Vec<SlotMo
 
 /// What the leader moves unasked.
 ///
-/// A writer may have gone round a node that was never marked down, so no change of health will widen its groups. They
-/// wait until it has ended, or each of its grants would make a new one.
-pub fn upkeep(ledger: &Ledger) -> Vec<SlotMove> {
+/// A writer may be going round a node that was never marked down. If its groups were mended at once, each of its
+/// grants would make a new one. So they are touched only with `disturb_writers`, which the leader seldom sets.
+pub fn upkeep(ledger: &Ledger, disturb_writers: bool) -> Vec<SlotMove> {
     let is_granted =
         |group: &Group| ledger.writers().flat_map(|w| &w.groups).any(|given| given.id == group.id);
-    widen(ledger.map(), |group| !is_granted(group))
+    let may_move = |group: &Group| disturb_writers || !is_granted(group);
+    let moves = widen(ledger.map(), may_move);
+    if moves.is_empty() { Domains::of(ledger.map()).plan(may_move) } else { moves }
 }

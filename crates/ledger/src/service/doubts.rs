@@ -24,10 +24,9 @@ impl LedgerService {
             return Ok(Doubts::default());
         }
         let in_doubt = |pack| Some((pack, ledger.packs().group_of(pack).filter(|id| groups.contains(id))?));
-        let mut in_use = ledger.packs().groups().chain(ledger.segments().iter().map(|s| s.object.group));
         Ok(Doubts {
             packs: packs.into_iter().filter_map(in_doubt).collect(),
-            touch_stored_data: in_use.any(|group| groups.contains(&group)),
+            touch_stored_data: ledger.groups_in_use().any(|group| groups.contains(&group)),
             groups,
         })
     }

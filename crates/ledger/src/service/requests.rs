@@ -16,7 +16,8 @@ use crate::{
         Supersede, ToLeader, WhoLeads,
     },
     queries::{
-        GetLosses, GetMap, GetPosition, GetRecovery, ListHosts, ListSnapshots, Query, Summary, WhichOffered,
+        GetLosses, GetMap, GetPosition, GetRecovery, HoldsUpMoves, ListAwaited, ListHosts, ListSnapshots,
+        Query, Summary, WhichOffered,
     },
 };
 
@@ -55,6 +56,8 @@ impl LedgerService {
         self.on_leader(router, Self::query::<ListSnapshots>);
         self.on_leader(router, Self::query::<WhichOffered>);
         self.on_leader(router, Self::query::<GetLosses>);
+        self.on_leader(router, Self::query::<HoldsUpMoves>);
+        self.on_leader(router, Self::query::<ListAwaited>);
     }
 
     /// Serves `R` while this node leads, and otherwise redirects.

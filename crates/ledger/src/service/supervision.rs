@@ -20,6 +20,8 @@ pub(super) const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(650);
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 const GREETING_PAUSE: Duration = Duration::from_secs(1);
 const ROUNDS_PER_SEATING: u64 = 4;
+/// Every 30 seconds. See [`policy::slots::upkeep`].
+const ROUNDS_PER_DISTURBANCE: u64 = 150 * ROUNDS_PER_SEATING;
 
 /// What a chore is about. Each has at most one under way.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,7 +77,7 @@ impl LedgerService {
             if is_seating {
                 self.seat_voters();
             }
-            for (subject, chore) in self.plan_chores(is_seating) {
+            for (subject, chore) in self.plan_chores(is_seating, round % ROUNDS_PER_DISTURBANCE == 0) {
                 if busy.insert(subject) {
                     chores.push(self.carry_out(chore).map(move |()| subject).boxed());
                 }
@@ -84,7 +86,7 @@ impl LedgerService {
     }
 
     /// `is_just_seated` says that no older wish for voters is left, which might yet seat a drained node.
-    fn plan_chores(&self, is_just_seated: bool) -> Vec<(Subject, Chore)> {
+    fn plan_chores(&self, is_just_seated: bool, disturb_writers: bool) -> Vec<(Subject, Chore)> {
         let voters = self.status().voters;
         let ledger = self.replica.read();
         let raise =
@@ -93,11 +95,11 @@ impl LedgerService {
         let expired = liveness.expired(&ledger).into_iter();
         let mut chores: Vec<_> = expired.map(|id| (Subject::Writer(id), Chore::Evict(id))).collect();
         chores.extend(raise.flatten().map(|command| (Subject::Level, Chore::Record(command))));
-        for node in ledger.map().members() {
+        for node in ledger.map().members().chain(ledger.map().gone()) {
             let health = |up, full| Command::SetNodeHealth { node: node.id, up, full };
             let chore = match liveness.report(node.id, SUSPICIOUS_SILENCE / 2) {
                 // A removed node is switched off, and a restarted voter may need every other one (rule 20).
-                _ if is_just_seated && ledger.map().is_drained(node.id) && !voters.contains(node.id) => {
+                _ if is_just_seated && ledger.is_drained(node.id) && !voters.contains(node.id) => {
                     Chore::Record(Command::Remove(node.id))
                 }
                 Some(report) if (node.up, node.full) != (report.failure().is_none(), report.full) => {
@@ -115,7 +117,7 @@ impl LedgerService {
             chores.push((Subject::Node(node.id), chore));
         }
         if is_just_seated && ledger.level() > Level::FIRST && !ledger.is_halted() {
-            let moves = policy::slots::upkeep(&ledger);
+            let moves = policy::slots::upkeep(&ledger, disturb_writers);
             chores.extend(
                 (!moves.is_empty()).then(|| (Subject::Slots, Chore::Record(Command::MoveSlots(moves)))),
             );

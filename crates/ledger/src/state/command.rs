@@ -188,6 +188,13 @@ pub enum Command {
         host: HostId,
         source: SourceId,
     },
+    /// Takes a draining node for gone, if it is down. Packs that can't be read without it then become lost.
+    GiveUp(NodeId),
+    /// Rule 22: the writer has committed all that it counts on, and has no write under way.
+    Release {
+        writer: WriterId,
+        map_version: u64,
+    },
 }
 
 impl Command {
@@ -208,6 +215,7 @@ impl Command {
             | Self::Checkpoint { .. }
             | Self::Finish { .. }
             | Self::Close(_)
+            | Self::Release { .. }
             | Self::Pin { .. } => Access::Members,
             Self::Adopt { .. } | Self::EndRecovery => Access::Admin,
             _ => Access::Trusted,

@@ -76,13 +76,16 @@ impl ClusterMap {
     /// Passes over a move that no longer fits, such as a repeat. A node never holds two slots of one group.
     pub(crate) fn move_slots(&mut self, moves: &[SlotMove], at: Position) {
         for &SlotMove { group, slot, from, to } in moves {
-            if !self.is_active(to) || self.group(group).is_none_or(|group| group.slot_of(to).is_some()) {
+            // A slot may go back to a node that had it, should the new one fail before it is filled.
+            let is_free = |group: &Group| group.slot_of(to).is_none_or(|held| held == usize::from(slot));
+            if !self.is_active(to) || from == Some(to) || !self.group(group).is_some_and(is_free) {
                 continue;
             }
             let (group, slot) = (&mut self.groups[group.0 as usize], usize::from(slot));
             let may_grow = group.data_shards == 1 && slot == group.slots.len() && slot < Code::MAX_WIDTH;
             match (from, group.slots.get_mut(slot)) {
                 (Some(from), Some(slot)) if slot.node == from => {
+                    slot.previous.retain(|&holder| holder != to);
                     slot.previous.insert(0, from);
                     (slot.node, slot.filling) = (to, Some(at));
                 }
@@ -141,6 +144,9 @@ impl Ledger {
         decision: Option<&Decision>,
     ) -> Result<()> {
         self.map.set_health(id, up, full)?;
+        if up {
+            self.map.take_back(id, self.position)?;
+        }
         match decision {
             Some(decision) => self.map.move_slots(&decision.moves, self.position),
             None => self.map.widen(self.position),

@@ -45,6 +45,8 @@ pub enum NodeState {
     Removed,
     /// It has an id for its certificate, but has never started.
     Invited,
+    /// It was drained while it was down, and counts as having no shards. If it returns, it is draining again.
+    Gone,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +116,16 @@ impl ClusterMap {
     /// The nodes that have joined and haven't been removed.
     pub fn members(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| matches!(node.state, NodeState::Active | NodeState::Draining))
+    }
+
+    /// The nodes that have been given up, but not yet removed.
+    pub fn gone(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.state == NodeState::Gone)
+    }
+
+    /// Whether any slot is being filled.
+    pub fn has_moves(&self) -> bool {
+        self.groups.iter().flat_map(|group| &group.slots).any(|slot| slot.filling.is_some())
     }
 
     pub(super) fn node_mut(&mut self, id: NodeId) -> Result<&mut Node> {

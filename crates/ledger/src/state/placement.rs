@@ -1,13 +1,18 @@
 //! How a slot that has moved comes to count, and a drained node to leave.
 
-use cairn_core::{GroupId, NodeId, Position, Result};
+use cairn_core::{GroupId, NodeId, Position, Principal, Result, WriterId, ensure};
 
-use super::{ClusterMap, Group, Ledger, NodeState};
+use super::{ClusterMap, Group, Ledger, NodeState, Slot, Writer};
 
 impl ClusterMap {
     /// Whether the group has gained or changed a node since `granted` was copied from it.
-    fn has_moved_since(&self, granted: &Group) -> bool {
+    pub fn has_moved_since(&self, granted: &Group) -> bool {
         self.group(granted.id).is_some_and(|group| !group.nodes().eq(granted.nodes()))
+    }
+
+    /// Whether moves can't end before this writer has ended, or has released its groups.
+    pub fn waits_for(&self, writer: &Writer) -> bool {
+        writer.groups.iter().any(|granted| self.has_moved_since(granted))
     }
 
     /// A writer that wrote to the old nodes of a group has left gaps in its new ones, up to `at`.
@@ -22,32 +27,91 @@ impl ClusterMap {
         }
     }
 
-    /// Whether the node is leaving, and no group needs its shards any more.
-    pub fn is_drained(&self, id: NodeId) -> bool {
-        self.node(id).is_some_and(|node| node.state == NodeState::Draining)
-            && self.groups.iter().all(|group| group.slot_of(id).is_none())
+    /// Whether the node counts as having no shards, without being asked.
+    pub fn is_gone(&self, id: NodeId) -> bool {
+        self.node(id).is_some_and(|node| node.state == NodeState::Gone)
     }
 
-    pub(super) fn remove_drained(&mut self, id: NodeId) -> Result<()> {
-        if self.is_drained(id) {
-            self.node_mut(id)?.state = NodeState::Removed;
+    pub(super) fn give_up(&mut self, id: NodeId) -> Result<()> {
+        let node = self.node_mut(id)?;
+        if node.state == NodeState::Draining && !node.up {
+            node.state = NodeState::Gone;
         }
         Ok(())
+    }
+
+    /// A node that was given up has returned. Its drain goes on, and its heirs look again for what they lack.
+    pub(super) fn take_back(&mut self, id: NodeId, at: Position) -> Result<()> {
+        if self.is_gone(id) {
+            self.node_mut(id)?.state = NodeState::Draining;
+            self.slots_mut()
+                .filter(|slot| slot.previous.contains(&id))
+                .for_each(|slot| slot.filling = Some(at));
+        }
+        Ok(())
+    }
+
+    fn slots_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
+        self.groups.iter_mut().flat_map(|group| &mut group.slots)
     }
 }
 
 impl Ledger {
+    /// Whether the node is leaving, and no group needs its shards any more. A node that is gone is needed while its
+    /// slots are being filled, and then for as long as its return could bring back a lost pack.
+    pub fn is_drained(&self, id: NodeId) -> bool {
+        let mut held = self.map.groups.iter().filter_map(|group| Some(&group.slots[group.slot_of(id)?]));
+        match self.map.node(id).map(|node| node.state) {
+            Some(NodeState::Draining) => held.next().is_none(),
+            Some(NodeState::Gone) => {
+                held.all(|slot| slot.filling.is_none()) && !self.may_bring_back_a_pack(id)
+            }
+            _ => false,
+        }
+    }
+
+    fn may_bring_back_a_pack(&self, id: NodeId) -> bool {
+        let findable = self.packs.lost().iter().filter(|&&pack| self.packs.may_be_found(pack));
+        let mut groups = findable.filter_map(|&pack| self.map.group(self.packs.group_of(pack)?));
+        groups.any(|group| group.slot_of(id).is_some())
+    }
+
+    pub(super) fn remove_drained(&mut self, id: NodeId) -> Result<()> {
+        if self.is_drained(id) {
+            self.map.node_mut(id)?.state = NodeState::Removed;
+            self.map.slots_mut().for_each(|slot| slot.previous.retain(|&node| node != id));
+        }
+        Ok(())
+    }
+
     pub(super) fn note_filled(&mut self, node: NodeId, as_of: Position) {
         let granted = self.writers.values().flat_map(|writer| &writer.groups);
         let still_written: Vec<GroupId> =
             granted.filter(|g| self.map.has_moved_since(g)).map(|g| g.id).collect();
+        let gone: Vec<NodeId> = self.map.gone().map(|node| node.id).collect();
         for group in self.map.groups.iter_mut().filter(|group| !still_written.contains(&group.id)) {
             for slot in group.slots.iter_mut().filter(|slot| slot.node == node) {
                 if slot.filling.take_if(|since| *since <= as_of).is_some() {
-                    slot.previous.clear();
+                    // Nothing was copied from a node that is gone, so it mustn't delete its shards if it returns.
+                    slot.previous.retain(|holder| gone.contains(holder));
                     self.map.version += 1;
                 }
             }
         }
+    }
+
+    /// Swaps the writer's groups for what they are now, so that nodes which have left them refuse its shards.
+    pub(super) fn release_groups(&mut self, by: Principal, id: WriterId, map_version: u64) -> Result<()> {
+        let granted = self.open_writer(by, id)?.groups.clone();
+        // Releasing changes the version. So this also refuses a late repeat, after which the writer may have
+        // uncommitted objects again.
+        ensure!(map_version == self.map.version, Stale, "the map has changed since version {map_version}");
+        granted.iter().for_each(|group| self.map.note_last_write(group, self.position));
+        let mut ids: Vec<GroupId> = granted.iter().map(|group| group.id).collect();
+        ids.sort();
+        ids.dedup();
+        let present = ids.into_iter().filter_map(|group| self.map.group(group).cloned()).collect();
+        self.writers.get_mut(&id).expect("it is open").groups = present;
+        Ok(())
     }
 }

@@ -32,6 +32,7 @@ struct Batch {
 
 impl Objects {
     pub(super) async fn read_piece(&self, map: &ClusterMap, node: NodeId, piece: Piece) -> Result<Bytes> {
+        ensure!(!map.is_gone(node), NotFound, "node {node} is gone");
         let (to, len) = (endpoint(map, node)?, piece.range.len());
         if len > SMALL_PIECE_BYTES {
             return self.request(node, &to, vec![piece]).await?.remove(0);

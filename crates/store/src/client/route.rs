@@ -67,7 +67,10 @@ impl Route {
         let avoid: Vec<NodeId> = self.shunned.keys().copied().collect();
         let mut map = lease.ledger().map().await?;
         let is_current = |grant: &Grant| {
-            self.basis.0 == avoid && (self.basis.1 == map.version || is_ideal(&grant.wide, &map))
+            self.basis.0 == avoid
+                && (self.basis.1 == map.version || is_ideal(&grant.wide, &map))
+                && !map.has_moved_since(&grant.wide)
+                && !map.has_moved_since(&grant.copies)
         };
         let grant = match self.grant.take().filter(is_current) {
             Some(grant) => grant,
@@ -110,9 +113,7 @@ impl Route {
 /// Whether no change of the map could improve on this wide group.
 fn is_ideal(granted: &Group, map: &ClusterMap) -> bool {
     let is_well = |node| map.node(node).is_some_and(|node| node.up && !node.full);
-    granted.code() == map.settings.code
-        && granted.nodes().all(is_well)
-        && map.group(granted.id).is_some_and(|group| group.nodes().eq(granted.nodes()))
+    granted.code() == map.settings.code && granted.nodes().all(is_well) && !map.has_moved_since(granted)
 }
 
 fn full() -> Error {

@@ -25,7 +25,8 @@ impl Objects {
     pub async fn seal(&self, writer: &Writer) -> Result<BTreeMap<NodeId, Listing>> {
         let closed = writer.closed.expect("only a closed writer is sealed");
         let map = &self.ledger.refresh_map().await?;
-        let nodes: BTreeSet<NodeId> = writer.groups.iter().flat_map(Group::nodes).collect();
+        let nodes: BTreeSet<NodeId> =
+            writer.groups.iter().flat_map(Group::nodes).filter(|&node| !map.is_gone(node)).collect();
         let listings = nodes.into_iter().map(|node| async move {
             self.seal_on(map, node, writer, closed).await.map(|listing| (node, listing))
         });

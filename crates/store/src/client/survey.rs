@@ -97,6 +97,9 @@ impl Objects {
             }
         }
         let ask = |(node, objects)| async move {
+            if map.is_gone(node) {
+                return Ok((node, BTreeMap::new()));
+            }
             let held = self.env.call(&endpoint(map, node)?, &Survey { objects, verify }).await?;
             Ok((node, held.into_iter().flatten().map(|held| (held.header.object.id, held)).collect()))
         };

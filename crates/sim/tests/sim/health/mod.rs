@@ -2,6 +2,7 @@
 
 mod disks;
 mod domains;
+mod gone;
 mod seating;
 mod unreadable;
 

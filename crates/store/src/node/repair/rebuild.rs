@@ -35,6 +35,9 @@ impl Store {
             Ok(None) => Ok(()),
             Err(_) if self.replica.read().is_garbage(duty.kind, duty.id) => Ok(()),
             Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Corrupt) => {
+                if let Err(error) = self.take_over_shard(duties, duty, state, pace).await {
+                    tracing::debug!(%error, object = %duty.id, "can't copy a shard of a lost object");
+                }
                 return Mending::Gone;
             }
             Err(error) => Err(error),
@@ -82,6 +85,23 @@ impl Store {
             return Ok(None);
         }
         Ok(Some((own(sibling), self.objects.read_shard(sibling.object, slot).await?)))
+    }
+
+    /// The node that had the slot deletes its shards once this one is filled. Those of a lost object must move
+    /// too, or the return of a lost disk might no longer make up the number.
+    async fn take_over_shard(
+        self: &Arc<Self>,
+        duties: &Duties,
+        duty: Duty,
+        state: Redundancy,
+        pace: &Pace,
+    ) -> Result<()> {
+        let is_wanted = duties.is_moving(duty) && !self.holds(duties, duty);
+        let Some(sibling) = state.header.filter(|_| is_wanted) else { return Ok(()) };
+        let (group, slot) = duties.slot(duty);
+        let payload = self.objects.read_shard(sibling.object, slot).await?;
+        pace.admit(payload.len()).await;
+        self.store_rebuilt(ShardHeader { slot, code: group.code(), ..sibling }, payload).await
     }
 
     async fn store_rebuilt(self: &Arc<Self>, header: ShardHeader, payload: Bytes) -> Result<()> {

@@ -38,6 +38,11 @@ impl Unsettled {
         self.suspect(ledger, |granted| granted.nodes().all(|member| member != node));
         self.unasked.retain(|&(writer, _), _| !ledger.is_settled(writer));
         self.lacking.retain(|id, _| !ledger.is_settled(id.writer()));
+        // A peer that has left the group, or is gone, may never answer.
+        for (&(_, group), peers) in &mut self.unasked {
+            let group = ledger.map().group(group).expect("groups are never removed");
+            peers.retain(|&peer| group.slot_of(peer).is_some() && !ledger.map().is_gone(peer));
+        }
     }
 
     fn suspect(&mut self, ledger: &Ledger, is_suspect: impl Fn(&Group) -> bool) {

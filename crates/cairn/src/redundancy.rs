@@ -1,0 +1,149 @@
+//! The part of `cairn status` that says what the cluster can lose, and what keeps it from bearing more.
+
+use cairn_ledger::{Margin, NodeState, messages::Status, policy::domains::Domains, queries::Awaited};
+use serde_json::{Value, json};
+
+use crate::{output, units};
+
+/// The text names this many writers. `--json` names them all.
+const WRITERS_SHOWN: usize = 10;
+
+pub struct Redundancy<'a> {
+    pub status: &'a Status,
+    /// Empty for a host, which mustn't learn the names of others.
+    pub awaited: Vec<Awaited>,
+}
+
+impl Redundancy<'_> {
+    /// Adds its fields to the status.
+    pub fn extend_json(&self, value: &mut Value) {
+        let status = self.status;
+        // A node has one shard of an object at most, so one of its disks costs no more than all of it.
+        let losses =
+            |Margin { nodes, domains }| json!({ "disks": nodes, "nodes": nodes, "domains": domains });
+        let writer = |writer: &Awaited| json!({ "host": writer.host, "began": units::rfc3339(writer.began), "holds_up": holds_up(writer) });
+        value["bears"] = json!(status.margin().map(losses));
+        value["ledger_bears"] = json!(status.ledger_margin());
+        value["layout_bears_domain"] = json!(Domains::of(&status.map).can_bear_a_loss());
+        value["gone_nodes"] = json!(self.gone());
+        value["waiting_for"] = self.awaited.iter().map(writer).collect();
+    }
+
+    /// Labels and their texts.
+    pub fn lines(&self) -> Vec<(&'static str, String)> {
+        let (status, map) = (self.status, &self.status.map);
+        let mut lines = vec![("Redundancy", self.data_margin())];
+        if let Some(margin) = status.ledger_margin().filter(|&margin| self.is_below_data(margin)) {
+            let (nodes, domains) = (count(margin.nodes, "node"), count(margin.domains, "domain"));
+            lines.push((
+                "",
+                format!("backups and restores go on through the loss of only {nodes} or {domains}"),
+            ));
+        }
+        lines.extend(self.domains().map(|text| ("Domains", text)));
+        if map.has_moves() {
+            lines.push(("Moving", "shards go to other nodes".into()));
+        }
+        let silent = map.members().filter(|node| node.state == NodeState::Draining && !node.up);
+        lines.extend(silent.map(|node| {
+            let name = output::escape(&node.spec.name);
+            (
+                "Draining",
+                format!("{name} is down; if it is gone for good, run `cairn node drain {name}` again"),
+            )
+        }));
+        if !self.gone().is_empty() {
+            let names = output::escape(self.gone().join(", "));
+            lines.push(("Gone", format!("{names}; starting one again may bring back lost packs")));
+        }
+        for writer in self.awaited.iter().take(WRITERS_SHOWN) {
+            let whose = match &writer.host {
+                Some(host) => format!("the backup of {}", output::escape(host)),
+                None => "a job of the cluster".into(),
+            };
+            let (began, what) = (units::local_time(writer.began), holds_up(writer).join(", "));
+            lines.push(("Waiting for", format!("{whose}, begun {began}: {what}")));
+        }
+        if self.awaited.len() > WRITERS_SHOWN {
+            lines.push(("", format!("and {} more; see `--json`", self.awaited.len() - WRITERS_SHOWN)));
+        }
+        lines
+    }
+
+    fn data_margin(&self) -> String {
+        let (code, members) = (self.status.map.settings.code, self.status.map.members().count());
+        match self.status.margin() {
+            _ if members <= code.parity.into() => {
+                let width = code.width();
+                format!(
+                    "code {code} is {width} nodes wide, and the cluster has {members}; see `cairn node invite`"
+                )
+            }
+            None => format!(
+                "code {code}; some data may be unreadable; start the nodes that are down, or drain those that are \
+                 gone for good"
+            ),
+            Some(Margin { nodes: 0, .. }) => {
+                format!("code {code}; losing one more disk or node may lose data")
+            }
+            Some(Margin { nodes, domains }) => {
+                let or = if domains == 0 {
+                    "but not of a whole domain".into()
+                } else {
+                    format!("or of {}", count(domains, "domain"))
+                };
+                format!(
+                    "code {code}; all data survives the loss of any {} or {}, {or}",
+                    count(nodes, "disk"),
+                    count(nodes, "node")
+                )
+            }
+        }
+    }
+
+    fn is_below_data(&self, ledger: Margin) -> bool {
+        self.status.margin().is_some_and(|data| ledger.nodes < data.nodes || ledger.domains < data.domains)
+    }
+
+    fn domains(&self) -> Option<String> {
+        let (map, domains) = (&self.status.map, Domains::of(&self.status.map));
+        let code = map.settings.code;
+        if !domains.can_bear_a_loss() {
+            // With too few nodes for any redundancy, the line above says all there is to say.
+            return (code.parity > 0 && map.members().count() > code.parity.into()).then(|| {
+                let needed = code.width().div_ceil(code.parity.into());
+                format!(
+                    "these nodes can never survive the loss of a domain; code {code} needs {} nodes in at least \
+                     {needed} domains, counting at most {} of each",
+                    code.width(),
+                    code.parity
+                )
+            });
+        }
+        domains.crowded().next()?;
+        let is_stuck = !map.has_moves() && domains.plan(|_| true).is_empty();
+        let outlook = if is_stuck {
+            "it is spread out once other domains have nodes up with room"
+        } else {
+            "it is being spread out"
+        };
+        Some(format!("some data has too many shards in one domain; {outlook}"))
+    }
+
+    fn gone(&self) -> Vec<&str> {
+        self.status.map.gone().map(|node| node.spec.name.as_str()).collect()
+    }
+}
+
+fn holds_up(writer: &Awaited) -> Vec<&'static str> {
+    let waits = [
+        (writer.holds_up_moves, "moves"),
+        (writer.holds_up_collection, "collection"),
+        (writer.awaits_salvage, "salvage"),
+    ];
+    waits.into_iter().filter_map(|(does, what)| does.then_some(what)).collect()
+}
+
+fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
