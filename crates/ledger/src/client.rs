@@ -2,15 +2,15 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, Position, Result, SnapshotId, error};
-use cairn_env::{Endpoint, Env};
+use cairn_core::{ErrorKind, Position, Result, SnapshotId, ensure, error};
+use cairn_env::{Endpoint, Env, wire};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     ClusterMap, Command, Outcome, Snapshot, Wholeness,
-    messages::{LeaderRpc, Routed, Submit, ToLeader, WhoLeads},
+    messages::{GetPart, LeaderRpc, Routed, Submit, ToLeader, WhoLeads},
     queries::{GetMap, ListSnapshots},
 };
 
@@ -163,6 +163,7 @@ impl LedgerClient {
                     self.note_answer(Some(target));
                     return Ok(reply);
                 }
+                Ok(Routed::Long { .. }) => unreachable!("`call` fetches the parts"),
                 Ok(Routed::Redirect(leader)) => {
                     self.note_answer(leader.clone());
                     (leader, "it has no leader, so too few of its voters are up".to_owned())
@@ -201,6 +202,15 @@ impl LedgerClient {
             Routed::Redirect(None) => {
                 let leader = self.env.call(target, &WhoLeads).await.unwrap_or_default();
                 Ok(Routed::Redirect(leader.filter(|leader| leader.address != target.address)))
+            }
+            Routed::Long { ticket, len } => {
+                let mut bytes = Vec::new();
+                while (bytes.len() as u64) < len {
+                    let part = self.env.call(target, &GetPart { ticket, offset: bytes.len() as u64 }).await?;
+                    ensure!(!part.is_empty(), Unavailable, "the leader's reply is cut short");
+                    bytes.extend_from_slice(&part);
+                }
+                wire::decode(&bytes, R::METHOD).map(Routed::Served)
             }
             reply => Ok(reply),
         }

@@ -4,6 +4,7 @@
 //! [`LedgerClient`], most often on behalf of a writer that a [`Lease`] keeps open.
 
 mod client;
+mod digests;
 pub mod fleet;
 mod lease;
 pub mod level;

@@ -52,7 +52,20 @@ pub enum Routed<T> {
     Served(T),
     /// This node doesn't lead. It names the one that does, if it knows.
     Redirect(Option<Endpoint>),
+    /// The reply takes `len` bytes, which is too long for one message. Fetch it with [`GetPart`].
+    Long {
+        ticket: u64,
+        len: u64,
+    },
 }
+
+/// The part of a long reply that begins at `offset`.
+#[derive(Serialize, Deserialize)]
+pub struct GetPart {
+    pub ticket: u64,
+    pub offset: u64,
+}
+rpc!(GetPart, "ledger.part", Members, bytes::Bytes);
 
 impl<R: LeaderRpc> Rpc for ToLeader<R> {
     const METHOD: &'static str = R::METHOD;
@@ -153,6 +166,8 @@ pub struct NodeReport {
     /// Whether it has loaded its ranges of the index.
     pub index_loaded: bool,
     pub support: crate::level::Support,
+    /// Its replica differs from most voters', so it deletes nothing.
+    pub differs: bool,
     pub disks: Vec<DiskReport>,
     /// Why it can store no shard: its own folder has failed, or every one of its disks.
     pub store_failure: Option<String>,

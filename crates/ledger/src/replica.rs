@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use cairn_core::{NodeId, Position};
+use cairn_core::{NodeId, Position, Result};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
-use crate::{Ledger, messages::NodeReport};
+use crate::{Ledger, digests::Digests, messages::NodeReport};
 
 /// The ledger as far as this node has applied it. It holds only committed steps, but may lag.
 #[derive(Clone)]
@@ -18,6 +18,7 @@ struct Shared {
     position: watch::Sender<Position>,
     leading: watch::Sender<bool>,
     report: Mutex<NodeReport>,
+    digests: Digests,
 }
 
 impl Replica {
@@ -29,6 +30,7 @@ impl Replica {
             position,
             leading,
             report: Mutex::default(),
+            digests: Digests::default(),
         }))
     }
 
@@ -52,6 +54,22 @@ impl Replica {
 
     pub async fn reach(&self, position: Position) {
         self.until(|ledger| ledger.position() >= position).await;
+    }
+
+    /// Waits until most voters have confirmed the state that this replica has now, or a later one. It fails if they
+    /// have another. Call it between deciding to delete something and deleting it (rule 22).
+    pub async fn confirm(&self) -> Result<()> {
+        let position = self.read().position();
+        self.0.digests.confirm(position).await
+    }
+
+    /// Whether the last comparison found that this replica differs from the others.
+    pub fn differs(&self) -> bool {
+        self.0.digests.verdict.borrow().differs
+    }
+
+    pub(crate) fn digests(&self) -> &Digests {
+        &self.0.digests
     }
 
     /// Whether this node believes that it leads. That picks who runs a job; no job's safety depends on it.

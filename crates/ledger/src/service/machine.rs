@@ -4,16 +4,24 @@ use bytes::Bytes;
 use cairn_core::{Level, Position, Result};
 use cairn_raft::{Index, Machine};
 
-use crate::{Ledger, Outcome, Proposal, Replica};
+use crate::{Applied, Command, Ledger, Proposal, Replica};
 
 impl Machine for Replica {
-    type Output = Result<Outcome>;
+    type Output = Result<Applied>;
 
     fn apply(&self, commands: &[(Index, Bytes)], through: Index) -> Result<Vec<Self::Output>> {
         let decode = |(index, bytes): &(Index, Bytes)| Ok((Position(*index), Proposal::decode(bytes)?));
         let proposals: Vec<(Position, Proposal)> = commands.iter().map(decode).collect::<Result<_>>()?;
         Ok(self.advance(|ledger| {
-            let outcomes = proposals.into_iter().map(|(at, proposal)| ledger.apply(at, proposal)).collect();
+            let apply = |(at, proposal): (Position, Proposal)| {
+                let is_mark = proposal.command == Command::MARK;
+                let applied = ledger.apply_briefly(at, proposal);
+                if is_mark {
+                    self.digests().keep(ledger);
+                }
+                applied
+            };
+            let outcomes = proposals.into_iter().map(apply).collect();
             ledger.skip_to(Position(through));
             outcomes
         }))
@@ -28,7 +36,8 @@ impl Machine for Replica {
     }
 
     fn save(&self) -> (Index, Bytes) {
-        let ledger = self.read();
+        // Encoding takes far longer than cloning, and commits wait for the guard.
+        let ledger = self.read().clone();
         (ledger.position().0, ledger.encode().into())
     }
 

@@ -1,9 +1,11 @@
 //! Serves the ledger over Raft. Every node runs a [`LedgerService`], whether it votes or not.
 
+mod comparing;
 mod doubts;
 mod halting;
 mod levels;
 mod liveness;
+mod long_replies;
 mod machine;
 mod proposing;
 mod requests;
@@ -52,6 +54,8 @@ pub struct Settings {
     pub seen: Option<Milestone>,
     /// The highest format level that this node supports. A test lowers it to stand for an older build.
     pub newest_level: Level,
+    /// A longer reply is sent in parts of this size.
+    pub part_bytes: usize,
 }
 
 impl Settings {
@@ -64,6 +68,7 @@ impl Settings {
             voter_patience: Duration::from_secs(120),
             seen: None,
             newest_level: Level::NEWEST,
+            part_bytes: 8 << 20,
         }
     }
 }
@@ -91,6 +96,8 @@ pub struct LedgerService {
     replica: Replica,
     liveness: Mutex<Liveness>,
     under_way: proposing::UnderWay,
+    last_comparison: comparing::LastComparison,
+    long_replies: Mutex<long_replies::LongReplies>,
     voters_down_since: Mutex<BTreeMap<NodeId, Instant>>,
     caught_up: watch::Sender<bool>,
     /// The lock keeps two recoveries from writing one draft.
@@ -124,6 +131,8 @@ impl LedgerService {
         let (liveness, voters_down_since, caught_up, successor, has_successor) = Default::default();
         let service = Arc::new(Self {
             env,
+            last_comparison: Default::default(),
+            long_replies: long_replies::LongReplies::new(settings.part_bytes).into(),
             settings,
             raft,
             replica,
@@ -139,6 +148,7 @@ impl LedgerService {
         service.route(router);
         service.env.spawn(service.clone().keep_supervising()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();
+        service.env.spawn(service.clone().keep_comparing()).detach();
         service.env.spawn(service.clone().halt_once_contradicted()).detach();
         Ok(service)
     }
@@ -175,6 +185,7 @@ impl LedgerService {
         let mut log_worked = Instant::now();
         loop {
             self.note_down_voters();
+            self.long_replies.lock().drop_unused();
             let log_failure = self.raft.disk_failure();
             if log_failure.is_none() {
                 log_worked = Instant::now();

@@ -8,7 +8,7 @@ use std::{
 use cairn_core::{ErrorKind, Level, Principal, Result, error};
 
 use super::LedgerService;
-use crate::{Command, Decision, Outcome, Proposal, policy};
+use crate::{Applied, Command, Decision, Outcome, Proposal, policy};
 
 /// With many writers at work, a few milliseconds more for each commit cost less than the processor time of many
 /// small batches. The spacing of batches grows from nothing to 10 ms between these two numbers of writers.
@@ -64,7 +64,10 @@ impl LedgerService {
             let crowd = self.replica.read().writers().take(LARGE_CROWD).count().saturating_sub(SMALL_CROWD);
             match self.raft.propose(entry.into(), SPACING_PER_WRITER * crowd as u32).await? {
                 Err(error) if error.is(ErrorKind::Stale) && proposal.decision.is_some() => {}
-                verdict => return Ok(verdict),
+                Ok(applied) if applied.is_view() => {
+                    return Ok(Ok(self.env.blocking(|| applied.into_outcome()).await));
+                }
+                verdict => return Ok(verdict.map(Applied::into_outcome)),
             }
         }
         Err(error!(Unavailable, "the cluster's nodes keep changing"))

@@ -7,7 +7,7 @@ use cairn_env::Router;
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
-use super::{LedgerService, supervision::SUSPICIOUS_SILENCE};
+use super::{LedgerService, long_replies::LongReplies, supervision::SUSPICIOUS_SILENCE};
 use crate::{
     Command, Role,
     fleet::{GetFleet, GetSeries, ListJobs},
@@ -41,6 +41,10 @@ impl LedgerService {
         router.on(self, Self::get_levels);
         router.on(self, Self::hold);
         self.on_leader(router, Self::raise);
+        router.on(self, Self::get_digest);
+        router
+            .on(self, |service, peer, part| std::future::ready(service.long_replies.lock().part(peer, part)));
+        self.on_leader(router, Self::compare);
         self.on_leader(router, Self::submit);
         self.on_leader(router, Self::heartbeat);
         self.on_leader(router, Self::supersede);
@@ -85,9 +89,16 @@ impl LedgerService {
                 Err(error) if error.is(ErrorKind::Unavailable) && !service.is_leading().await => {
                     service.redirect()
                 }
-                served => served.map(Routed::Served),
+                served => served.map(|reply| service.whole_or_in_parts(peer, reply)),
             }
         });
+    }
+
+    fn whole_or_in_parts<T: serde::Serialize>(&self, peer: Principal, reply: T) -> Routed<T> {
+        match LongReplies::encode_if_long(&reply, self.settings.part_bytes) {
+            Some(bytes) => self.long_replies.lock().keep(self.env.random(), peer, bytes),
+            None => Routed::Served(reply),
+        }
     }
 
     async fn is_leading(&self) -> bool {
@@ -132,7 +143,15 @@ impl LedgerService {
             Denied,
             "the level rises by itself once every node supports it; see `cairn level`"
         );
+        if request.command.leads_to_deletion() {
+            self.check_no_divergence(peer)?;
+        }
+        let is_second_mark = matches!(request.command, crate::Command::Mark { .. });
         let outcome = self.propose(peer, request.command).await?;
+        if is_second_mark && outcome.is_ok() {
+            // Every node deletes what this replica's view leaves out.
+            self.replica.confirm().await?;
+        }
         let ledger = self.replica.read();
         let map = (request.map_version < ledger.map().version).then(|| ledger.map().clone());
         Ok(Submitted { outcome, position: ledger.position(), map })

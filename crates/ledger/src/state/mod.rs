@@ -22,6 +22,7 @@ mod stored;
 #[cfg(test)]
 mod tests;
 mod tombstones;
+mod view;
 mod writers;
 
 use std::collections::BTreeMap;
@@ -45,6 +46,7 @@ pub use self::{
     settings::{Policy, Settings},
     snapshots::{Snapshot, Snapshots, Wholeness},
     tombstones::Tombstones,
+    view::Applied,
     writers::Writer,
 };
 
@@ -74,6 +76,16 @@ pub struct Ledger {
 impl Ledger {
     /// Applies the proposal that was committed at `position`. Positions rise, and may skip.
     pub fn apply(&mut self, position: Position, proposal: Proposal) -> Result<Outcome> {
+        self.apply_briefly(position, proposal).map(Applied::into_outcome)
+    }
+
+    /// As [`Ledger::apply`], but it leaves a view to be built later, away from the lock.
+    pub fn apply_briefly(&mut self, position: Position, proposal: Proposal) -> Result<Applied> {
+        let by = proposal.by;
+        self.step(position, proposal).map(|outcome| self.applied(by, outcome))
+    }
+
+    fn step(&mut self, position: Position, proposal: Proposal) -> Result<Outcome> {
         assert!(position > self.position, "the ledger went back from {} to {position}", self.position);
         self.position = position;
         let Proposal { by, time, command, decision } = proposal;

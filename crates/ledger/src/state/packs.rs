@@ -1,8 +1,12 @@
 //! Which packs are live, condemned and lost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cairn_core::{GroupId, HostId, ObjectId, ObjectRef, Position, Timestamp, WriterId};
+use imbl::OrdMap;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +24,8 @@ pub struct WriterPacks {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Packs {
-    live: BTreeMap<WriterId, WriterPacks>,
-    condemned: PackSet,
+    live: OrdMap<WriterId, WriterPacks>,
+    condemned: Arc<PackSet>,
     lost: PackSet,
     /// The lost packs that can never be found again.
     rejected: PackSet,
@@ -69,7 +73,10 @@ impl Packs {
 
     /// Drops the [`Packs::provenance`] of packs that were not adopted.
     pub(super) fn end_adoption(&mut self) {
-        self.live.retain(|_, packs| !packs.sequences.is_empty());
+        self.live = std::mem::take(&mut self.live)
+            .into_iter()
+            .filter(|(_, packs)| !packs.sequences.is_empty())
+            .collect();
         self.rejected.retain(|pack| self.lost.contains(pack));
     }
 
@@ -159,7 +166,7 @@ impl Packs {
 
     /// Replaces the set of condemned packs.
     pub(super) fn condemn(&mut self, victims: PackSet) -> PackSet {
-        std::mem::replace(&mut self.condemned, victims)
+        Arc::unwrap_or_clone(std::mem::replace(&mut self.condemned, victims.into()))
     }
 
     pub(super) fn retire(&mut self, pack: ObjectId) {

@@ -1,8 +1,9 @@
 //! The list of committed segments, whose union is the index.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cairn_core::{ObjectId, ObjectRef, Position, Principal, Result, SegmentRef, WriterId, ensure};
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, Ledger};
@@ -21,8 +22,8 @@ pub struct Listing {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Segments {
-    listed: BTreeMap<ObjectId, Listing>,
-    by_position: BTreeSet<(Position, ObjectId)>,
+    listed: OrdMap<ObjectId, Listing>,
+    by_position: OrdSet<(Position, ObjectId)>,
     /// Swapped out but pinned, each with the positions at which it was listed.
     pinned: BTreeMap<ObjectId, (SegmentRef, std::ops::Range<Position>)>,
     last_swap: Position,

@@ -7,6 +7,7 @@ use cairn_core::{
     ensure,
 };
 use cairn_format::snapshot::{Public, SnapshotRecord};
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, Ledger, Role};
@@ -52,11 +53,11 @@ pub enum Wholeness {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshots {
-    listed: BTreeMap<SnapshotId, Snapshot>,
-    by_source: BTreeMap<(HostId, SourceId, Position), SnapshotId>,
+    listed: OrdMap<SnapshotId, Snapshot>,
+    by_source: OrdMap<(HostId, SourceId, Position), SnapshotId>,
     /// Forgotten but pinned, each with the position that forgot it.
     pinned: BTreeMap<SnapshotId, (Snapshot, Position)>,
-    records: BTreeSet<ObjectId>,
+    records: OrdSet<ObjectId>,
     last_loss: Epoch,
     assessed_loss: Epoch,
     damaged: BTreeSet<SnapshotId>,

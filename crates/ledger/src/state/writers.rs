@@ -313,14 +313,14 @@ impl Ledger {
         // An earlier pin stays, or a late repeat of this command would unpin the view that the caller is reading.
         writer.segments_pinned.push(position);
         writer.snapshots_pinned.extend(snapshots.then_some(position));
-        let visible = self.snapshots.kept().filter(|snapshot| snapshot.is_visible_to(by));
+        // The lists are filled in later, by `Applied::into_outcome`.
         Ok(View {
             position,
             epoch: self.epoch,
             last_loss: self.snapshots.last_loss(),
-            segments: self.segments.iter().copied().collect(),
-            packs: self.packs.clone(),
-            roots: visible.map(|snapshot| (snapshot.id, snapshot.record.root)).collect(),
+            segments: Vec::new(),
+            packs: Default::default(),
+            roots: Vec::new(),
             spared: PackSet::new(),
         })
     }

@@ -89,6 +89,11 @@ impl Store {
                 Err(error) => {
                     tracing::warn!(%error, "can't sweep");
                     sleep(PAUSE * 10).await;
+                    while self.replica.differs() {
+                        // A collection mustn't wait for a node that won't delete.
+                        self.sweeper.swept.send_replace(self.replica.read().position());
+                        sleep(PAUSE * 10).await;
+                    }
                 }
             }
         }
@@ -114,7 +119,7 @@ impl Store {
     pub(super) async fn note_for_sweep(&self, header: ShardHeader) {
         self.watch(&header);
         if is_unwanted(&self.replica.read(), self.replica.node(), &header)
-            && let Err(error) = self.remove(vec![header.object.id]).await
+            && let Err(error) = self.remove(vec![header]).await
         {
             tracing::warn!(%error, "can't sweep");
         }
@@ -164,7 +169,7 @@ impl Store {
                         self.watch(header);
                     }
                     if is_unwanted(&self.replica.read(), self.replica.node(), header) {
-                        unwanted.push(header.object.id);
+                        unwanted.push(*header);
                     }
                 }
                 if unwanted.len() >= MAX_BATCH {
@@ -186,7 +191,13 @@ impl Store {
         Seen { position: ledger.position(), groups: groups.map(|group| group.id).collect() }
     }
 
-    async fn remove(&self, ids: Vec<ObjectId>) -> Result<()> {
+    async fn remove(&self, mut shards: Vec<ShardHeader>) -> Result<()> {
+        if !shards.is_empty() {
+            self.replica.confirm().await?;
+            // A slot may have moved back here during the wait.
+            shards.retain(|header| is_unwanted(&self.replica.read(), self.replica.node(), header));
+        }
+        let ids: Vec<ObjectId> = shards.iter().map(|header| header.object.id).collect();
         if self.disks.remove(&ids).await? {
             self.env.step("store.swept").await;
         }

@@ -1,0 +1,68 @@
+//! Replies that are too long for one message. The leader keeps the bytes, and the caller fetches them in parts.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use cairn_core::{Principal, Result, error};
+use cairn_env::wire;
+use serde::Serialize;
+use tokio::time::Instant;
+
+use crate::messages::{GetPart, Routed};
+
+/// A reply that nobody has fetched from for this long is dropped. Its caller can ask again.
+const LIFE: Duration = Duration::from_secs(60);
+/// Past this the least recently used replies are dropped, though never the newest.
+const MAX_KEPT_BYTES: usize = 1 << 30;
+
+pub(super) struct LongReplies {
+    part_bytes: usize,
+    /// The least recently used first.
+    kept: VecDeque<Kept>,
+}
+
+struct Kept {
+    ticket: u64,
+    caller: Principal,
+    bytes: Bytes,
+    used: Instant,
+}
+
+impl LongReplies {
+    pub fn new(part_bytes: usize) -> Self {
+        Self { part_bytes, kept: VecDeque::new() }
+    }
+
+    /// The encoded reply, if it is too long for one part.
+    pub fn encode_if_long<T: Serialize>(reply: &T, part_bytes: usize) -> Option<Bytes> {
+        Some(wire::encode(reply)).filter(|bytes| bytes.len() > part_bytes).map(Bytes::from)
+    }
+
+    pub fn keep<T>(&mut self, ticket: u64, caller: Principal, bytes: Bytes) -> Routed<T> {
+        let len = bytes.len();
+        let mut total = len + self.kept.iter().map(|kept| kept.bytes.len()).sum::<usize>();
+        while let Some(oldest) = self.kept.pop_front_if(|_| total > MAX_KEPT_BYTES) {
+            total -= oldest.bytes.len();
+        }
+        self.kept.push_back(Kept { ticket, caller, bytes, used: Instant::now() });
+        Routed::Long { ticket, len: len as u64 }
+    }
+
+    pub fn part(&mut self, caller: Principal, GetPart { ticket, offset }: GetPart) -> Result<Bytes> {
+        let at = self.kept.iter().position(|kept| kept.ticket == ticket && kept.caller == caller);
+        let kept = at.and_then(|at| self.kept.remove(at));
+        let kept =
+            kept.ok_or_else(|| error!(Unavailable, "the leader no longer has the rest of its reply"))?;
+        let start = kept.bytes.len().min(usize::try_from(offset).unwrap_or(usize::MAX));
+        let end = kept.bytes.len().min(start + self.part_bytes);
+        let part = kept.bytes.slice(start..end);
+        if end < kept.bytes.len() {
+            self.kept.push_back(Kept { used: Instant::now(), ..kept });
+        }
+        Ok(part)
+    }
+
+    pub fn drop_unused(&mut self) {
+        while self.kept.pop_front_if(|kept| kept.used.elapsed() > LIFE).is_some() {}
+    }
+}
