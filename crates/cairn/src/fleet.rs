@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use cairn_core::Timestamp;
-use cairn_ledger::Host;
+use cairn_ledger::{Host, fleet::Trouble};
 use serde::Serialize;
+
+use crate::units;
 
 /// A nightly backup, with two hours of slack.
 pub const OLD_AFTER: Duration = Duration::from_secs(26 * 3600);
@@ -32,4 +34,11 @@ impl Attention {
         }
         attention
     }
+}
+
+/// Empty if nothing is wrong.
+pub fn describe(trouble: &Trouble) -> String {
+    let failed = trouble.failed.map(|time| format!("failed at {}", units::local_time(time)));
+    let others = [trouble.is_incomplete.then_some("incomplete"), trouble.is_old.then_some("old")];
+    failed.as_deref().into_iter().chain(others.into_iter().flatten()).collect::<Vec<_>>().join(", ")
 }

@@ -3,41 +3,119 @@
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 
 use cairn_client::Cluster;
-use cairn_core::{Result, ensure};
-use cairn_files::read::{Choice, Pinned, SnapshotPath};
+use cairn_core::{Result, SnapshotId, SourceId, ensure};
+use cairn_files::{
+    read::{Candidate, Choice, Latest, Pinned, SnapshotPath, Wanted},
+    series::{job_name, summary},
+};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 
-use crate::context::Context;
+use crate::{context::Context, output, units};
+
+/// How many other jobs a note names.
+const JOBS_SHOWN: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Whose {
     /// For the admin: whose snapshot `latest` means
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
+    /// Which job's snapshot `latest` means; see `cairn job list`
+    #[arg(long, value_name = "NAME")]
+    job: Option<String>,
+}
+
+/// What a command wants of the snapshot, which decides what `latest` means.
+#[derive(Clone, Copy)]
+pub enum Purpose<'a> {
+    /// No paths means all of it.
+    Browse(&'a [SnapshotPath]),
+    Restore(&'a [SnapshotPath]),
+    /// To compare it with a snapshot of this series.
+    Compare(SourceId),
 }
 
 impl Whose {
-    /// Finds and pins the snapshot that a user named.
-    async fn pin(&self, context: &Context, cluster: &Cluster, name: &str) -> Result<Pinned> {
-        let (credential, choice): (_, Choice) = (context.credential()?, name.parse()?);
-        let is_vague = choice == Choice::Latest && self.host.is_none() && credential.admin().is_ok();
-        ensure!(!is_vague, Invalid, "say whose latest snapshot with --host");
-        let id = choice.find(&cluster.ledger, self.host.clone()).await?;
-        Pinned::open(cluster, id, |host| credential.keys_of(host)).await
+    async fn find(
+        &self,
+        context: &Context,
+        cluster: &Cluster,
+        name: &str,
+        purpose: Purpose<'_>,
+    ) -> Result<SnapshotId> {
+        let choice: Choice = name.parse()?;
+        if choice != Choice::Latest {
+            return choice.find(&cluster.ledger, self.host.clone()).await;
+        }
+        let credential = context.credential()?;
+        ensure!(
+            self.host.is_some() || credential.admin().is_err(),
+            Invalid,
+            "say whose latest snapshot with --host"
+        );
+        let keys = credential.keys_of(self.host.as_deref().unwrap_or(credential.name()))?;
+        let mut wanted = Wanted { job: self.job.as_deref(), ..Wanted::default() };
+        match purpose {
+            Purpose::Browse(paths) | Purpose::Restore(paths) => wanted.paths = paths,
+            Purpose::Compare(series) => wanted.series = self.job.is_none().then_some(series),
+        }
+        let Latest { chosen, is_older, others } = wanted.find(cluster, self.host.clone(), keys).await?;
+        let is_restore = matches!(purpose, Purpose::Restore(_));
+        // Whoever rebuilds a host this way would get a database dump and nothing else.
+        ensure!(
+            !(is_restore
+                && wanted.paths.is_empty()
+                && chosen.is_stream
+                && others.iter().any(|other| !other.is_stream)),
+            Invalid,
+            "the newest snapshot holds only {}, and the host has other jobs: {}; say which with --job or --path",
+            summary(&chosen.details.paths),
+            describe(&others)
+        );
+        if is_older {
+            let (id, time) = (chosen.id, units::local_time(chosen.time));
+            output::note(&format!(
+                "note: using snapshot {id} of {time}, since the newer ones lack what you asked for"
+            ));
+        }
+        if is_restore && !others.is_empty() {
+            output::note(&format!("note: this leaves out what other jobs saved: {}", describe(&others)));
+        }
+        if !chosen.is_complete {
+            let job = job_name(chosen.private.job.as_deref(), chosen.source);
+            output::note(&format!(
+                "warning: snapshot {} is incomplete; see `cairn job show {}`",
+                chosen.id,
+                output::escape(job)
+            ));
+        }
+        Ok(chosen.id)
     }
 
-    /// Runs `read` on the snapshot while it is pinned.
+    /// Runs `read` on the snapshot that a user named, while it is pinned.
     pub async fn read<T>(
         &self,
         context: &Context,
         name: &str,
+        purpose: Purpose<'_>,
         read: impl AsyncFnOnce(&Pinned) -> Result<T>,
     ) -> Result<T> {
-        let pinned = self.pin(context, &context.cluster()?, name).await?;
+        let (credential, cluster) = (context.credential()?, context.cluster()?);
+        let id = self.find(context, &cluster, name, purpose).await?;
+        let pinned = Pinned::open(&cluster, id, |host| credential.keys_of(host)).await?;
         let outcome = read(&pinned).await;
         pinned.release().await;
         outcome
     }
+}
+
+fn describe(jobs: &[Candidate]) -> String {
+    let describe = |job: &Candidate| {
+        let name = output::escape(job_name(job.private.job.as_deref(), job.source));
+        format!("{name} ({})", summary(&job.details.paths))
+    };
+    let shown: Vec<_> = jobs.iter().take(JOBS_SHOWN).map(describe).collect();
+    shown.join(", ") + if jobs.len() > JOBS_SHOWN { ", and more in `cairn job list`" } else { "" }
 }
 
 /// For clap: a path in a snapshot, which needn't be UTF-8.

@@ -6,5 +6,6 @@ pub mod check;
 pub mod mount;
 pub mod read;
 pub mod restore;
+pub mod series;
 
 pub use cairn_format::tree;

@@ -1,8 +1,12 @@
 use cairn_core::Result;
-use cairn_files::read::{Change, Difference, diff};
+use cairn_files::read::{Change, Difference, Pinned, diff};
 use serde_json::json;
 
-use crate::{Exit, context::Context, snapshot_choice::Whose};
+use crate::{
+    Exit,
+    context::Context,
+    snapshot_choice::{Purpose, Whose},
+};
 
 #[derive(clap::Args)]
 #[command(after_help = "Marks: + added, - removed, M content changed, T type changed, U attributes changed")]
@@ -19,11 +23,18 @@ pub struct Args {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let whose = &args.whose;
-    let mut differences = whose
-        .read(context, &args.old, async |old| {
-            whose.read(context, &args.new, async |new| diff(&old.tree, &new.tree).await).await
-        })
-        .await?;
+    // `latest` is read second, so that it means the latest of the other snapshot's series.
+    let is_swapped = args.old == "latest";
+    let (first, second) = if is_swapped { (&args.new, &args.old) } else { (&args.old, &args.new) };
+    let compare = async |first: &Pinned| {
+        let with = async |second: &Pinned| {
+            let (old, new) = if is_swapped { (second, first) } else { (first, second) };
+            diff(&old.tree, &new.tree).await
+        };
+        let purpose = Purpose::Compare(first.snapshot.record.source);
+        whose.read(context, second, purpose, with).await
+    };
+    let mut differences = whose.read(context, first, Purpose::Browse(&[]), compare).await?;
     differences.retain(|difference| args.metadata || difference.change != Change::Attributes);
     let value = |Difference { path, change }: &Difference| json!({ "path": path.to_lossy(), "change": names(*change).1 });
     let line = |Difference { path, change }: &Difference| format!("{} {path}\n", names(*change).0);

@@ -10,7 +10,7 @@ use crate::{
     Exit,
     context::Context,
     output::Stdout,
-    snapshot_choice::{Whose, path_parser},
+    snapshot_choice::{Purpose, Whose, path_parser},
 };
 
 #[derive(clap::Args)]
@@ -26,7 +26,11 @@ pub struct Args {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     ensure!(!context.json(), Invalid, "dump writes a file's own bytes; leave out --json");
-    args.whose.read(context, &args.snapshot, async |pinned| dump(pinned, &args.path).await).await?;
+    args.whose
+        .read(context, &args.snapshot, Purpose::Browse(std::slice::from_ref(&args.path)), async |pinned| {
+            dump(pinned, &args.path).await
+        })
+        .await?;
     Ok(Exit::Complete)
 }
 

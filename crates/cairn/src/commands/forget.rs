@@ -9,7 +9,7 @@ use std::{
 
 use cairn_collect::retention::{self, Verdict};
 use cairn_core::{Result, ensure, error};
-use cairn_files::read::Choice;
+use cairn_files::{read::Choice, series::is_called};
 use cairn_ledger::{LedgerClient, Policy, Wholeness};
 use serde_json::json;
 
@@ -21,7 +21,7 @@ use crate::{Exit, context::Context, output, units};
     .args(["ids", "policy", "keep_last", "keep_daily", "keep_weekly", "keep_monthly"]))]
 pub struct Args {
     /// The snapshots to drop
-    #[arg(value_name = "ID", conflicts_with_all = ["rules", "policy", "host", "paths"])]
+    #[arg(value_name = "ID", conflicts_with_all = ["rules", "policy", "host", "job", "paths"])]
     ids: Vec<String>,
     #[command(flatten)]
     rules: Rules,
@@ -31,6 +31,9 @@ pub struct Args {
     /// Apply the rules only to this host
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
+    /// Apply the rules only to jobs of this name
+    #[arg(long, value_name = "NAME")]
+    job: Option<String>,
     /// Apply the rules only to snapshots that were given this absolute path. May be repeated
     #[arg(long = "path", value_name = "PATH")]
     paths: Vec<PathBuf>,
@@ -86,17 +89,26 @@ async fn by_rules(args: &Args, context: &Context, ledger: &LedgerClient) -> Resu
         "no rules are stored; see `cairn policy set --help`"
     );
     let mut verdicts = retention::judge(ledger, &args.rules.over(stored), args.host.clone()).await?;
-    if !args.paths.is_empty() {
+    if !args.paths.is_empty() || args.job.is_some() {
         let credential = context.credential()?;
         verdicts.retain(|Verdict { snapshot, .. }| {
-            let details =
-                credential.keys_of(&snapshot.record.host).and_then(|keys| snapshot.record.open(&keys));
-            details.is_ok_and(|details| {
+            let opened =
+                credential.keys_of(&snapshot.record.host).and_then(|keys| snapshot.record.open_all(&keys));
+            opened.is_ok_and(|(details, private)| {
+                let name = private.and_then(|private| private.job);
                 let covered = || details.paths.iter().map(|path| Path::new(OsStr::from_bytes(path)));
                 args.paths.iter().all(|wanted| covered().any(|path| path == wanted))
+                    && args
+                        .job
+                        .as_ref()
+                        .is_none_or(|job| is_called(job, name.as_deref(), snapshot.record.source))
             })
         });
-        ensure!(!verdicts.is_empty(), NotFound, "no snapshot has those paths; see `cairn snapshots`");
+        ensure!(
+            !verdicts.is_empty(),
+            NotFound,
+            "no snapshot is of that job or has those paths; see `cairn snapshots`"
+        );
     }
     Ok(verdicts)
 }

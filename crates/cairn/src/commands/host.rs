@@ -7,10 +7,19 @@ use std::{
 };
 
 use cairn_core::{Context as _, Principal, Result, check_name, ensure, error};
-use cairn_ledger::{Command, Host, Outcome, queries::ListHosts};
+use cairn_ledger::{
+    Command, Host, Outcome,
+    fleet::{Age, GetFleet, Trouble},
+};
 use serde_json::json;
 
-use crate::{Exit, context::Context, credential::Credential, output, settings_file, units};
+use crate::{
+    Exit,
+    context::Context,
+    credential::Credential,
+    fleet::{OLD_AFTER, describe},
+    output, settings_file, units,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,7 +62,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             let with_file = |name: String| (name.clone(), out_dir.join(name + ".toml"));
             enrol(context, names.into_iter().map(with_file).collect()).await?;
         }
-        Action::List => list(context, &context.ledger()?.ask(ListHosts).await?)?,
+        Action::List => list(context).await?,
         Action::Revoke { name } => {
             context.ledger()?.submit(Command::RevokeHost(name.clone())).await?;
             context.print(&json!({ "revoked": name }), || format!("revoked {name}"))?;
@@ -100,21 +109,21 @@ async fn enrol(context: &Context, hosts: Vec<(String, PathBuf)>) -> Result<()> {
     })
 }
 
-fn list(context: &Context, hosts: &[Host]) -> Result<()> {
-    let value = |host: &Host| {
+async fn list(context: &Context) -> Result<()> {
+    let ledger = context.ledger()?;
+    let hosts = ledger.ask(GetFleet(Age { now: ledger.env().wall_clock(), old_after: OLD_AFTER })).await?;
+    let value = |(host, trouble): &(Host, Trouble)| {
         json!({
             "name": host.name,
             "revoked": host.revoked,
             "last_success": host.last_success.map(units::rfc3339),
-            "last_failure": host.last_failure.map(units::rfc3339),
+            "last_failure": trouble.failed.map(units::rfc3339),
+            "incomplete": trouble.is_incomplete,
+            "old": trouble.is_old,
         })
     };
-    let row = |host: &Host| {
-        let state = match host.last_failure {
-            _ if host.revoked => "revoked".into(),
-            Some(time) => format!("failed at {}", units::local_time(time)),
-            None => String::new(),
-        };
+    let row = |(host, trouble): &(Host, Trouble)| {
+        let state = if host.revoked { "revoked".into() } else { describe(trouble) };
         [host.name.clone(), host.last_success.map_or("never".into(), units::local_time), state]
     };
     context.print(&hosts.iter().map(value).collect::<Vec<_>>(), || {

@@ -12,7 +12,7 @@ use crate::{
     Exit,
     context::Context,
     output::{self, Stdout},
-    snapshot_choice::{Whose, path_parser},
+    snapshot_choice::{Purpose, Whose, path_parser},
 };
 
 #[derive(clap::Args)]
@@ -47,7 +47,9 @@ struct Listed {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     args.whose
-        .read(context, &args.snapshot, async |pinned| list(&args, context.json(), &pinned.tree).await)
+        .read(context, &args.snapshot, Purpose::Browse(args.path.as_slice()), async |pinned| {
+            list(&args, context.json(), &pinned.tree).await
+        })
         .await
 }
 

@@ -12,6 +12,7 @@ mod gc;
 mod host;
 mod index;
 mod init;
+mod job;
 mod level;
 mod ls;
 mod mount;
@@ -34,6 +35,8 @@ pub enum Command {
     Restore(restore::Args),
     /// List snapshots, oldest first
     Snapshots(snapshots::Args),
+    /// Show how a host's recurring backups have gone
+    Job(job::Args),
     /// List a folder of a snapshot
     Ls(ls::Args),
     /// Show what changed between two snapshots
@@ -81,6 +84,7 @@ impl Command {
             Self::Backup(args) => backup::run(args, context).await,
             Self::Restore(args) => restore::run(args, context).await,
             Self::Snapshots(args) => snapshots::run(args, context).await,
+            Self::Job(args) => job::run(args, context).await,
             Self::Ls(args) => ls::run(args, context).await,
             Self::Diff(args) => diff::run(args, context).await,
             Self::Dump(args) => dump::run(args, context).await,

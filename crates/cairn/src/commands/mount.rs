@@ -7,7 +7,13 @@ use cairn_files::{
 };
 use serde_json::json;
 
-use crate::{Exit, context::Context, node::process::stop_signal, output, snapshot_choice::Whose};
+use crate::{
+    Exit,
+    context::Context,
+    node::process::stop_signal,
+    output,
+    snapshot_choice::{Purpose, Whose},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,7 +26,11 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
-    args.whose.read(context, &args.snapshot, async |pinned| serve(&args, context, pinned).await).await?;
+    args.whose
+        .read(context, &args.snapshot, Purpose::Browse(&[]), async |pinned| {
+            serve(&args, context, pinned).await
+        })
+        .await?;
     Ok(Exit::Complete)
 }
 

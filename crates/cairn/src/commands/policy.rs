@@ -41,7 +41,7 @@ enum Action {
     Clear,
 }
 
-/// A snapshot stays if any rule keeps it. Each host and set of paths is counted apart.
+/// A snapshot stays if any rule keeps it. Each job is counted apart.
 #[derive(clap::Args)]
 #[group(id = "rules")]
 pub struct Rules {

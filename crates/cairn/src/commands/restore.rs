@@ -17,7 +17,7 @@ use crate::{
     node::process::stop_signal,
     output,
     progress::Meter,
-    snapshot_choice::{Whose, path_parser},
+    snapshot_choice::{Purpose, Whose, path_parser},
     units,
 };
 
@@ -76,7 +76,16 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
         Ok(pinned.snapshot.id)
     };
-    let id = args.whose.read(context, &args.snapshot, restore_pinned).await?;
+    let id = args
+        .whose
+        .read_for(
+            context,
+            &args.snapshot,
+            Purpose::Restore(&args.path),
+            Purpose::Restore(&args.path),
+            restore_pinned,
+        )
+        .await?;
 
     let (files, bytes) = (progress.files.load(Relaxed), progress.bytes.load(Relaxed));
     let value = json!({ "snapshot": id.to_string(), "files": files, "bytes": bytes, "failed": failed, "problems": listed });

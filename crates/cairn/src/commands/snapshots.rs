@@ -1,8 +1,11 @@
 use std::collections::{HashMap, hash_map::Entry};
 
 use cairn_core::{Result, SnapshotId};
-use cairn_files::read::SnapshotPath;
-use cairn_format::snapshot::Details;
+use cairn_files::{
+    read::SnapshotPath,
+    series::{is_called, job_name},
+};
+use cairn_format::snapshot::{Details, Private};
 use cairn_ledger::{Snapshot, Wholeness};
 use serde::Serialize;
 
@@ -13,13 +16,16 @@ pub struct Args {
     /// Only this host's
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
+    /// Only this job's
+    #[arg(long, value_name = "NAME")]
+    job: Option<String>,
     /// Only those that have this tag. May be repeated
     #[arg(long)]
     tag: Vec<String>,
     /// Only those made of this path, or of a folder above it
     #[arg(long, value_parser = path_parser())]
     path: Option<SnapshotPath>,
-    /// Only the newest N of each host and set of paths
+    /// Only the newest N of each job
     #[arg(long, value_name = "N")]
     latest: Option<usize>,
 }
@@ -28,12 +34,14 @@ pub struct Args {
 struct Listed<'a> {
     id: String,
     host: &'a str,
+    job: String,
     time: String,
     paths: Vec<std::borrow::Cow<'a, str>>,
     tags: &'a [String],
     files: u64,
     bytes: u64,
     flawed_files: u64,
+    incomplete: bool,
     damaged: bool,
 }
 
@@ -41,6 +49,7 @@ struct Listed<'a> {
 struct Found {
     snapshot: Snapshot,
     details: Option<Details>,
+    job: Option<String>,
     wholeness: Wholeness,
 }
 
@@ -52,11 +61,16 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             Entry::Occupied(known) => *known.get(),
             Entry::Vacant(place) => *place.insert(context.credential()?.keys_of(&snapshot.record.host)?),
         };
-        let details = snapshot.record.open(&keys).ok();
+        let (details, private) = snapshot.record.open_all(&keys).ok().unzip();
+        let Private { job, .. } = private.flatten().unwrap_or_default();
+        if args.job.as_ref().is_some_and(|wanted| !is_called(wanted, job.as_deref(), snapshot.record.source))
+        {
+            continue;
+        }
         let newer: &mut usize = newer.entry((snapshot.host, snapshot.record.source)).or_default();
         if args.admits(details.as_ref()) && args.latest.is_none_or(|latest| *newer < latest) {
             *newer += 1;
-            found.push(Found { snapshot, details, wholeness });
+            found.push(Found { snapshot, details, job, wholeness });
         }
     }
     found.reverse();
@@ -64,7 +78,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         output::print_json(&found.iter().map(Found::listed).collect::<Vec<_>>())?;
     } else {
         output::print(&output::table(
-            ["ID", "TIME", "HOST", "SIZE", "PATHS", "NOTES"],
+            ["ID", "TIME", "HOST", "JOB", "SIZE", "PATHS", "NOTES"],
             found.iter().map(Found::row),
         ))?;
     }
@@ -90,6 +104,10 @@ impl Found {
         self.details.is_none() || self.wholeness == Wholeness::Damaged
     }
 
+    fn job(&self) -> String {
+        job_name(self.job.as_deref(), self.snapshot.record.source)
+    }
+
     fn flawed_files(&self) -> u64 {
         self.details.as_ref().map_or(0, |details| details.flawed_files)
     }
@@ -99,25 +117,29 @@ impl Found {
         Listed {
             id: self.snapshot.id.to_string(),
             host: &self.snapshot.record.host,
+            job: self.job(),
             time: units::rfc3339(self.snapshot.record.time),
             paths: paths.iter().map(|path| String::from_utf8_lossy(path)).collect(),
             tags,
             files: self.details.as_ref().map_or(0, |details| details.files),
             bytes: self.snapshot.bytes,
             flawed_files: self.flawed_files(),
+            incomplete: self.flawed_files() > 0 || !self.snapshot.public().is_complete(),
             damaged: self.is_damaged(),
         }
     }
 
-    fn row(&self) -> [String; 6] {
+    fn row(&self) -> [String; 7] {
         let (paths, tags) = paths_and_tags(self.details.as_ref());
         let mut notes: Vec<_> = tags.iter().map(output::escape).collect();
         notes.extend((self.flawed_files() > 0).then(|| format!("({} flawed files)", self.flawed_files())));
+        notes.extend((self.snapshot.public().emptied_paths > 0).then(|| "(emptied)".to_owned()));
         notes.extend(self.is_damaged().then(|| "(DAMAGED)".to_owned()));
         [
             self.snapshot.id.to_string(),
             units::local_time(self.snapshot.record.time),
             output::escape(&self.snapshot.record.host),
+            output::escape(self.job()),
             units::bytes(self.snapshot.bytes),
             paths.iter().map(output::escape).collect::<Vec<_>>().join(" "),
             notes.join(" "),

@@ -5,6 +5,7 @@ mod compare;
 mod content;
 mod diff;
 mod frontier;
+mod latest;
 mod node;
 mod path;
 mod pin;
@@ -22,6 +23,7 @@ use cairn_format::{
 pub use self::{
     archive::{write_file, write_tar},
     diff::{Change, Difference, diff},
+    latest::{Candidate, Latest, Wanted},
     path::SnapshotPath,
     pin::{Choice, Pinned},
     walk::{Depth, Step, Walk},
@@ -45,6 +47,19 @@ pub struct Tree {
 impl Tree {
     pub(crate) async fn read(&self, references: &[ChunkRef]) -> Result<Vec<Result<Chunk>>> {
         self.reader.read(&self.keys, references).await
+    }
+
+    /// `None` if the snapshot has no such path. An error means that a folder on the way can't be read.
+    pub async fn kind_at(&self, path: &SnapshotPath) -> Result<Option<Kind>> {
+        let mut kind = Kind::Directory(self.root);
+        for name in path.components() {
+            let Kind::Directory(node) = kind else { return Ok(None) };
+            match find(node, name, |node| self.reader.read_one(&self.keys, node)).await? {
+                Some(entry) => kind = entry.kind,
+                None => return Ok(None),
+            }
+        }
+        Ok(Some(kind))
     }
 
     /// The entry of each of the path's components. There is none for `/`.
