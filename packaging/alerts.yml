@@ -59,7 +59,13 @@ groups:
         for: 2h
         labels: { severity: warning }
         annotations:
-          summary: The last backup of some hosts failed, or is over 26 hours old. `cairn status` names them.
+          summary: Some jobs have failed, or have stopped running. `cairn status` names their hosts.
+      - alert: CairnHostsIncomplete
+        expr: max(cairn_hosts_incomplete) > 0
+        for: 2h
+        labels: { severity: warning }
+        annotations:
+          summary: The last snapshot of some jobs lacks files, or is damaged. `cairn status` names their hosts.
       - alert: CairnHostsNeverBackedUp
         expr: max(last_over_time(cairn_hosts_never_backed_up[15m])) > 0
         for: 26h

@@ -134,7 +134,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: The last backup of some hosts failed, or is over 26 hours old. `cairn status` names them.
+              summary: Some jobs have failed, or have stopped running. `cairn status` names their hosts.
   - name: a job stops running
     interval: 5m
     input_series:
@@ -147,7 +147,19 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: The last backup of some hosts failed, or is over 26 hours old. `cairn status` names them.
+              summary: Some jobs have failed, or have stopped running. `cairn status` names their hosts.
+  - name: a snapshot is incomplete
+    interval: 5m
+    input_series:
+      - { series: 'cairn_hosts_incomplete', values: 0x35 1x35 }
+    alert_rule_test:
+      - { eval_time: 3h, alertname: CairnHostsIncomplete, exp_alerts: [] }
+      - eval_time: 5h5m
+        alertname: CairnHostsIncomplete
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The last snapshot of some jobs lacks files, or is damaged. `cairn status` names their hosts.
   - name: a host never backs up, and the leader changes meanwhile
     interval: 5m
     input_series:

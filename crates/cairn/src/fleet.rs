@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use cairn_core::Timestamp;
 use cairn_ledger::{Host, fleet::Trouble};
 use serde::Serialize;
 
@@ -15,24 +14,23 @@ pub const OLD_AFTER: Duration = Duration::from_secs(26 * 3600);
 #[derive(Default, Serialize)]
 pub struct Attention {
     pub failed: Vec<String>,
+    pub incomplete: Vec<String>,
     pub old: Vec<String>,
     pub never: Vec<String>,
 }
 
 impl Attention {
-    pub fn of<'a>(hosts: impl IntoIterator<Item = &'a Host>, now: Timestamp, old_after: Duration) -> Self {
-        let mut attention = Self::default();
-        for host in hosts.into_iter().filter(|host| !host.revoked) {
-            if host.last_failure.is_some() {
-                attention.failed.push(host.name.clone());
-            }
-            match host.last_success {
-                None => attention.never.push(host.name.clone()),
-                Some(time) if now.since(time) > old_after => attention.old.push(host.name.clone()),
-                Some(_) => {}
-            }
+    pub fn of(fleet: &[(Host, Trouble)]) -> Self {
+        let names = |is_named: fn(&Host, &Trouble) -> bool| {
+            let named = fleet.iter().filter(|(host, trouble)| !host.revoked && is_named(host, trouble));
+            named.map(|(host, _)| host.name.clone()).collect()
+        };
+        Self {
+            failed: names(|_, trouble| trouble.failed.is_some()),
+            incomplete: names(|_, trouble| trouble.is_incomplete),
+            old: names(|_, trouble| trouble.is_old),
+            never: names(|host, _| host.last_success.is_none()),
         }
-        attention
     }
 }
 

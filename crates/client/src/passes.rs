@@ -4,13 +4,14 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use cairn_core::{Error, ErrorKind, Result, SnapshotId, error};
+use bytes::Bytes;
+use cairn_core::{Error, ErrorKind, Result, SnapshotId, SourceId, WriterId, error};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
-    snapshot::Details,
+    snapshot::{Details, Private, Public, seal_note},
 };
-use cairn_ledger::Wholeness;
+use cairn_ledger::{Command, LedgerClient, Wholeness};
 
 use crate::{ChunkReader, Cluster, Options, Session, Totals};
 
@@ -20,6 +21,8 @@ const MOST_PASSES: u64 = 8;
 const ABANDON_PATIENCE: Duration = Duration::from_secs(10);
 /// Without the parent's trees a backup only has to read its files again, so it waits little for them.
 const PARENT_PATIENCE: Duration = Duration::from_secs(3);
+/// A cluster that doesn't answer may be why the backup failed. It then shows the run as failed, without a reason.
+const NOTE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a backup reads.
 pub trait Source {
@@ -27,13 +30,20 @@ pub trait Source {
     fn can_be_read_again(&self) -> bool;
     /// Gives the session every chunk of the snapshot that the parent doesn't vouch for.
     fn read(&self, attempt: &Arc<Attempt>) -> impl Future<Output = Result<Details>>;
+    /// What a record of level 2 says besides, of the pass that has just given `details`.
+    fn additions(
+        &self,
+        attempt: &Attempt,
+        details: &Details,
+    ) -> impl Future<Output = Result<(Public, Private)>>;
 }
 
 /// One pass's session, and its view of the parent snapshot.
 pub struct Attempt {
     pub session: Session,
     keys: HostKeys,
-    reader: ChunkReader,
+    /// Reads the parent, and gives up soon.
+    pub reader: ChunkReader,
 }
 
 /// The pinned snapshot that a pass may take unchanged files from.
@@ -77,11 +87,15 @@ impl Attempt {
         reads.into_iter().flatten().collect()
     }
 
-    async fn save(self: &Arc<Self>, source: &impl Source, dry_run: bool) -> Result<Option<SnapshotId>> {
+    async fn save(self: &Arc<Self>, source: &impl Source, options: &Options) -> Result<Option<SnapshotId>> {
         let details = source.read(self).await?;
-        match dry_run {
+        let additions = match options.intent {
+            Some(_) => Some(source.additions(self, &details).await?),
+            None => None,
+        };
+        match options.dry_run {
             true => self.session.flush().await.map(|()| None),
-            false => self.session.commit(&details).await.map(Some),
+            false => self.session.commit_with(&details, additions.as_ref()).await.map(Some),
         }
     }
 }
@@ -90,15 +104,47 @@ impl Attempt {
 pub async fn back_up(
     cluster: &Cluster,
     keys: HostKeys,
+    options: Options,
+    source: &impl Source,
+    interrupt: impl Future<Output = ()>,
+) -> Result<Summary> {
+    let mut writer = None;
+    let saved = make_passes(cluster, keys, options.clone(), source, interrupt, &mut writer).await;
+    if let (Err(cause), Some(intent), false) = (&saved, options.intent, options.dry_run) {
+        note_failure(&cluster.ledger, &keys, options.source, intent.label, writer, cause).await;
+    }
+    saved
+}
+
+/// Tells the ledger why a job has made no snapshot, if it can.
+pub async fn note_failure(
+    ledger: &LedgerClient,
+    keys: &HostKeys,
+    source: SourceId,
+    label: Bytes,
+    writer: Option<WriterId>,
+    cause: &Error,
+) {
+    let reason = seal_note(keys, ledger.env().random(), &cause.message);
+    let note = ledger.submit(Command::NoteFailure { source, writer, label, reason });
+    let _ = tokio::time::timeout(NOTE_PATIENCE, note).await;
+}
+
+/// Leaves the last pass's writer in `writer`.
+async fn make_passes(
+    cluster: &Cluster,
+    keys: HostKeys,
     mut options: Options,
     source: &impl Source,
     interrupt: impl Future<Output = ()>,
+    writer: &mut Option<WriterId>,
 ) -> Result<Summary> {
     let mut interrupt = pin!(interrupt);
     let (mut totals, mut passes) = (Totals::default(), 0);
     loop {
         let attempt = Arc::new(unless(&mut interrupt, Attempt::open(cluster, keys, options.clone())).await?);
-        let saved = unless(&mut interrupt, attempt.save(source, options.dry_run)).await;
+        *writer = Some(attempt.session.lease().writer());
+        let saved = unless(&mut interrupt, attempt.save(source, &options)).await;
         if !matches!(saved, Ok(Some(_))) {
             // If this fails, the lease runs out and salvage does the same.
             let _ = tokio::time::timeout(ABANDON_PATIENCE, attempt.session.abandon()).await;

@@ -127,7 +127,19 @@ pub struct SnapshotRecord {
 impl SnapshotRecord {
     /// Makes a record of level 1.
     pub fn seal(keys: &HostKeys, writer: WriterId, host: String, time: Timestamp, details: &Details) -> Self {
-        let (source, root) = (keys.source(&details.paths), details.root.id);
+        Self::seal_in(keys, keys.source(&details.paths), writer, host, time, details)
+    }
+
+    /// Makes a record of level 1 in the series `source`, whatever its paths.
+    pub fn seal_in(
+        keys: &HostKeys,
+        source: SourceId,
+        writer: WriterId,
+        host: String,
+        time: Timestamp,
+        details: &Details,
+    ) -> Self {
+        let root = details.root.id;
         let record = Self { writer, host, source, time, root, sealed: Bytes::new() };
         record.sealing(keys, &[], envelope::encode(details))
     }

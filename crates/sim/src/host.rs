@@ -11,7 +11,7 @@ use cairn_core::{ChunkId, Principal, Result, SnapshotId};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::{HostKeys, Key},
-    snapshot::Details,
+    snapshot::{Details, Private, Public},
 };
 use cairn_ledger::{Lease, Role};
 use cairn_world::{Drive, Process};
@@ -131,6 +131,7 @@ impl Host {
             checkpoint_interval: backup.checkpoint_interval,
             limit_bytes_per_second: backup.limit_bytes_per_second,
             verify_reuse: backup.verify_reuse,
+            intent: Some(Default::default()),
             cache: Some(process.mount(&self.drive)),
             ..Options::new(self.keys.source(&paths()))
         };
@@ -180,6 +181,10 @@ struct Reading<'a> {
 impl passes::Source for Reading<'_> {
     fn can_be_read_again(&self) -> bool {
         true
+    }
+
+    async fn additions(&self, _: &Attempt, _: &Details) -> Result<(Public, Private)> {
+        Ok(Default::default())
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {

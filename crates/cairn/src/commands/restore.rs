@@ -76,16 +76,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
         Ok(pinned.snapshot.id)
     };
-    let id = args
-        .whose
-        .read_for(
-            context,
-            &args.snapshot,
-            Purpose::Restore(&args.path),
-            Purpose::Restore(&args.path),
-            restore_pinned,
-        )
-        .await?;
+    let id = args.whose.read(context, &args.snapshot, Purpose::Restore(&args.path), restore_pinned).await?;
 
     let (files, bytes) = (progress.files.load(Relaxed), progress.bytes.load(Relaxed));
     let value = json!({ "snapshot": id.to_string(), "files": files, "bytes": bytes, "failed": failed, "problems": listed });

@@ -5,8 +5,9 @@ use std::time::Duration;
 use cairn_core::{Result, error};
 use cairn_ledger::{
     LedgerClient, Node, NodeState,
+    fleet::{Age, GetFleet},
     messages::{DiskReport, GetStatus, Status},
-    queries::{ListAwaited, ListHosts},
+    queries::ListAwaited,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -37,8 +38,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let status = fetch(&ledger).await?;
     let hosts = match context.credential()?.admin() {
         Ok(_) => {
-            let (hosts, now) = (ledger.ask(ListHosts).await?, ledger.env().wall_clock());
-            Some(Attention::of(&hosts, now, args.old_after.unwrap_or(OLD_AFTER)))
+            let age = Age { now: ledger.env().wall_clock(), old_after: args.old_after.unwrap_or(OLD_AFTER) };
+            Some(Attention::of(&ledger.ask(GetFleet(age)).await?))
         }
         Err(_) => None,
     };
@@ -116,7 +117,7 @@ fn describe(redundancy: &Redundancy, space: &Space, hosts: Option<&Attention>) -
     let status = redundancy.status;
     let summary = &status.summary;
     let mut text = String::new();
-    let mut line = |label: &str, value: String| text += &format!("{label:<12}{value}\n");
+    let mut line = |label: &str, value: String| text += &format!("{label:<11} {value}\n");
     line("Cluster", if status.is_healthy() { "healthy" } else { "NOT HEALTHY" }.into());
     if summary.halted {
         line(
@@ -162,9 +163,11 @@ fn describe(redundancy: &Redundancy, space: &Space, hosts: Option<&Attention>) -
         .map_or("never run".into(), |time| format!("last run {}", units::local_time(time)));
     let running = if summary.collecting { "running, " } else { "" };
     line("Collection", format!("{running}{last}, epoch {}", summary.epoch));
-    if let Some(Attention { failed, old, never }) = hosts {
+    if let Some(Attention { failed, incomplete, old, never }) = hosts {
         line("Hosts", summary.hosts.to_string());
-        for (label, names) in [("  failed", failed), ("  old", old), ("  no backup", never)] {
+        for (label, names) in
+            [("  failed", failed), ("  incomplete", incomplete), ("  old", old), ("  no backup", never)]
+        {
             match names.len() {
                 0 => {}
                 count @ ..=NAMES_SHOWN => line(label, format!("{count}: {}", names.join(", "))),

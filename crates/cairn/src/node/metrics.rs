@@ -4,6 +4,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use cairn_core::{Context, Principal, Result};
 use cairn_env::{Handler, OsRuntime, Payload, Runtime};
+use cairn_ledger::fleet::Age;
 use cairn_ledger::messages::{GetStatus, Status};
 use cairn_node::Node;
 use futures::future::BoxFuture;
@@ -163,7 +164,7 @@ impl Metrics {
 
     fn describe_cluster(&self, registry: &mut Registry, status: &Status) {
         let now = OsRuntime::current().wall_clock();
-        let hosts = Attention::of(self.node.replica().read().hosts().iter(), now, OLD_AFTER);
+        let hosts = Attention::of(&self.node.replica().read().fleet(Age { now, old_after: OLD_AFTER }));
         let (summary, nodes) = (&status.summary, || status.map.members());
         let mut gauge =
             |name: &str, help: &str, value: u64| registry.register(name, help, ConstGauge::new(value));
@@ -203,8 +204,17 @@ impl Metrics {
             gauge("last_collection_timestamp_seconds", "When a collection last ended", time.0 / 1000);
         }
         gauge("hosts", "Hosts that are enrolled and not revoked", summary.hosts);
-        gauge("hosts_failed", "Hosts whose last backup failed", hosts.failed.len() as u64);
-        gauge("hosts_old", "Hosts whose last snapshot is over 26 hours old", hosts.old.len() as u64);
+        gauge("hosts_failed", "Hosts with a job whose last run failed", hosts.failed.len() as u64);
+        gauge(
+            "hosts_incomplete",
+            "Hosts with a job whose last snapshot lacks something",
+            hosts.incomplete.len() as u64,
+        );
+        gauge(
+            "hosts_old",
+            "Hosts whose last snapshot is over 26 hours old, or with a job that has stopped",
+            hosts.old.len() as u64,
+        );
         gauge("hosts_never_backed_up", "Hosts that have made no snapshot", hosts.never.len() as u64);
     }
 }

@@ -16,6 +16,7 @@ mod operations;
 mod reading;
 mod readme;
 mod recovery;
+mod series;
 mod storage;
 mod upgrade;
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{Entry, Epoch, ErrorKind, ObjectKind, ObjectRef, Result, SnapshotId, ensure};
-use cairn_format::snapshot::{Details, SnapshotRecord};
+use cairn_format::snapshot::{Details, Private, Public, SnapshotRecord};
 use cairn_ledger::{Batch, Command, Wholeness, queries::GetLosses};
 use parking_lot::Mutex;
 use tokio::{
@@ -137,11 +137,24 @@ impl Shared {
     }
 
     /// Every chunk must be durable by now.
-    pub(super) async fn finish(&self, details: &Details) -> Result<SnapshotId> {
+    pub(super) async fn finish(
+        &self,
+        details: &Details,
+        additions: Option<&(Public, Private)>,
+    ) -> Result<SnapshotId> {
         let _turn = self.checkpoints.turn.lock().await;
         let opened = self.lease.opened();
-        let snapshot =
-            SnapshotRecord::seal(&self.keys, opened.writer, opened.host.clone(), opened.time, details);
+        let mut snapshot = SnapshotRecord::seal_in(
+            &self.keys,
+            self.options.source,
+            opened.writer,
+            opened.host.clone(),
+            opened.time,
+            details,
+        );
+        if let Some((public, private)) = additions {
+            snapshot = snapshot.with_additions(&self.keys, details, public, private);
+        }
         let encoded = Bytes::from(snapshot.encode());
         let put_record =
             self.objects.put(ObjectKind::SnapshotRecord, encoded.len(), |_| vec![encoded.clone()]);

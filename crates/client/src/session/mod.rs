@@ -23,10 +23,10 @@ use cairn_env::Disk;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
-    snapshot::Details,
+    snapshot::{Details, Private, Public},
 };
 use cairn_ledger::{
-    Lease, LedgerClient, Parent, Role, Wholeness,
+    Intent, Lease, LedgerClient, Parent, Role, Wholeness,
     messages::{GetDoubts, Supersede},
 };
 use cairn_store::ObjectWriter;
@@ -43,6 +43,8 @@ use crate::{ChunkReader, Cluster};
 #[derive(Clone)]
 pub struct Options {
     pub source: SourceId,
+    /// `None` below level 2. The parent is then the newest snapshot of the source.
+    pub intent: Option<Intent>,
     pub checkpoint_interval: Duration,
     /// Counts parity too.
     pub limit_bytes_per_second: Option<u64>,
@@ -65,6 +67,7 @@ impl Options {
     pub fn new(source: SourceId) -> Self {
         Self {
             source,
+            intent: None,
             checkpoint_interval: Self::DEFAULT_CHECKPOINT_INTERVAL,
             limit_bytes_per_second: None,
             cache: None,
@@ -158,12 +161,9 @@ const VERIFY_PATIENCE: Duration = Duration::from_secs(10);
 impl Session {
     pub async fn open(cluster: &Cluster, keys: HostKeys, options: Options) -> Result<Self> {
         let ledger = &cluster.ledger;
-        let role = match options.dry_run {
-            true => Role::Reader { snapshot: newest_snapshot(ledger, options.source).await? },
-            false => Role::Backup { source: options.source },
-        };
         let (lease, doubts) =
-            futures::future::try_join(Lease::open(ledger, role), ledger.ask(GetDoubts(Vec::new()))).await?;
+            futures::future::try_join(open_lease(ledger, &options), ledger.ask(GetDoubts(Vec::new())))
+                .await?;
         let opened = lease.opened();
         let mut parent = opened.parent.clone();
         if let Some(parent) = parent.as_mut().filter(|_| doubts.touch_stored_data) {
@@ -243,8 +243,17 @@ impl Session {
 
     /// Commits the snapshot, once everything that it refers to is durable (rule 1).
     pub async fn commit(&self, details: &Details) -> Result<SnapshotId> {
+        self.commit_with(details, None).await
+    }
+
+    /// With `additions`, the record is one of level 2.
+    pub async fn commit_with(
+        &self,
+        details: &Details,
+        additions: Option<&(Public, Private)>,
+    ) -> Result<SnapshotId> {
         self.0.flush().await?;
-        self.0.finish(details).await
+        self.0.finish(details, additions).await
     }
 
     /// Ends the writer without a snapshot. What it has packed is kept for the next run.
@@ -282,6 +291,18 @@ impl Shared {
         self.work.finished().await?;
         self.upload_open_pack();
         self.work.finished().await
+    }
+}
+
+async fn open_lease(ledger: &LedgerClient, options: &Options) -> Result<Lease> {
+    let source = options.source;
+    match (options.intent.clone(), options.dry_run) {
+        (Some(intent), false) => Lease::open_backup(ledger, source, intent).await,
+        (Some(intent), true) => Lease::open(ledger, Role::Reader { snapshot: intent.parent }).await,
+        (None, false) => Lease::open(ledger, Role::Backup { source }).await,
+        (None, true) => {
+            Lease::open(ledger, Role::Reader { snapshot: newest_snapshot(ledger, source).await? }).await
+        }
     }
 }
 

@@ -43,7 +43,7 @@ use cairn_env::OsDisk;
 use cairn_format::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
-    snapshot::Details,
+    snapshot::{Details, Private, Public},
 };
 use parking_lot::Mutex;
 
@@ -55,6 +55,10 @@ pub use self::{
     filter::Filter,
     pass::{Counters, Flaw, Observer},
     patterns::Patterns,
+};
+use crate::{
+    read::Tree,
+    series::{Job, Series},
 };
 
 /// Each walking thread holds about 2 MB of buffers.
@@ -105,6 +109,11 @@ impl Source {
         Ok(Self { paths: vec![absolute], kind: SourceKind::Stream(Mutex::new(stream)) })
     }
 
+    /// Absolute, and sorted.
+    pub fn paths(&self) -> Vec<Vec<u8>> {
+        self.paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect()
+    }
+
     /// Adds up the files' sizes without reading them. A stream has no size yet.
     pub fn measure_bytes(&self) -> Option<u64> {
         let SourceKind::Files(files) = &self.kind else { return None };
@@ -131,7 +140,8 @@ impl Source {
 pub struct Request {
     pub source: Arc<Source>,
     pub keys: HostKeys,
-    pub tags: Vec<String>,
+    pub job: Job,
+    pub series: Series,
     pub cache_dir: PathBuf,
     pub checkpoint_interval: Duration,
     pub limit_bytes_per_second: Option<u64>,
@@ -152,8 +162,7 @@ pub async fn backup(
     observer: Arc<dyn Observer>,
     interrupt: impl Future<Output = ()>,
 ) -> Result<Summary> {
-    let paths: Vec<Vec<u8>> =
-        request.source.paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect();
+    let intent = request.job.intent(&request.keys, &request.series)?;
     let cache_folder = cache::folder_in(&request.cache_dir);
     let cache_disk = OsDisk::at(&cache_folder)
         .inspect_err(|error| tracing::warn!(%error, folder = ?cache_folder, "going on without a cache"))
@@ -164,9 +173,11 @@ pub async fn backup(
         cache: cache_disk.map(|disk| disk as _),
         dry_run: request.dry_run,
         verify_reuse: request.verify_reuse,
-        ..Options::new(request.keys.source(&paths))
+        intent,
+        ..Options::new(request.series.source)
     };
-    let reading = Reading { cluster, request, observer, paths, cache_folder, pipes: Arc::default() };
+    let reading =
+        Reading { cluster, request, observer, uptime: Mutex::default(), cache_folder, pipes: Arc::default() };
     passes::back_up(cluster, request.keys, options, &reading, interrupt).await
 }
 
@@ -175,7 +186,8 @@ struct Reading<'a> {
     cluster: &'a Cluster,
     request: &'a Request,
     observer: Arc<dyn Observer>,
-    paths: Vec<Vec<u8>>,
+    /// What the last pass learnt of the machine.
+    uptime: Mutex<Vec<u8>>,
     cache_folder: PathBuf,
     pipes: Arc<Pipes>,
 }
@@ -183,6 +195,20 @@ struct Reading<'a> {
 impl passes::Source for Reading<'_> {
     fn can_be_read_again(&self) -> bool {
         !matches!(self.request.source.kind, SourceKind::Stream(_))
+    }
+
+    async fn additions(&self, attempt: &Attempt, details: &Details) -> Result<(Public, Private)> {
+        let Request { keys, ref job, ref series, .. } = *self.request;
+        let mut emptied = Vec::new();
+        if let Some(baseline) = series.baseline() {
+            let (env, reader) = (self.cluster.env.clone(), attempt.reader.clone());
+            emptied =
+                job.find_emptied(baseline, &Tree { env, reader, keys, root: baseline.root() }, details).await;
+        }
+        let (writer, flaws) = (attempt.session.lease().writer(), self.observer.first_flaws());
+        let (public, private) = job.additions(&keys, writer, details, &emptied, &flaws);
+        self.observer.emptied(emptied);
+        Ok((public, Private { uptime: self.uptime.lock().clone(), ..private }))
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {
@@ -193,11 +219,14 @@ impl passes::Source for Reading<'_> {
         let (source, observer, destination) =
             (self.request.source.clone(), self.observer.clone(), remote.clone());
         let (folder, source_id, cores) =
-            (self.cache_folder.clone(), keys.source(&self.paths), self.cluster.env.cores());
+            (self.cache_folder.clone(), self.request.series.source, self.cluster.env.cores());
         let taken = attempt.session.parent().map_or(0, |parent| parent.snapshot.record.time.0);
-        let trust = Trust::new(self.request.trusted_devices.clone(), &[], Duration::from_millis(taken));
+        let earlier =
+            attempt.session.parent().and_then(|parent| parent.snapshot.record.open_all(&keys).ok()?.1);
+        let uptime = earlier.unwrap_or_default().uptime;
+        let trust = Trust::new(self.request.trusted_devices.clone(), &uptime, Duration::from_millis(taken));
         let pipes = self.pipes.clone();
-        let pass = move || -> Result<ChunkRef> {
+        let pass = move || -> Result<_> {
             let cache = FileCache::of(&folder, source_id).ok();
             let mut pass = Pass::new(keys, chunk_bytes, &*observer);
             (pass.destination, pass.parent, pass.cache) = (Some(&*destination as _), parent, cache.as_ref());
@@ -206,15 +235,16 @@ impl passes::Source for Reading<'_> {
             if let Some(Err(error)) = cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root)) {
                 tracing::debug!(%error, "the file cache wasn't compacted");
             }
-            Ok(root)
+            Ok((root, pass.trust.record()))
         };
-        let root = self.cluster.env.blocking(pass).await?;
+        let (root, uptime) = self.cluster.env.blocking(pass).await?;
+        *self.uptime.lock() = uptime;
         remote.store_last_batch().await?;
         let Counters { files, bytes, flawed_files, .. } = self.observer.counters();
         Ok(Details {
             root,
-            paths: self.paths.clone(),
-            tags: self.request.tags.clone(),
+            paths: self.request.job.paths.clone(),
+            tags: self.request.job.tags.clone(),
             files: files.load(Relaxed),
             bytes: bytes.load(Relaxed),
             flawed_files: flawed_files.load(Relaxed),

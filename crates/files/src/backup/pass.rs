@@ -55,6 +55,12 @@ pub trait Observer: Send + Sync + 'static {
     fn flaw(&self, _path: &Path, _flaw: &Flaw) {}
     /// A new or changed file is about to be read.
     fn reading(&self, _path: &Path) {}
+    /// A few of the flaws so far, in words, for the job's record.
+    fn first_flaws(&self) -> String {
+        String::new()
+    }
+    /// What a pass has found emptied, in place of what an earlier pass found.
+    fn emptied(&self, _paths: Vec<crate::series::Emptied>) {}
     /// Whether the user wants the backup to stop.
     fn is_interrupted(&self) -> bool {
         false

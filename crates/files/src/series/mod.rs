@@ -107,6 +107,7 @@ impl Job {
             .collect();
         let has_drifted = |last: &Past| {
             self.is_like(keys, last)
+                && !self.drops_a_missing_path(last)
                 && paths::have_drifted(&last.details.paths, &self.paths, last.time, files)
         };
         let own = (by_age.iter().find(|(last, _)| self.repeats(keys, last)))
@@ -147,6 +148,13 @@ impl Job {
                     && private.machine == self.machine
                     && private.recipe == self.recipe(keys)
             })
+    }
+
+    /// A wildcard gives no path that is missing. A job that named one is waiting for it, and keeps its last copy.
+    fn drops_a_missing_path(&self, last: &Past) -> bool {
+        let mut emptied = last.private.iter().flat_map(|private| &private.emptied);
+        last.details.flawed_files > 0
+            && emptied.any(|path| last.details.paths.contains(path) && !self.paths.contains(path))
     }
 
     /// Whether this job carries on a series from level 1, which knew only paths and tags. If its last two snapshots

@@ -59,10 +59,13 @@ pub(super) fn have_drifted(
         && new.difference(&old).all(|path| has_appeared(as_path(path)))
 }
 
-/// What comes before and after each of the path's names.
+/// What comes before and after each of the path's names but the first. `/etc` and `/srv` are rarely from a wildcard.
 fn wildcards(path: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     let slashes = move || (0..path.len()).filter(move |&at| path[at] == b'/');
-    slashes().zip(slashes().skip(1).chain([path.len()])).map(|(start, end)| (&path[..start], &path[end..]))
+    slashes()
+        .zip(slashes().skip(1).chain([path.len()]))
+        .skip(1)
+        .map(|(start, end)| (&path[..start], &path[end..]))
 }
 
 /// Paths, and the quick answer to whether another is at, below or above any of them.

@@ -145,3 +145,11 @@ fn the_parent_is_the_last_snapshot_in_which_nothing_was_emptied() {
     host.past[1].is_emptied = true;
     assert_eq!(host.back_up(&job("/srv")).1, Some(1));
 }
+
+#[test]
+fn a_job_of_fewer_top_folders_continues_no_series_when_the_others_are_gone() {
+    let mut host = Host::with("/etc /srv");
+    let (both, _) = host.back_up(&job("/etc /srv"));
+    host.remove("/srv");
+    assert_ne!(host.back_up(&job("/etc")).0, both);
+}

@@ -1,6 +1,7 @@
 //! `cairn backup`.
 
 mod child;
+mod job;
 mod systemd;
 mod watcher;
 
@@ -15,6 +16,7 @@ use std::{
 use cairn_client::Options;
 use cairn_core::{Context as _, Result, ensure};
 use cairn_files::backup::{self, Counters, Filter, Observer, Patterns, Request, Source, Summary};
+use cairn_files::series::job_name;
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -44,6 +46,15 @@ pub struct Args {
     /// Don't cross into other file systems
     #[arg(long, short = 'x')]
     one_file_system: bool,
+    /// Name the series that the snapshot belongs to [default: one for these paths, options and tags]
+    #[arg(long, value_name = "NAME", value_parser = units::parse_name)]
+    job: Option<String>,
+    /// Which of the host's machines this is. Set it where the host name changes, as in a container
+    #[arg(long, value_name = "NAME", env = "CAIRN_MACHINE", value_parser = units::parse_name)]
+    machine: Option<String>,
+    /// Accept that a path has lost all its files, or that a file system is no longer mounted
+    #[arg(long)]
+    allow_empty: bool,
     /// Label the snapshot; repeat it, or separate tags with commas
     #[arg(long, value_delimiter = ',', value_parser = parse_tag)]
     tag: Vec<String>,
@@ -106,6 +117,7 @@ fn parse_limit(text: &str) -> Result<u64, String> {
 #[derive(Serialize)]
 struct Report {
     snapshot: Option<String>,
+    job: String,
     files: u64,
     bytes_total: u64,
     bytes_read: u64,
@@ -115,6 +127,7 @@ struct Report {
     retries: u64,
     flawed_files: u64,
     flaws: Vec<NamedFlaw>,
+    emptied: Vec<String>,
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
@@ -124,10 +137,29 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         Denied,
         "the admin's credential can't back up; make a host's with `cairn host add NAME --out FILE`"
     );
+    let (keys, ledger) = (credential.keys_of(credential.name())?, context.ledger()?);
+    let source = match source(&args) {
+        Ok(source) => Arc::new(source),
+        Err(cause) => {
+            job::note_false_start(&args, &keys, &ledger, &cause).await;
+            return Err(cause);
+        }
+    };
+    let job = job::describe(&args, &keys, source.paths())?;
+    let series = job.find_series(&ledger, &keys).await?;
+    if let Some(other) = series.other_machine(&job) {
+        output::note(&format!(
+            "warning: this host's last backup of these paths came from the machine {0}, and this is {1}. Each \
+             keeps its own series. Give a clone its own credential; if this is the same machine, pass --machine {0}",
+            output::escape(other),
+            job.machine,
+        ));
+    }
     let request = Request {
-        keys: credential.keys_of(credential.name())?,
-        source: Arc::new(source(&args)?),
-        tags: args.tag,
+        keys,
+        source,
+        job,
+        series,
         cache_dir: context.cache_dir(),
         checkpoint_interval: args.checkpoint_interval.unwrap_or(Options::DEFAULT_CHECKPOINT_INTERVAL),
         limit_bytes_per_second: args.limit_upload,
@@ -152,10 +184,22 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let summary = backup::backup(&cluster, &request, watcher.clone(), interrupted).await;
     drop(display);
 
-    let report = Report::new(&summary?, &watcher);
+    let mut report = Report::new(&summary?, &request, &watcher);
+    let emptied = watcher.take_emptied();
+    for emptied in &emptied {
+        output::note(&format!("warning: {emptied}"));
+        report.emptied.push(String::from_utf8_lossy(&emptied.path).into());
+    }
+    if !emptied.is_empty() {
+        output::note(
+            "warning: this snapshot counts as incomplete; if that is as it should be, back up with --allow-empty",
+        );
+    }
     context.print(&report, || if args.quiet { String::new() } else { report.to_text() })?;
     if report.flawed_files == 0 {
-        return Ok(Exit::Complete);
+        // A folder that is truly empty has been saved in full. An unmounted one still has its files somewhere.
+        let is_unmounted = emptied.iter().any(|emptied| emptied.is_unmounted);
+        return Ok(if is_unmounted { Exit::Incomplete } else { Exit::Complete });
     }
     output::note(&format!(
         "warning: files that were unreadable or changed while read: {}",
@@ -178,10 +222,12 @@ fn source(args: &Args) -> Result<Source> {
 }
 
 impl Report {
-    fn new(Summary { snapshot, totals }: &Summary, watcher: &Watcher) -> Self {
+    fn new(Summary { snapshot, totals }: &Summary, request: &Request, watcher: &Watcher) -> Self {
         let Counters { files, bytes, bytes_read, flawed_files } = watcher.counters();
         Self {
             snapshot: snapshot.map(|id| id.to_string()),
+            job: job_name(request.job.name.as_deref(), request.series.source),
+            emptied: Vec::new(),
             files: files.load(Relaxed),
             bytes_total: bytes.load(Relaxed),
             bytes_read: bytes_read.load(Relaxed),

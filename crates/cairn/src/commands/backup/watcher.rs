@@ -12,6 +12,7 @@ use std::{
 
 use cairn_env::{Env, Task};
 use cairn_files::backup::{Counters, Flaw, Observer, Source};
+use cairn_files::series::Emptied;
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -38,6 +39,7 @@ pub struct Watcher {
     verbose: bool,
     meter: Meter,
     flaws: Mutex<BTreeMap<String, String>>,
+    emptied: Mutex<Vec<Emptied>>,
 }
 
 impl Watcher {
@@ -52,6 +54,10 @@ impl Watcher {
     pub fn take_flaws(&self) -> Vec<NamedFlaw> {
         let flaws = std::mem::take(&mut *self.flaws.lock());
         flaws.into_iter().map(|(path, problem)| NamedFlaw { path, problem }).collect()
+    }
+
+    pub fn take_emptied(&self) -> Vec<Emptied> {
+        std::mem::take(&mut *self.emptied.lock())
     }
 
     /// Shows progress until the result is dropped.
@@ -84,6 +90,20 @@ impl Observer for Watcher {
         if flaws.len() < MAX_LISTED_FLAWS {
             flaws.insert(path, flaw.to_string());
         }
+    }
+
+    fn first_flaws(&self) -> String {
+        let flaws = self.flaws.lock();
+        flaws
+            .iter()
+            .take(5)
+            .map(|(path, problem)| format!("{path}: {problem}"))
+            .collect::<Vec<_>>()
+            .join("; ")
+    }
+
+    fn emptied(&self, paths: Vec<Emptied>) {
+        *self.emptied.lock() = paths;
     }
 
     fn reading(&self, path: &Path) {

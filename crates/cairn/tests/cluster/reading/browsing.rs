@@ -27,7 +27,7 @@ fn column(list: &Value, key: &str) -> Value {
 fn snapshots_are_listed_oldest_first_and_filtered() -> Result<()> {
     let scene = Scene::new()?;
     scene.write("inner/file", b"")?;
-    let first = scene.host.start_backup(&scene.source, &["--tag", "weekly"])?.wait()?.snapshot()?;
+    let first = scene.host.start_backup(&scene.source, &["--tag", "week-1"])?.wait()?.snapshot()?;
     let other = scene.cluster.host("db")?.snapshot(&scene.source.join("inner"))?;
     let last = scene.back_up()?;
     let own = scene.host.json(&["snapshots"])?;
@@ -35,7 +35,7 @@ fn snapshots_are_listed_oldest_first_and_filtered() -> Result<()> {
     let filters: [(&[&str], _); 5] = [
         (&[], json!([first, other, last])),
         (&["--host", "db"], json!([other])),
-        (&["--tag", "weekly"], json!([first])),
+        (&["--tag", "week-1"], json!([first])),
         (&["--latest", "1"], json!([other, last])),
         (&["--path", &scene.name("elsewhere")], json!([first, last])),
     ];

@@ -51,13 +51,11 @@ struct Known {
     is_vouched_for: bool,
     /// An entry of the parent snapshot is still right if its stamp is the same.
     stamps_hold: bool,
-    #[cfg_attr(not(test), expect(dead_code))]
     mount: Option<u64>,
 }
 
 pub struct Trust {
     pub clock: Clock,
-    #[cfg_attr(not(test), expect(dead_code))]
     uptime: Uptime,
     earlier: Earlier,
     vouched_for: Vec<u64>,
@@ -87,7 +85,6 @@ impl Trust {
     }
 
     /// What the snapshot must keep, so that the next backup can tell whether its stamps still hold.
-    #[cfg(test)]
     pub fn record(&self) -> Vec<u8> {
         self.uptime.with_mounts(self.devices.read().values().filter_map(|known| known.mount).collect())
     }

@@ -34,7 +34,6 @@ impl Uptime {
         Self { boot, since_boot: clock(ClockId::MonotonicRaw), mounts: Vec::new() }
     }
 
-    #[cfg(test)]
     pub fn with_mounts(&self, mounts: Vec<u64>) -> Vec<u8> {
         envelope::encode(&Self { mounts, ..self.clone() })
     }

@@ -1,0 +1,66 @@
+//! The job that a backup's arguments describe.
+
+use std::{os::unix::ffi::OsStrExt, time::Duration};
+
+use cairn_client::passes;
+use cairn_core::{Error, Result, ensure};
+use cairn_files::series::{Job, this_machine};
+use cairn_format::keys::HostKeys;
+use cairn_ledger::LedgerClient;
+
+use super::Args;
+
+/// Tags are kept in the ledger, which every node holds in memory.
+const MAX_TAGS: usize = 256;
+/// Someone who has mistyped a path shouldn't wait long to hear so.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// `paths` are absolute and sorted.
+pub fn describe(args: &Args, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Result<Job> {
+    ensure!(
+        args.tag.len() <= MAX_TAGS,
+        Invalid,
+        "a snapshot may have {MAX_TAGS} tags at most, not {}",
+        args.tag.len()
+    );
+    let word = |option: &str, value: &[u8]| [option.as_bytes(), value].concat();
+    let mut options = Vec::new();
+    if args.stdin_from_command {
+        options.extend(args.paths.iter().map(|word| word.as_bytes().to_vec()));
+    }
+    options.extend(args.exclude.iter().map(|pattern| word("exclude ", pattern.as_bytes())));
+    // By name, so that the file can be edited.
+    options.extend(args.exclude_file.iter().map(|file| word("exclude-file ", file.as_os_str().as_bytes())));
+    options.extend(args.exclude_caches.then(|| word("exclude-caches", b"")));
+    options.extend(args.one_file_system.then(|| word("one-file-system", b"")));
+    Ok(Job {
+        name: args.job.clone(),
+        machine: args.machine.clone().unwrap_or_else(|| this_machine(keys)),
+        paths,
+        tags: args.tag.clone(),
+        options,
+        is_stream: args.stdin_from_command,
+        allows_empty: args.allow_empty,
+    })
+}
+
+/// Tells the cluster that a job couldn't begin, as when its disk is gone. A command that has no name and has never
+/// worked is more likely a slip of the hand, and isn't recorded.
+pub async fn note_false_start(args: &Args, keys: &HostKeys, ledger: &LedgerClient, cause: &Error) {
+    let absolute = |path| Some(std::path::absolute(path).ok()?.components().collect::<std::path::PathBuf>());
+    let paths: std::collections::BTreeSet<_> = args.paths.iter().filter_map(absolute).collect();
+    let note = async {
+        let job =
+            describe(args, keys, paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect())
+                .ok()?;
+        let series = job.find_series(ledger, keys).await.ok()?;
+        let intent = job.intent(keys, &series).ok()??;
+        if job.name.is_some() || series.baseline().is_some() {
+            passes::note_failure(ledger, keys, series.source, intent.label, None, cause).await;
+        }
+        Some(())
+    };
+    if !args.dry_run {
+        let _ = tokio::time::timeout(PATIENCE, note).await;
+    }
+}

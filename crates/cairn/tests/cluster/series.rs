@@ -1,0 +1,210 @@
+//! Jobs and their series: what expires what, what `latest` means, and which hosts need a look.
+
+use std::{fs, path::Path, process::Command};
+
+use anyhow::Result;
+use cairn_lab::{
+    fleet::{noise, write},
+    harness::{Client, ClusterSpec, LocalCluster, Process},
+};
+use serde_json::{Value, json};
+
+use crate::text;
+
+fn one_host() -> Result<(LocalCluster, Client)> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let host = cluster.host("web")?;
+    Ok((cluster, host))
+}
+
+/// Returns the snapshot's id, after checking the exit code.
+fn back_up(host: &Client, code: i32, args: &[&str]) -> Result<Value> {
+    let run = host.run(&[&["backup", "--json"], args].concat())?;
+    assert_eq!(run.code, Some(code), "{}", run.stderr);
+    Ok(run.json().unwrap_or_default()["snapshot"].clone())
+}
+
+fn field(list: &Value, name: &str) -> Vec<Value> {
+    list.as_array().expect("this is a list").iter().map(|item| item[name].clone()).collect()
+}
+
+fn keep_last(cluster: &LocalCluster, count: &str) -> Result<Vec<Value>> {
+    cluster.admin().json(&["forget", "--keep-last", count])?;
+    Ok(field(&cluster.admin().json(&["snapshots"])?, "id"))
+}
+
+fn hosts(cluster: &LocalCluster, list: &str) -> Result<Value> {
+    Ok(cluster.admin().json(&["status"])?["hosts"][list].clone())
+}
+
+fn fill(folder: &Path) -> Result<&str> {
+    write(&folder.join("sub/file"), &noise(folder.as_os_str().len() as u64, 20_000))?;
+    Ok(text(folder))
+}
+
+#[test]
+fn jobs_and_clones_expire_only_their_own_snapshots() -> Result<()> {
+    let ((cluster, host), dump) = (one_host()?, "--stdin-from-command");
+    let source = cluster.path("source");
+    let source = fill(&source)?;
+    let jobs: [&[&str]; 7] = [
+        &[source],
+        &[source, "--exclude", "media"],
+        &[source, "--machine", "clone"],
+        &[source, "--job", "nightly"],
+        &[source, "--job", "nightly", "--machine", "clone"],
+        &[dump, "--", "echo", "shop"],
+        &[dump, "--", "echo", "wiki"],
+    ];
+    let night = || jobs.iter().map(|args| back_up(&host, 0, args)).collect::<Result<Vec<_>>>();
+    let (_, second) = (night()?, night()?);
+    assert_eq!(keep_last(&cluster, "1")?, second);
+    assert_eq!(field(&host.json(&["snapshots", "--job", "nightly"])?, "id"), second[3..5]);
+    let first_of_a_job = host.json(&["backup", "--job", "new", source])?;
+    assert_eq!((&first_of_a_job["job"], &first_of_a_job["bytes_read"]), (&json!("new"), &json!(0)));
+    Ok(())
+}
+
+#[test]
+fn a_wildcard_over_ten_thousand_customers_keeps_its_parent_and_expires() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let home = cluster.path("home-with-a-name-that-makes-every-path-long");
+    for customer in 0..10_000 {
+        write(&home.join(format!("customer-{customer}")), b"data")?;
+    }
+    let night = || -> Result<Value> {
+        let names = fs::read_dir(&home)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
+        Process::run(host.command(&["backup", "--json"]).args(names).current_dir(&home))?.ok()?.json()
+    };
+    let first = night()?;
+    write(&home.join("newcomer"), b"new")?;
+    let second = night()?;
+    fs::remove_file(home.join("customer-7"))?;
+    let third = night()?;
+    assert!(second["job"] == first["job"] && third["job"] == first["job"]);
+    assert!(third["bytes_read"].as_u64() <= Some(3), "{third}");
+    assert_eq!(keep_last(&cluster, "1")?, [third["snapshot"].clone()]);
+    Ok(())
+}
+
+#[test]
+fn too_many_tags_are_refused_before_anything_is_sent() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let tags: Vec<_> = (0..257).map(|number| number.to_string()).collect();
+    let run = host.run(&["backup", "--tag", &tags.join(","), fill(&cluster.path("source"))?])?;
+    assert!(run.code == Some(1) && run.stderr.contains("256 tags"), "{}", run.stderr);
+    assert_eq!(cluster.admin().json(&["status"])?["packs"], 0);
+    Ok(())
+}
+
+#[test]
+fn emptied_and_flawed_snapshots_displace_no_good_one_and_show_also_after_a_recovery() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let paths = ["etc", "srv", "disk"].map(|name| cluster.path(name));
+    let (pair, disk) = ([fill(&paths[0])?, fill(&paths[1])?], [fill(&paths[2])?]);
+    let good = [back_up(&host, 0, &pair)?, back_up(&host, 0, &disk)?];
+    assert_eq!(hosts(&cluster, "incomplete")?, json!([]));
+    fs::remove_dir_all(&paths[1])?;
+    fs::remove_file(paths[2].join("sub/file"))?;
+    let night = || Ok::<_, anyhow::Error>([back_up(&host, 3, &pair)?, back_up(&host, 0, &disk)?]);
+    let (_, last) = (night()?, night()?);
+    back_up(&host, 1, &["--job", "db", "--stdin-from-command", "--", "false"])?;
+    let other = back_up(&host, 0, &pair[..1])?;
+
+    for is_recovered in [false, true] {
+        if is_recovered {
+            cluster.admin().run(&["recover", "--anew", "--yes"])?.ok()?;
+        }
+        assert_eq!(keep_last(&cluster, "1")?, [&good[..], &last, std::slice::from_ref(&other)].concat());
+        assert_eq!(
+            [hosts(&cluster, "incomplete")?, hosts(&cluster, "failed")?],
+            [json!(["web"]), json!(["web"])]
+        );
+        assert_eq!(cluster.admin().json(&["host", "list"])?[0]["incomplete"], true);
+        let jobs = cluster.admin().run(&["job", "list", "--host", "web"])?.ok()?.stdout;
+        assert!(jobs.contains("disk has lost all its data") && jobs.contains("exit status: 1"), "{jobs}");
+        assert_eq!(host.json(&["ls", "latest", disk[0], "-r"])?.as_array().map(Vec::len), Some(2));
+    }
+
+    fill(&paths[1])?;
+    let mended = [back_up(&host, 0, &pair)?, back_up(&host, 0, &[disk[0], "--allow-empty"])?];
+    back_up(&host, 0, &["--job", "db", "--stdin-from-command", "--", "true"])?;
+    assert_eq!([hosts(&cluster, "incomplete")?, hosts(&cluster, "failed")?], [json!([]), json!([])]);
+    assert_eq!(keep_last(&cluster, "1")?[1..3], mended);
+    Ok(())
+}
+
+#[test]
+fn a_job_that_cannot_begin_shows_until_it_is_dismissed_but_a_typo_does_not() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let source = cluster.path("source");
+    back_up(&host, 1, &[text(&source)])?;
+    assert_eq!(hosts(&cluster, "failed")?, json!([]));
+    let job = host.json(&["backup", fill(&source)?])?["job"].clone();
+    let job = job.as_str().expect("a job has a name");
+    fs::remove_dir_all(&source)?;
+    back_up(&host, 1, &[text(&source)])?;
+    assert_eq!(hosts(&cluster, "failed")?, json!(["web"]));
+    assert_eq!(field(&host.json(&["job", "show", job])?["runs"], "result"), ["complete", "failed"]);
+    cluster.admin().json(&["job", "dismiss", job, "--host", "web"])?;
+    assert_eq!(hosts(&cluster, "failed")?, json!([]));
+    Ok(())
+}
+
+#[test]
+fn a_disk_below_the_named_path_is_missed_when_it_is_no_longer_mounted() -> Result<()> {
+    let in_namespace = |script: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-ec", script, "sh"]);
+        command
+    };
+    if !in_namespace("mount -t tmpfs none /mnt").status().is_ok_and(|status| status.success()) {
+        eprintln!("skipped: this user may not make a mount namespace");
+        return Ok(());
+    }
+    let (cluster, host) = one_host()?;
+    let source = cluster.path("source");
+    // A stray file on the bare mount point doesn't hide it.
+    fill(&source.join("disk"))?;
+    let run = |script: &str| {
+        let backup = host.command(&["backup", "--json", "--machine", "one", text(&source)]);
+        let mut command = in_namespace(&format!("{script}; exec \"$@\""));
+        command.arg(backup.get_program()).args(backup.get_args()).current_dir(&source);
+        Process::run(command.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?)))))
+    };
+    let good = run("mount -t tmpfs none disk; echo data > disk/file")?.snapshot()?;
+    for _ in 0..2 {
+        let run = run("true")?;
+        assert!(run.code == Some(3) && run.stderr.contains("disk is no longer mounted"), "{}", run.stderr);
+    }
+    assert_eq!(keep_last(&cluster, "1")?[0], good);
+    Ok(())
+}
+
+#[test]
+fn latest_is_the_newest_snapshot_that_has_the_path() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let (source, target) = (cluster.path("source"), cluster.path("target"));
+    let (gone, part) = (source.join("gone"), source.join("part"));
+    write(&gone, b"deleted since")?;
+    fill(&part)?;
+    let old = host.snapshot(&source)?;
+    fs::remove_file(&gone)?;
+    let dump = ["--stdin-from-command", "--stdin-filename", "shop.sql", "--job", "db", "--", "echo", "rows"];
+    back_up(&host, 0, &dump)?;
+    let (whole, newest_part) = (host.snapshot(&source)?, host.snapshot(&part)?);
+    assert_eq!(host.run(&["dump", "latest", "/shop.sql"])?.ok()?.stdout, "rows\n");
+    let deleted = host.run(&["dump", "latest", text(&gone)])?.ok()?;
+    assert!(deleted.stdout == "deleted since" && deleted.stderr.contains(&old), "{}", deleted.stderr);
+
+    let last_dump = back_up(&host, 0, &dump)?;
+    let restore = |args: &[&str]| host.run(&[&["restore", "--json", "latest", text(&target)], args].concat());
+    assert_eq!(restore(&["--path", text(&source)])?.snapshot()?, whole);
+    assert_eq!(restore(&["--path", text(&part)])?.snapshot()?, newest_part);
+    assert_eq!(restore(&["--job", "db"])?.snapshot()?, last_dump);
+    let vague = restore(&[])?;
+    assert!(vague.code == Some(1) && vague.stderr.contains(text(&source)), "{}", vague.stderr);
+    assert_eq!(field(&host.json(&["diff", &old, "latest"])?, "change"), ["removed"]);
+    assert_eq!(field(&host.json(&["diff", "latest", &old])?, "change"), ["added"]);
+    Ok(())
+}
