@@ -78,6 +78,7 @@ pub fn value(report: &Report) -> Value {
         "packs": report.packs,
         "bytes_read": report.bytes_read,
         "degraded_packs": report.degraded_packs,
+        "lost_packs": report.lost_packs,
         "index_error": report.index_error.as_ref().map(|error| &error.message),
         "bad_packs": report.bad_packs.iter().map(pack).collect::<Vec<_>>(),
         "damaged_snapshots": report.damaged_snapshots.iter().map(snapshot).collect::<Vec<_>>(),
@@ -94,6 +95,12 @@ pub fn text(report: &Report) -> String {
     let mut lines = vec![format!("checked {snapshots} snapshots, {chunks} chunks and {packs} packs{read}")];
     if *degraded_packs > 0 {
         lines.push(format!("{degraded_packs} packs are readable but short of shards; see `cairn status`"));
+    }
+    if report.lost_packs > 0 && report.is_clean() {
+        lines.push(format!(
+            "{} packs are lost, but these snapshots need none; `cairn gc` clears those that no other does",
+            report.lost_packs
+        ));
     }
     if let Some(error) = &report.index_error {
         lines.push(format!("the index can't be read in full: {}", output::escape(&error.message)));

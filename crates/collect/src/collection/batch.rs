@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Code, ObjectId, Result};
+use cairn_core::{ObjectId, Result};
 use cairn_ledger::{View, messages::GetStatus};
 
 use super::{
@@ -11,34 +11,26 @@ use super::{
     fence::Fence,
     notes::{Batch, Stage},
     plan::{BeginBatch, Plan, Scope},
+    room,
     round::{Round, note_retired},
     victims::{self, Candidate, Condition},
 };
 use crate::crew::{GiveWay, Join, Stretch};
 
-/// A batch's copies may take this share of the free space. Backups go on meanwhile, and need the rest.
-const ROOM_DIVISOR: u64 = 4;
-/// Space comes back at least this often, however much is free.
-const MAX_BATCH_BYTES: u64 = 1 << 40;
 /// A member gets at least this much to empty, since each ends with a pack that isn't full.
 const MIN_PORTION_BYTES: u64 = 64 << 20;
 
 impl Round<'_> {
     pub async fn take_batch(&mut self) -> Result<Stage> {
         let is_cramped = std::mem::take(&mut self.attempt.is_cramped);
-        let room_bytes = if is_cramped { 0 } else { self.room_bytes(self.notes.nominate.target).await? };
+        let status = self.cluster.ledger.ask(GetStatus).await?;
+        let room_bytes = if is_cramped { 0 } else { room::bytes(&status, self.notes.nominate.target) };
+        // A node may have filled up since the victims were chosen.
+        victims::spare_unless_wider(&mut self.notes.victims, room::data_shards(&status));
         let victims = victims::next_batch(&mut self.notes.victims, room_bytes);
         self.notes.batch = Batch { victims, ..Batch::default() };
         self.crew.perform(&BeginBatch).await?;
         Ok(self.begin_plan(Scope::AllMarks))
-    }
-
-    async fn room_bytes(&self, target: Code) -> Result<u64> {
-        let reports = self.cluster.ledger.ask(GetStatus).await?.reports;
-        let least_free = reports.values().map(|report| report.free_bytes).min().unwrap_or(0);
-        let shard_bytes =
-            (least_free / ROOM_DIVISOR).saturating_mul(reports.len() as u64) / target.width() as u64;
-        Ok(shard_bytes.saturating_mul(target.data.into()).min(MAX_BATCH_BYTES))
     }
 
     /// A plan and its carrying restore the invariant for the marks in `scope`. A victim for which that fails leaves

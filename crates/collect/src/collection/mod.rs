@@ -8,6 +8,7 @@ mod fence;
 mod notes;
 mod plan;
 mod progress;
+mod room;
 mod round;
 mod schedule;
 mod survey;

@@ -16,6 +16,7 @@ use super::{
     Attempt, Phase, Progress,
     fence::Fence,
     notes::{Notes, Stage},
+    room,
     survey::Tally,
     victims::{self, Candidate},
 };
@@ -148,6 +149,10 @@ impl Round<'_> {
         let bytes_live = nominees.iter().map(|part| part.live_bytes).sum();
         let target = nominate.target;
         let mut victims = self.cluster.env.compute(move || victims::choose(nominees, target)).await;
+        victims::spare_unless_wider(
+            &mut victims,
+            room::data_shards(&self.cluster.ledger.ask(GetStatus).await?),
+        );
         let chosen: PackSet = victims.iter().map(|victim| victim.pack.id).collect();
         let losses = {
             let ledger = self.replica.read();

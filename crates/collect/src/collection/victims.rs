@@ -99,6 +99,16 @@ pub fn choose(nominees: Vec<Nominees>, target: Code) -> Vec<Candidate> {
     packs
 }
 
+/// Spares the packs that were chosen only to widen their code, unless `data_shards` is more than they have.
+/// Copying them would gain nothing, or gain it out of a full node's reserve.
+pub fn spare_unless_wider(victims: &mut Vec<Candidate>, data_shards: u8) {
+    victims.retain(|victim| {
+        let is_sparse =
+            victim.live_bytes * (100 + TOLERATED_WASTE_PERCENT) < u64::from(victim.pack.len) * 100;
+        victim.condition != Condition::Narrowed || is_sparse || victim.code.data < data_shards
+    });
+}
+
 /// Takes the next batch off the front of `victims`: as many as can be copied into `room_bytes`, and at least
 /// one. The batch comes in the order to copy it in: a host's packs together and oldest first, so that what
 /// one restore reads stays close.
@@ -166,6 +176,20 @@ mod tests {
             ..pack(3, 1000, 1000)
         };
         assert_eq!(ids(&choose(vec![lost(1, 1), lost(2, 0), narrowed], WIDE)), [2, 3]);
+    }
+
+    #[test]
+    fn a_narrowed_pack_is_spared_if_its_code_cannot_be_widened_and_it_has_little_garbage() {
+        let narrowed = |id, live_bytes| Candidate {
+            condition: Condition::Narrowed,
+            code: Code { data: 3, parity: 2 },
+            ..pack(id, 1000, live_bytes)
+        };
+        for (data_shards, left) in [(4, vec![1, 2, 3]), (3, vec![2, 3])] {
+            let mut victims = vec![narrowed(1, 990), narrowed(2, 500), pack(3, 1000, 990)];
+            spare_unless_wider(&mut victims, data_shards);
+            assert_eq!(ids(&victims), left);
+        }
     }
 
     #[test]

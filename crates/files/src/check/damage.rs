@@ -87,5 +87,9 @@ async fn name_paths(
             _ => {}
         }
     }
+    // What is at risk is a tree in a rejected pack. It could be read, so the walk has met no gap.
+    if damaged.paths.is_empty() {
+        (damaged.paths, damaged.path_count) = (vec![SnapshotPath::root()], 1);
+    }
     Ok(damaged)
 }

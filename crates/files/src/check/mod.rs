@@ -50,6 +50,8 @@ pub struct Report {
     pub bytes_read: u64,
     /// Readable, but short of shards until repair has run or a node is back.
     pub degraded_packs: u64,
+    /// The packs that the cluster had marked as lost or rejected before this check, needed or not.
+    pub lost_packs: u64,
     /// Why the index couldn't be read to its end.
     pub index_error: Option<Error>,
     pub bad_packs: Vec<BadPack>,
@@ -114,9 +116,12 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, lease: &Lease) -> Res
     let mut sets = Sets::new(&options.scratch);
     let mut report = Report { snapshots: check.subjects.len() as u64, ..Report::default() };
     let mut missing = trees::visit(&check, &mut sets).await?;
-    let (mut faults, suspects) = packs::examine(&check, &mut sets, &mut report).await?;
+    let mut rejected = packs::Rejected::default();
+    let (mut faults, suspects) = packs::examine(&check, &mut sets, &mut rejected, &mut report).await?;
     missing.extend(damage::confirm(&check, &mut sets).await?);
     packs::convict(suspects, &missing, &mut faults);
+    missing.extend(rejected.chunks);
+    report.lost_packs = check.view.packs.lost().len() as u64;
     report.damaged_snapshots = damage::trace(&check, &mut sets, missing).await?;
     if faults.is_empty() && report.is_clean() {
         return Ok(report);
@@ -152,6 +157,15 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, lease: &Lease) -> Res
     for command in [ids(wrong).map(Command::Reject), ids(gone).map(Command::MarkLost)].into_iter().flatten() {
         cluster.ledger.submit(command).await?;
     }
+    report.bad_packs.extend(rejected.packs.into_iter().map(|pack| BadPack {
+        pack,
+        error: Error::new(
+            ErrorKind::Corrupt,
+            "an earlier check rejected it, though its files may still restore",
+        ),
+        culprits: Vec::new(),
+        is_marked_lost: true,
+    }));
     Ok(report)
 }
 

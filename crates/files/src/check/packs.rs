@@ -10,6 +10,7 @@ use cairn_client::ChunkReader;
 use cairn_core::{Error, HostId, IdRange, ObjectId, Result, error};
 use cairn_format::keys::HostKeys;
 use cairn_index::Union;
+use cairn_ledger::PackSet;
 use cairn_store::{Objects, Redundancy};
 use futures::{StreamExt, future::try_join, stream};
 
@@ -58,13 +59,22 @@ struct Findings {
     bytes_read: u64,
 }
 
+/// The chunks that snapshots need, and whose every copy is in a pack that an earlier check rejected. They may still
+/// be read, but the cluster no longer keeps them safe, and counts their snapshots as damaged.
+#[derive(Default)]
+pub struct Rejected {
+    pub packs: PackSet,
+    pub chunks: Vec<u64>,
+}
+
 /// Turns `needs` into `doubts`.
 pub async fn examine(
     check: &Check<'_>,
     sets: &mut Sets,
+    rejected: &mut Rejected,
     report: &mut Report,
 ) -> Result<(Vec<Fault>, Vec<Suspect>)> {
-    report.chunks = locate_needs(check, sets).await?;
+    report.chunks = locate_needs(check, sets, rejected).await?;
     if check.options.is_admin {
         report.index_error = add_index(check, sets).await?;
     }
@@ -110,15 +120,20 @@ pub async fn examine(
 }
 
 /// Asks for each needed chunk as a restore would, and returns how many there are.
-async fn locate_needs(check: &Check<'_>, sets: &mut Sets) -> Result<u64> {
-    let mut count = 0;
+async fn locate_needs(check: &Check<'_>, sets: &mut Sets, rejected: &mut Rejected) -> Result<u64> {
+    let (packs, mut count) = (&check.view.packs, 0);
+    let is_rejected = |pack| packs.lost().contains(&pack) && !packs.may_be_found(pack);
     for page in pages(&mut sets.needs) {
         let needs = page?;
         let ids: Vec<_> = needs.iter().map(Need::id).collect();
         for (&need, mut places) in
             needs.iter().zip(check.cluster.index.locate(check.view.position, &ids).await?)
         {
-            places.retain(|place| !check.view.packs.lost().contains(&place.pack.id));
+            if !places.is_empty() && places.iter().all(|place| is_rejected(place.pack.id)) {
+                rejected.packs.extend(places.iter().map(|place| place.pack.id));
+                rejected.chunks.extend(need.reference().map(|reference| fingerprint(&reference)));
+            }
+            places.retain(|place| !packs.lost().contains(&place.pack.id));
             if places.is_empty() {
                 sets.doubts.add(&[need])?;
             }

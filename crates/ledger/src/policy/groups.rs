@@ -7,8 +7,8 @@ use crate::{ClusterMap, Layout, Node, NodeState};
 /// How many groups a large upload may choose from. Each costs it connections, and salvage more nodes to hear from.
 const SPREAD_GROUPS: usize = 8;
 
-/// A wide group and a group of copies. `turn` spreads writers over the nodes. Full nodes are left out unless
-/// `use_reserve` is set: collection needs room to make room.
+/// A wide group and a group of copies. `turn` spreads writers over the nodes. Full nodes are left out, unless
+/// `use_reserve` is set and too few others are left: collection needs room to make room.
 pub fn grant(map: &ClusterMap, turn: u64, avoid: &[NodeId], use_reserve: bool) -> Result<Vec<Layout>> {
     let wide = wide(map, turn, avoid, use_reserve)?;
     let copies = wide.nodes.iter().copied().take(usize::from(map.settings.code.parity) + 1).collect();
@@ -21,7 +21,19 @@ pub fn spread(map: &ClusterMap, turn: u64, avoid: &[NodeId], use_reserve: bool) 
     starts.map(|skipped| wide(map, turn + skipped as u64, avoid, use_reserve)).collect()
 }
 
+/// A small node is full long before the others. Jobs would use up its reserve for nothing, so they too do without it.
 fn wide(map: &ClusterMap, turn: u64, avoid: &[NodeId], use_reserve: bool) -> Result<Layout> {
+    let roomy = wide_among(map, turn, avoid, false);
+    if !use_reserve {
+        return roomy;
+    }
+    let (widest, parity) = (wide_among(map, turn, avoid, true)?, usize::from(map.settings.code.parity));
+    let is_enough =
+        |roomy: &Layout| roomy.nodes.len() > parity && roomy.nodes.len() + parity >= widest.nodes.len();
+    Ok(roomy.ok().filter(is_enough).unwrap_or(widest))
+}
+
+fn wide_among(map: &ClusterMap, turn: u64, avoid: &[NodeId], use_reserve: bool) -> Result<Layout> {
     let code = map.settings.code;
     let usable = |node: &Node| !avoid.contains(&node.id) && (use_reserve || !node.full);
     let mut nodes = Vec::new();

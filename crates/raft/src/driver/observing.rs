@@ -50,6 +50,8 @@ pub(super) struct Observer {
     /// Since the last good answer.
     attempts: u32,
     timeouts: u32,
+    /// The node that last failed to answer. It may be frozen, and the next wait would be twice as long.
+    silent: Option<Endpoint>,
     assembly: Assembly,
 }
 
@@ -93,13 +95,14 @@ impl<M: Machine> Raft<M> {
             sleep(RETRY_PAUSE * observer.attempts.min(10)).await;
         }
         observer.attempts += 1;
-        let source = observer.source.take().or_else(|| self.choose_source(observer.attempts))?;
+        let source = observer.source.take().or_else(|| self.choose_source(observer))?;
         let ledger = self.state.lock().ledger;
         let request = Observe { ledger, cursor: observer.assembly.cursor(applied + 1), is_first };
         // On an overloaded machine every answer is late, so patience grows until one arrives.
         let patience = HOLD * (2 << observer.timeouts.min(5));
         let answer = timeout(patience, self.env.call(&source, &request)).await;
         observer.timeouts = if answer.is_err() { observer.timeouts + 1 } else { 0 };
+        observer.silent = answer.is_err().then(|| source.clone());
         let Ok(Ok(observed)) = answer else {
             self.drive(|state| state.hearsay.0.take_if(|leader| leader.address == source.address));
             return None;
@@ -118,7 +121,8 @@ impl<M: Machine> Raft<M> {
     }
 
     /// The leader every few attempts, and otherwise any voter or seed.
-    fn choose_source(&self, attempt: u32) -> Option<Endpoint> {
+    fn choose_source(&self, observer: &Observer) -> Option<Endpoint> {
+        let (attempt, silent) = (observer.attempts, observer.silent.as_ref().map(|silent| &silent.address));
         let state = self.state.lock();
         let voters = state.hearsay.1.nodes().chain(state.protocol.log().voters().nodes());
         let mut sources: Vec<_> = voters.filter_map(|node| state.endpoint(node)).collect();
@@ -128,6 +132,9 @@ impl<M: Machine> Raft<M> {
         sources.retain(|source| {
             source.node != Some(self.settings.node) && source.address != self.settings.address
         });
+        if sources.iter().any(|source| Some(&source.address) != silent) {
+            sources.retain(|source| Some(&source.address) != silent);
+        }
         let any = || sources.get(self.env.random().checked_rem(sources.len() as u64)? as usize).cloned();
         state.hearsay.0.clone().filter(|_| attempt % 2 == 1).or_else(any)
     }

@@ -142,7 +142,36 @@ fn a_host_that_publishes_wrong_bytes_is_named_and_the_next_backup_heals_them() -
     })?;
     scene.back_up()?;
     scene.host.expect_restores(&poisoned, &scene.source)?;
+    scene.host.run(&["check", "--read-data"])?.ok()?;
+    // The rogue's own tree lies in the rejected pack, and nobody uploads that again.
+    let left = failed_check(admin, &["--read-data"])?["damaged_snapshots"].clone();
+    assert!(left[0]["host"] == "rogue" && left[1].is_null(), "{left}");
+    admin.run(&["forget", left[0]["id"].as_str().unwrap_or_default()])?.ok()?;
     admin.run(&["check", "--read-data"])?.ok().map(drop)
+}
+
+#[test]
+fn check_and_status_agree_about_a_rejected_pack_whose_other_chunks_still_restore() -> Result<()> {
+    let (scene, content) = (Scene::on(ClusterSpec::nodes(3))?, noise(1, 10_000));
+    let (admin, mut rogue) = (scene.cluster.admin(), Rogue::new(&scene.cluster.host("rogue")?)?);
+    let forged = Chunk::data(&rogue.keys, noise(2, 10_000).into());
+    rogue.chunks.push(Chunk { content: noise(3, 10_000).into(), ..forged });
+    rogue.chunks.push(Chunk::data(&rogue.keys, content.clone().into()));
+    let root = rogue.folder([]);
+    rogue.commit(root)?;
+    scene.write("sound", &content)?;
+    let relying = scene.back_up()?;
+    scene.write("forged", &noise(2, 10_000))?;
+    let poisoned = scene.host.start_backup(&scene.source, &["--no-verify-reuse"])?.wait()?.snapshot()?;
+    failed_check(admin, &["--read-data"])?;
+    admin.run(&["forget", &poisoned])?.ok()?;
+    scene.restore("target", &[])?.1.ok()?;
+
+    let report = failed_check(admin, &[])?;
+    let damaged = report["damaged_snapshots"].as_array().cloned().unwrap_or_default();
+    let hit = damaged.iter().find(|snapshot| snapshot["id"] == relying.as_str());
+    assert_eq!(hit.map(|hit| &hit["paths"]), Some(&json!([scene.name("sound")])), "{report}");
+    admin.wait_for_status("the same damage", |status| status["damaged_snapshots"] == damaged.len()).map(drop)
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod copies;
 mod damage;
+mod full_nodes;
 mod pace;
 mod races;
 mod resumption;
