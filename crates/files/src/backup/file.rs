@@ -14,6 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use cairn_client::Reread;
+use cairn_format::chunk::Sharing;
 use rustix::{
     fs::{FileType, SeekFrom, seek},
     io::Errno,
@@ -25,6 +26,7 @@ use super::{
     outbox::Outbox,
     page_cache::Visit,
     pass::{Flaw, Pass},
+    privacy,
     section::{self, Section},
     stream,
     trust::Assurance,
@@ -46,6 +48,7 @@ pub struct OpenFile {
     /// Only this many bytes are saved, however the file grows.
     size: u64,
     assurance: Assurance,
+    sharing: Sharing,
     old: Option<Extent>,
 }
 
@@ -86,7 +89,10 @@ impl OpenFile {
             return Err(io::Error::other("it is a private file of the kernel; exclude it, or use -x"));
         }
         let size = if assurance.is_generated { 0 } else { size };
-        Ok(Self { file, name, path, status, size, assurance, old })
+        // An inline file has no chunk, so nothing need be asked about it.
+        let sharing =
+            pass.sharing(size, || size <= INLINE_BYTES || privacy::is_public_file(folder, &file, &status));
+        Ok(Self { file, name, path, status, size, assurance, sharing, old })
     }
 
     pub fn status(&self) -> &Status {
@@ -156,7 +162,7 @@ impl OpenFile {
             bytes.truncate(read);
             return Ok(Content::Inline(bytes));
         }
-        let mut section = Section::new(pass, outbox, self.old, range);
+        let mut section = Section::new(pass, outbox, self.old, range, self.sharing);
         let can_reopen = self.path.0.as_os_str().len() < PATH_MAX;
         section.source = can_reopen.then(|| self.path.clone() as _);
         section.zeros_are_holes = !self.assurance.holes && self.status.allocated_bytes < self.size;

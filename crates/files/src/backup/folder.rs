@@ -10,7 +10,7 @@ use std::{
         unix::ffi::OsStrExt,
     },
     path::PathBuf,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
 };
 
 use parking_lot::Mutex;
@@ -32,6 +32,8 @@ pub struct Folder {
     depth: usize,
     flags: OFlags,
     pub status: Status,
+    /// Whether everyone on this host may reach what is in it. It is set once its ACL has been read.
+    pub public: OnceLock<bool>,
     descriptor: Mutex<Option<Arc<OwnedFd>>>,
     /// The open deep folders of this walk, the oldest first.
     deep: Arc<Mutex<VecDeque<Weak<Folder>>>>,
@@ -58,6 +60,7 @@ impl Folder {
             depth: parent.map_or(0, |parent| parent.depth + 1),
             flags,
             status: Status::of(descriptor.as_fd())?,
+            public: OnceLock::new(),
             descriptor: Mutex::default(),
             deep: parent.map(|parent| parent.deep.clone()).unwrap_or_default(),
         });
@@ -104,6 +107,10 @@ impl Folder {
                 *oldest.descriptor.lock() = None;
             }
         }
+    }
+
+    pub fn is_public(&self) -> bool {
+        self.parent.is_none() || self.public.get() == Some(&true)
     }
 
     pub fn name(&self) -> &[u8] {

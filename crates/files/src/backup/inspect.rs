@@ -49,6 +49,10 @@ impl Status {
         self.mtime
     }
 
+    pub fn permissions(&self) -> u16 {
+        self.permissions
+    }
+
     pub fn identity(&self) -> (u64, u64) {
         (self.device, self.stamp.inode)
     }

@@ -17,6 +17,7 @@ mod parent;
 mod pass;
 mod patterns;
 mod pipe;
+mod privacy;
 mod section;
 mod selection;
 mod stream;
@@ -38,7 +39,7 @@ use cairn_client::{
     Cluster, Options,
     passes::{self, Attempt},
 };
-use cairn_core::{Result, ensure};
+use cairn_core::{Level, Result, ensure};
 use cairn_env::OsDisk;
 use cairn_format::{
     chunk::ChunkRef,
@@ -215,7 +216,9 @@ impl passes::Source for Reading<'_> {
         let Request { keys, dry_run, reread, .. } = *self.request;
         let remote = Arc::new(Remote::new(attempt.clone()));
         let parent = attempt.parent().filter(|_| !reread);
-        let chunk_bytes = self.cluster.ledger.map().await?.settings.chunk_bytes;
+        let map = self.cluster.ledger.map().await?;
+        // No other host reads a private chunk, so these needn't wait until every host has been upgraded.
+        let (chunk_bytes, has_private_chunks) = (map.settings.chunk_bytes, map.level >= Level::SECOND);
         let (source, observer, destination) =
             (self.request.source.clone(), self.observer.clone(), remote.clone());
         let (folder, source_id, cores) =
@@ -231,6 +234,7 @@ impl passes::Source for Reading<'_> {
             let mut pass = Pass::new(keys, chunk_bytes, &*observer);
             (pass.destination, pass.parent, pass.cache) = (Some(&*destination as _), parent, cache.as_ref());
             (pass.trust, pass.pipes) = (trust, pipes);
+            pass.has_private_chunks = has_private_chunks;
             let root = source.read(&pass, Some(&folder), cores)?;
             if let Some(Err(error)) = cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root)) {
                 tracing::debug!(%error, "the file cache wasn't compacted");

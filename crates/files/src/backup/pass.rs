@@ -87,6 +87,8 @@ impl Observer for Counters {
 pub struct Pass<'a> {
     pub keys: HostKeys,
     pub chunker: Chunker,
+    /// Whether the cluster's level allows them.
+    pub has_private_chunks: bool,
     pub trust: Trust,
     pub pipes: Arc<Pipes>,
     /// Without one, the pass only counts files and bytes.
@@ -106,6 +108,7 @@ impl<'a> Pass<'a> {
         Self {
             keys,
             chunker: Chunker::new(&keys, chunk_bytes),
+            has_private_chunks: true,
             trust: Trust::default(),
             pipes: Arc::default(),
             destination: None,

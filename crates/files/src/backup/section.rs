@@ -8,7 +8,7 @@ use std::{
 };
 
 use cairn_client::{Origin, Reread};
-use cairn_format::chunk::{Chunk, ChunkRef};
+use cairn_format::chunk::{Chunk, ChunkRef, Sharing};
 
 use super::{outbox::Outbox, parent::OldContent, pass::Pass};
 use crate::tree::{Extent, FileBuilder};
@@ -26,6 +26,7 @@ pub struct Section<'s, 'a> {
     pub offset: u64,
     /// For sources that can't say where their holes are: a chunk of nothing but zeros is saved as a hole.
     pub zeros_are_holes: bool,
+    sharing: Sharing,
     builder: FileBuilder,
     /// The length of the hole that ends at `offset`. It is listed once it can grow no more.
     hole: u64,
@@ -38,6 +39,7 @@ impl<'s, 'a> Section<'s, 'a> {
         outbox: Option<&'s mut Outbox<'a>>,
         old: Option<Extent>,
         range: &Range<u64>,
+        sharing: Sharing,
     ) -> Self {
         Self {
             pass,
@@ -46,6 +48,7 @@ impl<'s, 'a> Section<'s, 'a> {
             source: None,
             offset: range.start,
             zeros_are_holes: false,
+            sharing,
             builder: FileBuilder::default(),
             hole: 0,
         }
@@ -85,7 +88,7 @@ impl<'s, 'a> Section<'s, 'a> {
             }
             let (len, reference) = in_step.then(|| self.old_chunk_at(ahead)).flatten().unwrap_or_else(|| {
                 let len = self.pass.chunker.cut(ahead);
-                (len, ChunkRef::of_data(&self.pass.keys, &ahead[..len]))
+                (len, self.sharing.name(&self.pass.keys, &ahead[..len]))
             });
             in_step = self.old.reusable.contains(&reference.id);
             if let Some(outbox) = self.outbox.as_mut().filter(|_| !in_step) {
@@ -105,7 +108,7 @@ impl<'s, 'a> Section<'s, 'a> {
         let len = self.old.cuts[at].1 as usize;
         // Keeping short ends would turn a slow log into a long list of tiny chunks.
         let worthwhile = (self.pass.chunker.mean_bytes() / 4..ahead.len()).contains(&len);
-        let reference = worthwhile.then(|| ChunkRef::of_data(&self.pass.keys, &ahead[..len]))?;
+        let reference = worthwhile.then(|| self.sharing.name(&self.pass.keys, &ahead[..len]))?;
         self.old.reusable.contains(&reference.id).then_some((len, reference))
     }
 

@@ -14,6 +14,7 @@ use rustix::process::{getegid, geteuid};
 use super::{
     outbox::Outbox,
     pass::Pass,
+    privacy::PRIVATE_BYTES,
     section::{self, Section},
     walk::{OldListing, OldTrees},
 };
@@ -61,7 +62,7 @@ fn old_file(pass: &Pass, names: &[&[u8]]) -> Option<Extent> {
     kind.extent()
 }
 
-/// Saves content whose length isn't known beforehand.
+/// Saves content whose length isn't known beforehand. If that is short, it is private.
 pub fn read_to_end<'a>(
     pass: &'a Pass<'a>,
     outbox: &mut Outbox<'a>,
@@ -69,10 +70,15 @@ pub fn read_to_end<'a>(
     stream: &mut dyn Read,
     zeros_are_holes: bool,
 ) -> io::Result<Content> {
+    let mut start = Vec::new();
+    let sharing = pass.sharing(stream.take(PRIVATE_BYTES + 1).read_to_end(&mut start)? as u64, || false);
+    // A terminal would wait for more if it were read again after its end.
+    let rest = stream.take(if start.len() as u64 > PRIVATE_BYTES { u64::MAX } else { 0 });
+    let stream = &mut start.chain(rest);
     let section_bytes = pass.chunker.section_bytes();
     let (mut sections, mut buffer) = (Vec::new(), Vec::new());
     for offset in (0..).step_by(section_bytes as usize) {
-        let mut section = Section::new(pass, Some(outbox), old, &(offset..offset + section_bytes));
+        let mut section = Section::new(pass, Some(outbox), old, &(offset..offset + section_bytes), sharing);
         section.zeros_are_holes = zeros_are_holes;
         section.add_data(stream.take(section_bytes), &mut buffer)?;
         let len = section.offset - offset;

@@ -371,3 +371,29 @@ fn names_of_one_file_on_two_file_systems_come_back_as_one_copy_on_each() -> Resu
     assert_eq!(finished.ok()?.stdout, "2".repeat(12));
     Ok(())
 }
+
+#[test]
+fn hosts_share_no_private_file_and_each_restores_and_checks_its_own() -> Result<()> {
+    use std::os::unix::fs::PermissionsExt;
+    let scene = Scene::new()?;
+    let (admin, other) = (scene.cluster.admin(), scene.cluster.host("other")?);
+    let content = noise(1, 200_000);
+    scene.write("settings", &content)?;
+    let mut snapshots = Vec::new();
+    let mut growth = |host: &cairn_lab::harness::Client, mode| {
+        std::fs::set_permissions(scene.source.join("settings"), PermissionsExt::from_mode(mode))?;
+        let before = scene.cluster.stored_bytes();
+        let snapshot = host.snapshot(&scene.source)?;
+        host.expect_restores(&snapshot, &scene.source)?;
+        snapshots.push(snapshot);
+        anyhow::Ok(scene.cluster.stored_bytes().saturating_sub(before))
+    };
+    assert!(growth(&scene.host, 0o600)? > 150_000 && growth(&other, 0o600)? > 150_000);
+    assert!(growth(&other, 0o640)? < 150_000, "a host shares with itself");
+    for client in [admin, &scene.host, &other] {
+        client.run(&["check", "--read-data"])?.ok()?;
+    }
+    admin.expect_restores(&snapshots[2], &scene.source)?;
+    assert_eq!(admin.json(&["diff", &snapshots[0], &snapshots[1]])?, serde_json::json!([]));
+    Ok(())
+}

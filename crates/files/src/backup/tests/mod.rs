@@ -4,6 +4,7 @@ mod changes;
 mod mapping;
 mod mounting;
 mod moving;
+mod privacy;
 mod rig;
 mod selecting;
 mod shapes;
@@ -105,6 +106,7 @@ struct Host {
     /// For the next pass, in place of what the last one recorded.
     trust: Option<Trust>,
     uptime: Vec<u8>,
+    has_private_chunks: bool,
 }
 
 impl Host {
@@ -118,6 +120,7 @@ impl Host {
             on_open: None,
             trust: None,
             uptime: Vec::new(),
+            has_private_chunks: true,
         }
     }
 
@@ -146,6 +149,7 @@ impl Host {
         (pass.destination, pass.parent, pass.cache) = (Some(&self.store as _), self.parent, cache.as_ref());
         pass.trust =
             self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime, Duration::ZERO));
+        pass.has_private_chunks = self.has_private_chunks;
         let root = source.read(&pass, Some(self.cache.path()), 8)?;
         self.uptime = pass.trust.record();
         cache.inspect(|cache| cache.tidy(root).unwrap());

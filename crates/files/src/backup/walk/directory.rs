@@ -28,6 +28,7 @@ use crate::{
         folder::Folder,
         inspect::{self, Status},
         patterns::Progress,
+        privacy,
     },
     tree::{Entry, Kind},
 };
@@ -183,6 +184,9 @@ impl<'a> Worker<'_, 'a> {
                 }
             }),
         };
+        folder
+            .public
+            .get_or_init(|| privacy::is_public_folder(&above, folder, &xattrs, standing.follows_symlink));
         self.note_folder_saved(&above, &name, folder, stamped, old_top.is_none());
         let target = Target::Entry(slot, Box::new(move |kind| status.entry(name, kind, xattrs, stamped)));
         self.begin(opened, standing, progress, old_top, target);
@@ -287,7 +291,9 @@ impl<'a> Worker<'_, 'a> {
             let is_file = status.file_type == FileType::RegularFile || is_stream(&seen);
             let is_unchanged = status.file_type != FileType::Directory
                 && !is_stream(&seen)
-                && old.as_ref().is_some_and(|old| trust.is_unchanged(&name, status, old));
+                && old.as_ref().is_some_and(|old| {
+                    trust.is_unchanged(&name, status, old) && !self.pass.is_exposed(site.folder, old)
+                });
             if is_unchanged || (is_file && self.pass.destination.is_none()) {
                 unread_files += u64::from(is_file);
                 unread_bytes += if is_file { status.size } else { 0 };
