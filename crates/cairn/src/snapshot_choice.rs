@@ -61,12 +61,12 @@ impl Whose {
         }
         let Latest { chosen, is_older, others } = wanted.find(cluster, self.host.clone(), keys).await?;
         let is_restore = matches!(purpose, Purpose::Restore(_));
+        let is_for_all = wanted.paths.iter().all(|path| *path == SnapshotPath::root());
         // Whoever rebuilds a host this way would get a database dump and nothing else.
+        let is_main =
+            |other: &Candidate| chosen.is_stream && !other.is_stream || other.covers(&SnapshotPath::root());
         ensure!(
-            !(is_restore
-                && wanted.paths.is_empty()
-                && chosen.is_stream
-                && others.iter().any(|other| !other.is_stream)),
+            !(is_restore && is_for_all && others.iter().any(is_main)),
             Invalid,
             "the newest snapshot holds only {}, and the host has other jobs: {}; say which with --job or --path",
             summary(&chosen.details.paths),

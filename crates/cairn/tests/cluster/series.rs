@@ -202,8 +202,9 @@ fn latest_is_the_newest_snapshot_that_has_the_path() -> Result<()> {
     assert_eq!(restore(&["--path", text(&source)])?.snapshot()?, whole);
     assert_eq!(restore(&["--path", text(&part)])?.snapshot()?, newest_part);
     assert_eq!(restore(&["--job", "db"])?.snapshot()?, last_dump);
-    let vague = restore(&[])?;
-    assert!(vague.code == Some(1) && vague.stderr.contains(text(&source)), "{}", vague.stderr);
+    for vague in [restore(&[])?, restore(&["--path", "/"])?] {
+        assert!(vague.code == Some(1) && vague.stderr.contains(text(&source)), "{}", vague.stderr);
+    }
     assert_eq!(field(&host.json(&["diff", &old, "latest"])?, "change"), ["removed"]);
     assert_eq!(field(&host.json(&["diff", "latest", &old])?, "change"), ["added"]);
     Ok(())

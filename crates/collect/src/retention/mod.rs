@@ -40,6 +40,9 @@ pub async fn judge(ledger: &LedgerClient, policy: &Policy, host: Option<String>)
     for history in snapshots.chunk_by(|(a, _), (b, _)| history_of(a) == history_of(b)) {
         let dated = history.iter().map(|(snapshot, wholeness)| {
             let Public { is_flawed, emptied_paths, .. } = snapshot.public();
+            // A record of level 1 doesn't say what it lacks, but its size shows.
+            let emptied_paths =
+                emptied_paths.max(u32::from(snapshot.record.version() == 1 && snapshot.bytes == 0));
             let (id, time, is_damaged) =
                 (snapshot.id, snapshot.record.time, *wholeness == Wholeness::Damaged);
             Dated { id, time, is_damaged, is_flawed, emptied_paths, bytes: snapshot.bytes }

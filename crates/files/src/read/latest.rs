@@ -106,7 +106,8 @@ impl Wanted<'_> {
 }
 
 impl Candidate {
-    fn covers(&self, path: &SnapshotPath) -> bool {
+    /// Whether its backup was given this path, or a folder above it.
+    pub fn covers(&self, path: &SnapshotPath) -> bool {
         parse(&self.details.paths).any(|given| given.contains(path))
     }
 
