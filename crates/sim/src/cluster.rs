@@ -7,7 +7,7 @@ use std::{
 
 use cairn_client::Cluster;
 use cairn_collect::{Options, Progress};
-use cairn_core::{Code, LedgerId, NodeId, Principal, Result, SnapshotId};
+use cairn_core::{Code, LedgerId, Level, NodeId, Principal, Result, SnapshotId};
 use cairn_env::Endpoint;
 use cairn_ledger::{Command, Ledger, NodeSpec, Outcome, Replica, Settings, messages::GetStatus};
 use cairn_node::{Config, DiskFolder, Entrance, Node};
@@ -93,10 +93,15 @@ fn seeds(nodes: usize) -> Vec<Endpoint> {
 impl TestCluster {
     /// Founds a cluster, and waits until it is healthy.
     pub async fn start(world: &World, blueprint: Blueprint) -> Self {
+        Self::start_at(Level::NEWEST, world, blueprint).await
+    }
+
+    /// As a release of that level would have founded it.
+    pub async fn start_at(level: Level, world: &World, blueprint: Blueprint) -> Self {
         let ids = || (1..=blueprint.nodes as u32).map(NodeId);
         let ledger = LedgerId(world.dice().roll());
         let genesis = cairn_node::genesis(ledger, blueprint.settings.clone(), ids().map(spec).collect());
-        let genesis = genesis.expect("the settings are valid");
+        let genesis = genesis.expect("the settings are valid").founded_at(level);
         let admin = Cluster::connect(world.start("admin", Principal::Admin).env(), seeds(blueprint.nodes));
         let cluster =
             Self { world: world.clone(), admin, blueprint: blueprint.clone(), machines: Arc::default() };

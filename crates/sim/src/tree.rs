@@ -1,7 +1,7 @@
 //! Synthetic sources.
 
 use cairn_format::{
-    chunk::{Chunk, MAX_CONTENT_BYTES},
+    chunk::{Chunk, MAX_CONTENT_BYTES, Sharing},
     keys::HostKeys,
 };
 use cairn_world::Dice;
@@ -15,6 +15,8 @@ impl Tree {
     pub const HUGE_FILE: u64 = Self::FIRST_TINY_FILE - 1;
     /// Files from this number on hold a few bytes, so that thousands of them cost little.
     pub const FIRST_TINY_FILE: u64 = 1 << 40;
+    /// Files from this number on are as small, and private to their host. They need level 2.
+    pub const FIRST_PRIVATE_FILE: u64 = 1 << 60;
 
     /// These files, four to a folder.
     pub fn of(files: impl IntoIterator<Item = u64>) -> Self {
@@ -23,6 +25,10 @@ impl Tree {
 
     /// Every eighth file is large enough for its pack to be erasure-coded, and every third is compressible.
     pub fn file(keys: &HostKeys, number: u64) -> Chunk {
+        if number >= Self::FIRST_PRIVATE_FILE {
+            let chunk = Chunk::data(keys, number.to_le_bytes().to_vec().into());
+            return Chunk { reference: Sharing::Private.name(keys, &chunk.content), ..chunk };
+        }
         if number >= Self::FIRST_TINY_FILE {
             return Chunk::data(keys, number.to_le_bytes().to_vec().into());
         }

@@ -48,10 +48,16 @@ impl Stretch {
 /// What to join, and for how long.
 #[derive(Serialize, Deserialize)]
 pub struct Join {
+    /// A member gets it without its roots, which would outgrow a message near a million snapshots.
+    #[serde(serialize_with = "without_roots")]
     pub view: Arc<View>,
     /// Those of all members.
     pub stretches: Vec<Stretch>,
     pub stint: Duration,
+}
+
+fn without_roots<S: serde::Serializer>(view: &Arc<View>, serializer: S) -> Result<S::Ok, S::Error> {
+    view.without_roots().serialize(serializer)
 }
 
 /// All that the view's segments say of some stretch of the id space.

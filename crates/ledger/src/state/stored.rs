@@ -23,6 +23,13 @@ fn state_format(level: Level) -> Envelope {
 }
 
 impl Ledger {
+    /// Turns a first state into the one that a build of that level would have made, so that a test can upgrade it.
+    pub fn founded_at(mut self, level: Level) -> Self {
+        assert_eq!(self.position.0, 1, "a level never falls");
+        (self.map.level, self.map.client_level) = (level, level);
+        self
+    }
+
     /// The level of an encoded state, read without decoding it.
     pub fn level_of(bytes: &[u8]) -> Level {
         bytes.get(4).copied().map(Level).unwrap_or_default()

@@ -28,6 +28,14 @@ impl Ledger {
     }
 }
 
+impl View {
+    /// For a message that must stay short however many snapshots there are.
+    pub fn without_roots(&self) -> Self {
+        let (segments, packs, spared) = (self.segments.clone(), self.packs.clone(), self.spared.clone());
+        Self { segments, packs, spared, roots: Vec::new(), ..*self }
+    }
+}
+
 impl Applied {
     /// Whether [`Applied::into_outcome`] takes time that grows with the ledger.
     pub fn is_view(&self) -> bool {

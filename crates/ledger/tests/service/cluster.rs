@@ -1,8 +1,8 @@
 //! Nodes that run nothing but the ledger service.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_core::{LedgerId, NodeId, Principal};
+use cairn_core::{ErrorKind, LedgerId, Level, NodeId, Principal};
 use cairn_env::{Endpoint, Router};
 use cairn_ledger::{
     Command, LedgerClient, NodeSpec, Outcome, Replica, Settings,
@@ -28,6 +28,8 @@ pub struct Cluster {
     /// Node `n` is at index `n - 1`.
     pub nodes: Vec<Node>,
     pub admin: LedgerClient,
+    /// These start as builds that support only level 1.
+    pub old_builds: BTreeSet<NodeId>,
     log_bytes: usize,
 }
 
@@ -50,11 +52,21 @@ impl Cluster {
     }
 
     pub async fn found_with_log_bytes(world: World, count: u32, log_bytes: usize) -> Self {
+        Self::found_at(Level::NEWEST, world, count, log_bytes).await
+    }
+
+    pub async fn found_at_level_1(world: World, count: u32) -> Self {
+        Self::found_at(Level::FIRST, world, count, 2000).await
+    }
+
+    async fn found_at(level: Level, world: World, count: u32, log_bytes: usize) -> Self {
         let settings = Settings { lease: LEASE, ..Settings::default() };
         let ids = || (1..=count).map(NodeId);
-        let ledger = service::genesis(LedgerId(7), settings, ids().map(spec).collect()).unwrap();
+        let ledger =
+            service::genesis(LedgerId(7), settings, ids().map(spec).collect()).unwrap().founded_at(level);
+        let old_builds = ids().filter(|_| level == Level::FIRST).collect();
         let admin = LedgerClient::new(world.start("admin", Principal::Admin).env(), seeds());
-        let mut cluster = Self { world, nodes: Vec::new(), admin, log_bytes };
+        let mut cluster = Self { world, nodes: Vec::new(), admin, old_builds, log_bytes };
         for node in ids() {
             let drive = cluster.world.drive();
             service::found(drive.mount(), &ledger, node).unwrap();
@@ -72,14 +84,27 @@ impl Cluster {
         let process = self.world.start(&address(node), Principal::Node(node));
         let replica = Replica::new(node);
         let usual = service::Settings::new(node, address(node), seeds());
-        let settings =
-            service::Settings { log_bytes: self.log_bytes, voter_patience: VOTER_PATIENCE, seen, ..usual };
+        let newest_level = if self.old_builds.contains(&node) { Level::FIRST } else { Level::NEWEST };
+        let settings = service::Settings {
+            newest_level,
+            log_bytes: self.log_bytes,
+            voter_patience: VOTER_PATIENCE,
+            seen,
+            ..usual
+        };
         let (env, disk, own, serving) =
             (process.env(), process.mount(&drive), replica.clone(), process.clone());
         let starting = async move {
             let mut router = Router::default();
-            LedgerService::start(env, settings, disk, own, &mut router).await.unwrap();
-            serving.serve(Arc::new(router));
+            let error = match LedgerService::start(env, settings, disk, own, &mut router).await {
+                Ok(service) => {
+                    serving.serve(Arc::new(router));
+                    service.stopped().await
+                }
+                Err(error) => error,
+            };
+            assert!(error.is(ErrorKind::Newer), "{error}");
+            serving.crash();
         };
         process.env().spawn(starting).detach();
         Node { drive, process, replica }

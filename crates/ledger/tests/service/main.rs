@@ -3,6 +3,7 @@
 mod cluster;
 mod failures;
 mod leases;
+mod levels;
 mod membership;
 mod old_disks;
 
