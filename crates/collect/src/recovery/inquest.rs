@@ -222,7 +222,10 @@ async fn ask_around(
         {
             match answer {
                 Ok(Some(testimony)) => {
-                    let named = testimony.remnant.iter().flat_map(|remnant| remnant.map.members());
+                    let named = testimony
+                        .remnant
+                        .iter()
+                        .flat_map(|Remnant { map, .. }| map.members().chain(map.gone()));
                     unasked.extend(named.map(|node| node.endpoint()));
                     testimonies.insert(testimony.node, testimony);
                 }

@@ -64,7 +64,10 @@ impl Ledger {
         match self.map.node(id).map(|node| node.state) {
             Some(NodeState::Draining) => held.next().is_none(),
             Some(NodeState::Gone) => {
-                held.all(|slot| slot.filling.is_none()) && !self.may_bring_back_a_pack(id)
+                // A recovery doesn't list the packs that it couldn't read, so until it has ended any may be there.
+                self.recovery.is_none()
+                    && held.all(|slot| slot.filling.is_none())
+                    && !self.may_bring_back_a_pack(id)
             }
             _ => false,
         }

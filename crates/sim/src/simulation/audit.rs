@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 
 use cairn_core::{ChunkId, GroupId, NodeId, ObjectId, Result};
 use cairn_ledger::{Command, Policy};
-use cairn_node::STORE_FOLDER;
-use cairn_store::{Redundancy, ShardHeader, Shelf};
+use cairn_store::{Redundancy, ShardHeader};
 use futures::future::join_all;
 
-use super::{Run, disaster, watch::read_index};
+use super::{Run, census::Store, disaster, watch::read_index};
 use crate::{TestCluster, Tree};
 
 /// A pack that a closing writer pinned may take a second round.
@@ -16,14 +15,19 @@ const MAX_FINAL_ROUNDS: usize = 3;
 /// Covers the 3% of removed shards that a node of this size lets lie in its volumes, and their tables.
 const SLACK_BYTES: u64 = 68 << 10;
 
-pub async fn audit(run: &Run) {
+pub async fn end_storm(run: &Run) {
     let cluster = &run.cluster;
-    tracing::info!("the audit begins");
+    tracing::info!("the storm has ended");
     if run.scenario.fault_gap.is_none() {
         let passes: usize = run.hosts.iter().map(|host| host.passes()).sum();
         assert_eq!(passes, run.backups.lock().len(), "P5: collection made a backup start over");
     }
     cluster.admin.ledger.submit(Command::SetPolicy(Policy::default())).await.expect("P6: the ledger is back");
+}
+
+pub async fn audit(run: &Run) {
+    let cluster = &run.cluster;
+    tracing::info!("the audit begins");
     until_settled(cluster).await;
     if run.is_ruined() {
         disaster::audit(run).await;
@@ -48,10 +52,17 @@ pub async fn audit(run: &Run) {
     check_that_garbage_goes(cluster).await;
 }
 
+/// Waits until the last of the storm's rot has been found and mended.
+pub async fn until_sound(run: &Run) {
+    let cluster = &run.cluster;
+    until_settled(cluster).await;
+    cluster.until("every object has all its shards", async || is_sound(cluster).await).await;
+    run.judge.set_harm_hidden(false);
+}
+
 async fn check_that_nothing_is_lost(run: &Run) {
     let cluster = &run.cluster;
-    cluster.until("every object has all its shards", async || is_sound(cluster).await).await;
-
+    until_sound(run).await;
     let indexed = check_index(cluster).await.expect("P2: the index and every pack that it lists can be read");
     for host in run.hosts.iter().filter(|_| !run.scenario.collects) {
         let missing = &host.stored_chunks() - &indexed;
@@ -118,18 +129,17 @@ async fn check_that_garbage_goes(cluster: &TestCluster) {
     cluster.until_healthy().await;
     let ledger = cluster.ledger();
     for node in ledger.map().members() {
-        let is_clean = async || holds_no_garbage(cluster, node.id).await;
-        cluster.until(&format!("node {} has removed all garbage", node.id), is_clean).await;
+        for store in Store::all_of(&cluster.machine(node.id)) {
+            let is_clean = async || holds_no_garbage(cluster, node.id, &store.copy()).await;
+            cluster.until(&format!("node {} has removed all garbage", node.id), is_clean).await;
+        }
     }
 }
 
 /// Looks at the disk itself: it lists no shard but those that the node should keep, and the space has come back.
-async fn holds_no_garbage(cluster: &TestCluster, node: NodeId) -> bool {
-    let (ledger, drive) = (cluster.ledger(), cluster.machine(node).drive.copy());
-    let store_files = drive.files().into_iter().filter(|(path, _)| path.starts_with(STORE_FOLDER));
-    let used_bytes: u64 = store_files.map(|(_, size)| size).sum();
-    let folder = drive.mount().folder(STORE_FOLDER).expect("the copy works");
-    let shards = Shelf::open(&cluster.admin.env, folder).await.expect("the copy works").list(.., usize::MAX);
+async fn holds_no_garbage(cluster: &TestCluster, node: NodeId, store: &Store) -> bool {
+    let (ledger, used_bytes) = (cluster.ledger(), store.files().iter().map(|(_, size)| size).sum::<u64>());
+    let shards = store.open(&cluster.admin.env).await.list(.., usize::MAX);
     let is_wanted = |shard: &ShardHeader| {
         let group = ledger.map().group(shard.object.group);
         ledger.is_kept(shard.kind, shard.object.id)

@@ -1,17 +1,18 @@
-//! Faults that destroy data: an old, empty or rotten disk, or a node gone for good. They come one at a time, each
+//! Faults that destroy data: an old, empty, rotten or dying disk, or a node gone for good. They come one at a time, each
 //! after the cluster has mended the last. That is what rule 20, and a code narrowed to two copies, promise to bear.
 
 use std::time::Duration;
 
 use cairn_core::NodeId;
-use cairn_ledger::{Command, NodeState, Replica};
-use cairn_world::Image;
+use cairn_ledger::Replica;
+use cairn_world::{Drive, Image};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     audit::is_sound,
     disaster,
-    faults::{SECOND, Storm},
+    faults::{SECOND, Storm, drives},
+    good_news::NOTICE,
 };
 use crate::{Machine, cluster::POLL_INTERVAL};
 
@@ -31,7 +32,8 @@ impl Storm {
         }
         let gap = if dice.chance(0.3) { SECOND / 2 } else { SECOND * 15 };
         loop {
-            let images: Vec<Image> = cluster.machines().iter().map(|machine| machine.drive.image()).collect();
+            let images = |machine: &Machine| drives(machine).iter().map(Drive::image).collect();
+            let images: Vec<Vec<Image>> = cluster.machines().iter().map(images).collect();
             sleep(dice.up_to(gap)).await;
             if !run.is_stormy() {
                 return;
@@ -52,9 +54,10 @@ impl Storm {
             stop.reached().await;
             for id in self.machines().iter().map(|machine| machine.id) {
                 tracing::info!(node = %id, "fault: empty disk");
+                run.judge.note_harm();
                 run.count("fault: empty disk");
                 cluster.machine(id).process.crash();
-                cluster.machine(id).drive.wipe();
+                drives(&cluster.machine(id)).iter().for_each(Drive::wipe);
                 self.until_mended(id, false).await;
             }
         };
@@ -71,13 +74,16 @@ impl Storm {
         {
             sleep(SECOND).await;
         }
+        if is_hidden {
+            self.run.judge.set_harm_hidden(false);
+        }
         // The leader may still have a report from the node's last life.
         let has_looked = || {
             let machine = cluster.machine(node);
             let is_whole = |replica: &Replica| {
                 replica.report(|report| report.caught_up && report.missing_shards == Some(0))
             };
-            self.destroyed.lock().contains(&node)
+            self.run.destroyed.lock().contains(&node)
                 || !machine.process.is_crashed() && machine.replica().is_some_and(is_whole)
         };
         while !(has_looked() && cluster.is_healthy().await) {
@@ -95,14 +101,44 @@ impl Storm {
         self.cut(&links, (Instant::now() + time).min(self.run.storm_ends)).await;
     }
 
+    /// The disk fails under a running node. Later it returns as it was, or is replaced. The storm's end revives it.
+    async fn kill_disk(&self, node: NodeId, drive: &Drive, is_for_shards: bool) {
+        let (run, dice) = (&self.run, &self.run.dice);
+        run.judge.set_harm_hidden(true);
+        if is_for_shards && dice.chance(0.3) {
+            drive.set_mounted(false)
+        } else {
+            drive.die()
+        }
+        let mut running = Duration::ZERO;
+        while running < NOTICE {
+            sleep(POLL_INTERVAL).await;
+            running += POLL_INTERVAL * u32::from(!run.cluster.machine(node).process.is_paused());
+        }
+        run.judge.set_harm_hidden(false);
+        sleep(dice.up_to(SECOND * 5)).await;
+        if dice.chance(0.4) {
+            drive.revive();
+            return drive.set_mounted(true);
+        }
+        run.note("fault: dead disk replaced");
+        if !is_for_shards {
+            run.cluster.machine(node).process.crash();
+        }
+        run.judge.note_harm();
+        drive.swap_for(&Image::default());
+    }
+
     /// Returns whether the damage is rot.
-    async fn destroy(&self, Machine { id, drive, process, .. }: &Machine, old: &Image) -> bool {
+    async fn destroy(&self, machine: &Machine, images: &[Image]) -> bool {
         let (run, dice, cluster) = (&self.run, &self.run.dice, &self.run.cluster);
         let note = |name| {
-            tracing::info!(node = %id, "{name}");
+            tracing::info!(node = %machine.id, "{name}");
             run.count(name);
         };
-        let kind = dice.below(5);
+        let Machine { id, process, .. } = machine;
+        let (kind, number) = (dice.below(7), dice.below(images.len()));
+        let (drive, old) = (&drives(machine)[number], &images[number]);
         match kind {
             0 => {
                 note("fault: old disk");
@@ -111,6 +147,7 @@ impl Storm {
                     self.strand(leader, &[leader.id, *id], SECOND).await;
                 }
                 cluster.machine(*id).process.crash();
+                run.judge.note_harm();
                 drive.roll_back(old);
                 if let Some(leader) = &leader {
                     note("fault: old disk, with the leader cut off");
@@ -120,34 +157,34 @@ impl Storm {
             1 => {
                 note("fault: empty disk");
                 process.crash();
+                run.judge.note_harm();
                 drive.wipe();
             }
             2 => {
                 note("fault: rotten disk");
+                run.judge.set_harm_hidden(true);
                 for (path, size) in drive.files().into_iter().filter(|_| dice.chance(0.3)) {
                     run.rot(drive, &path, size);
                 }
                 // Rot in the ledger's files is found only at a start, and would otherwise lie in wait.
                 process.crash();
             }
+            5 | 6 => {
+                note("fault: dying disk");
+                let _ = timeout_at(run.storm_ends, self.kill_disk(*id, drive, number > 0)).await;
+            }
             _ => {
                 // Three voters can't restart after losing one (rule 20), so there a node is only ever drained.
                 if kind == 3 && run.scenario.nodes >= 5 {
                     note("fault: node destroyed and replaced");
-                    self.destroyed.lock().push(*id);
-                    process.crash();
+                    run.destroy_node(*id);
                 } else {
                     note("node drained and replaced");
                 }
                 cluster.until("a node is added", async || cluster.add_node().await.is_ok()).await;
-                let drain = async || cluster.admin.ledger.submit(Command::Drain(*id)).await.is_ok();
-                cluster.until("the drain begins", drain).await;
-                let is_removed = async || {
-                    cluster.ledger().map().node(*id).is_some_and(|node| node.state == NodeState::Removed)
-                };
-                cluster.until("the drained node is removed", is_removed).await;
-                self.destroyed.lock().push(*id);
-                cluster.machine(*id).process.crash();
+                run.begin_drain(*id).await;
+                run.until_removed(*id).await;
+                run.destroy_node(*id);
             }
         }
         kind == 2

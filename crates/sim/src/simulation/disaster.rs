@@ -1,46 +1,42 @@
 //! Damage beyond what the code bears (rule 18). Data may then be lost, but never silently or for longer than
 //! it takes to back it up again.
 
-use std::sync::atomic::Ordering;
-
 use cairn_ledger::Wholeness;
-use cairn_node::STORE_FOLDER;
 use tokio::time::sleep_until;
 
-use super::{Run, audit::survey};
-use crate::Machine;
+use super::{Run, audit::survey, census::Store};
 
 /// Removes or rots a share of the store's files on any number of nodes. The ledger's files are spared.
 /// Sometimes the stores then return as they were, so that packs that were lost are found.
 pub async fn strike(run: &Run) {
     let dice = &run.dice;
-    run.is_ruined.store(true, Ordering::Relaxed);
-    run.count("fault: damage beyond the code");
-    tracing::info!("fault: damage beyond the code");
+    run.ruin();
+    run.note("fault: damage beyond the code");
     let (share, rots) = ([0.3, 0.7, 1.0][dice.below(3)], dice.chance(0.5));
+    run.judge.set_harm_hidden(rots);
     let mut struck = Vec::new();
-    for Machine { id, drive, process, .. } in run.cluster.machines().into_iter().filter(|_| dice.chance(0.8))
-    {
-        struck.push((id, drive.image()));
+    for machine in run.cluster.machines().into_iter().filter(|_| dice.chance(0.8)) {
         if !rots {
-            process.crash();
+            machine.process.crash();
         }
-        for (path, size) in drive.files() {
-            match path.starts_with(STORE_FOLDER) && dice.chance(share) {
-                true if rots => run.rot(&drive, &path, size),
-                true => drive.lose_file(&path),
-                false => {}
+        for store in Store::all_of(&machine) {
+            let before = store.drive.image();
+            for (path, size) in store.files().into_iter().filter(|_| dice.chance(share)) {
+                if rots { run.rot(&store.drive, &path, size) } else { store.drive.lose_file(&path) }
             }
+            struck.push((machine.id, store, before));
         }
     }
     if dice.chance(0.4) {
         sleep_until(run.fault_end()).await;
-        run.count("fault: lost stores return");
-        tracing::info!("fault: lost stores return");
-        for (id, before) in struck {
-            let Machine { drive, process, .. } = run.cluster.machine(id);
-            process.crash();
-            drive.roll_back(&drive.image().with_folder_of(&before, STORE_FOLDER));
+        run.note("fault: lost stores return");
+        // They return without what was stored meanwhile.
+        run.judge.note_harm();
+        for (id, Store { drive, folder }, before) in struck {
+            run.cluster.machine(id).process.crash();
+            drive.roll_back(
+                &folder.map_or(before.clone(), |folder| drive.image().with_folder_of(&before, folder)),
+            );
         }
     }
 }

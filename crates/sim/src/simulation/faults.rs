@@ -21,6 +21,7 @@ enum Fault {
     PowerLoss,
     PowerLossInMidWrite,
     ClusterPowerLoss,
+    RackOutage,
     Pause,
     Partition,
     OneWayCuts,
@@ -29,6 +30,7 @@ enum Fault {
     SlowMachine,
     FullDisk,
     FailedSync,
+    OutOfInodes,
     ClientKill,
     ClientPause,
     ClientCutOff,
@@ -37,11 +39,12 @@ enum Fault {
     SplitRanges,
 }
 
-const FAULTS: [(Fault, &str); 18] = [
+const FAULTS: [(Fault, &str); 20] = [
     (Fault::Kill, "fault: node killed"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::PowerLossInMidWrite, "fault: power loss in mid-write"),
     (Fault::ClusterPowerLoss, "fault: power loss everywhere"),
+    (Fault::RackOutage, "fault: rack outage"),
     (Fault::Pause, "fault: node paused"),
     (Fault::Partition, "fault: partition"),
     (Fault::OneWayCuts, "fault: one-way cuts"),
@@ -50,6 +53,7 @@ const FAULTS: [(Fault, &str); 18] = [
     (Fault::SlowMachine, "fault: slow machine"),
     (Fault::FullDisk, "fault: full disk"),
     (Fault::FailedSync, "fault: failed sync"),
+    (Fault::OutOfInodes, "fault: out of inodes"),
     (Fault::ClientKill, "fault: client killed"),
     (Fault::ClientPause, "fault: client paused"),
     (Fault::ClientCutOff, "fault: client cut off"),
@@ -60,14 +64,14 @@ const FAULTS: [(Fault, &str); 18] = [
 
 pub(super) struct Storm {
     pub run: Arc<Run>,
-    /// Nodes that are never to come back.
-    pub destroyed: Mutex<Vec<NodeId>>,
+    /// Nodes that aren't restarted before these times.
+    outages: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 /// Injects faults until the storm's time is over, and leaves none in force.
 pub async fn storm(run: &Arc<Run>) {
     let Some(gap) = run.scenario.fault_gap else { return };
-    let storm = Storm { run: run.clone(), destroyed: Mutex::default() };
+    let storm = Storm { run: run.clone(), outages: Mutex::default() };
     // Each run leaves out some kinds, since one fault often hides what another would expose.
     let kinds: Vec<_> = FAULTS.into_iter().filter(|_| run.dice.chance(0.6)).collect();
     let mut faults = FuturesUnordered::new();
@@ -138,8 +142,7 @@ impl Run {
 
 impl Storm {
     pub fn machines(&self) -> Vec<Machine> {
-        let destroyed = self.destroyed.lock();
-        self.run.cluster.machines().into_iter().filter(|machine| !destroyed.contains(&machine.id)).collect()
+        self.run.machines()
     }
 
     /// Faults of the leader, which runs the cluster's jobs, are the likeliest to expose something.
@@ -158,7 +161,9 @@ impl Storm {
 
     async fn inject(&self, fault: Fault) {
         let (run, dice, net) = (&self.run, &self.run.dice, self.run.cluster.world.net());
-        let Machine { id, drive, process: node, .. } = self.victim();
+        let machine = self.victim();
+        let drive = dice.pick(drives(&machine)).expect("a machine has a drive");
+        let Machine { id, process: node, .. } = machine;
         let client = dice.pick(run.clients.lock().clone());
         let end = run.fault_end();
         tracing::info!(node = %node.name(), client = ?client.as_ref().map(Process::name), time = ?end - Instant::now(), "fault: {fault:?}");
@@ -173,6 +178,13 @@ impl Storm {
             }
             (Fault::ClusterPowerLoss, _) => {
                 self.machines().iter().for_each(|machine| machine.process.lose_power())
+            }
+            (Fault::RackOutage, _) => {
+                let rack = |node: NodeId| node.0 % run.scenario.racks;
+                for machine in self.machines().iter().filter(|machine| rack(machine.id) == rack(id)) {
+                    machine.process.lose_power();
+                    self.outages.lock().insert(machine.id, end);
+                }
             }
             (Fault::Pause, _) => pause(&node, end).await,
             (Fault::Partition, _) => {
@@ -211,7 +223,11 @@ impl Storm {
                 sleep_until(end).await;
                 drive.set_capacity(None);
             }
+            (Fault::FailedSync, _) if dice.chance(0.2) => drive.fail_folder_syncs(1 + dice.below(4)),
             (Fault::FailedSync, _) => drive.fail_syncs(1 + dice.below(4)),
+            // It lasts until the storm ends, since mending the drive would also revive it if it is dead.
+            (Fault::OutOfInodes, _) if end + SECOND * 10 > run.storm_ends => drive.run_out_of_inodes(),
+            (Fault::OutOfInodes, _) => {}
             (Fault::ClientKill, Some(client)) => client.lose_power(),
             (Fault::ClientPause, Some(client)) => pause(&client, end).await,
             (Fault::ClientCutOff, Some(client)) => {
@@ -266,7 +282,10 @@ impl Storm {
         loop {
             sleep(POLL_INTERVAL).await;
             let chance = if self.run.is_stormy() { 0.15 } else { 1.0 };
-            let due = |machine: &Machine| machine.process.is_crashed() && self.run.dice.chance(chance);
+            let has_power = |node| self.outages.lock().get(&node).is_none_or(|&end| end <= Instant::now());
+            let due = |machine: &Machine| {
+                machine.process.is_crashed() && has_power(machine.id) && self.run.dice.chance(chance)
+            };
             for machine in self.machines().into_iter().filter(due) {
                 tracing::info!("restarting node {}", machine.id);
                 self.run.cluster.restart(machine.id);
@@ -280,13 +299,18 @@ impl Storm {
     }
 
     fn heal(&self) {
-        for Machine { id, drive, process, .. } in self.machines() {
-            drive.mend();
-            if process.is_crashed() {
-                self.run.cluster.restart(id);
+        for machine in self.machines() {
+            drives(&machine).iter().for_each(Drive::mend);
+            if machine.process.is_crashed() {
+                self.run.cluster.restart(machine.id);
             }
         }
     }
+}
+
+/// The first is the one with the ledger.
+pub(super) fn drives(machine: &Machine) -> Vec<Drive> {
+    std::iter::once(&machine.drive).chain(&machine.disks).cloned().collect()
 }
 
 async fn pause(process: &Process, end: Instant) {

@@ -1,14 +1,19 @@
 //! One seed: draw a cluster, run a workload under a storm of faults, heal, and audit.
 
 mod audit;
+mod catastrophe;
+mod census;
 mod destruction;
 mod disaster;
 mod faults;
+mod good_news;
+mod recovery;
 mod watch;
 mod workload;
 
 use std::{
     collections::BTreeMap,
+    ops::Deref,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -16,23 +21,35 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::Code;
+use cairn_core::{Code, NodeId};
 use cairn_ledger::{Command, Policy, Settings};
 use cairn_world::{Dice, Process, World};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use self::workload::Saved;
-use crate::{Blueprint, Host, TestCluster};
+use self::{good_news::Judge, workload::Saved};
+use crate::{Blueprint, Host, Machine, TestCluster};
 
 /// How often each thing happened, by name.
 pub type Tally = BTreeMap<&'static str, usize>;
+
+/// What follows the storm.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Finale {
+    RackLoss,
+    LossBeyondParity,
+    Recovery,
+}
 
 /// What a seed has chosen for its run.
 #[derive(Clone, Copy, Debug)]
 struct Scenario {
     nodes: usize,
+    /// Nodes are dealt to the racks in turn.
+    racks: u32,
+    /// For shards, on each node.
+    disks: usize,
     code: Code,
     lease: Duration,
     hosts: usize,
@@ -45,6 +62,7 @@ struct Scenario {
     keep_last: Option<u32>,
     /// Whether the storm brings more damage than the code bears.
     has_disaster: bool,
+    finale: Option<Finale>,
     /// Whether hosts also have thousands of tiny files and a huge one, which take other paths through the
     /// index and the store.
     has_crowds: bool,
@@ -68,19 +86,34 @@ impl Scenario {
             (6, 4, 2),
             (6, 4, 2),
             (7, 4, 2),
+            (6, 2, 1),
+            (7, 2, 2),
+            (9, 4, 2),
         ];
         let (nodes, data, parity) = shapes[dice.below(shapes.len())];
         let collects = dice.chance(0.75);
+        let racks = if nodes >= 5 && dice.chance(0.6) { one_of(&[2, 3, 3, 3, 4]) as u32 } else { u32::MAX };
+        let fault_gap = dice.chance(0.95).then(|| Duration::from_secs(one_of(&[1, 3, 6])));
+        let has_disaster = dice.chance(0.2);
+        let finales = [
+            (racks != u32::MAX).then_some(Finale::RackLoss),
+            (nodes >= 6).then_some(Finale::LossBeyondParity),
+            Some(Finale::Recovery),
+            None,
+        ];
         Self {
             nodes,
+            racks,
+            disks: one_of(&[0, 0, 0, 1, 2, 3]) as usize,
+            finale: finales[dice.below(finales.len())].filter(|_| fault_gap.is_some() && !has_disaster),
             code: Code { data, parity },
             lease: Duration::from_secs(one_of(&[2, 4, 10])),
             hosts: 2 + dice.below(3),
             storm_time: Duration::from_secs(one_of(&[15, 30, 45])),
-            fault_gap: dice.chance(0.95).then(|| Duration::from_secs(one_of(&[1, 3, 6]))),
+            fault_gap,
             collects,
             keep_last: (collects && dice.chance(0.25)).then(|| 1 + dice.below(3) as u32),
-            has_disaster: dice.chance(0.2),
+            has_disaster,
             has_crowds: dice.chance(0.06),
             log_bytes: one_of(&[1 << 10, 16 << 10, 8 << 20]) as usize,
             voter_patience: Duration::from_secs(one_of(&[3, 120])),
@@ -89,30 +122,48 @@ impl Scenario {
 
     fn blueprint(self) -> Blueprint {
         Blueprint {
-            disks: 0,
             nodes: self.nodes,
+            disks: self.disks,
             settings: Settings { code: self.code, lease: self.lease, ..Settings::default() },
             configure: Arc::new(move |config| {
                 (config.ledger.log_bytes, config.ledger.voter_patience) =
                     (self.log_bytes, self.voter_patience);
+                config.spec.domain = format!("rack{}", config.ledger.node.0 % self.racks);
                 config.store.scrub_period = Duration::from_secs(600);
             }),
         }
     }
 }
 
+#[derive(Clone)]
 struct Run {
     cluster: TestCluster,
     scenario: Scenario,
     dice: Dice,
     hosts: Vec<Host>,
     storm_ends: Instant,
+    notes: Arc<Notes>,
+}
+
+/// What a run keeps when a recovery gives it a new connection to the cluster.
+struct Notes {
     /// The backups and restores under way.
     clients: Mutex<Vec<Process>>,
     /// Every backup that was started, in order.
     backups: Mutex<Vec<Saved>>,
+    /// Nodes that are never to come back.
+    destroyed: Mutex<Vec<NodeId>>,
     is_ruined: AtomicBool,
+    judge: Judge,
     tally: Mutex<Tally>,
+}
+
+impl Deref for Run {
+    type Target = Notes;
+
+    fn deref(&self) -> &Notes {
+        &self.notes
+    }
 }
 
 impl Run {
@@ -123,6 +174,31 @@ impl Run {
     /// Whether data may rightly have been lost by now.
     fn is_ruined(&self) -> bool {
         self.is_ruined.load(Ordering::Relaxed)
+    }
+
+    fn ruin(&self) {
+        self.is_ruined.store(true, Ordering::Relaxed);
+    }
+
+    /// Those that haven't been destroyed.
+    fn machines(&self) -> Vec<Machine> {
+        let destroyed = self.destroyed.lock();
+        self.cluster.machines().into_iter().filter(|machine| !destroyed.contains(&machine.id)).collect()
+    }
+
+    /// Counts an event, and logs it.
+    fn note(&self, event: &'static str) {
+        tracing::info!("{event}");
+        self.count(event);
+    }
+
+    /// Runs `story` while the judge follows the status.
+    async fn judged(&self, story: impl Future<Output = ()>) {
+        tokio::select! {
+            biased;
+            () = story => {}
+            () = good_news::watch_status(self) => {}
+        }
     }
 
     fn count(&self, event: &'static str) {
@@ -160,14 +236,29 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
             dice: world.dice().fork(),
             hosts,
             storm_ends: Instant::now() + scenario.storm_time,
-            clients: Mutex::default(),
-            backups: Mutex::default(),
-            is_ruined: false.into(),
-            tally: Mutex::default(),
+            notes: Arc::new(Notes {
+                clients: Mutex::default(),
+                backups: Mutex::default(),
+                destroyed: Mutex::default(),
+                is_ruined: false.into(),
+                judge: Judge::new(&world),
+                tally: Mutex::default(),
+            }),
         });
         let story = async {
-            tokio::join!(biased; faults::storm(&run), workload::work(&run), watch::index(&run));
-            audit::audit(&run).await;
+            run.judged(async {
+                tokio::join!(biased; faults::storm(&run), workload::work(&run), watch::index(&run));
+                audit::end_storm(&run).await;
+                match scenario.finale {
+                    Some(Finale::RackLoss) => catastrophe::lose_a_rack(&run).await,
+                    Some(Finale::LossBeyondParity) => catastrophe::lose_more_than_parity(&run).await,
+                    Some(Finale::Recovery) => recovery::lose_the_ledger(&run).await,
+                    None => {}
+                }
+            })
+            .await;
+            let run = Run { cluster: run.cluster.reconnected(), ..Run::clone(&run) };
+            run.judged(audit::audit(&run)).await;
         };
         tokio::select! {
             biased;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cairn_client::Cluster;
-use cairn_core::{Entry, IdRange, NodeId, ObjectId, Position, Result};
+use cairn_core::{Entry, IdRange, LedgerId, NodeId, ObjectId, Position, Result};
 use cairn_index::Union;
 use cairn_ledger::{Lease, Ledger, Role};
 use futures::future::select_all;
@@ -14,7 +14,7 @@ use crate::cluster::POLL_INTERVAL;
 
 /// P6: no two nodes ever apply different commands at one position, whatever became of their disks.
 pub async fn replicas(run: &Run) {
-    let mut history: BTreeMap<Position, (NodeId, Ledger)> = BTreeMap::new();
+    let mut history: BTreeMap<(LedgerId, Position), (NodeId, Ledger)> = BTreeMap::new();
     let mut seen: BTreeMap<NodeId, Position> = BTreeMap::new();
     loop {
         let machines = run.cluster.machines();
@@ -23,8 +23,10 @@ pub async fn replicas(run: &Run) {
             let ledger = replica.read();
             let position = ledger.position();
             if seen.insert(node, position) != Some(position) {
-                let (first, agreed) = history.entry(position).or_insert_with(|| (node, ledger.clone()));
+                let (first, agreed) =
+                    history.entry((ledger.id(), position)).or_insert_with(|| (node, ledger.clone()));
                 assert!(*agreed == *ledger, "P6: nodes {first} and {node} differ at position {position}");
+                run.judge.see(&ledger);
                 let lost = ledger.packs().lost();
                 assert!(
                     lost.is_empty() || run.is_ruined(),

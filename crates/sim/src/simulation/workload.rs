@@ -1,14 +1,14 @@
 //! What hosts and the admin do during the storm, and what each may be told.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cairn_client::{ChunkReader, Options, Session};
 use cairn_core::{Error, ErrorKind, Result, SnapshotId, SourceId};
 use cairn_world::Process;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Run;
+use super::{Finale, Run};
 use crate::{Backup, Tree, cluster::PATIENCE};
 
 /// Few enough that hosts keep meeting each other's files, and files that were just collected.
@@ -28,7 +28,7 @@ pub struct Saved {
 }
 
 pub async fn work(run: &Run) {
-    let hosts = join_all((0..run.hosts.len()).map(|host| keep_backing_up(run, host)));
+    let hosts = join_all((0..run.hosts.len()).map(|host| keep_backing_up(run, host, || run.is_stormy())));
     let all = async { tokio::join!(biased; hosts, keep_reading(run), keep_collecting(run)) };
     timeout_at(run.storm_ends + PATIENCE, all).await.expect("every client finishes once the faults end");
 }
@@ -36,9 +36,12 @@ pub async fn work(run: &Run) {
 impl Run {
     /// Faults may make a command fail, but only by saying that it couldn't be done.
     pub(super) fn bear(&self, what: &str, error: &Error) {
-        use ErrorKind::{Corrupt, Fenced, Full, Invalid, Io, NotFound, Stale, Unavailable};
+        use ErrorKind::{Corrupt, Denied, Fenced, Full, Invalid, Io, NotFound, Stale, Unavailable};
         let is_excused = matches!(error.kind, Unavailable | Fenced | Stale | Full | Io)
-            || self.is_ruined() && matches!(error.kind, NotFound | Corrupt | Invalid);
+            || self.is_ruined() && matches!(error.kind, NotFound | Corrupt | Invalid)
+            || self.scenario.finale == Some(Finale::Recovery)
+                && error.is(Denied)
+                && ["`cairn recover`", "another ledger"].iter().any(|cause| error.message.contains(cause));
         assert!(is_excused && self.scenario.fault_gap.is_some(), "{what} failed: {error:?}");
     }
 
@@ -69,8 +72,12 @@ impl Run {
             backups.push(Saved { host, tree: backup.tree.clone(), snapshot: None, forgotten: false });
             backups.len() - 1
         };
+        let (began, tree) = (Instant::now(), backup.tree.clone());
         let outcome = self.expose(self.hosts[host].start_backup(backup)).await;
-        self.backups.lock()[index].snapshot = outcome.clone().and_then(Result::ok);
+        if let Some(Ok(snapshot)) = outcome {
+            self.backups.lock()[index].snapshot = Some(snapshot);
+            self.judge_backup(began, host, &tree, snapshot).await;
+        }
         outcome
     }
 
@@ -82,6 +89,23 @@ impl Run {
         let is_unlisted =
             |error: &Error| error.message.starts_with(&format!("there is no snapshot {snapshot}"));
         (!(outcome.as_ref().is_err_and(is_unlisted) && self.may_be_gone(index))).then_some(outcome)
+    }
+
+    /// The snapshots that must be listed.
+    pub(super) fn promised(&self) -> BTreeSet<SnapshotId> {
+        let kept = self.complete_backups().into_iter().filter(|&index| !self.may_be_gone(index));
+        kept.filter_map(|index| self.backups.lock()[index].snapshot).collect()
+    }
+
+    /// Picks snapshots that the admin is about to forget.
+    pub(super) fn doom_some(&self) -> Vec<SnapshotId> {
+        let doomed = self.complete_backups().into_iter().filter(|_| self.dice.chance(0.5));
+        let forget = |index: usize| {
+            let saved = &mut self.backups.lock()[index];
+            saved.forgotten = true;
+            saved.snapshot
+        };
+        doomed.filter_map(forget).collect()
     }
 
     fn random_file(&self) -> u64 {
@@ -96,10 +120,12 @@ impl Run {
     }
 }
 
-async fn keep_backing_up(run: &Run, host: usize) {
+pub async fn keep_backing_up(run: &Run, host: usize, goes_on: impl Fn() -> bool) {
     let dice = &run.dice;
-    let mut tree = Tree(vec![Vec::new(); 1 + dice.below(4)]);
-    while run.is_stormy() {
+    let last = run.backups.lock().iter().rfind(|saved| saved.host == host).map(|saved| saved.tree.clone());
+    let mut tree = last.unwrap_or_else(|| Tree(vec![Vec::new(); 1 + dice.below(4)]));
+    tree.0.retain(|folder| folder.iter().all(|&file| file < FILES as u64));
+    while goes_on() {
         for folder in tree.0.iter_mut().filter(|folder| folder.is_empty() || dice.chance(0.5)) {
             folder.retain(|_| dice.chance(0.4));
             folder.extend((0..=dice.below(3)).map(|_| run.random_file()));
@@ -171,13 +197,7 @@ async fn probe(run: &Run) -> Option<Result<()>> {
 async fn keep_collecting(run: &Run) {
     while run.scenario.collects && run.is_stormy() {
         sleep(run.dice.up_to(SECOND * 3)).await;
-        let doomed = run.complete_backups().into_iter().filter(|_| run.dice.chance(0.5));
-        let forget = |index: usize| {
-            let saved = &mut run.backups.lock()[index];
-            saved.forgotten = true;
-            saved.snapshot
-        };
-        let doomed = doomed.filter_map(forget).collect();
+        let doomed = run.doom_some();
         // The two race, so that snapshots also vanish in the middle of a round.
         let forgetting = async {
             sleep(run.dice.up_to(SECOND / 5)).await;

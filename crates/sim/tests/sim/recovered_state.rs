@@ -8,6 +8,8 @@ use cairn_node::LEDGER_FOLDER;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::{sleep, timeout};
 
+use crate::health::unreadable::{backed_up, one_too_many, switch_off};
+
 const SECOND: Duration = Duration::from_secs(1);
 
 fn listed(cluster: &TestCluster) -> Vec<SnapshotId> {
@@ -83,6 +85,30 @@ fn without_the_old_ledger_a_pack_is_its_snapshots_hosts_or_nobodys() {
         let mut hosts = uploaders(&ledger);
         hosts.dedup();
         assert_eq!(hosts, [ledger.hosts().named("web").map(|host| host.id), Some(WriterPacks::UNKNOWN_HOST)]);
+    });
+}
+
+#[test]
+fn nodes_that_were_given_up_stay_so_through_a_recovery_and_can_still_bring_their_packs_back() {
+    World::run(1, async |world| {
+        let tree = Tree::of(0..20);
+        let (cluster, host) = backed_up(&world, &tree).await;
+        let away = one_too_many(&cluster).await;
+        switch_off(&cluster, &away).await;
+        for command in away.iter().flat_map(|&node| [Command::Drain(node), Command::GiveUp(node)]) {
+            cluster.admin.ledger.submit(command).await.unwrap();
+        }
+        let (old, snapshots) = (cluster.ledger(), listed(&cluster));
+        assert_eq!(cluster.recover(true).await.as_ref(), Ok(&snapshots));
+        sleep(SECOND * 60).await;
+        let new = cluster.ledger();
+        assert!(away.iter().all(|&node| new.map().is_gone(node)));
+        assert_eq!((new.level(), new.map().client_level), (old.level(), old.map().client_level));
+        assert_eq!(new.hosts().jobs(), old.hosts().jobs());
+
+        away.iter().for_each(|&node| cluster.restart(node));
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+        host.restore(snapshots[0], &tree).await.unwrap();
     });
 }
 

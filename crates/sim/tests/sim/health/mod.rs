@@ -4,7 +4,7 @@ mod disks;
 mod domains;
 mod gone;
 mod seating;
-mod unreadable;
+pub mod unreadable;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

@@ -1,0 +1,123 @@
+//! The shards on the simulated disks at one moment. It reads copies of the drives, and asks no node.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use cairn_core::{ChunkId, NodeId, ObjectId};
+use cairn_env::Env;
+use cairn_format::pack::decode_header;
+use cairn_ledger::ClusterMap;
+use cairn_node::STORE_FOLDER;
+use cairn_store::{ShardHeader, Shelf};
+use cairn_world::Drive;
+
+use crate::Machine;
+
+/// A drive, and the folder on it that may hold shards.
+pub struct Store {
+    pub drive: Drive,
+    /// `None` if the whole drive is for shards.
+    pub folder: Option<&'static str>,
+}
+
+impl Store {
+    pub fn all_of(machine: &Machine) -> Vec<Self> {
+        let disks = machine.disks.iter().map(|drive| Self { drive: drive.clone(), folder: None });
+        disks.chain([Self { drive: machine.drive.clone(), folder: Some(STORE_FOLDER) }]).collect()
+    }
+
+    /// The path and size of each.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        let files = self.drive.files().into_iter();
+        files.filter(|(path, _)| path.starts_with(self.folder.unwrap_or_default())).collect()
+    }
+
+    pub fn copy(&self) -> Self {
+        Self { drive: self.drive.copy(), folder: self.folder }
+    }
+
+    /// Call it on a copy, since opening a shelf tidies it.
+    pub async fn open(&self, env: &Env) -> Arc<Shelf> {
+        let top = self.drive.mount();
+        let folder = self.folder.map_or(Ok(top.clone()), |name| top.folder(name)).expect("the copy works");
+        Shelf::open(env, folder).await.expect("the copy works")
+    }
+}
+
+struct Shard {
+    node: NodeId,
+    header: ShardHeader,
+    shelf: Arc<Shelf>,
+}
+
+pub struct Census(BTreeMap<ObjectId, Vec<Shard>>);
+
+/// Where a reader can find one object's shards.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Spread {
+    needed: usize,
+    slots: BTreeSet<(u8, NodeId)>,
+}
+
+impl Spread {
+    pub fn outlives(&self, lost: &BTreeSet<NodeId>) -> bool {
+        let left = self.slots.iter().filter(|(_, node)| !lost.contains(node));
+        left.map(|(slot, _)| slot).collect::<BTreeSet<_>>().len() >= self.needed
+    }
+}
+
+impl Census {
+    /// The drives are copied before this returns. Only reading the copies takes time.
+    pub fn take(env: &Env, machines: &[Machine]) -> impl Future<Output = Self> + use<> {
+        let mut copies = Vec::new();
+        for machine in machines {
+            let stores =
+                Store::all_of(machine).into_iter().filter(|store| store.drive.mount().list().is_ok());
+            copies.extend(stores.map(|store| (machine.id, store.copy())));
+        }
+        let env = env.clone();
+        async move {
+            let mut shards: BTreeMap<_, Vec<_>> = BTreeMap::new();
+            for (node, store) in copies {
+                let shelf = store.open(&env).await;
+                for header in shelf.list(.., usize::MAX) {
+                    shards.entry(header.object.id).or_default().push(Shard {
+                        node,
+                        header,
+                        shelf: shelf.clone(),
+                    });
+                }
+            }
+            Self(shards)
+        }
+    }
+
+    /// A shard counts only on a node that the map names for its slot, since readers look nowhere else.
+    pub fn spread(&self, map: &ClusterMap, object: ObjectId) -> Spread {
+        let shards = self.0.get(&object).map_or(&[][..], Vec::as_slice);
+        let mut slots = BTreeSet::new();
+        for Shard { node, header, .. } in shards {
+            let group = map.group(header.object.group);
+            let slot = group
+                .and_then(|group| group.slot_of(*node))
+                .map(|slot| slot as u8)
+                .filter(|&slot| header.fits(slot));
+            slots.extend(slot.map(|slot| (slot, *node)));
+        }
+        Spread { needed: shards.first().map_or(1, |shard| shard.header.code.data.into()), slots }
+    }
+
+    /// The chunks that a pack's header lists, if all its data shards are here.
+    pub async fn chunks_of(&self, pack: ObjectId) -> Option<BTreeSet<ChunkId>> {
+        let shards = self.0.get(&pack)?;
+        let (ShardHeader { object, code, .. }, mut bytes) = (shards[0].header, Vec::new());
+        for slot in 0..code.data {
+            let Shard { header, shelf, .. } = shards.iter().find(|shard| shard.header.fits(slot))?;
+            bytes.extend(shelf.read(vec![(*header, 0..header.payload_len())]).await.pop()?.ok()?);
+        }
+        let listed = decode_header(object, &bytes[..object.len as usize]).ok()?;
+        Some(listed.iter().map(|listed| listed.entry.chunk).collect())
+    }
+}
