@@ -30,7 +30,7 @@ The first simulation test passed without the "has committed" half of the rule. I
 | A voter returns as its two minutes run out | `healthy` flickered in one seed of about 900: the list of absent voters was 250 ms old | A node that is up is not absent |
 
 Wrong guess: fullness first ranked above failure domains. A full node has kept room for the log, and passing it over put three of
-five voters in one rack. So a node with no room at all, or a failing disk, can still hold up a move if it is the best candidate.
+five voters in one rack. A node with no room at all, or a failing disk, now counts as down instead ([many-disks.md](many-disks.md)).
 
 An invited node doesn't make a cluster unhealthy, since an invitation may never be used.
 

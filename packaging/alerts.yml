@@ -44,6 +44,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} takes no more backups."
+      - alert: CairnDiskFailed
+        expr: cairn_node_failed_disks + cairn_node_failed > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has a disk out of service. `cairn status` names it."
       - alert: CairnDiskErrors
         # A counter appears with its first failure, and `increase` misses that step. The second half catches it.
         expr: |

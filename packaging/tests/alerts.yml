@@ -98,6 +98,19 @@ tests:
           - exp_labels: { severity: page, instance: n1 }
             exp_annotations:
               summary: n1 takes no more backups.
+  - name: a disk fails
+    interval: 1m
+    input_series:
+      - { series: 'cairn_node_failed_disks{instance="n1"}', values: 0x9 1x9 }
+      - { series: 'cairn_node_failed{instance="n1"}', values: 0x19 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: CairnDiskFailed, exp_alerts: [] }
+      - eval_time: 16m
+        alertname: CairnDiskFailed
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1 }
+            exp_annotations:
+              summary: n1 has a disk out of service. `cairn status` names it.
   - name: the first burst of errors creates the counter
     interval: 1m
     input_series:

@@ -174,6 +174,7 @@ impl Collector {
         goal: Goal,
         progress: watch::Sender<Progress>,
     ) -> Result<()> {
+        let _collecting = (!request.options.dry_run).then(|| self.replica.note_collecting());
         let _turn = self.turn.lock().await;
         let (Collect { ticket, options }, mut failures) = (request, 0);
         let mut attempt =
@@ -233,11 +234,13 @@ impl Collector {
             // Backups may reuse its victims again at once. Should this fail, its lease runs out.
             let _ = self.cluster.ledger.submit(Command::Close(collector)).await;
         }
-        match (self.worker.has_bookmark().await, collector) {
-            (true, _) => sleep(BOOKMARK_DELAY).await,
-            (false, Some(_)) => sleep(RESUME_DELAY).await,
+        let delay = match (self.worker.has_bookmark().await, collector) {
+            (true, _) => BOOKMARK_DELAY,
+            (false, Some(_)) => RESUME_DELAY,
             (false, None) => return,
-        }
+        };
+        let _collecting = self.replica.note_collecting();
+        sleep(delay).await;
         if self.jobs.lock().is_empty() {
             self.collect_unasked(Goal::AnyRound).await;
         }

@@ -19,6 +19,8 @@ struct Shared {
     leading: watch::Sender<bool>,
     report: Mutex<NodeReport>,
     digests: Digests,
+    /// Each round of collection that this node is running holds a clone.
+    rounds: Arc<()>,
 }
 
 impl Replica {
@@ -31,6 +33,7 @@ impl Replica {
             leading,
             report: Mutex::default(),
             digests: Digests::default(),
+            rounds: Arc::default(),
         }))
     }
 
@@ -80,6 +83,16 @@ impl Replica {
     pub async fn until_leader_is(&self, this_node: bool) {
         let mut changes = self.0.leading.subscribe();
         changes.wait_for(|&leading| leading == this_node).await.expect("this replica holds the sender");
+    }
+
+    /// Has the status say that a collection runs, until the result is dropped. The ledger itself shows a round only
+    /// while packs are condemned.
+    pub fn note_collecting(&self) -> impl Send + use<> {
+        self.0.rounds.clone()
+    }
+
+    pub fn is_collecting(&self) -> bool {
+        Arc::strong_count(&self.0.rounds) > 1
     }
 
     /// Changes what this node next tells the leader about itself.

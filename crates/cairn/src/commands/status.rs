@@ -138,7 +138,15 @@ fn describe(redundancy: &Redundancy, space: &Space, hosts: Option<&Attention>) -
             line("FAILED", output::escape(format!("{}, {problem}", node.spec.name)));
         }
     }
-    if summary.lost_packs > 0 {
+    if summary.lost_packs > 0 && summary.damaged_snapshots == 0 {
+        let packs = summary.lost_packs;
+        line(
+            "Lost",
+            format!(
+                "{packs} packs, which no snapshot is known to need; run `cairn check`, and then `cairn gc`"
+            ),
+        );
+    } else if summary.lost_packs > 0 {
         let (packs, snapshots) = (summary.lost_packs, summary.damaged_snapshots);
         line(
             "DAMAGE",

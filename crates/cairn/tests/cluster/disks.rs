@@ -8,13 +8,13 @@ use serde_json::Value;
 
 use crate::{client_crashes::source, mistakes::expect_failure, text};
 
-/// Each disk of the first node, as its state and whether it holds anything.
-fn until_disks_are(cluster: &LocalCluster, expected: &[(&str, bool)]) -> Result<Value> {
-    cluster.admin().wait_for_status(&format!("the disks are {expected:?}"), |status| {
-        let disks = status["nodes"][0]["disks"].as_array().into_iter().flatten();
-        let shown = disks.map(|disk| (disk["state"].as_str().unwrap_or_default(), disk["used_bytes"] != 0));
-        status["healthy"] == true && shown.eq(expected.iter().copied())
-    })
+/// Waits until the cluster is healthy with the first node's disks in these states, and gives the MiB that each holds.
+fn until_disks_are(cluster: &LocalCluster, states: [&str; 3]) -> Result<[u64; 3]> {
+    let field = |status: &Value, name| [0, 1, 2].map(|disk| status["nodes"][0]["disks"][disk][name].clone());
+    let status = cluster.admin().wait_for_status(&format!("the disks are {states:?}"), |status| {
+        status["healthy"] == true && field(status, "state") == states
+    })?;
+    Ok(field(&status, "used_bytes").map(|bytes| bytes.as_u64().unwrap_or(0) >> 20))
 }
 
 #[test]
@@ -25,18 +25,23 @@ fn a_running_node_gains_loses_and_replaces_disks() -> Result<()> {
     let (file, disks) = (cluster.node_dir(0).join("node.toml"), ["a", "b"].map(|name| cluster.path(name)));
     disks.iter().try_for_each(fs::create_dir)?;
     fs::write(&file, format!("disks = {disks:?}\n{}", fs::read_to_string(&file)?))?;
-    until_disks_are(&cluster, &[("up", true), ("up", false), ("up", false)])?;
+    assert_eq!(until_disks_are(&cluster, ["up"; 3])?, [2, 0, 0]);
     let late = source(&cluster, 1, 20)?;
     let second = host.snapshot(&late)?;
-    until_disks_are(&cluster, &[("up", true); 3])?;
 
     fs::rename(&disks[0], cluster.path("gone"))?;
-    let status = until_disks_are(&cluster, &[("up", true), ("failed", false), ("up", true)])?;
-    assert_eq!(status["nodes"][0]["disks"][1]["path"], text(&disks[0]));
-    assert!(cluster.admin().run(&["status"])?.ok()?.stdout.contains("FAILED"));
+    until_disks_are(&cluster, ["up", "failed", "up"])?;
+    cluster.admin().wait_for_status("the other disk has it all", |status| {
+        status["nodes"][0]["disks"][2]["used_bytes"].as_u64() >= Some(20 << 20)
+    })?;
+    let shown = cluster.admin().run(&["status"])?.ok()?.stdout;
+    assert!(
+        shown.lines().any(|line| line.starts_with("FAILED") && line.contains(text(&disks[0]))),
+        "{shown}"
+    );
     assert!(!disks[0].exists());
     fs::create_dir(&disks[0])?;
-    until_disks_are(&cluster, &[("up", true), ("up", false), ("up", true)])?;
+    assert_eq!(until_disks_are(&cluster, ["up"; 3])?, [2, 0, 20]);
     assert_eq!(cluster.admin().json(&["check", "--read-data"])?["degraded_packs"], 0);
     host.expect_restores(&first, &early)?;
     host.expect_restores(&second, &late)

@@ -229,7 +229,8 @@ impl LedgerService {
         let wanted = self.wanted_voters(ledger.map(), &voters.current);
         let is_seated = are_voters_settled && wanted.keys().eq(voters.current.keys());
         let voters = voters.nodes().collect();
-        let summary = Summary::of(&ledger);
+        let mut summary = Summary::of(&ledger);
+        summary.collecting |= self.replica.is_collecting();
         let liveness = self.liveness.lock();
         let latest = |node: &crate::Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?.clone()));
         let reports = ledger.map().members().filter_map(latest).collect();

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::shelf::unless_damaged;
 
-const LABEL: Envelope = Envelope { name: "disk label", magic: *b"CRNK", version: 1 };
+const LABEL: Envelope = Envelope { name: "disk label", magic: *b"CDSK", version: 1 };
 const LABEL_FILE: &str = "label";
-const MOUNT: Envelope = Envelope { name: "note of a disk's mount point", magic: *b"CRNM", version: 1 };
+const MOUNT: Envelope = Envelope { name: "note of a disk's mount point", magic: *b"CMNT", version: 1 };
 const MOUNTS_FOLDER: &str = "mounts";
 
 /// Random, and given when a node first uses the disk.

@@ -90,9 +90,9 @@ impl Catalog {
         self.rotten.union(&self.unsynced).filter_map(|&id| Some(self.get(id)?.0)).collect()
     }
 
-    /// Whether that is news.
-    pub fn note_rotten(&mut self, id: ObjectId) -> bool {
-        self.entries.contains_key(&id) && self.rotten.insert(id)
+    /// How many shards are rotten now, if this one is news.
+    pub fn note_rotten(&mut self, id: ObjectId) -> Option<usize> {
+        (self.entries.contains_key(&id) && self.rotten.insert(id)).then_some(self.rotten.len())
     }
 
     /// Lists a shard that can be read, but that a power cut may take away.

@@ -30,6 +30,8 @@ use crate::ShardHeader;
 pub(crate) const OWN_FILE_BYTES: usize = 1 << 20;
 /// Hides the seeks of a restart. Each folder's names are in memory meanwhile.
 const FOLDERS_AT_ONCE: usize = 4;
+/// Beyond this many rotten shards, ever fewer are logged. A dead disk has millions.
+const ROTTEN_LOGGED: usize = 100;
 
 type Waiter = (Append, oneshot::Sender<Result<()>>);
 
@@ -214,9 +216,10 @@ impl Shelf {
             }
             if let Err(error) = &payload
                 && error.is(ErrorKind::Corrupt)
-                && self.catalog.lock().note_rotten(header.object.id)
+                && let Some(rotten) = { self.catalog.lock().note_rotten(header.object.id) }
+                && (rotten <= ROTTEN_LOGGED || rotten.is_power_of_two())
             {
-                tracing::warn!(%error, "found a rotten shard");
+                tracing::warn!(%error, rotten, "found a rotten shard");
             }
             return payload;
         }

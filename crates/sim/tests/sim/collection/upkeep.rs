@@ -8,6 +8,7 @@ use cairn_sim::{Blueprint, Host, TestCluster, Tree};
 use tokio::time::sleep;
 
 use super::scenario;
+use super::{STEPS, start_collection};
 
 const DAY_MS: i64 = 86_400_000;
 /// A simulated night lasts this long. The wall clocks then skip to the next.
@@ -154,6 +155,32 @@ fn a_full_cluster_collects_its_way_out() {
         host.back_up(&Tree::of(100_000..100_016)).await?;
         for (snapshot, tree) in &kept {
             host.restore(*snapshot, tree).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_status_shows_a_collection_at_every_step_of_its_round() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let is_collecting = async || {
+            cluster
+                .admin
+                .ledger
+                .ask(cairn_ledger::messages::GetStatus)
+                .await
+                .map(|status| status.summary.collecting)
+        };
+        for (night, step) in (0..).zip(STEPS) {
+            let old = host.back_up(&Tree::of(night * 100..night * 100 + 40)).await?;
+            host.back_up(&Tree::of(night * 100..night * 100 + 10)).await?;
+            cluster.forget(vec![old]).await?;
+            assert!(!is_collecting().await?);
+            let (mut stop, collection) = (cluster.world.stop_at(step), start_collection(cluster));
+            stop.reached().await;
+            assert!(is_collecting().await?, "{step}");
+            drop(stop);
+            collection.await?;
         }
         Ok(())
     });

@@ -77,6 +77,10 @@ impl Store {
         ensure!(!state.is_gone(), NotFound, "too few shards of object {id} are left");
         let sibling =
             state.header.ok_or_else(|| error!(Unavailable, "no node that holds object {id} is up"))?;
+        // Without room, every pass would read `k` shards only to throw the result away.
+        if state.is_readable() && !duties.packs.may_be_found(id) {
+            drop(self.disks.place(&own(sibling), true)?);
+        }
         pace.admit(sibling.body_len()).await;
         if duties.packs.may_be_found(id) {
             self.objects.read(sibling.object, 0..sibling.object.len).await?;
