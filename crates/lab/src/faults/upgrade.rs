@@ -30,6 +30,7 @@ pub enum Order {
 }
 
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct Upgrade {
     /// The binary of the first release
     #[arg(long)]
