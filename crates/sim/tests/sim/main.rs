@@ -8,6 +8,7 @@ mod recovery;
 mod regressions;
 mod salvage;
 mod uncommitted;
+mod upgrade;
 
 use cairn_sim::{Blueprint, TestCluster, Tree, World, simulate};
 
