@@ -84,6 +84,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Crashed backups aren't being settled, most likely because a node that they wrote to is down.
+      - alert: CairnLedgerDiffers
+        expr: max(cairn_node_ledger_differs) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: A node's ledger differs from the voters', so it deletes nothing. See `cairn status`.
       - alert: CairnIndexBacklog
         expr: max(cairn_deltas) > 20000
         for: 15m

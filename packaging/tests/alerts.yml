@@ -13,6 +13,18 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations:
               summary: Some packs can't be read. Bring missing nodes back, and run `cairn check` to see what is hit.
+  - name: a replica differs
+    interval: 1m
+    input_series:
+      - { series: 'cairn_node_ledger_differs', values: 0x9 1x9 }
+    alert_rule_test:
+      - { eval_time: 12m, alertname: CairnLedgerDiffers, exp_alerts: [] }
+      - eval_time: 16m
+        alertname: CairnLedgerDiffers
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: A node's ledger differs from the voters', so it deletes nothing. See `cairn status`.
   - name: a snapshot is damaged
     interval: 1m
     input_series:

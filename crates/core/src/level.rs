@@ -28,3 +28,25 @@ impl fmt::Display for Level {
         self.0.fmt(f)
     }
 }
+
+/// What a program tells the cluster of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build {
+    pub version: String,
+    /// The highest level that it supports.
+    pub level: Level,
+}
+
+impl Build {
+    pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+    pub fn this() -> Self {
+        Self { version: Self::VERSION.into(), level: Level::NEWEST }
+    }
+
+    /// A host may say anything, and the ledger keeps it for terminals and metrics.
+    pub fn is_plausible(&self) -> bool {
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b".-+".contains(&byte);
+        (1..=32).contains(&self.version.len()) && self.version.bytes().all(is_plain)
+    }
+}

@@ -15,7 +15,7 @@ pub use ids::{
     ChunkId, Epoch, GroupId, HostId, IdRange, LedgerId, NodeId, ObjectId, Position, SnapshotId, SourceId,
     WriterId,
 };
-pub use level::Level;
+pub use level::{Build, Level};
 pub use placement::{Code, Entry, ObjectKind, ObjectRef, Place, SegmentRef};
 pub use principal::{Principal, check_name};
 pub use spares::Spares;

@@ -2,7 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, Position, Result, SnapshotId, ensure, error};
+use cairn_core::{Build, ErrorKind, Position, Result, SnapshotId, ensure, error};
 use cairn_env::{Endpoint, Env, wire};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -70,7 +70,7 @@ impl LedgerClient {
     /// Commits a command. After `Unavailable` it may or may not have been committed.
     pub async fn submit(&self, command: Command) -> Result<Outcome> {
         let map_version = self.known_map().map_or(0, |map| map.version);
-        let submitted = self.ask(Submit { command, map_version }).await?;
+        let submitted = self.ask(Submit { command, map_version, build: Build::this() }).await?;
         if let Some(map) = submitted.map {
             self.learn_map(map);
         }

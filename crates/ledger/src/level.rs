@@ -4,7 +4,7 @@ use cairn_core::{Level, NodeId};
 use cairn_env::{Endpoint, rpc};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Ledger, leader_rpc, messages::NodeReport};
+use crate::{Command, Host, Ledger, leader_rpc, messages::NodeReport};
 
 /// What a node tells the leader about levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -79,14 +79,35 @@ pub fn next<'a>(
     }
     let client_level = match patience {
         Patience::NodesThatAreUpAndNoHost => level,
-        _ => hosts_level(ledger).min(level),
+        _ => hosts_level(ledger.hosts().iter(), level),
     };
     (level > map.level || client_level > map.client_level)
         .then_some(Command::RaiseLevel { level, client_level })
 }
 
-/// The highest level that every host can read.
-fn hosts_level(_: &Ledger) -> Level {
-    // A host that supports only level 1 can't connect.
-    Level::SECOND
+/// The highest level, up to `most`, that every host can read. One that was enrolled and never ran holds nothing back.
+fn hosts_level<'a>(hosts: impl Iterator<Item = &'a Host>, most: Level) -> Level {
+    let in_use = hosts.filter(|host| !host.revoked && (host.build.is_some() || host.last_success.is_some()));
+    // A host that supports only level 1 can't connect, so whatever it runs next supports level 2.
+    let supported =
+        |host: &Host| host.build.as_ref().map_or(Level::SECOND, |build| build.level.max(Level::SECOND));
+    in_use.map(supported).fold(most, Level::min)
+}
+
+#[test]
+fn the_level_of_clients_waits_for_each_host_that_is_in_use() {
+    let host = |level: Option<u8>, has_run: bool, revoked| Host {
+        id: Default::default(),
+        name: String::new(),
+        credential: 0,
+        revoked,
+        last_success: has_run.then(Default::default),
+        last_failure: None,
+        build: level.map(|level| cairn_core::Build { version: "1".into(), level: Level(level) }),
+    };
+    let with = |other| hosts_level([host(Some(5), true, false), other].iter(), Level(4)).0;
+    assert_eq!(with(host(Some(3), true, false)), 3);
+    assert_eq!(with(host(None, true, false)), 2);
+    assert_eq!(with(host(Some(3), true, true)), 4);
+    assert_eq!(with(host(None, false, false)), 4);
 }

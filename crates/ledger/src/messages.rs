@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Result, WriterId, ensure};
+use cairn_core::{Build, Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Result, WriterId, ensure};
 use cairn_env::{Access, Endpoint, Rpc, rpc};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -109,6 +109,7 @@ pub struct Submit {
     pub command: Command,
     /// The version of the caller's map, or zero.
     pub map_version: u64,
+    pub build: Build,
 }
 leader_rpc!(Submit, "ledger.submit", Members, Submitted);
 
@@ -173,6 +174,8 @@ pub struct NodeReport {
     pub store_failure: Option<String>,
     /// Why it has been unable to write the ledger's log for some seconds.
     pub log_failure: Option<String>,
+    /// The release that it runs.
+    pub version: String,
 }
 
 /// One of a node's folders for shards. The ledger itself knows nothing of them.

@@ -116,6 +116,8 @@ async fn list(context: &Context) -> Result<()> {
         json!({
             "name": host.name,
             "revoked": host.revoked,
+            "version": host.build.as_ref().map(|build| &build.version),
+            "level": host.build.as_ref().map(|build| build.level),
             "last_success": host.last_success.map(units::rfc3339),
             "last_failure": trouble.failed.map(units::rfc3339),
             "incomplete": trouble.is_incomplete,
@@ -124,9 +126,10 @@ async fn list(context: &Context) -> Result<()> {
     };
     let row = |(host, trouble): &(Host, Trouble)| {
         let state = if host.revoked { "revoked".into() } else { describe(trouble) };
-        [host.name.clone(), host.last_success.map_or("never".into(), units::local_time), state]
+        let version = host.build.as_ref().map_or("-".into(), |build| build.version.clone());
+        [host.name.clone(), version, host.last_success.map_or("never".into(), units::local_time), state]
     };
     context.print(&hosts.iter().map(value).collect::<Vec<_>>(), || {
-        output::table(["HOST", "LAST BACKUP", "NOTE"], hosts.iter().map(row))
+        output::table(["HOST", "VERSION", "LAST BACKUP", "NOTE"], hosts.iter().map(row))
     })
 }

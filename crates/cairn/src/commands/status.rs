@@ -50,6 +50,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let space = Space::of(&status);
     let mut value = json!({
         "healthy": status.is_healthy(),
+        "level": status.map.level,
+        "client_level": status.map.client_level,
         "epoch": summary.epoch,
         "segments": summary.segments,
         "snapshots": summary.snapshots,
@@ -171,6 +173,11 @@ fn describe(redundancy: &Redundancy, space: &Space, hosts: Option<&Attention>) -
         .map_or("never run".into(), |time| format!("last run {}", units::local_time(time)));
     let running = if summary.collecting { "running, " } else { "" };
     line("Collection", format!("{running}{last}, epoch {}", summary.epoch));
+    let (level, client_level) = (status.map.level, status.map.client_level);
+    let can_rise =
+        client_level < level || status.reports.values().any(|report| report.support.newest > level);
+    let hint = if can_rise { "; `cairn level` shows what keeps it there" } else { "" };
+    line("Formats", format!("level {level}, and {client_level} for hosts{hint}"));
     if let Some(Attention { failed, incomplete, old, never }) = hosts {
         line("Hosts", summary.hosts.to_string());
         for (label, names) in
@@ -200,6 +207,8 @@ pub struct NodeRow<'a> {
     used_bytes: Option<u64>,
     free_bytes: Option<u64>,
     missing_shards: Option<u64>,
+    version: Option<&'a str>,
+    ledger_differs: bool,
     /// Empty while the node is down.
     disks: &'a [DiskReport],
 }
@@ -243,6 +252,8 @@ impl<'a> NodeRow<'a> {
             used_bytes: report.map(|report| report.used_bytes),
             free_bytes: report.map(|report| report.free_bytes),
             missing_shards: report.and_then(|report| report.missing_shards),
+            version: report.map(|report| &*report.version),
+            ledger_differs: report.is_some_and(|report| report.differs),
             disks: report.map_or(&[], |report| &report.disks),
         }
     }
@@ -253,10 +264,21 @@ impl<'a> NodeRow<'a> {
             let [name, address, domain, state, role] =
                 [node.name, node.address, node.domain, node.state, node.role].map(output::escape);
             let missing = node.missing_shards.map_or("-".into(), |shards| shards.to_string());
-            [name, address, domain, state, role, size(node.used_bytes), size(node.free_bytes), missing]
+            let version = output::escape(node.version.unwrap_or("-"));
+            [
+                name,
+                address,
+                domain,
+                state,
+                role,
+                size(node.used_bytes),
+                size(node.free_bytes),
+                missing,
+                version,
+            ]
         };
         output::table(
-            ["NODE", "ADDRESS", "DOMAIN", "STATE", "LEDGER", "USED", "FREE", "MISSING"],
+            ["NODE", "ADDRESS", "DOMAIN", "STATE", "LEDGER", "USED", "FREE", "MISSING", "VERSION"],
             nodes.iter().map(row),
         )
     }

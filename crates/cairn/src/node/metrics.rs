@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use cairn_core::{Context, Principal, Result};
+use cairn_core::{Build, Context, Principal, Result};
 use cairn_env::{Handler, OsRuntime, Payload, Runtime};
 use cairn_ledger::fleet::Age;
 use cairn_ledger::messages::{GetStatus, Status};
@@ -18,8 +18,9 @@ use prometheus_client::{
     metrics::{
         counter::Counter,
         family::Family,
-        gauge::ConstGauge,
+        gauge::{ConstGauge, Gauge},
         histogram::{Histogram, exponential_buckets},
+        info::Info,
     },
     registry::Registry,
 };
@@ -141,8 +142,15 @@ impl Metrics {
         registry.register("sent_bytes", "Bytes of replies", sent_bytes.clone());
         let replica = self.node.replica();
         let report = replica.report(|report| report.clone());
+        registry.register("node_build", "The release that it runs", Info::new([("version", Build::VERSION)]));
         let mut gauge =
             |name: &str, help: &str, value: u64| registry.register(name, help, ConstGauge::new(value));
+        gauge(
+            "node_newest_level",
+            "The highest format level that it supports",
+            report.support.newest.0.into(),
+        );
+        gauge("node_ledger_differs", "Whether its ledger differs from most voters'", report.differs.into());
         gauge("node_leader", "Whether this node leads the ledger", replica.is_leader().into());
         gauge("node_caught_up", "Whether it has caught up with the ledger", report.caught_up.into());
         gauge("node_index_loaded", "Whether it has loaded its index ranges", report.index_loaded.into());
@@ -166,6 +174,12 @@ impl Metrics {
         let now = OsRuntime::current().wall_clock();
         let hosts = Attention::of(&self.node.replica().read().fleet(Age { now, old_after: OLD_AFTER }));
         let (summary, nodes) = (&status.summary, || status.map.members());
+        let versions = Family::<[(&str, String); 1], Gauge>::default();
+        for host in self.node.replica().read().hosts().iter().filter(|host| !host.revoked) {
+            let version = host.build.as_ref().map_or("unknown", |build| &build.version);
+            versions.get_or_create(&[("version", version.into())]).inc();
+        }
+        registry.register("hosts_by_version", "Hosts, by the release that they last ran", versions);
         let mut gauge =
             |name: &str, help: &str, value: u64| registry.register(name, help, ConstGauge::new(value));
         gauge(
@@ -184,6 +198,8 @@ impl Metrics {
             "Nodes that the leader doesn't hear from",
             nodes().filter(|node| !node.up).count() as u64,
         );
+        gauge("level", "The format level that nodes may write", status.map.level.0.into());
+        gauge("client_level", "The format level that hosts may write", status.map.client_level.0.into());
         gauge("epoch", "The epoch", summary.epoch.0);
         gauge("snapshots", "Snapshots", summary.snapshots);
         gauge("snapshot_bytes", "Bytes of all snapshots, before deduplication", summary.snapshot_bytes);

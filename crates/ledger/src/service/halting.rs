@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Position, Principal, Result};
+use cairn_core::{Build, Position, Principal, Result};
 use tokio::time::sleep;
 
 use super::LedgerService;
@@ -59,8 +59,10 @@ impl LedgerService {
             }
             Some(leader) => {
                 let ledger = Some(self.replica.read().id());
-                let request =
-                    ToLeader { ledger, request: Submit { command: Command::Halt, map_version: u64::MAX } };
+                let request = ToLeader {
+                    ledger,
+                    request: Submit { command: Command::Halt, map_version: u64::MAX, build: Build::this() },
+                };
                 let answer = self.env.call(&leader, &request).await;
                 matches!(answer, Ok(Routed::Served(Submitted { outcome: Ok(_), .. })))
             }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Context, ErrorKind, Level, Principal, Result, envelope::Envelope};
+use cairn_core::{Build, Context, ErrorKind, Level, Principal, Result, envelope::Envelope};
 use cairn_env::Disk;
 
 use super::{LedgerService, supervision::SUSPICIOUS_SILENCE};
 use crate::{
-    Command, Ledger,
+    Command, Host, Ledger,
     level::{self, GetLevels, Hold, Levels, Patience, Raise},
 };
 
@@ -59,6 +59,20 @@ impl LedgerService {
             Some(command) => self.propose(peer, command).await?.map(drop),
             None => Ok(()),
         }
+    }
+
+    /// Records what a host runs, if that is news. It costs one commit for each upgrade of each host.
+    pub(super) async fn note_build(&self, peer: Principal, build: Build) -> Result<()> {
+        let is_news = {
+            let ledger = self.replica.read();
+            let is_other = |host: &Host| host.build.as_ref() != Some(&build);
+            ledger.level() >= Level::SECOND && ledger.hosts().get(peer.host()).is_some_and(is_other)
+        };
+        if is_news && build.is_plausible() {
+            let command = Command::NoteBuild { host: peer.host(), build };
+            self.propose(Principal::Node(self.settings.node), command).await??;
+        }
+        Ok(())
     }
 
     fn has_heard_from_all_that_are_up(&self) -> bool {

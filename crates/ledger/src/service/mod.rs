@@ -126,6 +126,7 @@ impl LedgerService {
         env.blocking(move || succession::take_up_successor(folder, node)).await?;
         let folder = disk.clone();
         let held = env.blocking(move || levels::read_hold(&*folder)).await?;
+        replica.report(|report| report.version = cairn_core::Build::VERSION.into());
         replica.report(|report| report.support = crate::level::Support { newest: newest_level, held });
         let raft = Raft::start(env.clone(), raft_settings, disk.clone(), replica.clone(), router).await?;
         let (liveness, voters_down_since, caught_up, successor, has_successor) = Default::default();

@@ -146,6 +146,7 @@ impl LedgerService {
         if request.command.leads_to_deletion() {
             self.check_no_divergence(peer)?;
         }
+        self.note_build(peer, request.build).await?;
         let is_second_mark = matches!(request.command, crate::Command::Mark { .. });
         let outcome = self.propose(peer, request.command).await?;
         if is_second_mark && outcome.is_ok() {

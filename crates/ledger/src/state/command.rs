@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use cairn_core::{
-    ChunkId, Epoch, HostId, LedgerId, Level, NodeId, ObjectId, ObjectRef, Position, Principal, Result,
+    Build, ChunkId, Epoch, HostId, LedgerId, Level, NodeId, ObjectId, ObjectRef, Position, Principal, Result,
     SegmentRef, SnapshotId, SourceId, Timestamp, WriterId, ensure,
 };
 use cairn_env::Access;
@@ -194,6 +194,11 @@ pub enum Command {
     Release {
         writer: WriterId,
         map_version: u64,
+    },
+    /// Records what a host runs. The leader proposes it for the host.
+    NoteBuild {
+        host: HostId,
+        build: Build,
     },
 }
 

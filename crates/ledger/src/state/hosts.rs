@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::{HostId, Result, Timestamp, check_name, ensure, error};
+use cairn_core::{Build, HostId, Result, Timestamp, check_name, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use super::Jobs;
@@ -17,6 +17,9 @@ pub struct Host {
     pub last_success: Option<Timestamp>,
     /// When a backup ended without a snapshot, unless one of any job has succeeded since.
     pub last_failure: Option<Timestamp>,
+    /// What it ran when it last gave the ledger a command. Level 1 has no place for this.
+    #[serde(default)]
+    pub build: Option<Build>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,6 +55,12 @@ impl Hosts {
 
     pub fn jobs(&self) -> &Jobs {
         &self.jobs
+    }
+
+    pub(super) fn note_build(&mut self, id: HostId, build: Build) {
+        if let Some(host) = self.get_mut(id) {
+            host.build = Some(build);
+        }
     }
 
     pub(super) fn get_mut(&mut self, id: HostId) -> Option<&mut Host> {
@@ -100,7 +109,15 @@ impl Hosts {
             let id = HostId(self.hosts.keys().next_back().map_or(0, |last| last.0).max(self.floor) + 1);
             self.hosts.insert(
                 id,
-                Host { id, name, credential: 0, revoked: false, last_success: None, last_failure: None },
+                Host {
+                    id,
+                    name,
+                    credential: 0,
+                    revoked: false,
+                    last_success: None,
+                    last_failure: None,
+                    build: None,
+                },
             );
             id
         });

@@ -163,6 +163,7 @@ impl Ledger {
             Command::Halt => self.recovery = Some(Recovery::Needed),
             Command::MoveSlots(moves) => self.map.move_slots(&moves, position),
             Command::RaiseLevel { level, client_level } => self.map.raise_level(level, client_level),
+            Command::NoteBuild { host, build } => self.hosts.note_build(host, build),
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }

@@ -7,6 +7,8 @@ use cairn_env::Disk;
 use cairn_store::{ShardHeader, Shelf};
 use cairn_world::World;
 
+type Plant<'a> = dyn Fn(&dyn Disk) -> std::io::Result<()> + 'a;
+
 const VOLUME: &str = "00000001-0000000000000007";
 
 fn later(magic: &[u8; 4], body: &[u8]) -> Vec<u8> {
@@ -25,7 +27,7 @@ fn a_later_shard_or_table_stops_the_start_and_changes_no_file() {
     let volume = |disk: &dyn Disk, ending: &str, bytes: &[u8]| {
         disk.folder("volumes")?.replace(&format!("{VOLUME}.{ending}"), bytes)
     };
-    let plants: [&dyn Fn(&dyn Disk) -> std::io::Result<()>; 3] = [
+    let plants: [&Plant; 3] = [
         &|disk| disk.folder("shards")?.folder("0")?.replace(&hex::encode(later_header()), b"shard"),
         &|disk| volume(disk, "volume", &[&7u64.to_le_bytes()[..], &later_header()].concat()),
         &|disk| volume(disk, "volume", b"records").and_then(|()| volume(disk, "table", &later(b"CRNV", b""))),

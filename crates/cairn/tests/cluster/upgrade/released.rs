@@ -95,10 +95,17 @@ fn racks_keep_their_data_and_their_loss_and_finish_a_drain_and_a_salvage() -> Re
 }
 
 #[test]
-fn a_recovered_cluster_keeps_its_large_shards() -> Result<()> {
+fn a_recovered_cluster_keeps_its_large_shards_and_shows_its_new_level_and_versions() -> Result<()> {
     let mut released = Released::open("recovered")?;
     released.expect_restores(&[])?;
-    released.expect_lives_on("later")
+    let admin = released.cluster.admin().clone();
+    admin.wait_for_status("both levels to rise", |status| {
+        status["level"] == 2 && status["client_level"] == 2
+    })?;
+    released.expect_lives_on("later")?;
+    assert_eq!(admin.json(&["host", "list"])?[0]["version"], env!("CARGO_PKG_VERSION"));
+    assert_eq!(admin.wait_healthy()?["nodes"][0]["version"], env!("CARGO_PKG_VERSION"));
+    Ok(())
 }
 
 #[test]
