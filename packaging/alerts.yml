@@ -32,6 +32,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The cluster has lacked a node or full redundancy for 6 hours. See `cairn status`.
+      - alert: CairnNoNodeToSpare
+        # A cluster without parity is healthy with none to spare.
+        expr: max(cairn_bearable_nodes) == 0 and max(cairn_healthy) == 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: Losing one more node may lose data. Bring back the nodes that are down, and stop no others.
+      - alert: CairnNoDomainToSpare
+        expr: max(cairn_bearable_domains) == 0 and max(max_over_time(cairn_bearable_domains[1d])) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: Losing one failure domain may lose data, which wasn't so before. See `cairn status`.
       - alert: CairnNodeFillingUp
         expr: cairn_node_free_bytes / (cairn_node_free_bytes + cairn_node_used_bytes) < 0.15
         for: 30m

@@ -247,3 +247,28 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: The cluster has held snapshots for a week, and has never collected. See `cairn policy`.
+  - name: the last spare node is lost
+    interval: 1m
+    input_series:
+      - { series: 'cairn_bearable_nodes', values: 1x29 0x29 }
+      - { series: 'cairn_healthy', values: 0x59 }
+    alert_rule_test:
+      - { eval_time: 29m, alertname: CairnNoNodeToSpare, exp_alerts: [] }
+      - eval_time: 46m
+        alertname: CairnNoNodeToSpare
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Losing one more node may lose data. Bring back the nodes that are down, and stop no others.
+  - name: a cluster gains a domain to spare, and loses it
+    interval: 5m
+    input_series:
+      - { series: 'cairn_bearable_domains', values: 0x35 1x11 0x35 }
+    alert_rule_test:
+      - { eval_time: 2h, alertname: CairnNoDomainToSpare, exp_alerts: [] }
+      - eval_time: 5h5m
+        alertname: CairnNoDomainToSpare
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: Losing one failure domain may lose data, which wasn't so before. See `cairn status`.

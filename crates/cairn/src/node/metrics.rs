@@ -198,6 +198,9 @@ impl Metrics {
             "Nodes that the leader doesn't hear from",
             nodes().filter(|node| !node.up).count() as u64,
         );
+        let (nodes, domains) = status.margin().map_or((0, 0), |margin| (margin.nodes, margin.domains));
+        gauge("bearable_nodes", "How many more nodes all data can lose now", nodes as u64);
+        gauge("bearable_domains", "How many whole failure domains all data can lose now", domains as u64);
         gauge("level", "The format level that nodes may write", status.map.level.0.into());
         gauge("client_level", "The format level that hosts may write", status.map.client_level.0.into());
         gauge("epoch", "The epoch", summary.epoch.0);
