@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{GroupId, NodeId};
+use cairn_core::{GroupId, NodeId, ObjectRef};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, Group, Ledger, Slot, messages::Status, policy};
@@ -52,15 +52,22 @@ impl ClusterMap {
     /// What the group's objects can still lose, if only the nodes that are up and `is_whole` count. `None` if
     /// some of them may be unreadable now.
     pub fn margin_of(&self, group: &Group, is_whole: impl Fn(NodeId) -> bool) -> Option<Margin> {
-        let counts = |node| self.node(node).is_some_and(|node| node.up) && is_whole(node);
-        let whole = group.slots.iter().filter_map(keepers).filter(|nodes| nodes.clone().all(counts));
-        Margin::of(self, whole, group.data_shards.into())
+        Margin::of(self, self.whole_slots(group, is_whole), group.data_shards.into())
+    }
+
+    fn whole_slots<'a>(
+        &'a self,
+        group: &'a Group,
+        is_whole: impl Fn(NodeId) -> bool + 'a,
+    ) -> impl Iterator<Item = impl Iterator<Item = NodeId>> {
+        let counts = move |node| self.node(node).is_some_and(|node| node.up) && is_whole(node);
+        group.slots.iter().filter_map(keepers).filter(move |nodes| nodes.clone().all(&counts))
     }
 
     /// The groups that may have objects that can't be read now.
     pub fn doubtful_groups(&self, is_whole: impl Fn(NodeId) -> bool) -> BTreeSet<GroupId> {
-        let doubtful = self.groups.iter().filter(|group| self.margin_of(group, &is_whole).is_none());
-        doubtful.map(|group| group.id).collect()
+        let is_short = |group: &&Group| self.whole_slots(group, &is_whole).count() < group.data_shards.into();
+        self.groups.iter().filter(is_short).map(|group| group.id).collect()
     }
 
     /// Whether so many of the group's nodes are down that none of its objects can be read.
@@ -78,11 +85,30 @@ impl Ledger {
 
     /// Whether some stored data can't be read until nodes return. What lay on nodes that are gone is lost instead.
     pub fn has_data_out_of_reach(&self) -> bool {
+        self.any_waits_for_nodes(self.groups_in_use())
+    }
+
+    /// The same, for the index alone.
+    pub fn has_segments_out_of_reach(&self) -> bool {
+        self.any_waits_for_nodes(self.segments().iter().map(|segment| segment.object.group))
+    }
+
+    /// Whether the pack isn't known to be unreadable.
+    pub fn is_in_reach(&self, pack: ObjectRef) -> bool {
+        !self.packs().lost().contains(&pack.id)
+            && self.map().group(pack.group).is_some_and(|group| !self.map().is_out_of_reach(group))
+    }
+
+    fn any_waits_for_nodes(&self, mut groups: impl Iterator<Item = GroupId>) -> bool {
         let map = self.map();
-        let doubtful = map.doubtful_groups(|_| true);
-        let is_silent = |node| map.node(node).is_some_and(|node| !node.up) && !map.is_gone(node);
-        let waits = |group: &Group| group.slots.iter().flat_map(Slot::holders).any(is_silent);
-        self.groups_in_use().any(|id| doubtful.contains(&id) && map.group(id).is_some_and(waits))
+        let silent: BTreeSet<NodeId> = map.members().filter(|node| !node.up).map(|node| node.id).collect();
+        if silent.is_empty() {
+            return false;
+        }
+        let mut waiting = map.doubtful_groups(|_| true);
+        let holders = |id| map.group(id).into_iter().flat_map(|group| &group.slots).flat_map(Slot::holders);
+        waiting.retain(|&id| holders(id).any(|node| silent.contains(&node)));
+        !waiting.is_empty() && groups.any(|id| waiting.contains(&id))
     }
 }
 

@@ -6,13 +6,14 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Context as _, Level, Principal, Result, ensure, error};
+use cairn_core::{Context as _, Level, NodeId, Principal, Result, ensure, error};
 use cairn_env::{Env, OsRuntime};
-use cairn_ledger::{Command, NodeSpec, Outcome};
+use cairn_ledger::{Command, LedgerClient, NodeSpec, Outcome, messages::WhoLeads};
 use cairn_net::TcpNetwork;
 use cairn_node::invitations::{Invite, LONGEST_VALIDITY, Redeem};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde_json::json;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::status::{self, NodeRow};
 use crate::{
@@ -29,6 +30,9 @@ use crate::{
 
 /// With this many addresses, the admin finds the cluster after any loss that the ledger bears.
 const ADMIN_SEEDS: usize = 3;
+/// Together, twice as long as the leader may take to mark a node down.
+const DOWN_CHECKS: u32 = 20;
+const DOWN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 #[command(subcommand_negates_reqs = true)]
@@ -160,14 +164,28 @@ async fn join(context: &Context, token: String, dir: &Path) -> Result<()> {
     })
 }
 
+/// A machine that has only just died is up in the ledger, so this calls it, and gives the leader time to agree.
+async fn is_down(ledger: &LedgerClient, id: NodeId) -> Result<bool> {
+    for _ in 0..DOWN_CHECKS {
+        let map = ledger.refresh_map().await?;
+        let Some(node) = map.node(id).filter(|node| node.up) else { return Ok(true) };
+        let began = Instant::now();
+        if let Ok(Ok(_)) = timeout(DOWN_CHECK_INTERVAL, ledger.env().call(&node.endpoint(), &WhoLeads)).await
+        {
+            break;
+        }
+        sleep_until(began + DOWN_CHECK_INTERVAL).await;
+    }
+    Ok(false)
+}
+
 async fn drain(context: &Context, name: &str) -> Result<()> {
     context.credential()?.admin()?;
     let ledger = context.ledger()?;
     let node = ledger.map().await?.named(name).map(|node| node.id);
     let node = node.ok_or_else(|| error!(NotFound, "no node is called {name:?}; see `cairn node list`"))?;
     ledger.submit(Command::Drain(node)).await?;
-    let map = ledger.map().await?;
-    if map.level >= Level::SECOND && map.node(node).is_some_and(|node| !node.up) {
+    if ledger.map().await?.level >= Level::SECOND && is_down(&ledger, node).await? {
         ledger.submit(Command::GiveUp(node)).await?;
     }
     let is_gone = ledger.map().await?.is_gone(node);

@@ -12,7 +12,7 @@ use cairn_lab::{
     harness::{Client, ClusterSpec, LocalCluster, Process},
     manifest::Manifest,
 };
-use serde_json::Value;
+use serde_json::{Value, json};
 
 /// Backs up new data again and again during `change`. No backup may fail, and all must restore afterwards.
 fn under_load<T>(
@@ -100,4 +100,37 @@ fn the_leader_returns_with_an_old_and_then_an_empty_disk_under_load() -> Result<
         cluster.kill((victim + 1) % 6)?;
         cluster.kill((victim + 2) % 6)
     })
+}
+
+#[test]
+fn draining_dead_machines_beyond_parity_names_the_loss_and_the_next_backup_heals_it() -> Result<()> {
+    let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), ClusterSpec::nodes(9))?;
+    let (admin, host, path) = (cluster.admin(), cluster.host("web1")?, cluster.path("source"));
+    write(&path.join("file"), &noise(1, 4 << 20))?;
+    host.snapshot(&path)?;
+    let is_holder = |node: &&Value| node["used_bytes"].as_u64() > Some(1 << 19);
+    let holders = |status: &Value| -> Vec<Value> {
+        status["nodes"].as_array().into_iter().flatten().filter(is_holder).cloned().collect()
+    };
+    let status = admin.wait_for_status("six nodes to report shards", |status| holders(status).len() == 6)?;
+    assert_eq!(status["bears"], json!({ "disks": 2, "nodes": 2, "domains": 2 }));
+
+    let mut dead = holders(&status);
+    dead.sort_by_key(|node| node["role"] != "follower");
+    dead.truncate(3);
+    for node in &dead {
+        cluster.kill(node["id"].as_u64().context("no id")? as usize - 1)?;
+    }
+    let down = |status: &Value| {
+        status["nodes"].as_array().into_iter().flatten().filter(|node| node["state"] == "down").count()
+    };
+    admin
+        .wait_for_status("three nodes to be down", |status| down(status) == 3 && status["bears"].is_null())?;
+    for name in dead.iter().filter_map(|node| node["name"].as_str()) {
+        assert_eq!(admin.json(&["node", "drain", name])?["gone"], true);
+    }
+    let status = admin.wait_for_status("the loss to be known", |status| status["damaged_snapshots"] == 1)?;
+    assert_eq!(status["nodes"].as_array().map(Vec::len), Some(6));
+    assert_eq!(status["gone_nodes"].as_array().map(Vec::len), Some(3));
+    host.expect_restores(&host.snapshot(&path)?, &path)
 }

@@ -159,19 +159,31 @@ impl IndexServer {
             let retirement = self.replica.read().last_retirement();
             let needed = question.position.max(retirement);
             let is_complete = |coverage: &Coverage| coverage.is_warm && coverage.complete >= needed;
+            // While segments are on nodes that are down, nobody knows every copy. Backups then store what they need
+            // anew (rule 21), so those copies must be found without the segments.
+            let is_partial = self.replica.read().has_segments_out_of_reach();
+            let is_ready = |coverage: &Coverage| {
+                is_complete(coverage) || (is_partial && coverage.is_warm && coverage.visible >= needed)
+            };
             let lags = |Served { coverage, .. }: &Served| {
-                !is_complete(coverage) && (coverage.is_warm || question.is_last_resort)
+                !is_ready(coverage) && (coverage.is_warm || question.is_last_resort)
             };
             self.wait_for_ranges(&keys, deadline, lags).await;
-            let findings = self.find(&keys, |served| is_complete(&served.coverage).then_some(needed)).await?;
+            let reach = |Served { coverage, .. }: &Served| is_ready(coverage).then_some(coverage.complete);
+            let findings = self.find(&keys, reach).await?;
 
             let ledger = self.replica.read();
             if ledger.last_retirement() == retirement {
                 let mut places = vec![Vec::new(); keys.len()];
                 findings.places.into_iter().for_each(|(at, place)| places[at].push(place));
                 let mut answers = vec![None; keys.len()];
-                for at in findings.searched.into_iter().flat_map(|(stretch, _)| stretch) {
-                    answers[at] = Some(live_places(ledger.packs(), std::mem::take(&mut places[at])));
+                for (stretch, complete) in findings.searched {
+                    for at in stretch {
+                        let places = live_places(ledger.packs(), std::mem::take(&mut places[at]));
+                        let is_enough =
+                            complete >= needed || places.iter().any(|p| ledger.is_in_reach(p.pack));
+                        answers[at] = is_enough.then_some(places);
+                    }
                 }
                 return Ok(Answers { answers, map_version: ledger.map().version, contended: false });
             }

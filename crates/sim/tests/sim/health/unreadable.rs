@@ -2,6 +2,7 @@
 
 use cairn_client::{Options, Session};
 use cairn_core::{NodeId, SourceId};
+use cairn_node::INDEX_FOLDER;
 use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree, World};
 use tokio::time::sleep;
 
@@ -85,6 +86,38 @@ fn asking_whether_the_chunks_of_a_parent_are_still_there_downloads_none() {
         let reads = world.net().calls()["store.read"];
         assert_eq!(session.holds(&references).await.unwrap(), vec![true; references.len()]);
         assert_eq!(world.net().calls()["store.read"], reads);
+    });
+}
+
+/// No index server can load the older segment, and so none can say that it knows every copy of a chunk.
+#[test]
+fn a_backup_restores_while_part_of_the_index_is_on_nodes_that_are_down() {
+    each_seed(10, async |world| {
+        let tree = Tree::of(0..20);
+        let (cluster, host) = backed_up(&world, &tree).await;
+        let voters = first(&cluster, MINUTE, |_| true).await.unwrap().voters;
+        let mut file = 100;
+        let away = loop {
+            let ledger = cluster.ledger();
+            let groups =
+                ledger.segments().iter().filter_map(|segment| ledger.map().group(segment.object.group));
+            let mut holders = groups.map(|group| group.nodes().collect::<Vec<_>>());
+            if let Some(nodes) = holders.find(|nodes| !nodes.iter().any(|node| voters.contains(node))) {
+                break nodes;
+            }
+            file += 1;
+            host.back_up(&Tree::of((0..20).chain([file]))).await.unwrap();
+        };
+        switch_off(&cluster, &away).await;
+        for machine in cluster.machines().into_iter().filter(|machine| !away.contains(&machine.id)) {
+            machine.process.crash();
+            let tables = machine.drive.files().into_iter().filter(|(path, _)| path.starts_with(INDEX_FOLDER));
+            tables.for_each(|(path, _)| machine.drive.lose_file(&path));
+            cluster.restart(machine.id);
+        }
+        sleep(MINUTE).await;
+        let snapshot = host.back_up(&tree).await.unwrap();
+        host.restore(snapshot, &tree).await.unwrap();
     });
 }
 
