@@ -45,4 +45,23 @@ any two nodes, but not a rack. The commit "Keep healthy true to its word through
 - While a rack was full, backups narrowed and the collector didn't, so every round copied 12 MB of a 19 MB store.
 - It was half a cure. After 30 minutes the absent rack's slots go to the other racks anyway.
 
-The whole cure is to move slots back when a domain returns, with the machinery of a drain. It isn't built, and the operations guide states the limit.
+## Racks: moving slots back
+
+Writers still use whatever nodes are up. The leader then moves slots out of any domain that has more of a group than its parity,
+with the machinery of a drain, and `healthy` waits for that. The log holds the moves and not the rule, so the first fault above
+can't recur. No pack is rewritten, which removes the second: 3+3 becomes 2+2+2 by copying a third of the shards, one for one. And it
+doesn't matter how the group came to be crowded, which removes the third.
+
+Nine nodes in three racks, 20 files written during one rack's reboot, and another rack destroyed after `healthy`: all 20 restore.
+
+| Question | Answer |
+|---|---|
+| Spread as evenly as can be, or only until a domain's loss is borne? | The latter. More would move data for no promise. `status` gives the true number of domains |
+| Is a layout that can never bear a domain unhealthy? | No, or two racks could never be upgraded node by node. `status` says so in a line of its own |
+| Is a cluster unhealthy while a full rack prevents the moves? | Yes. It could bear a rack, and doesn't |
+| Move the groups of open writers? | Only every 30 s. A writer that goes round a slow node would make a new group after each move. Never moving them would let a stuck backup keep the cluster unhealthy |
+
+A move takes a free node, so on seven nodes at 4+2 a target that died in mid-move left nobody to take the slot, and couldn't be
+drained. A slot may now go back to the node that it was leaving.
+
+The planner counts slots, not bytes. It passes over full nodes, but can fill one.

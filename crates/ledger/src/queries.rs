@@ -149,7 +149,7 @@ impl Query for GetLosses {
     }
 }
 
-/// Whether moves wait for this writer (rule 22). If so, the answer is the version of the map.
+/// Whether moves wait for this writer (rule 23). If so, the answer is the version of the map.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct HoldsUpMoves(pub WriterId);
 leader_rpc!(HoldsUpMoves, "ledger.holds_up_moves", Members, Option<u64>);

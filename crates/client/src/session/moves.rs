@@ -1,4 +1,4 @@
-//! Rule 22: a backup lets go of the nodes that have left its groups, whether or not its source yields anything.
+//! Rule 23: a backup lets go of the nodes that have left its groups, whether or not its source yields anything.
 
 use std::sync::Arc;
 

@@ -190,7 +190,7 @@ pub enum Command {
     },
     /// Takes a draining node for gone, if it is down. Packs that can't be read without it then become lost.
     GiveUp(NodeId),
-    /// Rule 22: the writer has committed all that it counts on, and has no write under way.
+    /// Rule 23: the writer has committed all that it counts on, and has no write under way.
     Release {
         writer: WriterId,
         map_version: u64,
