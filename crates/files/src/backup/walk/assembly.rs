@@ -15,12 +15,10 @@ use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
 };
-use parking_lot::Mutex;
 
+use super::{MOST_RUNS_AHEAD, threads::Mutex};
 use crate::tree::{DirectoryBuilder, Entry, Kind};
 
-/// How far the runs of a directory may get ahead of one that is slow. It bounds what waits in memory.
-const MOST_RUNS_AHEAD: u64 = 128;
 /// How many of the parent's nodes a directory remembers. It covers the leaves around the current run.
 const REUSABLE_NODES: usize = 128;
 

@@ -14,8 +14,11 @@ mod moves;
 mod names;
 mod old;
 mod pool;
+#[cfg(test)]
+mod schedules;
 mod scope;
 mod sight;
+mod threads;
 
 use std::{
     io,
@@ -50,6 +53,9 @@ use super::{
     patterns::Progress,
 };
 use crate::tree::{Entry, Xattr};
+
+/// How far the runs of a directory may get ahead of one that is slow. It bounds what waits in memory.
+const MOST_RUNS_AHEAD: u64 = 128;
 
 type Slot<'a> = assembly::Slot<Box<Listing<'a>>>;
 

@@ -4,11 +4,10 @@
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    thread::{self, Scope},
     time::{Duration, Instant},
 };
 
-use parking_lot::{Condvar, Mutex};
+use super::threads::{self, Condvar, Mutex, Scope};
 
 /// A thread costs about 0.2 ms in stack, buffers and page faults.
 const WORK_PER_THREAD: Duration = Duration::from_millis(2);
@@ -46,12 +45,12 @@ impl<J: Send> Pool<J> {
             started: Instant::now(),
             work_nanoseconds: AtomicU64::new(0),
         };
-        thread::scope(|scope| pool.work(scope, &worker));
+        threads::scope(|scope| pool.work(scope, &worker));
     }
 
     fn work<'s>(&'s self, scope: &'s Scope<'s, '_>, worker: &'s (impl Fn(Hand<J>) + Sync)) {
         let start_thread = || {
-            if thread::Builder::new().spawn_scoped(scope, move || self.work(scope, worker)).is_err() {
+            if !threads::spawn(scope, move || self.work(scope, worker)) {
                 self.state.lock().threads -= 1;
             }
         };
@@ -95,7 +94,7 @@ impl<J> Hand<'_, J> {
                 self.pool.wake.notify_all();
                 return None;
             }
-            self.pool.wake.wait(&mut state);
+            state = threads::wait(&self.pool.wake, state);
         }
     }
 }
