@@ -42,7 +42,7 @@ const PATH_MAX: usize = 4096;
 pub struct OpenFile {
     file: File,
     name: Vec<u8>,
-    path: Arc<FilePath>,
+    folder: Arc<Folder>,
     /// From before the first read.
     status: Status,
     /// Only this many bytes are saved, however the file grows.
@@ -75,8 +75,7 @@ impl OpenFile {
         if status.file_type != file_type {
             return Err(io::Error::other("it was replaced by another kind of file"));
         }
-        let path = Arc::new(FilePath(folder.path_of(&name)));
-        pass.observer.reading(&path.0);
+        pass.observer.reading(&|| folder.path_of(&name));
         let file = File::from(file);
         let (size, assurance) = match file_type {
             FileType::BlockDevice => {
@@ -92,7 +91,7 @@ impl OpenFile {
         // An inline file has no chunk, so nothing need be asked about it.
         let sharing =
             pass.sharing(size, || size <= INLINE_BYTES || privacy::is_public_file(folder, &file, &status));
-        Ok(Self { file, name, path, status, size, assurance, sharing, old })
+        Ok(Self { file, name, folder: folder.clone(), status, size, assurance, sharing, old })
     }
 
     pub fn status(&self) -> &Status {
@@ -163,8 +162,8 @@ impl OpenFile {
             return Ok(Content::Inline(bytes));
         }
         let mut section = Section::new(pass, outbox, self.old, range, self.sharing);
-        let can_reopen = self.path.0.as_os_str().len() < PATH_MAX;
-        section.source = can_reopen.then(|| self.path.clone() as _);
+        let can_reopen = self.folder.path_bytes + self.name.len() < PATH_MAX;
+        section.source = can_reopen.then(|| Arc::new(FilePath(self.folder.path_of(&self.name))) as _);
         section.zeros_are_holes = !self.assurance.holes && self.status.allocated_bytes < self.size;
         for hole in holes.iter().chain([&(range.end..range.end)]) {
             section.add_data(Span(&self.file, section.offset..hole.start), buffer)?;
@@ -184,7 +183,7 @@ impl OpenFile {
         buffer: &mut Vec<u8>,
         parts: io::Result<Vec<Part>>,
     ) -> Option<Entry> {
-        let flaw = |flaw| pass.flaw(&self.path.0, flaw);
+        let flaw = |flaw| pass.flaw(&self.folder.path_of(&self.name), flaw);
         let xattrs = inspect::xattrs_of(self.file.as_fd());
         let judged = parts.and_then(|parts| self.judge(pass, outbox, buffer, &parts));
         let (content, verdict) = judged.map_err(|cause| flaw(cause.into())).ok()?;

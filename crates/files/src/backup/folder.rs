@@ -30,6 +30,8 @@ pub struct Folder {
     parent: Option<Arc<Folder>>,
     name: Vec<u8>,
     depth: usize,
+    /// The length of its path, with a slash at the end.
+    pub path_bytes: usize,
     flags: OFlags,
     pub status: Status,
     /// Whether everyone on this host may reach what is in it. It is set once its ACL has been read.
@@ -58,6 +60,7 @@ impl Folder {
             parent: parent.cloned(),
             name: name.to_vec(),
             depth: parent.map_or(0, |parent| parent.depth + 1),
+            path_bytes: parent.map_or(1, |parent| parent.path_bytes + name.len() + 1),
             flags,
             status: Status::of(descriptor.as_fd())?,
             public: OnceLock::new(),

@@ -39,8 +39,8 @@ use cairn_client::{
     Cluster, Options,
     passes::{self, Attempt},
 };
-use cairn_core::{Level, Result, ensure};
-use cairn_env::OsDisk;
+use cairn_core::{Error, Level, Result, ensure};
+use cairn_env::{Env, OsDisk};
 use cairn_format::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
@@ -79,7 +79,7 @@ enum SourceKind {
 struct Files {
     selection: Selection,
     filter: Filter,
-    mounts: Mounts,
+    mounts: Arc<Mounts>,
 }
 
 impl Files {
@@ -95,7 +95,10 @@ impl Source {
 
     fn files_among(mounts: Mounts, paths: &[PathBuf], filter: Filter) -> Result<Self> {
         let (selection, paths) = Selection::of(paths, &mounts)?;
-        Ok(Self { kind: SourceKind::Files(Box::new(Files { selection, filter, mounts })), paths })
+        Ok(Self {
+            kind: SourceKind::Files(Box::new(Files { selection, filter, mounts: mounts.into() })),
+            paths,
+        })
     }
 
     /// A file at `path`, counted from `/`, with what `stream` gives. If that fails, no snapshot is saved.
@@ -122,6 +125,14 @@ impl Source {
         let pass = Pass::new(HostKeys { fleet: Key([0; 32]), host: Key([0; 32]) }, 1 << 16, &counters);
         walk::walk(&pass, &files.scope(None), 2).ok()?;
         Some(counters.bytes.load(Relaxed))
+    }
+
+    /// Returns if a pass is stuck in a mount that has fallen silent.
+    async fn stall(&self, env: &Env, counters: &Counters) -> Error {
+        match &self.kind {
+            SourceKind::Files(files) if files.mounts.has_servers => files.mounts.stall(env, counters).await,
+            _ => std::future::pending().await,
+        }
     }
 
     /// Returns the snapshot's root.
@@ -241,7 +252,10 @@ impl passes::Source for Reading<'_> {
             }
             Ok((root, pass.trust.record()))
         };
-        let (root, uptime) = self.cluster.env.blocking(pass).await?;
+        let (root, uptime) = tokio::select! {
+            read = self.cluster.env.blocking(pass) => read?,
+            error = self.request.source.stall(&self.cluster.env, self.observer.counters()) => return Err(error),
+        };
         *self.uptime.lock() = uptime;
         remote.store_last_batch().await?;
         let Counters { files, bytes, flawed_files, .. } = self.observer.counters();

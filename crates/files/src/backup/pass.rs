@@ -5,7 +5,7 @@
 
 use std::{
     fmt, io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -53,8 +53,8 @@ pub trait Observer: Send + Sync + 'static {
     fn counters(&self) -> &Counters;
     /// A pass that is made again may repeat itself.
     fn flaw(&self, _path: &Path, _flaw: &Flaw) {}
-    /// A new or changed file is about to be read.
-    fn reading(&self, _path: &Path) {}
+    /// A new or changed file is about to be read. Its path is built only on demand, as it may be very long.
+    fn reading(&self, _path: &dyn Fn() -> PathBuf) {}
     /// A few of the flaws so far, in words, for the job's record.
     fn first_flaws(&self) -> String {
         String::new()

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    io::{self, ErrorKind},
+    io,
     os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
 };
@@ -26,12 +26,9 @@ impl Selection {
     pub fn of(paths: &[PathBuf], mounts: &Mounts) -> Result<(Self, Vec<PathBuf>)> {
         let mut resolved = Vec::new();
         for path in paths {
-            let typed = path.clone();
-            let absolute = match path.components().any(|part| part == Component::ParentDir) {
-                true => mounts.patiently(move || absolute(&typed)).unwrap_or(Err(ErrorKind::TimedOut.into())),
-                false => absolute(path),
-            };
-            let absolute = absolute.context(|| about(path))?;
+            let has_dots = path.components().any(|part| part == Component::ParentDir);
+            let answers = mounts.ensure_all_answer(has_dots.then_some(path).into_iter());
+            let absolute = answers.and_then(|()| absolute(path)).context(|| about(path))?;
             ensure!(
                 absolute.iter().count() <= MAX_DEPTH,
                 Invalid,
@@ -41,11 +38,15 @@ impl Selection {
         }
         resolved.sort();
         resolved.dedup();
-        let all = resolved.clone();
-        // If a mount keeps this waiting, the walk will name it.
-        let real = mounts.patiently(move || real_paths(&all)).unwrap_or_else(|| Ok(resolved.clone()))?;
+        // If a mount is silent, the walk will name it.
+        if mounts.ensure_all_answer(resolved.iter()).is_ok()
+            && !resolved.iter().any(|path| path.symlink_metadata().is_ok())
+            && let Some(first) = resolved.first()
+        {
+            first.symlink_metadata().context(|| about(first))?;
+        }
         let mut root = Self::default();
-        for path in real {
+        for path in real_paths(&resolved, mounts)? {
             let names = path.iter().skip(1).map(|name| name.as_bytes().to_vec());
             names.fold(&mut root, |node, name| node.children.entry(name).or_default()).named = true;
         }
@@ -58,21 +59,26 @@ fn about(path: &Path) -> String {
 }
 
 /// Where the files of each of the sorted paths will be in the snapshot.
-fn real_paths(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
-    if !paths.iter().any(|path| path.symlink_metadata().is_ok())
-        && let Some(first) = paths.first()
-    {
-        first.symlink_metadata().context(|| about(first))?;
-    }
+fn real_paths(paths: &[PathBuf], mounts: &Mounts) -> Result<Vec<PathBuf>> {
     // In sorted order, a path comes just before all those inside it.
-    let mut outers: Vec<&Path> = Vec::new();
-    let mut real = Vec::new();
-    for path in paths {
+    let (mut outers, mut nested) = (Vec::<&PathBuf>::new(), Vec::new());
+    for (number, path) in paths.iter().enumerate() {
         while outers.pop_if(|outer| !path.starts_with(outer)).is_some() {}
-        real.push(
-            outers.iter().find_map(|outer| behind_symlink(outer, path)).unwrap_or_else(|| path.clone()),
-        );
+        nested.extend((!outers.is_empty()).then(|| (number, outers.clone())));
         outers.push(path);
+    }
+    let answer =
+        |nested: &[(usize, _)]| mounts.ensure_all_answer(nested.iter().map(|(number, _)| &paths[*number]));
+    if answer(&nested).is_err() {
+        // The walk will name a silent mount, unless only a symlink leads there.
+        nested.retain(|(number, _)| !mounts.is_on_a_server(&paths[*number]));
+        answer(&nested).context(|| "can't follow a symlink in the paths to back up")?;
+    }
+    let mut real = paths.to_vec();
+    for (number, outers) in nested {
+        if let Some(behind) = outers.iter().find_map(|outer| behind_symlink(outer, &paths[number])) {
+            real[number] = behind;
+        }
     }
     Ok(real)
 }

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -106,9 +106,9 @@ impl Observer for Watcher {
         *self.emptied.lock() = paths;
     }
 
-    fn reading(&self, path: &Path) {
+    fn reading(&self, path: &dyn Fn() -> PathBuf) {
         if self.verbose {
-            self.meter.note(&output::path(path));
+            self.meter.note(&output::path(&path()));
         }
     }
 

@@ -80,8 +80,8 @@ impl Observer for Record {
         self.flaws.lock().push(format!("{}: {flaw}", file_name(path)));
     }
 
-    fn reading(&self, path: &Path) {
-        self.read.lock().push(file_name(path));
+    fn reading(&self, path: &dyn Fn() -> PathBuf) {
+        self.read.lock().push(file_name(&path()));
         self.on_open.lock().iter_mut().for_each(|hook| hook());
     }
 }

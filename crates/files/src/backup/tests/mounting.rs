@@ -43,13 +43,19 @@ impl Share {
         use std::os::fd::AsRawFd;
 
         host.write("file", "content");
-        fs::create_dir(host.path("share")).unwrap();
+        fs::create_dir_all(host.path("share")).unwrap();
         let mounted = fs::File::options().read(true).write(true).open("/dev/fuse").and_then(|server| {
             let options = format!("fd={},rootmode=40000,user_id=0,group_id=0", server.as_raw_fd());
             mount("x", host.path("share"), "fuse", MountFlags::empty(), &*CString::new(options)?)?;
             Ok(Self(host.path("share"), Some(server)))
         });
         mounted.inspect_err(|cause| eprintln!("skipped: can't mount a FUSE file system: {cause}")).ok()
+    }
+
+    /// A process that another test is just starting has a copy of the file, so this waits for the mount to fail.
+    fn kill(&mut self) {
+        self.1 = None;
+        assert!(self.0.metadata().is_err());
     }
 }
 
@@ -71,7 +77,7 @@ fn a_silent_or_dead_mount_that_is_left_out_is_not_asked() {
             assert_eq!(host.back_up_only(&[""], Filter { patterns, ..Filter::default() }).flaws, [""; 0]);
             assert_eq!(host.saved_names(), ["file"]);
         }
-        share.1 = None;
+        share.kill();
     }
 }
 
@@ -81,9 +87,12 @@ fn a_silent_or_dead_mount_that_is_wanted_is_named() {
     let Some(mut share) = Share::in_source_of(&host) else { return };
     std::os::unix::fs::symlink("share/inner", host.path("link")).unwrap();
     for _ in ["silent", "dead"] {
-        for (names, flawed) in
-            [(&[""][..], "share"), (&["share/inner", "file"], "share"), (&["link", "file"], "link")]
-        {
+        for (names, flawed) in [
+            (&[""][..], "share"),
+            (&["share/inner", "file"], "share"),
+            (&["", "share"], "share"),
+            (&["link", "file"], "link"),
+        ] {
             let paths: Vec<_> = names.iter().map(|name| host.path(name)).collect();
             let source =
                 Source::files_among(Mounts::read(Duration::from_millis(500)), &paths, Filter::default());
@@ -91,6 +100,23 @@ fn a_silent_or_dead_mount_that_is_wanted_is_named() {
             assert!(flaws.len() == 1 && flaws[0].starts_with(flawed), "{flaws:?}");
             assert!(host.saved_names().contains(&"file".into()));
         }
-        share.1 = None;
+        share.kill();
     }
+}
+
+#[test]
+fn a_mount_that_falls_silent_after_it_was_entered_is_found_and_then_named() {
+    let mut host = Host::new();
+    let Some(mut share) = Share::in_source_of(&host) else { return };
+    share.kill();
+    let mounts = Mounts::read(Duration::from_secs(1));
+    let source = Source::files_among(mounts, &[host.path("")], Filter::default()).unwrap();
+    let SourceKind::Files(files) = &source.kind else { unreachable!() };
+    host.try_back_up(&source).unwrap();
+    assert_eq!(files.mounts.find_fallen_silent(), None);
+    drop(share);
+    let share = Share::in_source_of(&host).unwrap();
+    assert_eq!(files.mounts.find_fallen_silent().as_ref(), Some(&share.0));
+    let flaws = host.try_back_up(&source).unwrap().flaws;
+    assert!(flaws.len() == 1 && flaws[0].contains("doesn't answer"), "{flaws:?}");
 }

@@ -28,7 +28,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Context, Result};
+use cairn_core::{Context, Result, error};
 use cairn_format::chunk::{Chunk, ChunkRef};
 use rustix::io::Errno;
 
@@ -116,11 +116,14 @@ struct Walk<'a> {
 impl Walk<'_> {
     fn look(&self, old: Option<ChunkRef>) -> Result<ChunkRef> {
         let Self { pass, scope, moves, old_trees, .. } = self;
-        let root = Arc::new(OnceLock::new());
+        let (root, fallen_mounts) = (Arc::new(OnceLock::new()), scope.mounts.fallen());
         Pool::run(Job::Root, self.most_threads, |hand| {
             let (outbox, buffer) = (Outbox::new(pass), Vec::new());
             let mut worker = Worker { pass, scope, moves, old_trees, hand: &hand, outbox, buffer };
             while let Some(job) = hand.pop() {
+                if scope.mounts.fallen() != fallen_mounts {
+                    pass.fail(error!(Stale, "a file system has stopped answering"));
+                }
                 match job {
                     Job::Root => {
                         let entered = worker.enter_root(old, Target::Root(root.clone()));

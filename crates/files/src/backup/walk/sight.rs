@@ -81,15 +81,15 @@ impl<'a> Worker<'_, 'a> {
             if is_optional && filter.one_file_system && is_folder == Some(true) {
                 return Ok(Sight::MountPoint(self.mount_point(site, name)));
             }
-            mounts.ensure_answers(site.descriptor, name, &mount.path)?;
+            mounts.ensure_answers(site.directory, name, &mount.path)?;
         } else if standing.follows_symlink
             && mounts.has_servers
             && Status::at(site.directory, name, false)?.file_type == FileType::Symlink
         {
-            mounts.ensure_answers(site.descriptor, name, &site.folder.path_of(name))?;
+            mounts.ensure_answers(site.directory, name, &site.folder.path_of(name))?;
         }
         let status = match Status::at(site.directory, name, standing.follows_symlink) {
-            Err(_) if is_optional && rules.exclude(true) => return Ok(Sight::LeftOut),
+            Err(_) if is_optional && is_folder.is_none() && rules.exclude(true) => return Ok(Sight::LeftOut),
             status => status?,
         };
         let is_folder = status.file_type == FileType::Directory;

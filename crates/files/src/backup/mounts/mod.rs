@@ -1,27 +1,36 @@
 //! Finds mount points without touching them, and makes sure that one answers before the walk enters it.
 //!
 //! A system call on a file system whose server is silent blocks for ever, and can't be cancelled. So the first
-//! calls are made on a thread that can be left behind.
+//! calls are made by a [`probe`].
+
+mod probe;
+mod watch;
 
 use std::{
-    ffi::OsStr,
+    ffi::{CString, OsStr},
     fs, io,
     os::{
         fd::{AsRawFd, BorrowedFd, OwnedFd},
         unix::ffi::OsStrExt,
     },
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+        mpsc,
+    },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
 
 /// Enough for a server's disks to spin up, or for an automounter to do its work.
 pub const PATIENCE: Duration = Duration::from_secs(15);
+/// A mount that has answered before gets this many times as long, since the pass must start again without it.
+const PATIENCE_ONCE_ENTERED: u32 = 4;
 /// File systems that wait for no server. Any other is asked first.
 #[rustfmt::skip]
 const LOCAL_TYPES: &[&str] = &[
@@ -38,9 +47,12 @@ pub struct Mounts {
     points: FxHashMap<PathBuf, Point>,
     /// Whether any of them has a server.
     pub has_servers: bool,
-    patience: Duration,
+    pub patience: Duration,
+    /// The paths that the walk was let into, and when each last answered.
+    entered: Mutex<FxHashMap<PathBuf, Instant>>,
     /// The paths that have failed to answer, which aren't waited for again.
     silent: Mutex<FxHashSet<PathBuf>>,
+    fallen: AtomicU32,
 }
 
 /// All the mounts at one path.
@@ -63,8 +75,8 @@ impl Mounts {
 
     /// The format is that of proc_pid_mountinfo(5).
     fn parse(table: &[u8], patience: Duration) -> Self {
-        let (names, points, silent) = Default::default();
-        let mut mounts = Self { names, points, has_servers: false, patience, silent };
+        let (names, points, entered, silent, fallen) = Default::default();
+        let mut mounts = Self { names, points, has_servers: false, patience, entered, silent, fallen };
         for line in table.split(|&byte| byte == b'\n') {
             let mut fields = line.split(|&byte| byte == b' ');
             let (Some(parent), Some(path)) = (fields.nth(1).and_then(number), fields.nth(2)) else {
@@ -79,6 +91,10 @@ impl Mounts {
             mounts.has_servers |= point.has_server;
         }
         mounts
+    }
+
+    pub fn is_on_a_server(&self, path: &Path) -> bool {
+        path.ancestors().any(|above| self.points.get(above).is_some_and(|point| point.has_server))
     }
 
     /// What is mounted on `name`.
@@ -97,38 +113,63 @@ impl Mounts {
     }
 
     /// Fails if the file system that `name` leads to doesn't answer. An answer that is an error will do.
-    pub fn ensure_answers(&self, directory: &Arc<OwnedFd>, name: &[u8], path: &Path) -> io::Result<()> {
-        let (directory, name) = (directory.clone(), name.to_vec());
-        let ask = move || {
-            // This starts an automounter, and `statfs` goes to the server even when all else is cached.
-            let open = |flags| rustix::fs::openat(&directory, &name, flags | OFlags::CLOEXEC, Mode::empty());
-            let opened = open(OFlags::PATH | OFlags::DIRECTORY).or_else(|_| open(OFlags::PATH));
-            let _ = opened.map(|opened| (rustix::fs::fstatfs(&opened), rustix::fs::fstat(&opened)));
-        };
-        if !self.silent.lock().contains(path) && self.patiently(ask).is_some() {
-            return Ok(());
+    pub fn ensure_answers(&self, directory: BorrowedFd, name: &[u8], path: &Path) -> io::Result<()> {
+        if !self.silent.lock().contains(path) {
+            if self.entered.lock().get(path).is_some_and(|answered| answered.elapsed() < self.patience) {
+                return Ok(());
+            }
+            if probe::answer(directory, &[CString::new(name)?], self.patience)? {
+                self.entered.lock().insert(path.into(), Instant::now());
+                return Ok(());
+            }
         }
         self.silent.lock().insert(path.into());
-        Err(io::Error::new(io::ErrorKind::TimedOut, "its file system doesn't answer; mend it, or exclude it"))
+        Err(silence())
+    }
+
+    /// The same for paths that may lead anywhere.
+    pub fn ensure_all_answer<'p>(&self, paths: impl Iterator<Item = &'p PathBuf>) -> io::Result<()> {
+        let paths: Vec<_> = paths.filter(|_| self.has_servers).filter_map(|path| c_string(path)).collect();
+        if paths.is_empty() || probe::answer(CWD, &paths, self.patience)? { Ok(()) } else { Err(silence()) }
+    }
+
+    /// How many mounts have fallen silent. A pass that sees this rise has been given up.
+    pub fn fallen(&self) -> u32 {
+        self.fallen.load(Relaxed)
+    }
+
+    /// For a pass that has stalled: a mount that it has entered, and that no longer answers. It won't be entered
+    /// again.
+    pub fn find_fallen_silent(&self) -> Option<PathBuf> {
+        let entered: Vec<_> = self.entered.lock().keys().cloned().collect();
+        let is_silent = |path: &PathBuf| {
+            let paths = Vec::from_iter(c_string(path));
+            probe::answer(CWD, &paths, self.patience * PATIENCE_ONCE_ENTERED).is_ok_and(|answers| !answers)
+        };
+        let path = entered.into_iter().find(is_silent)?;
+        self.entered.lock().remove(&path);
+        self.silent.lock().insert(path.clone());
+        self.fallen.fetch_add(1, Relaxed);
+        Some(path)
     }
 
     /// What the kernel remembers of a mount's root. It asks no server.
     pub fn remembered(&self, directory: &Arc<OwnedFd>, name: &[u8]) -> Option<Statx> {
-        let (directory, name) = (directory.clone(), name.to_vec());
+        let (directory, name, (send, answer)) = (directory.clone(), name.to_vec(), mpsc::channel());
         let flags = AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT | AtFlags::SYMLINK_NOFOLLOW;
-        // Some file systems ignore those flags.
-        self.patiently(move || rustix::fs::statx(directory, name, flags, StatxFlags::BASIC_STATS).ok())?
+        // FUSE and NFS heed those flags, but not every file system does.
+        let ask = move || send.send(rustix::fs::statx(directory, name, flags, StatxFlags::BASIC_STATS).ok());
+        thread::Builder::new().spawn(ask).ok()?;
+        answer.recv_timeout(self.patience).ok()?
     }
+}
 
-    /// Runs `work`, and gives up on it if a server may be keeping it waiting.
-    pub fn patiently<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-        if !self.has_servers {
-            return Some(work());
-        }
-        let (send, answer) = mpsc::channel();
-        thread::Builder::new().spawn(move || send.send(work())).ok()?;
-        answer.recv_timeout(self.patience).ok()
-    }
+fn silence() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, "its file system doesn't answer; mend it, or exclude it")
+}
+
+fn c_string(path: &Path) -> Option<CString> {
+    CString::new(path.as_os_str().as_bytes()).ok()
 }
 
 fn number(text: &[u8]) -> Option<u64> {
