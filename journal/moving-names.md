@@ -34,8 +34,8 @@ night. What it leaves open is a file that moves during every look, or into a fre
 
 Keeping fails when two things want one name, or when a folder's old copy is dropped for its new one: a file may have left it in between.
 That is a *setback*. The count of looks starts again, and after eight the folders are named. A file that was born during the backup never
-displaces one that was saved, or a status file that is rewritten every second would be a setback in each look. An overlay gives a renamed file
-a new time of birth, so there the mtime decides.
+displaces one that was saved, or a status file that is rewritten every second would be a setback in each look. Where the time of
+birth is unknown, as on an overlay, which renews it when it copies a file up, the newcomer is taken once it has stayed for two looks.
 
 ## Results
 
@@ -58,6 +58,8 @@ ignored, it fails on all five. With gone names always dropped it failed on one, 
 
 ## Wrong guesses
 
+- That a recent mtime could stand in for the time of birth. Seed 36 of the overlay's test lost a file without a word, and an old file that
+  is appended to and then renamed over another is now a test of its own.
 - That a listing's inode numbers match those of `stat`. On an overlay whose layers lie on two file systems they don't, and a still folder
   was named as moving. A mismatch now counts only if the folder has changed too.
 - That a named path which is missing is always reported. One inside another named path wasn't, since only listed names were examined.

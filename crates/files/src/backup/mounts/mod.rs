@@ -158,7 +158,8 @@ impl Mounts {
         let (directory, name, (send, answer)) = (directory.clone(), name.to_vec(), mpsc::channel());
         let flags = AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT | AtFlags::SYMLINK_NOFOLLOW;
         // FUSE and NFS heed those flags, but not every file system does.
-        let ask = move || send.send(rustix::fs::statx(directory, name, flags, StatxFlags::BASIC_STATS).ok());
+        let ask =
+            move || _ = send.send(rustix::fs::statx(directory, name, flags, StatxFlags::BASIC_STATS).ok());
         thread::Builder::new().spawn(ask).ok()?;
         answer.recv_timeout(self.patience).ok()?
     }

@@ -72,6 +72,27 @@ fn a_folder_that_is_renamed_each_time_it_is_read_is_named() {
     assert!(!flaws.is_empty() && flaws.iter().all(|flaw| flaw.contains("kept being renamed")), "{flaws:?}");
 }
 
+/// An overlay gives the file a new time of birth as it is written.
+#[test]
+fn an_old_file_that_is_written_and_renamed_over_a_saved_one_is_saved_on_an_overlay() {
+    let Some(mut rig) = Rig::with("mkfs.ext4") else { return };
+    rig.run(
+        "truncate -s 50M image; mkfs.ext4 image; mkdir lower; mount image lower; cd lower
+        mkdir base base/later upper work; touch base/0; echo old >base/later/file
+        mount -t overlay -o lowerdir=base,upperdir=upper,workdir=work x $M",
+    );
+    let mut paths = Some([rig.host.path("later/file"), rig.host.path("0")]);
+    rig.host.on_open = Some(Box::new(move || {
+        let Some([from, to]) = paths.take() else { return };
+        // Files are stamped by a clock that lags by a tick.
+        thread::sleep(Duration::from_millis(20));
+        fs::File::options().append(true).open(&from).unwrap().write_all(b"more").unwrap();
+        fs::rename(from, to).unwrap();
+    }));
+    assert_eq!(rig.host.back_up().flaws, [""; 0]);
+    rig.host.assert_saved();
+}
+
 /// Runs `work` while another thread calls `change` again and again.
 fn while_repeating<T>(mut change: impl FnMut() + Send, work: impl FnOnce() -> T) -> T {
     let is_done = AtomicBool::new(false);

@@ -8,6 +8,7 @@ use rustix::fs::FileType;
 use super::{
     Worker,
     directory::SMALL_FILE_BYTES,
+    moment::Birth,
     names::Hint,
     old::OldListing,
     sight::{Seen, Sight, Site},
@@ -107,7 +108,7 @@ impl<'a> Worker<'_, 'a> {
         let Status { file_type, size, .. } = seen.status;
         let is_too_late = self.moves.number >= LOOKS_FOR_NEW_FILES
             && size > SMALL_FILE_BYTES
-            && self.moves.pass_start.precedes_birth_of(site.directory, name);
+            && self.moves.pass_start.birth_of(site.directory, name) == Birth::After;
         // A hard link that has been here all along was no arrival, unless its whole folder is one.
         let is_saved = site.was_saved && self.is_saved_elsewhere(site.folder, name, &seen.status);
         if file_type != FileType::Directory && (is_too_late || is_saved) {
@@ -149,7 +150,12 @@ impl<'a> Worker<'_, 'a> {
             && old_inode.is_some_and(|inode| !self.moves.claim_file_home(folder, name, inode));
         let is_new_safe = seen.status.file_type != FileType::Directory
             && (self.is_saved_elsewhere(folder, name, &seen.status)
-                || self.moves.pass_start.precedes_birth_of(site.directory, name));
+                || match self.moves.pass_start.birth_of(site.directory, name) {
+                    Birth::Before => false,
+                    Birth::After => true,
+                    // A file that is replaced all the time would be a setback in every look.
+                    Birth::Unknown(time) => self.moves.put_off(folder, name, (seen.status.stamp.inode, time)),
+                });
         if is_new_safe && !is_old_safe {
             self.moves.note_caught(folder, seen.status.stamp.inode);
             return Verdict::Settled(Some(old));

@@ -17,7 +17,7 @@ use super::{
     again::Verdict,
     assembly::{Assembly, OpenRun, Target},
     looks::Look,
-    moment::Moment,
+    moment::{Birth, Moment},
     names::{Hint, Page},
     old::{OldListing, OldTrees},
     scope::Standing,
@@ -209,8 +209,9 @@ impl<'a> Worker<'_, 'a> {
             moves.note_caught(above, status.stamp.inode);
         }
         // A new folder may have the inode of one that was removed, and would be taken for it.
-        let is_newborn =
-            || folder.descriptor().is_ok_and(|own| moves.pass_start.precedes_birth_of(own.as_fd(), b"."));
+        let is_newborn = || {
+            folder.descriptor().is_ok_and(|own| moves.pass_start.birth_of(own.as_fd(), b".") != Birth::Before)
+        };
         if moves.may_have_moved(status.stamp.ctime) && !is_newborn() {
             moves.set_folder_home(above, name, status.identity(), is_arrival);
         }

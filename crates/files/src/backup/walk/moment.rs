@@ -37,16 +37,32 @@ impl Moment {
         ctime.seconds > self.exact.seconds + FUTURE_SECONDS
     }
 
-    /// Whether `name` was created after this moment. Where the time of birth isn't known, having been written
-    /// since then must do.
-    pub fn precedes_birth_of(self, directory: BorrowedFd, name: &[u8]) -> bool {
+    /// When `name` was created, compared with this moment.
+    pub fn birth_of(self, directory: BorrowedFd, name: &[u8]) -> Birth {
         let wanted = StatxFlags::BTIME | StatxFlags::MTIME;
-        let Ok(found) = statx(directory, name, AtFlags::SYMLINK_NOFOLLOW, wanted) else { return false };
+        let Ok(found) = statx(directory, name, AtFlags::SYMLINK_NOFOLLOW, wanted) else {
+            return Birth::Before;
+        };
+        let [born, written] = [found.stx_btime, found.stx_mtime]
+            .map(|time| Time { seconds: time.tv_sec, nanoseconds: time.tv_nsec });
+        let born = (found.stx_mask & StatxFlags::BTIME.bits() != 0).then_some(born);
+        let is_after = |time| time > self.exact && !Self::now().is_far_before(time);
         // Renaming a file of an overlay's lower layer copies it, with a new time of birth.
-        let is_known = found.stx_mask & StatxFlags::BTIME.bits() != 0
-            && fstatfs(directory).is_ok_and(|found| found.f_type as u32 != OVERLAY_MAGIC);
-        let time = if is_known { found.stx_btime } else { found.stx_mtime };
-        let time = Time { seconds: time.tv_sec, nanoseconds: time.tv_nsec };
-        time > self.exact && !Self::now().is_far_before(time)
+        let is_overlay = || fstatfs(directory).is_ok_and(|found| found.f_type as u32 == OVERLAY_MAGIC);
+        match born {
+            Some(born) if !is_after(born) => Birth::Before,
+            Some(_) if !is_overlay() => Birth::After,
+            _ if is_after(written) => Birth::Unknown(born.unwrap_or_default()),
+            _ => Birth::Before,
+        }
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Birth {
+    /// Also if there is no sign of anything else.
+    Before,
+    After,
+    /// It has been written since, and may be new. The time tells it from an earlier file with the same inode.
+    Unknown(Time),
 }

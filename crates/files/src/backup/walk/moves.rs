@@ -56,6 +56,8 @@ struct State {
     /// Where the tree has the files, and the folders, that may have moved.
     file_homes: Table<Identity, Place>,
     folder_homes: Table<Identity, Place>,
+    /// The file that was last seen to have replaced a saved one, where it may or may not be new.
+    newcomers: Table<Place, (u64, Time)>,
     /// Names that were reported, and aren't tried again.
     flawed: Table<Place, ()>,
     /// Files that were listed and then gone: how often, and where last. `None` once they were caught.
@@ -257,6 +259,20 @@ impl Moves {
     pub fn has_folder_moved(&self, above: &Folder, name: &[u8], inode: u64) -> bool {
         let home = self.state.lock().folder_homes.rows.get(&(above.status.device, inode)).copied();
         home.is_some_and(|home| home != self.place(above, name))
+    }
+
+    /// Leaves a file that has replaced another to the next look, unless the last look has done so already.
+    pub fn put_off(&self, folder: &Folder, name: &[u8], file: (u64, Time)) -> bool {
+        let mut state = self.state.lock();
+        let is_first_sight = match state.newcomers.row(self.place(folder, name), MOST_ROWS) {
+            Some(hash_map::Entry::Occupied(row)) if *row.get() == file => false,
+            row => row.map(|row| row.insert_entry(file)).is_some(),
+        };
+        drop(state);
+        if is_first_sight {
+            self.note_disturbed(folder);
+        }
+        is_first_sight
     }
 
     /// What was saved under this name is given up, though it isn't known to be saved elsewhere or deleted.
