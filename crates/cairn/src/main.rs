@@ -29,6 +29,9 @@ use crate::{commands::Command, context::Context};
 /// A client's tasks only move bytes through TLS; its heavy work has threads of its own. More workers would
 /// only slow the start of every backup.
 const CLIENT_WORKERS: usize = 4;
+/// Each disk's queues let some 85 calls wait for it. With tokio's 512 threads, seven busy disks would hold up the
+/// ledger's writes. Threads start only when they are needed.
+const NODE_DISK_THREADS: usize = 8192;
 
 /// A deduplicating backup store that a whole fleet writes into at once.
 #[derive(Parser)]
@@ -79,6 +82,9 @@ fn run(cli: Cli) -> Result<Exit> {
     };
     let cores = OsRuntime::count_cores();
     allocator::share_arenas(cores);
+    if cli.command.is_server() {
+        runtime.max_blocking_threads(NODE_DISK_THREADS);
+    }
     let runtime = runtime
         .worker_threads(if cli.command.is_server() { cores } else { cores.min(CLIENT_WORKERS) })
         .enable_all()

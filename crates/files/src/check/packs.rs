@@ -147,6 +147,11 @@ async fn locate_needs(check: &Check<'_>, sets: &mut Sets, rejected: &mut Rejecte
 /// Adds the entries of the segments themselves. Returns what cut that short.
 async fn add_index(check: &Check<'_>, sets: &mut Sets) -> Result<Option<Error>> {
     let (cluster, packs) = (check.cluster, &check.view.packs);
+    if check.options.read_share > 0.0 {
+        // The nodes read their shards from the disks, and mend any rot that the page cache would hide below.
+        let segments: Vec<_> = check.view.segments.iter().map(|segment| segment.object).collect();
+        cluster.objects.count_shards(&segments, true).await?;
+    }
     let mut union = Union::new(&cluster.ledger, &cluster.objects, &check.view.segments, IdRange::ALL);
     loop {
         let entries = match union.next().await {

@@ -188,6 +188,7 @@ impl Disks {
         }
         let was_working = old.condition == Condition::Working;
         let is_new_life = was_working != (condition == Condition::Working);
+        let lost = old.disk.as_ref().filter(|_| was_working).map_or(0, |disk| disk.shelf.count());
         let change = || {
             match (disk, &old.disk) {
                 (Some((disk, service)), _) => drop(disk.service.send_replace(service)),
@@ -200,7 +201,7 @@ impl Disks {
         };
         // Before the first life, the replica may be behind, and no request is served.
         if is_new_life && self.life() > 0 {
-            self.begin_life_with(change)
+            self.begin_life_with(lost, change)
         } else {
             change()
         }
@@ -212,16 +213,21 @@ impl Disks {
     /// Call it once the replica has caught up.
     pub(crate) fn begin_first_life(&self) {
         let _changing = self.changing.lock();
-        self.begin_life_with(|| {});
+        self.begin_life_with(0, || {});
     }
 
-    fn begin_life_with(&self, change: impl FnOnce()) {
+    /// The `lost` shards count as missing until repair has counted again, so that no backup relies on them meanwhile.
+    fn begin_life_with(&self, lost: u64, change: impl FnOnce()) {
         // Whoever sees the effect of the change must also see that the node is no witness for the writers up to now.
         self.last_earlier_writer.store(u64::MAX, SeqCst);
         change();
         self.last_earlier_writer.store(self.replica.read().last_writer().0, SeqCst);
         self.life.send_modify(|life| *life += 1);
-        self.replica.report(|report| report.missing_shards = None);
+        self.replica.report(|report| {
+            let earlier = report.missing_shards.filter(|_| report.has_gaps()).unwrap_or(0);
+            (report.missing_shards, report.is_only_filling) =
+                (Some(earlier + lost).filter(|&sum| sum > 0), false);
+        });
     }
 
     /// Counts from 1. It rises whenever a disk enters or leaves service.

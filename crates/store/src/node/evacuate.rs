@@ -17,9 +17,15 @@ impl Store {
     /// The node asks for this itself, since the ledger doesn't know a failed node from one that is down.
     pub(super) async fn evacuate_if_failed(self: Arc<Self>) {
         let (node, mut looks) = (self.replica.node(), 0);
+        let pause = self.options.evacuate_after / LOOKS / FAILED_HASTE;
+        let has_failed = || self.replica.report(|report| report.store_failure.is_some());
+        // After a reboot its disks may just be slow to appear, so it gets as long as a node that is down.
+        while has_failed() {
+            sleep(pause).await;
+        }
         loop {
-            sleep(self.options.evacuate_after / LOOKS / FAILED_HASTE).await;
-            looks = if self.replica.report(|report| report.store_failure.is_some()) { looks + 1 } else { 0 };
+            sleep(pause).await;
+            looks = if has_failed() { looks + 1 } else { 0 };
             // It asks again, ever more rarely, in case a node that can take its slots has been added.
             if looks % LOOKS == 0
                 && (looks / LOOKS).is_power_of_two()

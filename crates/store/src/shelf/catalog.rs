@@ -78,6 +78,10 @@ impl Catalog {
         self.entries.range(ids).take(limit).map(|(&id, entry)| self.header(id, entry)).collect()
     }
 
+    pub fn count(&self) -> u64 {
+        self.entries.len() as u64
+    }
+
     pub fn last_id(&self) -> ObjectId {
         self.entries.last_key_value().map_or(ObjectId(0), |(&id, _)| id)
     }

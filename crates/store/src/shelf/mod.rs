@@ -110,6 +110,10 @@ impl Shelf {
         self.catalog.lock().unsound()
     }
 
+    pub fn count(&self) -> u64 {
+        self.catalog.lock().count()
+    }
+
     pub fn last_id(&self) -> ObjectId {
         self.catalog.lock().last_id()
     }

@@ -111,6 +111,22 @@ fn an_idle_node_whose_disk_fails_shows_as_failed_and_is_rebuilt_around() {
 }
 
 #[test]
+fn a_node_whose_disks_appear_minutes_after_its_start_keeps_its_slots() {
+    each_seed(2, async |world| {
+        let filled = Filled::new(&world, 7, 2).await;
+        let (groups, machine) = (filled.cluster.ledger().map().groups.clone(), filled.cluster.machine(NODE));
+        machine.process.crash();
+        machine.disks.iter().for_each(|drive| drive.set_mounted(false));
+        filled.cluster.restart(NODE);
+        assert!(first(&filled.cluster, MINUTE, has_failed(NODE)).await.is_some());
+        sleep(MINUTE * 5).await;
+        machine.disks.iter().for_each(|drive| drive.set_mounted(true));
+        filled.until_disks_are(&[DiskState::Up; 2]).await;
+        assert!(filled.cluster.ledger().map().groups.starts_with(&groups));
+    });
+}
+
+#[test]
 fn nodes_that_all_run_out_of_inodes_lose_nothing_and_return_once_mended() {
     each_seed(2, async |world| {
         let filled = Filled::new(&world, 6, 2).await;
