@@ -250,6 +250,7 @@ impl Status {
             report.failure().is_none()
                 && report.caught_up
                 && report.index_loaded
+                && !report.differs
                 && report.missing_shards == Some(0)
         };
         let parity = self.map.settings.code.parity;

@@ -7,7 +7,7 @@ use cairn_client::{
     ChunkReader, Cluster, Offer, Options, Origin, Reread,
     passes::{self, Attempt},
 };
-use cairn_core::{ChunkId, Principal, Result, SnapshotId};
+use cairn_core::{ChunkId, Level, Principal, Result, SnapshotId};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::{HostKeys, Key},
@@ -127,11 +127,12 @@ impl Host {
         backup: Backup,
     ) -> (Process, impl Future<Output = Option<Result<SnapshotId>>> + use<>) {
         let (host, (process, connection)) = (self.clone(), self.connect());
+        let has_jobs = self.cluster.ledger().map().client_level >= Level::SECOND;
         let options = Options {
             checkpoint_interval: backup.checkpoint_interval,
             limit_bytes_per_second: backup.limit_bytes_per_second,
             verify_reuse: backup.verify_reuse,
-            intent: Some(Default::default()),
+            intent: has_jobs.then(Default::default),
             cache: Some(process.mount(&self.drive)),
             ..Options::new(self.keys.source(&paths()))
         };

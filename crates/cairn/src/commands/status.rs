@@ -129,6 +129,16 @@ fn describe(redundancy: &Redundancy, space: &Space, hosts: Option<&Attention>) -
     } else if summary.recovering {
         line("RECOVERING", "nothing is deleted until `cairn recover` has ended well".into());
     }
+    for node in
+        status.map.members().filter(|node| status.reports.get(&node.id).is_some_and(|said| said.differs))
+    {
+        let name = output::escape(&node.spec.name);
+        let advice = "stop it, move its data/ledger aside and start it, one node at a time";
+        line(
+            "DIFFERS",
+            format!("{name}'s copy of the ledger isn't the others', so it deletes nothing; {advice}"),
+        );
+    }
     redundancy.lines().into_iter().for_each(|(label, value)| line(label, value));
     if !status.is_seated && status.map.members().all(|node| node.up) {
         line("Voters", "the ledger is moving to other voters; keep every node running until it has".into());

@@ -1,12 +1,17 @@
 //! Logs that pin the state that each command gives. If one fails, replicas of two builds would disagree.
 //!
 //! A line is `state HEX`, or `COMMAND VERDICT DIGEST HEX` for an entry and the state after it. The first release wrote
-//! `level1.log`, from [`script`]; it must never change.
+//! `level1.log`, from [`script`]; it must never change. `level2.log` may change until level 2 is released:
+//! `CAIRN_REWRITE_GOLDEN=1 cargo test -p cairn-ledger --test golden -- --ignored` writes it again.
+
+mod script;
 
 use std::collections::BTreeSet;
 
-use cairn_core::{Level, Position};
-use cairn_ledger::{Ledger, Proposal};
+use cairn_core::{Build, LedgerId, Level, NodeId, Position, Principal, SourceId, Timestamp};
+use cairn_ledger::{Command, Intent, Ledger, NodeState, Proposal, SlotMove, policy};
+use cairn_world::Dice;
+use serde::{Deserialize, Deserializer, de};
 
 /// Applies an entry, and returns its line.
 fn apply(ledger: &mut Ledger, entry: &[u8]) -> String {
@@ -39,4 +44,105 @@ fn replay(log: &str, level: Level) -> BTreeSet<&str> {
 #[test]
 fn the_first_releases_log_gives_the_states_that_it_gave_then() {
     assert_eq!(replay(include_str!("level1.log"), Level::FIRST).len(), 34, "level 1 has 34 commands");
+}
+
+#[test]
+#[ignore = "level 2 may change until it is released; write its log again then, and remove this line"]
+fn the_log_of_level_2_gives_the_states_that_it_gave_when_it_was_written() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/level2.log");
+    if std::env::var_os("CAIRN_REWRITE_GOLDEN").is_some() {
+        std::fs::write(path, write_level_2()).unwrap();
+    }
+    let log = std::fs::read_to_string(path).unwrap();
+    let accepted = replay(&log, Level::SECOND);
+    let missing: Vec<_> = command_names().iter().filter(|name| !accepted.contains(*name)).collect();
+    assert!(missing.is_empty(), "the log lacks {missing:?}; add them to `added_in_level_2`");
+}
+
+/// Serde tells a deserializer the names of an enum's variants.
+fn command_names() -> &'static [&'static str] {
+    struct Names<'a>(&'a mut &'static [&'static str]);
+
+    impl<'de> Deserializer<'de> for Names<'_> {
+        type Error = de::value::Error;
+
+        fn deserialize_any<V: de::Visitor<'de>>(self, _: V) -> Result<V::Value, Self::Error> {
+            Err(de::Error::custom("only the names are wanted"))
+        }
+
+        fn deserialize_enum<V: de::Visitor<'de>>(
+            self,
+            _: &str,
+            names: &'static [&'static str],
+            visitor: V,
+        ) -> Result<V::Value, Self::Error> {
+            *self.0 = names;
+            self.deserialize_any(visitor)
+        }
+
+        serde::forward_to_deserialize_any! {
+            bool i8 i16 i32 i64 u8 u16 u32 u64 f32 f64 char str string bytes byte_buf option unit unit_struct
+            newtype_struct seq tuple tuple_struct map struct identifier ignored_any
+        }
+    }
+
+    let mut names: &[&str] = &[];
+    Command::deserialize(Names(&mut names)).unwrap_err();
+    assert!(!names.is_empty());
+    names
+}
+
+fn write_level_2() -> String {
+    let (dice, mut lines) = (Dice::new(1), Vec::new());
+    let mut run = |mut ledger: Ledger, count: usize| {
+        lines.push(format!("state {}", hex::encode(ledger.encode())));
+        for left in (0..count).rev() {
+            let drawn = added_in_level_2(&ledger, &dice).unwrap_or_else(|| script::next(&ledger, &dice));
+            let (by, command) = if left == 0 { (Principal::Admin, Command::Halt) } else { drawn };
+            let Ok(decision) = policy::decide(&ledger, by, &command, 0) else { continue };
+            let proposal = Proposal { by, time: Timestamp(ledger.position().0 % 100_000), command, decision };
+            lines.push(apply(&mut ledger, &proposal.encode(Level::SECOND).unwrap()));
+        }
+        ledger
+    };
+    run(script::founded(9, 4), 700);
+    let lost = run(script::founded(3, 1), 400);
+    let mut remnant = lost.remnant();
+    remnant.predecessors.insert(std::mem::replace(&mut remnant.map.ledger, LedgerId(8)));
+    run(Ledger::succeeding(remnant, &lost.inventory(), lost.last_writer()).unwrap(), 300);
+    lines.join("\n") + "\n"
+}
+
+fn added_in_level_2(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Command)> {
+    let (map, source) = (ledger.map(), SourceId(dice.below(2) as u64));
+    let own = dice.pick(ledger.writers())?;
+    let command = match dice.below(50) {
+        0 => Command::OpenBackup { nonce: dice.roll(), source, intent: Intent::default() },
+        1 => {
+            Command::NoteFailure { source, writer: Some(own.id), label: "label".into(), reason: "why".into() }
+        }
+        2 => Command::Release { writer: own.id, map_version: map.version },
+        3 => Command::DismissJob { host: own.owner.host(), source },
+        4 => Command::GiveUp(dice.pick(map.members().filter(|node| node.state == NodeState::Draining))?.id),
+        5 => Command::RaiseLevel { level: Level::SECOND, client_level: Level::SECOND },
+        6 => {
+            let (group, to) = (dice.pick(&map.groups)?, NodeId(dice.below(map.nodes.len() + 2) as u32));
+            let slot = dice.below(group.slots.len() + 1);
+            let from = group.nodes().nth(slot);
+            Command::MoveSlots(vec![SlotMove { group: group.id, slot: slot as u8, from, to }])
+        }
+        // These let drains end.
+        7..11 => {
+            let filling =
+                map.groups.iter().flat_map(|group| &group.slots).filter(|slot| slot.filling.is_some());
+            Command::Filled { node: dice.pick(filling)?.node, as_of: ledger.position() }
+        }
+        11 => Command::Remove(dice.pick(map.members().filter(|node| node.state != NodeState::Active))?.id),
+        12 => Command::NoteBuild {
+            host: own.owner.host(),
+            build: Build { version: "2".into(), level: Level::SECOND },
+        },
+        _ => return None,
+    };
+    Some((if command.access().admits(own.owner) { own.owner } else { Principal::Admin }, command))
 }

@@ -3,6 +3,7 @@
 mod collection;
 mod cut_off;
 mod health;
+mod levels;
 mod recovered_state;
 mod recovery;
 mod regressions;

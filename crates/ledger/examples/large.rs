@@ -1,0 +1,74 @@
+//! What commits, views and digests cost on a large ledger: `cargo run --release -p cairn-ledger --example large [SNAPSHOTS]`.
+
+use std::time::Instant;
+
+use cairn_core::{ChunkId, Code, LedgerId, ObjectId, ObjectRef, Position, Principal, SourceId, Timestamp};
+use cairn_format::snapshot::SnapshotRecord;
+use cairn_ledger::{
+    Applied, Batch, Command, Ledger, NodeSpec, Opened, Outcome, Proposal, Role, Settings, policy,
+    service::genesis,
+};
+
+/// All that the leader does for one command, but for the log and the network.
+fn commit(ledger: &mut Ledger, command: Command) -> Applied {
+    let decision = policy::decide(ledger, Principal::Admin, &command, 0).unwrap();
+    let entry =
+        Proposal { by: Principal::Admin, time: Timestamp(0), command, decision }.encode(ledger.level());
+    ledger
+        .apply_briefly(Position(ledger.position().0 + 1), Proposal::decode(&entry.unwrap()).unwrap())
+        .unwrap()
+}
+
+fn open(ledger: &mut Ledger, role: Role) -> Opened {
+    match commit(ledger, Command::Open { nonce: 0, role }).into_outcome() {
+        Outcome::Opened(opened) => *opened,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let result = work();
+    println!("{what}: {:.1?}", began.elapsed());
+    result
+}
+
+fn main() {
+    let count: u64 = std::env::args().nth(1).map_or(1_000_000, |count| count.parse().expect("a number"));
+    let node = |n| NodeSpec { name: format!("n{n}"), address: "".into(), domain: format!("rack{}", n % 4) };
+    let settings = Settings { code: Code { data: 8, parity: 3 }, ..Settings::default() };
+    let mut ledger = genesis(LedgerId(1), settings, (0..24).map(node).collect()).unwrap();
+    timed(&format!("{} commits", count * 2), || {
+        for source in (0..count).map(|number| SourceId(number % 2000)) {
+            let Opened { writer, host, time, grant, last_loss, .. } =
+                open(&mut ledger, Role::Backup { source });
+            let snapshot = SnapshotRecord {
+                writer,
+                host,
+                source,
+                time,
+                root: ChunkId([1; 32]),
+                sealed: vec![0; 150].into(),
+            };
+            let record = ObjectRef { id: ObjectId::new(writer, 0), group: grant.unwrap().copies.id, len: 1 };
+            commit(
+                &mut ledger,
+                Command::Finish {
+                    batch: Batch::default(),
+                    snapshot,
+                    record,
+                    checked_loss: last_loss,
+                    bytes: 0,
+                },
+            );
+        }
+    });
+    let writer = open(&mut ledger, Role::Maintenance).writer;
+    let pinned = timed("pinning a view, under the lock", || {
+        commit(&mut ledger, Command::Pin { writer, snapshots: true })
+    });
+    let copy = timed("copying the state, under the lock", || ledger.clone());
+    let view = timed("building the view", || pinned.into_outcome());
+    println!("the view has {} bytes", cairn_env::wire::encode(&view).len());
+    timed("a digest", || blake3::hash(&copy.encode()));
+}

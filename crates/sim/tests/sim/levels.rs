@@ -1,0 +1,195 @@
+//! A rolling upgrade from one level to the next, and replicas that disagree.
+//!
+//! A node with a lower `newest_level` stands for the older build: it reports that level, and refuses anything above it.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    sync::Arc,
+    time::Duration,
+};
+
+use cairn_core::{ErrorKind, Level, NodeId, ObjectId, Position, Principal, Timestamp};
+use cairn_ledger::{Command, NodeState, Proposal, messages::GetStatus};
+use cairn_node::STORE_FOLDER;
+use cairn_sim::{Backup, Blueprint, TestCluster, Tree, World};
+use cairn_store::Shelf;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The level that the node's disk demands of a build.
+fn level_on_disk(cluster: &TestCluster, node: NodeId) -> Level {
+    let folder = cluster.machine(node).drive.copy().mount().folder("ledger").unwrap();
+    Level(folder.read("identity").unwrap().unwrap()[4])
+}
+
+async fn shards_on(cluster: &TestCluster, node: NodeId) -> BTreeSet<ObjectId> {
+    let folder = cluster.machine(node).drive.copy().mount().folder(STORE_FOLDER).unwrap();
+    let shelf = Shelf::open(&cluster.admin.env, folder).await.unwrap();
+    shelf.list(.., usize::MAX).iter().map(|shard| shard.object.id).collect()
+}
+
+async fn roll(cluster: &TestCluster, upgraded: &Mutex<BTreeSet<NodeId>>) {
+    let dice = cluster.world.dice();
+    // Level 1's policy moves these slots, and nodes that restart later replay that.
+    let added = cluster.add_node().await.unwrap();
+    cluster.until("it has joined", async || cluster.ledger().map().is_active(added)).await;
+    cluster.until_healthy().await;
+    cluster.admin.ledger.submit(Command::Drain(NodeId(2))).await.unwrap();
+    let is_removed = async || cluster.ledger().map().node(NodeId(2)).unwrap().state == NodeState::Removed;
+    cluster.until("it is drained", is_removed).await;
+
+    let mut waiting: BTreeSet<NodeId> = cluster.ledger().map().members().map(|node| node.id).collect();
+    while let Some(node) = dice.pick(waiting.clone()) {
+        cluster.until_healthy().await;
+        assert_eq!(cluster.ledger().level(), Level::FIRST);
+        assert!(cluster.machines().iter().all(|machine| level_on_disk(cluster, machine.id) == Level::FIRST));
+        let refusal = cluster.admin.ledger.submit(Command::MoveSlots(Vec::new())).await.unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::Invalid);
+        upgraded.lock().insert(node);
+        waiting.remove(&node);
+        cluster.machine(node).process.lose_power();
+        cluster.restart(node);
+        sleep(SECOND + dice.up_to(SECOND)).await;
+    }
+    cluster.until("the level rises", async || cluster.ledger().map().client_level == Level::SECOND).await;
+    cluster.until_healthy().await;
+    cluster.admin.ledger.submit(Command::Evacuate(NodeId(3))).await.unwrap();
+    sleep(SECOND * 15).await;
+}
+
+#[test]
+fn no_backup_fails_while_nodes_of_two_levels_run_together() {
+    for seed in 0..2 {
+        World::run(seed, async |world| {
+            let upgraded = Arc::new(Mutex::new(BTreeSet::new()));
+            let builds = upgraded.clone();
+            let configure = Arc::new(move |config: &mut cairn_node::Config| {
+                let is_new = builds.lock().contains(&config.ledger.node);
+                config.ledger.newest_level = if is_new { Level::SECOND } else { Level::FIRST };
+                config.ledger.log_bytes = 4000;
+            });
+            let cluster =
+                TestCluster::start_at(Level::FIRST, &world, Blueprint { configure, ..Blueprint::new(8) })
+                    .await;
+            let (is_over, kept) = (Cell::new(false), RefCell::new(Vec::new()));
+            let back_up = async |number: u64| {
+                let host = cluster.enrol(&format!("host{number}")).await;
+                for night in (0..).take_while(|_| !is_over.get()) {
+                    let is_second = cluster.ledger().map().client_level == Level::SECOND;
+                    let private = is_second.then_some(Tree::FIRST_PRIVATE_FILE + night);
+                    let tree = Tree::of((0..10).map(|file| number * 3 + night * 2 + file).chain(private));
+                    let backup = Backup { folder_time: SECOND, ..tree.clone().into() };
+                    let snapshot = host.start_backup(backup).1.await.unwrap().unwrap();
+                    match night % 2 {
+                        0 => kept.borrow_mut().push((host.clone(), snapshot, tree, is_second)),
+                        _ => cluster.forget(vec![snapshot]).await.unwrap(),
+                    }
+                }
+            };
+            let collect = async {
+                while !is_over.get() {
+                    // A restart of its node may end a collection. The next one takes over.
+                    let _ = cluster.collect().await;
+                    sleep(SECOND * 10).await;
+                }
+            };
+            let upgrade = async {
+                roll(&cluster, &upgraded).await;
+                is_over.set(true);
+            };
+            tokio::join!(join_all((0..3).map(back_up)), collect, upgrade);
+
+            cluster.collect().await.unwrap();
+            cluster.until_healthy().await;
+            let (ledger, kept) = (cluster.ledger(), kept.into_inner());
+            assert!(ledger.packs().lost().is_empty() && ledger.snapshots().last_loss().0 == 0);
+            assert!(ledger.map().members().all(|node| level_on_disk(&cluster, node.id) == Level::SECOND));
+            assert_eq!(kept.iter().map(|kept| kept.3).collect::<BTreeSet<_>>().len(), 2, "both levels wrote");
+            for (host, snapshot, tree, _) in kept {
+                host.restore(snapshot, &tree).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_differs_is_reported_and_deletes_nothing() {
+    for victim in ["the leader", "another voter", "an observer"] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(8)).await;
+            let (host, tree) = (cluster.enrol("web1").await, Tree::of(0..20));
+            let mut snapshots = Vec::new();
+            for files in (0..8).map(|n| 100 * n..100 * n + 9) {
+                snapshots.push((host.back_up(&Tree::of(files.clone())).await.unwrap(), Tree::of(files)));
+            }
+            sleep(SECOND * 100).await;
+            let status = async || cluster.admin.ledger.ask(GetStatus).await.unwrap();
+            let before = status().await;
+            let is_victim = |node: &NodeId| match victim {
+                "the leader" => *node == before.leader,
+                "another voter" => *node != before.leader && before.voters.contains(node),
+                _ => !before.voters.contains(node),
+            };
+            let node = before.map.members().map(|node| node.id).find(is_victim).unwrap();
+            let held = shards_on(&cluster, node).await;
+            assert!(!held.is_empty());
+
+            // This replica alone believes that its node's slots have moved and been filled.
+            let mut wrong = cluster.ledger();
+            let filled =
+                (1..=8).map(|node| Command::Filled { node: NodeId(node), as_of: Position(u64::MAX) });
+            for command in [Command::Evacuate(node)].into_iter().chain(filled) {
+                let proposal = Proposal::new(Principal::Admin, Timestamp(0), command);
+                wrong.apply(Position(wrong.position().0 + 1), proposal).unwrap();
+                cluster.admin.ledger.submit(Command::Forget(Vec::new())).await.unwrap();
+            }
+            let replica = cluster.machine(node).replica().unwrap().clone();
+            replica.reach(wrong.position()).await;
+            replica.advance(|ledger| {
+                wrong.skip_to(ledger.position());
+                *ledger = wrong;
+            });
+            cluster.admin.ledger.submit(Command::Forget(Vec::new())).await.unwrap();
+            sleep(SECOND * 100).await;
+
+            assert!(shards_on(&cluster, node).await.is_superset(&held), "{victim} deleted shards");
+            let after = status().await;
+            let differing = after.reports.iter().filter(|(_, report)| report.differs).map(|(&node, _)| node);
+            assert_eq!(differing.collect::<Vec<_>>(), [node], "{victim}");
+            assert!(!after.is_healthy(), "{victim}");
+
+            // The way out that the manual gives.
+            let machine = cluster.machine(node);
+            machine.process.crash();
+            let files = machine.drive.files().into_iter().filter(|(path, _)| path.starts_with("ledger/"));
+            files.for_each(|(path, _)| machine.drive.lose_file(&path));
+            cluster.restart(node);
+            cluster.until_healthy().await;
+            snapshots.push((host.back_up(&tree).await.unwrap(), tree));
+            cluster.collect().await.unwrap();
+            for (snapshot, tree) in snapshots {
+                host.restore(snapshot, &tree).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn collection_and_restores_work_when_every_view_takes_many_parts() {
+    World::run(1, async |world| {
+        let configure = Arc::new(|config: &mut cairn_node::Config| config.ledger.part_bytes = 100);
+        let cluster = TestCluster::start(&world, Blueprint { configure, ..Blueprint::new(3) }).await;
+        let (host, tree) = (cluster.enrol("web1").await, Tree::of(0..20));
+        let forgotten = host.back_up(&Tree::of(100..120)).await.unwrap();
+        let dead: Vec<_> = cluster.ledger().packs().iter().map(|(pack, _)| pack).collect();
+        let snapshot = host.back_up(&tree).await.unwrap();
+        cluster.forget(vec![forgotten]).await.unwrap();
+        cluster.collect().await.unwrap();
+        assert!(dead.iter().all(|&pack| !cluster.ledger().packs().is_live(pack)));
+        host.restore(snapshot, &tree).await.unwrap();
+    });
+}
