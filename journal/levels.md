@@ -79,4 +79,5 @@ have needed a pinned state on the leader anyway, and new code for each listing. 
 | Encoding and hashing the state | 1.9 s | 4.7 s |
 | Processor time of the whole run, for each of its two million commits | 10 µs | 16 µs |
 
-The last row includes all else that level 2 adds to a commit. The view is 41 MB in both.
+The last row includes all else that level 2 adds to a commit. In the window a commit costs the nodes about 1.5 ms in all
+([ledger-batches](ledger-batches.md)). The view is 41 MB in both.
