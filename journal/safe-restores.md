@@ -1,0 +1,68 @@
+# Restores that do no harm
+
+Figures come from a shared 32-core virtual machine with a load average of 60 to 100, and one node on loopback. Wall times there
+are rough.
+
+## No short file under a real name
+
+Small files were written under their real names, and nothing was synced. To see what a power cut leaves, 3,000 files were restored
+to ext4 on a loop device, the restore was killed, the journal was committed by syncing another file, and the image was copied.
+
+| Cut | Before: files with real names | Of those, wrong | After: with real names | Wrong |
+|---|---|---|---|---|
+| Three times in mid-restore | 2,004; 1,339; 1,228 | all | 2,707; 533; 535 | none |
+| After exit 0 | 3,000 | all | 3,000 | none |
+
+| Option | Outcome |
+|---|---|
+| Rename without a sync | Enough for SIGKILL only. It is `--no-sync` |
+| `fsync` for each file | A wait for the disk for each file. Kept for the first 32, so that restoring one file doesn't wait for what a busy server has written, and for file systems such as FUSE, where `syncfs` doesn't reach the server |
+| `O_TMPFILE`, then a link | It leaves no drafts, but needs a descriptor for each file until the sync, and NFS lacks it. Not built |
+| `syncfs` on a timer or a count of bytes | It needs a number that suits every disk. Not built |
+| Batches wait for the next `syncfs`, and one runs at a time | Chosen. A slow disk gets larger groups by itself, and a batch that waits holds no content |
+
+The price, for 37,864 files and 357 MB, in three runs each with both builds running at once:
+
+| Target | Before: seconds | Of processor time | After: seconds | Of processor time |
+|---|---|---|---|---|
+| tmpfs | 0.80-1.05 | 2.5-2.6 | 1.00-1.56 | 2.9-3.6 |
+| ext4 on a loop device | 3.6-4.2 | 3.3-4.0 | 3.4-3.7 | 4.6-5.7 |
+| The same with `--no-sync` | | | 3.9-4.6 | 4.7-5.4 |
+
+So the rename costs about a third more processor time, and the syncs cost nothing that could be seen here. No spinning disk was
+measured. There a restore now ends when its data is on the disk, which `cp` and the other tools don't wait for.
+
+A draft's name has its restore's process id, so that the next restore removes those of a killed one and spares those of one that
+runs beside it. Names made from the file's own would have needed no listing, but two restores could then publish each other's
+half-written files.
+
+The pool runs under `shuttle` through a runtime of its own, with a disk that records what each sync covered. With a planted bug, in
+which a batch counted on a sync that had begun before it was written, two of its three tests failed.
+
+## Names that a target takes for one
+
+Folding case in the planner misses Unicode normalisation, trailing dots and short DOS names. Remembering the inodes that were
+written fails on FUSE file systems that number by path. So the target decides: a rename that may not replace tells that a name is
+taken, and a listing from before the restore tells whether an older file may be the reason. Names that differ in case share a
+count, because ntfs-3g lists every name in lower case when it ignores case.
+
+A file that another program makes during the restore looks like such a twin, and is reported as one.
+
+## Symlinks above the path
+
+Following them with `RESOLVE_IN_ROOT` would let a customer point `www` at `/etc` and wait for a restore. Checking the link's owner
+isn't enough either: a user can move one of root's symlinks about in folders that they may write to. So the link and every folder
+above it must be root's. It is resolved once, to a path without symlinks, which is then opened as all others are.
+
+## Deep trees
+
+Each open folder held its whole path, so memory grew with the square of the depth. A folder now holds its name and its parent, and
+below 32 levels it is reached from the last one by `..`, checked against the inode that was entered. A tree 10,000 deep peaks at 32 MiB.
+
+## The mount
+
+With attributes in the listing, `ls -l` of 200,000 names took 9.1 s in place of 36.4, and `ls -f` took 3.3 s in place of 0.4 (one run
+each). The kernel's adaptive mode would spare `ls -f`, but not a program that lists first and asks for attributes afterwards.
+
+`cp` looks for holes only if a file takes fewer blocks than its size, and a tree doesn't record that number. Counting it exactly
+would read a file's whole list of chunks at each `stat`, so the count is bounded, and what wasn't read counts as slightly sparse.
