@@ -229,7 +229,7 @@ impl passes::Source for Reading<'_> {
         let parent = attempt.parent().filter(|_| !reread);
         let map = self.cluster.ledger.map().await?;
         // No other host reads a private chunk, so these needn't wait until every host has been upgraded.
-        let (chunk_bytes, has_private_chunks) = (map.settings.chunk_bytes, map.level >= Level::SECOND);
+        let (chunk_bytes, has_private_chunks) = (map.settings.chunk_bytes, map.client_level >= Level::SECOND);
         let (source, observer, destination) =
             (self.request.source.clone(), self.observer.clone(), remote.clone());
         let (folder, source_id, cores) =

@@ -226,7 +226,8 @@ impl LedgerService {
 
     fn status_as_reported(&self) -> Status {
         let cairn_raft::Status { voters, are_voters_settled, .. } = self.status();
-        let ledger = self.replica.read();
+        // The summary reads every snapshot, and commits would wait for a guard.
+        let ledger = self.replica.read().clone();
         let wanted = self.wanted_voters(ledger.map(), &voters.current);
         let is_seated = are_voters_settled && wanted.keys().eq(voters.current.keys());
         let voters = voters.nodes().collect();
