@@ -18,7 +18,8 @@ network is gone, the kernel waits for the answer even after SIGKILL, and the pro
 it inherited. Hosts without such mounts never fork.
 
 A mount can also fall silent after the probe. Reading every file of it through a child process would cost too much. Instead, a pass that makes no
-progress has its mounts probed again, and starts anew without the silent one.
+progress has its mounts probed again, and starts anew without the silent one. With a `cairn mount` that was stopped while being read, the
+backup ended after 90 s with exit 3, and named it.
 
 ## Patterns
 

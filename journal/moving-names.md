@@ -53,7 +53,8 @@ On ext4 and a busy machine, with release builds:
 So a still tree costs nothing more, and one that is busy throughout costs half as much again. Instructions weren't counted: the machine
 has no counters, and both builds crash under Valgrind.
 
-`backup::tests::moving` changes a tree at random during its backups, on five file systems. With later looks switched off, or with setbacks
+`backup::tests::moving` changes a tree at random during its backups, on five file systems. Eighty seeds make 2,000 such backups, and none lost a file
+unnamed. Of the 400 with a change every 2 ms, 392 had no flaw; of those with a folder moved about every 10 ms, 203. With later looks switched off, or with setbacks
 ignored, it fails on all five. With gone names always dropped it failed on one, and the Maildir test failed too.
 
 ## Wrong guesses
