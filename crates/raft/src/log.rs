@@ -13,6 +13,9 @@ pub type Term = u64;
 /// A place in the log.
 pub type Index = u64;
 
+/// Of the entries that are kept from before a snapshot. A count alone would let a run of large commands stay in memory.
+const MAX_KEPT_BYTES: usize = 16 << 20;
+
 /// Names an entry. Of two logs, the one whose last id is greater is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EntryId {
@@ -133,11 +136,30 @@ impl Log {
     /// Takes a newer snapshot of this same log. It keeps `keep` entries before it, so that a follower that is
     /// a little behind needs no snapshot.
     pub fn compact(&mut self, snapshot: Snapshot, keep: u64) {
+        let older = self.entries.iter().take(snapshot.last.index.saturating_sub(self.base.index) as usize);
+        let mut bytes = 0;
+        let fitting = older.rev().take_while(|entry| {
+            bytes += entry.weight_bytes();
+            bytes <= MAX_KEPT_BYTES
+        });
+        let keep = keep.min(fitting.count() as u64);
         if let Some(base) = self.id_at(snapshot.last.index.saturating_sub(keep)) {
             self.entries.drain(..(base.index - self.base.index) as usize);
             self.base = base;
         }
         self.changes.retain(|(at, _)| *at > snapshot.last.index);
         self.snapshot = snapshot;
+    }
+}
+
+#[test]
+fn compaction_keeps_only_so_many_bytes_of_older_entries() {
+    for (command_bytes, first_kept) in [(100, 51), (1 << 20, 86)] {
+        let (mut log, command) = (Log::default(), Bytes::from(vec![0; command_bytes]));
+        for _ in 0..110 {
+            log.push(Entry { term: 1, content: Content::Command(command.clone()) });
+        }
+        log.compact(Snapshot::new(EntryId { term: 1, index: 100 }, Arc::default(), Bytes::new()), 50);
+        assert_eq!((log.first_index(), log.last().index), (first_kept, 110));
     }
 }

@@ -8,10 +8,11 @@ use cairn_format::snapshot::{MAX_NOTE_BYTES, SnapshotRecord};
 
 use super::{Batch, Command, Ledger, Role, Writer};
 
-/// The records of one host's snapshots. That is 100,000 of a few paths, or 1,000 of 10,000 paths.
-const MAX_HOST_BYTES: u64 = 64 << 20;
+/// The records of one host's snapshots. That is 50,000 of a few paths, or 600 of 10,000 paths. A voter holds them
+/// several times over: in its state, its log and its snapshots.
+const MAX_HOST_BYTES: u64 = 32 << 20;
 /// Lets the backups that were admitted together near the limit all commit.
-const HOST_SLACK_BYTES: u64 = 16 << 20;
+const HOST_SLACK_BYTES: u64 = 8 << 20;
 /// What a snapshot takes in the ledger besides its sealed bytes.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 384;
 /// Over all of a host's writers. A backup pins each pack that it reuses once, so this is tens of terabytes.
@@ -60,11 +61,14 @@ impl Ledger {
                 }
                 self.check_batch(*writer, batch)
             }
-            // A repeat of a commit that went through must still succeed.
-            Command::Finish { batch, snapshot, .. } if self.writer(snapshot.writer).is_some() => {
+            Command::Finish { batch, snapshot, .. } => {
                 let bytes = snapshot.sealed.len() as u64;
                 SnapshotRecord::check_size(snapshot.version(), bytes)?;
                 self.check_batch(snapshot.writer, batch)?;
+                // A repeat of a commit that went through must still succeed.
+                if self.writer(snapshot.writer).is_none() {
+                    return Ok(());
+                }
                 self.check_room(by, bytes, MAX_HOST_BYTES + HOST_SLACK_BYTES)
             }
             _ => Ok(()),

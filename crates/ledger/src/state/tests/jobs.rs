@@ -100,7 +100,7 @@ fn a_host_that_has_filled_its_share_is_refused_before_it_uploads() {
     let mut bench = Bench::small();
     let sealed = Bytes::from(vec![0; 256 << 10]);
     let made = (0..1000).take_while(|_| commit(&mut bench.0, 0, sealed.clone()).is_ok()).count();
-    assert_eq!((made, bench.0.writers().count()), (256, 0));
+    assert_eq!((made, bench.0.writers().count()), (128, 0));
     bench.0.check_limits(BOB, &open_backup(1, Intent::default())).unwrap();
     let some: Vec<_> = bench.0.snapshots.iter().take(2).map(|snapshot| snapshot.id).collect();
     bench.0.forget(&some);
