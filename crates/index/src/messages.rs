@@ -1,8 +1,8 @@
 //! Requests to index servers, and among the nodes that consolidate.
 
-use cairn_core::{ChunkId, Epoch, ObjectId, Place, Position, WriterId};
+use cairn_core::{ChunkId, Epoch, Place, Position, WriterId};
 use cairn_env::rpc;
-use cairn_ledger::leader_rpc;
+pub use cairn_store::messages::Suspect;
 use serde::{Deserialize, Serialize};
 
 pub use crate::consolidate::Job;
@@ -61,11 +61,6 @@ pub const MAX_SEARCH: usize = 1 << 16;
 #[derive(Serialize, Deserialize)]
 pub struct Search(pub Vec<ChunkId>);
 rpc!(Search, "index.search", Members, Vec<Vec<Place>>);
-
-/// Tells the leader that a segment seems damaged. A node checks that for itself before it rebuilds.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Suspect(pub ObjectId);
-leader_rpc!(Suspect, "index.suspect", Members, ());
 
 /// Has a node carry out one job of consolidation. The reply is a position after its swap.
 #[derive(Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use cairn_core::{LedgerId, ObjectId, ObjectRef, Position, Result, WriterId};
 use cairn_env::rpc;
+use cairn_ledger::leader_rpc;
 use serde::{Deserialize, Serialize};
 
 use crate::ShardHeader;
@@ -94,3 +95,8 @@ rpc!(ListWritten, "store.list_written", Trusted, Vec<ShardHeader>);
 #[derive(Serialize, Deserialize)]
 pub struct AwaitSweep(pub Position);
 rpc!(AwaitSweep, "store.await_sweep", Trusted, ());
+
+/// Tells the leader that a segment seems damaged. A node checks that for itself, and then rebuilds it from its packs.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Suspect(pub ObjectId);
+leader_rpc!(Suspect, "index.suspect", Members, ());

@@ -135,3 +135,28 @@ fn a_pack_that_is_rotten_while_its_segment_is_rebuilt_counts_again_when_it_retur
         cluster.until("the snapshot restores", async || host.restore(snapshot, &tree).await.is_ok()).await;
     });
 }
+
+/// No pack is lost and no index server restarts, so nothing reads the segment.
+#[test]
+fn a_segment_that_alone_has_lost_every_copy_is_rebuilt() {
+    World::run(1, async |world| {
+        let mut blueprint = Blueprint { disks: 1, ..Blueprint::new(12) };
+        blueprint.settings.code = "1+1".parse().unwrap();
+        let cluster = TestCluster::start(&world, blueprint).await;
+        let host = cluster.enrol("web1").await;
+        for night in 0..2 {
+            host.back_up(&Tree::of(night * 8..night * 8 + 8)).await.unwrap();
+        }
+        sleep(MINUTE * 60).await;
+        let ledger = cluster.ledger();
+        let mut segments = ledger.segments().iter().map(|segment| segment.object);
+        let segment =
+            segments.find(|segment| ledger.packs().groups().all(|group| group != segment.group)).unwrap();
+        for node in ledger.map().group(segment.group).unwrap().nodes() {
+            cluster.machine(node).disks[0].swap_for(&Default::default());
+        }
+        cluster.until("it is replaced", async || cluster.ledger().segments().get(segment.id).is_none()).await;
+        cluster.until_healthy().await;
+        assert!(cluster.ledger().packs().lost().is_empty());
+    });
+}

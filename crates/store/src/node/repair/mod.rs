@@ -23,7 +23,11 @@ use self::{
     unsettled::Unsettled,
 };
 use super::Store;
-use crate::{Redundancy, ShardHeader, messages::MAX_BATCH, pace::Pace};
+use crate::{
+    Redundancy, ShardHeader,
+    messages::{MAX_BATCH, Suspect},
+    pace::Pace,
+};
 
 /// Enough to hide seeks and syncs. Each holds `k` shards in memory.
 const REBUILDS_AT_ONCE: usize = 16;
@@ -197,13 +201,18 @@ impl Pass<'_> {
             due.retain(|(_, state)| spares.contains(&spare(state.sound, state)));
             due.sort_by_key(|(_, state)| spare(state.sound + state.silent, state));
 
-            let (mut lost, mut found) = (Vec::new(), Vec::new());
+            let (mut lost, mut found, mut segments) = (Vec::new(), Vec::new(), Vec::new());
             let mend = |(duty, state)| async move { (duty, store.mend(duties, duty, state, pace).await) };
             let mut mendings = stream::iter(due).map(mend).buffer_unordered(REBUILDS_AT_ONCE);
             while let Some((Duty { id, .. }, mending)) = mendings.next().await {
                 match mending {
                     Mending::Later => continue,
                     Mending::Done => found.extend(duties.packs.may_be_found(id).then_some(id)),
+                    // Index servers that have loaded it may never read it again. It is missing until it is replaced.
+                    Mending::Gone if store.replica.read().segments().get(id).is_some() => {
+                        segments.push(id);
+                        continue;
+                    }
                     Mending::Gone => {
                         gone.insert(id);
                         lost.extend(
@@ -216,6 +225,9 @@ impl Pass<'_> {
                 store.report_missing(*life, Some((*pending).max(1)));
             }
             store.tell_ledger(lost, found).await?;
+            for segment in segments {
+                store.ledger.ask(Suspect(segment)).await?;
+            }
         }
         Ok(next)
     }
