@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{Run, census::Census};
-use crate::{Tree, tree::parent_of};
+use crate::{Machine, Tree, tree::parent_of};
 
 /// How long the cluster may take to learn that a running node has lost a disk, or that a dead one has lost shards.
 /// `healthy` gets no such time for a node that has restarted.
@@ -74,10 +74,6 @@ impl Judge {
         let known = self.known.lock();
         !known.is_harm_hidden && known.last_harm.is_none_or(|harm| harm + notice < began)
     }
-
-    fn ledger(&self) -> Ledger {
-        self.known.lock().ledger.clone()
-    }
 }
 
 /// Asks for the status again and again, and never ends.
@@ -89,11 +85,19 @@ pub async fn watch_status(run: &Run) {
 }
 
 impl Run {
+    /// A node may commit and sweep in the very instant of a verdict, before the watch on the replicas has had its turn.
+    fn newest_ledger(&self) -> Ledger {
+        for replica in self.cluster.machines().iter().filter_map(Machine::replica) {
+            self.judge.see(&replica.read());
+        }
+        self.judge.known.lock().ledger.clone()
+    }
+
     /// Asks for the status, and judges it.
     pub(super) async fn status(&self) -> Option<Status> {
-        let (began, before) = (Instant::now(), self.judge.ledger());
+        let (began, before) = (Instant::now(), self.newest_ledger());
         let status = self.cluster.admin.ledger.ask(GetStatus).await.ok()?;
-        let (ledger, is_healthy) = (self.judge.ledger(), status.is_healthy());
+        let (ledger, is_healthy) = (self.newest_ledger(), status.is_healthy());
         let notice = if is_healthy { Duration::ZERO } else { NOTICE };
         // Under a later map, shards may rightly have moved since.
         if !self.judge.is_unharmed_since(began, notice) || ledger.map().version != status.map.version {
@@ -137,7 +141,7 @@ impl Run {
 
     /// Every chunk must be in a live pack that can be read without the nodes that were marked down all along.
     pub(super) async fn judge_backup(&self, began: Instant, host: usize, tree: &Tree, snapshot: SnapshotId) {
-        let ledger = self.judge.ledger();
+        let ledger = self.newest_ledger();
         if !self.judge.is_unharmed_since(began, NOTICE) || ledger.snapshots().get(snapshot).is_none() {
             return;
         }

@@ -54,7 +54,8 @@ impl Store {
         ensure!(request.objects.len() <= MAX_BATCH, Invalid, "too many objects in one survey");
         if request.verify {
             let found = request.objects.iter().filter_map(|&id| self.disks.locate(id));
-            let verifications = by_disk(found).into_iter().map(async |(disk, shards)| {
+            // An async closure here has made rustc 1.95 panic in incremental builds.
+            let verifications = by_disk(found).into_iter().map(|(disk, shards)| async move {
                 for held in shards {
                     disk.verify(held.header).await?;
                 }
