@@ -66,6 +66,26 @@ only `/`. Only suspects are looked up in the parent's tree, so an ordinary backu
 
 An emptied folder exits 0 and a lost mount exits 3. In the first, nothing that exists was left out.
 
+## What a host may put in the ledger
+
+A limit on tags alone passes the script that found the fault, because it then makes no backup at all. So I ran 16 backups at a
+time with 256 random tags each against one node, until they were refused.
+
+| Limit on a host's records | Snapshots | The node's peak, from 23 MiB |
+|---|---|---|
+| 64 MiB, with one tag each and so never reached | 4,800 | 54 MiB |
+| 64 MiB | 4,782 | 434 MiB |
+| 32 MiB, and 16 MiB of old log entries | 2,389 | 204 MiB |
+
+I had guessed three times the records, and it was six. Reading the Raft log showed a hole too: it kept its last 10,000 entries
+whatever their size, so even refused commands could have filled a node. It now counts bytes as well.
+
+A night of 10,000 paths such as `home/3fa2b1c0.example.com/public_html` stores 54 KB, since level 2 compresses the record.
+Recording only their common parents would be smaller, but a wildcard and an emptied folder are recognised from the exact list.
+
+The price for every backup is one more question to the leader before it opens, or two in a series from level 1. A new or
+drifted series also lists the host's snapshots. I haven't timed that apart from the rest of the backup.
+
 ## `latest`
 
 The newest snapshot that has `/srv` may be an hourly one of `/srv/db`, so one that was given the path itself goes first.
