@@ -252,7 +252,8 @@ impl Bay {
     }
 
     fn note_gone(&self) {
-        self.set(None, Condition::Failed(error!(NotFound, "it has been unmounted, emptied or swapped")));
+        let gone = Condition::Failed(error!(NotFound, "it has been unmounted, emptied or swapped"));
+        self.set(None, if self.disks.is_listed(&self.place.path) { gone } else { Condition::Leaving });
     }
 
     fn set(&self, disk: Option<(&Arc<LoadedDisk>, Service)>, condition: Condition) {

@@ -70,7 +70,18 @@ async fn halt(ledger: LedgerClient) {
 
 impl Store {
     pub(super) async fn sweep(self: Arc<Self>) {
-        if !self.trusts_ledger().await {
+        let is_trusted = loop {
+            match self.trusts_ledger().await {
+                Ok(is_trusted) => break is_trusted,
+                Err(error) => {
+                    tracing::warn!(%error, "can't tell whether the ledger has gone back, so nothing is swept yet")
+                }
+            }
+            // A collection mustn't wait for this node meanwhile.
+            self.sweeper.swept.send_replace(Position(u64::MAX));
+            sleep(PAUSE * 300).await;
+        };
+        if !is_trusted {
             tracing::error!(
                 "the ledger is older than shards on this disk, so this node will remove nothing; run `cairn recover`"
             );
@@ -206,7 +217,7 @@ impl Store {
 
     /// A shard from a writer that the ledger has yet to issue shows that the ledger has gone back in time.
     /// It may issue that number again before it has halted, so the finding is kept on disk.
-    async fn trusts_ledger(&self) -> bool {
+    async fn trusts_ledger(&self) -> Result<bool> {
         let (ledger, last_writer) = {
             let ledger = self.replica.read();
             (ledger.id(), ledger.last_writer())
@@ -229,10 +240,6 @@ impl Store {
                 disk.read(DISTRUSTED_FILE)?.map(|note| DISTRUSTED.decode::<LedgerId>(&note)).transpose()?;
             Ok(noted != Some(ledger))
         };
-        self.env
-            .blocking(consult)
-            .await
-            .inspect_err(|error| tracing::error!(%error, "can't sweep"))
-            .unwrap_or(false)
+        self.env.blocking(consult).await
     }
 }
