@@ -81,3 +81,21 @@ have needed a pinned state on the leader anyway, and new code for each listing. 
 
 The last row includes all else that level 2 adds to a commit. In the window a commit costs the nodes about 1.5 ms in all
 ([ledger-batches](ledger-batches.md)). The view is 41 MB in both.
+
+## The window's commits
+
+`cairn-lab ledger --callers 300 --work 1s --duration 4s`, on six nodes. Three alternating runs of development builds, on the same busy
+machine. "Now" also has the new encoding of messages, and no node had anything to delete, so no marks are counted.
+
+| | Commits a second | Median latency | All nodes' CPU a commit |
+|---|---|---|---|
+| 0.1.0 | 459, 459, 440 | 11.3, 10.9, 27.7 ms | 1.77, 1.73, 1.16 ms |
+| Now | 457, 455, 442 | 11.3, 11.0, 11.1 ms | 1.90, 1.91, 1.68 ms |
+
+## What the tests catch
+
+| Planted | Caught by |
+|---|---|
+| The sweeper doesn't wait for a comparison | `a_replica_that_differs_is_reported_and_deletes_nothing`: the node deletes its shards |
+| A non-voter doesn't note the level on its disk | `no_backup_fails_while_nodes_of_two_levels_run_together` |
+| Level 1's policy starts one node further on | The golden log, at line 40 |
