@@ -146,22 +146,19 @@ fn nodes_that_all_run_out_of_inodes_lose_nothing_and_return_once_mended() {
 
 #[test]
 fn a_spare_whose_disk_fails_or_is_wholly_full_holds_up_no_change_of_voters() {
-    let faults: [fn(&Drive); 2] =
-        [|drive| drive.fail_syncs(usize::MAX), |drive| drive.fail_syncs_for_space(usize::MAX)];
+    let faults: [fn(&Drive); 2] = [|drive| drive.fail_syncs(usize::MAX), |drive| drive.set_capacity(Some(0))];
     for fault in faults {
         each_seed(2, async |world| {
-            // The spare with the bad disk is alone in its rack, which makes it the best candidate.
+            // Node 6 shares the rack of node 1, and node 7 that of node 2. So node 6 is the best successor of node 1.
             let configure = |config: &mut cairn_node::Config| {
-                config.spec.domain = if config.ledger.node == NODE { "lone" } else { "shared" }.into();
+                config.spec.domain = format!("node{}", (config.ledger.node.0 - 1) % 5 + 1);
             };
-            let mut blueprint = Blueprint { configure: Arc::new(configure), ..Blueprint::new(5) };
+            let mut blueprint = Blueprint { configure: Arc::new(configure), ..Blueprint::new(7) };
             blueprint.settings.code = "1+2".parse().unwrap();
             let cluster = TestCluster::start(&world, blueprint).await;
-            assert_eq!(cluster.add_node().await.unwrap(), NODE);
+            sleep(SECOND * 5).await;
+            assert!(!cluster.admin.ledger.ask(GetStatus).await.unwrap().voters.contains(&NODE));
             fault(&cluster.machine(NODE).drive);
-            cluster.add_node().await.unwrap();
-            let has_spare = |status: &Status| status.map.members().filter(|node| node.up).count() >= 6;
-            first(&cluster, MINUTE, has_spare).await.unwrap();
             cluster.admin.ledger.submit(Command::Drain(NodeId(1))).await.unwrap();
             let has_left = |status: &Status| !status.voters.contains(&NodeId(1));
             assert!(first(&cluster, MINUTE, has_left).await.is_some());
