@@ -50,7 +50,9 @@ On ext4 and a busy machine, with release builds:
 | Those with a mail under two names | 1 | 0 |
 | CPU seconds, median | 0.19 | 0.29 |
 
-So a still tree costs nothing more, and one that is busy throughout costs half as much again. Instructions weren't counted: the machine
+A later build, which has the other changes of version 0.2 too, made 45,616 calls. In a second run, 9 of the 20 backups by version 0.1 lacked mail, and again none by that build.
+
+So looking again costs a still tree nothing, and one that is busy throughout costs half as much again. Instructions weren't counted: the machine
 has no counters, and both builds crash under Valgrind.
 
 `backup::tests::moving` changes a tree at random during its backups, on five file systems. Eighty seeds make 2,000 such backups, and none lost a file
