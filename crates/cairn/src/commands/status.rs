@@ -186,7 +186,7 @@ fn describe(redundancy: &Redundancy, space: &Space, hosts: Option<&Attention>) -
     let (level, client_level) = (status.map.level, status.map.client_level);
     let can_rise =
         client_level < level || status.reports.values().any(|report| report.support.newest > level);
-    let hint = if can_rise { "; `cairn level` shows what keeps it there" } else { "" };
+    let hint = if can_rise { "; `cairn level` and `cairn host list` show who needs upgrading" } else { "" };
     line("Formats", format!("level {level}, and {client_level} for hosts{hint}"));
     if let Some(Attention { failed, incomplete, old, never }) = hosts {
         line("Hosts", summary.hosts.to_string());

@@ -21,6 +21,7 @@ use crate::{
 const SNAPSHOTS_KEPT: usize = 4;
 
 #[derive(Clone, clap::Args)]
+#[group(skip)]
 pub struct Load {
     /// Where to write the record
     #[arg(long)]

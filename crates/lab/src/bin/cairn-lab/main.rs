@@ -113,3 +113,8 @@ fn spread(values: &[f64]) -> String {
     let [median, least, most] = [0.5, 0.0, 1.0].map(|share| percentile(values.iter().copied(), share));
     format!("{median:.3} ({least:.3}-{most:.3})")
 }
+
+#[test]
+fn the_options_of_every_command_fit_together() {
+    <Arguments as clap::CommandFactory>::command().debug_assert();
+}
