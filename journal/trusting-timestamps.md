@@ -9,7 +9,9 @@ is compared as well as when it is made, so wrong stamps in old snapshots of such
 
 Listing the kinds isn't enough. An overlay hides the kind beneath it, EROFS answers `FIEMAP` as ext4 does, and `mkfs.ext4 -d` builds
 reproducible ext4. Two cheap witnesses cover these: an image's files have no birth time, and builders write whole seconds, which the
-kernel does once in a billion. The price is that ext3 with 128-byte inodes is read every night, unless it is vouched for.
+kernel does once in a billion. At first such stamps were never believed. A backup of `/usr` on a virtual machine then read 702 MB for 357 MB
+of files, and would have each night, since its root had been built that way. An image can't be swapped while it is mounted, so they
+are now believed for as long as the mount lasts.
 
 ## Writes in progress, without the lease
 

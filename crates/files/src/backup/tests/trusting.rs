@@ -32,6 +32,16 @@ fn a_new_image_with_the_old_timestamps_is_read() {
     }
 }
 
+/// Virtual machines often start from such an image.
+#[test]
+fn an_image_that_stays_mounted_is_read_once() {
+    let Some(mut rig) = Rig::with("mkfs.ext4 debugfs") else { return };
+    rig.run("mkdir tree; seq 999 >tree/file; mkfs.ext4 -d tree image 8M");
+    rig.run("debugfs -w -R 'sif file ctime 20170714' image; mount image $M");
+    assert_eq!(rig.host.back_up().read, ["file"]);
+    assert!(rig.host.back_up().read.is_empty());
+}
+
 #[test]
 fn an_overwrite_whose_ctime_a_crash_lost_is_saved() {
     let Some(mut rig) = Rig::with("mkfs.ext4 xfs_io") else { return };

@@ -51,6 +51,8 @@ struct Known {
     is_vouched_for: bool,
     /// An entry of the parent snapshot is still right if its stamp is the same.
     stamps_hold: bool,
+    /// It has stayed mounted since the parent snapshot, so no other image has taken its place.
+    is_same_mount: bool,
     mount: Option<u64>,
 }
 
@@ -102,7 +104,9 @@ impl Trust {
                 FileSystem::Zfs => true,
                 FileSystem::Memory | FileSystem::Generated | FileSystem::Unknown => false,
             };
-        let known = Known { kind, is_vouched_for, stamps_hold, mount: mount.map(|mount| mount.number) };
+        let mount = mount.map(|mount| mount.number);
+        let is_same_mount = mount.is_some_and(|mount| self.earlier.met(mount));
+        let known = Known { kind, is_vouched_for, stamps_hold, is_same_mount, mount };
         *self.devices.write().entry(device).or_insert(known)
     }
 
@@ -124,7 +128,7 @@ impl Trust {
             _ => false,
         };
         let writes_show = match is_local {
-            true => (is_vouched_for || is_the_kernels(status)) && !self.may_be_written_directly(file, status),
+            true => !self.may_be_written_directly(file, status),
             // Only seeming old proves nothing, since clocks jump.
             false => {
                 (is_vouched_for || kind == FileSystem::Zfs)
@@ -168,9 +172,9 @@ impl Within<'_> {
     /// Whether the content and xattrs that `old` records are still those of `name`, whose status this is.
     pub fn is_unchanged(&self, name: &[u8], status: &Status, old: &Entry) -> bool {
         status.matches(old)
-            && self
-                .known_of(name, status)
-                .is_some_and(|known| known.is_vouched_for || (known.stamps_hold && is_the_kernels(status)))
+            && self.known_of(name, status).is_some_and(|known| {
+                known.is_vouched_for || (known.stamps_hold && (known.is_same_mount || is_the_kernels(status)))
+            })
     }
 
     /// A file can be a mount point, and an overlay gives files other devices than their folders.

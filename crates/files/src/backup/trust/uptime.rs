@@ -59,11 +59,16 @@ impl Earlier {
         }
     }
 
+    /// Whether the parent snapshot was taken of the mount with this number.
+    pub fn met(&self, mount: u64) -> bool {
+        matches!(self, Self::SameBoot(earlier) if earlier.mounts.contains(&mount))
+    }
+
     /// A clean restart looks the same as a crash from here, so it counts as one.
     pub fn rules_out_a_crash(&self, mount: Option<&Mount>) -> bool {
         match (self, mount) {
             (Self::OtherBoot, _) => false,
-            (Self::SameBoot(earlier), Some(mount)) if !earlier.mounts.contains(&mount.number) => {
+            (Self::SameBoot(earlier), Some(mount)) if !self.met(mount.number) => {
                 let since = earlier.since_boot.saturating_sub(LOG_CLOCK_SLACK);
                 is_quiet_about(&kernel_log(), &mount.device, since)
             }
