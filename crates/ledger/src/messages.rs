@@ -207,6 +207,11 @@ impl NodeReport {
         self.store_failure.as_deref().or(self.log_failure.as_deref())
     }
 
+    /// Whether it has counted its shards, and has all that the map says it has.
+    pub fn is_whole(&self) -> bool {
+        self.missing_shards.is_some() && !self.has_gaps()
+    }
+
     /// Whether it is known to lack shards that the map says it has.
     pub fn has_gaps(&self) -> bool {
         self.missing_shards.is_some_and(|missing| missing > 0) && !self.is_only_filling

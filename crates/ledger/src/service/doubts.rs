@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cairn_core::{Principal, Result};
 
 use super::{LedgerService, requests::REPORT_LIFE};
-use crate::messages::{Doubts, GetDoubts};
+use crate::messages::{Doubts, GetDoubts, NodeReport};
 
 impl LedgerService {
     pub(super) async fn get_doubts(
@@ -17,8 +17,9 @@ impl LedgerService {
         let ledger = self.replica.read();
         let groups = {
             let liveness = self.liveness.lock();
-            let has_gaps = |node| liveness.report(node, REPORT_LIFE).is_some_and(|report| report.has_gaps());
-            ledger.map().doubtful_groups(|node| !has_gaps(node))
+            // A node that hasn't said what it holds may have come back with an empty disk.
+            let is_whole = |node| liveness.report(node, REPORT_LIFE).is_some_and(NodeReport::is_whole);
+            ledger.map().doubtful_groups(is_whole)
         };
         if groups.is_empty() {
             return Ok(Doubts::default());

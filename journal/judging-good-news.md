@@ -1,0 +1,49 @@
+# Judging good news in the simulation
+
+## The problem
+
+An outside check found `healthy` said over data that one rack's loss destroyed, and backups that succeeded over dead nodes.
+10,000 seeds had passed on that code. The simulation drew no racks and no dying disks, and it looked at the shards only
+after the faults had ended, by asking the nodes.
+
+## Options
+
+Compared on paper. The last two were built, and both are kept.
+
+| Option | Verdict |
+|---|---|
+| Ask the nodes for a survey at each `healthy` | It goes through the code that is on trial, fails during faults, and mends what it looks at |
+| Destroy what the status says can be borne, and restore | It tries one loss, at one moment of a seed. Kept for a rack's loss, since only that tests the ledger and the drain too |
+| Copy the drives in the instant of the news, and read the copies | Chosen. It tries every loss that the news covers, about 15 times a seed for `healthy` and as often for backups |
+
+With larger clusters and the losses after the storm, a seed costs about 0.4 s of CPU where it cost 0.2.
+
+The hard part is what the cluster can't know. Nobody can report a disk that died a millisecond ago, or rot that nothing has read.
+So each fault that destroys shards tells the judge, and news that overlaps one isn't judged. `healthy` gets no more
+slack than that after a restart. Backups and smaller margins get ten seconds, since they rest on the nodes' periodic reports.
+
+The larger losses follow the storm, while hosts go on backing up. A ledger with two dead voters bears no restart (rule 20), so
+inside the storm they would only show that known limit.
+
+## What it found
+
+| Finding | Fix |
+|---|---|
+| `healthy` after a recovery, with one copy of three. Nodes had counted their shards before anything was adopted | Repair waits for the adoption |
+| `healthy` with every copy of a segment gone. The index servers had loaded it, so nothing read it again | Repair counts it as missing, and has it rebuilt |
+| A backup succeeded over a node with a replaced disk, which was marked up and had yet to report its count | Only a node that has reported all its shards counts. The price is that every group is in doubt for a moment after an election |
+
+Three failures were the judge's own. It held lost packs against a margin, though the status names those apart. It counted
+segments that were swapped out and only pinned. And once it missed a shard that the leader had swept in the instant of the
+verdict. The log shows a commit a millisecond before, most likely an expiry, so the judge now reads the replicas afresh.
+
+## Planted bugs
+
+| Bug | First seed that fails |
+|---|---|
+| `healthy` ignores missing shards | 59 |
+| `healthy` ignores racks | 1 |
+| Backups ignore dead nodes | 4 |
+| Repair starts before the adoption has ended | 70 |
+| A recovery drops the remembered snapshots | 5 |
+| A recovery ignores tombstones | None in 100 s. The nodes have swept the records before they go away, so a written scenario covers it |
