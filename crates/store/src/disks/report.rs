@@ -22,7 +22,10 @@ impl Disks {
     /// Updates the node's report, and says whether it is full.
     pub(crate) fn report(&self) -> bool {
         let _changing = self.changing.lock();
-        let (entries, (capacity_bytes, allowed_bytes)) = (self.entries.read().clone(), self.capacity());
+        // Two statements, since `capacity` reads the entries too. A writer that waits between two reads of one
+        // thread blocks the second for ever.
+        let entries = self.entries.read().clone();
+        let (capacity_bytes, allowed_bytes) = self.capacity();
         // Folders on one file system share its free space.
         let rooms: BTreeMap<_, _> = working(stores(&entries))
             .map(|disk| (&disk.mount_point, disk.room(capacity_bytes).at_most(allowed_bytes)))
