@@ -31,7 +31,7 @@ inside the storm they would only show that known limit.
 |---|---|
 | `healthy` after a recovery, with one copy of three. Nodes had counted their shards before anything was adopted | Repair waits for the adoption |
 | `healthy` with every copy of a segment gone. The index servers had loaded it, so nothing read it again | Repair counts it as missing, and has it rebuilt |
-| A backup succeeded over a node with a replaced disk, which was marked up and had yet to report its count | Only a node that has reported all its shards counts. The price is that every group is in doubt for a moment after an election |
+| A backup succeeded over a node with a replaced disk, which was marked up and had yet to report its count | Only a node that has counted its committed shards, and has them, counts. Only seed 710 showed it: a written scenario passed without the fix too. The price is that every group is in doubt for a moment after an election |
 
 Three failures were the judge's own. It held lost packs against a margin, though the status names those apart. It counted
 segments that were swapped out and only pinned. And once it missed a shard that the leader had swept in the instant of the

@@ -116,7 +116,11 @@ impl Status {
     /// What all stored data can lose now. `None` if some of it may be unreadable. With nothing stored, it is
     /// that of the first group to come.
     pub fn margin(&self) -> Option<Margin> {
-        let is_whole = |node| self.reports.get(&node).is_some_and(|report| report.is_whole());
+        let is_whole = |node| {
+            self.reports
+                .get(&node)
+                .is_some_and(|report| report.missing_shards.is_some() && !report.has_gaps())
+        };
         let margins = self.map.groups.iter().map(|group| self.map.margin_of(group, is_whole));
         margins.reduce(|least, next| Some(least?.min(next?))).unwrap_or_else(|| {
             let wide = policy::groups::grant(&self.map, 0, &[], true).ok()?.remove(0);

@@ -176,6 +176,9 @@ pub struct NodeReport {
     pub log_failure: Option<String>,
     /// The release that it runs.
     pub version: String,
+    /// It has counted the committed objects that it lacks. `missing_shards` also waits for those of open writers.
+    #[serde(default)]
+    pub has_counted: bool,
 }
 
 /// One of a node's folders for shards. The ledger itself knows nothing of them.
@@ -209,7 +212,7 @@ impl NodeReport {
 
     /// Whether it has counted its shards, and has all that the map says it has.
     pub fn is_whole(&self) -> bool {
-        self.missing_shards.is_some() && !self.has_gaps()
+        self.has_counted && !self.has_gaps()
     }
 
     /// Whether it is known to lack shards that the map says it has.

@@ -14,7 +14,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [6, 232, 407, 409, 3131, 5190, 103_380] {
+    for seed in [6, 232, 407, 409, 710, 3131, 5190, 103_380] {
         simulate(seed);
     }
 }

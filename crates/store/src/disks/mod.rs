@@ -224,6 +224,7 @@ impl Disks {
         self.last_earlier_writer.store(self.replica.read().last_writer().0, SeqCst);
         self.life.send_modify(|life| *life += 1);
         self.replica.report(|report| {
+            report.has_counted = false;
             let earlier = report.missing_shards.filter(|_| report.has_gaps()).unwrap_or(0);
             (report.missing_shards, report.is_only_filling) =
                 (Some(earlier + lost).filter(|&sum| sum > 0), false);

@@ -143,26 +143,3 @@ fn a_backup_uploads_again_what_lay_on_disks_that_were_replaced() {
         host.restore(snapshot, &tree).await.unwrap();
     });
 }
-
-/// The node is marked up, and is frozen before it has told the leader what it lacks.
-#[test]
-fn a_backup_does_not_count_on_a_node_that_has_yet_to_report_its_shards() {
-    each_seed(5, async |world| {
-        let tree = Tree::of(0..20);
-        let (cluster, host) = backed_up(&world, &tree).await;
-        let nodes = one_too_many(&cluster).await;
-        switch_off(&cluster, &nodes).await;
-        world.on_step(|process, step| {
-            if step == "store.counted_missing" {
-                process.pause();
-            }
-        });
-        cluster.machine(nodes[0]).drive.wipe();
-        cluster.restart(nodes[0]);
-        while !cluster.ledger().map().node(nodes[0]).unwrap().up {
-            sleep(ms(1)).await;
-        }
-        let snapshot = host.back_up(&tree).await.unwrap();
-        host.restore(snapshot, &tree).await.unwrap();
-    });
-}

@@ -243,7 +243,7 @@ impl Store {
     fn report_missing(&self, life: u64, shards: Option<u64>) {
         self.replica.report(|report| {
             if self.disks.life() == life {
-                report.missing_shards = shards;
+                (report.missing_shards, report.has_counted) = (shards, true);
             }
         });
     }
