@@ -12,7 +12,7 @@ use super::{
     destination::Destination,
     pass::Pass,
 };
-use crate::tree::{Content, Entry, Extent, Kind};
+use crate::tree::{Content, Entry, Extent, Kind, Region};
 
 /// Tree chunks in one request: a few megabytes.
 const FETCH_BATCH: usize = 1024;
@@ -69,18 +69,18 @@ impl Pass<'_> {
 
     /// Calls `visit` with the offset of each extent of `top` that overlaps `range`, a tree's before those of
     /// its parts. Returns whether every node could be read.
-    fn visit_extents(&self, top: Extent, range: Range<u64>, mut visit: impl FnMut(u64, Extent)) -> bool {
-        let (mut ahead, mut offset, mut complete) = (vec![top], 0, true);
+    fn visit_extents(&self, top: Extent, range: Range<u64>, mut visit: impl FnMut(u64, &Region)) -> bool {
+        let (mut ahead, mut offset, mut complete) = (vec![Region::from(top)], 0, true);
         while let Some(extent) = ahead.pop().filter(|_| offset < range.end) {
             let overlaps = offset + extent.len > range.start;
             match extent.node().filter(|_| overlaps).map(|node| extent.parts(&self.old_node(node)?).ok()) {
                 Some(Some(parts)) => {
-                    visit(offset, extent);
+                    visit(offset, &extent);
                     ahead.extend(parts.into_iter().rev());
                     continue;
                 }
                 Some(None) => complete = false,
-                None if overlaps => visit(offset, extent),
+                None if overlaps => visit(offset, &extent),
                 None => {}
             }
             offset += extent.len;
@@ -99,7 +99,7 @@ impl Pass<'_> {
             section.start.saturating_sub(margin)..section.end + margin,
             |offset, extent| {
                 let Some(chunk) = extent.chunk else { return };
-                chunks.push(chunk);
+                chunks.extend(extent.chunks());
                 content.cuts.extend((chunk.kind == ChunkKind::Data).then_some((offset, extent.len)));
             },
         );
@@ -132,7 +132,7 @@ impl Pass<'_> {
     fn holds_all_of(&self, file: Extent) -> bool {
         let (mut chunks, mut held) = (Vec::new(), true);
         let complete = self.visit_extents(file, 0..file.len, |_, extent| {
-            chunks.extend(extent.chunk);
+            chunks.extend(extent.chunks());
             if chunks.len() >= FETCH_BATCH {
                 held = held && !self.held(&chunks).contains(&false);
                 chunks.clear();

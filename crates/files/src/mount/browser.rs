@@ -9,8 +9,8 @@ use futures::future::try_join_all;
 
 use super::cache::Cache;
 use crate::{
-    read::{Tree, bytes_of, find},
-    tree::{Content, Entry, Extent},
+    read::{Tree, find},
+    tree::{Content, Entry, Extent, Region},
 };
 
 /// Files are read in aligned blocks of this size, as the kernel's requests are too short to hide round trips.
@@ -72,24 +72,24 @@ impl Browser {
 
     async fn read_range(self: Arc<Self>, file: Extent, range: Range<u64>) -> Result<Bytes> {
         // Each extent comes with its offset in the file.
-        let (mut unopened, mut pieces) = (vec![(0, file)], Vec::new());
+        let (mut unopened, mut pieces) = (vec![(0, Region::from(file))], Vec::new());
         while let Some((mut offset, extent)) = unopened.pop() {
             match extent.node() {
-                None => pieces.extend(extent.chunk.map(|chunk| (offset, extent, chunk))),
+                None => pieces.extend(extent.chunk.is_some().then_some((offset, extent))),
                 Some(node) => {
                     for part in extent.parts(&self.node(node).await?)? {
-                        unopened.extend(
-                            (offset < range.end && offset + part.len > range.start).then_some((offset, part)),
-                        );
-                        offset += part.len;
+                        let end = offset + part.len;
+                        unopened.extend((offset < range.end && end > range.start).then_some((offset, part)));
+                        offset = end;
                     }
                 }
             }
         }
-        let chunks = self.tree.read(&pieces.iter().map(|(_, _, chunk)| *chunk).collect::<Vec<_>>()).await?;
+        let wanted: Vec<_> = pieces.iter().flat_map(|(_, piece)| piece.chunks()).collect();
+        let mut chunks = self.tree.read(&wanted).await?.into_iter();
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        for ((offset, piece, _), chunk) in pieces.iter().zip(chunks) {
-            copy_overlap(&bytes_of(piece, chunk)?, *offset, &mut bytes, range.start);
+        for (offset, piece) in &pieces {
+            copy_overlap(&piece.bytes(&mut chunks)?, *offset, &mut bytes, range.start);
         }
         Ok(bytes.into())
     }

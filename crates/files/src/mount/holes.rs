@@ -4,7 +4,7 @@ use cairn_core::Result;
 use futures::future::try_join_all;
 
 use super::browser::Browser;
-use crate::tree::{Content, Entry, Extent};
+use crate::tree::{Content, Entry, Region};
 
 const BLOCK_BYTES: u64 = 512;
 /// Counting the holes of a shorter file isn't worth a read for each `stat`.
@@ -19,12 +19,12 @@ pub fn needs_counting(entry: &Entry) -> bool {
 
 /// The entry's `st_blocks`, as far as the entry itself tells.
 pub fn estimated_blocks(entry: &Entry) -> u64 {
-    entry.kind.extent().map_or(entry.size().div_ceil(BLOCK_BYTES), |extent| blocks_of(&[extent]))
+    entry.kind.extent().map_or(entry.size().div_ceil(BLOCK_BYTES), |extent| blocks_of(&[extent.into()]))
 }
 
 /// A tree chunk that wasn't read may hide holes. It counts as a little less than data, since `cp` and `tar` look for
 /// holes only in a file that takes less room than its size.
-fn blocks_of(extents: &[Extent]) -> u64 {
+fn blocks_of(extents: &[Region]) -> u64 {
     let bytes: u64 = extents.iter().filter(|extent| extent.chunk.is_some()).map(|extent| extent.len).sum();
     if extents.iter().any(|extent| extent.node().is_some()) {
         (bytes / BLOCK_BYTES).saturating_sub(1).max(1)
@@ -39,9 +39,9 @@ impl Browser {
         let Some(file) = entry.kind.extent().filter(|_| needs_counting(entry)) else {
             return estimated_blocks(entry);
         };
-        let mut level = vec![file];
-        while (1..=COUNTED_NODES).contains(&level.iter().filter_map(Extent::node).count())
-            && let Ok(below) = try_join_all(level.iter().map(|&extent| self.parts(extent))).await
+        let mut level = vec![Region::from(file)];
+        while (1..=COUNTED_NODES).contains(&level.iter().filter_map(Region::node).count())
+            && let Ok(below) = try_join_all(level.iter().map(|extent| self.parts(extent))).await
         {
             level = below.concat();
         }
@@ -57,7 +57,7 @@ impl Browser {
             return Ok(Some(if wants_hole { content.size() } else { from }));
         };
         // Each extent comes with its end in the file. The next is last.
-        let mut ahead = vec![(file.len, file)];
+        let mut ahead = vec![(file.len, Region::from(file))];
         while let Some((mut end, extent)) = ahead.pop() {
             if extent.node().is_none() {
                 if extent.chunk.is_none() == wants_hole {
@@ -65,23 +65,24 @@ impl Browser {
                 }
                 continue;
             }
-            for part in self.parts(extent).await?.into_iter().rev() {
+            for part in self.parts(&extent).await?.into_iter().rev() {
+                let start = end - part.len;
                 if end > from {
                     // The next hole may be far off, so the nodes on the way are read together.
                     part.node().filter(|_| wants_hole).into_iter().for_each(|node| drop(self.node(node)));
                     ahead.push((end, part));
                 }
-                end -= part.len;
+                end = start;
             }
         }
         Ok(wants_hole.then_some(file.len))
     }
 
     /// A hole or a data chunk is its own only part.
-    async fn parts(&self, extent: Extent) -> Result<Vec<Extent>> {
+    async fn parts(&self, extent: &Region) -> Result<Vec<Region>> {
         match extent.node() {
             Some(node) => extent.parts(&self.node(node).await?),
-            None => Ok(vec![extent]),
+            None => Ok(vec![extent.clone()]),
         }
     }
 }

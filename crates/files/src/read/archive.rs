@@ -12,8 +12,8 @@ use cairn_core::{Context, Result};
 use cairn_env::Task;
 use tokio::sync::mpsc;
 
-use super::{Depth, Identity, Scope, SnapshotPath, Step, Tree, Walk, bytes_of, tar};
-use crate::tree::{Content, Entry, Extent, Kind};
+use super::{Depth, Identity, Scope, SnapshotPath, Step, Tree, Walk, tar};
+use crate::tree::{Content, Entry, Kind, Region};
 
 /// The content that is read in one go, and how many such batches are read ahead of the output.
 const BATCH_BYTES: u64 = 2 << 20;
@@ -66,7 +66,7 @@ struct Frame {
 enum Part {
     Bytes(Bytes),
     Zeros(u64),
-    Unread(Extent, Arc<SnapshotPath>),
+    Unread(Region, Arc<SnapshotPath>),
 }
 
 async fn pour(
@@ -123,7 +123,7 @@ async fn start_batches(
                 parts.push(Part::Bytes(head.into()));
                 (file, padding) = (has_content.then(|| Arc::new(path)), after);
             }
-            (Some(Step::Piece(Extent { len, chunk: None })), Some(_)) => parts.push(Part::Zeros(len)),
+            (Some(Step::Piece(Region { len, chunk: None, .. })), Some(_)) => parts.push(Part::Zeros(len)),
             (Some(Step::Piece(piece)), Some(path)) => {
                 bytes += piece.len;
                 parts.push(Part::Unread(piece, path.clone()));
@@ -143,11 +143,13 @@ async fn start_batches(
 }
 
 async fn read_parts(tree: Tree, mut parts: Vec<Part>) -> Result<Vec<Part>> {
-    let unread = |part: &Part| if let Part::Unread(piece, _) = part { piece.chunk } else { None };
-    let chunks = tree.read(&parts.iter().filter_map(unread).collect::<Vec<_>>()).await?;
-    for (part, chunk) in parts.iter_mut().filter(|part| unread(part).is_some()).zip(chunks) {
+    let unread =
+        parts.iter().filter_map(|part| if let Part::Unread(piece, _) = part { Some(piece) } else { None });
+    let wanted: Vec<_> = unread.flat_map(Region::chunks).collect();
+    let mut chunks = tree.read(&wanted).await?.into_iter();
+    for part in &mut parts {
         if let Part::Unread(piece, path) = part {
-            *part = Part::Bytes(bytes_of(piece, chunk).context(|| path)?);
+            *part = Part::Bytes(piece.bytes(&mut chunks).context(|| path)?);
         }
     }
     Ok(parts)

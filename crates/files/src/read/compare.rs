@@ -1,15 +1,14 @@
 //! Whether two files hold the same bytes. Their lists of chunks can differ all the same: in their holes, their cuts,
-//! or in whether the chunks are private.
+//! their patches, or in whether the chunks are private.
 
 use bytes::{Buf, Bytes};
 use cairn_core::Result;
-use cairn_format::chunk::ChunkRef;
 
-use super::{Tree, bytes_of};
-use crate::tree::{Content, Extent};
+use super::Tree;
+use crate::tree::{Content, Region};
 
 enum Stretch {
-    Unread(Extent),
+    Unread(Region),
     Read(Bytes),
 }
 
@@ -19,7 +18,7 @@ struct Rest<'a> {
     /// The next is last.
     stretches: Vec<Stretch>,
     /// A run of zeros is one chunk, over and over.
-    last_read: Option<(ChunkRef, Bytes)>,
+    last_read: Option<(Region, Bytes)>,
 }
 
 /// It reads only where the lists differ, and stops at the first byte that does.
@@ -42,16 +41,16 @@ pub async fn has_same_bytes(trees: [&Tree; 2], files: [&Content; 2]) -> Result<b
                 continue;
             }
             // Shared chunks are named by their content alone.
-            (Unread(Extent { chunk: Some(x), .. }), Unread(Extent { chunk: Some(y), .. }))
-                if a.len() == b.len() && !x.is_private() && !y.is_private() =>
+            (Unread(a @ Region { chunk: Some(x), .. }), Unread(b @ Region { chunk: Some(y), .. }))
+                if a.len == b.len && !x.is_private() && !y.is_private() =>
             {
-                false
+                a.content_id() == b.content_id()
             }
-            (Unread(Extent { chunk: Some(_), .. }), _) => {
+            (Unread(Region { chunk: Some(_), .. }), _) => {
                 old.open().await?;
                 continue;
             }
-            (_, Unread(Extent { chunk: Some(_), .. })) => {
+            (_, Unread(Region { chunk: Some(_), .. })) => {
                 new.open().await?;
                 continue;
             }
@@ -83,27 +82,29 @@ impl<'a> Rest<'a> {
     fn new(tree: &'a Tree, file: &Content) -> Self {
         let whole = match file {
             Content::Inline(bytes) => Stretch::Read(bytes.clone().into()),
-            Content::Extent(extent) => Stretch::Unread(*extent),
+            Content::Extent(extent) => Stretch::Unread((*extent).into()),
         };
         Self { tree, stretches: vec![whole], last_read: None }
     }
 
     /// Replaces the next stretch, which is a chunk, by its parts or its bytes.
     async fn open(&mut self) -> Result<()> {
-        let Some(Stretch::Unread(extent @ Extent { chunk: Some(reference), .. })) = self.stretches.pop()
-        else {
+        let Some(Stretch::Unread(region)) = self.stretches.pop() else {
             unreachable!("only a chunk is opened")
         };
-        let read = self.tree.reader.read_one(&self.tree.keys, reference);
-        if extent.node().is_some() {
-            self.stretches.extend(extent.parts(&read.await?)?.into_iter().rev().map(Stretch::Unread));
+        if let Some(node) = region.node() {
+            let node = self.tree.reader.read_one(&self.tree.keys, node).await?;
+            self.stretches.extend(region.parts(&node)?.into_iter().rev().map(Stretch::Unread));
             return Ok(());
         }
         let bytes = match self.last_read.take() {
-            Some((last, bytes)) if last == reference && bytes.len() as u64 == extent.len => bytes,
-            _ => bytes_of(&extent, read.await)?,
+            Some((last, bytes)) if last == region => bytes,
+            _ => {
+                let wanted: Vec<_> = region.chunks().collect();
+                region.bytes(&mut self.tree.read(&wanted).await?.into_iter())?
+            }
         };
-        self.last_read = Some((reference, bytes.clone()));
+        self.last_read = Some((region, bytes.clone()));
         self.stretches.push(Stretch::Read(bytes));
         Ok(())
     }

@@ -1,22 +1,8 @@
 //! What restoring and archiving both need to know of a file's content.
 
-use bytes::Bytes;
-use cairn_core::{Result, ensure, envelope::encode};
-use cairn_format::chunk::Chunk;
+use cairn_core::envelope::encode;
 
-use crate::tree::{Content, Entry, Extent, Kind};
-
-/// The bytes of a data piece, given what reading its chunk gave.
-pub fn bytes_of(piece: &Extent, chunk: Result<Chunk>) -> Result<Bytes> {
-    let chunk = chunk?;
-    let (id, len) = (chunk.id(), piece.len);
-    ensure!(
-        chunk.content.len() as u64 == len,
-        Corrupt,
-        "chunk {id} doesn't have the {len} bytes that its tree says"
-    );
-    Ok(chunk.content)
-}
+use crate::tree::{Content, Entry, Kind};
 
 /// Equal for the entries that were names of one file. A hash, as a restore keeps one for each such file.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -9,7 +9,7 @@ use cairn_core::Result;
 use cairn_format::chunk::ChunkRef;
 
 use super::{Depth, Node, Step, node::Listed};
-use crate::tree::{Content, Entry, Extent, Kind};
+use crate::tree::{Content, Entry, Kind, Region};
 
 /// How far ahead to read, in bytes of steps: some 30,000 entries.
 pub const WINDOW_BYTES: usize = 8 << 20;
@@ -18,6 +18,9 @@ pub const WINDOW_BYTES: usize = 8 << 20;
 const CROWD_ITEMS: usize = 40_000;
 /// What an unread tree chunk is expected to grow into.
 const UNREAD_BYTES: usize = 6 << 10;
+
+/// What a patch's base takes in memory, with its share of the rest of the patch's row.
+const BASE_BYTES: usize = 160;
 
 enum Item {
     /// Boxed, as the list is copied about.
@@ -63,16 +66,16 @@ impl Frontier {
             }
             Kind::File(Content::Extent(extent)) if self.depth == Depth::Content => {
                 self.push_step(Step::Entry(entry));
-                self.push_extent(extent);
+                self.push_region(extent.into());
             }
             _ => self.push_step(Step::Entry(entry)),
         }
     }
 
-    fn push_extent(&mut self, extent: Extent) {
-        match Node::of_extent(&extent) {
+    fn push_region(&mut self, region: Region) {
+        match Node::of_region(&region) {
             Some(node) => self.items.push_back(Item::Unread(node.into())),
-            None => self.push_step(Step::Piece(extent)),
+            None => self.push_step(Step::Piece(region)),
         }
     }
 
@@ -113,7 +116,10 @@ impl Frontier {
         match listed {
             Listed::Entries(entries) => entries.iter().map(|entry| size_of::<Step>() + entry.weight()).sum(),
             Listed::Branches(branches) => branches.len() * size_of::<Node>(),
-            Listed::Extents(extents) => extents.len() * size_of::<Step>(),
+            Listed::Extents(extents) => extents
+                .iter()
+                .map(|region| size_of::<Step>() + region.chunks().skip(1).count() * BASE_BYTES)
+                .sum(),
         }
     }
 
@@ -134,7 +140,7 @@ impl Frontier {
                     parts.into_iter().for_each(|p| self.push_listing(p))
                 }
                 (Some(Ok(Some(Listed::Extents(parts)))), _) => {
-                    parts.into_iter().for_each(|p| self.push_extent(p))
+                    parts.into_iter().for_each(|p| self.push_region(p))
                 }
                 (Some(Err(error)), Node::Listing(_)) => self.push_step(Step::LostEntries(error)),
                 (Some(Err(error)), Node::Extents(_, len)) => self.push_step(Step::LostPiece(len, error)),

@@ -28,11 +28,7 @@ pub use self::{
     pin::{Choice, Pinned},
     walk::{Depth, Step, Walk},
 };
-pub(crate) use self::{
-    content::{Identity, bytes_of},
-    node::Node,
-    scope::Scope,
-};
+pub(crate) use self::{content::Identity, node::Node, scope::Scope};
 use crate::tree::{Branch, DirectoryNode, Entry, Kind};
 
 /// One snapshot's files. Cheap to clone.

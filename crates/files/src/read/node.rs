@@ -3,7 +3,7 @@
 use cairn_core::Result;
 use cairn_format::chunk::{Chunk, ChunkRef};
 
-use crate::tree::{Content, DirectoryNode, Entry, Extent, Kind};
+use crate::tree::{Content, DirectoryNode, Entry, Extent, Kind, Region};
 
 #[derive(Clone, Copy)]
 pub enum Node {
@@ -15,13 +15,13 @@ pub enum Node {
 pub enum Listed {
     Entries(Vec<Entry>),
     Branches(Vec<ChunkRef>),
-    Extents(Vec<Extent>),
+    Extents(Vec<Region>),
 }
 
 impl Node {
     /// `None` for a hole or a data chunk.
-    pub fn of_extent(extent: &Extent) -> Option<Self> {
-        Some(Self::Extents(extent.node()?, extent.len))
+    pub fn of_region(region: &Region) -> Option<Self> {
+        Some(Self::Extents(region.node()?, region.len))
     }
 
     pub fn reference(self) -> ChunkRef {
@@ -49,13 +49,13 @@ impl Listed {
     pub fn nodes(&self) -> Vec<Node> {
         let below = |entry: &Entry| match &entry.kind {
             Kind::Directory(listing) => Some(Node::Listing(*listing)),
-            Kind::File(Content::Extent(extent)) => Node::of_extent(extent),
+            Kind::File(Content::Extent(extent)) => Node::of_region(&(*extent).into()),
             _ => None,
         };
         match self {
             Self::Entries(entries) => entries.iter().filter_map(below).collect(),
             Self::Branches(branches) => branches.iter().copied().map(Node::Listing).collect(),
-            Self::Extents(extents) => extents.iter().filter_map(Node::of_extent).collect(),
+            Self::Extents(extents) => extents.iter().filter_map(Node::of_region).collect(),
         }
     }
 }

@@ -13,7 +13,7 @@ use super::{
     frontier::{Frontier, WINDOW_BYTES},
     node::Listed,
 };
-use crate::tree::{Entry, Extent, Kind};
+use crate::tree::{Entry, Kind, Region};
 
 /// How many steps are handed over at a time, and how many such lots wait while the next round is read.
 const LOT_STEPS: usize = 512;
@@ -24,8 +24,8 @@ pub enum Step {
     /// followed by pieces whose lengths add up to its size.
     Entry(Entry),
     Leave,
-    /// A hole or a data chunk.
-    Piece(Extent),
+    /// A hole, a data chunk or a patch.
+    Piece(Region),
     /// So many bytes of the file, whose list of chunks can't be read.
     LostPiece(u64, Error),
     /// Some or all entries of the present folder.

@@ -10,7 +10,6 @@ use cairn_core::{Error, Result};
 use cairn_format::chunk::Chunk;
 
 use super::plan::Piece;
-use crate::read::bytes_of;
 
 /// The bytes for a stretch of a file.
 pub struct Filling {
@@ -29,10 +28,7 @@ impl Filling {
             let (len, bytes) = match piece {
                 Piece::Hole(len) => (len, None),
                 Piece::Lost(len, error) => (len, Some(Err(error))),
-                Piece::Data(extent) => (
-                    extent.len,
-                    Some(bytes_of(&extent, chunks.next().expect("each piece's chunk was asked for"))),
-                ),
+                Piece::Data(region) => (region.len, Some(region.bytes(chunks))),
             };
             let follows_gap = std::mem::replace(&mut filling.ends_in_gap, !matches!(bytes, Some(Ok(_))));
             match (bytes, filling.runs.last_mut()) {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use super::{draft::Draft, place::Place};
 use crate::{
     read::{Identity, Scope, SnapshotPath, Step},
-    tree::{Entry, Extent, Kind},
+    tree::{Entry, Kind, Region},
 };
 
 /// A batch ends once it holds this much content. Larger ones merge more reads; smaller ones spread better.
@@ -80,8 +80,8 @@ pub struct Link {
 
 pub enum Piece {
     Hole(u64),
-    /// Takes the next of the batch's chunks.
-    Data(Extent),
+    /// Takes the next of the batch's chunks, as many as it needs.
+    Data(Region),
     Lost(u64, Error),
 }
 
@@ -170,7 +170,7 @@ impl Planner {
                 self.scope.leave();
                 self.batch.closings.push(Closing::Folder(left, self.open_folders.pop()));
             }
-            Step::Piece(hole @ Extent { chunk: None, .. }) => {
+            Step::Piece(hole @ Region { chunk: None, .. }) => {
                 self.push_piece(hole.len, Piece::Hole(hole.len))
             }
             Step::Piece(data) => self.push_piece(data.len, Piece::Data(data)),
@@ -249,8 +249,8 @@ impl Planner {
     fn push_piece(&mut self, len: u64, piece: Piece) {
         let mut current = self.current.take().expect("a walk's pieces follow their file");
         if let Some(Write::Whole(_, pieces) | Write::Part(_, _, pieces)) = &mut current.write {
-            if let Piece::Data(extent) = &piece {
-                self.batch.chunks.extend(extent.chunk);
+            if let Piece::Data(region) = &piece {
+                self.batch.chunks.extend(region.chunks());
                 self.batch.content_bytes += len;
             }
             // Most files have one piece, and a vector would make room for four.

@@ -8,6 +8,7 @@ mod directory;
 mod entry;
 mod extent;
 mod levels;
+mod patch;
 mod row;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use cairn_core::{Result, ensure, envelope};
 pub use directory::{Branch, DirectoryBuilder, DirectoryNode};
 pub use entry::{Content, Entry, HardLink, Kind, Special, Stamp, Time, Xattr};
 pub use extent::{Extent, FileBuilder};
+pub use patch::{History, MAX_BASES, Match, Patch, Region, apply as apply_patch, encode_patch};
 use serde::{Deserialize, Serialize};
 
 const VERSION: u8 = 1;
@@ -30,6 +32,8 @@ enum Tag {
     Entries = b'E' as isize,
     Branches = b'B' as isize,
     Extents = b'X' as isize,
+    /// Extents, of which some are patches.
+    Patched = b'P' as isize,
 }
 
 impl Tag {

@@ -57,7 +57,12 @@ fn list(top: ChunkRef, nodes: &Nodes) -> Vec<Entry> {
 
 fn flatten(extent: Extent, nodes: &Nodes) -> Vec<Extent> {
     let Some(node) = extent.node() else { return vec![extent] };
-    extent.parts(&nodes[&node.id]).unwrap().into_iter().flat_map(|part| flatten(part, nodes)).collect()
+    extent
+        .parts(&nodes[&node.id])
+        .unwrap()
+        .into_iter()
+        .flat_map(|part| flatten(part.extent().unwrap(), nodes))
+        .collect()
 }
 
 fn any_time() -> impl Strategy<Value = Time> {

@@ -24,7 +24,7 @@ use cairn_format::chunk::Chunk;
 use tempfile::TempDir;
 
 use super::{destination::Destination, *};
-use crate::tree::{Content, DirectoryNode, Entry, Extent, Kind};
+use crate::tree::{Content, DirectoryNode, Entry, Kind, Region};
 
 const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
 /// Which makes a section 512 KiB.
@@ -185,14 +185,16 @@ impl Host {
         path.iter().skip(1).fold(None, child).unwrap()
     }
 
-    fn extents(&self, extent: Extent) -> Vec<Extent> {
+    fn extents(&self, extent: impl Into<Region>) -> Vec<Region> {
+        let extent = extent.into();
         let Some(node) = extent.node() else { return vec![extent] };
         extent.parts(&self.chunk(node)).unwrap().into_iter().flat_map(|part| self.extents(part)).collect()
     }
 
     fn content(&self, entry: &Entry) -> Vec<u8> {
-        let bytes = |part: Extent| {
-            part.chunk.map_or(vec![0; part.len as usize], |data| self.chunk(data).content.into())
+        let bytes = |part: Region| match part.chunk {
+            Some(_) => part.bytes(&mut part.chunks().map(|chunk| Ok(self.chunk(chunk)))).unwrap().into(),
+            None => vec![0; part.len as usize],
         };
         match &entry.kind {
             Kind::File(Content::Inline(bytes)) | Kind::Symlink(bytes) => bytes.clone(),

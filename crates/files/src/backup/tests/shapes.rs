@@ -63,7 +63,7 @@ fn the_holes_of_a_terabyte_file_are_recorded_and_not_read() {
     file.write_all_at(&noise(1, 1 << 16), (1 << 39) - (1 << 15)).unwrap();
     host.back_up();
     let extents = host.extents(host.entry(&host.path("sparse")).kind.extent().unwrap());
-    let (data, holes): (Vec<Extent>, Vec<Extent>) = extents.iter().partition(|extent| extent.chunk.is_some());
+    let (data, holes): (Vec<_>, Vec<_>) = extents.iter().partition(|extent| extent.chunk.is_some());
     let bytes: Vec<u8> = data.iter().flat_map(|extent| host.chunk(extent.chunk.unwrap()).content).collect();
     assert_eq!(bytes, noise(1, 1 << 16));
     let before = extents.iter().take_while(|extent| extent.chunk.is_none()).map(|hole| hole.len).sum::<u64>();

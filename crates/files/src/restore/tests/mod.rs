@@ -93,7 +93,10 @@ impl Script {
         for entry in entries {
             steps.push(entry.clone().map_or(Step::Leave, Step::Entry));
             let top = entry.as_ref().and_then(|entry| entry.kind.extent()?.chunk);
-            steps.extend(top.into_iter().flat_map(|top| self.pieces[&top].iter().copied().map(Step::Piece)));
+            steps.extend(
+                top.into_iter()
+                    .flat_map(|top| self.pieces[&top].iter().map(|&piece| Step::Piece(piece.into()))),
+            );
         }
         stream::iter(steps).map(Ok).boxed()
     }

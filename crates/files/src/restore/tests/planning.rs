@@ -25,7 +25,7 @@ fn long_file() -> Entry {
 fn wherever_a_batch_ends_the_parts_of_a_long_file_cover_it_and_none_is_empty() {
     for files_before in 0..1100 {
         let tiny = || Step::Entry(entry(b"tiny", Kind::File(Content::Inline(Vec::new()))));
-        let long = [Step::Entry(long_file()), Step::Piece(HALF), Step::Piece(HALF)];
+        let long = [Step::Entry(long_file()), Step::Piece(HALF.into()), Step::Piece(HALF.into())];
         let mut planner = Planner::new(Place::root(), Scope::new(&[], &[]));
         let steps = iter::repeat_with(tiny).take(files_before).chain(long);
         let mut batches: Vec<_> = steps.filter_map(|step| planner.push(step)).collect();

@@ -1,0 +1,176 @@
+//! Regions of a file that are stored as their difference from other chunks. This needs level 2.
+//!
+//! A patch and its bases are ordinary data chunks, and all are children of the node that lists the region. Nodes
+//! therefore keep, collect and repair them like any others. A base is never itself rebuilt from a patch.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use cairn_core::{ChunkId, Result, ensure, envelope, error};
+use serde::{Deserialize, Serialize};
+
+use super::Extent;
+use crate::chunk::{Chunk, ChunkKind, ChunkRef, MAX_CONTENT_BYTES};
+
+/// It bounds the chunks that one region makes a reader fetch.
+pub const MAX_BASES: usize = 4;
+
+/// One row of a file's tree: an [`Extent`], whose chunk may be a patch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Region {
+    /// Never zero.
+    pub len: u64,
+    pub chunk: Option<ChunkRef>,
+    /// If this is set, `chunk` is a data chunk that says how to make the region's bytes from the bases.
+    pub patch: Option<Arc<Patch>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Patch {
+    /// The id that the region's bytes would have as a shared chunk. The next backup recognises them by it.
+    pub content: ChunkId,
+    /// One to [`MAX_BASES`] data chunks.
+    pub bases: Vec<ChunkRef>,
+    pub history: History,
+}
+
+/// What a region's patches have cost since it was last stored whole. Only backups read it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// Of the first patch, in days since 1970.
+    pub first_day: u32,
+    pub patches: u32,
+    pub stored_bytes: u32,
+}
+
+impl From<Extent> for Region {
+    fn from(Extent { len, chunk }: Extent) -> Self {
+        Self { len, chunk, patch: None }
+    }
+}
+
+impl Region {
+    /// `None` for a patch.
+    pub fn extent(&self) -> Option<Extent> {
+        self.patch.is_none().then_some(Extent { len: self.len, chunk: self.chunk })
+    }
+
+    /// The tree chunk to pass to [`Region::parts`], if this region is a list of shorter ones.
+    pub fn node(&self) -> Option<ChunkRef> {
+        self.extent()?.node()
+    }
+
+    pub fn parts(&self, node: &Chunk) -> Result<Vec<Self>> {
+        Extent { len: self.len, chunk: self.chunk }.parts(node)
+    }
+
+    /// What must be read for this region: nothing for a hole, a chunk, or a patch and then its bases.
+    pub fn chunks(&self) -> impl Iterator<Item = ChunkRef> {
+        self.chunk.into_iter().chain(self.patch.iter().flat_map(|patch| patch.bases.iter().copied()))
+    }
+
+    /// The id of the region's chunk, or the one that it would have without its patch.
+    pub fn content_id(&self) -> Option<ChunkId> {
+        self.patch.as_ref().map(|patch| patch.content).or(self.chunk.map(|chunk| chunk.id))
+    }
+
+    /// The bytes of a region that is neither a hole nor a list. It takes one item of `read` for each of
+    /// [`Region::chunks`], also if it fails.
+    pub fn bytes(&self, read: &mut impl Iterator<Item = Result<Chunk>>) -> Result<Bytes> {
+        let mut next = || read.next().expect("each of a region's chunks was asked for");
+        let (own, len) = (next(), self.len);
+        let bases: Vec<_> = self.chunks().skip(1).map(|_| next().map(|base| base.content)).collect();
+        let (own, bases) = (own?, bases.into_iter().collect::<Result<Vec<_>>>()?);
+        let id = own.id();
+        if self.patch.is_some() {
+            return apply(&own.content, &bases, len)
+                .ok_or_else(|| error!(Corrupt, "chunk {id} is not a patch that gives {len} bytes"));
+        }
+        ensure!(
+            own.content.len() as u64 == len,
+            Corrupt,
+            "chunk {id} doesn't have the {len} bytes that its tree says"
+        );
+        Ok(own.content)
+    }
+}
+
+/// Bytes of the new content that one of the bases has too.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Match {
+    pub range: Range<usize>,
+    /// The number of the base, and where in it they start.
+    pub base: usize,
+    pub from: usize,
+}
+
+/// The content of a patch chunk.
+#[derive(Serialize, Deserialize)]
+struct Script<'a> {
+    /// Without it a short patch would be far easier to guess than the content that it gives.
+    salt: [u8; 16],
+    steps: Vec<Step>,
+    /// What the steps leave of them ends the region.
+    literals: &'a [u8],
+}
+
+/// So many literals, and then a copy from the bases, which count as one run of bytes.
+#[derive(Serialize, Deserialize)]
+struct Step {
+    literals: u32,
+    /// From where the last copy would have got to by now. It is zero after bytes that were overwritten in place.
+    jump: i32,
+    copied: u32,
+}
+
+/// The content of the patch that makes `new` from `bases`. The matches are in order, and don't overlap.
+pub fn encode_patch(new: (&ChunkRef, &[u8]), bases: &[(ChunkRef, usize)], matches: &[Match]) -> Bytes {
+    let (reference, content) = new;
+    assert!(reference.kind == ChunkKind::Data && (1..=MAX_BASES).contains(&bases.len()));
+    let keys: Vec<u8> = bases.iter().flat_map(|(base, _)| base.key.0).collect();
+    let salt = *reference.key.derive("patch salt", &keys).0.first_chunk().expect("a key is longer");
+    let (mut steps, mut literals, mut done, mut position) = (Vec::new(), Vec::new(), 0, 0);
+    for Match { range, base, from } in matches {
+        let from = from + bases[..*base].iter().map(|(_, len)| len).sum::<usize>();
+        let gap = &content[done..range.start];
+        let jump = from as i32 - (position + gap.len()) as i32;
+        steps.push(Step { literals: gap.len() as u32, jump, copied: range.len() as u32 });
+        literals.extend_from_slice(gap);
+        (done, position) = (range.end, from + range.len());
+    }
+    literals.extend_from_slice(&content[done..]);
+    envelope::encode(&Script { salt, steps, literals: &literals }).into()
+}
+
+/// `None` unless `patch` makes exactly `len` bytes from these bases.
+pub fn apply(patch: &[u8], bases: &[Bytes], len: u64) -> Option<Bytes> {
+    let len = usize::try_from(len).ok().filter(|&len| len <= MAX_CONTENT_BYTES)?;
+    let Script { steps, mut literals, .. } = envelope::decode(patch, "a patch").ok()?;
+    let (mut content, mut position) = (Vec::with_capacity(len), 0usize);
+    for step in steps {
+        let (gap, copied) = (literals.split_off(..step.literals as usize)?, step.copied as usize);
+        position = (position + gap.len()).checked_add_signed(step.jump as isize)?;
+        let copy = copy_from(bases, position, copied)?;
+        if content.len() + gap.len() + copied > len {
+            return None;
+        }
+        content.extend_from_slice(gap);
+        content.extend_from_slice(copy);
+        position += copied;
+    }
+    (content.len() + literals.len() == len).then(|| {
+        content.extend_from_slice(literals);
+        content.into()
+    })
+}
+
+/// A copy lies within one base.
+fn copy_from(bases: &[Bytes], mut start: usize, len: usize) -> Option<&[u8]> {
+    for base in bases {
+        match start.checked_sub(base.len()) {
+            Some(beyond) => start = beyond,
+            None => return base[start..].get(..len),
+        }
+    }
+    None
+}
