@@ -3,7 +3,7 @@
 //! The fault model: a crash may drop, or keep any part of, whatever was written since the last
 //! [`File::sync`], and may undo any create, rename or removal since the last [`Disk::sync_dir`].
 
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Space {
@@ -57,6 +57,9 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Fills `buffer`, or fails.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Starts to fetch each stretch from the medium, in one operation if it is at most 1 MiB. Reads through this
+    /// handle then fetch nothing that they weren't asked for. It is only advice.
+    fn prefetch(&self, _stretches: &[Range<u64>]) {}
     /// Writes all of `bytes`, or fails.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;

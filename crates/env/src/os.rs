@@ -3,6 +3,7 @@
 use std::{
     fs, io,
     num::NonZero,
+    ops::Range,
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
@@ -226,6 +227,14 @@ struct OsFile {
 impl File for OsFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_exact_at(buffer, offset)
+    }
+
+    fn prefetch(&self, stretches: &[Range<u64>]) {
+        let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::Random);
+        for stretch in stretches.iter().filter(|stretch| !stretch.is_empty()) {
+            let len = NonZero::new(stretch.end - stretch.start);
+            let _ = rustix::fs::fadvise(&self.file, stretch.start, len, Advice::WillNeed);
+        }
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -9,11 +9,13 @@ mod erasure;
 pub mod messages;
 mod node;
 mod pace;
+mod ranges;
 mod shard;
 mod shelf;
 
 pub use client::{Listing, ObjectWriter, Objects, Redundancy, SMALL_OBJECT_BYTES};
 pub use disks::{DiskFolder, Disks};
 pub use node::{Options, Store};
+pub use ranges::Ranges;
 pub use shard::{MAX_OBJECT_BYTES, ShardHeader};
 pub use shelf::Shelf;

@@ -1,11 +1,8 @@
 //! A disk whose shards have been loaded. Every read and write of a shard goes through here, and waits for its turn.
 
-use std::{
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -19,7 +16,7 @@ use super::{
     lanes::{Lanes, Turn},
     space::{Promised, Room},
 };
-use crate::{ShardHeader, Shelf};
+use crate::{Ranges, ShardHeader, Shelf};
 
 /// A disk never returns to service. If it works again, it is loaded anew.
 #[derive(Clone, Copy, PartialEq)]
@@ -113,10 +110,11 @@ impl LoadedDisk {
     }
 
     /// Ranges of the payloads of shards, verified.
-    pub async fn read(&self, peer: Principal, pieces: Vec<(ShardHeader, Range<u32>)>) -> Vec<Result<Bytes>> {
+    pub async fn read(&self, peer: Principal, pieces: Vec<(ShardHeader, Ranges)>) -> Vec<Result<Bytes>> {
         let count = pieces.len();
         let read = async {
-            let _turn = self.lanes.enter(peer, pieces.iter().map(|(_, range)| range.len()).sum()).await;
+            let _turn =
+                self.lanes.enter(peer, pieces.iter().map(|(_, ranges)| ranges.span().len()).sum()).await;
             self.shelf.read(pieces).await
         };
         let results = self.until(|service| service == Service::None, read).await;

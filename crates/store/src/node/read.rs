@@ -29,7 +29,7 @@ impl Store {
             found
                 .as_ref()
                 .ok()
-                .map(|(disk, header, range)| (disk.clone(), (number, (*header, range.clone()))))
+                .map(|(disk, header, range)| (disk.clone(), (number, (*header, range.clone().into()))))
         });
         let reads = by_disk(numbered).into_iter().map(async |(disk, numbered)| {
             let (numbers, pieces): (Vec<_>, Vec<_>) = numbered.into_iter().unzip();

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use cairn_core::{ObjectId, Result};
 use cairn_env::Disk;
 
-use super::{Source, unless_damaged};
+use super::{reading::Body, unless_damaged};
 use crate::ShardHeader;
 
 /// Keeps each folder of a 33 TB node to two million names, and spreads the syncs that every write needs.
@@ -52,20 +52,12 @@ impl Files {
         self.folder(header.object.id).sync_dir()
     }
 
-    /// Reads from `offset` of the body.
-    pub fn read(
-        &self,
-        header: &ShardHeader,
-        buffer: &mut [u8],
-        offset: usize,
-        source: Source,
-    ) -> io::Result<()> {
-        source.read(
-            self.folder(header.object.id),
-            &file_name(header),
-            buffer,
-            (ShardHeader::BYTES + offset) as u64,
-        )
+    pub fn body(&self, header: &ShardHeader) -> Body<'_> {
+        Body {
+            folder: self.folder(header.object.id),
+            file: file_name(header),
+            offset: ShardHeader::BYTES as u64,
+        }
     }
 
     pub fn remove(&self, headers: &[ShardHeader]) -> io::Result<()> {

@@ -8,9 +8,10 @@ use cairn_env::{Disk, Env, File};
 use parking_lot::Mutex;
 
 use super::{
-    Source,
     catalog::{Catalog, Home},
-    is_damage, remove_if_there, unless_damaged,
+    is_damage,
+    reading::Body,
+    remove_if_there, unless_damaged,
     volume::{PREFIX_BYTES, Record, Table, VolumeName, record_bytes},
 };
 use crate::ShardHeader;
@@ -126,7 +127,7 @@ impl Log {
         let listed = self.catalog.lock().get(header.object.id).filter(|(listed, _)| *listed == header);
         let Some((_, Home::Volume { name, offset })) = listed else { return false };
         let mut body = vec![0; header.body_len()];
-        self.read(name, offset, &mut body, 0, Source::Cache).is_ok() && header.verify(&body).is_ok()
+        self.body(name, offset).read_unchecked(&mut body).is_ok() && header.verify(&body).is_ok()
     }
 
     /// Makes the shards durable with one sync, and then lists them.
@@ -185,21 +186,12 @@ impl Log {
         Ok(Open { name, file, len: 0, records: 0 })
     }
 
-    /// Reads from `offset` of the body of the record at `record_offset`.
-    pub fn read(
-        &self,
-        name: VolumeName,
-        record_offset: u32,
-        buffer: &mut [u8],
-        offset: usize,
-        source: Source,
-    ) -> io::Result<()> {
-        source.read(
-            &*self.folder,
-            &name.file(),
-            buffer,
-            u64::from(record_offset) + (PREFIX_BYTES + offset) as u64,
-        )
+    pub fn body(&self, name: VolumeName, record_offset: u32) -> Body<'_> {
+        Body {
+            folder: &*self.folder,
+            file: name.file(),
+            offset: u64::from(record_offset) + PREFIX_BYTES as u64,
+        }
     }
 
     /// Gives garbage's space back, if there is enough of it, and brings the tables up to date.
@@ -241,7 +233,7 @@ impl Log {
             let copy = |&Record { header, offset }: &Record| {
                 let mut body = vec![0; header.body_len()];
                 // A shard that can't be read stays listed, and fails its checksums until it is mended.
-                match self.read(name, offset, &mut body, 0, Source::Cache) {
+                match self.body(name, offset).read_unchecked(&mut body) {
                     Err(error) if !is_damage(&error) => Err(error),
                     _ => Ok(Append { header, body: body.into(), from: Some(Home::Volume { name, offset }) }),
                 }

@@ -4,11 +4,12 @@
 mod catalog;
 mod files;
 mod log;
+mod reading;
 mod volume;
 
 use std::{
     io,
-    ops::{Range, RangeBounds},
+    ops::RangeBounds,
     sync::{Arc, OnceLock},
 };
 
@@ -23,8 +24,9 @@ use self::{
     catalog::{Catalog, Home},
     files::{FOLDERS, Files},
     log::{Append, Log},
+    reading::Source,
 };
-use crate::ShardHeader;
+use crate::{Ranges, ShardHeader};
 
 /// From this size on a shard gets its own file. Shards of full packs do, up to the code 8+3.
 pub(crate) const OWN_FILE_BYTES: usize = 1 << 20;
@@ -34,22 +36,6 @@ const FOLDERS_AT_ONCE: usize = 4;
 const ROTTEN_LOGGED: usize = 100;
 
 type Waiter = (Append, oneshot::Sender<Result<()>>);
-
-/// Where a read may get its bytes from.
-#[derive(Clone, Copy, PartialEq)]
-enum Source {
-    Cache,
-    Medium,
-}
-
-impl Source {
-    fn read(self, folder: &dyn Disk, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        match self {
-            Self::Cache => folder.open(name)?.read_at(buffer, offset),
-            Self::Medium => folder.read_uncached(name, buffer, offset),
-        }
-    }
-}
 
 pub struct Shelf {
     env: Env,
@@ -182,9 +168,10 @@ impl Shelf {
     }
 
     /// Ranges of the payloads of shards, verified. A shard that fails as `Corrupt` is no longer sound.
-    pub async fn read(self: &Arc<Self>, pieces: Vec<(ShardHeader, Range<u32>)>) -> Vec<Result<Bytes>> {
+    pub async fn read(self: &Arc<Self>, pieces: Vec<(ShardHeader, impl Into<Ranges>)>) -> Vec<Result<Bytes>> {
+        let pieces: Vec<_> = pieces.into_iter().map(|(header, ranges)| (header, ranges.into())).collect();
         self.blocking(move |shelf| {
-            pieces.iter().map(|(header, range)| shelf.read_now(header, range, Source::Cache)).collect()
+            pieces.iter().map(|(header, ranges)| shelf.read_now(header, ranges, Source::Cache)).collect()
         })
         .await
     }
@@ -192,28 +179,22 @@ impl Shelf {
     /// Reads a whole shard from the medium, past the page cache.
     pub async fn verify(self: &Arc<Self>, header: ShardHeader) -> Result<()> {
         self.blocking(move |shelf| {
-            shelf.read_now(&header, &(0..header.payload_len()), Source::Medium).map(drop)
+            shelf.read_now(&header, &(0..header.payload_len()).into(), Source::Medium).map(drop)
         })
         .await
     }
 
-    fn read_now(&self, header: &ShardHeader, range: &Range<u32>, source: Source) -> Result<Bytes> {
+    fn read_now(&self, header: &ShardHeader, ranges: &Ranges, source: Source) -> Result<Bytes> {
         let locate = || {
             self.catalog.lock().get(header.object.id).filter(|(held, _)| held == header).map(|(_, home)| home)
         };
         loop {
             let home = locate().ok_or_else(|| error!(NotFound, "{header} was just removed"))?;
-            let span = header.frames(range);
-            let mut frames = vec![0; span.len()];
-            let read = match home {
-                Home::OwnFile => self.files.read(header, &mut frames, span.start, source),
-                Home::Volume { name, offset } => self.log.read(name, offset, &mut frames, span.start, source),
+            let body = match home {
+                Home::OwnFile => self.files.body(header),
+                Home::Volume { name, offset } => self.log.body(name, offset),
             };
-            let unreadable = |cause: io::Error| {
-                let kind = if is_damage(&cause) { ErrorKind::Corrupt } else { ErrorKind::Io };
-                Error::new(kind, format!("{header} can't be read: {cause}"))
-            };
-            let payload = read.map_err(unreadable).and_then(|()| header.unframe(frames, range));
+            let payload = body.read(header, ranges, source);
             // A failure means nothing if the shard has been moved or removed meanwhile.
             if payload.is_err() && locate() != Some(home) {
                 continue;
