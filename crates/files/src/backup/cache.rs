@@ -20,7 +20,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use cairn_collect::sorter::Sorter;
 use cairn_core::{ChunkId, SourceId, envelope::Envelope};
+use cairn_env::OsDisk;
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::Key,
@@ -183,9 +185,17 @@ impl FileCache {
     }
 
     pub fn get(&self, reference: &ChunkRef) -> Option<Chunk> {
-        let (offset, len) = *self.places.read().get(&reference.id.prefix())?;
+        let chunk = self.get_without_key(reference.id.prefix()).filter(|chunk| chunk.id() == reference.id)?;
+        Some(Chunk { reference: *reference, ..chunk })
+    }
+
+    /// The node whose id has this prefix. Its own key, which only the node above it holds, is left blank.
+    pub fn get_without_key(&self, prefix: u64) -> Option<Chunk> {
+        let (offset, len) = *self.places.read().get(&prefix)?;
         let record = Bytes::from(self.read(offset, len)?);
-        let (count, rest) = RECORD.open(&record).ok()?.strip_prefix(&reference.id.0)?.split_first_chunk()?;
+        let (id, rest) = RECORD.open(&record).ok()?.split_first_chunk()?;
+        let reference = ChunkRef { kind: ChunkKind::Tree, id: ChunkId(*id), key: Key([0; 32]) };
+        let (count, rest) = rest.split_first_chunk().filter(|_| reference.id.prefix() == prefix)?;
         let (children, content) = rest.split_at_checked(u32::from_le_bytes(*count) as usize * CHILD_BYTES)?;
         let child = |[kind, rest @ ..]: &[u8; CHILD_BYTES]| {
             let ([id, key], _) = rest.as_chunks() else { unreachable!("an id and a key fill the rest") };
@@ -193,7 +203,14 @@ impl FileCache {
             ChunkRef { kind, id: ChunkId(*id), key: Key(*key) }
         };
         let children = children.as_chunks().0.iter().map(child).collect();
-        Some(Chunk { reference: *reference, children, content: record.slice_ref(content) })
+        Some(Chunk { reference, children, content: record.slice_ref(content) })
+    }
+
+    /// A set that spills into a file beside the log. Its name is fixed, so the next run replaces what a crash left.
+    /// If two runs meet there, its checksums fail.
+    pub fn scratch(&self, memory_bytes: usize) -> Sorter<u64> {
+        let name = format!("{}.scratch", self.path.file_name().unwrap_or_default().display());
+        Sorter::new(OsDisk::named(self.folder()), name, memory_bytes)
     }
 
     /// Saves a block for later runs, and empties it. A full disk costs them time, and nothing more.

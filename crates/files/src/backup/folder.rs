@@ -125,6 +125,11 @@ impl Folder {
         iter::successors(Some(self), |folder| folder.parent.as_deref())
     }
 
+    /// The folder that is `steps` above this one.
+    pub fn ancestor(self: &Arc<Self>, steps: usize) -> Option<&Arc<Self>> {
+        iter::successors(Some(self), |folder| folder.parent.as_ref()).nth(steps)
+    }
+
     /// For messages. It may be too long to open.
     pub fn path(&self) -> PathBuf {
         let chain: Vec<_> = self.chain().collect();

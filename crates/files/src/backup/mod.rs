@@ -10,6 +10,7 @@ mod file;
 mod filter;
 mod folder;
 mod inspect;
+mod inventory;
 mod mounts;
 mod outbox;
 mod page_cache;

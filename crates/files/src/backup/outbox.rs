@@ -75,6 +75,8 @@ impl<'a> Outbox<'a> {
             offers[number].chunk.content = content.split_to(len);
         }
         self.offered_bytes = 0;
+        let inherited = self.pass.inherited(offers.iter().map(|offer| offer.chunk.reference));
+        offers.retain(|offer| !inherited.contains(&offer.chunk.id()));
         if let Some(destination) =
             self.pass.destination.filter(|_| !offers.is_empty() && !self.pass.is_stopped())
             && let Err(error) = store(destination, offers)

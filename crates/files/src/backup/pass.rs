@@ -16,7 +16,10 @@ use cairn_client::passes::{Parent, interrupted};
 use cairn_core::{Error, Result, Spares};
 use cairn_format::keys::HostKeys;
 
-use super::{cache::FileCache, chunker::Chunker, destination::Destination, pipe::Pipes, trust::Trust};
+use super::{
+    cache::FileCache, chunker::Chunker, destination::Destination, inventory::Inventory, pipe::Pipes,
+    trust::Trust,
+};
 
 /// Why a file is missing from a snapshot, or can't be relied on.
 #[derive(Debug)]
@@ -95,6 +98,8 @@ pub struct Pass<'a> {
     pub destination: Option<&'a dyn Destination>,
     pub parent: Option<Parent>,
     pub cache: Option<&'a FileCache>,
+    /// Of the parent. It is taken when it is first needed.
+    pub inventory: OnceLock<Option<Inventory>>,
     pub observer: &'a dyn Observer,
     /// For batches of chunks.
     pub spares: Spares,
@@ -114,6 +119,7 @@ impl<'a> Pass<'a> {
             destination: None,
             parent: None,
             cache: None,
+            inventory: OnceLock::new(),
             observer,
             spares: Spares::default(),
             failure: OnceLock::new(),

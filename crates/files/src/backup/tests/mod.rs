@@ -5,6 +5,7 @@ mod mapping;
 mod mounting;
 mod moving;
 mod privacy;
+mod renaming;
 mod rig;
 mod selecting;
 mod shapes;
@@ -20,7 +21,7 @@ use std::{
 
 use cairn_client::Offer;
 use cairn_core::{ChunkId, Error, SourceId};
-use cairn_format::chunk::Chunk;
+use cairn_format::chunk::{Chunk, ChunkKind};
 use tempfile::TempDir;
 
 use super::{destination::Destination, *};
@@ -36,6 +37,7 @@ type Hook = Box<dyn FnMut() + Send>;
 struct Store {
     chunks: Mutex<HashMap<ChunkId, Chunk>>,
     offered: AtomicU64,
+    offered_data: AtomicU64,
     fetches: AtomicU64,
     refusal: Option<Error>,
 }
@@ -44,6 +46,8 @@ impl Destination for Store {
     fn store(&self, offers: Vec<Offer>) -> Result<()> {
         self.refusal.clone().map_or(Ok(()), Err)?;
         self.offered.fetch_add(offers.len() as u64, Relaxed);
+        let data = offers.iter().filter(|offer| offer.chunk.reference.kind == ChunkKind::Data);
+        self.offered_data.fetch_add(data.count() as u64, Relaxed);
         self.chunks.lock().extend(offers.into_iter().map(|offer| (offer.chunk.id(), offer.chunk)));
         Ok(())
     }

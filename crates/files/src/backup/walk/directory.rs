@@ -30,7 +30,7 @@ use crate::{
         patterns::Progress,
         privacy,
     },
-    tree::{Entry, Kind},
+    tree::Entry,
 };
 
 /// The names that one job deals with.
@@ -60,6 +60,8 @@ pub struct Name {
     pub hint: Hint,
     /// What the parent snapshot, or the last look, has under it.
     pub old: Option<Entry>,
+    /// Failing that, a neighbour there that it may replace.
+    pub similar: Option<Box<Entry>>,
 }
 
 /// A directory that was just opened.
@@ -78,10 +80,12 @@ impl Listing<'_> {
             });
         if is_old_next {
             let old = self.old.pop(trees)?;
-            return Some(Name { name: old.name.clone(), hint: Hint::NONE, old: Some(old) });
+            return Some(Name { name: old.name.clone(), hint: Hint::NONE, old: Some(old), similar: None });
         }
         let (name, hint) = self.names.pop()?;
-        Some(Name { old: self.old.take(trees, &name), name, hint })
+        let old = self.old.take(trees, &name);
+        let similar = if old.is_none() { self.old.similar(&name) } else { None };
+        Some(Name { name, hint, old, similar })
     }
 
     /// Also returns whether names are left for another run.
@@ -155,9 +159,8 @@ impl<'a> Worker<'_, 'a> {
     }
 
     pub fn enter(&mut self, slot: Slot<'a>, found: Found<'a>, progress: Progress) {
-        let Found { folder: above, name, status, old, standing } = found;
-        let old_top =
-            old.as_ref().filter(|old| matches!(old.kind, Kind::Directory(_))).and_then(Entry::chunk);
+        let old_top = self.old_listing(&found);
+        let Found { folder: above, name, status, old, standing, .. } = found;
         let opened =
             match self.open_folder(Some(&above), &name, &Seen { standing, status }, old_top.is_some()) {
                 Ok(opened) => opened,
@@ -275,7 +278,7 @@ impl<'a> Worker<'_, 'a> {
         self.pass.doubt_lost_files(names.iter_mut().filter_map(|name| name.old.as_mut()));
         let (mut jobs, mut unread_files, mut unread_bytes) = (Vec::new(), 0, 0);
         let trust = self.pass.trust.within(site.directory, &site.folder.status);
-        for Name { name, hint, old } in names {
+        for Name { name, hint, old, similar } in names {
             let seen = match self.see(site, &name, hint) {
                 Sight::Seen(seen) => seen,
                 Sight::LeftOut => continue,
@@ -300,7 +303,7 @@ impl<'a> Worker<'_, 'a> {
                 unread_bytes += if is_file { status.size } else { 0 };
                 run.push(old.map(|old| status.entry(name, old.kind, old.xattrs, true)));
             } else {
-                jobs.extend(self.read(site, name, seen, old, run));
+                jobs.extend(self.read(site, name, seen, (old, similar), run));
             }
         }
         self.pass.count(unread_files, unread_bytes);
@@ -315,11 +318,11 @@ impl<'a> Worker<'_, 'a> {
         run: &mut Run<'a>,
     ) -> Vec<Job<'a>> {
         let mut jobs = Vec::new();
-        for Name { name, hint, old } in names {
+        for Name { name, hint, old, .. } in names {
             // A folder that is new to this look has no names but those just found.
             match self.judge_again(site, is_listed || !site.was_saved, &name, hint, old) {
                 Verdict::Settled(entry) => run.push(entry),
-                Verdict::Read(seen, old) => jobs.extend(self.read(site, name, seen, old, run)),
+                Verdict::Read(seen, old) => jobs.extend(self.read(site, name, seen, (old, None), run)),
             }
         }
         jobs
@@ -331,11 +334,11 @@ impl<'a> Worker<'_, 'a> {
         site: &Site<'_, 'a>,
         name: Vec<u8>,
         seen: Seen<'a>,
-        old: Option<Entry>,
+        (old, similar): (Option<Entry>, Option<Box<Entry>>),
         run: &mut Run<'a>,
     ) -> Option<Job<'a>> {
         let (is_stream, Seen { standing, status }) = (is_stream(&seen), seen);
-        let found = Found { folder: site.folder.clone(), name, status, old, standing };
+        let found = Found { folder: site.folder.clone(), name, status, old, similar, standing };
         let entry = match status.file_type {
             FileType::Directory => {
                 let patterns = self.scope.filter.patterns.as_ref();

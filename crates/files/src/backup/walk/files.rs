@@ -77,10 +77,10 @@ impl<'a> Worker<'_, 'a> {
     }
 
     fn open_file(&self, found: &Found) -> Option<OpenFile> {
-        let old = found.old.as_ref().and_then(|old| old.kind.extent());
         if self.pass.is_stopped() {
             return None;
         }
+        let old = self.old_extent(found);
         let Found { folder, name, status, standing, .. } = found;
         let file = OpenFile::open(
             self.pass,
@@ -103,7 +103,7 @@ impl<'a> Worker<'_, 'a> {
     }
 
     pub fn read_pipe(&mut self, slot: Slot<'a>, found: Found) {
-        let Found { folder, name, status, old, standing } = found;
+        let Found { folder, name, status, old, standing, .. } = found;
         let old = old.and_then(|old| old.kind.extent());
         let content = folder.descriptor().map_err(io::Error::from).and_then(|open| {
             let place = (open.as_fd(), &name[..], standing.follows_symlink);

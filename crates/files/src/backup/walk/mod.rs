@@ -8,6 +8,7 @@ mod again;
 mod assembly;
 mod directory;
 mod files;
+mod forerunner;
 mod looks;
 mod moment;
 mod moves;
@@ -76,6 +77,8 @@ struct Found<'a> {
     name: Vec<u8>,
     status: Status,
     old: Option<Entry>,
+    /// See [`directory::Name::similar`].
+    similar: Option<Box<Entry>>,
     standing: Standing<'a>,
 }
 

@@ -13,6 +13,7 @@ use cairn_format::chunk::{Chunk, ChunkRef};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use super::forerunner::Neighbours;
 use crate::{
     backup::{cache::FileCache, pass::Pass},
     tree::{DirectoryNode, Entry},
@@ -93,6 +94,7 @@ pub struct OldListing {
     nodes: Vec<ChunkRef>,
     leaf: Peekable<vec::IntoIter<Entry>>,
     reusable: Vec<ChunkId>,
+    passed: Neighbours,
 }
 
 impl OldListing {
@@ -101,6 +103,7 @@ impl OldListing {
             nodes: top.into_iter().collect(),
             leaf: Vec::new().into_iter().peekable(),
             reusable: Vec::new(),
+            passed: Neighbours::default(),
         }
     }
 
@@ -130,9 +133,14 @@ impl OldListing {
     /// Skips the entries before `name`, and takes its own.
     pub fn take(&mut self, trees: &OldTrees, name: &[u8]) -> Option<Entry> {
         while self.peek(trees)? < name {
-            self.leaf.next();
+            self.passed.note(&self.leaf.next()?);
         }
-        self.leaf.next_if(|entry| entry.name == name)
+        self.leaf.next_if(|entry| entry.name == name).inspect(|entry| self.passed.note(entry))
+    }
+
+    /// For a name that [`Self::take`] has just missed: a folder or large file nearby whose name is like it.
+    pub fn similar(&mut self, name: &[u8]) -> Option<Box<Entry>> {
+        self.passed.like(name, self.leaf.peek())
     }
 
     /// The nodes read lately that the new snapshot may refer to without storing them.
