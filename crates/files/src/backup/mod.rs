@@ -6,6 +6,7 @@
 mod cache;
 mod chunker;
 mod destination;
+mod device;
 mod file;
 mod filter;
 mod folder;

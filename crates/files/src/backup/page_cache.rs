@@ -41,6 +41,10 @@ pub fn cached_bytes(file: &File, size: u64) -> u64 {
     end - uncached(file, 0..end).iter().map(|range| range.end.min(end) - range.start).sum::<u64>()
 }
 
+pub fn is_cached(file: &File, offset: u64) -> bool {
+    uncached(file, offset..offset.saturating_add(1)).is_empty()
+}
+
 /// Whole pages. It is empty if the kernel won't say: for a file that can't be mapped, or that we may not write.
 #[allow(unsafe_code)]
 fn uncached(file: &File, range: Range<u64>) -> Vec<Range<u64>> {

@@ -4,12 +4,14 @@
 //! writes that have begun must end, and dirty pages must be cleaned, before the file is read. Nothing here takes
 //! a lease, which can fail another program's `open`, or collects a write error that its owner has yet to see.
 
-use std::{fs::File, os::fd::AsRawFd};
-
-use rustix::{
-    fs::{AtFlags, SeekFrom, StatxFlags, seek, statx},
-    ioctl::{Opcode, Updater, ioctl, opcode},
+use std::{
+    fs::File,
+    os::fd::{AsFd, AsRawFd},
 };
+
+use rustix::fs::{AtFlags, SeekFrom, StatxFlags, seek, statx};
+
+use crate::backup::device;
 
 /// Waits for buffered writes that are under way. ext4, Btrfs and F2FS take the file's lock to answer this, and
 /// XFS and ZFS take it for every read. The answer itself doesn't matter.
@@ -21,21 +23,8 @@ pub fn wait_for_writes(file: &File) {
 ///
 /// Asking for a file's extents does that also on the file system beneath an overlay, and fails if that is a
 /// tmpfs. `fdatasync` would succeed there without cleaning anything, and on an overlay that is mounted `volatile`.
-#[allow(unsafe_code)]
 pub fn write_back(file: &File) -> bool {
-    /// `struct fiemap`, with room for no extent.
-    #[repr(C)]
-    struct Request {
-        start: u64,
-        length: u64,
-        flags: u32,
-        counts: [u32; 3],
-    }
-    const FS_IOC_FIEMAP: Opcode = opcode::read_write::<Request>(b'f', 11);
-    const FIEMAP_FLAG_SYNC: u32 = 1;
-    let mut request = Request { start: 0, length: 1, flags: FIEMAP_FLAG_SYNC, counts: [0; 3] };
-    // SAFETY: that is the request's layout, and with no room for extents the kernel writes nothing after it.
-    unsafe { ioctl(file, Updater::<FS_IOC_FIEMAP, _>::new(&mut request)) }.is_ok()
+    device::extents::<0>(file.as_fd(), 1, device::SYNC_FIRST).is_ok()
 }
 
 /// For file systems that can't list extents. It passes over pages that are being written already, so it suits

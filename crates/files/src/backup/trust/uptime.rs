@@ -87,9 +87,7 @@ pub struct Mount {
 
 impl Mount {
     pub fn of(kind: &str, device: u64) -> Option<Self> {
-        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
-        let link = fs::read_link(format!("/sys/dev/block/{major}:{minor}")).ok()?;
-        let device = link.file_name()?.to_str()?.to_owned();
+        let device = crate::backup::device::name(device)?;
         Some(Self { number: fs::metadata(format!("/sys/fs/{kind}/{device}")).ok()?.ino(), device })
     }
 }

@@ -134,7 +134,10 @@ impl<'a> Worker<'_, 'a> {
             && (self.pass.trust.clock.has_left(ctime) || Moment::now().is_far_before(ctime));
         let (folder, (names, is_listed)) = Folder::open(above, name, flags, |directory| {
             Ok(match must_list.then(|| self.scope.chosen_names(directory, standing)) {
-                Some(None) => (Page::first(directory)?, true),
+                Some(None) => {
+                    self.read_ahead.before_listing(directory, before.device);
+                    (Page::first(directory)?, true)
+                }
                 Some(Some(chosen)) if !was_saved => (chosen, false),
                 _ => (Page::default(), false),
             })
@@ -277,6 +280,7 @@ impl<'a> Worker<'_, 'a> {
     fn examine(&mut self, site: &Site<'_, 'a>, mut names: Vec<Name>, run: &mut Run<'a>) -> Vec<Job<'a>> {
         self.pass.doubt_lost_files(names.iter_mut().filter_map(|name| name.old.as_mut()));
         let (mut jobs, mut unread_files, mut unread_bytes) = (Vec::new(), 0, 0);
+        self.read_ahead.before_examining(site.folder.status.device, names.iter().map(|name| name.hint.inode));
         let trust = self.pass.trust.within(site.directory, &site.folder.status);
         for Name { name, hint, old, similar } in names {
             let seen = match self.see(site, &name, hint) {

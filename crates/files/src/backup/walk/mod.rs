@@ -15,6 +15,7 @@ mod moves;
 mod names;
 mod old;
 mod pool;
+mod read_ahead;
 #[cfg(test)]
 mod schedules;
 mod scope;
@@ -40,6 +41,7 @@ use self::{
     looks::{Look, Next, Schedule},
     moves::Moves,
     pool::{Hand, Pool},
+    read_ahead::ReadAhead,
     scope::Standing,
 };
 pub use self::{
@@ -84,7 +86,14 @@ struct Found<'a> {
 
 /// Returns the listing of `/`. Every chunk that it needs has been given to the pass's destination.
 pub fn walk<'a>(pass: &'a Pass<'a>, scope: &'a Scope<'a>, most_threads: u32) -> Result<ChunkRef> {
-    let mut walk = Walk { pass, scope, most_threads, moves: Moves::new(), old_trees: OldTrees::new(pass) };
+    let mut walk = Walk {
+        pass,
+        scope,
+        most_threads,
+        moves: Moves::new(),
+        read_ahead: ReadAhead::default(),
+        old_trees: OldTrees::new(pass),
+    };
     let mut root = walk.look(pass.parent.map(|parent| parent.root))?;
     if pass.destination.is_none() {
         return Ok(root);
@@ -113,16 +122,18 @@ struct Walk<'a> {
     scope: &'a Scope<'a>,
     most_threads: u32,
     moves: Moves,
+    read_ahead: ReadAhead,
     old_trees: OldTrees<'a>,
 }
 
 impl Walk<'_> {
     fn look(&self, old: Option<ChunkRef>) -> Result<ChunkRef> {
-        let Self { pass, scope, moves, old_trees, .. } = self;
+        let Self { pass, scope, moves, read_ahead, old_trees, .. } = self;
         let (root, fallen_mounts) = (Arc::new(OnceLock::new()), scope.mounts.fallen());
         Pool::run(Job::Root, self.most_threads, |hand| {
             let (outbox, buffer) = (Outbox::new(pass), Vec::new());
-            let mut worker = Worker { pass, scope, moves, old_trees, hand: &hand, outbox, buffer };
+            let mut worker =
+                Worker { pass, scope, moves, read_ahead, old_trees, hand: &hand, outbox, buffer };
             while let Some(job) = hand.pop() {
                 if scope.mounts.fallen() != fallen_mounts {
                     pass.fail(error!(Stale, "a file system has stopped answering"));
@@ -167,6 +178,7 @@ struct Worker<'w, 'a> {
     pass: &'a Pass<'a>,
     scope: &'a Scope<'a>,
     moves: &'w Moves,
+    read_ahead: &'w ReadAhead,
     old_trees: &'w OldTrees<'a>,
     hand: &'w Hand<'w, Job<'a>>,
     outbox: Outbox<'a>,

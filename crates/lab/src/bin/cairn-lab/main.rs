@@ -36,6 +36,8 @@ enum Command {
     Window(window::Args),
     /// Time the window, restores and collection of an aged fleet on cold, slow disks. It needs root
     Cold(cold::Args),
+    /// Time an unchanged backup of a cold source at 1,000 operations a second. It needs root
+    ColdWalk(cold::walk::Args),
     /// Time one client: first, unchanged and changed backups, and a restore
     Single(single::Args),
     /// Measure one client's memory, its smallest backup, and what a kill costs it
@@ -78,6 +80,7 @@ fn main() -> Result<()> {
     match Arguments::parse().command {
         Command::Window(args) => window::run(&args),
         Command::Cold(args) => cold::run(&args),
+        Command::ColdWalk(args) => cold::walk::run(&args),
         Command::Faults(command) => faults::run(&command),
         Command::Transport(args) => transport::run(&args),
         Command::Index(command) => index::run(&command),

@@ -50,7 +50,7 @@ impl Work {
     }
 }
 
-/// An ext4 file system on a loop device. Dropping it removes both.
+/// A file system on a loop device. Dropping it removes both.
 pub struct Spindle {
     pub folder: PathBuf,
     device: String,
@@ -61,13 +61,21 @@ pub struct Spindle {
 
 impl Spindle {
     pub fn new(images: &Path, folder: PathBuf) -> Result<Self> {
+        Self::made_by("mkfs.ext4", images, folder)
+    }
+
+    pub fn made_by(mkfs: &str, images: &Path, folder: PathBuf) -> Result<Self> {
         let image = NamedTempFile::new_in(images)?;
         image.as_file().set_len(DISK_BYTES)?;
         let device = run("losetup", &["--find", "--show", &image.path().to_string_lossy()])?;
         fs::create_dir_all(&folder)?;
         let mut spindle = Self { folder, device, empty_bytes: 0, _image: image };
         // Otherwise the kernel would zero the inode tables in the background, within the limits.
-        run("mkfs.ext4", &["-q", "-E", "lazy_itable_init=0,lazy_journal_init=0", &spindle.device])?;
+        let eagerly = ["-E", "lazy_itable_init=0,lazy_journal_init=0"];
+        run(
+            mkfs,
+            &[if mkfs == "mkfs.ext4" { &eagerly[..] } else { &[] }, &["-q", &spindle.device]].concat(),
+        )?;
         spindle.mount()?;
         spindle.empty_bytes = spindle.used_bytes()?;
         Ok(spindle)
@@ -113,10 +121,16 @@ impl Spindle {
     }
 
     pub fn set_capped(&self, capped: bool) -> Result<()> {
+        self.cap(capped.then_some(OPERATIONS_A_SECOND))
+    }
+
+    pub fn cap(&self, operations_a_second: Option<u64>) -> Result<()> {
         let number = self.attribute("dev")?;
-        for (unit, limit) in [("iops", OPERATIONS_A_SECOND), ("bps", BYTES_A_SECOND)] {
+        for (unit, limit) in
+            [("iops", operations_a_second), ("bps", operations_a_second.and(Some(BYTES_A_SECOND)))]
+        {
             for way in ["read", "write"] {
-                let rule = format!("{} {}", number.trim(), if capped { limit } else { 0 });
+                let rule = format!("{} {}", number.trim(), limit.unwrap_or(0));
                 fs::write(format!("{CONTROLLER}/blkio.throttle.{way}_{unit}_device"), rule).context(
                     "can't cap a disk; that takes root, and the blkio controller of cgroup version 1",
                 )?;

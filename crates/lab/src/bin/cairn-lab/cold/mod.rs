@@ -3,6 +3,7 @@
 mod contender;
 mod hardware;
 mod report;
+pub mod walk;
 
 use std::{
     fs,
