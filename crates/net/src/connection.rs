@@ -6,7 +6,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -17,21 +17,21 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::{TcpStream, lookup_host},
     sync::{Notify, mpsc, oneshot},
+    time::Instant,
 };
 use tokio_rustls::TlsConnector;
 
 use crate::{
+    addresses,
+    delays::Delays,
     frame::{self, ALIVE_INTERVAL, FrameWriter, Kind},
     tls,
 };
 
-/// A peer that owes an answer is given up after this many silent [`ALIVE_INTERVAL`]s. Counting our own
-/// wake-ups, and not time, keeps a pause of this process from being blamed on the peer.
-const SILENT_INTERVALS: u32 = 6;
-/// A slow name server is not a silent peer. The resolver takes 5 s to pass over each one that is dead.
-const LOOKUP_LIMIT: Duration = Duration::from_secs(12);
+/// A peer that speaks on other connections is alive, and this one has most likely lost a few packets in a row. It is
+/// given up after this many silent [`ALIVE_INTERVAL`]s.
+const STALLED_CHECKS: u32 = 40;
 
 pub(crate) struct Request {
     /// The node that must answer, if that matters.
@@ -95,6 +95,9 @@ pub(crate) struct Connection {
     outbox: mpsc::UnboundedSender<(Kind, u64)>,
     /// Bytes have arrived since the watch last looked.
     heard: AtomicBool,
+    /// How many looks in a row have found none, while the peer owed an answer.
+    silent_checks: AtomicU32,
+    delays: Arc<Delays>,
     /// Nothing has arrived since we last spoke. It outlasts an abandoned call, so that callers who give up
     /// early still find out that the peer is silent.
     unanswered: AtomicBool,
@@ -107,6 +110,7 @@ impl Connection {
     pub fn open(
         connector: TlsConnector,
         address: Arc<str>,
+        delays: Arc<Delays>,
         on_ready: impl FnOnce(),
         on_end: impl FnOnce(&Ending),
     ) -> (Arc<Self>, impl Future<Output = ()>) {
@@ -116,17 +120,19 @@ impl Connection {
             calls: Mutex::default(),
             outbox,
             heard: false.into(),
+            silent_checks: 0.into(),
+            delays,
             unanswered: true.into(),
             spoke: Notify::new(),
         });
         let this = connection.clone();
         let drive = async move {
-            let ending = match this.resolve().await {
+            let ending = match addresses::resolve(&this.address).await {
                 Err(error) => error.into(),
                 Ok(addresses) => tokio::select! {
                     biased;
                     Err(error) = this.converse(&addresses, connector, queue, on_ready) => error.into(),
-                    () = this.silence() => Ending::Silent,
+                    ending = this.silence() => ending,
                 },
             };
             on_end(&ending);
@@ -164,11 +170,6 @@ impl Connection {
         }
     }
 
-    async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
-        let lookup = tokio::time::timeout(LOOKUP_LIMIT, lookup_host(&*self.address)).await;
-        Ok(lookup.map_err(|_| io::Error::other("looking up its name takes too long"))??.collect())
-    }
-
     async fn converse(
         &self,
         addresses: &[SocketAddr],
@@ -176,7 +177,11 @@ impl Connection {
         queue: mpsc::UnboundedReceiver<(Kind, u64)>,
         on_ready: impl FnOnce(),
     ) -> io::Result<Infallible> {
-        let socket = TcpStream::connect(addresses).await?;
+        let socket = addresses::connect(addresses).await?;
+        // The peer's kernel answers even if the peer is frozen, so this counts only if it was slow to come.
+        if self.silent_checks.load(Relaxed) > 1 {
+            self.heard.store(true, Relaxed);
+        }
         let (stream, peer) = tls::connect(&connector, socket).await?;
         self.hear();
         on_ready();
@@ -247,14 +252,31 @@ impl Connection {
         }
     }
 
-    /// Ends when the peer has owed an answer and been silent for too long.
-    async fn silence(&self) {
-        let mut silent_intervals = 0;
-        while silent_intervals < SILENT_INTERVALS {
+    /// Ends when the peer has owed an answer and been silent for too long. Counting our own wake-ups, and not time,
+    /// keeps a pause of this process from being blamed on the peer.
+    async fn silence(&self) -> Ending {
+        // The checks in a row that found nothing new on any connection to the peer.
+        let mut unheard_checks = 0;
+        loop {
+            let before = Instant::now();
             tokio::time::sleep(ALIVE_INTERVAL).await;
-            silent_intervals = if self.heard.swap(false, Relaxed) { 0 } else { silent_intervals + 1 };
+            if self.heard.swap(false, Relaxed) {
+                self.delays.note(&self.address, self.silent_checks.swap(0, Relaxed));
+                unheard_checks = 0;
+            } else {
+                let silent_checks = self.silent_checks.fetch_add(1, Relaxed) + 1;
+                let is_alive = self.delays.was_heard_since(&self.address, before);
+                unheard_checks = if is_alive { 0 } else { unheard_checks + 1 };
+                let limit = self.delays.limit(&self.address);
+                if unheard_checks >= limit {
+                    return Ending::Silent;
+                } else if silent_checks >= limit + STALLED_CHECKS {
+                    return Ending::Broken("the connection has stalled".into());
+                }
+            }
             while !self.unanswered.load(Relaxed) && self.calls.lock().open.is_empty() {
-                silent_intervals = 0;
+                self.silent_checks.store(0, Relaxed);
+                unheard_checks = 0;
                 self.spoke.notified().await;
             }
         }

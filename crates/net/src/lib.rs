@@ -1,9 +1,11 @@
 //! Requests over TCP and mutual TLS 1.3. [`TcpNetwork`] calls, [`Server`] answers, and an [`Identity`] from
 //! the cluster's [`Authority`] tells each side who the other is. `docs/formats/wire.md` has the bytes.
 
+mod addresses;
 mod budget;
 mod connection;
 mod crypto;
+mod delays;
 mod drivers;
 mod first_release;
 mod frame;

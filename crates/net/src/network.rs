@@ -17,6 +17,7 @@ use crate::{
     Identity,
     budget::Lane,
     connection::{Connection, Ending, Request},
+    delays::Delays,
     drivers::Drivers,
     tls,
 };
@@ -39,6 +40,7 @@ pub struct TcpNetwork {
     this: Weak<Self>,
     drivers: Drivers,
     connector: TlsConnector,
+    delays: Arc<Delays>,
     state: Mutex<State>,
 }
 
@@ -68,6 +70,7 @@ impl TcpNetwork {
             this: this.clone(),
             drivers: Drivers::current(),
             connector,
+            delays: Arc::default(),
             state: Mutex::default(),
         })
     }
@@ -109,8 +112,13 @@ impl TcpNetwork {
             let on_end = move |ending: &Ending| {
                 network.upgrade().inspect(|this| this.ended(peer, strand, ending));
             };
-            let (connection, drive) =
-                Connection::open(self.connector.clone(), address.clone(), on_ready, on_end);
+            let (connection, drive) = Connection::open(
+                self.connector.clone(),
+                address.clone(),
+                self.delays.clone(),
+                on_ready,
+                on_end,
+            );
             (connection, self.drivers.spawn(strand.0, drive))
         });
         connection.clone()

@@ -12,7 +12,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::{Identity, budget::ServerBudget, first_release::Refusal, serving, tls};
+use crate::{Identity, addresses, budget::ServerBudget, first_release::Refusal, serving, tls};
 
 /// Nine each for 3,000 hosts at their busiest, and five for 1,000 nodes. Further callers wait in the backlog.
 const MAX_CONNECTIONS: usize = 32_768;
@@ -33,7 +33,7 @@ pub struct Server {
 impl Server {
     pub async fn bind(address: &str, identity: &Identity) -> Result<Self> {
         let acceptor = tls::acceptor(identity)?;
-        let listener = TcpListener::bind(address).await.context(|| format!("can't listen on {address}"))?;
+        let listener = addresses::listen(address).await.context(|| format!("can't listen on {address}"))?;
         // Linux takes a second `listen` as a new backlog, and accepted sockets inherit the keepalive.
         let socket = SockRef::from(&listener);
         socket.listen(BACKLOG)?;

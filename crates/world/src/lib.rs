@@ -28,7 +28,7 @@ mod world;
 
 pub use dice::Dice;
 pub use drive::{Drive, Image};
-pub use network::{Net, Weather};
+pub use network::{Link, Net, Weather};
 pub use process::Process;
 pub use steps::Stop;
 pub use world::World;

@@ -14,7 +14,10 @@ use std::{
 use cairn_core::{Principal, Result, ensure, error};
 use cairn_env::{Endpoint, Payload, Runtime};
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, sleep_until},
+};
 
 use crate::{Dice, Process};
 
@@ -46,8 +49,27 @@ impl Default for Weather {
     }
 }
 
+/// A process's own link to the rest of the network. Messages that cross it the same way share its rate.
+#[derive(Clone, Copy, Debug)]
+pub struct Link {
+    pub bytes_per_second: u64,
+    /// Each way.
+    pub delay: Duration,
+}
+
+/// Messages take turns on a link, this much at a time.
+const TURN_BYTES: usize = 16 << 10;
+
+struct Shaped {
+    link: Link,
+    /// When each direction, out and then in, has carried all that it was given.
+    free_at: [Instant; 2],
+    bytes: [u64; 2],
+}
+
 #[derive(Default)]
 struct State {
+    links: BTreeMap<Arc<str>, Shaped>,
     processes: BTreeMap<Arc<str>, Process>,
     cuts: BTreeSet<(Arc<str>, Arc<str>)>,
     isolated: BTreeSet<Arc<str>>,
@@ -78,6 +100,18 @@ impl Net {
 
     pub fn set_weather(&self, weather: Weather) {
         self.state.lock().weather = weather;
+    }
+
+    pub fn set_link(&self, name: &str, link: Link) {
+        self.state
+            .lock()
+            .links
+            .insert(name.into(), Shaped { link, free_at: [Instant::now(); 2], bytes: [0; 2] });
+    }
+
+    /// The bytes that a process has sent, and received, since [`Net::set_link`].
+    pub fn bytes_over_link(&self, name: &str) -> [u64; 2] {
+        self.state.lock().links[name].bytes
     }
 
     /// Loses what `from` sends to `to`. Calls the other way are carried out, but their replies are lost.
@@ -133,8 +167,28 @@ impl Net {
             && self.process(to).is_some_and(|peer| !peer.is_paused())
     }
 
+    async fn cross_link(&self, name: &str, direction: usize, bytes: usize) {
+        let Some(link) = self.state.lock().links.get(name).map(|shaped| shaped.link) else { return };
+        for start in (0..bytes).step_by(TURN_BYTES) {
+            let turn = (bytes - start).min(TURN_BYTES) as u64;
+            let done = {
+                let mut state = self.state.lock();
+                let shaped = state.links.get_mut(name).expect("links are never removed");
+                shaped.bytes[direction] += turn;
+                let free_at = &mut shaped.free_at[direction];
+                *free_at = Instant::now().max(*free_at)
+                    + Duration::from_nanos(turn * 1_000_000_000 / link.bytes_per_second);
+                *free_at
+            };
+            sleep_until(done).await;
+        }
+        wait(link.delay).await;
+    }
+
     /// Carries one message, and says whether it arrived.
-    async fn carry(&self, from: &Arc<str>, to: &Arc<str>) -> bool {
+    async fn carry(&self, from: &Arc<str>, to: &Arc<str>, bytes: usize) -> bool {
+        self.cross_link(from, 0, bytes).await;
+        self.cross_link(to, 1, bytes).await;
         let weather = self.state.lock().weather;
         sleep(Duration::from_millis(1) + self.dice.up_to(weather.jitter)).await;
         self.is_open(from, to) && !self.dice.chance(weather.loss)
@@ -161,7 +215,7 @@ impl Flight {
     async fn fly(self, cancelled: impl Future<Output = ()> + Send + 'static) -> Option<Result<Payload>> {
         let Self { caller, to, method, request } = self;
         let net = caller.world().net();
-        if !net.carry(caller.name(), &to.address).await {
+        if !net.carry(caller.name(), &to.address, request.size()).await {
             return None;
         }
         let peer = net.process(&to.address);
@@ -184,7 +238,8 @@ impl Flight {
             }
         }
         let reply = served.await.unwrap_or_else(|_| Err(error!(Unavailable, "{} is down", to.address)));
-        net.carry(&to.address, caller.name()).await.then_some(reply)
+        let bytes = reply.as_ref().map_or(0, Payload::size);
+        net.carry(&to.address, caller.name(), bytes).await.then_some(reply)
     }
 }
 

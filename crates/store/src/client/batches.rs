@@ -8,7 +8,7 @@ use cairn_core::{NodeId, Result, ensure, error};
 use cairn_env::Endpoint;
 use cairn_ledger::ClusterMap;
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::sync::oneshot;
 
 use super::{Objects, objects::endpoint};
 use crate::messages::{Piece, Read};
@@ -69,10 +69,11 @@ impl Objects {
 
     /// One request, with a result for each piece.
     async fn request(&self, node: NodeId, to: &Endpoint, pieces: Vec<Piece>) -> Result<Vec<Result<Bytes>>> {
-        let (request, began) = (Read(pieces), Instant::now());
+        let awaited = self.health.await_from(node, pieces.iter().map(|piece| piece.range.len()).sum());
+        let request = Read(pieces);
         let reply = self.env.call_bulk(to, &request, Bytes::new()).await;
         let (results, mut bulk) = reply.inspect_err(|_| self.health.suspect(node))?;
-        self.health.note_latency(began.elapsed());
+        awaited.note_answered();
         let served = || request.0.iter().zip(&results);
         let expected: usize =
             served().filter(|(_, read)| read.is_ok()).map(|(piece, _)| piece.range.len()).sum();

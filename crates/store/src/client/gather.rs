@@ -1,15 +1,18 @@
 //! Getting one range of some shards of an object: from their own nodes if those are well, else from any `k`.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{Error, ErrorKind, ObjectRef, Result, error};
 use cairn_ledger::{ClusterMap, Group};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Objects;
 use crate::{erasure, messages::Piece, shard::BLOCK_BYTES};
+
+/// How often a read that is waiting considers a hedge.
+const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// An object, and its group according to one version of the map.
 #[derive(Clone, Copy)]
@@ -56,12 +59,14 @@ impl Objects {
         let (mut counted, mut overdue) = (BTreeSet::new(), BTreeSet::new());
         let suffices =
             |slots: &BTreeSet<u8>| slots.len() >= needed || wanted.iter().all(|w| slots.contains(w));
-        let mut arrived = BTreeSet::new();
+        let (mut arrived, began) = (BTreeSet::new(), Instant::now());
+        let mut last_asked = began;
         while !suffices(&arrived) {
             while !suffices(&counted)
                 && let Some(slot) = untried.next()
             {
                 counted.insert(slot);
+                last_asked = Instant::now();
                 let piece = Piece { object: at.object, slot, range: range.clone() };
                 fetches.push(async move { (slot, self.fetch(at, piece).await) });
             }
@@ -83,13 +88,21 @@ impl Objects {
                     }
                     None => return Err(verdict(at.object, needed - arrived.len(), &failures)),
                 },
-                () = sleep(self.health.hedge_after(range.len())), if can_hedge => {
-                    overdue.extend(&counted - &arrived);
-                    counted.clone_from(&arrived);
+                () = sleep(HEDGE_CHECK_INTERVAL), if can_hedge => {
+                    let late: Vec<_> = counted.difference(&arrived).map(|&slot| node_of(slot)).collect();
+                    let others = (needed - arrived.len()).min(untried.len());
+                    if self.health.may_hedge(&late, last_asked, others, range.len()) {
+                        overdue.extend(&counted - &arrived);
+                        counted.clone_from(&arrived);
+                    }
                 }
             }
         }
-        overdue.into_iter().for_each(|slot| self.health.suspect(node_of(slot)));
+        if overdue.is_empty() {
+            let avoided = wanted.iter().filter(|slot| !arrived.contains(slot)).map(|&slot| node_of(slot));
+            self.health.note_detour(avoided, arrived.len().saturating_sub(wanted.len()), range.len());
+        }
+        overdue.into_iter().for_each(|slot| self.health.note_overtaken(node_of(slot), began));
         let piece = |slot: u8| pieces[usize::from(slot)].clone();
         Ok(wanted
             .iter()

@@ -1,6 +1,7 @@
 //! The store in the simulator, under crashes, power cuts and faulty disks.
 
 mod cluster;
+mod links;
 mod newer;
 mod reading;
 mod repairing;

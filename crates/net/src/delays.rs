@@ -1,0 +1,76 @@
+//! How long a peer may be silent, judged by how late the others have been.
+//!
+//! On a slow or distant link, or a machine that is short of processor time, every peer falls silent now and then.
+//! Giving them up would only send the same bytes again. A peer that is frozen or dead is silent while the others are
+//! prompt, and is given up as soon as on a sound network.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+/// All times here are in checks, which are [`crate::frame::ALIVE_INTERVAL`] apart.
+const FEWEST_CHECKS: u32 = 6;
+const MOST_CHECKS: u32 = 120;
+/// Until some peer has answered there is nothing to compare with, and a round trip may take seconds.
+const FIRST_CHECKS: u32 = 20;
+/// TCP doubles its wait after each loss, so the longest silences are several times the usual ones.
+const CHECKS_PER_LATE_CHECK: u32 = 6;
+/// How long a late answer counts, and a peer that has said nothing.
+const MEMORY: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(crate) struct Delays(Mutex<FxHashMap<Arc<str>, Peer>>);
+
+struct Peer {
+    heard: Instant,
+    /// By how many checks it was latest within [`MEMORY`], and when.
+    latest: (u32, Instant),
+}
+
+impl Delays {
+    /// Notes that a peer has spoken, on any connection, after `silent_checks` in which it owed an answer.
+    pub fn note(&self, address: &Arc<str>, silent_checks: u32) {
+        // The peer's timer and ours have the same period, so missing one check means nothing.
+        let (late, now) = (silent_checks.saturating_sub(1), Instant::now());
+        let mut peers = self.0.lock();
+        let peer = peers.entry(address.clone()).or_insert(Peer { heard: now, latest: (late, now) });
+        peer.heard = now;
+        if late >= peer.latest.0 || now - peer.latest.1 > MEMORY {
+            peer.latest = (late, now);
+        }
+    }
+
+    pub fn was_heard_since(&self, address: &str, since: Instant) -> bool {
+        self.0.lock().get(address).is_some_and(|peer| peer.heard > since)
+    }
+
+    /// After how many silent checks to give up a peer. Its own record counts only if there is no other.
+    pub fn limit(&self, address: &str) -> u32 {
+        let peers = self.0.lock();
+        let others =
+            peers.iter().filter(|(other, peer)| ***other != *address && peer.heard.elapsed() < MEMORY);
+        let mut late: Vec<u32> = others.map(|(_, peer)| peer.latest.0).collect();
+        late.sort_unstable();
+        match late.get(late.len() / 2).or(peers.get(address).map(|peer| &peer.latest.0)) {
+            Some(usual) => (FEWEST_CHECKS + CHECKS_PER_LATE_CHECK * usual).min(MOST_CHECKS),
+            None if peers.is_empty() => FIRST_CHECKS,
+            None => FEWEST_CHECKS,
+        }
+    }
+}
+
+#[test]
+fn patience_grows_only_when_most_other_peers_are_late() {
+    let (delays, peers) = (Delays::default(), ["a", "b", "c", "d"].map(Arc::<str>::from));
+    assert_eq!(delays.limit("a"), FIRST_CHECKS);
+    peers.iter().for_each(|peer| delays.note(peer, 1));
+    assert_eq!(delays.limit("a"), FEWEST_CHECKS);
+    delays.note(&peers[0], 5);
+    delays.note(&peers[1], 5);
+    assert_eq!(delays.limit("a"), FEWEST_CHECKS);
+    delays.note(&peers[2], 4);
+    delays.note(&peers[2], 0);
+    assert_eq!(delays.limit("a"), FEWEST_CHECKS + 3 * CHECKS_PER_LATE_CHECK);
+}

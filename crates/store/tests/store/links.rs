@@ -1,0 +1,71 @@
+//! A slow link or a busy disk is not a fault, and one node that lags is.
+
+use std::time::Duration;
+
+use cairn_store::Options;
+use cairn_world::Link;
+use futures::{StreamExt, stream};
+
+use crate::cluster::{LARGE, MEDIUM, SECOND, content, on_cluster};
+
+/// 100, 20 and 2 Mbit/s, and a satellite's round trip.
+const LINKS: [Link; 4] = [
+    Link { bytes_per_second: 12_500_000, delay: Duration::ZERO },
+    Link { bytes_per_second: 2_500_000, delay: Duration::from_millis(10) },
+    Link { bytes_per_second: 250_000, delay: Duration::from_millis(25) },
+    Link { bytes_per_second: 2_500_000, delay: Duration::from_millis(400) },
+];
+
+#[test]
+fn a_slow_or_distant_link_carries_each_byte_once() {
+    on_cluster(6, "4+2", Options::default(), async |cluster| {
+        let (packs, net) = (cluster.store(&[5000, LARGE]).await, cluster.world.net());
+        let (host, expected) = (cluster.host("web").await, content(LARGE));
+        for (link, at_once) in LINKS.into_iter().flat_map(|link| [(link, 1), (link, 8)]) {
+            net.set_link("admin", link);
+            let objects = cluster.objects();
+            // A restore begins with small reads, which say little about the link.
+            objects.read(packs[0], 0..5000).await.unwrap();
+            let read = |number: u32| objects.read(packs[1], number * 500_000..(number + 1) * 500_000);
+            let parts: Vec<_> =
+                stream::iter(0..9).map(read).buffered(at_once).map(Result::unwrap).collect().await;
+            assert!(parts.concat() == expected);
+            let [_, received] = net.bytes_over_link("admin");
+            assert!(received < LARGE as u64 * 21 / 20, "{received} bytes over {link:?}");
+        }
+        for link in LINKS {
+            net.set_link("web", link);
+            let puts = stream::iter([LARGE, 9000, MEDIUM]).map(|len| host.put(len)).buffered(3);
+            assert!(puts.all(async |stored| stored.is_ok()).await);
+            assert_eq!(host.writer.retries(), 0, "{link:?}");
+        }
+    });
+}
+
+#[test]
+fn disks_that_are_all_slow_are_not_asked_twice() {
+    on_cluster(6, "4+2", Options::default(), async |cluster| {
+        let (pack, objects) = (cluster.store(&[LARGE]).await[0], cluster.objects());
+        cluster.nodes().iter().for_each(|node| node.process.set_work_delay(SECOND / 2));
+        let reads = || cluster.world.net().calls().get("store.read").copied().unwrap_or(0);
+        let before = reads();
+        for start in (0..40).map(|number| number * 112_500) {
+            objects.read(pack, start..start + 100_000).await.unwrap();
+        }
+        assert!(reads() - before <= 44, "{} reads", reads() - before);
+    });
+}
+
+#[test]
+fn a_node_whose_disk_hangs_is_gone_round_even_when_the_budget_is_spent() {
+    on_cluster(6, "4+2", Options::default(), async |cluster| {
+        let (pack, objects) = (cluster.store(&[LARGE]).await[0], cluster.objects());
+        objects.read(pack, 0..pack.len).await.unwrap();
+        cluster.node(cluster.holders(pack).await[0]).process.set_work_delay(SECOND * 1000);
+        let began = cluster.world.elapsed();
+        for _ in 0..10 {
+            assert!(objects.read(pack, 0..1_000_000).await.unwrap() == content(LARGE)[..1_000_000]);
+        }
+        assert!(cluster.world.elapsed() - began < SECOND * 3);
+    });
+}
