@@ -7,4 +7,4 @@ mod session;
 
 pub use cluster::Cluster;
 pub use reader::{ChunkReader, MAX_GAP_BYTES, Open};
-pub use session::{Offer, Options, Origin, Reread, Session, Totals};
+pub use session::{Life, Offer, Options, Origin, Reread, Session, Totals};

@@ -12,6 +12,8 @@ use cairn_core::{
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32};
 
+use crate::chunk::is_tree;
+
 const HEADER: Envelope = Envelope { name: "pack header", magic: *b"CRNP", version: 1 };
 
 /// A pack is closed once it holds this much.
@@ -86,6 +88,15 @@ impl Pack {
         let mut header = HEADER.wrap(&[&id.0.to_le_bytes(), self.records.as_bytes()].concat());
         header.extend((header.len() as u32).to_le_bytes());
         vec![self.body.clone(), header.into()]
+    }
+
+    /// Where the tree chunks that the pack ends with begin, if it ends with any.
+    pub fn trees_from(&self) -> Option<u32> {
+        let starts = self.records.iter().rev().scan(self.body.len(), |end, record| {
+            *end = end.checked_sub(record.len.get() as usize)?;
+            Some(*end)
+        });
+        starts.take_while(|&start| is_tree(&self.body[start..])).last().map(|start| start as u32)
     }
 
     /// Takes the chunks out. From then on [`Pack::encode`] gives only what follows them.

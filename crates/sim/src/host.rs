@@ -202,7 +202,7 @@ impl passes::Source for Reading<'_> {
             }
             let offer = |chunk: Chunk| Offer {
                 origin: Some(Origin { source: Arc::new(Unchanging(chunk.content.clone())), offset: 0 }),
-                chunk,
+                ..chunk.into()
             };
             let mut offers: Vec<_> =
                 files.into_iter().filter(is_new).map(offer).chain([folder.into()]).collect();

@@ -17,6 +17,9 @@ pub const MAX_BATCH: usize = 1024;
 pub struct Put {
     pub header: ShardHeader,
     pub staged: u32,
+    /// Where in the object its tree chunks begin. It is advice: the node may keep a copy of them on its SSD.
+    #[serde(default)]
+    pub trees_from: Option<u32>,
 }
 rpc!(Put, "store.put", Members, Stored);
 

@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::{Origin, Shared, dedup::Verdict, work::Unfinished};
+use super::{Life, Origin, Shared, dedup::Verdict, work::Unfinished};
 
 /// About 7 MB of bookkeeping, for 4 GB of content. Past this, claims are ignored.
 const MAX_PUT_OFF: usize = 65_536;
@@ -146,7 +146,9 @@ impl Shared {
                 drop(unfinished);
                 let content =
                     origin.source.reread(origin.offset, len).filter(|content| content.len() == len)?;
-                reference.names(&keys, &content).then_some(Chunk { reference, children: Vec::new(), content })
+                reference
+                    .names(&keys, &content)
+                    .then_some((Chunk { reference, children: Vec::new(), content }, Life::Long))
             };
             let chunks = shared
                 .cluster

@@ -8,7 +8,7 @@ use cairn_index::Answer;
 use cairn_ledger::{PackSet, queries::WhichOffered};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Offer, Shared, cache::Hit};
+use super::{Life, Offer, Shared, cache::Hit};
 
 /// What a chunk costs in memory beside its content.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
@@ -55,17 +55,17 @@ impl Shared {
         let chunks: Vec<ChunkRef> = offers.iter().map(|offer| offer.chunk.reference).collect();
         let verdicts = self.look_up(&chunks, !self.options.dry_run).await?;
         let (mut missing, mut claimed) = (Vec::new(), Vec::new());
-        for (Offer { chunk, origin }, verdict) in offers.into_iter().zip(verdicts) {
+        for (Offer { chunk, origin, life }, verdict) in offers.into_iter().zip(verdicts) {
             match (verdict, origin) {
-                _ if self.distrusted.lock().contains(&chunk.id()) => missing.push(chunk),
+                _ if self.distrusted.lock().contains(&chunk.id()) => missing.push((chunk, life)),
                 (Verdict::Held(_), _) => {}
                 (Verdict::Claimed, Some(origin)) if self.options.honour_claims => {
                     claimed.push((chunk, origin))
                 }
-                _ => missing.push(chunk),
+                _ => missing.push((chunk, life)),
             }
         }
-        missing.extend(self.put_off(claimed));
+        missing.extend(self.put_off(claimed).into_iter().map(|chunk| (chunk, Life::Long)));
         self.pack(missing).await?;
         drop(memory);
         Ok(())

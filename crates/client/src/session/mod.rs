@@ -83,11 +83,26 @@ pub struct Offer {
     pub chunk: Chunk,
     /// Lets a data chunk be dropped from memory while another host uploads it.
     pub origin: Option<Origin>,
+    /// It means nothing for a tree chunk.
+    pub life: Life,
+}
+
+/// A guess at when snapshots will stop needing a chunk. Each kind has packs of its own, so that packs tend to die
+/// whole and collection needn't copy. A wrong guess costs only that copying.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Life {
+    /// Small files, and anything unknown.
+    #[default]
+    Long,
+    /// Part of a large file, which is replaced or deleted with its neighbours.
+    WithFile,
+    /// The next backup is likely to replace it, as it does a patch.
+    Short,
 }
 
 impl From<Chunk> for Offer {
     fn from(chunk: Chunk) -> Self {
-        Self { chunk, origin: None }
+        Self { chunk, origin: None, life: Life::Long }
     }
 }
 

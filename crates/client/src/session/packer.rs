@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Code, HostId, ObjectKind, Result, Spares};
+use cairn_core::{Code, HostId, Result, Spares};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, Effort},
     pack::{PackBuilder, TARGET_BYTES},
@@ -10,10 +10,14 @@ use cairn_format::{
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::Shared;
+use super::{Life, Shared};
 
 /// Below this, a pack's requests and syncs cost more than its bytes.
 const MIN_TARGET_BYTES: usize = 256 << 10;
+/// Mixing this little into another pack wastes less than a pack of its own would cost.
+const MIN_APART_BYTES: usize = 96 << 10;
+/// Which of the open packs holds trees.
+const TREES: usize = Life::Short as usize + 1;
 /// The shards in flight. A node's disk needs several syncs at once to reach its speed.
 const UPLOAD_BYTES: usize = 48 << 20;
 /// Sealing this much takes under a millisecond, which doesn't repay another thread and its compressor.
@@ -34,11 +38,22 @@ pub(super) struct Packer {
     max_uploads: usize,
 }
 
-/// Trees are kept together, so that walking a snapshot takes few reads.
+/// One for each [`Life`], longest first, and then one for trees.
 #[derive(Default)]
-struct OpenPacks {
-    data: PackBuilder,
-    trees: PackBuilder,
+struct OpenPacks([PackBuilder; TREES + 1]);
+
+impl OpenPacks {
+    /// What is too small to be worth a pack joins the pack before it, so trees always end their pack.
+    fn close(self) -> Vec<PackBuilder> {
+        let mut packs: Vec<PackBuilder> = Vec::new();
+        for pack in self.0.into_iter().filter(|pack| !pack.is_empty()) {
+            match packs.last_mut() {
+                Some(last) if last.len().min(pack.len()) < MIN_APART_BYTES => last.append(pack),
+                _ => packs.push(pack),
+            }
+        }
+        packs
+    }
 }
 
 impl Packer {
@@ -65,7 +80,8 @@ impl Packer {
 
     /// Whether any data chunk is packed but not yet durable.
     pub(super) fn has_work(&self) -> bool {
-        !self.open.lock().data.is_empty() || self.uploads.available_permits() < self.max_uploads
+        self.open.lock().0[..TREES].iter().any(|pack| !pack.is_empty())
+            || self.uploads.available_permits() < self.max_uploads
     }
 
     /// Waits for the uploads under way. No other starts until the result is dropped.
@@ -74,13 +90,13 @@ impl Packer {
     }
 
     /// Adds chunks to the open packs, and returns those that this fills.
-    fn add(&self, chunks: &[Chunk], effort: Effort) -> Result<Vec<PackBuilder>> {
-        let bytes: usize = chunks.iter().map(Chunk::most_stored_bytes).sum();
+    fn add(&self, chunks: &[(Chunk, Life)], effort: Effort) -> Result<Vec<PackBuilder>> {
+        let bytes: usize = chunks.iter().map(|(chunk, _)| chunk.most_stored_bytes()).sum();
         // Full batches differ a little in size, and any buffer should fit the next.
         let room = if bytes > INLINE_BYTES { bytes.next_multiple_of(512 << 10) } else { bytes };
         let mut sealed = self.batch_spares.take(room);
         let (mut lengths, mut last_shrank) = (Vec::with_capacity(chunks.len()), false);
-        for chunk in chunks {
+        for (chunk, _) in chunks {
             let start = sealed.len();
             // Effort is wasted on media, and neighbours tend to be alike.
             chunk.seal_with(if last_shrank { effort } else { Effort::Quick }, &mut sealed)?;
@@ -90,9 +106,9 @@ impl Packer {
         // All at once. Mixed with other threads' chunks, each would cost a restore a read of its own.
         let (mut sealed, mut full) = (self.batch_spares.lend(sealed), Vec::new());
         let open = &mut *self.open.lock();
-        for (chunk, len) in chunks.iter().zip(lengths) {
+        for ((chunk, life), len) in chunks.iter().zip(lengths) {
             let is_tree = chunk.reference.kind == ChunkKind::Tree;
-            let pack = if is_tree { &mut open.trees } else { &mut open.data };
+            let pack = &mut open.0[if is_tree { TREES } else { *life as usize }];
             if pack.is_empty() {
                 *pack = PackBuilder::within(&self.spares, self.target_bytes);
             }
@@ -106,8 +122,8 @@ impl Packer {
 }
 
 impl Shared {
-    pub(super) async fn pack(self: &Arc<Self>, chunks: Vec<Chunk>) -> Result<()> {
-        let bytes: usize = chunks.iter().map(|chunk| chunk.content.len()).sum();
+    pub(super) async fn pack(self: &Arc<Self>, chunks: Vec<(Chunk, Life)>) -> Result<()> {
+        let bytes: usize = chunks.iter().map(|(chunk, _)| chunk.content.len()).sum();
         let effort = {
             let mut totals = self.totals.lock();
             totals.chunks_new += chunks.len() as u64;
@@ -122,7 +138,8 @@ impl Shared {
         }
         // While no upload can start, sealing would only move bytes out of the memory that is accounted for.
         drop(self.upload_turn().await);
-        let is_small = chunks.iter().map(Chunk::most_stored_bytes).sum::<usize>() <= INLINE_BYTES;
+        let is_small =
+            chunks.iter().map(|(chunk, _)| chunk.most_stored_bytes()).sum::<usize>() <= INLINE_BYTES;
         let shared = self.clone();
         let add = move || shared.packer.add(&chunks, effort);
         for pack in if is_small { add()? } else { self.cluster.env.compute(add).await? } {
@@ -132,15 +149,15 @@ impl Shared {
         Ok(())
     }
 
-    /// Starts to upload what is packed so far, as one pack. The receiver hears when that is over.
+    /// Starts to upload what is packed so far. The receiver hears when that is over.
     pub(super) fn upload_open_pack(self: &Arc<Self>) -> oneshot::Receiver<()> {
         // Taken first, so that a commit can't slip between the emptying of the pack and the start of its task.
         let _unfinished = self.work.begin();
-        let OpenPacks { data: mut pack, trees } = std::mem::take(&mut *self.packer.open.lock());
-        pack.append(trees);
+        let packs = std::mem::take(&mut *self.packer.open.lock()).close();
         let (over, heard) = oneshot::channel();
-        if !pack.is_empty() {
-            let shared = self.clone();
+        let over = Arc::new(over);
+        for pack in packs {
+            let (shared, over) = (self.clone(), over.clone());
             self.work.start(async move {
                 let (_over, turn) = (over, shared.upload_turn().await);
                 shared.upload(pack, turn).await
@@ -159,9 +176,7 @@ impl Shared {
     }
 
     async fn upload(self: Arc<Self>, pack: PackBuilder, _turn: OwnedSemaphorePermit) -> Result<()> {
-        let (len, mut pack) = (pack.len(), pack.finish());
-        let stored =
-            self.objects.put_after(ObjectKind::Pack, len, pack.take_body(), |id| pack.encode(id)).await?;
+        let (stored, pack) = self.objects.put_pack(pack).await?;
         tracing::debug!(pack = %stored.id, chunks = ?pack.entries(stored).map(|entry| entry.chunk).collect::<Vec<_>>(), "pack stored");
         self.cluster.env.step("backup.pack_stored").await;
         self.reuse.lock().note_written(stored.id);

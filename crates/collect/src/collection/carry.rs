@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_client::ChunkReader;
-use cairn_core::{Entry, HostId, ObjectId, ObjectKind, Place, Position, Result};
+use cairn_core::{Entry, HostId, ObjectId, Place, Position, Result};
 use cairn_format::{
     chunk::is_tree,
     pack::{PackBuilder, TARGET_BYTES},
@@ -170,10 +170,9 @@ impl Carrier {
                 self.writer.insert(ObjectWriter::new(&cluster.objects, &lease, None))
             }
         };
-        let (len, pack) = (pack.len(), pack.finish());
-        let stored = self.share.pace.run(writer.put(ObjectKind::Pack, len, |id| pack.encode(id))).await?;
+        let (stored, pack) = self.share.pace.run(writer.put_pack(pack)).await?;
         cluster.env.step("collect.copy_stored").await;
-        self.report.copied_bytes += len as u64;
+        self.report.copied_bytes += u64::from(stored.len);
         self.rely_on(stored.id);
         self.uncommitted.packs.push(stored);
         self.entries.extend(pack.entries(stored));

@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use cairn_client::{Origin, Reread};
+use cairn_client::{Life, Origin, Reread};
 use cairn_format::chunk::{Chunk, ChunkRef, Sharing};
 
 use super::{outbox::Outbox, parent::OldContent, pass::Pass};
@@ -15,6 +15,8 @@ use crate::tree::{Extent, FileBuilder};
 
 /// Small enough to stay in a core's cache from the read to the hash.
 const READ_BYTES: usize = 256 << 10;
+/// From this size on, a file that goes leaves a gap in its pack that is worth avoiding.
+const LARGE_FILE_BYTES: u64 = 2 << 20;
 
 pub struct Section<'s, 'a> {
     pub pass: &'a Pass<'a>,
@@ -27,6 +29,7 @@ pub struct Section<'s, 'a> {
     /// For sources that can't say where their holes are: a chunk of nothing but zeros is saved as a hole.
     pub zeros_are_holes: bool,
     sharing: Sharing,
+    life: Life,
     builder: FileBuilder,
     /// The length of the hole that ends at `offset`. It is listed once it can grow no more.
     hole: u64,
@@ -49,6 +52,7 @@ impl<'s, 'a> Section<'s, 'a> {
             offset: range.start,
             zeros_are_holes: false,
             sharing,
+            life: if range.end >= LARGE_FILE_BYTES { Life::WithFile } else { Life::Long },
             builder: FileBuilder::default(),
             hole: 0,
         }
@@ -93,7 +97,7 @@ impl<'s, 'a> Section<'s, 'a> {
             in_step = self.old.reusable.contains(&reference.id);
             if let Some(outbox) = self.outbox.as_mut().filter(|_| !in_step) {
                 let origin = self.source.clone().map(|source| Origin { source, offset: self.offset });
-                outbox.push_data(reference, &ahead[..len], origin);
+                outbox.push_data(reference, &ahead[..len], origin, self.life);
             }
             self.add(Extent { len: len as u64, chunk: Some(reference) });
             start += len;

@@ -14,6 +14,7 @@ use cairn_core::{
     Context, Error, ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef, Result, Spares, ensure, error,
 };
 use cairn_env::Env;
+use cairn_format::pack::{Pack, PackBuilder};
 use cairn_ledger::{ClusterMap, Group, Lease};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
@@ -106,14 +107,22 @@ impl ObjectWriter {
         len: usize,
         content: impl FnMut(ObjectId) -> Vec<Bytes>,
     ) -> Result<ObjectRef> {
-        self.put_after(kind, len, Bytes::new(), content).await
+        self.put_after((kind, None), len, Bytes::new(), content).await
+    }
+
+    /// Stores a pack, and returns what is left of it to list its entries.
+    pub async fn put_pack(&self, pack: PackBuilder) -> Result<(ObjectRef, Pack)> {
+        let (len, mut pack) = (pack.len(), pack.finish());
+        let (trees_from, body) = (pack.trees_from(), pack.take_body());
+        let stored = self.put_after((ObjectKind::Pack, trees_from), len, body, |id| pack.encode(id)).await?;
+        Ok((stored, pack))
     }
 
     /// Like [`Self::put`], for an object that begins with `start` whatever its id. That is freed as soon as the
     /// shards are made, which nearly halves the memory of an upload.
-    pub async fn put_after(
+    async fn put_after(
         &self,
-        kind: ObjectKind,
+        (kind, trees_from): (ObjectKind, Option<u32>),
         len: usize,
         mut start: Bytes,
         mut rest: impl FnMut(ObjectId) -> Vec<Bytes>,
@@ -131,7 +140,7 @@ impl ObjectWriter {
         let (mut attempt, mut first_failure) = (0, None);
         loop {
             this.lease.epoch()?;
-            let error = match this.attempt(kind, len, &mut start, &mut rest, attempt).await {
+            let error = match this.attempt((kind, trees_from), len, &mut start, &mut rest, attempt).await {
                 Err(error) if error.is(ErrorKind::Unavailable) => error,
                 outcome => return outcome,
             };
@@ -155,7 +164,7 @@ impl Shared {
     /// Fails as `Unavailable` if another attempt may succeed.
     async fn attempt(
         &self,
-        kind: ObjectKind,
+        (kind, trees_from): (ObjectKind, Option<u32>),
         len: usize,
         start: &mut Bytes,
         rest: &mut impl FnMut(ObjectId) -> Vec<Bytes>,
@@ -187,7 +196,7 @@ impl Shared {
         // It waits for no core: queued behind sealing, whole packs would pile up in memory.
         let bodies = if len <= INLINE_BYTES { encode() } else { self.env.blocking(encode).await };
 
-        let failures = self.send(&map, &group, header, &bodies, attempt).await;
+        let failures = self.send(&map, &group, (header, trees_from), &bodies, attempt).await;
         let Some((node, cause)) = failures.first().cloned() else {
             upload.into_iter().for_each(Upload::note_stored);
             return Ok(object);
@@ -215,7 +224,7 @@ impl Shared {
         &self,
         map: &ClusterMap,
         group: &Group,
-        header: ShardHeader,
+        (header, trees_from): (ShardHeader, Option<u32>),
         bodies: &[Bytes],
         attempt: u32,
     ) -> Failures {
@@ -240,8 +249,10 @@ impl Shared {
                     (ShardHeader { slot, ..header }, bodies[usize::from(slot)].slice(offset..end));
                 let to = endpoint(map, node)?;
                 if end == len {
-                    let (stored, _) =
-                        self.env.call_bulk(&to, &Put { header, staged: offset as u32 }, bulk).await?;
+                    let (stored, _) = self
+                        .env
+                        .call_bulk(&to, &Put { header, staged: offset as u32, trees_from }, bulk)
+                        .await?;
                     needs_confirming.fetch_or(stored.needs_confirming, Relaxed);
                 } else {
                     self.env.call_bulk(&to, &Stage { header, offset: offset as u32 }, bulk).await?;

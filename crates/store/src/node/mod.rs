@@ -1,5 +1,6 @@
 //! A node's side of the store: it serves its shards, and keeps them in step with the ledger.
 
+mod copies;
 mod evacuate;
 mod put;
 mod read;
@@ -15,7 +16,7 @@ use cairn_ledger::{LedgerClient, Replica};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::{staging::Staging, sweep::Sweeper};
+use self::{copies::Copies, staging::Staging, sweep::Sweeper};
 use crate::{DiskFolder, Disks, Objects};
 
 /// How long a request waits for the replica. A node that lags further is as good as down.
@@ -61,6 +62,7 @@ pub struct Store {
     options: Options,
     disk: Arc<dyn Disk>,
     disks: Arc<Disks>,
+    copies: Arc<Copies>,
     staging: Staging,
     sweeper: Sweeper,
     /// The last writer whose shards another node has listed here.
@@ -82,6 +84,7 @@ impl Store {
             .context(|| "loading the shards")?;
         let store = Arc::new(Self {
             objects: Objects::new(env.clone(), ledger.clone()),
+            copies: Copies::open(&env, disk.clone(), options.disks.clone()).await,
             staging: Staging::open(&env, disk.clone()).await?,
             sweeper: Sweeper::default(),
             last_listed_writer: Mutex::default(),

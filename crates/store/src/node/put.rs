@@ -21,7 +21,7 @@ impl Store {
         request: Put,
         mut body: Bytes,
     ) -> Result<(Stored, Bytes)> {
-        let Put { header, staged } = request;
+        let Put { header, staged, trees_from } = request;
         let id = header.object.id;
         let role = self.authorise(peer, &header).await?;
         ensure!(staged as usize + body.len() == header.body_len(), Invalid, "{header} has the wrong length");
@@ -40,7 +40,8 @@ impl Store {
                 self.staging.discard(|other| other == id).await;
             }
             header.verify(&body)?;
-            self.keep(berth, turn, header, body).await?;
+            self.keep(berth, turn, header, body.clone()).await?;
+            self.copies.note_stored(header, body, trees_from).await;
         }
         // The seal. The shard is listed by now, and the writer is still open. So a salvager, who is answered
         // only after the writer has closed, will see every shard that is acknowledged.

@@ -33,7 +33,7 @@ impl Store {
         });
         let reads = by_disk(numbered).into_iter().map(async |(disk, numbered)| {
             let (numbers, pieces): (Vec<_>, Vec<_>) = numbered.into_iter().unzip();
-            numbers.into_iter().zip(disk.read(peer, pieces).await)
+            numbers.into_iter().zip(self.copies.read(&disk, peer, pieces).await)
         });
         let mut served: BTreeMap<_, _> = join_all(reads).await.into_iter().flatten().collect();
         let mut parts = Vec::new();

@@ -169,7 +169,7 @@ impl Store {
                 ranges = vec![ALL];
             }
         }
-        let mut unwanted = Vec::new();
+        let (mut unwanted, looks_at_all) = (Vec::new(), ranges == [ALL]);
         for range in ranges {
             let mut start = Bound::Included(*range.start());
             loop {
@@ -192,6 +192,12 @@ impl Store {
             }
         }
         self.remove(unwanted).await?;
+        if looks_at_all {
+            self.copies
+                .retain(|header| self.disks.find(header.object.id).is_some_and(|held| held.header == *header))
+                .await;
+        }
+        self.copies.make_room().await;
         self.staging.discard(|id| self.replica.read().is_settled(id.writer())).await;
         Ok(now)
     }
@@ -209,6 +215,7 @@ impl Store {
             shards.retain(|header| is_unwanted(&self.replica.read(), self.replica.node(), header));
         }
         let ids: Vec<ObjectId> = shards.iter().map(|header| header.object.id).collect();
+        self.copies.remove(&ids).await;
         if self.disks.remove(&ids).await? {
             self.env.step("store.swept").await;
         }
