@@ -26,6 +26,7 @@ use super::{
     outbox::Outbox,
     page_cache::Visit,
     pass::{Flaw, Pass},
+    patches::FilePatches,
     privacy,
     section::{self, Section},
     stream,
@@ -50,12 +51,15 @@ pub struct OpenFile {
     assurance: Assurance,
     sharing: Sharing,
     old: Option<Extent>,
+    patches: Option<FilePatches>,
 }
 
 /// A range of a file, and what was read there.
 pub struct Part {
     pub range: Range<u64>,
     pub content: Content,
+    /// Equal for equal bytes, which `content` isn't, since a second read makes no patches.
+    digest: blake3::Hash,
     /// What the file system said were holes. Space that is allocated but unwritten counts as a hole only until
     /// it is cached, so a second read that asked again would cut the same bytes differently.
     holes: Vec<Range<u64>>,
@@ -91,7 +95,8 @@ impl OpenFile {
         // An inline file has no chunk, so nothing need be asked about it.
         let sharing =
             pass.sharing(size, || size <= INLINE_BYTES || privacy::is_public_file(folder, &file, &status));
-        Ok(Self { file, name, folder: folder.clone(), status, size, assurance, sharing, old })
+        let patches = FilePatches::new(pass, old, sharing);
+        Ok(Self { file, name, folder: folder.clone(), status, size, assurance, sharing, old, patches })
     }
 
     pub fn status(&self) -> &Status {
@@ -141,7 +146,8 @@ impl OpenFile {
         range: Range<u64>,
     ) -> io::Result<Part> {
         let holes = if self.size <= INLINE_BYTES { Vec::new() } else { self.holes_in(&range) };
-        Ok(Part { content: self.read_around(pass, Some(outbox), buffer, &range, &holes)?, range, holes })
+        let (content, digest) = self.read_around(pass, Some(outbox), buffer, &range, &holes)?;
+        Ok(Part { range, content, digest, holes })
     }
 
     /// Without an outbox nothing is stored.
@@ -152,16 +158,18 @@ impl OpenFile {
         buffer: &mut Vec<u8>,
         range: &Range<u64>,
         holes: &[Range<u64>],
-    ) -> io::Result<Content> {
+    ) -> io::Result<(Content, blake3::Hash)> {
         let _visit = (!range.is_empty()).then(|| Visit::new(&self.file, range));
         if self.size <= INLINE_BYTES {
             let mut bytes = vec![0; self.size as usize];
             let read = section::fill(Span(&self.file, range.clone()), &mut bytes)?;
             pass.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
             bytes.truncate(read);
-            return Ok(Content::Inline(bytes));
+            let digest = blake3::hash(&bytes);
+            return Ok((Content::Inline(bytes), digest));
         }
-        let mut section = Section::new(pass, outbox, self.old, range, self.sharing);
+        let mut section =
+            Section::new(pass, outbox, self.old, range, self.sharing).with_patches(self.patches.as_ref());
         let can_reopen = self.folder.path_bytes + self.name.len() < PATH_MAX;
         section.source = can_reopen.then(|| Arc::new(FilePath(self.folder.path_of(&self.name))) as _);
         section.zeros_are_holes = !self.assurance.holes && self.status.allocated_bytes < self.size;
@@ -172,7 +180,8 @@ impl OpenFile {
             }
             section.add_hole(hole.end - hole.start);
         }
-        Ok(section.finish().into())
+        let digest = section.digest();
+        Ok((section.finish().into(), digest))
     }
 
     /// `parts` cover the file, in order. `None` if it was unreadable.
@@ -217,6 +226,7 @@ impl OpenFile {
             [whole] => whole.content.clone(),
             _ => section::join(pass, outbox, parts.iter().filter_map(|part| part.content.extent())).into(),
         };
+        self.patches.as_ref().inspect(|patches| patches.finish(pass, &content));
         if after.is_unchanged_since(&self.status) {
             if self.assurance.writes_show {
                 return Ok((content, Verdict::Untouched));
@@ -247,7 +257,7 @@ impl OpenFile {
                 data = self.next_data(data.start + read as u64..hole.end);
             }
         }
-        Ok(self.read_around(pass, None, buffer, &part.range, &part.holes)? == part.content)
+        Ok(self.read_around(pass, None, buffer, &part.range, &part.holes)?.1 == part.digest)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Backing up: [`backup`] gives files to the loop in [`passes`], which commits the snapshot.
 //!
 //! The pass is a [`walk`] or a [`stream`]. It takes what is unchanged from the [`parent`] snapshot, whose
-//! trees the [`cache`] keeps at hand, cuts the rest into chunks ([`section`]), and gives those to the session.
+//! trees the [`cache`] keeps at hand, cuts the rest into chunks ([`section`]) or [`patches`], and gives those to the session.
 
 mod cache;
 mod chunker;
@@ -17,6 +17,7 @@ mod outbox;
 mod page_cache;
 mod parent;
 mod pass;
+mod patches;
 mod patterns;
 mod pipe;
 mod privacy;
@@ -51,8 +52,15 @@ use cairn_format::{
 use parking_lot::Mutex;
 
 use self::{
-    cache::FileCache, destination::Remote, mounts::Mounts, pass::Pass, pipe::Pipes, selection::Selection,
-    trust::Trust, walk::Scope,
+    cache::FileCache,
+    destination::Remote,
+    mounts::Mounts,
+    pass::Pass,
+    patches::{BaseCache, Days},
+    pipe::Pipes,
+    selection::Selection,
+    trust::Trust,
+    walk::Scope,
 };
 pub use self::{
     filter::Filter,
@@ -157,6 +165,8 @@ pub struct Request {
     pub job: Job,
     pub series: Series,
     pub cache_dir: PathBuf,
+    /// The most that the bases of patches may take there. `None` is a share of the free space.
+    pub base_cache_bytes: Option<u64>,
     pub checkpoint_interval: Duration,
     pub limit_bytes_per_second: Option<u64>,
     /// Reads the source and asks the index, but writes nothing to the cluster.
@@ -226,7 +236,7 @@ impl passes::Source for Reading<'_> {
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {
-        let Request { keys, dry_run, reread, .. } = *self.request;
+        let Request { keys, dry_run, reread, base_cache_bytes, .. } = *self.request;
         let remote = Arc::new(Remote::new(attempt.clone()));
         let parent = attempt.parent().filter(|_| !reread);
         let map = self.cluster.ledger.map().await?;
@@ -242,13 +252,21 @@ impl passes::Source for Reading<'_> {
         let uptime = earlier.unwrap_or_default().uptime;
         let trust = Trust::new(self.request.trusted_devices.clone(), &uptime, Duration::from_millis(taken));
         let pipes = self.pipes.clone();
+        let day = |milliseconds: u64| (milliseconds / 86_400_000) as u32;
+        let days = Days { today: day(self.cluster.env.wall_clock().0), of_parent: day(taken) };
+        let has_patches = map.client_level >= Level::SECOND && base_cache_bytes != Some(0);
         let pass = move || -> Result<_> {
             let cache = FileCache::of(&folder, source_id).ok();
+            let bases = BaseCache::new(&folder, base_cache_bytes, dry_run);
             let mut pass = Pass::new(keys, chunk_bytes, &*observer);
             (pass.destination, pass.parent, pass.cache) = (Some(&*destination as _), parent, cache.as_ref());
             (pass.trust, pass.pipes) = (trust, pipes);
             pass.has_private_chunks = has_private_chunks;
+            (pass.bases, pass.days) = (has_patches.then_some(&bases), days);
             let root = source.read(&pass, Some(&folder), cores)?;
+            if days.today != days.of_parent || !has_patches {
+                bases.tidy();
+            }
             if let Some(Err(error)) = cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root)) {
                 tracing::debug!(%error, "the file cache wasn't compacted");
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use cairn_core::ChunkId;
 use cairn_format::chunk::{Chunk, ChunkKind, ChunkRef};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     cache::{Block, FileCache},
@@ -22,8 +22,29 @@ const FETCH_BATCH: usize = 1024;
 pub struct OldContent {
     /// The chunks that the new snapshot may refer to without storing them.
     pub reusable: FxHashSet<ChunkId>,
-    /// The offsets and lengths of the data chunks, in order.
-    pub cuts: Vec<(u64, u64)>,
+    /// The data chunks and patches with their offsets, in order.
+    regions: Vec<(u64, Region)>,
+    /// The numbers of the regions that can be kept as they are, by the id of their content.
+    sound: FxHashMap<ChunkId, usize>,
+}
+
+impl OldContent {
+    pub fn at(&self, offset: u64) -> Option<&Region> {
+        let number = self.regions.binary_search_by_key(&offset, |(offset, _)| *offset).ok()?;
+        Some(&self.regions[number].1)
+    }
+
+    /// A region with this content that the new snapshot may refer to, and its offset, which is `offset` if it can be.
+    pub fn find(&self, content: &ChunkId, offset: u64) -> Option<(u64, &Region)> {
+        let (elsewhere, region) = &self.regions[*self.sound.get(content)?];
+        let here = self.at(offset).filter(|here| here.content_id() == Some(*content));
+        Some((here.map_or(*elsewhere, |_| offset), region))
+    }
+
+    pub fn overlapping(&self, range: &Range<u64>) -> impl Iterator<Item = &(u64, Region)> {
+        let first = self.regions.partition_point(|(offset, region)| offset + region.len <= range.start);
+        self.regions[first..].iter().take_while(|(offset, _)| *offset < range.end)
+    }
 }
 
 impl Pass<'_> {
@@ -100,20 +121,41 @@ impl Pass<'_> {
             |offset, extent| {
                 let Some(chunk) = extent.chunk else { return };
                 chunks.extend(extent.chunks());
-                content.cuts.extend((chunk.kind == ChunkKind::Data).then_some((offset, extent.len)));
+                content.regions.extend((chunk.kind == ChunkKind::Data).then(|| (offset, extent.clone())));
             },
         );
         content.reusable.extend(self.reusable(chunks));
+        for (number, (_, region)) in content.regions.iter().enumerate() {
+            if !self.has_expired(region) && region.chunks().all(|chunk| content.reusable.contains(&chunk.id))
+            {
+                content.sound.extend(region.content_id().map(|id| (id, number)));
+            }
+        }
         content
+    }
+
+    fn has_expired(&self, region: &Region) -> bool {
+        region.patch.as_ref().is_some_and(|patch| self.days.has_expired(patch))
+    }
+
+    /// Takes the stamp from a file that keeps a base for too long, so that it is read again.
+    fn doubt_old_patches(&self, entry: &mut Entry) {
+        let is_due = entry.stamp.is_some_and(|stamp| self.days.is_search_due(stamp.inode));
+        if let Some(file) = entry.kind.extent().filter(|file| is_due && self.may_have_patches(file)) {
+            self.visit_extents(file, 0..file.len, |_, region| {
+                entry.stamp = entry.stamp.filter(|_| !self.has_expired(region))
+            });
+        }
     }
 
     /// Rule 18: takes the stamp from each file that may have lost a chunk, so that it is read again.
     pub fn doubt_lost_files<'e>(&self, entries: impl Iterator<Item = &'e mut Entry>) {
-        if self.trusts_parent() {
-            return;
-        }
         let mut single_chunks = Vec::new();
         for entry in entries {
+            self.doubt_old_patches(entry);
+            if self.trusts_parent() {
+                continue;
+            }
             let Kind::File(Content::Extent(extent @ Extent { chunk: Some(chunk), .. })) = entry.kind else {
                 continue;
             };

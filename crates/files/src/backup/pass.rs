@@ -17,7 +17,12 @@ use cairn_core::{Error, Result, Spares};
 use cairn_format::keys::HostKeys;
 
 use super::{
-    cache::FileCache, chunker::Chunker, destination::Destination, inventory::Inventory, pipe::Pipes,
+    cache::FileCache,
+    chunker::Chunker,
+    destination::Destination,
+    inventory::Inventory,
+    patches::{BaseCache, Days},
+    pipe::Pipes,
     trust::Trust,
 };
 
@@ -100,6 +105,9 @@ pub struct Pass<'a> {
     pub cache: Option<&'a FileCache>,
     /// Of the parent. It is taken when it is first needed.
     pub inventory: OnceLock<Option<Inventory>>,
+    /// Without it no patches are made.
+    pub bases: Option<&'a BaseCache>,
+    pub days: Days,
     pub observer: &'a dyn Observer,
     /// For batches of chunks.
     pub spares: Spares,
@@ -120,6 +128,8 @@ impl<'a> Pass<'a> {
             parent: None,
             cache: None,
             inventory: OnceLock::new(),
+            bases: None,
+            days: Days::default(),
             observer,
             spares: Spares::default(),
             failure: OnceLock::new(),

@@ -10,8 +10,13 @@ use std::{
 use cairn_client::{Life, Origin, Reread};
 use cairn_format::chunk::{Chunk, ChunkRef, Sharing};
 
-use super::{outbox::Outbox, parent::OldContent, pass::Pass};
-use crate::tree::{Extent, FileBuilder};
+use super::{
+    outbox::Outbox,
+    parent::OldContent,
+    pass::Pass,
+    patches::{FilePatches, New, Patcher},
+};
+use crate::tree::{Extent, FileBuilder, Region};
 
 /// Small enough to stay in a core's cache from the read to the hash.
 const READ_BYTES: usize = 256 << 10;
@@ -28,7 +33,10 @@ pub struct Section<'s, 'a> {
     pub offset: u64,
     /// For sources that can't say where their holes are: a chunk of nothing but zeros is saved as a hole.
     pub zeros_are_holes: bool,
+    patcher: Option<Patcher<'s, 'a>>,
     sharing: Sharing,
+    /// Of the chunks and holes so far, however they are stored.
+    digest: blake3::Hasher,
     life: Life,
     builder: FileBuilder,
     /// The length of the hole that ends at `offset`. It is listed once it can grow no more.
@@ -51,11 +59,24 @@ impl<'s, 'a> Section<'s, 'a> {
             source: None,
             offset: range.start,
             zeros_are_holes: false,
+            patcher: None,
             sharing,
+            digest: blake3::Hasher::new(),
             life: if range.end >= LARGE_FILE_BYTES { Life::WithFile } else { Life::Long },
             builder: FileBuilder::default(),
             hole: 0,
         }
+    }
+
+    /// Lets changed chunks be stored as patches, unless they are only named.
+    pub fn with_patches(self, file: Option<&'s FilePatches>) -> Self {
+        let patcher = file.filter(|_| self.outbox.is_some()).and_then(|file| Patcher::new(self.pass, file));
+        Self { patcher, ..self }
+    }
+
+    /// Two reads of a section agree on this if they found the same bytes.
+    pub fn digest(&self) -> blake3::Hash {
+        self.digest.clone().update(&self.offset.to_le_bytes()).finalize()
     }
 
     pub fn add_hole(&mut self, len: u64) {
@@ -94,26 +115,44 @@ impl<'s, 'a> Section<'s, 'a> {
                 let len = self.pass.chunker.cut(ahead);
                 (len, self.sharing.name(&self.pass.keys, &ahead[..len]))
             });
-            in_step = self.old.reusable.contains(&reference.id);
-            if let Some(outbox) = self.outbox.as_mut().filter(|_| !in_step) {
-                let origin = self.source.clone().map(|source| Origin { source, offset: self.offset });
-                outbox.push_data(reference, &ahead[..len], origin, self.life);
-            }
-            self.add(Extent { len: len as u64, chunk: Some(reference) });
+            in_step = self.add_chunk(New { offset: self.offset, reference, content: &ahead[..len] });
             start += len;
         }
         Ok(())
     }
 
+    /// Returns whether the parent has the chunk nearby.
+    fn add_chunk(&mut self, new: New) -> bool {
+        self.digest.update(&new.offset.to_le_bytes()).update(&new.reference.id.0);
+        if let Some((old_offset, region)) = self.old.find(&new.reference.id, new.offset) {
+            if let Some(patcher) = &mut self.patcher {
+                patcher.keep(new, old_offset, region);
+            }
+            self.add(region.clone());
+            return true;
+        }
+        let patch = self.outbox.as_mut().and_then(|outbox| {
+            let patch = self.patcher.as_mut().and_then(|patcher| patcher.patch(new, outbox));
+            if patch.is_none() {
+                let origin = self.source.clone().map(|source| Origin { source, offset: new.offset });
+                outbox.push_data(new.reference, new.content, origin, self.life);
+            }
+            patch
+        });
+        self.add(
+            patch.unwrap_or(Extent { len: new.content.len() as u64, chunk: Some(new.reference) }.into()),
+        );
+        false
+    }
+
     /// The parent's chunk at this offset, if `ahead` still begins with it. That saves the search for a cut in
     /// a file that changed in place, and keeps the old end of a log that grew.
     fn old_chunk_at(&self, ahead: &[u8]) -> Option<(usize, ChunkRef)> {
-        let at = self.old.cuts.binary_search_by_key(&self.offset, |&(offset, _)| offset).ok()?;
-        let len = self.old.cuts[at].1 as usize;
+        let len = self.old.at(self.offset)?.len as usize;
         // Keeping short ends would turn a slow log into a long list of tiny chunks.
         let worthwhile = (self.pass.chunker.mean_bytes() / 4..ahead.len()).contains(&len);
         let reference = worthwhile.then(|| self.sharing.name(&self.pass.keys, &ahead[..len]))?;
-        self.old.reusable.contains(&reference.id).then_some((len, reference))
+        self.old.find(&reference.id, self.offset).map(|_| (len, reference))
     }
 
     fn end_hole(&mut self, nodes: &mut Vec<Chunk>) {
@@ -122,11 +161,11 @@ impl<'s, 'a> Section<'s, 'a> {
         }
     }
 
-    fn add(&mut self, extent: Extent) {
+    fn add(&mut self, region: Region) {
         let mut nodes = Vec::new();
         self.end_hole(&mut nodes);
-        self.builder.push(&self.pass.keys, extent, &mut nodes);
-        self.offset += extent.len;
+        self.offset += region.len;
+        self.builder.push(&self.pass.keys, region, &mut nodes);
         self.save(nodes);
     }
 
@@ -134,6 +173,9 @@ impl<'s, 'a> Section<'s, 'a> {
     pub fn finish(mut self) -> Option<Extent> {
         let mut nodes = Vec::new();
         self.end_hole(&mut nodes);
+        if let Some(patcher) = self.patcher.take() {
+            patcher.finish();
+        }
         let whole = mem::take(&mut self.builder).finish(&self.pass.keys, &mut nodes);
         self.save(nodes);
         whole

@@ -14,6 +14,7 @@ use rustix::process::{getegid, geteuid};
 use super::{
     outbox::Outbox,
     pass::Pass,
+    patches::FilePatches,
     privacy::PRIVATE_BYTES,
     section::{self, Section},
     walk::{OldListing, OldTrees},
@@ -57,7 +58,13 @@ fn old_file(pass: &Pass, names: &[&[u8]]) -> Option<Extent> {
     let mut kind = Kind::Directory(pass.parent?.root);
     for name in names {
         let Kind::Directory(listing) = kind else { return None };
-        kind = OldListing::new(Some(listing)).take(&OldTrees::new(pass), name)?.kind;
+        // The parent of a stream has one name in each folder. It may well have had another date in it.
+        let (trees, mut old) = (OldTrees::new(pass), OldListing::new(Some(listing)));
+        let first = old.pop(&trees)?;
+        kind = match old.peek(&trees) {
+            Some(_) if first.name != *name => old.take(&trees, name)?.kind,
+            _ => first.kind,
+        };
     }
     kind.extent()
 }
@@ -77,8 +84,10 @@ pub fn read_to_end<'a>(
     let stream = &mut start.chain(rest);
     let section_bytes = pass.chunker.section_bytes();
     let (mut sections, mut buffer) = (Vec::new(), Vec::new());
+    let patches = FilePatches::new(pass, old, sharing);
     for offset in (0..).step_by(section_bytes as usize) {
-        let mut section = Section::new(pass, Some(outbox), old, &(offset..offset + section_bytes), sharing);
+        let mut section = Section::new(pass, Some(outbox), old, &(offset..offset + section_bytes), sharing)
+            .with_patches(patches.as_ref());
         section.zeros_are_holes = zeros_are_holes;
         section.add_data(stream.take(section_bytes), &mut buffer)?;
         let len = section.offset - offset;
@@ -88,5 +97,7 @@ pub fn read_to_end<'a>(
             break;
         }
     }
-    Ok(section::join(pass, outbox, sections).into())
+    let content = section::join(pass, outbox, sections).into();
+    patches.inspect(|patches| patches.finish(pass, &content));
+    Ok(content)
 }

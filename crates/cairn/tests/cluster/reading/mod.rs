@@ -4,6 +4,7 @@ mod browsing;
 mod checking;
 mod fixture;
 mod menagerie;
+mod patched;
 mod restoring;
 pub mod rogue;
 

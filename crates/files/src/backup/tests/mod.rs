@@ -4,6 +4,7 @@ mod changes;
 mod mapping;
 mod mounting;
 mod moving;
+mod patching;
 mod privacy;
 mod renaming;
 mod rig;
@@ -37,6 +38,7 @@ type Hook = Box<dyn FnMut() + Send>;
 struct Store {
     chunks: Mutex<HashMap<ChunkId, Chunk>>,
     offered: AtomicU64,
+    data_bytes: AtomicU64,
     offered_data: AtomicU64,
     fetches: AtomicU64,
     refusal: Option<Error>,
@@ -48,6 +50,8 @@ impl Destination for Store {
         self.offered.fetch_add(offers.len() as u64, Relaxed);
         let data = offers.iter().filter(|offer| offer.chunk.reference.kind == ChunkKind::Data);
         self.offered_data.fetch_add(data.count() as u64, Relaxed);
+        let data = offers.iter().filter(|offer| offer.chunk.children.is_empty());
+        self.data_bytes.fetch_add(data.map(|offer| offer.chunk.content.len() as u64).sum(), Relaxed);
         self.chunks.lock().extend(offers.into_iter().map(|offer| (offer.chunk.id(), offer.chunk)));
         Ok(())
     }
@@ -111,6 +115,8 @@ struct Host {
     trust: Option<Trust>,
     uptime: Vec<u8>,
     has_private_chunks: bool,
+    base_cache_bytes: u64,
+    days: Days,
 }
 
 impl Host {
@@ -125,6 +131,8 @@ impl Host {
             trust: None,
             uptime: Vec::new(),
             has_private_chunks: true,
+            base_cache_bytes: 1 << 30,
+            days: Days::default(),
         }
     }
 
@@ -149,7 +157,9 @@ impl Host {
     fn try_back_up(&mut self, source: &Source) -> Result<Outcome> {
         let record = Record { on_open: Mutex::new(self.on_open.take()), ..Record::default() };
         let cache = FileCache::of(self.cache.path(), SourceId(1)).ok();
+        let bases = BaseCache::new(self.cache.path(), Some(self.base_cache_bytes), false);
         let mut pass = Pass::new(KEYS, CHUNK_BYTES, &record);
+        (pass.bases, pass.days) = (Some(&bases), self.days);
         (pass.destination, pass.parent, pass.cache) = (Some(&self.store as _), self.parent, cache.as_ref());
         pass.trust =
             self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime, Duration::ZERO));

@@ -1,0 +1,91 @@
+//! Stores the changed chunks of large files as patches. `journal/patches.md` has the reasons and the figures.
+//!
+//! The [`Patcher`] of each section follows its place in the file's last version, with the help of [`landmarks`]. It
+//! takes the chunks there from the [`cache`], never from the nodes, looks for [`matching`] bytes, and asks the [`rules`]
+//! whether a patch is worthwhile.
+
+mod cache;
+mod landmarks;
+mod matching;
+mod patcher;
+mod rules;
+
+use std::{
+    mem,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
+    },
+};
+
+use cairn_core::ChunkId;
+use cairn_format::chunk::Sharing;
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+
+pub use self::{
+    cache::BaseCache,
+    patcher::{New, Patcher},
+    rules::Days,
+};
+use self::{cache::Need, landmarks::Landmarks};
+use super::pass::Pass;
+use crate::tree::{Content, Extent};
+
+/// A file of fewer mean chunks isn't patched: what it could save doesn't repay the longer restore.
+const LEAST_CHUNKS: u64 = 8;
+
+impl Pass<'_> {
+    pub fn may_have_patches(&self, file: &Extent) -> bool {
+        file.node().is_some() && file.len >= LEAST_CHUNKS * self.chunker.mean_bytes() as u64
+    }
+}
+
+/// What the sections of one changed file share.
+pub struct FilePatches {
+    old: Extent,
+    /// What to add to an offset to get to the same content in `old`, as some section last found it.
+    shift: AtomicI64,
+    /// `None` unless the last backup found the file rewritten too.
+    old_landmarks: OnceLock<Option<Landmarks>>,
+    /// Whether it has changed other than at its end. Only then is it worth room in the cache.
+    is_rewritten: AtomicBool,
+    found: Mutex<Found>,
+}
+
+#[derive(Default)]
+struct Found {
+    landmarks: Landmarks,
+    /// The bases that some section looked at, and no longer refers to.
+    dropped: FxHashSet<ChunkId>,
+    /// What the sections refer to near their ends, where their neighbours look too.
+    at_ends: FxHashSet<ChunkId>,
+}
+
+impl FilePatches {
+    /// `None` if the file gets no patches. A private one never does, so no private chunk is patched or cached.
+    pub fn new(pass: &Pass, old: Option<Extent>, sharing: Sharing) -> Option<Self> {
+        let is_allowed = pass.bases.is_some() && sharing == Sharing::Fleet;
+        let old = old.filter(|old| is_allowed && pass.may_have_patches(old))?;
+        let (shift, old_landmarks, is_rewritten, found) = Default::default();
+        Some(Self { old, shift, old_landmarks, is_rewritten, found })
+    }
+
+    fn old_landmarks(&self, cache: &BaseCache) -> Option<&Landmarks> {
+        self.old_landmarks.get_or_init(|| cache.get(&self.old.chunk?.id, Landmarks::decode)).as_ref()
+    }
+
+    /// Leaves the cache ready for the file's next version.
+    pub fn finish(&self, pass: &Pass, content: &Content) {
+        let Some(cache) = pass.bases.filter(|_| !pass.is_stopped()) else { return };
+        let Found { landmarks, dropped, at_ends } = mem::take(&mut *self.found.lock());
+        dropped.difference(&at_ends).for_each(|id| cache.remove(id));
+        let Some(new) = content.extent().filter(|&new| new != self.old).and_then(|new| new.node()) else {
+            return;
+        };
+        if self.is_rewritten.load(Relaxed) || self.old_landmarks(cache).is_some() {
+            self.old.chunk.inspect(|old| cache.remove(&old.id));
+            cache.add(&new.id, Need::Landmarks, || Some(landmarks.encode()));
+        }
+    }
+}
