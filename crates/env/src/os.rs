@@ -241,6 +241,10 @@ impl File for OsFile {
         naming(&self.path, self.file.write_all_at(bytes, offset))
     }
 
+    fn start_writeback(&self) {
+        let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }

@@ -9,7 +9,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const SMALL_BYTES: usize = 256 << 10;
 /// How many requests of each lane may use the disk at once. That also bounds their buffers and threads.
 const SMALL_AT_ONCE: usize = 64;
-const LARGE_AT_ONCE: usize = 16;
+const LARGE_AT_ONCE: usize = 64;
 const MAINTENANCE_AT_ONCE: usize = 4;
 
 /// The right to use the disk, until it is dropped.

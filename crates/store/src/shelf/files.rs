@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use cairn_core::{ObjectId, Result};
 use cairn_env::Disk;
 
-use super::{reading::Body, unless_damaged};
+use super::{log::Append, reading::Body, unless_damaged};
 use crate::ShardHeader;
 
 /// Keeps each folder of a 33 TB node to two million names, and spreads the syncs that every write needs.
@@ -36,16 +36,28 @@ impl Files {
         Ok((headers, if names.is_empty() { Ok(()) } else { folder.sync_dir() }))
     }
 
-    /// `nonce` keeps two writes of one shard apart. The name isn't durable until [`Self::sync_name`].
-    pub fn write(&self, header: &ShardHeader, body: &[u8], nonce: u64) -> io::Result<()> {
-        let (folder, draft) = (self.folder(header.object.id), format!("{nonce:016x}.new"));
-        let written = folder.open_or_create(&draft).and_then(|file| {
-            file.write_at(&header.encode(), 0)?;
-            file.write_at(body, ShardHeader::BYTES as u64)?;
-            file.sync()?;
-            folder.rename(&draft, &file_name(header))
-        });
-        written.inspect_err(|_| drop(folder.remove(&draft)))
+    /// All files are allocated before the first is synced, so that they share one commit of the journal. Their names
+    /// aren't durable until [`Self::sync_name`].
+    pub fn write(&self, batch: &[Append], nonce: u64) -> io::Result<()> {
+        let drafts: Vec<_> = (0..batch.len()).map(|number| format!("{nonce:016x}-{number}.new")).collect();
+        let folders = || batch.iter().map(|append| self.folder(append.header.object.id)).zip(&drafts);
+        let write = || {
+            let mut files = Vec::new();
+            for ((folder, draft), Append { header, body, .. }) in folders().zip(batch) {
+                let file = folder.open_or_create(draft)?;
+                file.write_at(&header.encode(), 0)?;
+                file.write_at(body, ShardHeader::BYTES as u64)?;
+                file.start_writeback();
+                files.push(file);
+            }
+            for file in files.iter().rev() {
+                file.sync()?;
+            }
+            folders()
+                .zip(batch)
+                .try_for_each(|((folder, draft), new)| folder.rename(draft, &file_name(&new.header)))
+        };
+        write().inspect_err(|_| folders().for_each(|(folder, draft)| drop(folder.remove(draft))))
     }
 
     pub fn sync_name(&self, header: &ShardHeader) -> io::Result<()> {
@@ -73,7 +85,7 @@ impl Files {
     }
 }
 
-fn folder_number(id: ObjectId) -> usize {
+pub fn folder_number(id: ObjectId) -> usize {
     (id.writer().0 as usize + id.sequence() as usize) % FOLDERS
 }
 

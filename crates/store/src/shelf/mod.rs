@@ -112,22 +112,17 @@ impl Shelf {
     /// Stores a shard in place of any other of its object. It is durable by the time it is listed as sound.
     pub async fn put(self: &Arc<Self>, header: ShardHeader, body: Bytes) -> Result<()> {
         assert_eq!(body.len(), header.body_len(), "the caller has verified {header}");
-        let stored = if body.len() >= OWN_FILE_BYTES {
-            let nonce = self.env.random();
-            self.blocking(move |shelf| shelf.put_file(header, &body, nonce)).await.map_err(Error::from)
-        } else {
-            let (reply, synced) = oneshot::channel();
-            let is_first = {
-                let mut waiting = self.waiting.lock();
-                let is_first = waiting.is_none();
-                waiting.get_or_insert_default().push((Append { header, body, from: None }, reply));
-                is_first
-            };
-            if is_first {
-                self.blocking(Self::commit_waiting).detach();
-            }
-            synced.await.unwrap_or_else(|_| Err(error!(Unavailable, "the node is stopping")))
+        let (reply, synced) = oneshot::channel();
+        let is_first = {
+            let mut waiting = self.waiting.lock();
+            let is_first = waiting.is_none();
+            waiting.get_or_insert_default().push((Append { header, body, from: None }, reply));
+            is_first
         };
+        if is_first {
+            self.blocking(Self::commit_waiting).detach();
+        }
+        let stored = synced.await.unwrap_or_else(|_| Err(error!(Unavailable, "the node is stopping")));
         stored.context(|| format!("storing {header}"))
     }
 
@@ -140,23 +135,37 @@ impl Shelf {
                 let Some(waiting) = &mut *waiting else { return };
                 std::mem::take(waiting)
             };
-            let (appends, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-            let result = self.log.append(&appends).map_err(Error::from);
-            replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
+            let (large, small): (Vec<_>, Vec<_>) =
+                batch.into_iter().partition(|(append, _)| append.body.len() >= OWN_FILE_BYTES);
+            for (batch, is_large) in
+                [(small, false), (large, true)].into_iter().filter(|(it, _)| !it.is_empty())
+            {
+                let (appends, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+                let result = if is_large { self.put_files(&appends) } else { self.log.append(&appends) };
+                let result = result.map_err(Error::from);
+                replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
+            }
         }
     }
 
-    fn put_file(&self, header: ShardHeader, body: &[u8], nonce: u64) -> io::Result<()> {
-        self.files.write(&header, body, nonce)?;
-        if let Err(error) = self.files.sync_name(&header) {
-            // The file stays, since it may have replaced one that was acknowledged. Listed, it can be swept.
-            let mut catalog = self.catalog.lock();
-            if catalog.get(header.object.id).is_none() {
-                catalog.insert_unsynced(header, Home::OwnFile);
+    fn put_files(&self, batch: &[Append]) -> io::Result<()> {
+        let (mut outcome, mut synced) = (self.files.write(batch, self.env.random()), [false; FOLDERS]);
+        for &Append { header, .. } in batch {
+            let folder = files::folder_number(header.object.id);
+            if outcome.is_ok() && !std::mem::replace(&mut synced[folder], true) {
+                outcome = self.files.sync_name(&header);
             }
-            return Err(error);
         }
-        self.list_file(header)
+        for &Append { header, .. } in batch {
+            let body = self.files.body(&header);
+            if outcome.is_ok() {
+                self.list_file(header)?;
+            } else if self.find(header.object.id).is_none() && body.folder.open(&body.file).is_ok() {
+                // The file stays, since it may have replaced one that was acknowledged. Listed, it can be swept.
+                self.catalog.lock().insert_unsynced(header, Home::OwnFile);
+            }
+        }
+        outcome
     }
 
     fn list_file(&self, header: ShardHeader) -> io::Result<()> {
