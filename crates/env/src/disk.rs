@@ -62,8 +62,8 @@ pub trait File: Send + Sync {
     fn prefetch(&self, _stretches: &[Range<u64>]) {}
     /// Writes all of `bytes`, or fails.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
-    /// Starts to write the file back, without waiting. It is only advice.
-    fn start_writeback(&self) {}
+    /// The room that the file takes on the disk. Holes take none.
+    fn used_bytes(&self) -> io::Result<u64>;
     fn size(&self) -> io::Result<u64>;
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Frees a stretch of the file, which then reads as zeros. The size stays.

@@ -12,7 +12,7 @@ use std::{
 
 use cairn_core::Timestamp;
 use futures::future::BoxFuture;
-use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 
 use crate::{Disk, File, Runtime, Space};
 
@@ -241,8 +241,8 @@ impl File for OsFile {
         naming(&self.path, self.file.write_all_at(bytes, offset))
     }
 
-    fn start_writeback(&self) {
-        let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
+    fn used_bytes(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.blocks() * 512)
     }
 
     fn size(&self) -> io::Result<u64> {
@@ -254,6 +254,10 @@ impl File for OsFile {
     }
 
     fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
+        // Punching what is a hole already would still write to the journal.
+        if rustix::fs::seek(&self.file, SeekFrom::Data(offset)).is_ok_and(|data| data >= offset + len) {
+            return Ok(());
+        }
         Ok(rustix::fs::fallocate(
             &self.file,
             FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use crate::Dice;
+use crate::{Cost, Dice, arm::JOURNAL_SEEKS};
 
 pub const PAGE_BYTES: u64 = 4096;
 
@@ -101,10 +101,16 @@ impl Inode {
         self.unsynced.push(edit);
     }
 
-    pub fn sync(&mut self) {
+    pub fn sync(&mut self) -> Cost {
+        let layout = |content: &Content| (content.len, content.used_bytes());
+        let (before, mut bytes) = (layout(&self.durable), 0);
         for edit in self.unsynced.drain(..) {
             self.durable.apply(&edit);
+            if let Edit::Write { bytes: written, .. } = edit {
+                bytes += written.len() as u64;
+            }
         }
+        Cost { seeks: 1 + if layout(&self.durable) == before { 0 } else { JOURNAL_SEEKS }, bytes }
     }
 
     /// Linux marks the pages clean: they can still be read, but no later sync writes them.

@@ -8,9 +8,11 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use cairn_env::{Disk, File, Space};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::time::Instant;
 
 use crate::{
-    Dice,
+    Cost, Dice,
+    arm::{Arm, JOURNAL_SEEKS},
     content::{Content, Edit, Inode},
 };
 
@@ -78,6 +80,7 @@ struct State {
     syncs_lack_space: bool,
     failing_folder_syncs: usize,
     tripwire: Option<(usize, Box<dyn FnOnce() + Send>)>,
+    arm: Arm,
     is_dead: bool,
     is_out_of_inodes: bool,
     /// While the drive isn't mounted: its own folders. `folders` is then what lies beneath its mount point.
@@ -206,6 +209,20 @@ impl Drive {
         self.state.lock().used_bytes()
     }
 
+    /// From now on, a process that has mounted it begins blocking work only once it has done its earlier work.
+    pub fn spin(&self) {
+        self.state.lock().arm.free_at = Some(Instant::now());
+    }
+
+    pub(crate) fn free_at(&self) -> Option<Instant> {
+        self.state.lock().arm.free_at
+    }
+
+    /// What its work since the last call would have cost a spinning disk.
+    pub fn take_cost(&self) -> Cost {
+        std::mem::take(&mut self.state.lock().arm.cost)
+    }
+
     /// Makes the next `count` syncs of files fail, and drop what they should have written.
     pub fn fail_syncs(&self, count: usize) {
         let mut state = self.state.lock();
@@ -255,6 +272,14 @@ impl Drive {
     /// Every file's path, such as `"store/00.log"`, and size.
     pub fn files(&self) -> Vec<(String, u64)> {
         self.state.lock().files().map(|(path, inode)| (path, inode.lock().cached.len)).collect()
+    }
+
+    /// A file's size, less its holes.
+    pub fn filled_bytes(&self, path: &str) -> u64 {
+        let state = self.state.lock();
+        let (_, inode) = state.files().find(|(other, _)| other == path).expect("the file exists");
+        let content = &inode.lock().cached;
+        content.len.min(content.used_bytes())
     }
 
     /// Makes a file vanish, as a repair of the file system might.
@@ -364,6 +389,9 @@ impl Disk for OpenFolder {
             state.failing_folder_syncs -= 1;
             return Err(io::Error::from_raw_os_error(EIO));
         }
+        if !state.folder(&self.path).unsynced.is_empty() {
+            state.arm.charge(Cost { seeks: JOURNAL_SEEKS, bytes: 0 });
+        }
         let folder = state.folder(&self.path);
         for relink in folder.unsynced.drain(..) {
             relink.apply(&mut folder.durable);
@@ -389,6 +417,7 @@ impl Disk for OpenFolder {
 
     fn read_uncached(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let inode = self.handle.reading()?.folder(&self.path).find(name)?;
+        self.handle.reading()?.arm.read(Arc::as_ptr(&inode).addr(), offset, buffer.len());
         let medium = &inode.lock().durable;
         if medium.len.saturating_sub(offset) < buffer.len() as u64 {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -422,6 +451,7 @@ impl File for OpenFile {
         if self.size()?.saturating_sub(offset) < buffer.len() as u64 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
+        self.handle.reading()?.arm.read(Arc::as_ptr(&self.inode).addr(), offset, buffer.len());
         self.inode.lock().cached.read(buffer, offset);
         Ok(())
     }
@@ -433,6 +463,11 @@ impl File for OpenFile {
     fn size(&self) -> io::Result<u64> {
         let _state = self.handle.reading()?;
         Ok(self.inode.lock().cached.len)
+    }
+
+    fn used_bytes(&self) -> io::Result<u64> {
+        let _state = self.handle.reading()?;
+        Ok(self.inode.lock().cached.used_bytes())
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
@@ -451,7 +486,7 @@ impl File for OpenFile {
             let kind = if state.syncs_lack_space { io::ErrorKind::StorageFull } else { io::ErrorKind::Other };
             return Err(io::Error::new(kind, "the disk failed to sync"));
         }
-        self.inode.lock().sync();
+        state.arm.charge(self.inode.lock().sync());
         Ok(())
     }
 }

@@ -18,6 +18,7 @@
 //! });
 //! ```
 
+mod arm;
 mod content;
 mod dice;
 mod drive;
@@ -26,6 +27,7 @@ mod process;
 mod steps;
 mod world;
 
+pub use arm::Cost;
 pub use dice::Dice;
 pub use drive::{Drive, Image};
 pub use network::{Link, Net, Weather};

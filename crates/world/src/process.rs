@@ -13,7 +13,7 @@ use cairn_core::{Principal, Result, Timestamp};
 use cairn_env::{Disk, Endpoint, Env, Handler, Network, Payload, Runtime};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tokio::task::AbortHandle;
+use tokio::{task::AbortHandle, time::Instant};
 use tracing::{Instrument, Span};
 
 use crate::{Dice, Drive, World, network};
@@ -206,7 +206,12 @@ impl Runtime for Process {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        let delay = self.0.dice.up_to(self.0.state.lock().work_delay);
+        let (most, drives) = {
+            let state = self.0.state.lock();
+            (state.work_delay, state.drives.clone())
+        };
+        let backlog = drives.iter().filter_map(Drive::free_at).max().map(|free_at| free_at - Instant::now());
+        let delay = self.0.dice.up_to(most) + backlog.unwrap_or_default();
         self.spawn(Box::pin(network::wait(delay).map(|()| work())));
     }
 

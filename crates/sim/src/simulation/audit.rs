@@ -138,7 +138,8 @@ async fn check_that_garbage_goes(cluster: &TestCluster) {
 
 /// Looks at the disk itself: it lists no shard but those that the node should keep, and the space has come back.
 async fn holds_no_garbage(cluster: &TestCluster, node: NodeId, store: &Store) -> bool {
-    let (ledger, used_bytes) = (cluster.ledger(), store.files().iter().map(|(_, size)| size).sum::<u64>());
+    let (ledger, used_bytes) =
+        (cluster.ledger(), store.files().iter().map(|(path, _)| store.drive.filled_bytes(path)).sum::<u64>());
     let shards = store.open(&cluster.admin.env).await.list(.., usize::MAX);
     let is_wanted = |shard: &ShardHeader| {
         let group = ledger.map().group(shard.object.group);

@@ -166,12 +166,16 @@ impl Bay {
         }
         let (mut has_entered, mut failures, mut idle_looks, mut writes) = (false, 0, LOOKS_PER_WRITE, 0);
         while self.disks.is_listed(&self.place.path) {
+            disk.shelf.note_level(self.disks.replica.read().level());
             let failed_writes = disk.failed_writes.load(Relaxed);
             if failed_writes >= FAILURES_BORNE {
                 return Some(Fault::Failing(error!(
                     Io,
                     "{failed_writes} shards in a row couldn't be written"
                 )));
+            }
+            if idle_looks == LOOKS_PER_WRITE / 2 {
+                disk.shelf.settle();
             }
             let must_write =
                 idle_looks >= LOOKS_PER_WRITE || failures > 0 || disk.is_suspect.swap(false, Relaxed);

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, watch};
 
 use super::{
     label::DiskId,
-    lanes::{Lanes, Turn},
+    schedule::{Purpose, Schedule, Turn, Work},
     space::{Promised, Room},
 };
 use crate::{Ranges, ShardHeader, Shelf};
@@ -35,7 +35,7 @@ pub struct LoadedDisk {
     pub id: Option<DiskId>,
     pub mount_point: String,
     pub shelf: Arc<Shelf>,
-    lanes: Lanes,
+    schedule: Schedule,
     pub promised: Promised,
     pub service: watch::Sender<Service>,
     /// What the file system last said, and what the shelf held then.
@@ -59,7 +59,7 @@ impl LoadedDisk {
     ) -> Result<Arc<Self>> {
         let disk = Arc::new(Self {
             shelf: Shelf::open(&env, folder.clone()).await?,
-            lanes: Lanes::default(),
+            schedule: Schedule::default(),
             promised: Promised::default(),
             service: watch::Sender::new(Service::Full),
             measured: Mutex::default(),
@@ -86,8 +86,9 @@ impl LoadedDisk {
     }
 
     /// Waits until a write of this size may begin.
-    pub async fn wait_for_turn(&self, peer: Principal, bytes: usize) -> Result<Turn> {
-        self.until(|service| service != Service::Full, self.lanes.enter(peer, bytes)).await
+    pub async fn wait_for_turn(&self, purpose: Purpose, bytes: usize) -> Result<Turn> {
+        self.until(|service| service != Service::Full, self.schedule.enter(purpose, Work::Write { bytes }))
+            .await
     }
 
     /// Stores a verified shard durably.
@@ -113,8 +114,9 @@ impl LoadedDisk {
     pub async fn read(&self, peer: Principal, pieces: Vec<(ShardHeader, Ranges)>) -> Vec<Result<Bytes>> {
         let count = pieces.len();
         let read = async {
+            let bytes = pieces.iter().map(|(_, ranges)| ranges.span().len()).sum();
             let _turn =
-                self.lanes.enter(peer, pieces.iter().map(|(_, ranges)| ranges.span().len()).sum()).await;
+                self.schedule.enter(Purpose::of_reader(peer), Work::Read { bytes, seeks: count }).await;
             self.shelf.read(pieces).await
         };
         let results = self.until(|service| service == Service::None, read).await;
@@ -128,7 +130,8 @@ impl LoadedDisk {
     /// Reads a whole shard from the medium, to find out whether it is rotten. It fails only if it can't tell.
     pub async fn verify(&self, header: ShardHeader) -> Result<()> {
         let verify = async {
-            let _turn = self.lanes.enter_maintenance().await;
+            let _turn =
+                self.schedule.enter(Purpose::Scrub, Work::Read { bytes: header.body_len(), seeks: 1 }).await;
             self.shelf.verify(header).await
         };
         match self.until(|service| service != Service::Full, verify).await {

@@ -5,11 +5,11 @@
 
 mod bay;
 mod label;
-mod lanes;
 mod loaded;
 mod probe;
 mod report;
 mod routing;
+mod schedule;
 mod scrub;
 mod space;
 
@@ -29,7 +29,11 @@ use self::{
     label::Mounts,
     loaded::Service,
 };
-pub(crate) use self::{lanes::Turn, loaded::LoadedDisk, routing::Berth};
+pub(crate) use self::{
+    loaded::LoadedDisk,
+    routing::Berth,
+    schedule::{Purpose, Turn},
+};
 use crate::Options;
 
 /// A folder for shards, on a disk of its own.

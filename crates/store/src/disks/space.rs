@@ -7,7 +7,8 @@ use std::sync::{
 
 use cairn_env::Space;
 
-use crate::shelf::OWN_FILE_BYTES;
+/// Volumes and their tables hold more than this for each file.
+const BYTES_PER_FILE: u64 = 1 << 20;
 
 /// The room on one disk, or under a node's `capacity`.
 #[derive(Clone, Copy)]
@@ -24,9 +25,8 @@ fn reserve_bytes(total_bytes: u64) -> u64 {
 impl Room {
     /// `grown_bytes` have been stored since `space` was measured.
     pub fn on_disk(space: Space, grown_bytes: u64, capacity_bytes: u64) -> Self {
-        // No shard takes a file for less than this. So a disk that is short of inodes is full before it fails.
-        let for_files =
-            space.free_files.map_or(u64::MAX, |files| files.saturating_mul(OWN_FILE_BYTES as u64));
+        // A disk that is short of inodes is full before it fails.
+        let for_files = space.free_files.map_or(u64::MAX, |files| files.saturating_mul(BYTES_PER_FILE));
         // The ledger and the index may share the disk, and must be able to record that space was freed.
         let left_for_others = reserve_bytes(space.total_bytes) / 4;
         Self {

@@ -10,7 +10,7 @@ use tokio::{sync::oneshot, time::timeout};
 use super::{REPLICA_PATIENCE, Store};
 use crate::{
     ShardHeader,
-    disks::{Berth, Turn},
+    disks::{Berth, Purpose, Turn},
     messages::{ListWritten, MAX_BATCH, Put, Seal, Sealed, Stage, Stored},
 };
 
@@ -34,7 +34,7 @@ impl Store {
         );
         if held.is_none_or(|held| held.rotten) {
             let berth = self.disks.place(&header, role == Role::Maintenance)?;
-            let turn = berth.disk.wait_for_turn(peer, header.body_len()).await?;
+            let turn = berth.disk.wait_for_turn(purpose(role), header.body_len()).await?;
             if staged > 0 {
                 body = self.staging.complete(id, staged, body).await?;
                 self.staging.discard(|other| other == id).await;
@@ -64,7 +64,7 @@ impl Store {
         // The upload may take minutes, so it is refused now if no disk could take it.
         drop(self.disks.place(&header, role == Role::Maintenance)?);
         let berth = self.disks.place_at_home(header.stored_bytes(), role == Role::Maintenance)?;
-        let _turn = berth.disk.wait_for_turn(peer, part.len()).await?;
+        let _turn = berth.disk.wait_for_turn(purpose(role), part.len()).await?;
         self.staging.write(header.object.id, offset, part).await?;
         Ok(((), Bytes::new()))
     }
@@ -162,4 +162,8 @@ fn rule(ledger: &Ledger, node: NodeId, peer: Principal, header: &ShardHeader) ->
             && group.slots[usize::from(header.slot)].node == node
     });
     Ok(is_granted.then_some(writer.role))
+}
+
+fn purpose(role: Role) -> Purpose {
+    if role == Role::Maintenance { Purpose::Collection } else { Purpose::Backup }
 }

@@ -1,15 +1,14 @@
-//! Large shards, a file for each. A file is named by its shard's header in hex, so a restart reads only the
-//! folders. Every call blocks.
+//! The large shards that the first release wrote, a file for each. They are served until they are removed, and no more
+//! are made. A file is named by its shard's header in hex, so a restart reads only the folders. Every call blocks.
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use cairn_core::{ObjectId, Result};
 use cairn_env::Disk;
 
-use super::{log::Append, reading::Body, unless_damaged};
+use super::{reading::Body, unless_damaged};
 use crate::ShardHeader;
 
-/// Keeps each folder of a 33 TB node to two million names, and spreads the syncs that every write needs.
 pub const FOLDERS: usize = 16;
 
 pub struct Files(Vec<Arc<dyn Disk>>);
@@ -36,34 +35,6 @@ impl Files {
         Ok((headers, if names.is_empty() { Ok(()) } else { folder.sync_dir() }))
     }
 
-    /// All files are allocated before the first is synced, so that they share one commit of the journal. Their names
-    /// aren't durable until [`Self::sync_name`].
-    pub fn write(&self, batch: &[Append], nonce: u64) -> io::Result<()> {
-        let drafts: Vec<_> = (0..batch.len()).map(|number| format!("{nonce:016x}-{number}.new")).collect();
-        let folders = || batch.iter().map(|append| self.folder(append.header.object.id)).zip(&drafts);
-        let write = || {
-            let mut files = Vec::new();
-            for ((folder, draft), Append { header, body, .. }) in folders().zip(batch) {
-                let file = folder.open_or_create(draft)?;
-                file.write_at(&header.encode(), 0)?;
-                file.write_at(body, ShardHeader::BYTES as u64)?;
-                file.start_writeback();
-                files.push(file);
-            }
-            for file in files.iter().rev() {
-                file.sync()?;
-            }
-            folders()
-                .zip(batch)
-                .try_for_each(|((folder, draft), new)| folder.rename(draft, &file_name(&new.header)))
-        };
-        write().inspect_err(|_| folders().for_each(|(folder, draft)| drop(folder.remove(draft))))
-    }
-
-    pub fn sync_name(&self, header: &ShardHeader) -> io::Result<()> {
-        self.folder(header.object.id).sync_dir()
-    }
-
     pub fn body(&self, header: &ShardHeader) -> Body<'_> {
         Body {
             folder: self.folder(header.object.id),
@@ -85,7 +56,7 @@ impl Files {
     }
 }
 
-pub fn folder_number(id: ObjectId) -> usize {
+fn folder_number(id: ObjectId) -> usize {
     (id.writer().0 as usize + id.sequence() as usize) % FOLDERS
 }
 

@@ -1,7 +1,7 @@
-//! The shards on one disk. A large one has a file of its own, which is cheap to remove. Small ones
-//! share volumes, which is cheap to sync.
+//! The shards on one disk. They are appended to volumes, many to a sync, so that a spinning disk seldom seeks.
 
 mod catalog;
+mod entries;
 mod files;
 mod log;
 mod reading;
@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Context, Error, ErrorKind, ObjectId, Result, error};
+use cairn_core::{Context, Error, ErrorKind, Level, ObjectId, Result, error};
 use cairn_env::{Disk, Env};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -23,13 +23,12 @@ use tokio::sync::oneshot;
 use self::{
     catalog::{Catalog, Home},
     files::{FOLDERS, Files},
-    log::{Append, Log},
+    log::{Append, BATCH_BYTES, Log, count_within},
     reading::Source,
+    volume::is_large,
 };
 use crate::{Ranges, ShardHeader};
 
-/// From this size on a shard gets its own file. Shards of full packs do, up to the code 8+3.
-pub(crate) const OWN_FILE_BYTES: usize = 1 << 20;
 /// Hides the seeks of a restart. Each folder's names are in memory meanwhile.
 const FOLDERS_AT_ONCE: usize = 4;
 /// Beyond this many rotten shards, ever fewer are logged. A dead disk has millions.
@@ -109,6 +108,11 @@ impl Shelf {
         self.catalog.lock().list(ids, limit)
     }
 
+    /// Until it is told otherwise, a shelf writes only what level 1 allows.
+    pub fn note_level(&self, level: Level) {
+        self.log.note_level(level);
+    }
+
     /// Stores a shard in place of any other of its object. It is durable by the time it is listed as sound.
     pub async fn put(self: &Arc<Self>, header: ShardHeader, body: Bytes) -> Result<()> {
         assert_eq!(body.len(), header.body_len(), "the caller has verified {header}");
@@ -127,48 +131,38 @@ impl Shelf {
     }
 
     /// Group commit: whatever arrives during one sync shares the next.
-    fn commit_waiting(&self) {
-        loop {
-            let batch = {
-                let mut waiting = self.waiting.lock();
-                waiting.take_if(|waiting| waiting.is_empty());
-                let Some(waiting) = &mut *waiting else { return };
-                std::mem::take(waiting)
-            };
-            let (large, small): (Vec<_>, Vec<_>) =
-                batch.into_iter().partition(|(append, _)| append.body.len() >= OWN_FILE_BYTES);
-            for (batch, is_large) in
-                [(small, false), (large, true)].into_iter().filter(|(it, _)| !it.is_empty())
-            {
-                let (appends, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-                let result = if is_large { self.put_files(&appends) } else { self.log.append(&appends) };
-                let result = result.map_err(Error::from);
-                replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
-            }
+    fn commit_waiting(self: &Arc<Self>) {
+        while let Some(batch) = self.next_batch() {
+            let (appends, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            let result = self.log.append(&appends).and_then(|appended| {
+                if appended.needs_table {
+                    // If this fails, the next sweep tries again and reports it.
+                    self.blocking(|shelf| drop(shelf.log.tidy())).detach();
+                }
+                self.files.remove(&appended.spare_files)
+            });
+            let result = result.map_err(Error::from);
+            replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
         }
     }
 
-    fn put_files(&self, batch: &[Append]) -> io::Result<()> {
-        let (mut outcome, mut synced) = (self.files.write(batch, self.env.random()), [false; FOLDERS]);
-        for &Append { header, .. } in batch {
-            let folder = files::folder_number(header.object.id);
-            if outcome.is_ok() && !std::mem::replace(&mut synced[folder], true) {
-                outcome = self.files.sync_name(&header);
-            }
-        }
-        for &Append { header, .. } in batch {
-            let body = self.files.body(&header);
-            if outcome.is_ok() {
-                self.list_file(header)?;
-            } else if self.find(header.object.id).is_none() && body.folder.open(&body.file).is_ok() {
-                // The file stays, since it may have replaced one that was acknowledged. Listed, it can be swept.
-                self.catalog.lock().insert_unsynced(header, Home::OwnFile);
-            }
-        }
-        outcome
+    /// Small shards go first, since a backup's last steps wait for them one after another.
+    fn next_batch(&self) -> Option<Vec<Waiter>> {
+        let mut waiting = self.waiting.lock();
+        waiting.take_if(|waiting| waiting.is_empty());
+        let waiting = waiting.as_mut()?;
+        waiting.sort_by_key(|(append, _)| is_large(&append.header));
+        let count = count_within(waiting.iter().map(|(append, _)| &append.header), BATCH_BYTES);
+        Some(waiting.drain(..count).collect())
     }
 
     fn list_file(&self, header: ShardHeader) -> io::Result<()> {
+        // Repair writes to a volume, and a crash may have kept it from removing the rotten file.
+        if let Some((other, true)) = self.find(header.object.id)
+            && self.log.has_sound_copy(other)
+        {
+            return self.files.remove(&[header]);
+        }
         let replaced = self.catalog.lock().insert(header, Home::OwnFile);
         match replaced {
             Some((old, Home::OwnFile)) if old != header => self.files.remove(&[old]),
@@ -193,7 +187,7 @@ impl Shelf {
         .await
     }
 
-    fn read_now(&self, header: &ShardHeader, ranges: &Ranges, source: Source) -> Result<Bytes> {
+    fn read_now(self: &Arc<Self>, header: &ShardHeader, ranges: &Ranges, source: Source) -> Result<Bytes> {
         let locate = || {
             self.catalog.lock().get(header.object.id).filter(|(held, _)| held == header).map(|(_, home)| home)
         };
@@ -214,6 +208,7 @@ impl Shelf {
                 && (rotten <= ROTTEN_LOGGED || rotten.is_power_of_two())
             {
                 tracing::warn!(%error, rotten, "found a rotten shard");
+                self.settle();
             }
             return payload;
         }
@@ -222,7 +217,7 @@ impl Shelf {
     /// Removes shards, and gives their space back once that is worth the copying. Should this fail, or the
     /// node crash, they may return.
     pub async fn remove(self: &Arc<Self>, ids: Vec<ObjectId>) -> Result<()> {
-        let remove = move |shelf: &Self| {
+        let remove = move |shelf: &Arc<Self>| {
             let removed = ids.into_iter().filter_map(|id| shelf.catalog.lock().remove(id));
             let in_files: Vec<_> =
                 removed.filter(|(_, home)| *home == Home::OwnFile).map(|(header, _)| header).collect();
@@ -230,6 +225,12 @@ impl Shelf {
             shelf.log.tidy()
         };
         Ok(self.blocking(remove).await?)
+    }
+
+    /// Has the newest shards put in a table, in the background. A scan takes a shard with one rotten block for a torn
+    /// write, and drops its sound blocks too. So call this when the disk is idle.
+    pub fn settle(self: &Arc<Self>) {
+        self.blocking(|shelf| drop(shelf.log.settle().then(|| shelf.log.tidy()))).detach();
     }
 
     /// Whether [`Self::remove`] has work to do even without shards to remove.
@@ -244,7 +245,7 @@ impl Shelf {
 
     fn blocking<T: Send + 'static>(
         self: &Arc<Self>,
-        work: impl FnOnce(&Self) -> T + Send + 'static,
+        work: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
     ) -> cairn_env::Task<T> {
         let shelf = self.clone();
         self.env.blocking(move || work(&shelf))

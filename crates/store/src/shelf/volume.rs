@@ -1,19 +1,25 @@
-//! The format of volumes, which hold small shards back to back, and of their tables. No I/O.
+//! The format of volumes, which hold shards back to back, and of their tables. No I/O.
 //!
 //! ```text
 //! volume: (mark[8] shard_header body)*
-//! table:  envelope(covered:u32 (offset:u32 shard_header)*)
+//! table:  envelope(covered (offset shard_header)*), with numbers of 32 bits in version 1 and of 64 in version 2
 //! ```
+
+use std::ops::Range;
 
 use cairn_core::{Result, ensure, envelope::Envelope, error};
 
 use super::unless_damaged;
 use crate::ShardHeader;
 
-const TABLE: Envelope = Envelope { name: "volume table", magic: *b"CRNV", version: 1 };
+const TABLE: Envelope = Envelope { name: "volume table", magic: *b"CRNV", version: 2 };
 const MARK_BYTES: usize = 8;
 /// Where a record's body starts.
 pub const PREFIX_BYTES: usize = MARK_BYTES + ShardHeader::BYTES;
+/// From this size on, a removed shard's space is given back by punching a hole, and no neighbour is copied for it.
+const LARGE_BYTES: usize = 256 << 10;
+/// A file system frees only whole blocks.
+const BLOCK_BYTES: u64 = 4 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct VolumeName {
@@ -44,74 +50,111 @@ impl VolumeName {
         [&self.mark.to_le_bytes()[..], &header.encode()].concat()
     }
 
-    /// The whole records in `bytes`, which start at offset `start` of the volume.
-    pub fn scan(self, bytes: &[u8], start: u32) -> Result<Vec<Record>> {
-        let whole_record = |bytes: &[u8]| {
-            let marked = bytes.strip_prefix(&self.mark.to_le_bytes());
-            let Some((header, rest)) = marked.and_then(|record| record.split_at_checked(ShardHeader::BYTES))
-            else {
-                return Ok(None);
-            };
-            let is_whole = |header: &ShardHeader| {
-                rest.get(..header.body_len()).is_some_and(|body| header.verify(body).is_ok())
-            };
-            unless_damaged(ShardHeader::decode(header)).map(|header| header.filter(is_whole))
-        };
-        let (mut records, mut at) = (Vec::new(), 0);
-        while at < bytes.len() {
-            let header = whole_record(&bytes[at..])?;
-            records.extend(header.map(|header| Record { header, offset: start + at as u32 }));
-            at += header.map_or(1, |header| record_bytes(&header) as usize);
+    /// The whole records in `bytes`, which start at offset `start` of a volume of `len` bytes. If the volume goes on,
+    /// it also gives the stretch that the next call must at least be given.
+    pub fn scan(self, bytes: &[u8], start: u64, len: u64) -> Result<(Vec<Record>, Option<Range<u64>>)> {
+        let (mut records, mut at, mark) = (Vec::new(), 0, self.mark.to_le_bytes());
+        while let Some(skipped) = bytes[at..].windows(PREFIX_BYTES).position(|it| it.starts_with(&mark)) {
+            at += skipped;
+            let header = unless_damaged(ShardHeader::decode(&bytes[at + MARK_BYTES..at + PREFIX_BYTES]))?;
+            let record = header.map(|header| Record { header, offset: start + at as u64 });
+            if let Some(record) = record.filter(|record| record.end() <= len) {
+                let Some(body) = bytes[at + PREFIX_BYTES..].get(..record.header.body_len()) else {
+                    return Ok((records, Some(record.offset..record.end())));
+                };
+                if record.header.verify(body).is_ok() {
+                    records.push(record);
+                    at += PREFIX_BYTES + body.len();
+                    continue;
+                }
+            }
+            at += 1;
         }
-        Ok(records)
+        let end = start + bytes.len() as u64;
+        let unseen = start + at.max(bytes.len().saturating_sub(PREFIX_BYTES - 1)) as u64;
+        Ok((records, (end < len).then_some(unseen..end + 1)))
     }
 }
 
-pub fn record_bytes(header: &ShardHeader) -> u32 {
-    (PREFIX_BYTES + header.body_len()) as u32
+pub fn record_bytes(header: &ShardHeader) -> u64 {
+    (PREFIX_BYTES + header.body_len()) as u64
+}
+
+pub fn is_large(header: &ShardHeader) -> bool {
+    header.body_len() >= LARGE_BYTES
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Record {
     pub header: ShardHeader,
-    pub offset: u32,
+    pub offset: u64,
+}
+
+impl Record {
+    pub fn end(&self) -> u64 {
+        self.offset.saturating_add(record_bytes(&self.header))
+    }
 }
 
 /// The shards that are still wanted in the first `covered` bytes of a volume. It spares a restart from reading
 /// those bytes. Without it, removed shards come back, and nothing is lost.
 #[derive(Debug, Default, PartialEq)]
 pub struct Table {
-    pub covered: u32,
+    pub covered: u64,
     pub records: Vec<Record>,
 }
 
 impl Table {
+    /// Only level 2 has volumes that need version 2.
     pub fn encode(&self) -> Vec<u8> {
-        let mut body = self.covered.to_le_bytes().to_vec();
+        let version = if u32::try_from(self.covered).is_ok() { 1 } else { 2 };
+        let width = number_bytes(version);
+        let mut body = self.covered.to_le_bytes()[..width].to_vec();
         for record in &self.records {
-            body.extend(record.offset.to_le_bytes());
+            body.extend(&record.offset.to_le_bytes()[..width]);
             body.extend(record.header.encode());
         }
-        TABLE.wrap(&body)
+        TABLE.at(version).wrap(&body)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let malformed = || error!(Corrupt, "{} is malformed", TABLE.name);
-        let (covered, rest) = TABLE.open(bytes)?.split_first_chunk().ok_or_else(malformed)?;
-        let (mut table, mut end) = (Self { covered: u32::from_le_bytes(*covered), records: Vec::new() }, 0);
-        for entry in rest.chunks(size_of::<u32>() + ShardHeader::BYTES) {
-            let (offset, header) = entry.split_first_chunk().ok_or_else(malformed)?;
-            let record = Record { header: ShardHeader::decode(header)?, offset: u32::from_le_bytes(*offset) };
+        let (version, body) = TABLE.open_versioned(bytes)?;
+        let width = number_bytes(version);
+        let number = |bytes: &[u8]| bytes.iter().rfold(0, |high, &byte| high << 8 | u64::from(byte));
+        let (covered, rest) = body.split_at_checked(width).ok_or_else(malformed)?;
+        let (mut table, mut end) = (Self { covered: number(covered), records: Vec::new() }, 0);
+        for entry in rest.chunks(width + ShardHeader::BYTES) {
+            let (offset, header) = entry.split_at_checked(width).ok_or_else(malformed)?;
+            let record = Record { header: ShardHeader::decode(header)?, offset: number(offset) };
             ensure!(record.offset >= end, Corrupt, "{} has records that overlap", TABLE.name);
-            end = record
-                .offset
-                .checked_add(record_bytes(&record.header))
-                .filter(|&end| end <= table.covered)
-                .ok_or_else(malformed)?;
+            end = Some(record.end()).filter(|&end| end <= table.covered).ok_or_else(malformed)?;
             table.records.push(record);
         }
         Ok(table)
     }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.records.iter().map(|record| record_bytes(&record.header)).sum()
+    }
+
+    /// The runs of whole blocks that hold nothing wanted.
+    pub fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
+        let starts = [0].into_iter().chain(self.records.iter().map(Record::end));
+        let ends = self.records.iter().map(|record| record.offset).chain([self.covered]);
+        starts
+            .zip(ends)
+            .map(|(start, end)| start.next_multiple_of(BLOCK_BYTES)..end - end % BLOCK_BYTES)
+            .filter(|gap| !gap.is_empty())
+    }
+
+    pub fn gap_bytes(&self) -> u64 {
+        self.gaps().map(|gap| gap.end - gap.start).sum()
+    }
+}
+
+fn number_bytes(version: u8) -> usize {
+    if version == 1 { size_of::<u32>() } else { size_of::<u64>() }
 }
 
 #[cfg(test)]
@@ -121,26 +164,48 @@ mod tests {
     use super::*;
     use crate::shard::tests::{content, header};
 
+    fn scan(name: VolumeName, volume: &[u8], window: u64) -> Vec<Record> {
+        let (len, mut all, mut next) = (volume.len() as u64, Vec::new(), Some(0..0));
+        while let Some(Range { start, end }) = next {
+            let found;
+            let bytes = &volume[start as usize..end.max(start + window).min(len) as usize];
+            (found, next) = name.scan(bytes, start, len).unwrap();
+            all.extend(found);
+        }
+        all
+    }
+
+    #[test]
+    fn only_a_volume_too_long_for_level_1_gets_a_table_of_version_2() {
+        for (offset, version) in [(1 << 31, 1), (1 << 34, 2)] {
+            let table =
+                Table { covered: offset + 9000, records: vec![Record { header: header(1, 0, 10), offset }] };
+            assert_eq!(table.encode()[4], version);
+            assert_eq!(table.gaps().collect::<Vec<_>>(), [0..offset, offset + 4096..offset + 8192]);
+            assert_eq!(Table::decode(&table.encode()), Ok(table));
+        }
+    }
+
     proptest! {
         #[test]
-        fn damage_costs_a_scan_one_record_and_a_table_is_refused(lens in prop::collection::vec(1usize..300, 1..8), at: Index, flip in 1u8..) {
+        fn damage_costs_a_scan_one_record_and_a_table_is_refused(lens in prop::collection::vec(1usize..300, 1..8), at: Index, flip in 1u8.., window in 1u64..3000) {
             let name = VolumeName { number: 1, mark: 0x1122_3344_5566_7788 };
             let (mut volume, mut records) = (Vec::new(), Vec::new());
             for len in lens {
                 let header = header(1, 0, len);
-                records.push(Record { header, offset: volume.len() as u32 });
+                records.push(Record { header, offset: volume.len() as u64 });
                 volume.extend(name.record_prefix(&header));
                 volume.extend(header.frame(&content(len)));
             }
-            let table = Table { covered: volume.len() as u32, records: records.clone() };
+            let table = Table { covered: volume.len() as u64, records: records.clone() };
             let mut encoded = table.encode();
-            assert_eq!(name.scan(&volume, 0).unwrap(), records);
+            assert_eq!(scan(name, &volume, window), records);
             assert_eq!(Table::decode(&encoded), Ok(table));
 
             records.remove(records.partition_point(|record| record.offset as usize <= at.index(volume.len())) - 1);
             *at.get_mut(&mut volume) ^= flip;
             *at.get_mut(&mut encoded) ^= flip;
-            assert_eq!(name.scan(&volume, 0).unwrap(), records);
+            assert_eq!(scan(name, &volume, window), records);
             assert!(Table::decode(&encoded).is_err());
         }
     }

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 pub const SECOND: Duration = Duration::from_secs(1);
 /// Makes shards that share volumes, and a pack that goes to the wide group.
 pub const MEDIUM: usize = 300_000;
-/// Makes shards with files of their own, under 4+2.
+/// Makes shards that are freed by holes, under 4+2.
 pub const LARGE: usize = 4_500_000;
 
 pub struct Node {
@@ -148,10 +148,13 @@ impl Cluster {
     }
 
     pub fn stored_bytes(&self) -> u64 {
-        (1..=self.nodes.len() as u32)
-            .flat_map(|node| self.shard_files(NodeId(node)))
-            .map(|(_, size)| size)
-            .sum()
+        let of_node = |node| {
+            self.shard_files(node)
+                .iter()
+                .map(|(path, _)| self.node(node).drive.filled_bytes(path))
+                .sum::<u64>()
+        };
+        (1..=self.nodes.len() as u32).map(NodeId).map(of_node).sum()
     }
 
     pub async fn client(&self, name: &str, role: Role, limit: Option<u64>) -> Client {

@@ -6,5 +6,6 @@ mod newer;
 mod reading;
 mod repairing;
 mod shelf;
+mod stream;
 mod sweeping;
 mod writing;

@@ -120,8 +120,9 @@ fn scrubbing_mends_rot_that_nobody_reads() {
     on_cluster(6, "4+2", options, async |cluster| {
         let packs = cluster.store(&[MEDIUM, LARGE]).await;
         let synced = cluster.world.steps()["store.shard_synced"];
-        for (path, _) in &cluster.shard_files(NodeId(4))[..2] {
-            cluster.node(NodeId(4)).drive.rot(path, 30_000);
+        let (path, size) = &cluster.shard_files(NodeId(4))[0];
+        for offset in [30_000, size - 30_000] {
+            cluster.node(NodeId(4)).drive.rot(path, offset);
         }
         until("both are rewritten", async || cluster.world.steps()["store.shard_synced"] == synced + 2).await;
         assert_complete(cluster, &packs).await;
@@ -135,8 +136,9 @@ fn the_scrub_and_a_survey_find_rot_that_the_page_cache_hides() {
         on_cluster(6, "4+2", Options { scrub_period, ..Options::default() }, async |cluster| {
             let packs = cluster.store(&[MEDIUM, LARGE]).await;
             let synced = cluster.world.steps()["store.shard_synced"];
-            for (path, _) in &cluster.shard_files(NodeId(4))[..2] {
-                cluster.node(NodeId(4)).drive.rot_beneath_cache(path, 30_000);
+            let (path, size) = &cluster.shard_files(NodeId(4))[0];
+            for offset in [30_000, size - 30_000] {
+                cluster.node(NodeId(4)).drive.rot_beneath_cache(path, offset);
             }
             if !is_scrubbed {
                 cluster.objects().count_shards(&packs, true).await.unwrap();

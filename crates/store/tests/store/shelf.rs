@@ -14,7 +14,7 @@ use crate::cluster::content;
 type Promises = Arc<Mutex<BTreeMap<u32, bool>>>;
 
 /// A shard is known by its length.
-fn header(len: u32) -> ShardHeader {
+pub fn header(len: u32) -> ShardHeader {
     let object = ObjectRef { id: ObjectId(len.into()), group: GroupId(0), len };
     ShardHeader {
         ledger: LedgerId(1),
@@ -25,22 +25,22 @@ fn header(len: u32) -> ShardHeader {
     }
 }
 
-async fn put(shelf: &Arc<Shelf>, len: u32) -> Result<()> {
+pub async fn put(shelf: &Arc<Shelf>, len: u32) -> Result<()> {
     shelf.put(header(len), header(len).frame(&content(len as usize))).await
 }
 
-async fn remove(shelf: &Arc<Shelf>, lens: &[u32]) -> Result<()> {
+pub async fn remove(shelf: &Arc<Shelf>, lens: &[u32]) -> Result<()> {
     shelf.remove(lens.iter().map(|&len| header(len).object.id).collect()).await
 }
 
-async fn open(world: &World, drive: &Drive) -> (Process, Arc<Shelf>) {
+pub async fn open(world: &World, drive: &Drive) -> (Process, Arc<Shelf>) {
     let process = world.start("node", Principal::Admin);
     let shelf = Shelf::open(&process.env(), process.mount(drive)).await.unwrap();
     (process, shelf)
 }
 
 /// Every shard that is listed, each checked against what was put.
-async fn sound_shards(shelf: &Arc<Shelf>) -> Vec<u32> {
+pub async fn sound_shards(shelf: &Arc<Shelf>) -> Vec<u32> {
     let lens: Vec<u32> = shelf.list(.., usize::MAX).iter().map(|header| header.object.len).collect();
     for (len, read) in
         lens.iter().zip(shelf.read(lens.iter().map(|&len| (header(len), 0..len)).collect()).await)
@@ -50,10 +50,20 @@ async fn sound_shards(shelf: &Arc<Shelf>) -> Vec<u32> {
     lens
 }
 
-/// Puts and removes shards of all sizes, some at once, and carries on after errors.
-async fn work(shelf: Arc<Shelf>, promises: Promises) {
-    for round in 0..3 {
-        let lens = [1, 700, 20_000, 150_000, 160_000, 1_100_000].map(|len| len + round);
+/// The sizes of a round's shards. The first and the fourth are always removed, and the last two in turn.
+type Workload = [u32; 6];
+
+/// Shards of all sizes, whose space comes back by holes.
+const MIXED: Workload = [1, 700, 20_000, 150_000, 160_000, 1_100_000];
+/// Their space comes back by compaction.
+const SMALL: Workload = [1, 700, 20_000, 150_000, 160_000, 170_000];
+/// Enough for small batches to write zeros ahead.
+const AHEAD: Workload = [1, 700, 4_300_000, 9000, 300_000, 3000];
+
+/// Puts and removes shards, some at once, and carries on after errors.
+async fn work(shelf: Arc<Shelf>, promises: Promises, workload: Workload) {
+    for round in 0..if workload == AHEAD { 2 } else { 3 } {
+        let lens = workload.map(|len| len + round);
         let keep = async |len| {
             if put(&shelf, len).await.is_ok() {
                 promises.lock().insert(len, true);
@@ -72,6 +82,33 @@ async fn work(shelf: Arc<Shelf>, promises: Promises) {
 /// Runs the work once for each change that it makes to the disk, with `fault` striking before that change.
 /// Then the node restarts, and after that it loses power.
 fn at_every_change(fault: fn(&Process, &Drive)) {
+    for workload in [MIXED, SMALL, AHEAD] {
+        at_every_change_of(30 - 10 * usize::from(workload == AHEAD), fault, |shelf, promises| {
+            work(shelf, promises, workload)
+        });
+    }
+    at_every_change_of(20, fault, work_between_large_shards);
+}
+
+/// Garbage that holes can't free, between large shards. In the end so little is left that the volume goes.
+async fn work_between_large_shards(shelf: Arc<Shelf>, promises: Promises) {
+    let (kept, doomed): (Vec<u32>, Vec<u32>) = (2000..2040).partition(|len| len % 2 == 0);
+    let lens = [270_000].into_iter().chain(2000..2040).chain([280_000]);
+    let keep = async |len| put(&shelf, len).await.map(|()| promises.lock().insert(len, true));
+    join_all(lens.map(keep)).await;
+    for doomed in [&doomed[..], &[270_000], &[&kept[1..], &[280_000]].concat()] {
+        doomed.iter().for_each(|len| _ = promises.lock().remove(len));
+        if remove(&shelf, doomed).await.is_ok() {
+            promises.lock().extend(doomed.iter().map(|&len| (len, false)));
+        }
+    }
+}
+
+fn at_every_change_of<F: Future<Output = ()> + Send + 'static>(
+    least_changes: usize,
+    fault: fn(&Process, &Drive),
+    work: impl Fn(Arc<Shelf>, Promises) -> F,
+) {
     for changes in 0.. {
         let has_struck = World::run(changes as u64, async |world| {
             let (drive, promises, struck) = (world.drive(), Promises::default(), Arc::new(Mutex::new(false)));
@@ -99,7 +136,7 @@ fn at_every_change(fault: fn(&Process, &Drive)) {
             true
         });
         if !has_struck {
-            return assert!(changes > 30);
+            return assert!(changes > least_changes, "only {changes} changes");
         }
     }
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_core::{ErrorKind, ObjectKind, Principal, Result, ensure, error};
+use cairn_core::{ErrorKind, ObjectKind, Result, ensure, error};
 
 use super::duties::{Duties, Duty};
-use crate::{Redundancy, ShardHeader, Store, pace::Pace};
+use crate::{Redundancy, ShardHeader, Store, disks::Purpose, pace::Pace};
 
 pub enum Mending {
     /// The object is readable and this node has its shard, or it has become garbage.
@@ -110,7 +110,7 @@ impl Store {
 
     async fn store_rebuilt(self: &Arc<Self>, header: ShardHeader, payload: Bytes) -> Result<()> {
         let berth = self.disks.place(&header, true)?;
-        let turn = berth.disk.wait_for_turn(Principal::Node(self.replica.node()), payload.len()).await?;
+        let turn = berth.disk.wait_for_turn(Purpose::Repair, payload.len()).await?;
         let body = self.env.compute(move || header.frame(&payload)).await;
         self.keep(berth, turn, header, body).await
     }

@@ -79,6 +79,15 @@ impl Contender {
         Ok(())
     }
 
+    /// Writes what a window stored, in equal parts on all disks at once. No tool could be quicker.
+    pub fn write_floor(&self, window: &Figures) -> Result<Duration> {
+        // A collection during the window hides its growth.
+        let bytes = window.disks.bytes_written.min(window.growth_bytes.try_into().unwrap_or(u64::MAX));
+        let count = self.spindles.len();
+        parallel::map(&self.spindles, count, |spindle| spindle.write_plainly(bytes / count as u64))?;
+        Ok(Duration::ZERO)
+    }
+
     fn work(&self) -> Result<Work> {
         self.spindles.iter().try_fold(Work::default(), |sum, spindle| Ok(sum.plus(spindle.work()?)))
     }

@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    io::Write,
     ops::{Add, Sub},
     path::{Path, PathBuf},
     process::Command,
@@ -99,6 +100,15 @@ impl Spindle {
 
     pub fn sync(&self) -> Result<()> {
         Ok(syncfs(File::open(&self.folder)?)?)
+    }
+
+    /// What `dd conv=fsync` does: one file, written in order and synced once.
+    pub fn write_plainly(&self, bytes: u64) -> Result<()> {
+        let (mut file, block) = (tempfile::tempfile_in(&self.folder)?, vec![1; 4 << 20]);
+        for start in (0..bytes).step_by(block.len()) {
+            file.write_all(&block[..block.len().min((bytes - start) as usize)])?;
+        }
+        Ok(file.sync_all()?)
     }
 
     /// Takes the files' contents out of the page cache.

@@ -54,6 +54,9 @@ pub struct Args {
     /// Have Cairn expire and collect during its window, and not after it
     #[arg(long)]
     collect_meanwhile: bool,
+    /// Verify the restores, but don't time them
+    #[arg(long)]
+    untimed_restores: bool,
     /// Cairn's disks on each node. A peer has one
     #[arg(long, default_value_t = 1)]
     disks_per_node: usize,
@@ -124,26 +127,32 @@ impl Night<'_> {
 
     fn measure(&self, contender: &mut Contender, figures: &mut Vec<Figures>) -> Result<()> {
         let mut time = |contender: &Contender, step, act: &mut dyn FnMut() -> Result<Duration>| {
-            contender.time((step, self.number), (self.link, self.args.link), act).map(|run| figures.push(run))
+            let run = contender.time((step, self.number), (self.link, self.args.link), act)?;
+            figures.push(run.clone());
+            anyhow::Ok(run)
         };
         let meanwhile = self.args.collect_meanwhile && contender.tool.expires_during_backups();
         let mut snapshots = Vec::new();
         contender.cool()?;
-        std::thread::scope(|scope| {
+        let window = std::thread::scope(|scope| {
             let collection = scope.spawn(|| contender.expire(self.expired().filter(|_| meanwhile)));
-            time(contender, "window", &mut || {
+            let window = time(contender, "window", &mut || {
                 let cpu;
                 (snapshots, cpu) = contender.back_up(self.servers, self.args.at_once, self.number)?;
                 Ok(cpu)
             })?;
-            collection.join().expect("a collection panicked")
+            collection.join().expect("a collection panicked").map(|()| window)
         })?;
+        time(contender, "the window's floor", &mut || contender.write_floor(&window))?;
         contender.snapshots.push(snapshots.clone());
         if !meanwhile && self.expired().is_some() {
             contender.cool()?;
             time(contender, "collection", &mut || contender.expire(self.expired()).map(|()| Duration::ZERO))?;
         }
         contender.verify(self.servers, self.scratch)?;
+        if self.args.untimed_restores {
+            return Ok(());
+        }
 
         let (server, snapshot) = (&self.servers[0], &*snapshots[0]);
         let restore = |contender: &Contender, folder: &Path| {

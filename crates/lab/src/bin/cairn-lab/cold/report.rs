@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::hardware::Work;
 use crate::{percentile, spread};
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Figures {
     pub step: &'static str,
     pub tool: String,

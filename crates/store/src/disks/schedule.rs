@@ -1,0 +1,212 @@
+//! Sharing one disk between backups, restores and maintenance.
+//!
+//! Each purpose has a clock, which its requests advance by their cost divided by its weight. A request begins only
+//! while its purpose's clock is less than one run ahead of every other purpose that is using the disk or waiting for
+//! it. So a purpose that is alone has the whole disk, several share it by weight, and none starves.
+
+use std::sync::Arc;
+
+use cairn_core::Principal;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+/// A spinning disk could transfer this much in the time of one seek.
+const SEEK_BYTES: u64 = 1 << 20;
+/// A write shares its seek with the rest of its batch.
+const APPEND_BYTES: u64 = 64 << 10;
+/// How far a purpose may get ahead, for each unit of its weight. Turns this long cost few seeks between them.
+const RUN_BYTES: u64 = 4 << 20;
+/// Up to this size, a request doesn't queue behind the larger ones of its purpose.
+const SMALL_BYTES: usize = 256 << 10;
+/// These bound a purpose's buffers and threads.
+const SMALL_AT_ONCE: usize = 64;
+const LARGE_UNITS: usize = 128;
+/// A large write takes one unit for each of these. That lets one full batch gather while another is synced.
+const WRITE_UNIT_BYTES: usize = 1 << 20;
+
+/// Why a disk is read or written.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Purpose {
+    Backup,
+    /// Any read that a host or an admin waits for.
+    Restore,
+    Repair,
+    /// Also consolidation and salvage, and whatever else other nodes read.
+    Collection,
+    /// Also `check --read-data`.
+    Scrub,
+}
+
+const PURPOSES: usize = 5;
+
+impl Purpose {
+    pub fn of_reader(peer: Principal) -> Self {
+        if matches!(peer, Principal::Node(_)) { Self::Collection } else { Self::Restore }
+    }
+
+    /// Beside backups, repair gets a ninth of a disk, and all maintenance together a sixth.
+    fn weight(self) -> u64 {
+        match self {
+            Self::Backup | Self::Restore => 16,
+            Self::Repair => 2,
+            Self::Collection | Self::Scrub => 1,
+        }
+    }
+
+    /// What maintenance has handed to the kernel can't be overtaken, so it gets fewer.
+    fn large_reads_at_once(self) -> usize {
+        if matches!(self, Self::Backup | Self::Restore) { 16 } else { 4 }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Work {
+    Read { bytes: usize, seeks: usize },
+    Write { bytes: usize },
+}
+
+#[derive(Clone, Copy, Default)]
+struct Share {
+    clock: u64,
+    /// The requests that have begun, or wait only for other purposes.
+    requests: usize,
+}
+
+#[derive(Default)]
+struct Shares {
+    all: Mutex<[Share; PURPOSES]>,
+    changed: Notify,
+}
+
+fn slowest_clock(shares: &[Share]) -> Option<u64> {
+    shares.iter().filter(|share| share.requests > 0).map(|share| share.clock).min()
+}
+
+struct Lane {
+    small: Arc<Semaphore>,
+    large: Arc<Semaphore>,
+}
+
+pub struct Schedule {
+    lanes: [Lane; PURPOSES],
+    shares: Arc<Shares>,
+}
+
+/// The right to use the disk, until it is dropped.
+pub struct Turn {
+    shares: Arc<Shares>,
+    purpose: Purpose,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Default for Schedule {
+    fn default() -> Self {
+        let lane = |_| Lane {
+            small: Arc::new(Semaphore::new(SMALL_AT_ONCE)),
+            large: Arc::new(Semaphore::new(LARGE_UNITS)),
+        };
+        Self { lanes: std::array::from_fn(lane), shares: Arc::default() }
+    }
+}
+
+impl Schedule {
+    /// Waits for a turn at the disk.
+    pub async fn enter(&self, purpose: Purpose, work: Work) -> Turn {
+        let (bytes, overhead_bytes, units) = match work {
+            Work::Read { bytes, seeks } => {
+                (bytes, seeks as u64 * SEEK_BYTES, LARGE_UNITS / purpose.large_reads_at_once())
+            }
+            Work::Write { bytes } => (bytes, APPEND_BYTES, bytes.div_ceil(WRITE_UNIT_BYTES).min(LARGE_UNITS)),
+        };
+        let lane = &self.lanes[purpose as usize];
+        let (lane, units) = if bytes <= SMALL_BYTES { (&lane.small, 1) } else { (&lane.large, units) };
+        let place = lane.clone().acquire_many_owned(units as u32).await.expect("a lane is never closed");
+        let turn = self.shares.join(purpose, place);
+        loop {
+            let changed = self.shares.changed.notified();
+            if self.shares.try_charge(purpose, bytes as u64 + overhead_bytes) {
+                return turn;
+            }
+            changed.await;
+        }
+    }
+}
+
+impl Shares {
+    fn join(self: &Arc<Self>, purpose: Purpose, place: OwnedSemaphorePermit) -> Turn {
+        let mut all = self.all.lock();
+        match slowest_clock(&*all) {
+            // Time spent idle earns no credit.
+            Some(slowest) => all[purpose as usize].clock = all[purpose as usize].clock.max(slowest),
+            None => *all = Default::default(),
+        }
+        all[purpose as usize].requests += 1;
+        Turn { shares: self.clone(), purpose, _place: place }
+    }
+
+    fn try_charge(&self, purpose: Purpose, cost_bytes: u64) -> bool {
+        let mut all = self.all.lock();
+        let slowest = slowest_clock(&*all).expect("this request has joined");
+        let may_begin = all[purpose as usize].clock < slowest + RUN_BYTES;
+        if may_begin {
+            all[purpose as usize].clock += cost_bytes / purpose.weight();
+            self.changed.notify_waiters();
+        }
+        may_begin
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let share = &mut self.shares.all.lock()[self.purpose as usize];
+        share.requests -= 1;
+        if share.requests == 0 {
+            self.shares.changed.notify_waiters();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use cairn_world::World;
+    use futures::future::join_all;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    /// How many requests each purpose gets through in a minute, on a disk that does a hundred a second.
+    fn served<const N: usize>(askers: [(Purpose, usize); N]) -> [u32; N] {
+        World::run(0, async |_| {
+            let (schedule, arm, counts) =
+                (Schedule::default(), tokio::sync::Mutex::new(()), Mutex::new([0; N]));
+            let ask = async |number: usize| {
+                loop {
+                    let _turn =
+                        schedule.enter(askers[number].0, Work::Read { bytes: 1 << 20, seeks: 1 }).await;
+                    let _arm = arm.lock().await;
+                    sleep(Duration::from_millis(10)).await;
+                    counts.lock()[number] += 1;
+                }
+            };
+            let all = (0..N).flat_map(|number| (0..askers[number].1).map(move |_| number)).map(ask);
+            timeout(Duration::from_secs(60), join_all(all)).await.unwrap_err();
+            counts.into_inner()
+        })
+    }
+
+    #[test]
+    fn purposes_share_a_disk_by_weight_and_never_leave_it_idle() {
+        let [alone] = served([(Purpose::Scrub, 1)]);
+        let shares = served([(Purpose::Backup, 300), (Purpose::Repair, 300), (Purpose::Scrub, 2)]);
+        for (share, weight) in shares.into_iter().zip([16, 2, 1]) {
+            assert!(share.abs_diff(alone * weight / 19) < alone / 50, "{shares:?} of {alone}");
+        }
+        let [restore, backup] = served([(Purpose::Restore, 2), (Purpose::Backup, 300)]);
+        assert!(
+            restore.abs_diff(backup) < alone / 50 && restore + backup >= alone - 1,
+            "{restore}, {backup}"
+        );
+    }
+}

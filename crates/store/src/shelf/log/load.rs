@@ -1,0 +1,141 @@
+//! Finding a disk's volumes and their shards at a start. Every call blocks.
+
+use std::{io, ops::Range, sync::Arc};
+
+use cairn_core::{Context, Result};
+use cairn_env::{Disk, Env, File};
+use parking_lot::Mutex;
+
+use super::{BATCH_BYTES, Log};
+use crate::{
+    ShardHeader,
+    shelf::{
+        catalog::{Catalog, Home, MAX_VOLUME_BYTES},
+        is_damage, unless_damaged,
+        volume::{PREFIX_BYTES, Record, Table, VolumeName, record_bytes},
+    },
+};
+
+/// How much of a volume a scan holds at once, unless a shard is larger.
+const WINDOW_BYTES: u64 = 8 << 20;
+/// A file system charges a file for its list of extents too: up to this share of it.
+const OVERHEAD_DIVISOR: u64 = 1024;
+
+impl Log {
+    /// Loads the volumes into the catalog. None of them is appended to again, since its tail may be torn.
+    pub fn open(env: Env, disk: &dyn Disk, catalog: Arc<Mutex<Catalog>>) -> Result<Self> {
+        let log = Self {
+            env,
+            folder: disk.folder("volumes")?,
+            catalog,
+            head: Mutex::default(),
+            tidying: Mutex::new(()),
+            allows_long_volumes: false.into(),
+        };
+        let files = log.folder.list()?;
+        let volumes: Vec<_> = files.iter().filter_map(|file| VolumeName::parse(file)).collect();
+        for &name in &volumes {
+            log.load(name).context(|| format!("volumes/{}", name.file()))?;
+            log.head.lock().last_number = name.number;
+        }
+        let is_orphan = |file: &str| {
+            file.strip_suffix(".table")
+                .is_some_and(|stem| files.binary_search(&format!("{stem}.volume")).is_err())
+        };
+        for file in files.iter().filter(|file| file.ends_with(".new") || is_orphan(file)) {
+            // A disk that takes no writes can still be read.
+            let _ = log.folder.remove(file);
+        }
+        Ok(log)
+    }
+
+    fn load(&self, name: VolumeName) -> Result<()> {
+        let measure =
+            |file: Arc<dyn File>| Ok((file.size()?.min(MAX_VOLUME_BYTES), file.used_bytes()?, file));
+        let (len, used_bytes, file) = match self.folder.open(&name.file()).and_then(measure) {
+            Ok(measured) => measured,
+            Err(error) if is_damage(&error) => {
+                tracing::warn!(%error, volume = name.file(), "can't open a volume, so its shards will be rebuilt");
+                return Ok(());
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let table = self.folder.read(&name.table_file()).ok().flatten();
+        let table = table.map_or(Ok(None), |bytes| unless_damaged(Table::decode(&bytes)))?;
+        let mut table = table.filter(|table| table.covered <= len).unwrap_or_default();
+        let (has_tail, mut unsynced) = (table.covered < len, Vec::new());
+        if has_tail {
+            let mut found = scan(&*file, name, table.covered..len)?;
+            // Each batch was synced before the next was written, so only the last is in doubt.
+            let doubtful_from = found.last().map_or(0, |last| last.end().saturating_sub(BATCH_BYTES));
+            let last = found.split_off(found.partition_point(|record| record.end() <= doubtful_from));
+            if make_durable(&*file, &last).is_ok() {
+                found.extend(last);
+            } else {
+                // Compaction's copies may be only in the page cache, and it would go on to delete their originals.
+                unsynced.extend(last.into_iter().filter(|record| !self.has_sound_copy(record.header)));
+            }
+            table.records.extend(found);
+        }
+        let (mut catalog, hole_bytes) = (self.catalog.lock(), len.saturating_sub(used_bytes));
+        catalog.extend_volume(name, len);
+        catalog.note_holes(name, hole_bytes);
+        for &Record { header, offset } in &table.records {
+            catalog.insert(header, Home::Volume { name, offset });
+        }
+        for Record { header, offset } in unsynced {
+            catalog.insert_unsynced(header, Home::Volume { name, offset });
+        }
+        // The last process may have died between a table and its holes, or a copy of the disk may have filled them.
+        let lacks_holes = catalog.has_large(name) && table.gap_bytes() > hole_bytes + len / OVERHEAD_DIVISOR;
+        if has_tail || table.records.is_empty() || lacks_holes {
+            catalog.outdate_table(name);
+        }
+        Ok(())
+    }
+
+    /// Whether a volume has this shard. Being listed isn't enough: compaction punches out what it has moved, and repair
+    /// replaces what has rotted.
+    pub fn has_sound_copy(&self, header: ShardHeader) -> bool {
+        let listed = self.catalog.lock().get(header.object.id).filter(|(listed, _)| *listed == header);
+        let Some((_, Home::Volume { name, offset })) = listed else { return false };
+        let mut body = vec![0; header.body_len()];
+        self.body(name, offset).read_unchecked(&mut body).is_ok() && header.verify(&body).is_ok()
+    }
+}
+
+/// The whole records in `tail`, which reaches to the end of the volume.
+fn scan(file: &dyn File, name: VolumeName, tail: Range<u64>) -> Result<Vec<Record>> {
+    let (mut records, mut next) = (Vec::new(), Some(tail.start..tail.start));
+    while let Some(Range { start, end }) = next {
+        let mut window = vec![0; (end.max(start + WINDOW_BYTES).min(tail.end) - start) as usize];
+        read_around_damage(file, &mut window, start)?;
+        let found;
+        (found, next) = name.scan(&window, start, tail.end)?;
+        records.extend(found);
+    }
+    Ok(records)
+}
+
+/// Only durable shards may be listed, and the last process may have died before its sync, or just after one that
+/// failed. That leaves pages readable but clean, so a sync alone would pass them over. A full disk that copies on
+/// write refuses even this, perhaps only at the sync.
+fn make_durable(file: &dyn File, records: &[Record]) -> io::Result<()> {
+    for Record { header, offset } in records {
+        let mut bytes = vec![0; record_bytes(header) as usize];
+        file.read_at(&mut bytes, *offset)?;
+        // Such pages may have left the cache since the scan.
+        header.verify(&bytes[PREFIX_BYTES..]).map_err(io::Error::other)?;
+        file.write_at(&bytes, *offset)?;
+    }
+    file.sync()
+}
+
+/// Leaves zeros for the stretches that the medium has lost, so that one bad sector doesn't stop the node.
+fn read_around_damage(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    const STRETCH_BYTES: usize = 256 << 10;
+    for (stretch, offset) in buffer.chunks_mut(STRETCH_BYTES).zip((offset..).step_by(STRETCH_BYTES)) {
+        file.read_at(stretch, offset).or_else(|error| if is_damage(&error) { Ok(()) } else { Err(error) })?;
+    }
+    Ok(())
+}

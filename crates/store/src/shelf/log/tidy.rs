@@ -1,0 +1,204 @@
+//! Giving back the space of removed shards, and keeping the tables up to date. Every call blocks.
+//!
+//! In a volume with large shards, holes are punched where removed shards lay. Small shards share their blocks, so they
+//! are compacted: the wanted ones are copied to the open volume.
+
+use std::io;
+
+use super::{Append, Log};
+use crate::shelf::{
+    catalog::Home,
+    is_damage, remove_if_there,
+    volume::{Record, Table, VolumeName, is_large},
+};
+
+/// Compaction moves this much at a time. That is what a put may wait behind, and the room that it needs.
+const MOVED_AT_ONCE_BYTES: u64 = 2 << 20;
+/// After this many volumes have failed, the disk is at fault and the rest can wait.
+const MAX_TIDY_FAILURES: usize = 4;
+/// Large shards are copied only out of a volume of which less than this share is left. That bounds the number of volumes.
+const SPARSE_DIVISOR: u64 = 64;
+
+impl Log {
+    pub fn tidy(&self) -> io::Result<()> {
+        let _tidying = self.tidying.lock();
+        // Holes come first, since they may leave too little garbage to copy anything.
+        let punched = self.update_tables(|name| self.catalog.lock().has_large(name));
+        while let Some(name) = { self.catalog.lock().next_to_compact() } {
+            self.compact(name)?;
+        }
+        punched.and(self.update_tables(|_| true))
+    }
+
+    /// One volume that can't be tidied holds up no other.
+    fn update_tables(&self, is_chosen: impl Fn(VolumeName) -> bool) -> io::Result<()> {
+        let outdated = self.catalog.lock().outdated_tables();
+        let update = |name| {
+            self.catalog.lock().begin_table(name);
+            self.update_table(name).inspect_err(|_| self.catalog.lock().outdate_table(name))
+        };
+        let failures =
+            outdated.into_iter().filter(|&name| is_chosen(name)).filter_map(|name| update(name).err());
+        failures.take(MAX_TIDY_FAILURES).last().map_or(Ok(()), Err)
+    }
+
+    fn update_table(&self, name: VolumeName) -> io::Result<()> {
+        let table = self.catalog.lock().table(name);
+        if table.records.is_empty() || self.catalog.lock().is_unsynced(name) {
+            return self.empty_out(name);
+        }
+        if !self.catalog.lock().has_large(name) {
+            return self.folder.replace(&name.table_file(), &table.encode());
+        }
+        self.write_table_and_punch(name, &table)?;
+        let is_remnant =
+            table.live_bytes() <= MOVED_AT_ONCE_BYTES && !table.records.iter().any(|it| is_large(&it.header));
+        let is_sparse = table.live_bytes() < table.covered / SPARSE_DIVISOR;
+        if is_remnant || is_sparse { self.empty_out(name) } else { Ok(()) }
+    }
+
+    /// In that order, so that no table lists a hole. A disk too full for the table has no choice: after a crash, its
+    /// removed shards come back as rotten. Says whether the file system can punch holes.
+    fn write_table_and_punch(&self, name: VolumeName, table: &Table) -> io::Result<bool> {
+        let write = || self.folder.replace(&name.table_file(), &table.encode());
+        match write() {
+            Ok(()) => self.punch(name, table),
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                self.punch(name, table).and_then(|can_punch| write().map(|()| can_punch))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn punch(&self, name: VolumeName, table: &Table) -> io::Result<bool> {
+        let punch = || {
+            let file = self.folder.open(&name.file())?;
+            table.gaps().try_for_each(|gap| file.punch_hole(gap.start, gap.end - gap.start))
+        };
+        match punch() {
+            Ok(()) => self.catalog.lock().note_holes(name, table.gap_bytes()),
+            Err(error) if error.kind() == io::ErrorKind::Unsupported || is_damage(&error) => {
+                return Ok(false);
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(true)
+    }
+
+    /// Frees all that it can of a volume's garbage. Large shards stay where they are, if holes can be punched around them.
+    fn compact(&self, name: VolumeName) -> io::Result<()> {
+        self.close_if_open(name);
+        let records = self.catalog.lock().table(name).records;
+        let (large, small): (Vec<_>, Vec<_>) =
+            records.into_iter().partition(|record| is_large(&record.header));
+        if large.is_empty() || self.catalog.lock().is_unsynced(name) {
+            return self.empty_out(name);
+        }
+        steps(&small).try_for_each(|step| self.copy(name, step))?;
+        let table = self.catalog.lock().table(name);
+        if !self.write_table_and_punch(name, &table)? {
+            return self.empty_out(name);
+        }
+        self.catalog.lock().accept_slack(name, &table);
+        Ok(())
+    }
+
+    /// Moves a volume's shards to the open one, and removes it. A crash in between leaves two copies.
+    fn empty_out(&self, name: VolumeName) -> io::Result<()> {
+        self.close_if_open(name);
+        let records = self.catalog.lock().table(name).records;
+        let file = self.folder.open(&name.file());
+        for step in steps(&records) {
+            // Hands back what has been moved, so that compaction works on a full disk. Not every file system can.
+            if let Ok(file) = &file {
+                let _ = file.punch_hole(0, step[0].offset);
+            }
+            self.copy(name, step)?;
+        }
+        remove_if_there(&*self.folder, &name.file())?;
+        self.catalog.lock().drop_volume(name);
+        // The volume goes first. Without its table, it would bring removed shards back.
+        self.folder.sync_dir()?;
+        remove_if_there(&*self.folder, &name.table_file())
+    }
+
+    fn close_if_open(&self, name: VolumeName) {
+        self.head.lock().open.take_if(|open| open.name == name);
+    }
+
+    fn copy(&self, name: VolumeName, records: &[Record]) -> io::Result<()> {
+        let read = |&Record { header, offset }: &Record| {
+            let mut body = vec![0; header.body_len()];
+            // A shard that can't be read stays listed, and fails its checksums until it is mended.
+            match self.body(name, offset).read_unchecked(&mut body) {
+                Err(error) if !is_damage(&error) => Err(error),
+                _ => Ok(Append { header, body: body.into(), from: Some(Home::Volume { name, offset }) }),
+            }
+        };
+        self.append(&records.iter().map(read).collect::<io::Result<Vec<_>>>()?).map(drop)
+    }
+}
+
+fn steps(mut records: &[Record]) -> impl Iterator<Item = &[Record]> {
+    std::iter::from_fn(move || {
+        let count = super::count_within(records.iter().map(|record| &record.header), MOVED_AT_ONCE_BYTES);
+        records.split_off(..count).filter(|step| !step.is_empty())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_core::{ObjectId, Principal};
+    use cairn_world::World;
+
+    use crate::{
+        Shelf,
+        shard::tests::{content, header},
+    };
+
+    #[test]
+    fn a_copy_whose_sync_failed_does_not_displace_the_original_after_a_restart() {
+        crash_in_compaction_and_restart(0);
+    }
+
+    #[test]
+    fn a_copy_that_a_full_disk_cannot_sync_at_the_start_does_not_displace_the_original() {
+        (1..=2).for_each(crash_in_compaction_and_restart);
+    }
+
+    fn crash_in_compaction_and_restart(syncs_without_space: usize) {
+        let shard = |len: usize| {
+            let mut shard = header(1, 0, len);
+            shard.object.id = ObjectId(len as u64);
+            shard
+        };
+        let (kept, doomed) = (shard(5000), shard(50_000));
+        for changes in 0..8 {
+            World::run(0, async |world| {
+                let drive = world.drive();
+                let start = async || {
+                    let process = world.start("node", Principal::Admin);
+                    (Shelf::open(&process.env(), process.mount(&drive)).await.unwrap(), process)
+                };
+                let (shelf, process) = start().await;
+                for shard in [kept, doomed] {
+                    shelf.put(shard, shard.frame(&content(shard.object.len as usize))).await.unwrap();
+                }
+                let victim = process.clone();
+                drive.fail_syncs(1);
+                drive.after_changes(changes, move || victim.crash());
+                process.run(async move { shelf.remove(vec![doomed.object.id]).await }).await;
+                process.crash();
+                drive.mend();
+
+                drive.fail_syncs_for_space(syncs_without_space);
+                let (shelf, process) = start().await;
+                drive.mend();
+                shelf.remove(vec![doomed.object.id]).await.unwrap();
+                process.lose_power();
+                let read = start().await.0.read(vec![(kept, 0..5000)]).await;
+                assert!(read == [Ok(content(5000))], "change {changes}: {:?}", read[0].as_ref().err());
+            });
+        }
+    }
+}

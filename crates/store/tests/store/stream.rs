@@ -1,0 +1,116 @@
+//! What the shelf's layout costs a spinning disk, and how it lives with the first release's.
+
+use std::time::Duration;
+
+use cairn_core::Level;
+use cairn_world::{Drive, World};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::{
+    cluster::content,
+    shelf::{header, open, put, remove, sound_shards},
+};
+
+const MB: u32 = 1_000_000;
+
+fn volumes(drive: &Drive) -> usize {
+    drive.files().iter().filter(|(path, _)| path.ends_with(".volume")).count()
+}
+
+#[test]
+fn shards_that_arrive_in_a_stream_keep_a_spinning_disk_busy_with_bytes() {
+    World::run(0, async |world| {
+        let drive = world.drive();
+        let (_process, shelf) = open(&world, &drive).await;
+        drive.spin();
+        join_all((0..100).map(async |number| {
+            sleep(Duration::from_millis(5) * number).await;
+            put(&shelf, MB + number).await.unwrap();
+        }))
+        .await;
+        let cost = drive.take_cost();
+        assert!(100e6 / cost.time().as_secs_f64() > 0.7 * 180e6, "{cost:?}");
+
+        put(&shelf, 500).await.unwrap();
+        drive.take_cost();
+        put(&shelf, 600).await.unwrap();
+        assert_eq!(drive.take_cost().seeks, 1, "a small shard needs no commit of the journal");
+    });
+}
+
+#[test]
+fn large_shards_are_freed_without_copying_even_on_a_full_disk() {
+    World::run(0, async |world| {
+        let drive = world.drive();
+        let (process, shelf) = open(&world, &drive).await;
+        let (kept, doomed): (Vec<u32>, Vec<u32>) = (MB..MB + 10).partition(|len| len % 2 == 0);
+        join_all((MB..MB + 10).map(|len| put(&shelf, len))).await;
+        drive.fill();
+        drive.take_cost();
+        remove(&shelf, &doomed).await.unwrap();
+        assert!(drive.take_cost().bytes < 1000 && drive.used_bytes() < 5_050_000);
+        assert!(shelf.used_bytes().abs_diff(drive.used_bytes()) < 10_000);
+        process.lose_power();
+
+        drive.mend();
+        let (_process, shelf) = open(&world, &drive).await;
+        assert!(drive.take_cost().bytes < 1000, "a start reads only the table");
+        assert_eq!(sound_shards(&shelf).await, kept);
+        remove(&shelf, &[]).await.unwrap();
+        assert!(drive.used_bytes() < 5_050_000, "holes that a power cut undid are punched again");
+        remove(&shelf, &kept).await.unwrap();
+        assert_eq!((drive.files(), shelf.used_bytes()), (vec![], 0));
+    });
+}
+
+#[test]
+fn volumes_grow_long_only_from_level_2_and_can_be_read_without_their_tables() {
+    for (level, count) in [(Level::FIRST, 2), (Level::SECOND, 1)] {
+        World::run(0, async |world| {
+            let (drive, lens) = (world.drive(), Vec::from_iter(10 * MB..10 * MB + 8));
+            let (process, shelf) = open(&world, &drive).await;
+            shelf.note_level(level);
+            for &len in &lens {
+                put(&shelf, len).await.unwrap();
+            }
+            assert_eq!(volumes(&drive), count);
+            remove(&shelf, &lens[2..4]).await.unwrap();
+            process.crash();
+            drive
+                .files()
+                .iter()
+                .filter(|(path, _)| path.ends_with(".table"))
+                .for_each(|(path, _)| drive.lose_file(path));
+            let (_process, shelf) = open(&world, &drive).await;
+            assert_eq!(sound_shards(&shelf).await, [&lens[..2], &lens[4..]].concat());
+        });
+    }
+}
+
+#[test]
+fn a_rotten_file_of_the_first_release_gives_way_to_its_replacement_wherever_the_power_is_cut() {
+    for changes in 0..10 {
+        World::run(changes as u64, async |world| {
+            let (drive, len) = (world.drive(), 1_200_000);
+            let (name, body) = (header(len).encode(), header(len).frame(&content(len as usize)));
+            let folder = drive.mount().folder("shards").unwrap().folder("0").unwrap();
+            folder.replace(&hex::encode(&name), &[&name[..], &body].concat()).unwrap();
+            let (process, shelf) = open(&world, &drive).await;
+            assert_eq!(sound_shards(&shelf).await, [len]);
+
+            drive.rot(&drive.files()[0].0, 5000);
+            let victim = process.clone();
+            drive.after_changes(changes, move || victim.lose_power());
+            let is_acknowledged = process.run(async move { put(&shelf, len).await }).await == Some(Ok(()));
+            process.lose_power();
+            let (_process, shelf) = open(&world, &drive).await;
+            assert_eq!(shelf.count(), 1);
+            // The fifth change is the volume's sync.
+            if is_acknowledged || changes > 4 {
+                assert_eq!(sound_shards(&shelf).await, [len]);
+                assert!(drive.files().iter().all(|(path, _)| !path.starts_with("shards/")));
+            }
+        });
+    }
+}
