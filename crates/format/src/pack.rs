@@ -18,6 +18,8 @@ const HEADER: Envelope = Envelope { name: "pack header", magic: *b"CRNP", versio
 
 /// A pack is closed once it holds this much.
 pub const TARGET_BYTES: usize = 8 << 20;
+/// Mixing this little into another pack wastes less than a pack of its own would cost.
+const MIN_APART_BYTES: usize = 96 << 10;
 /// The length of the field at a pack's end that [`header_len`] reads.
 pub const FOOTER_BYTES: usize = 4;
 
@@ -54,6 +56,18 @@ impl PackBuilder {
     pub fn push(&mut self, id: ChunkId, stored: &[u8], origin: HostId) {
         self.body.extend_from_slice(stored);
         self.records.push(Record { id: id.0, len: (stored.len() as u32).into(), origin: origin.0.into() });
+    }
+
+    /// Drops the empty ones, and joins neighbours of which one is too small to be worth a pack. The order stays.
+    pub fn join_small(packs: impl IntoIterator<Item = Self>) -> Vec<Self> {
+        let mut joined: Vec<Self> = Vec::new();
+        for pack in packs.into_iter().filter(|pack| !pack.is_empty()) {
+            match joined.last_mut() {
+                Some(last) if last.len().min(pack.len()) < MIN_APART_BYTES => last.append(pack),
+                _ => joined.push(pack),
+            }
+        }
+        joined
     }
 
     pub fn append(&mut self, mut other: Self) {

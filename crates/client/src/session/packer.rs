@@ -14,8 +14,6 @@ use super::{Life, Shared};
 
 /// Below this, a pack's requests and syncs cost more than its bytes.
 const MIN_TARGET_BYTES: usize = 256 << 10;
-/// Mixing this little into another pack wastes less than a pack of its own would cost.
-const MIN_APART_BYTES: usize = 96 << 10;
 /// Which of the open packs holds trees.
 const TREES: usize = Life::Short as usize + 1;
 /// The shards in flight. A node's disk needs several syncs at once to reach its speed.
@@ -41,20 +39,6 @@ pub(super) struct Packer {
 /// One for each [`Life`], longest first, and then one for trees.
 #[derive(Default)]
 struct OpenPacks([PackBuilder; TREES + 1]);
-
-impl OpenPacks {
-    /// What is too small to be worth a pack joins the pack before it, so trees always end their pack.
-    fn close(self) -> Vec<PackBuilder> {
-        let mut packs: Vec<PackBuilder> = Vec::new();
-        for pack in self.0.into_iter().filter(|pack| !pack.is_empty()) {
-            match packs.last_mut() {
-                Some(last) if last.len().min(pack.len()) < MIN_APART_BYTES => last.append(pack),
-                _ => packs.push(pack),
-            }
-        }
-        packs
-    }
-}
 
 impl Packer {
     pub(super) fn new(cores: usize, code: Code, limit_bytes_per_second: Option<u64>) -> Self {
@@ -153,7 +137,7 @@ impl Shared {
     pub(super) fn upload_open_pack(self: &Arc<Self>) -> oneshot::Receiver<()> {
         // Taken first, so that a commit can't slip between the emptying of the pack and the start of its task.
         let _unfinished = self.work.begin();
-        let packs = std::mem::take(&mut *self.packer.open.lock()).close();
+        let packs = PackBuilder::join_small(std::mem::take(&mut *self.packer.open.lock()).0);
         let (over, heard) = oneshot::channel();
         let over = Arc::new(over);
         for pack in packs {

@@ -1,13 +1,18 @@
 //! Emptying victims: marked chunks are copied forward, unless an equal copy is read elsewhere.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cairn_client::ChunkReader;
-use cairn_core::{Entry, HostId, ObjectId, Place, Position, Result};
+use cairn_core::{Entry, HostId, ObjectId, ObjectRef, Place, Position, Result};
+use cairn_env::Task;
 use cairn_format::{
     chunk::is_tree,
-    pack::{PackBuilder, TARGET_BYTES},
+    pack::{Pack, PackBuilder, TARGET_BYTES, decode_header},
 };
 use cairn_ledger::{Batch, Command, Lease, PackSet, Role};
 use cairn_store::ObjectWriter;
@@ -15,13 +20,14 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::{Move, copies::Fate};
-use crate::{
-    batches,
-    crew::{Share, Step, Stint, Wave},
-};
+use crate::crew::{Share, Step, Stint, Wave};
 
-/// How many batches of a pack's worth are read while one is written.
-const READ_AHEAD: usize = 2;
+/// How many batches of about a pack's worth are being read at once.
+const READ_AHEAD: usize = 3;
+/// How many packs are being written at once, so that the disks needn't wait for each other's syncs.
+const WRITES_AT_ONCE: usize = 3;
+/// Keeps a batch of small victims to a few dozen requests.
+const BATCH_PACKS: usize = 32;
 /// Copies are committed once there are this many chunks or packs. A crash wastes no more work than that.
 const CHECKPOINT_ENTRIES: usize = 1 << 17;
 const CHECKPOINT_PACKS: usize = 128;
@@ -54,7 +60,7 @@ impl Step for Carry {
         while undone.is_empty()
             && let Some(moves) = wave.next_page(&share.cluster.env).await?
         {
-            let mut batches = batches::cut(moves, TARGET_BYTES as u64, |step| step.entry().place).into_iter();
+            let mut batches = cut(moves).into_iter();
             let reads = stint.ration(&mut batches).map(|batch| {
                 let (share, reader) = (share.clone(), reader.clone());
                 share
@@ -77,6 +83,27 @@ impl Step for Carry {
     }
 }
 
+/// Cuts moves into batches between one victim and the next, so that each victim is read in one go. Only a pack that
+/// is far longer than any that Cairn writes is split.
+fn cut(moves: Vec<Move>) -> Vec<Vec<Move>> {
+    let (mut batches, mut bytes, mut packs) = (Vec::<Vec<Move>>::new(), 0, 0);
+    for step in moves {
+        let place = step.entry().place;
+        let is_next_pack = batches
+            .last()
+            .and_then(|batch| batch.last())
+            .is_none_or(|last| last.entry().place.pack != place.pack);
+        let is_full = bytes >= TARGET_BYTES / 2 || packs >= BATCH_PACKS;
+        if batches.is_empty() || (is_next_pack && is_full) || bytes >= 2 * TARGET_BYTES {
+            batches.push(Vec::new());
+            (bytes, packs) = (0, 0);
+        }
+        (bytes, packs) = (bytes + place.len as usize, packs + usize::from(is_next_pack));
+        batches.last_mut().expect("one has been begun").push(step);
+    }
+    batches
+}
+
 /// A move, with the bytes that could be read.
 struct Fetched {
     entry: Entry,
@@ -94,11 +121,23 @@ async fn fetch(share: &Share, reader: &ChunkReader, moves: Vec<Move>) -> Vec<Fet
         Fate::ReplacedBy(other) => (None, Some(other)),
         Fate::Irreplaceable => (None, None),
     };
-    let places: Vec<_> = moves.iter().map(sources).flat_map(|(own, other)| [own, other]).flatten().collect();
+    let victims: Vec<_> = moves.chunk_by(|a, b| a.entry().place.pack == b.entry().place.pack).collect();
+    let host_of = |pack: ObjectRef| {
+        share.replica.read().packs().of_writer(pack.id.writer()).and_then(|packs| packs.host)
+    };
+    let packs = victims.iter().map(|moves| moves[0].entry().place.pack);
+    let hosts: Vec<_> = packs.map(|pack| (pack, host_of(pack))).collect();
+    // A header that is needed comes in the same read as its chunks.
+    let tails = hosts.iter().filter(|(_, host)| host.is_none()).map(|&(pack, _)| likely_header(pack));
+    let (mut places, mut fetched) = (Vec::from_iter(tails), Vec::with_capacity(moves.len()));
+    let tail_count = places.len();
+    places.extend(moves.iter().map(sources).flat_map(|(own, other)| [own, other]).flatten());
     let mut bytes = reader.read_places(&places).await.into_iter().map(Result::ok);
-    let mut fetched = Vec::with_capacity(moves.len());
-    for same_pack in moves.chunk_by(|a, b| a.entry().place.pack == b.entry().place.pack) {
-        let origin = origins(share, same_pack[0].entry().place).await;
+    let mut tails = Vec::from_iter(bytes.by_ref().take(tail_count)).into_iter();
+    for (same_pack, (pack, host)) in victims.into_iter().zip(hosts) {
+        let listed =
+            if host.is_none() { origins(share, pack, tails.next().flatten()).await } else { BTreeMap::new() };
+        let origin = |place: Place| host.or_else(|| listed.get(&place.offset).copied());
         for step in same_pack {
             let ((own, other), entry) = (sources(step), step.entry());
             let (is_lost, origin) = (own.is_none(), origin(entry.place));
@@ -110,15 +149,20 @@ async fn fetch(share: &Share, reader: &ChunkReader, moves: Vec<Move>) -> Vec<Fet
     fetched
 }
 
-/// Tells which host first uploaded each chunk of a pack, so that a forgery can be traced after it has moved.
-async fn origins(share: &Share, Place { pack, .. }: Place) -> impl Fn(Place) -> Option<HostId> + use<> {
-    let host = share.replica.read().packs().of_writer(pack.id.writer()).and_then(|packs| packs.host);
-    let mut by_offset = BTreeMap::new();
-    if host.is_none() {
-        let header = share.cluster.objects.read_pack_header(pack).await.unwrap_or_default();
-        by_offset.extend(header.iter().map(|listed| (listed.entry.place.offset, listed.origin)));
-    }
-    move |place| host.or_else(|| by_offset.get(&place.offset).copied())
+/// The end of a pack, which holds its header unless its chunks are tiny.
+fn likely_header(pack: ObjectRef) -> Place {
+    let len = pack.len.min((16 << 10) + pack.len / 64);
+    Place { pack, offset: pack.len - len, len }
+}
+
+/// Which host first uploaded the chunk at each offset of a pack that a node wrote, so that a forgery can be traced
+/// after it has moved.
+async fn origins(share: &Share, pack: ObjectRef, tail: Option<Bytes>) -> BTreeMap<u32, HostId> {
+    let header = match tail.and_then(|tail| decode_header(pack, &tail).ok()) {
+        Some(header) => header,
+        None => share.cluster.objects.read_pack_header(pack).await.unwrap_or_default(),
+    };
+    header.iter().map(|listed| (listed.entry.place.offset, listed.origin)).collect()
 }
 
 struct Carrier {
@@ -128,6 +172,8 @@ struct Carrier {
     data: PackBuilder,
     /// Kept apart, as a backup keeps them, so that walking a snapshot takes few reads.
     trees: PackBuilder,
+    /// Oldest first.
+    writes: VecDeque<Task<Result<(ObjectRef, Pack)>>>,
     uncommitted: Batch,
     entries: Vec<Entry>,
     report: Carried,
@@ -135,8 +181,8 @@ struct Carrier {
 
 impl Carrier {
     fn new(share: Arc<Share>) -> Self {
-        let (data, trees, uncommitted, entries, report) = Default::default();
-        Self { share, writer: None, data, trees, uncommitted, entries, report }
+        let (data, trees, writes, uncommitted, entries, report) = Default::default();
+        Self { share, writer: None, data, trees, writes, uncommitted, entries, report }
     }
 
     async fn settle(&mut self, Fetched { entry, origin, own, other, is_lost }: Fetched) -> Result<()> {
@@ -170,8 +216,18 @@ impl Carrier {
                 self.writer.insert(ObjectWriter::new(&cluster.objects, &lease, None))
             }
         };
-        let (stored, pack) = self.share.pace.run(writer.put_pack(pack)).await?;
-        cluster.env.step("collect.copy_stored").await;
+        let (share, writer) = (self.share.clone(), writer.clone());
+        self.writes.push_back(cluster.env.spawn(async move { share.pace.run(writer.put_pack(pack)).await }));
+        if self.writes.len() >= WRITES_AT_ONCE {
+            self.await_write().await?;
+        }
+        Ok(())
+    }
+
+    async fn await_write(&mut self) -> Result<()> {
+        let Some(write) = self.writes.pop_front() else { return Ok(()) };
+        let (stored, pack) = write.await?;
+        self.share.cluster.env.step("collect.copy_stored").await;
         self.report.copied_bytes += u64::from(stored.len);
         self.rely_on(stored.id);
         self.uncommitted.packs.push(stored);
@@ -191,10 +247,11 @@ impl Carrier {
     }
 
     async fn finish(mut self) -> Result<Carried> {
-        let mut rest = std::mem::take(&mut self.data);
-        rest.append(std::mem::take(&mut self.trees));
-        if !rest.is_empty() {
-            self.write(rest).await?;
+        for pack in PackBuilder::join_small([&mut self.data, &mut self.trees].map(std::mem::take)) {
+            self.write(pack).await?;
+        }
+        while !self.writes.is_empty() {
+            self.await_write().await?;
         }
         self.commit().await?;
         if let Some(writer) = &self.writer {

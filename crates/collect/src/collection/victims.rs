@@ -1,10 +1,15 @@
 //! Which packs are worth retiring (rule 11), and in which batches. No I/O.
 
-use cairn_core::{Code, HostId, ObjectRef};
+use cairn_core::{Code, HostId, ObjectRef, WriterId};
 use serde::{Deserialize, Serialize};
 
-/// Sparse packs are rewritten until waste is at most this share of what live data needs.
+/// Sparse packs are rewritten until waste is at most this share of what live data needs, for as long as the round
+/// copies no more than it gains.
 const TOLERATED_WASTE_PERCENT: u64 = 5;
+/// Beyond this share they are rewritten whatever that costs.
+const MOST_WASTE_PERCENT: u64 = 8;
+/// A disk reads this much in the time of the seek that each victim costs.
+const SEEK_BYTES: u64 = 1 << 20;
 /// Packs whose only waste is that they are stored as copies are merged along with other work. On their own, it
 /// takes this many to be worth an epoch.
 const MIN_SMALL_PACKS: usize = 32;
@@ -44,9 +49,13 @@ impl Candidate {
         self.stored_bytes().saturating_sub(on_disk(self.live_bytes, target))
     }
 
-    /// Those that free the most for the least copying come first.
-    fn rank(&self, target: Code) -> impl Ord + use<> {
-        ((on_disk(self.live_bytes, target) << 20).div_ceil(self.stored_bytes().max(1)), self.pack.id)
+    /// Those that free the most for the least work come first. Waste counts for more in an old pack: a young one
+    /// that has as much is dying fast, and will be cheaper tomorrow. Writers' numbers serve as the clock.
+    fn rank(&self, target: Code, collector: WriterId) -> impl Ord + use<> {
+        let age = collector.0.saturating_sub(self.pack.id.writer().0);
+        let work_bytes = if self.live_bytes == 0 { 0 } else { on_disk(self.live_bytes, target) + SEEK_BYTES };
+        let worth = u128::from(self.waste_bytes(target).max(1)) * u128::from(age.max(1));
+        ((u128::from(work_bytes) << 64) / worth, self.pack.id)
     }
 }
 
@@ -64,18 +73,18 @@ pub struct Nominees {
 
 impl Nominees {
     /// `target` is the code that copies get.
-    pub fn new(mut packs: Vec<Candidate>, live_bytes: u64, target: Code) -> Self {
+    pub fn new(mut packs: Vec<Candidate>, live_bytes: u64, target: Code, collector: WriterId) -> Self {
         packs.retain(|pack| {
             pack.live_bytes == 0 || (pack.condition != Condition::Lost && pack.waste_bytes(target) > 0)
         });
-        packs.sort_by_cached_key(|pack| pack.rank(target));
+        packs.sort_by_cached_key(|pack| pack.rank(target, collector));
         packs.truncate(MAX_NOMINEES);
         Self { packs, live_bytes }
     }
 }
 
 /// The victims, best first.
-pub fn choose(nominees: Vec<Nominees>, target: Code) -> Vec<Candidate> {
+pub fn choose(nominees: Vec<Nominees>, target: Code, collector: WriterId) -> Vec<Candidate> {
     let live_bytes = nominees.iter().map(|part| part.live_bytes).sum();
     let mut packs: Vec<_> = nominees.into_iter().flat_map(|part| part.packs).collect();
     let is_only_small =
@@ -85,14 +94,20 @@ pub fn choose(nominees: Vec<Nominees>, target: Code) -> Vec<Candidate> {
     if small_packs < if has_garbage { 2 } else { MIN_SMALL_PACKS } {
         packs.retain(|pack| !is_only_small(pack));
     }
-    packs.sort_by_cached_key(|pack| pack.rank(target));
-    let tolerated_bytes = on_disk(live_bytes, target) * TOLERATED_WASTE_PERCENT / 100;
+    packs.sort_by_cached_key(|pack| pack.rank(target, collector));
+    let [tolerated_bytes, most_bytes] = [TOLERATED_WASTE_PERCENT, MOST_WASTE_PERCENT]
+        .map(|percent| on_disk(live_bytes, target) * percent / 100);
     let mut waste_bytes: u64 = packs.iter().map(|pack| pack.waste_bytes(target)).sum();
+    let (mut gained_bytes, mut copied_bytes) = (0, 0);
     packs.retain(|pack| {
-        let is_victim =
-            pack.live_bytes == 0 || pack.condition == Condition::Narrowed || waste_bytes > tolerated_bytes;
+        let (gain, copy) = (pack.waste_bytes(target), on_disk(pack.live_bytes, target));
+        let is_affordable = copied_bytes + copy <= gained_bytes + gain;
+        let is_victim = pack.live_bytes == 0
+            || pack.condition == Condition::Narrowed
+            || waste_bytes > if is_affordable { tolerated_bytes } else { most_bytes };
         if is_victim {
-            waste_bytes -= pack.waste_bytes(target);
+            (waste_bytes, gained_bytes, copied_bytes) =
+                (waste_bytes - gain, gained_bytes + gain, copied_bytes + copy);
         }
         is_victim
     });
@@ -131,6 +146,7 @@ mod tests {
 
     use super::*;
 
+    const COLLECTOR: WriterId = WriterId(1000);
     const WIDE: Code = Code { data: 4, parity: 2 };
     const COPIES: Code = Code { data: 1, parity: 2 };
 
@@ -141,7 +157,7 @@ mod tests {
 
     fn choose(packs: Vec<Candidate>, target: Code) -> Vec<Candidate> {
         let live_bytes = packs.iter().map(|pack| pack.live_bytes).sum();
-        super::choose(vec![Nominees::new(packs, live_bytes, target)], target)
+        super::choose(vec![Nominees::new(packs, live_bytes, target, COLLECTOR)], target, COLLECTOR)
     }
 
     fn ids(packs: &[Candidate]) -> Vec<u64> {
@@ -150,13 +166,13 @@ mod tests {
 
     proptest! {
         #[test]
-        fn what_stays_is_within_five_percent_of_live_data(packs in vec((1u32..2000, 0u64..=100), 0..200)) {
+        fn what_stays_is_within_eight_percent_of_live_data(packs in vec((1u32..2000, 0u64..=100), 0..200)) {
             let packs = (0..).zip(packs).map(|(id, (len, percent))| pack(id, len * 200, u64::from(len) * 2 * percent));
             let packs: Vec<_> = packs.collect();
             let victims = choose(packs.clone(), WIDE);
             let after = |pack: &Candidate| if victims.contains(pack) { pack.live_bytes } else { pack.pack.len.into() };
             let live: u64 = packs.iter().map(|pack| pack.live_bytes).sum();
-            assert!(packs.iter().map(after).sum::<u64>() * 100 <= live * 105);
+            assert!(packs.iter().map(after).sum::<u64>() * 100 <= live * 108);
             assert!(victims.iter().all(|victim| victim.live_bytes < victim.pack.len.into()));
         }
     }
@@ -165,6 +181,23 @@ mod tests {
     fn a_dead_pack_always_goes_but_a_little_waste_is_not_worth_a_copy() {
         assert_eq!(ids(&choose(vec![pack(1, 10_000, 9_900), pack(2, 10, 0)], WIDE)), [2]);
         assert_eq!(ids(&choose(vec![pack(1, 10_000, 9_000)], WIDE)), [1]);
+    }
+
+    #[test]
+    fn between_the_two_limits_a_round_copies_only_as_much_as_it_gains() {
+        const MB: u32 = 1 << 20;
+        let thin = || (1..=100).map(|id| pack(id, 100 * MB, u64::from(94 * MB)));
+        assert!(choose(thin().collect(), WIDE).is_empty());
+        assert_eq!(ids(&choose(thin().chain([pack(0, 200 * MB, 0)]).collect(), WIDE)), [0, 1, 2]);
+    }
+
+    #[test]
+    fn a_young_pack_that_is_dying_waits_for_an_old_one_with_less_waste() {
+        const MB: u32 = 1 << 20;
+        let of =
+            |writer, live: u32| pack(ObjectId::new(WriterId(writer), 0).0, 10 * MB, u64::from(live * MB));
+        let (old, young) = (of(100, 7), of(950, 6));
+        assert_eq!(choose((0..5).map(|writer| of(writer, 10)).chain([young, old]).collect(), WIDE), [old]);
     }
 
     #[test]

@@ -48,7 +48,7 @@ impl Stretch {
 /// What to join, and for how long.
 #[derive(Serialize, Deserialize)]
 pub struct Join {
-    /// A member gets it without its roots, which would outgrow a message near a million snapshots.
+    /// A member gets it without its roots, which it has no use for.
     #[serde(serialize_with = "without_roots")]
     pub view: Arc<View>,
     /// Those of all members.

@@ -12,6 +12,7 @@ mod join;
 mod memory;
 mod muster;
 mod pace;
+mod parts;
 mod records;
 mod resume;
 mod share;
@@ -34,7 +35,7 @@ use tokio::time::Instant;
 
 use self::{
     bookmark::{BookmarkId, Kept},
-    worker::{Address, Deliver, Enlist, Perform},
+    worker::{Address, Deliver, Enlist, Perform, SendAhead},
 };
 pub(crate) use self::{
     join::{Join, Slice, Stretch},
@@ -111,7 +112,14 @@ impl Roster {
 
 impl Member {
     async fn perform<S: Step>(&self, env: &Env, number: u64, step: Bytes) -> Result<S::Report> {
-        wire::decode(&self.call(env, &Perform::<S>::new(self.address, number), step).await?, S::METHOD)
+        let (ahead, (offset, last)) = parts::cut(step);
+        for (offset, part) in ahead {
+            self.call(env, &SendAhead { to: self.address, number, offset }, part).await?;
+        }
+        wire::decode(
+            &self.call(env, &Perform::<S>::new(self.address, number, offset), last).await?,
+            S::METHOD,
+        )
     }
 
     async fn call<R: Rpc>(&self, env: &Env, request: &R, bulk: Bytes) -> Result<Bytes> {

@@ -17,7 +17,7 @@ use super::{
     Crew, ENDLESS, Parcel, Share, Step, Stint,
     memory::Children,
     records::{Located, TreeId},
-    share::Wave,
+    share::{PAGE_RECORDS, Wave},
 };
 use crate::{batches, sorter::Record};
 
@@ -65,11 +65,14 @@ impl Crew {
 
     /// Trees that have been visited already cost nothing.
     pub async fn add_roots(&self, view: &View) -> Result<()> {
-        let mut parcels = self.roster.parcels();
-        for (_, root) in &view.roots {
-            parcels[self.roster.owner(root.prefix())].trees.push(root.0);
+        for roots in view.roots.chunks(PAGE_RECORDS) {
+            let mut parcels = self.roster.parcels();
+            for (_, root) in roots {
+                parcels[self.roster.owner(root.prefix())].trees.push(root.0);
+            }
+            self.roster.deliver(&self.env, parcels).await?;
         }
-        self.roster.deliver(&self.env, parcels).await
+        Ok(())
     }
 
     /// One wave, or as much of it as fits in the stint.

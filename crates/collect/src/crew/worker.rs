@@ -16,6 +16,7 @@ use super::{
     bookmark::{Bookmarks, Kept},
     is_nearly_full,
     memory::{Line, Memory},
+    parts::Parts,
     resume,
     share::BUFFER_BYTES,
     walk,
@@ -47,17 +48,28 @@ pub struct Deliver {
 }
 rpc!(Deliver, "collect.deliver", Nodes, ());
 
+/// A part of a step that is too long for one message. It travels as bulk.
+#[derive(Serialize, Deserialize)]
+pub struct SendAhead {
+    pub to: Address,
+    pub number: u64,
+    pub offset: u64,
+}
+rpc!(SendAhead, "collect.send_ahead", Nodes, ());
+
 /// The step and its report travel as bulk.
 #[derive(Serialize, Deserialize)]
 pub struct Perform<S> {
     to: Address,
     number: u64,
+    /// How much of the step was sent ahead.
+    offset: u64,
     step: PhantomData<S>,
 }
 
 impl<S> Perform<S> {
-    pub fn new(to: Address, number: u64) -> Self {
-        Self { to, number, step: PhantomData }
+    pub fn new(to: Address, number: u64, offset: u64) -> Self {
+        Self { to, number, offset, step: PhantomData }
     }
 }
 
@@ -70,6 +82,7 @@ impl<S: Step> Rpc for Perform<S> {
 struct Enlistment {
     address: Address,
     share: Arc<Share>,
+    ahead: Parts,
     /// A repeat of the latest step waits for the first. Run anew, it would find its input gone and report
     /// that nothing is left to mark.
     latest_step: Option<(u64, Shared<Task<Result<Bytes>>>)>,
@@ -105,6 +118,7 @@ impl Worker {
         });
         router.on(&worker, Self::enlist);
         router.on_bulk(&worker, Self::take_delivery);
+        router.on_bulk(&worker, Self::take_part);
         worker.serve::<Roster>(router);
         worker.serve::<GiveWay>(router);
         worker.serve::<resume::Tidy>(router);
@@ -146,7 +160,7 @@ impl Worker {
                 worker.cluster.env.clone().blocking(move || worker.discharge(run)).await;
             };
             self.cluster.env.spawn(discharge).detach();
-            Enlistment { address, share: Arc::new(share), latest_step: None }
+            Enlistment { address, share: Arc::new(share), ahead: Parts::default(), latest_step: None }
         });
         Ok((enlistment.address, kept))
     }
@@ -190,18 +204,31 @@ impl Worker {
         Ok(((), Bytes::new()))
     }
 
+    async fn take_part(
+        self: Arc<Self>,
+        _: Principal,
+        request: SendAhead,
+        bulk: Bytes,
+    ) -> Result<((), Bytes)> {
+        self.with(request.to, |enlistment| {
+            enlistment.ahead.add(request.number, request.offset, bulk);
+            Ok(((), Bytes::new()))
+        })
+    }
+
     async fn perform<S: Step>(
         self: Arc<Self>,
         _: Principal,
         request: Perform<S>,
         bulk: Bytes,
     ) -> Result<((), Bytes)> {
-        let report = self.with(request.to, |Enlistment { share, latest_step, .. }| {
+        let report = self.with(request.to, |Enlistment { share, ahead, latest_step, .. }| {
             latest_step.take_if(|(number, _)| *number < request.number);
             let (number, report) = latest_step.get_or_insert_with(|| {
-                let share = share.clone();
+                let (share, ahead) = (share.clone(), std::mem::take(ahead));
                 let work = async move {
-                    let step: S = wire::decode(&bulk, S::METHOD)?;
+                    let step: S =
+                        wire::decode(&ahead.complete(request.number, request.offset, bulk)?, S::METHOD)?;
                     Ok(wire::encode(&step.run(share).await?).into())
                 };
                 (request.number, self.cluster.env.spawn(work).shared())

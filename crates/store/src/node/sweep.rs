@@ -17,7 +17,7 @@ use cairn_core::{
 use cairn_ledger::{Command, Ledger, LedgerClient};
 use parking_lot::Mutex;
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{sleep, timeout},
 };
 
@@ -42,6 +42,8 @@ pub struct Sweeper {
     listings: Mutex<BTreeSet<(ObjectKind, ObjectId)>>,
     /// What was garbage at this position is gone.
     swept: watch::Sender<Position>,
+    /// Ends the pause between two sweeps.
+    is_awaited: Notify,
 }
 
 /// What a sweep has already acted on.
@@ -93,7 +95,7 @@ impl Store {
             match self.sweep_once(seen.take()).await {
                 Ok(now) => {
                     self.sweeper.swept.send_replace(now.position);
-                    sleep(PAUSE).await;
+                    let _ = timeout(PAUSE, self.sweeper.is_awaited.notified()).await;
                     self.replica.until(|ledger| ledger.position() > now.position).await;
                     seen = Some(now);
                 }
@@ -116,7 +118,11 @@ impl Store {
         AwaitSweep(position): AwaitSweep,
     ) -> Result<()> {
         self.admit(peer)?;
-        let _ = self.sweeper.swept.subscribe().wait_for(|&swept| swept >= position).await;
+        let mut swept = self.sweeper.swept.subscribe();
+        while *swept.borrow_and_update() < position {
+            self.sweeper.is_awaited.notify_one();
+            swept.changed().await.expect("the store holds the sender");
+        }
         // A backup that follows a collection mustn't be refused on old news.
         if !self.disks.report() {
             let has_room =

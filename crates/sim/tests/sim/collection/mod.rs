@@ -6,6 +6,7 @@ mod full_nodes;
 mod pace;
 mod races;
 mod resumption;
+mod ssd;
 mod upkeep;
 
 use std::time::Duration;

@@ -1,0 +1,80 @@
+//! The copies of segments and trees that nodes keep on their SSDs.
+
+use std::time::Duration;
+
+use cairn_collect::{Options, Progress};
+use cairn_core::Result;
+use cairn_sim::{Blueprint, Machine, TestCluster, Tree};
+use tokio::time::sleep;
+
+use super::scenario;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn with_disks() -> Blueprint {
+    Blueprint { disks: 2, ..Blueprint::new(6) }
+}
+
+fn copies(machine: &Machine) -> Vec<(String, u64)> {
+    machine.drive.files().into_iter().filter(|(path, _)| path.contains("copies/")).collect()
+}
+
+async fn mark(cluster: &TestCluster) -> Result<Progress> {
+    cairn_collect::collect(&cluster.admin.ledger, Options { grace: None, dry_run: true }, |_| {}).await
+}
+
+/// Also makes the nodes forget the children of trees.
+async fn restart_all(cluster: &TestCluster) {
+    cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
+    sleep(MINUTE).await;
+    cluster.until_healthy().await;
+}
+
+/// From then on, any read of a shard from a disk fails.
+fn rot_every_block(cluster: &TestCluster) {
+    for disk in cluster.machines().iter().flat_map(|machine| &machine.disks) {
+        for (path, len) in disk.files().into_iter().filter(|(path, _)| path.contains('/')) {
+            (0..len).step_by(50).for_each(|offset| disk.rot(&path, offset));
+        }
+    }
+}
+
+#[test]
+fn marking_reads_no_disk_after_a_restart_but_a_verifying_survey_does() {
+    scenario(with_disks(), async |cluster, host| {
+        for files in [0..3, 0..400] {
+            host.back_up(&Tree::of(files)).await?;
+        }
+        sleep(MINUTE).await;
+        restart_all(cluster).await;
+        let segment = cluster.ledger().segments().iter().next().unwrap().object;
+        rot_every_block(cluster);
+        assert!(mark(cluster).await?.trees_marked > 100);
+        assert_eq!(cluster.admin.objects.count_shards(&[segment], true).await?[0].sound, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn copies_go_with_their_shards_and_give_way_on_a_filling_ssd() {
+    scenario(with_disks(), async |cluster, host| {
+        let bytes = || cluster.machines().iter().flat_map(copies).map(|(_, len)| len).sum::<u64>();
+        let (tree, large) = (Tree::of(1000..1004), host.back_up(&Tree::of(0..400)).await?);
+        let small = host.back_up(&tree).await?;
+        sleep(MINUTE).await;
+        let before = bytes();
+        cluster.forget(vec![large]).await?;
+        cluster.collect().await?;
+        sleep(MINUTE).await;
+        assert!((1..before / 2).contains(&bytes()), "{} of {before} bytes are left", bytes());
+
+        let before = bytes();
+        for machine in cluster.machines() {
+            machine.drive.set_capacity(Some(machine.drive.used_bytes() + 4000));
+        }
+        cluster.forget(Vec::new()).await?;
+        sleep(MINUTE).await;
+        assert!(bytes() <= before / 2, "{} of {before} bytes are left", bytes());
+        host.restore(small, &tree).await
+    });
+}
