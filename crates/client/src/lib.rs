@@ -6,5 +6,5 @@ mod reader;
 mod session;
 
 pub use cluster::Cluster;
-pub use reader::{ChunkReader, MAX_GAP_BYTES, Open};
+pub use reader::{ChunkReader, Open, Wants};
 pub use session::{Life, Offer, Options, Origin, Reread, Session, Totals};

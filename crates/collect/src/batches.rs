@@ -1,9 +1,8 @@
 //! Cutting reads of stored chunks into batches.
 
-use cairn_client::MAX_GAP_BYTES;
 use cairn_core::Place;
 
-/// What a jump to another pack, or far into the same, counts for. It keeps a batch to a few dozen requests:
+/// What a jump to another pack counts for. It keeps a batch to a few dozen requests:
 /// hundreds at once cost a node more in threads than in reading, and crowd out restores.
 const JUMP_BYTES: u64 = 128 << 10;
 
@@ -14,14 +13,8 @@ pub fn cut<T>(items: Vec<T>, limit_bytes: u64, place_of: impl Fn(&T) -> Place) -
     let mut previous: Option<Place> = None;
     for item in items {
         let place = place_of(&item);
-        let gap_bytes = match previous.replace(place) {
-            Some(previous) if previous.pack == place.pack => {
-                place.offset.saturating_sub(previous.range().end).into()
-            }
-            _ => JUMP_BYTES,
-        };
-        let bytes =
-            u64::from(place.len) + if gap_bytes > MAX_GAP_BYTES.into() { JUMP_BYTES } else { gap_bytes };
+        let is_jump = previous.replace(place).is_none_or(|previous| previous.pack != place.pack);
+        let bytes = u64::from(place.len) + if is_jump { JUMP_BYTES } else { 0 };
         filled_bytes += bytes;
         match batches.last_mut() {
             Some(batch) if filled_bytes <= limit_bytes => batch.push(item),

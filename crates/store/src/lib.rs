@@ -13,7 +13,7 @@ mod ranges;
 mod shard;
 mod shelf;
 
-pub use client::{Listing, ObjectWriter, Objects, Redundancy, SMALL_OBJECT_BYTES};
+pub use client::{Listing, ObjectWriter, Objects, Redundancy, SMALL_OBJECT_BYTES, Scattered};
 pub use disks::{DiskFolder, Disks};
 pub use node::{Options, Store};
 pub use ranges::Ranges;

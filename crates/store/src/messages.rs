@@ -1,13 +1,11 @@
 //! Requests to a storage node.
 
-use std::ops::Range;
-
 use cairn_core::{LedgerId, ObjectId, ObjectRef, Position, Result, WriterId};
 use cairn_env::rpc;
 use cairn_ledger::leader_rpc;
 use serde::{Deserialize, Serialize};
 
-use crate::ShardHeader;
+use crate::{Ranges, ShardHeader};
 
 /// The most objects that one request may name. It bounds a reply, and the work behind it.
 pub const MAX_BATCH: usize = 1024;
@@ -37,12 +35,12 @@ pub struct Stage {
 }
 rpc!(Stage, "store.stage", Members, ());
 
-/// A range of a shard's payload.
+/// Ranges of a shard's payload.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Piece {
     pub object: ObjectRef,
     pub slot: u8,
-    pub range: Range<u32>,
+    pub ranges: Ranges,
 }
 
 /// Reads pieces. The reply's bulk holds those that passed their checksums, back to back.

@@ -128,11 +128,11 @@ async fn a_host_can_neither_see_anothers_snapshots_nor_act_as_its_writer() -> Re
     let pinning = Lease::open(&ours, Role::Reader { snapshot: Some(listed.id) }).await;
     assert_eq!(refusal(pinning), Some(ErrorKind::NotFound));
     assert!(Lease::open(&ours, Role::Reader { snapshot: None }).await?.pin(true).await?.roots.is_empty());
-    let record = Read(vec![Piece { object: listed.object, slot: 0, range: 0..1 }]);
+    let record = Read(vec![Piece { object: listed.object, slot: 0, ranges: (0..1).into() }]);
     assert_eq!(refusal(ours.env().call(&node, &record).await?.remove(0)), DENIED);
 
     let segments = Lease::open(&ours, Role::Reader { snapshot: None }).await?.pin(false).await?.segments;
-    let index = Read(vec![Piece { object: segments[0].object, slot: 0, range: 0..1 }]);
+    let index = Read(vec![Piece { object: segments[0].object, slot: 0, ranges: (0..1).into() }]);
     assert_eq!(refusal(ours.env().call(&node, &index).await?.remove(0)), DENIED);
     let dumped = other.run(&["index", "dump"])?;
     assert!(dumped.code == Some(1) && dumped.stdout.is_empty() && dumped.stderr.contains("admin"));

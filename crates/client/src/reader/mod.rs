@@ -1,6 +1,8 @@
 //! Reading chunks by name, wherever they lie now.
 
+mod ahead;
 mod plan;
+mod schedule;
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,14 +21,16 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-pub use self::plan::MAX_GAP_BYTES;
+pub use self::ahead::Wants;
 use self::plan::Read;
 use crate::Cluster;
 
 /// Long enough for a node's process to be restarted.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The stored bytes that one reader may be fetching or decoding at once.
-const IN_FLIGHT_BYTES: u32 = 32 << 20;
+const IN_FLIGHT_BYTES: u32 = 36 << 20;
+/// A long read is decoded by several cores, in lots of about this size.
+const LOT_BYTES: u64 = 2 << 20;
 /// What the smallest read counts for, which bounds how many are under way.
 const LEAST_READ_BYTES: u32 = 32 << 10;
 
@@ -35,12 +39,14 @@ const LEAST_READ_BYTES: u32 = 32 << 10;
 /// A read answers for every chunk, in the order asked, and fails as a whole only if the index can't be
 /// asked, or a later build wrote one of them. A chunk is `Unavailable` if silent nodes may hold a good copy, and otherwise `NotFound` or `Corrupt`.
 #[derive(Clone)]
-pub struct ChunkReader(Arc<Shared>);
+pub struct ChunkReader {
+    shared: Arc<Shared>,
+    in_flight: Arc<Semaphore>,
+}
 
 struct Shared {
     cluster: Cluster,
     position: Mutex<Position>,
-    in_flight: Semaphore,
     outage: Mutex<Outage>,
 }
 
@@ -67,6 +73,10 @@ struct Search<T> {
 }
 
 impl<T> Search<T> {
+    fn new(id: ChunkId, untried: Vec<Place>) -> Self {
+        Self { id, untried, bad: Vec::new(), silence: None, outcome: None }
+    }
+
     fn is_open(&self) -> bool {
         !matches!(self.outcome, Some(Ok(_)))
     }
@@ -103,12 +113,13 @@ impl ChunkReader {
 
     /// Waits for silent nodes for about `patience`, in all.
     pub fn with_patience(cluster: &Cluster, position: Position, patience: Duration) -> Self {
-        Self(Arc::new(Shared {
-            cluster: cluster.clone(),
-            position: position.into(),
-            in_flight: Semaphore::new(IN_FLIGHT_BYTES as usize),
-            outage: Outage::new(patience).into(),
-        }))
+        let outage = Outage::new(patience).into();
+        Self::over(Arc::new(Shared { cluster: cluster.clone(), position: position.into(), outage }))
+    }
+
+    /// A reader with a bound on memory of its own.
+    fn over(shared: Arc<Shared>) -> Self {
+        Self { shared, in_flight: Arc::new(Semaphore::new(IN_FLIGHT_BYTES as usize)) }
     }
 
     pub async fn read(&self, keys: &HostKeys, references: &[ChunkRef]) -> Result<Vec<Result<Chunk>>> {
@@ -133,18 +144,36 @@ impl ChunkReader {
         ids: &[ChunkId],
         open: impl Open<T>,
     ) -> Result<Vec<Result<T>>> {
+        let mut searches: Vec<_> = ids.iter().map(|&id| Search::new(id, Vec::new())).collect();
+        self.locate(&mut searches).await?;
+        self.search(searches, open, Opening::Compute).await
+    }
+
+    /// Like [`ChunkReader::read_with`], for chunks that were located a while ago. `open` must be cheap.
+    async fn read_located<T: Send + 'static>(
+        &self,
+        chunks: Vec<(ChunkId, Option<Place>)>,
+        open: impl Open<T>,
+    ) -> Result<Vec<Result<T>>> {
+        let search = |(id, place): (_, Option<_>)| Search::new(id, place.into_iter().collect());
+        self.search(chunks.into_iter().map(search).collect(), open, Opening::Inline).await
+    }
+
+    async fn search<T: Send + 'static>(
+        &self,
+        mut searches: Vec<Search<T>>,
+        open: impl Open<T>,
+        opening: Opening,
+    ) -> Result<Vec<Result<T>>> {
         let open = Arc::new(open);
-        let search = |&id| Search { id, untried: Vec::new(), bad: Vec::new(), silence: None, outcome: None };
-        let mut searches: Vec<Search<T>> = ids.iter().map(search).collect();
         let (mut has_refreshed, mut has_waited) = (false, false);
         while !searches.is_empty() {
-            self.locate(&mut searches).await?;
-            self.0.cluster.env.step("reader.located").await;
+            self.shared.cluster.env.step("reader.located").await;
             let had_copies = searches.iter().any(|search| search.is_open() && !search.untried.is_empty());
-            self.try_copies(&mut searches, &open).await;
+            self.try_copies(&mut searches, &open, opening).await;
             if !searches.iter().any(Search::is_open) {
                 if has_waited {
-                    self.0.outage.lock().end();
+                    self.shared.outage.lock().end();
                 }
                 break;
             }
@@ -157,15 +186,16 @@ impl ChunkReader {
             }
             // Collection may have moved these chunks since they were located. It commits the new copy before it
             // retires the old, so the present position shows one.
-            let present = self.0.cluster.ledger.ask(GetPosition).await?;
-            let mut position = self.0.position.lock();
-            (*position, has_refreshed) = (present.max(*position), true);
+            let present = self.shared.cluster.ledger.ask(GetPosition).await?;
+            self.advance_to(present);
+            has_refreshed = true;
+            self.locate(&mut searches).await?;
         }
         let mut outcomes: Vec<_> = searches.into_iter().map(Search::finish).collect();
         let errors = outcomes.iter_mut().filter_map(|outcome| outcome.as_mut().err());
         let undecodable: Vec<_> = errors.filter(|error| error.is_undecodable()).collect();
         if !undecodable.is_empty() {
-            let level = self.0.cluster.ledger.refresh_map().await?.client_level;
+            let level = self.shared.cluster.ledger.refresh_map().await?.client_level;
             for error in undecodable {
                 *error = error.clone().judged_at(level);
                 // Callers take a chunk that fails for one that is lost.
@@ -205,21 +235,33 @@ impl ChunkReader {
 
     /// Pauses, unless this outage has used up our patience.
     pub(crate) async fn wait(&self) -> bool {
-        let Some(pause) = self.0.outage.lock().pause(Instant::now()) else { return false };
+        let Some(pause) = self.shared.outage.lock().pause(Instant::now()) else { return false };
         sleep(pause).await;
         true
     }
 
+    fn advance_to(&self, present: Position) {
+        let mut position = self.shared.position.lock();
+        *position = present.max(*position);
+    }
+
+    /// The copies of each chunk, best first.
+    async fn places_of(&self, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let position = *self.shared.position.lock();
+        loop {
+            match self.shared.cluster.index.locate(position, ids).await {
+                Err(error) if error.is(ErrorKind::Unavailable) && self.wait().await => {}
+                located => return located,
+            }
+        }
+    }
+
     async fn locate<T>(&self, searches: &mut [Search<T>]) -> Result<()> {
         let open: Vec<_> = searches.iter_mut().filter(|search| search.is_open()).collect();
-        let ids: Vec<_> = open.iter().map(|search| search.id).collect();
-        let position = *self.0.position.lock();
-        let located = loop {
-            match self.0.cluster.index.locate(position, &ids).await {
-                Err(error) if error.is(ErrorKind::Unavailable) && self.wait().await => {}
-                located => break located?,
-            }
-        };
+        let located = self.places_of(&open.iter().map(|search| search.id).collect::<Vec<_>>()).await?;
         for (search, mut places) in open.into_iter().zip(located) {
             places.retain(|place| !search.bad.contains(place));
             (search.untried, search.silence) = (places, None);
@@ -228,7 +270,12 @@ impl ChunkReader {
     }
 
     /// Reads each chunk's first copy, then the second of those that failed, and so on.
-    async fn try_copies<T: Send + 'static>(&self, searches: &mut [Search<T>], open: &Arc<impl Open<T>>) {
+    async fn try_copies<T: Send + 'static>(
+        &self,
+        searches: &mut [Search<T>],
+        open: &Arc<impl Open<T>>,
+        opening: Opening,
+    ) {
         loop {
             let next_copy = |(number, search): (usize, &mut Search<T>)| {
                 (search.is_open() && !search.untried.is_empty()).then(|| (search.untried.remove(0), number))
@@ -237,7 +284,7 @@ impl ChunkReader {
             if copies.is_empty() {
                 return;
             }
-            for (place, number, outcome) in self.fetch_all(copies, open, Opening::Compute).await {
+            for (place, number, outcome) in self.fetch_all(copies, open, opening).await {
                 searches[number].note(place, outcome);
             }
         }
@@ -253,7 +300,7 @@ impl ChunkReader {
         let mut outcomes = Vec::with_capacity(places.len());
         let mut reads = plan::merge(places);
         while !reads.is_empty() {
-            let fetch = |read| self.0.cluster.env.spawn(self.clone().fetch(read, open.clone(), opening));
+            let fetch = |read| self.shared.cluster.env.spawn(self.clone().fetch(read, open.clone(), opening));
             for (read, fetched) in join_all(std::mem::take(&mut reads).into_iter().map(fetch)).await {
                 let chunks = read.chunks.iter().copied();
                 match fetched {
@@ -277,28 +324,36 @@ impl ChunkReader {
         open: Arc<impl Open<T>>,
         opening: Opening,
     ) -> (Read, Result<Vec<Result<T>>>) {
-        let Shared { cluster, in_flight, .. } = &*self.0;
-        let len = read.range.end - read.range.start;
-        if len > IN_FLIGHT_BYTES || read.range.end > read.pack.len {
+        let cluster = &self.shared.cluster;
+        let ranges = || read.chunks.iter().map(|(place, _)| place.range());
+        if read.bytes > IN_FLIGHT_BYTES.into() || ranges().any(|range| range.end > read.pack.len) {
             let refusal = error!(Corrupt, "the index names a place that pack {} can't have", read.pack.id);
             return (read, Err(refusal));
         }
-        let _room = in_flight.acquire_many(len.max(LEAST_READ_BYTES)).await;
-        let bytes = match cluster.objects.read(read.pack, read.range.clone()).await {
-            Ok(bytes) => bytes,
+        let _room = self.in_flight.acquire_many((read.bytes as u32).max(LEAST_READ_BYTES)).await;
+        let scattered = match cluster.objects.read_ranges(read.pack, &ranges().collect()).await {
+            Ok(scattered) => scattered,
             Err(error) => return (read, Err(error)),
         };
-        let open_all = move || {
-            let open = |&(place, number): &(Place, usize)| {
-                let start = (place.offset - read.range.start) as usize;
-                open(number, bytes.slice(start..start + place.range().len()))
-            };
-            let opened = read.chunks.iter().map(open).collect();
-            (read, Ok(opened))
+        let open_lot = |lot: &[(Place, usize)]| {
+            let stored: Vec<_> =
+                lot.iter().map(|(place, number)| (*number, scattered.get(place.range()))).collect();
+            let open = open.clone();
+            move || stored.into_iter().map(|(number, stored)| open(number, stored)).collect::<Vec<_>>()
         };
-        match opening {
-            Opening::Inline => open_all(),
-            Opening::Compute => cluster.env.compute(open_all).await,
-        }
+        let opened = match opening {
+            Opening::Inline => open_lot(&read.chunks)(),
+            Opening::Compute => {
+                let lots = read
+                    .chunks
+                    .chunks(read.chunks.len().div_ceil(read.bytes.div_ceil(LOT_BYTES).max(1) as usize));
+                join_all(lots.map(|lot| cluster.env.compute(open_lot(lot))))
+                    .await
+                    .into_iter()
+                    .flatten()
+                    .collect()
+            }
+        };
+        (read, Ok(opened))
     }
 }

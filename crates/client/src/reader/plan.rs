@@ -1,43 +1,34 @@
 //! Turns the places of wanted chunks into few reads.
 
-use std::ops::Range;
-
 use cairn_core::{ObjectRef, Place};
+use cairn_format::pack::TARGET_BYTES;
 
-/// A request costs about as much as carrying this many unwanted bytes.
-pub const MAX_GAP_BYTES: u32 = 16 << 10;
-/// Chunks are decoded once their whole read has arrived, so longer reads would leave cores idle.
-const MAX_READ_BYTES: u32 = 2 << 20;
+/// A full pack fits in one read.
+const MAX_READ_BYTES: u64 = TARGET_BYTES as u64 * 5 / 4;
 
-/// One range of a pack, and the chunks in it.
+/// Chunks of one pack. Only their own bytes travel, however far apart they lie.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Read {
     pub pack: ObjectRef,
-    pub range: Range<u32>,
+    pub bytes: u64,
     /// Each chunk's place, and the caller's number for it.
     pub chunks: Vec<(Place, usize)>,
 }
 
 impl Read {
     pub fn single(place: Place, number: usize) -> Self {
-        Self { pack: place.pack, range: place.range(), chunks: vec![(place, number)] }
-    }
-
-    fn can_take(&self, place: &Place) -> bool {
-        place.pack == self.pack
-            && place.offset.saturating_sub(self.range.end) <= MAX_GAP_BYTES
-            && place.range().end - self.range.start <= MAX_READ_BYTES
+        Self { pack: place.pack, bytes: place.len.into(), chunks: vec![(place, number)] }
     }
 }
 
-/// Covers every chunk once, joining neighbours in a pack.
+/// Covers every chunk once, with a read for each pack.
 pub fn merge(mut chunks: Vec<(Place, usize)>) -> Vec<Read> {
     chunks.sort_unstable();
     let mut reads: Vec<Read> = Vec::new();
     for (place, number) in chunks {
         match reads.last_mut() {
-            Some(read) if read.can_take(&place) => {
-                read.range.end = read.range.end.max(place.range().end);
+            Some(read) if read.pack == place.pack && read.bytes + u64::from(place.len) <= MAX_READ_BYTES => {
+                read.bytes += u64::from(place.len);
                 read.chunks.push((place, number));
             }
             _ => reads.push(Read::single(place, number)),
@@ -65,22 +56,21 @@ mod tests {
     }
 
     #[test]
-    fn neighbours_share_a_read_and_strangers_do_not() {
-        let far = 300 + MAX_GAP_BYTES + 1;
-        let reads = merged([(1, 200, 100), (2, 100, 100), (1, 0, 100), (1, far, 10)]);
-        let ranges: Vec<_> = reads.into_iter().map(|read| (read.pack.id.0, read.range)).collect();
-        assert_eq!(ranges, [(1, 0..300), (1, far..far + 10), (2, 100..200)]);
+    fn the_chunks_of_a_pack_share_a_read() {
+        let reads = merged([(1, 200, 100), (2, 100, 100), (1, 0, 100), (1, 8 << 20, 10)]);
+        let sizes: Vec<_> = reads.into_iter().map(|read| (read.pack.id.0, read.bytes)).collect();
+        assert_eq!(sizes, [(1, 210), (2, 100)]);
     }
 
     proptest! {
         #[test]
-        fn every_chunk_lies_in_exactly_one_bounded_read(places in vec((0u64..3, 0u32..8 << 20, 0u32..1 << 18), 0..200)) {
+        fn every_chunk_lies_in_exactly_one_bounded_read(places in vec((0u64..3, 0u32..8 << 20, 0u32..1 << 20), 0..200)) {
             let mut numbers = Vec::new();
             for read in merged(places.clone()) {
-                assert!(read.range.len() <= MAX_READ_BYTES as usize);
+                assert!(read.bytes <= MAX_READ_BYTES);
+                assert_eq!(read.bytes, read.chunks.iter().map(|(place, _)| u64::from(place.len)).sum());
                 for (place, number) in read.chunks {
                     assert_eq!((read.pack.id.0, place.offset, place.len), places[number]);
-                    assert!(read.range.start <= place.offset && place.range().end <= read.range.end);
                     numbers.push(number);
                 }
             }

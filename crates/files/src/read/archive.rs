@@ -8,16 +8,24 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Context, Result};
+use cairn_client::Wants;
+use cairn_core::{ChunkId, Context, Result};
 use cairn_env::Task;
+use cairn_format::chunk::ChunkRef;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use tokio::sync::mpsc;
 
 use super::{Depth, Identity, Scope, SnapshotPath, Step, Tree, Walk, tar};
 use crate::tree::{Content, Entry, Kind, Region};
 
-/// The content that is read in one go, and how many such batches are read ahead of the output.
+/// The content that is decoded in one go, and how many such batches are decoded ahead of the output.
 const BATCH_BYTES: u64 = 2 << 20;
-const BATCHES_AHEAD: usize = 16;
+const BATCHES_AHEAD: usize = 8;
+/// Ends a batch of empty files and holes.
+const BATCH_PARTS: usize = 4096;
 
 /// Writes the bytes of `file`, an entry of `folder`. It stops at the first damage.
 pub async fn write_file(tree: &Tree, folder: SnapshotPath, file: Entry, out: &mut impl Write) -> Result<()> {
@@ -69,6 +77,29 @@ enum Part {
     Unread(Region, Arc<SnapshotPath>),
 }
 
+struct Batch(Vec<Part>);
+
+impl Batch {
+    fn references(&self) -> impl Iterator<Item = ChunkRef> {
+        let unread = self
+            .0
+            .iter()
+            .filter_map(|part| if let Part::Unread(piece, _) = part { Some(piece) } else { None });
+        unread.flat_map(Region::chunks)
+    }
+}
+
+impl Wants for Batch {
+    fn chunks(&self) -> Vec<ChunkId> {
+        self.references().map(|chunk| chunk.id).collect()
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let heads = self.0.iter().map(|part| if let Part::Bytes(head) = part { head.len() } else { 0 });
+        self.0.capacity() * size_of::<Part>() + heads.sum::<usize>()
+    }
+}
+
 async fn pour(
     tree: &Tree,
     walk: Walk,
@@ -76,8 +107,11 @@ async fn pour(
     frame: impl FnMut(&SnapshotPath, &Entry) -> io::Result<Frame> + Send + 'static,
     out: &mut impl Write,
 ) -> Result<()> {
+    let (send, mut planned) = mpsc::channel(1);
+    let planning = tree.env.spawn(plan_batches(walk, scope, frame, send));
+    let fetched = tree.reader.read_ahead(stream::poll_fn(move |cx| planned.poll_recv(cx)).map(Ok));
     let (send, mut batches) = mpsc::channel(BATCHES_AHEAD);
-    let starting = tree.env.spawn(start_batches(tree.clone(), walk, scope, frame, send));
+    let starting = tree.env.spawn(start_batches(tree.clone(), fetched, send));
     while let Some(batch) = batches.recv().await {
         for part in batch.await? {
             match part {
@@ -87,15 +121,29 @@ async fn pour(
             }
         }
     }
-    starting.await
+    starting.await?;
+    planning.await
 }
 
 async fn start_batches(
     tree: Tree,
+    mut fetched: BoxStream<'static, Result<(Batch, Vec<Result<Bytes>>)>>,
+    batches: mpsc::Sender<Task<Result<Vec<Part>>>>,
+) -> Result<()> {
+    while let Some((batch, stored)) = fetched.try_next().await?
+        && let Ok(room) = batches.reserve().await
+    {
+        let (env, tree) = (tree.env.clone(), tree.clone());
+        room.send(env.blocking(move || decode(&tree, batch, stored)));
+    }
+    Ok(())
+}
+
+async fn plan_batches(
     mut walk: Walk,
     mut scope: Scope,
     mut frame: impl FnMut(&SnapshotPath, &Entry) -> io::Result<Frame>,
-    batches: mpsc::Sender<Task<Result<Vec<Part>>>>,
+    batches: mpsc::Sender<Batch>,
 ) -> Result<()> {
     let (mut parts, mut bytes) = (Vec::new(), 0);
     // The file whose pieces are wanted, and the padding that follows the last of them.
@@ -132,21 +180,18 @@ async fn start_batches(
             (Some(Step::LostEntries(error)), _) => return Err(error).context(|| walk.folder()),
             _ => {}
         }
-        if bytes >= BATCH_BYTES || is_last {
+        if bytes >= BATCH_BYTES || parts.len() >= BATCH_PARTS || is_last {
             bytes = 0;
-            let batch = tree.env.spawn(read_parts(tree.clone(), mem::take(&mut parts)));
-            if batches.send(batch).await.is_err() || is_last {
+            if batches.send(Batch(mem::take(&mut parts))).await.is_err() || is_last {
                 return Ok(());
             }
         }
     }
 }
 
-async fn read_parts(tree: Tree, mut parts: Vec<Part>) -> Result<Vec<Part>> {
-    let unread =
-        parts.iter().filter_map(|part| if let Part::Unread(piece, _) = part { Some(piece) } else { None });
-    let wanted: Vec<_> = unread.flat_map(Region::chunks).collect();
-    let mut chunks = tree.read(&wanted).await?.into_iter();
+fn decode(tree: &Tree, batch: Batch, stored: Vec<Result<Bytes>>) -> Result<Vec<Part>> {
+    let (references, mut parts) = (batch.references().collect::<Vec<_>>(), batch.0);
+    let mut chunks = references.into_iter().zip(stored).map(|(chunk, stored)| tree.open(chunk, &stored?));
     for part in &mut parts {
         if let Part::Unread(piece, path) = part {
             *part = Part::Bytes(piece.bytes(&mut chunks).context(|| path)?);

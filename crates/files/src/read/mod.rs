@@ -45,6 +45,14 @@ impl Tree {
         self.reader.read(&self.keys, references).await
     }
 
+    /// Decodes and verifies. In the rare case of a bad copy, this blocks while the reader tries the others.
+    pub(crate) fn open(&self, chunk: ChunkRef, stored: &[u8]) -> Result<Chunk> {
+        Chunk::open(&self.keys, &chunk, stored).or_else(|_| {
+            let (reader, keys) = (self.reader.clone(), self.keys);
+            futures::executor::block_on(self.env.spawn(async move { reader.read_one(&keys, chunk).await }))
+        })
+    }
+
     /// `None` if the snapshot has no such path. An error means that a folder on the way can't be read.
     pub async fn kind_at(&self, path: &SnapshotPath) -> Result<Option<Kind>> {
         let mut kind = Kind::Directory(self.root);

@@ -15,8 +15,6 @@ use super::{
 
 /// A file that is written in several stretches, or that lacks some.
 pub struct Draft {
-    /// Its batches queue for memory one at a time, so long files take turns and several are written at once.
-    pub turnstile: tokio::sync::Mutex<()>,
     pub destination: Destination,
     /// The kernel lets one thread at a time write to a file, and has the others spin. Here they sleep.
     state: Mutex<State>,
@@ -59,7 +57,7 @@ impl State {
 
 impl Draft {
     pub fn new(destination: Destination) -> Self {
-        Self { destination, turnstile: ().into(), state: Mutex::default() }
+        Self { destination, state: Mutex::default() }
     }
 
     /// Hands the draft over if that was the last stretch to arrive. Any failure but a full target is kept for

@@ -9,7 +9,8 @@ use std::{
     },
 };
 
-use cairn_core::Error;
+use cairn_client::Wants;
+use cairn_core::{ChunkId, Error};
 use cairn_format::chunk::ChunkRef;
 use parking_lot::Mutex;
 
@@ -19,7 +20,7 @@ use crate::{
     tree::{Entry, Kind, Region},
 };
 
-/// A batch ends once it holds this much content. Larger ones merge more reads; smaller ones spread better.
+/// A batch ends once it holds this much content. One thread decodes and writes it.
 pub const BATCH_BYTES: u64 = 2 << 20;
 /// Ends a batch of tiny files, which costs a system call's time for each rather than memory.
 const BATCH_STEPS: usize = 512;
@@ -115,18 +116,16 @@ pub struct Batch {
     steps: usize,
 }
 
-impl Batch {
-    /// About how much memory it takes before its chunks are read.
-    pub fn planned_bytes(&self) -> usize {
+impl Wants for Batch {
+    fn chunks(&self) -> Vec<ChunkId> {
+        self.chunks.iter().map(|chunk| chunk.id).collect()
+    }
+
+    fn memory_bytes(&self) -> usize {
         let writes = self.writes.capacity() * size_of::<Write>()
             + self.closings.capacity() * size_of::<Closing>()
             + self.links.capacity() * size_of::<Link>();
         writes + self.entry_bytes + self.chunks.capacity() * (size_of::<ChunkRef>() + size_of::<Piece>())
-    }
-
-    /// The long file that goes on in the next batch, or else ends this one.
-    pub fn last_draft(&self) -> Option<Arc<Draft>> {
-        if let Write::Part(draft, ..) = self.writes.last()? { Some(draft.clone()) } else { None }
     }
 }
 

@@ -6,9 +6,14 @@ use std::{
     sync::Arc,
 };
 
-use cairn_core::{Error, Result, error};
+use bytes::Bytes;
+use cairn_client::Wants;
+use cairn_core::{Result, error};
 use cairn_env::Task;
-use futures::{StreamExt, TryStreamExt};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::{
@@ -16,18 +21,18 @@ use super::{
     attributes::Restorer,
     folder::Folder,
     place::Place,
-    plan::{BATCH_BYTES, Batch, Closing, Link, Planner},
-    source::{Source, Steps},
+    plan::{Batch, Closing, Link, Planner},
+    source::{Batches, Source, Steps},
     target::Target,
     write::{Done, Tools, Worker},
 };
-use crate::read::Scope;
+use crate::read::{Scope, Step};
 
-/// The content in flight. It sets the speed over a long round trip.
-const IN_FLIGHT_BYTES: u64 = 48 << 20;
 /// More threads than this only contend for the file system's locks.
 const MAX_WRITERS: usize = 16;
-/// The batches that are planned and not yet closed. This reaches some 4 GB ahead, to find other long files.
+/// Batches whose chunks wait for a thread, so that none is ever idle.
+const BATCHES_IN_RESERVE: usize = 2;
+/// The batches that are started and not yet closed, without their content. Most of them wait for a sync.
 const PLANNED_BYTES: usize = 12 << 20;
 /// How many batches of copies are under way.
 const COPIES_AT_ONCE: usize = 64;
@@ -36,8 +41,8 @@ pub struct Pool<S> {
     source: S,
     tools: Tools,
     root: Arc<Place>,
-    /// Counts batches. It is closed when the restore has failed, which ends those that haven't begun.
-    in_flight: Semaphore,
+    /// Counts the batches that hold content. It is closed when the restore has failed, so that no more begin.
+    in_flight: Arc<Semaphore>,
     writers: Semaphore,
 }
 
@@ -56,11 +61,12 @@ impl<S: Source> Pool<S> {
     pub fn new(source: S, target: Arc<Target>, progress: Arc<Progress>) -> io::Result<Arc<Self>> {
         let root = Place::root();
         Folder::enter_root(&target, &root)?;
+        let writers = (2 * source.env().cores()).min(MAX_WRITERS);
         Ok(Arc::new(Self {
             tools: Tools { target, restorer: Restorer::current(), progress },
             root,
-            in_flight: Semaphore::new((IN_FLIGHT_BYTES / BATCH_BYTES) as usize),
-            writers: Semaphore::new((2 * source.env().cores()).min(MAX_WRITERS)),
+            in_flight: Semaphore::new(writers + BATCHES_IN_RESERVE).into(),
+            writers: Semaphore::new(writers),
             source,
         }))
     }
@@ -103,47 +109,53 @@ impl<S: Source> Pool<S> {
 
     async fn start_batches(
         self: Arc<Self>,
-        mut steps: Steps,
+        steps: Steps,
         scope: Scope,
         batches: mpsc::UnboundedSender<Started>,
     ) -> Result<()> {
-        let mut planner = Planner::new(self.root.clone(), scope);
+        let mut fetched =
+            self.source.fetch(plan(Planner::new(self.root.clone(), scope), steps.map_ok(Work::Step)));
         let planned = Arc::new(Semaphore::new(PLANNED_BYTES));
-        let start = async |mut batch: Batch| {
+        loop {
+            let next = tokio::select! {
+                biased;
+                () = batches.closed() => None,
+                next = fetched.try_next() => next?,
+            };
+            let Some((mut batch, stored)) = next else { return Ok(()) };
             let room =
-                planned.clone().acquire_many_owned(batch.planned_bytes().min(PLANNED_BYTES) as u32).await;
+                planned.clone().acquire_many_owned(batch.memory_bytes().min(PLANNED_BYTES) as u32).await;
             let (folders, links) = (mem::take(&mut batch.folders), mem::take(&mut batch.links));
             let closings = mem::take(&mut batch.closings);
             let mut problems = Vec::new();
             if !folders.is_empty() {
                 problems = self.work(|worker| worker.enter_folders(folders)).await?.problems;
             }
-            let (writing, _planned) = (self.start_writing(batch), room.expect("it is never closed"));
-            let Err(mpsc::error::SendError(unwanted)) =
+            let (writing, _planned) =
+                (self.start_writing(batch, stored).await?, room.expect("it is never closed"));
+            if let Err(mpsc::error::SendError(unwanted)) =
                 batches.send(Started { writing, problems, links, closings, _planned })
-            else {
-                return Ok::<_, Error>(true);
-            };
-            // Aborted, it would let go of its draft on another thread, perhaps after the process has exited.
-            let _ = unwanted.writing.await;
-            Ok(false)
-        };
-        while let Some(step) = steps.try_next().await? {
-            if let Some(batch) = planner.push(step)
-                && !start(batch).await?
             {
-                return Ok(());
+                // Aborted, it would let go of its draft on another thread, perhaps after the process has exited.
+                let _ = unwanted.writing.await;
             }
         }
-        start(planner.finish()).await.map(drop)
     }
 
-    fn start_writing(self: &Arc<Self>, batch: Batch) -> Writing {
-        self.source.env().spawn(self.clone().write_batch(batch))
+    async fn start_writing(self: &Arc<Self>, batch: Batch, stored: Vec<Result<Bytes>>) -> Result<Writing> {
+        let room =
+            self.in_flight.clone().acquire_owned().await.map_err(|_| error!(Io, "the restore has failed"))?;
+        Ok(self.source.env().spawn(self.clone().write_batch(batch, stored, room)))
     }
 
-    async fn write_batch(self: Arc<Self>, batch: Batch) -> Result<Vec<Problem>> {
-        let Done { mut problems, ready, .. } = self.write_drafts(batch).await?;
+    async fn write_batch(
+        self: Arc<Self>,
+        batch: Batch,
+        stored: Vec<Result<Bytes>>,
+        room: OwnedSemaphorePermit,
+    ) -> Result<Vec<Problem>> {
+        let Done { mut problems, ready, .. } = self.write_drafts(batch, stored).await?;
+        drop(room);
         // The batch holds no content now, so later ones are written while the disk is waited for.
         let waiting = ready.iter().filter(|(_, ready)| !ready.is_durable);
         let mut file_systems: Vec<_> =
@@ -159,17 +171,8 @@ impl<S: Source> Pool<S> {
         Ok(problems)
     }
 
-    async fn write_drafts(self: &Arc<Self>, batch: Batch) -> Result<Done> {
-        let _room = match batch.last_draft() {
-            Some(draft) => {
-                let _turn = draft.turnstile.lock().await;
-                self.in_flight.acquire().await
-            }
-            None => self.in_flight.acquire().await,
-        }
-        .map_err(|_| error!(Io, "the restore has failed"))?;
+    async fn write_drafts(self: &Arc<Self>, batch: Batch, stored: Vec<Result<Bytes>>) -> Result<Done> {
         let Batch { chunks, writes, .. } = batch;
-        let stored = self.source.fetch(&chunks).await?;
         let _turn = self.writers.acquire().await;
         let pool = self.clone();
         let opened =
@@ -210,20 +213,21 @@ impl<S: Source> Pool<S> {
         if copies.is_empty() {
             return Ok(());
         }
-        let mut planner = Planner::new(self.root.clone(), Scope::new(&[], &[]));
-        for link in copies {
-            let mut pieces = self.source.steps_of(link.destination.entry.clone()).skip(1);
-            planner.push_copy(link);
-            while let Some(piece) = pieces.try_next().await? {
-                writing.extend(planner.push(piece).map(|batch| self.start_writing(batch)));
-                if writing.len() > COPIES_AT_ONCE
-                    && let Some(oldest) = writing.pop_front()
-                {
-                    oldest.await?.into_iter().for_each(&mut *report);
-                }
+        let pool = self.clone();
+        let work = stream::iter(copies).flat_map(move |link| {
+            let pieces = pool.source.steps_of(link.destination.entry.clone()).skip(1);
+            stream::iter([Ok(Work::Copy(link))]).chain(pieces.map_ok(Work::Step))
+        });
+        let mut fetched =
+            self.source.fetch(plan(Planner::new(self.root.clone(), Scope::new(&[], &[])), work));
+        while let Some((batch, stored)) = fetched.try_next().await? {
+            writing.push_back(self.start_writing(batch, stored).await?);
+            if writing.len() > COPIES_AT_ONCE
+                && let Some(oldest) = writing.pop_front()
+            {
+                oldest.await?.into_iter().for_each(&mut *report);
             }
         }
-        writing.push_back(self.start_writing(planner.finish()));
         Ok(())
     }
 
@@ -234,4 +238,28 @@ impl<S: Source> Pool<S> {
         let pool = self.clone();
         self.source.env().blocking(move || Worker::run(&pool.tools, |worker| job(worker)))
     }
+}
+
+enum Work {
+    Step(Step),
+    /// The steps of its pieces follow.
+    Copy(Link),
+}
+
+fn plan(planner: Planner, work: impl Stream<Item = Result<Work>> + Send + 'static) -> Batches {
+    let next = |state: Option<(Planner, BoxStream<'static, Result<Work>>)>| async {
+        let Some((mut planner, mut work)) = state else { return Ok(None) };
+        while let Some(next) = work.try_next().await? {
+            match next {
+                Work::Copy(link) => planner.push_copy(link),
+                Work::Step(step) => {
+                    if let Some(batch) = planner.push(step) {
+                        return Ok(Some((batch, Some((planner, work)))));
+                    }
+                }
+            }
+        }
+        Ok(Some((planner.finish(), None)))
+    };
+    stream::try_unfold(Some((planner, work.boxed())), next).boxed()
 }

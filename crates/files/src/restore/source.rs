@@ -9,22 +9,24 @@ use futures::{
     stream::{self, BoxStream},
 };
 
+use super::plan::Batch;
 use crate::{
     read::{Depth, SnapshotPath, Step, Tree, Walk},
     tree::Entry,
 };
 
-/// A shorter chunk is copied out of its read, whose gaps may be as long as it is.
-const SHORT_CHUNK_BYTES: usize = 16 << 10;
-
 pub type Steps = BoxStream<'static, Result<Step>>;
+
+pub type Batches = BoxStream<'static, Result<Batch>>;
+/// Batches, each with the stored form of its chunks.
+pub type Fetched = BoxStream<'static, Result<(Batch, Vec<Result<Bytes>>)>>;
 
 pub trait Source: Send + Sync + 'static {
     fn env(&self) -> &Env;
     /// The file's entry, and its pieces.
     fn steps_of(&self, file: Entry) -> Steps;
-    /// The stored form of each chunk.
-    fn fetch(&self, chunks: &[ChunkRef]) -> impl Future<Output = Result<Vec<Result<Bytes>>>> + Send;
+    /// It keeps the order of the batches.
+    fn fetch(&self, batches: Batches) -> Fetched;
     /// Decodes and verifies. It runs on the thread that writes, so that content waits compressed and is written from
     /// the core's cache.
     fn open(&self, chunk: ChunkRef, stored: &[u8]) -> Result<Chunk>;
@@ -43,19 +45,11 @@ impl Source for Tree {
         steps(Walk::from_entry(self, SnapshotPath::root(), file, Depth::Content))
     }
 
-    async fn fetch(&self, chunks: &[ChunkRef]) -> Result<Vec<Result<Bytes>>> {
-        let ids: Vec<_> = chunks.iter().map(|chunk| chunk.id).collect();
-        let keep = |_, stored: Bytes| {
-            Ok(if stored.len() < SHORT_CHUNK_BYTES { stored.to_vec().into() } else { stored })
-        };
-        self.reader.read_with(&ids, keep).await
+    fn fetch(&self, batches: Batches) -> Fetched {
+        self.reader.read_ahead(batches)
     }
 
-    /// In the rare case of a bad copy, this blocks while the reader tries the others.
     fn open(&self, chunk: ChunkRef, stored: &[u8]) -> Result<Chunk> {
-        Chunk::open(&self.keys, &chunk, stored).or_else(|_| {
-            let (reader, keys) = (self.reader.clone(), self.keys);
-            futures::executor::block_on(self.env.spawn(async move { reader.read_one(&keys, chunk).await }))
-        })
+        Tree::open(self, chunk, stored)
     }
 }

@@ -33,7 +33,7 @@ struct Batch {
 impl Objects {
     pub(super) async fn read_piece(&self, map: &ClusterMap, node: NodeId, piece: Piece) -> Result<Bytes> {
         ensure!(!map.is_gone(node), NotFound, "node {node} is gone");
-        let (to, len) = (endpoint(map, node)?, piece.range.len());
+        let (to, len) = (endpoint(map, node)?, piece.ranges.span().len());
         if len > SMALL_PIECE_BYTES {
             return self.request(node, &to, vec![piece]).await?.remove(0);
         }
@@ -69,19 +69,19 @@ impl Objects {
 
     /// One request, with a result for each piece.
     async fn request(&self, node: NodeId, to: &Endpoint, pieces: Vec<Piece>) -> Result<Vec<Result<Bytes>>> {
-        let awaited = self.health.await_from(node, pieces.iter().map(|piece| piece.range.len()).sum());
+        let awaited = self.health.await_from(node, pieces.iter().map(|piece| piece.ranges.len()).sum());
         let request = Read(pieces);
         let reply = self.env.call_bulk(to, &request, Bytes::new()).await;
         let (results, mut bulk) = reply.inspect_err(|_| self.health.suspect(node))?;
         awaited.note_answered();
         let served = || request.0.iter().zip(&results);
         let expected: usize =
-            served().filter(|(_, read)| read.is_ok()).map(|(piece, _)| piece.range.len()).sum();
+            served().filter(|(_, read)| read.is_ok()).map(|(piece, _)| piece.ranges.len()).sum();
         ensure!(
             results.len() == request.0.len() && bulk.len() == expected,
             Unavailable,
             "the answer of node {node} doesn't fit the request"
         );
-        Ok(served().map(|(piece, read)| read.clone().map(|()| bulk.split_to(piece.range.len()))).collect())
+        Ok(served().map(|(piece, read)| read.clone().map(|()| bulk.split_to(piece.ranges.len()))).collect())
     }
 }

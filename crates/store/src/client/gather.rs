@@ -1,6 +1,6 @@
-//! Getting one range of some shards of an object: from their own nodes if those are well, else from any `k`.
+//! Getting the same ranges of some shards of an object: from their own nodes if those are well, else from any `k`.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{Error, ErrorKind, ObjectRef, Result, error};
@@ -9,7 +9,7 @@ use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
 
 use super::Objects;
-use crate::{erasure, messages::Piece, shard::BLOCK_BYTES};
+use crate::{Ranges, erasure, messages::Piece, shard::BLOCK_BYTES};
 
 /// How often a read that is waiting considers a hedge.
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -23,21 +23,21 @@ pub(crate) struct Located<'a> {
 }
 
 impl Objects {
-    /// `range` of each of the `wanted` shards, in that order.
+    /// `ranges` of each of the `wanted` shards, in that order.
     pub(crate) fn gather<'a>(
         &'a self,
         at: Located<'a>,
         wanted: &'a [u8],
-        range: Range<u32>,
+        ranges: Ranges,
     ) -> BoxFuture<'a, Result<Vec<Bytes>>> {
         Box::pin(async move {
-            let block = BLOCK_BYTES as u32;
-            let middle = ((range.start / block + range.end.div_ceil(block)) / 2) * block;
-            match self.gather_at_once(at, wanted, &range).await {
+            let (block, span) = (BLOCK_BYTES as u32, ranges.span());
+            let middle = ((span.start / block + span.end.div_ceil(block)) / 2) * block;
+            match self.gather_at_once(at, wanted, &ranges).await {
                 // Too many shards are rotten, but perhaps not in the same blocks.
-                Err(error) if error.is(ErrorKind::Corrupt) && range.start < middle => {
-                    let front = self.gather(at, wanted, range.start..middle).await?;
-                    let back = self.gather(at, wanted, middle..range.end).await?;
+                Err(error) if error.is(ErrorKind::Corrupt) && span.start < middle => {
+                    let front = self.gather(at, wanted, ranges.within(0..middle)).await?;
+                    let back = self.gather(at, wanted, ranges.within(middle..span.end)).await?;
                     Ok(front
                         .into_iter()
                         .zip(back)
@@ -49,7 +49,7 @@ impl Objects {
         })
     }
 
-    async fn gather_at_once(&self, at: Located<'_>, wanted: &[u8], range: &Range<u32>) -> Result<Vec<Bytes>> {
+    async fn gather_at_once(&self, at: Located<'_>, wanted: &[u8], ranges: &Ranges) -> Result<Vec<Bytes>> {
         let (code, node_of) = (at.group.code(), |slot: u8| at.group.slots[usize::from(slot)].node);
         let needed = usize::from(code.data);
         let mut untried = self.preference(at, wanted).into_iter().peekable();
@@ -67,7 +67,7 @@ impl Objects {
             {
                 counted.insert(slot);
                 last_asked = Instant::now();
-                let piece = Piece { object: at.object, slot, range: range.clone() };
+                let piece = Piece { object: at.object, slot, ranges: ranges.clone() };
                 fetches.push(async move { (slot, self.fetch(at, piece).await) });
             }
             let can_hedge = untried.peek().is_some();
@@ -91,7 +91,7 @@ impl Objects {
                 () = sleep(HEDGE_CHECK_INTERVAL), if can_hedge => {
                     let late: Vec<_> = counted.difference(&arrived).map(|&slot| node_of(slot)).collect();
                     let others = (needed - arrived.len()).min(untried.len());
-                    if self.health.may_hedge(&late, last_asked, others, range.len()) {
+                    if self.health.may_hedge(&late, last_asked, others, ranges.len()) {
                         overdue.extend(&counted - &arrived);
                         counted.clone_from(&arrived);
                     }
@@ -100,7 +100,7 @@ impl Objects {
         }
         if overdue.is_empty() {
             let avoided = wanted.iter().filter(|slot| !arrived.contains(slot)).map(|&slot| node_of(slot));
-            self.health.note_detour(avoided, arrived.len().saturating_sub(wanted.len()), range.len());
+            self.health.note_detour(avoided, arrived.len().saturating_sub(wanted.len()), ranges.len());
         }
         overdue.into_iter().for_each(|slot| self.health.note_overtaken(node_of(slot), began));
         let piece = |slot: u8| pieces[usize::from(slot)].clone();

@@ -5,6 +5,7 @@ mod gather;
 mod health;
 mod objects;
 mod route;
+mod scattered;
 mod seal;
 mod spread;
 mod survey;
@@ -12,6 +13,7 @@ mod writer;
 
 pub use self::{
     objects::Objects,
+    scattered::Scattered,
     seal::Listing,
     survey::Redundancy,
     writer::{ObjectWriter, SMALL_OBJECT_BYTES},

@@ -3,15 +3,15 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use cairn_core::{ErrorKind, GroupId, NodeId, ObjectRef, Result, ensure, error};
+use cairn_core::{Error, ErrorKind, GroupId, NodeId, ObjectRef, Result, ensure, error};
 use cairn_env::{Endpoint, Env};
 use cairn_format::pack::{self, Listed};
 use cairn_ledger::{ClusterMap, LedgerClient};
-use futures::{StreamExt, future::try_join_all, stream};
+use futures::{StreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
 
-use super::{batches::Batches, gather::Located, health::Health};
-use crate::{MAX_OBJECT_BYTES, erasure};
+use super::{Scattered, batches::Batches, gather::Located, health::Health};
+use crate::{MAX_OBJECT_BYTES, Ranges, erasure};
 
 /// What [`Objects::read_many`] keeps in flight: enough to fill requests and hide round trips.
 const READ_AT_ONCE_OBJECTS: usize = 1024;
@@ -40,15 +40,27 @@ impl Objects {
 
     /// A range of an object. Every byte has passed its writer's checksum.
     pub async fn read(&self, object: ObjectRef, range: Range<u32>) -> Result<Bytes> {
+        ensure!(range.start <= range.end, Corrupt, "object {} has no range {range:?}", object.id);
+        Ok(self.read_ranges(object, &range.clone().into()).await?.get(range))
+    }
+
+    /// Like [`Objects::read`]. Each shard takes one request, and the gaps between the ranges stay on the nodes.
+    pub async fn read_ranges(&self, object: ObjectRef, ranges: &Ranges) -> Result<Scattered> {
         ensure!(
-            range.start <= range.end && range.end <= object.len && object.len as usize <= MAX_OBJECT_BYTES,
+            ranges.span().end <= object.len && object.len as usize <= MAX_OBJECT_BYTES,
             Corrupt,
-            "object {} of {} bytes has no range {range:?}",
+            "object {} of {} bytes has no range {:?}",
             object.id,
-            object.len
+            object.len,
+            ranges.span()
         );
-        let mut parts = self.read_shards(object, Extent::Object(range)).await?;
-        Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
+        let mut map = self.map_with(object.group).await?;
+        loop {
+            match self.read_scattered(Located::new(&map, object), ranges).await {
+                Err(error) => map = self.map_after(error, &map, object.group).await?,
+                read => return read,
+            }
+        }
     }
 
     /// Whole objects, in the order asked, with few requests for the small ones.
@@ -79,57 +91,29 @@ impl Objects {
 
     /// The whole payload of one shard, read or rebuilt.
     pub(crate) async fn read_shard(&self, object: ObjectRef, slot: u8) -> Result<Bytes> {
-        Ok(self.read_shards(object, Extent::Shard(slot)).await?.remove(0))
-    }
-
-    /// Reads, and tries again if the failure may only mean that the group's slots have moved.
-    async fn read_shards(&self, object: ObjectRef, extent: Extent) -> Result<Vec<Bytes>> {
         let mut map = self.map_with(object.group).await?;
         loop {
-            let group = map.group(object.group).expect("groups are never removed");
-            let error = match self.read_extent(Located { map: &map, group, object }, &extent).await {
-                Err(error) if !error.is(ErrorKind::Denied) => error,
-                read => return read,
+            let at = Located::new(&map, object);
+            let code = at.group.code();
+            let read = if usize::from(slot) < code.width() {
+                self.gather(at, &[slot], (0..erasure::shard_len(code, object.len)).into()).await
+            } else {
+                Err(error!(Unavailable, "the map doesn't show slot {slot} yet"))
             };
-            let newest = self.ledger.refresh_map().await?;
-            if newest.group(object.group) == Some(group) {
-                return Err(error);
+            match read {
+                Ok(mut shards) => return Ok(shards.remove(0)),
+                Err(error) => map = self.map_after(error, &map, object.group).await?,
             }
-            map = newest;
         }
     }
 
-    async fn read_extent(&self, at: Located<'_>, extent: &Extent) -> Result<Vec<Bytes>> {
-        let code = at.group.code();
-        let whole = 0..erasure::shard_len(code, at.object.len);
-        let range = match extent {
-            Extent::Shard(slot) => {
-                ensure!(
-                    usize::from(*slot) < code.width(),
-                    Unavailable,
-                    "the map doesn't show slot {slot} yet"
-                );
-                return self.gather(at, &[*slot], whole).await;
-            }
-            Extent::Object(range) => range.clone(),
-        };
-        let parts: Vec<_> = erasure::locate(code, at.object.len, range.clone()).collect();
-        let slots: Vec<u8> = parts.iter().map(|(slot, _)| *slot).collect();
-        // Rebuilding a part costs k times its length. Past some size it is cheaper to read k whole shards,
-        // which also serve the other parts.
-        let is_suspect = |slot: u8| self.health.is_suspect(at.map, at.group.slots[usize::from(slot)].node);
-        let cost = |(slot, part): &(u8, Range<u32>)| {
-            part.len() * if is_suspect(*slot) { code.data.into() } else { 1 }
-        };
-        if parts.iter().map(cost).sum::<usize>() >= at.object.len as usize {
-            let shards = self.gather(at, &slots, whole).await?;
-            let cut = |(shard, (_, part)): (Bytes, (u8, Range<u32>))| {
-                shard.slice(part.start as usize..part.end as usize)
-            };
-            return Ok(shards.into_iter().zip(parts).map(cut).collect());
+    /// The map to try again with, if a read's failure may only mean that the group's slots have moved.
+    async fn map_after(&self, failure: Error, used: &ClusterMap, group: GroupId) -> Result<Arc<ClusterMap>> {
+        if failure.is(ErrorKind::Denied) {
+            return Err(failure);
         }
-        let reads = slots.chunks(1).zip(parts).map(|(slot, (_, part))| self.gather(at, slot, part));
-        Ok(try_join_all(reads).await?.concat())
+        let newest = self.ledger.refresh_map().await?;
+        if newest.group(group) == used.group(group) { Err(failure) } else { Ok(newest) }
     }
 
     /// A map that has this group, and so all earlier ones.
@@ -151,10 +135,10 @@ impl Objects {
     }
 }
 
-/// What to read.
-enum Extent {
-    Object(Range<u32>),
-    Shard(u8),
+impl<'a> Located<'a> {
+    fn new(map: &'a ClusterMap, object: ObjectRef) -> Self {
+        Self { map, group: map.group(object.group).expect("groups are never removed"), object }
+    }
 }
 
 pub(super) fn endpoint(map: &ClusterMap, node: NodeId) -> Result<Endpoint> {

@@ -1,6 +1,6 @@
 //! Serving shards.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use cairn_core::{ObjectKind, Principal, Result, ensure, error};
@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 
 use super::Store;
 use crate::{
-    MAX_OBJECT_BYTES, ShardHeader,
+    MAX_OBJECT_BYTES, Ranges, ShardHeader,
     disks::LoadedDisk,
     messages::{Held, MAX_BATCH, Piece, Read, Survey},
 };
@@ -22,14 +22,14 @@ impl Store {
         _: Bytes,
     ) -> Result<(Vec<Result<()>>, Bytes)> {
         self.admit(peer)?;
-        let bytes: usize = pieces.iter().map(|piece| piece.range.len()).sum();
+        let bytes: usize = pieces.iter().map(|piece| piece.ranges.span().len()).sum();
         ensure!(pieces.len() <= MAX_BATCH && bytes <= MAX_OBJECT_BYTES, Invalid, "too much in one read");
         let found: Vec<_> = pieces.into_iter().map(|piece| self.find(peer, piece)).collect();
         let numbered = found.iter().enumerate().filter_map(|(number, found)| {
             found
                 .as_ref()
                 .ok()
-                .map(|(disk, header, range)| (disk.clone(), (number, (*header, range.clone().into()))))
+                .map(|(disk, header, ranges)| (disk.clone(), (number, (*header, ranges.clone()))))
         });
         let reads = by_disk(numbered).into_iter().map(async |(disk, numbered)| {
             let (numbers, pieces): (Vec<_>, Vec<_>) = numbered.into_iter().unzip();
@@ -73,8 +73,8 @@ impl Store {
     fn find(
         &self,
         peer: Principal,
-        Piece { object, slot, range }: Piece,
-    ) -> Result<(Arc<LoadedDisk>, ShardHeader, Range<u32>)> {
+        Piece { object, slot, ranges }: Piece,
+    ) -> Result<(Arc<LoadedDisk>, ShardHeader, Ranges)> {
         let found = self.disks.locate(object.id);
         let Some((disk, Held { header, .. })) =
             found.filter(|(_, held)| held.header.object == object && held.header.fits(slot))
@@ -82,18 +82,15 @@ impl Store {
             self.disks.check_absence_is_proof()?;
             return Err(error!(NotFound, "node {} lacks shard {slot}", self.replica.node()));
         };
-        ensure!(
-            range.start <= range.end && range.end <= header.payload_len(),
-            Invalid,
-            "{header} has no range {range:?}"
-        );
+        let span = ranges.span();
+        ensure!(span.end <= header.payload_len(), Invalid, "{header} has no range {span:?}");
         // Hosts get their own records from the ledger, and ask the index only about chunks that they can name.
         ensure!(
             header.kind == ObjectKind::Pack || peer.is_trusted(),
             Denied,
             "a host may read neither snapshot records nor the index"
         );
-        Ok((disk, header, range))
+        Ok((disk, header, ranges))
     }
 }
 

@@ -163,7 +163,7 @@ fn a_node_takes_only_sound_new_shards_from_the_writers_owner_for_its_own_slot() 
 
         let again = ShardHeader { object: stored, ..header };
         assert_eq!(put(&owner, again, again.frame(&[0; 100])).await, Ok(()));
-        let first_copy = Read(vec![Piece { object: stored, slot: 0, range: 0..100 }]);
+        let first_copy = Read(vec![Piece { object: stored, slot: 0, ranges: (0..100).into() }]);
         assert_eq!(
             cluster.admin.env().call_bulk(&node, &first_copy, Bytes::new()).await.unwrap().1,
             content(100)

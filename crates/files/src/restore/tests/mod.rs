@@ -13,14 +13,15 @@ use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::{HostKeys, Key},
 };
-use futures::{StreamExt, future::BoxFuture, stream};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use rustix::process::{getegid, geteuid};
 
 use super::{
     Problem, Progress,
     durable::{Kernel, Syncs},
+    plan::Batch,
     pool::Pool,
-    source::{Source, Steps},
+    source::{Batches, Fetched, Source, Steps},
     target::Target,
 };
 use crate::{
@@ -119,8 +120,13 @@ impl Source for Scripted {
         self.script.steps(&[Some(file)])
     }
 
-    async fn fetch(&self, chunks: &[ChunkRef]) -> Result<Vec<Result<Bytes>>> {
-        Ok(chunks.iter().map(|chunk| Ok(self.script.chunks[chunk].clone())).collect())
+    fn fetch(&self, batches: Batches) -> Fetched {
+        let script = self.script.clone();
+        let fetch = move |batch: Batch| {
+            let stored = batch.chunks.iter().map(|chunk| Ok(script.chunks[chunk].clone())).collect();
+            (batch, stored)
+        };
+        batches.map_ok(fetch).boxed()
     }
 
     fn open(&self, reference: ChunkRef, stored: &[u8]) -> Result<Chunk> {

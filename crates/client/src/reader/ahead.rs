@@ -1,0 +1,128 @@
+//! Reading a long sequence of chunks, such as a snapshot's, with few seeks.
+
+use bytes::Bytes;
+use cairn_core::{ChunkId, Error, Place, Result};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream, FuturesUnordered, TryReadyChunksError},
+};
+
+use super::{
+    ChunkReader,
+    schedule::{Schedule, Visit},
+};
+
+/// The chunks that wait in memory. A client may take 128 MiB on two cores, and 256 MiB on more.
+const SMALL_WINDOW_BYTES: u64 = 40 << 20;
+const WINDOW_BYTES: u64 = 96 << 20;
+/// How many batches one question to the index covers, and how many questions are open.
+const LOCATE_BATCHES: usize = 8;
+const LOCATES_AT_ONCE: usize = 4;
+
+/// Work that needs some chunks. A few megabytes of them at most.
+pub trait Wants: Send + 'static {
+    fn chunks(&self) -> Vec<ChunkId>;
+    /// What it takes while it waits, without the chunks.
+    fn memory_bytes(&self) -> usize;
+}
+
+/// Batches with the best place of each chunk, and the error that came after them.
+type Located<T> = (Vec<(T, Vec<(ChunkId, Option<Place>)>)>, Option<Error>);
+
+/// The slots of a visit, and what it found for each.
+type Visited = (Vec<u64>, Result<Vec<Result<Bytes>>>);
+
+struct ReadAhead<T> {
+    reader: ChunkReader,
+    located: BoxStream<'static, Located<T>>,
+    schedule: Schedule<T>,
+    visits: FuturesUnordered<cairn_env::Task<Visited>>,
+    /// It is given once the batches before it have been.
+    failure: Option<Error>,
+}
+
+impl ChunkReader {
+    /// Yields each batch in its turn, with the stored bytes of its chunks as [`ChunkReader::read_with`] finds them.
+    /// They aren't verified. The batches stay with the stream, and are dropped with it.
+    pub fn read_ahead<T: Wants>(
+        &self,
+        batches: impl Stream<Item = Result<T>> + Send + 'static,
+    ) -> BoxStream<'static, Result<(T, Vec<Result<Bytes>>)>> {
+        let reader = self.clone();
+        let locate = move |lot| match lot {
+            Ok(batches) => reader.clone().locate_batches(batches, None),
+            Err(TryReadyChunksError(batches, failure)) => {
+                reader.clone().locate_batches(batches, Some(failure))
+            }
+        };
+        let window_bytes =
+            if self.shared.cluster.env.cores() > 2 { WINDOW_BYTES } else { SMALL_WINDOW_BYTES };
+        let ahead = ReadAhead {
+            // The walk that yields the batches mustn't queue behind a window of their content.
+            reader: Self::over(self.shared.clone()),
+            located: batches.try_ready_chunks(LOCATE_BATCHES).map(locate).buffered(LOCATES_AT_ONCE).boxed(),
+            schedule: Schedule::new(window_bytes),
+            visits: FuturesUnordered::new(),
+            failure: None,
+        };
+        stream::try_unfold(ahead, |mut ahead| async { Ok(ahead.next().await?.map(|read| (read, ahead))) })
+            .boxed()
+    }
+
+    async fn locate_batches<T: Wants>(self, batches: Vec<T>, failure: Option<Error>) -> Located<T> {
+        let wanted: Vec<_> = batches.iter().map(T::chunks).collect();
+        let (env, ids) = (self.shared.cluster.env.clone(), wanted.concat());
+        let mut places = match env.spawn(async move { self.places_of(&ids).await }).await {
+            Ok(places) => places.into_iter().map(|places| places.first().copied()),
+            Err(error) => return (Vec::new(), Some(error)),
+        };
+        let located = wanted.into_iter().map(|ids| ids.into_iter().zip(&mut places).collect());
+        (batches.into_iter().zip(located).collect(), failure)
+    }
+
+    async fn visit(self, Visit { slots, chunks, needs_copying }: Visit) -> Visited {
+        let keep = move |_, stored: Bytes| Ok(if needs_copying { stored.to_vec().into() } else { stored });
+        (slots, self.read_located(chunks, keep).await)
+    }
+}
+
+impl<T: Wants> ReadAhead<T> {
+    async fn next(&mut self) -> Result<Option<(T, Vec<Result<Bytes>>)>> {
+        let mut may_be_ready = true;
+        loop {
+            while let Some(visit) = self.schedule.next_visit() {
+                self.visits.push(self.reader.shared.cluster.env.spawn(self.reader.clone().visit(visit)));
+            }
+            // Planning goes first, or a restore whose chunks are always ready would stop looking ahead.
+            tokio::select! {
+                biased;
+                lot = self.located.next(), if self.schedule.wants_batches() => self.take(lot),
+                Some((slots, stored)) = self.visits.next() => self.schedule.fill(&slots, stored?),
+                () = async {}, if may_be_ready => {
+                    may_be_ready = false;
+                    match self.schedule.pop() {
+                        None => continue,
+                        popped => return Ok(popped),
+                    }
+                }
+                else => {
+                    assert!(self.schedule.is_empty(), "a batch waits for chunks that nobody reads");
+                    return self.failure.take().map_or(Ok(None), Err);
+                }
+            }
+            may_be_ready = true;
+        }
+    }
+
+    fn take(&mut self, lot: Option<Located<T>>) {
+        let Some((batches, failure)) = lot else { return self.schedule.complete() };
+        for (batch, chunks) in batches {
+            let memory_bytes = batch.memory_bytes() as u64;
+            self.schedule.push(batch, memory_bytes, chunks);
+        }
+        if failure.is_some() {
+            self.failure = failure;
+            self.schedule.complete();
+        }
+    }
+}

@@ -1,0 +1,319 @@
+//! Decides what a long read fetches when, so that it visits each pack seldom and holds little. It does no I/O.
+//!
+//! Batches leave in the order that they came. When the turn of a pack's first chunk draws near, one read takes all that
+//! is wanted of that pack within a *window* further on, and the chunks wait in memory for their batches. A *position*
+//! counts the stored bytes of all the batches before. See `journal/cold-restores.md`.
+
+use std::collections::{BTreeMap, VecDeque, hash_map};
+
+use bytes::Bytes;
+use cairn_core::{ChunkId, ObjectId, Place, Result};
+use rustc_hash::FxHashMap;
+
+/// The memory for batches that are known and haven't left: some 4 GB of large files, or 25,000 small ones.
+const KNOWN_BYTES: u64 = 16 << 20;
+/// What the schedule itself keeps for a chunk.
+const SLOT_BYTES: u64 = 200;
+/// So few bytes are cheaper to keep, from however far beyond the window, than to seek for again.
+const LEFTOVER_BYTES: u64 = 1 << 20;
+/// A read whose chunks are wanted this far apart doesn't leave them in one buffer, which the last would keep alive.
+const CLOSE_BYTES: u64 = 12 << 20;
+
+/// A chunk, for all who want it until a window's length passes without one.
+struct Slot {
+    id: ChunkId,
+    /// The best copy.
+    place: Option<Place>,
+    first_position: u64,
+    last_position: u64,
+    uses: usize,
+    is_leftover: bool,
+    stored: Option<Result<Bytes>>,
+}
+
+impl Slot {
+    fn bytes(&self) -> u64 {
+        self.place.map_or(0, |place| place.len.into())
+    }
+}
+
+struct Known<T> {
+    batch: T,
+    position: u64,
+    memory_bytes: u64,
+    slots: Vec<u64>,
+    /// How many of `slots`, from the first on, are known to have arrived.
+    arrived: usize,
+}
+
+/// Chunks of one pack, or chunks that the index doesn't know.
+pub struct Visit {
+    pub slots: Vec<u64>,
+    pub chunks: Vec<(ChunkId, Option<Place>)>,
+    /// Each chunk should get a buffer of its own, as the one that it arrives in would stay alive with unwanted bytes.
+    pub needs_copying: bool,
+}
+
+pub struct Schedule<T> {
+    window_bytes: u64,
+    batches: VecDeque<Known<T>>,
+    known_bytes: u64,
+    end: u64,
+    is_complete: bool,
+    /// They are numbered in the order that they are first wanted.
+    slots: FxHashMap<u64, Slot>,
+    next_slot: u64,
+    latest: FxHashMap<ChunkId, u64>,
+    /// The slots that no visit has taken, in order.
+    unread: BTreeMap<Option<ObjectId>, VecDeque<u64>>,
+    /// Each pack in `unread`, by its first slot.
+    turns: BTreeMap<u64, Option<ObjectId>>,
+    /// Of the slots that visits have taken, all and the leftovers.
+    held_bytes: u64,
+    leftover_bytes: u64,
+}
+
+impl<T> Schedule<T> {
+    /// It holds about `window_bytes` of chunks, and at most a quarter more for leftovers.
+    pub fn new(window_bytes: u64) -> Self {
+        Self {
+            window_bytes,
+            batches: VecDeque::new(),
+            known_bytes: 0,
+            end: 0,
+            is_complete: false,
+            slots: FxHashMap::default(),
+            next_slot: 0,
+            latest: FxHashMap::default(),
+            unread: BTreeMap::new(),
+            turns: BTreeMap::new(),
+            held_bytes: 0,
+            leftover_bytes: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    pub fn wants_batches(&self) -> bool {
+        !self.is_complete && self.known_bytes < KNOWN_BYTES
+    }
+
+    /// `memory_bytes` is what the batch itself takes.
+    pub fn push(&mut self, batch: T, memory_bytes: u64, chunks: Vec<(ChunkId, Option<Place>)>) {
+        let (position, memory_bytes) = (self.end, memory_bytes + chunks.len() as u64 * SLOT_BYTES);
+        let slots: Vec<_> = chunks.into_iter().map(|(id, place)| self.want(id, place, position)).collect();
+        let stored_bytes: u64 = slots.iter().map(|slot| self.slots[slot].bytes()).sum();
+        // Tiny files count for more than their bytes, so that at least two windows can always be known.
+        self.end += stored_bytes.max((memory_bytes * 2 * self.window_bytes).div_ceil(KNOWN_BYTES));
+        self.known_bytes += memory_bytes;
+        self.batches.push_back(Known { batch, position, memory_bytes, slots, arrived: 0 });
+    }
+
+    /// No more batches will come.
+    pub fn complete(&mut self) {
+        self.is_complete = true;
+    }
+
+    fn want(&mut self, id: ChunkId, place: Option<Place>, position: u64) -> u64 {
+        if let Some(&number) = self.latest.get(&id)
+            && let Some(slot) = self.slots.get_mut(&number)
+            && position - slot.last_position < self.window_bytes
+        {
+            (slot.last_position, slot.uses) = (position, slot.uses + 1);
+            return number;
+        }
+        let (number, pack) = (self.next_slot, place.map(|place| place.pack.id));
+        self.next_slot += 1;
+        let (first_position, last_position) = (position, position);
+        let slot =
+            Slot { id, place, first_position, last_position, uses: 1, is_leftover: false, stored: None };
+        self.slots.insert(number, slot);
+        self.latest.insert(id, number);
+        let unread = self.unread.entry(pack).or_default();
+        if unread.is_empty() {
+            self.turns.insert(number, pack);
+        }
+        unread.push_back(number);
+        number
+    }
+
+    /// The next read, if it should begin now.
+    pub fn next_visit(&mut self) -> Option<Visit> {
+        let (&first, &pack) = self.turns.first_key_value()?;
+        let (start, unread) = (self.slots[&first].first_position, &self.unread[&pack]);
+        let is_awaited = start <= self.batches.front()?.position;
+        if self.end - start < self.window_bytes && !self.is_complete && (!is_awaited || self.wants_batches())
+        {
+            return None;
+        }
+        let near = unread.partition_point(|slot| self.slots[slot].first_position < start + self.window_bytes);
+        let bytes = |slot: &u64| self.slots[slot].bytes();
+        let near_bytes: u64 = unread.range(..near).map(bytes).sum();
+        if self.held_bytes - self.leftover_bytes + near_bytes > self.window_bytes && !is_awaited {
+            return None;
+        }
+        let room = LEFTOVER_BYTES.min(self.window_bytes / 4 - self.leftover_bytes);
+        let add = |sum: u64, slot| Some(sum + bytes(slot)).filter(|&sum| sum <= room);
+        let leftover_bytes = unread.range(near..).try_fold(0, add);
+        self.held_bytes += near_bytes + leftover_bytes.unwrap_or(0);
+        self.leftover_bytes += leftover_bytes.unwrap_or(0);
+
+        self.turns.remove(&first);
+        let mut slots = self.unread.remove(&pack).expect("a pack with a turn has unread slots");
+        if leftover_bytes.is_none() {
+            let later = slots.split_off(near);
+            self.turns.insert(later[0], pack);
+            self.unread.insert(pack, later);
+        }
+        let mut visit =
+            Visit { slots: slots.into(), chunks: Vec::new(), needs_copying: near_bytes < LEFTOVER_BYTES };
+        for (index, number) in visit.slots.iter().enumerate() {
+            let slot = self.slots.get_mut(number).expect("an unread slot has a use");
+            slot.is_leftover = index >= near;
+            visit.chunks.push((slot.id, slot.place));
+            visit.needs_copying |= slot.last_position - start > CLOSE_BYTES;
+        }
+        Some(visit)
+    }
+
+    /// Takes the outcome of a visit.
+    pub fn fill(&mut self, slots: &[u64], stored: Vec<Result<Bytes>>) {
+        for (number, stored) in slots.iter().zip(stored) {
+            self.slots.get_mut(number).expect("a slot stays until it is used").stored = Some(stored);
+        }
+    }
+
+    /// The first batch and its chunks, once they have all arrived.
+    pub fn pop(&mut self) -> Option<(T, Vec<Result<Bytes>>)> {
+        let first = self.batches.front_mut()?;
+        while let Some(slot) = first.slots.get(first.arrived) {
+            self.slots[slot].stored.as_ref()?;
+            first.arrived += 1;
+        }
+        let Known { batch, memory_bytes, slots, .. } = self.batches.pop_front()?;
+        self.known_bytes -= memory_bytes;
+        Some((batch, slots.into_iter().map(|slot| self.take(slot)).collect()))
+    }
+
+    fn take(&mut self, number: u64) -> Result<Bytes> {
+        let slot = self.slots.get_mut(&number).expect("a slot stays until it is used");
+        let stored = slot.stored.clone().expect("it has arrived");
+        slot.uses -= 1;
+        if slot.uses == 0 {
+            self.held_bytes -= slot.bytes();
+            self.leftover_bytes -= if slot.is_leftover { slot.bytes() } else { 0 };
+            if let hash_map::Entry::Occupied(latest) = self.latest.entry(slot.id)
+                && *latest.get() == number
+            {
+                latest.remove();
+            }
+            self.slots.remove(&number);
+        }
+        stored
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_core::{GroupId, ObjectRef};
+    use proptest::{collection::vec, proptest};
+
+    use super::*;
+
+    const WINDOW: u64 = 64 << 20;
+    const CHUNK: u32 = 64 << 10;
+
+    #[derive(Debug, Default)]
+    struct Cost {
+        visits: usize,
+        chunks: usize,
+        most_held_bytes: u64,
+    }
+
+    /// Reads chunks, each given as its number and its pack, and checks that each batch gets its own in order.
+    fn run(window_bytes: u64, batch_chunks: usize, chunk_bytes: u32, wanted: &[(u32, u64)]) -> Cost {
+        let chunk = |&(number, pack): &(u32, u64)| {
+            let pack = ObjectRef { id: ObjectId(pack), group: GroupId(0), len: u32::MAX };
+            let mut id = ChunkId([0; 32]);
+            id.0[..4].copy_from_slice(&number.to_le_bytes());
+            (id, Some(Place { pack, offset: 0, len: chunk_bytes }).filter(|_| number % 1001 != 1000))
+        };
+        let (mut schedule, mut cost) = (Schedule::new(window_bytes), Cost::default());
+        let (mut coming, mut going) = (wanted.chunks(batch_chunks), wanted.chunks(batch_chunks));
+        loop {
+            while schedule.wants_batches() {
+                match coming.next() {
+                    Some(batch) => {
+                        schedule.push(batch, 300 * batch.len() as u64, batch.iter().map(chunk).collect())
+                    }
+                    None => schedule.complete(),
+                }
+            }
+            while let Some(visit) = schedule.next_visit() {
+                cost.visits += usize::from(visit.chunks[0].1.is_some());
+                cost.chunks += visit.chunks.len();
+                schedule.fill(
+                    &visit.slots,
+                    visit.chunks.iter().map(|(id, _)| Ok(id.0.to_vec().into())).collect(),
+                );
+            }
+            cost.most_held_bytes = cost.most_held_bytes.max(schedule.held_bytes);
+            let Some((batch, stored)) = schedule.pop() else { break };
+            assert_eq!(Some(batch), going.next());
+            assert!(
+                stored.into_iter().map(Result::unwrap).eq(batch.iter().map(|one| chunk(one).0.0.to_vec()))
+            );
+        }
+        assert!(going.next().is_none() && schedule.slots.is_empty() && schedule.latest.is_empty());
+        assert_eq!((schedule.held_bytes, schedule.leftover_bytes), (0, 0));
+        let batch_bytes = batch_chunks as u64 * u64::from(chunk_bytes);
+        assert!(cost.most_held_bytes <= window_bytes * 5 / 4 + 2 * batch_bytes, "{cost:?}");
+        cost
+    }
+
+    /// Chunks that `nights` backups wrote by turns, each in the order of the tree, in packs of `pack_chunks`.
+    fn aged(chunks: u32, nights: u32, pack_chunks: u32) -> Vec<(u32, u64)> {
+        (0..chunks).map(|at| (at, (at / nights / pack_chunks * nights + at % nights).into())).collect()
+    }
+
+    #[test]
+    fn packs_that_lie_within_a_window_are_visited_once() {
+        assert_eq!(run(WINDOW, 32, CHUNK, &aged(128 * 700, 1, 128)).visits, 700);
+        assert_eq!(run(WINDOW, 32, CHUNK, &aged(128 * 700, 7, 128)).visits, 700);
+    }
+
+    #[test]
+    fn a_month_of_nights_is_read_in_megabytes() {
+        let cost = run(WINDOW, 32, CHUNK, &aged(128 * 700, 28, 128));
+        assert!(cost.visits <= 700 * 4, "{cost:?}");
+    }
+
+    #[test]
+    fn a_pack_with_little_to_give_is_visited_once_however_far_apart_its_chunks_are_wanted() {
+        let mut wanted = aged(128 * 100, 1, 128);
+        wanted.iter_mut().step_by(100).zip(0..).for_each(|(chunk, at)| chunk.1 = 1000 + at % 10);
+        assert_eq!(run(WINDOW, 32, CHUNK, &wanted).visits, 110);
+    }
+
+    #[test]
+    fn tiny_files_are_still_read_many_at_a_time() {
+        let cost = run(WINDOW, 256, 100, &aged(300_000, 5, 80_000));
+        assert!(cost.visits <= 5 * 20, "{cost:?}");
+    }
+
+    #[test]
+    fn a_chunk_that_is_wanted_again_soon_is_fetched_once() {
+        let wanted: Vec<_> = (0..50_000).map(|at| (at % 10, 1)).collect();
+        assert_eq!(run(WINDOW, 32, CHUNK, &wanted).chunks, 10);
+    }
+
+    proptest! {
+        #[test]
+        fn any_order_is_served_within_the_memory(numbers in vec(0u32..1100, 0..2000), packs in 1u64..50, batch in 1usize..40, window in 1u64..20) {
+            let wanted: Vec<_> = numbers.into_iter().map(|number| (number, u64::from(number) % packs)).collect();
+            assert!(run(window << 20, batch, CHUNK, &wanted).chunks <= wanted.len());
+        }
+    }
+}
