@@ -1,6 +1,7 @@
 use cairn_core::{ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef};
 use cairn_ledger::Command;
-use cairn_store::Options;
+use cairn_store::{Options, Ranges};
+use cairn_world::Link;
 
 use crate::cluster::{LARGE, MEDIUM, SECOND, content, on_cluster};
 
@@ -22,6 +23,37 @@ fn any_range_is_read_with_any_two_nodes_cut_off() {
             }
             cluster.world.net().heal();
         }
+    });
+}
+
+#[test]
+fn scattered_ranges_take_a_request_for_each_shard_and_only_the_bytes_that_are_needed() {
+    on_cluster(6, "4+2", Options::default(), async |cluster| {
+        let (pack, expected, net) = (cluster.store(&[LARGE]).await[0], content(LARGE), cluster.world.net());
+        let objects = cluster.objects();
+        objects.read(pack, 0..1).await.unwrap();
+        // Returns the requests that it took, and the bytes received for each hundred that were wanted.
+        let read = async |step: u32, len: u32| {
+            let ranges: Ranges = (0..pack.len / step).map(|at| at * step..at * step + len).collect();
+            net.set_link("admin", Link { bytes_per_second: 1 << 30, delay: SECOND / 1000 });
+            let before = net.calls()["store.read"];
+            let scattered = objects.read_ranges(pack, &ranges).await.unwrap();
+            for range in ranges.iter() {
+                assert!(scattered.get(range.clone()) == expected[range.start as usize..range.end as usize]);
+            }
+            (net.calls()["store.read"] - before, net.bytes_over_link("admin")[1] * 100 / ranges.len() as u64)
+        };
+        let whole = read(50_001, 5000).await;
+        assert!(whole.0 == 4 && whole.1 <= 102, "{whole:?}");
+
+        let (holders, leader) = (cluster.holders(pack).await, cluster.status().await.leader);
+        let down = *holders[..4].iter().find(|&&node| node != leader).unwrap();
+        cluster.node(down).process.crash();
+        read(50_001, 5000).await;
+        // A quarter of the bytes are rebuilt from four times as many. In a dense read, those are wanted anyway.
+        let (sparse, dense) = (read(50_001, 5000).await, read(50_001, 50_000).await);
+        assert!(sparse.0 <= 7 && sparse.1 <= 180, "{sparse:?}");
+        assert!(dense.0 == 4 && dense.1 <= 102, "{dense:?}");
     });
 }
 
