@@ -99,6 +99,14 @@ impl Running {
         Ok(String::from_utf8_lossy(&fs::read(self.log.path())?).into_owned())
     }
 
+    /// Kills it unless it has ended within `limit`.
+    pub fn finish_within<T: DeserializeOwned>(mut self, limit: Duration) -> Result<(Ending, Option<T>)> {
+        if !self.process.wait_for(limit)? {
+            self.stop_with(Signal::KILL)?;
+        }
+        self.finish()
+    }
+
     /// Waits for the end. A failed command may have printed its JSON too.
     pub fn finish<T: DeserializeOwned>(mut self) -> Result<(Ending, Option<T>)> {
         if !self.process.wait_for(HANG_AFTER)? {
@@ -109,6 +117,7 @@ impl Running {
         let message = last_words(&log);
         let ending = match (status.code(), &output) {
             (Some(0), Ok(_)) => Ending::Succeeded,
+            (Some(3), Ok(_)) if !message.is_empty() => Ending::Flawed,
             (Some(0), Err(error)) => Ending::Broke(format!("its output isn't as documented: {error}")),
             (Some(1), _) if !message.is_empty() => Ending::Failed(message),
             (None, _) if status.signal() == self.stopped_with => Ending::Killed,

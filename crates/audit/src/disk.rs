@@ -21,22 +21,40 @@ pub fn replace_with_copy(target: &Path, source: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Rots a node's shards and index tables. A rotten ledger would count as an old disk, so it is spared.
+/// Puts an empty folder in the place of one that may be in use. The old files are cut short first, since a node
+/// could go on reading those that it has open.
+pub fn swap_for_empty(disk: &Path) -> Result<()> {
+    let old = disk.with_extension("dead");
+    fs::rename(disk, &old)?;
+    fs::create_dir(disk)?;
+    each_file(&old, &mut |path| File::options().write(true).open(path)?.set_len(0))?;
+    // The node may still be adding files.
+    while fs::remove_dir_all(&old).is_err_and(|error| error.kind() == ErrorKind::DirectoryNotEmpty) {}
+    Ok(())
+}
+
+/// Rots all that a node keeps in `data` and `disks`. A rotten ledger would count as an old disk, so it is spared.
 pub fn rot_node(node: &Path) -> Result<u64> {
-    Ok(rot(&node.join("data/store"))? + rot(&node.join("data/index"))?)
+    let mut folders = unless_gone(list(&node.join("data")))?;
+    folders.retain(|folder| folder.is_dir() && !folder.ends_with("ledger"));
+    folders.iter().chain([&node.join("disks")]).map(|folder| rot(folder)).sum()
 }
 
 /// Changes bytes in about half of the files under `folder`, which may be in use. Returns how many bytes.
 pub fn rot(folder: &Path) -> Result<u64> {
     let mut flips = 0;
-    for path in unless_gone(list(folder))? {
-        if path.is_dir() {
-            flips += rot(&path)?;
-        } else if fastrand::bool() {
-            flips += unless_gone(rot_file(&path))?;
-        }
-    }
+    each_file(folder, &mut |path| {
+        flips += if fastrand::bool() { rot_file(path)? } else { 0 };
+        Ok(())
+    })?;
     Ok(flips)
+}
+
+fn each_file(folder: &Path, change: &mut impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
+    for path in unless_gone(list(folder))? {
+        if path.is_dir() { each_file(&path, change)? } else { unless_gone(change(&path))? }
+    }
+    Ok(())
 }
 
 fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {

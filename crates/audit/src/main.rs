@@ -1,10 +1,11 @@
 //! An independent check of Cairn's promises. It shares no code with the product: it runs the `cairn` binary's
 //! documented commands (`load`), writes down what went in and came back (`record`), and judges that afterwards
-//! (`check`). `local` does all three on one machine, under faults.
+//! (`check`). `local` does all three on one machine, under faults. `drills` stages what is too harsh for that load.
 
 mod check;
 mod command;
 mod disk;
+mod drills;
 mod load;
 mod local;
 mod manifest;
@@ -20,12 +21,9 @@ use clap::Parser;
 enum Job {
     /// Runs a cluster, the load, faults and the check on this machine
     Local(local::Options),
-    /// Puts several nodes back in time on this machine, and expects them to catch up or halt
-    Rollback {
-        /// The binary under test
-        #[arg(long, default_value = "target/release/cairn")]
-        cairn: PathBuf,
-    },
+    /// Stages disasters and upgrades on this machine, each on a cluster of its own, and follows the guide
+    #[command(alias = "rollback")]
+    Drills(drills::Options),
     /// Acts as some hosts of the fleet. Run it on any number of machines, and again after a crash
     Hosts {
         #[command(flatten)]
@@ -48,6 +46,16 @@ enum Job {
         /// The credential of a host that has no other part
         credential: PathBuf,
     },
+    /// Acts as hosts whose large files change in small places, and whose files and folders are renamed
+    Nights {
+        #[command(flatten)]
+        places: load::Places,
+        #[arg(long, value_parser = humantime::parse_duration)]
+        duration: Duration,
+        /// A credential for each host, none of which has another part
+        #[arg(required = true)]
+        credentials: Vec<PathBuf>,
+    },
     /// Restores, expires, collects and crashes backups. Run exactly one, on a cluster that has no policy
     Keeper {
         #[command(flatten)]
@@ -57,8 +65,10 @@ enum Job {
     },
     /// Once load and faults have ended: restores every snapshot, then FORGETS THEM ALL and collects
     Close(load::KeeperOptions),
-    /// DAMAGES the shards and index tables in a node's folder, and prints how many bytes it changed
+    /// DAMAGES all but the ledger in a node's `data` and `disks` folders, and prints how many bytes it changed
     Rot { node: PathBuf },
+    /// DESTROYS what is in one of a node's folders for shards, as if the disk were swapped for an empty one
+    Swap { disk: PathBuf },
     /// Judges the records in these folders, and exits with 1 if a promise was broken or never tested
     Check {
         #[arg(required = true)]
@@ -69,12 +79,15 @@ enum Job {
 fn run(job: Job) -> Result<bool> {
     match job {
         Job::Local(options) => local::run(&options),
-        Job::Rollback { cairn } => local::rollback::run(&cairn),
+        Job::Drills(options) => drills::run(&options),
         Job::Hosts { places, duration, large, credentials } => {
             load::hosts(&places, &credentials, large, duration).map(|()| true)
         }
         Job::Stairs { places, duration, credential } => {
             load::stairs::run(&places, &credential, duration).map(|()| true)
+        }
+        Job::Nights { places, duration, credentials } => {
+            load::nights::run(&places, &credentials, duration).map(|()| true)
         }
         Job::Keeper { keeper, duration } => load::Keeper::new(&keeper)?.run(duration).map(|()| true),
         Job::Close(keeper) => load::Keeper::new(&keeper)?.close().map(|()| true),
@@ -82,6 +95,7 @@ fn run(job: Job) -> Result<bool> {
             println!("{}", disk::rot_node(&node)?);
             Ok(true)
         }
+        Job::Swap { disk } => disk::swap_for_empty(&disk).map(|()| true),
         Job::Check { records } => check::run(&records),
     }
 }

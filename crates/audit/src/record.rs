@@ -17,6 +17,8 @@ use crate::manifest::{ChunkPrefix, Manifest};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ending {
     Succeeded,
+    /// With exit code 3: a snapshot was saved, and what it lacks was named.
+    Flawed,
     /// With exit code 1 and this message.
     Failed(String),
     /// By a signal that the audit sent.
@@ -33,6 +35,25 @@ pub struct Snapshot {
     pub paths: Vec<PathBuf>,
     pub tags: Vec<String>,
     pub damaged: bool,
+    #[serde(default)]
+    pub incomplete: bool,
+}
+
+/// How the audit has made a backup fall short on purpose.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Lack {
+    /// One of the paths that it names doesn't exist.
+    MissingPath,
+    /// Its folder has lost all its files.
+    Emptied,
+}
+
+/// How many of each kind `status` says can be lost.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Margin {
+    pub disks: usize,
+    pub nodes: usize,
+    pub domains: usize,
 }
 
 /// What a complete backup printed.
@@ -52,6 +73,10 @@ pub struct Status {
     pub lost_packs: u64,
     pub unsettled_writers: u64,
     pub segments: u64,
+    pub code: String,
+    pub bears: Option<Margin>,
+    #[serde(default)]
+    pub layout_bears_domain: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +89,15 @@ pub enum Event {
         host: String,
         manifest: Manifest,
         cold: bool,
+    },
+    /// The backup with this tag is meant to be incomplete.
+    Lacking {
+        tag: String,
+        lack: Lack,
+    },
+    /// A file of this length has changed by a few bytes in each of its chunks, and the next backup follows.
+    Scattered {
+        bytes: u64,
     },
     BackedUp {
         tag: String,
@@ -85,6 +119,11 @@ pub enum Event {
     Status(Status),
     Forgetting(Vec<String>),
     Forgot(Vec<String>),
+    /// `forget --keep-last` was run on a job that had these snapshots, the oldest first.
+    Expired {
+        keep_last: usize,
+        series: Vec<String>,
+    },
     /// A host tried to forget a snapshot.
     Overstepped(Ending),
     Collecting,

@@ -4,17 +4,28 @@ use super::{
     facts::Facts,
     verdict::{Claim, Verdict},
 };
-use crate::record::{Ending, Event, Record, Saved};
+use crate::record::{Ending, Event, Lack, Record, Saved};
 
 pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
-    let mut epoch_before = None;
+    let (mut epoch_before, mut scattered_bytes) = (None, 0);
     for (position, event) in record.iter().enumerate() {
         match event {
             Event::Sending { .. } => epoch_before = epoch_of(position.checked_sub(1).map(|at| &record[at])),
+            Event::Scattered { bytes } => scattered_bytes = *bytes,
             Event::BackedUp { tag, ending, saved } => {
-                judge_ending("backup", ending, verdict);
+                if facts.lack_by_tag.get(tag.as_str()) == Some(&Lack::MissingPath) && saved.is_some() {
+                    verdict.expect(Claim::LackIsNamed, *ending == Ending::Flawed, || format!("backup {tag}"));
+                } else {
+                    judge_ending("backup", ending, verdict);
+                }
+                let scattered_bytes = std::mem::take(&mut scattered_bytes);
                 if let Some(saved) = saved {
                     judge_complete(tag, saved, facts, verdict);
+                    // Whole chunks, compressed, would come to half of the file.
+                    if saved.bytes_new < scattered_bytes / 8 {
+                        let restores = facts.restores(&saved.snapshot);
+                        verdict.expect(Claim::PatchedRestores, restores, || saved.snapshot.clone());
+                    }
                 }
                 let epochs = epoch_before.zip(epoch_of(record.get(position + 1)));
                 if epochs.is_some_and(|(before, after)| after > before) && *ending != Ending::Killed {
@@ -62,13 +73,13 @@ fn judge_complete(tag: &str, saved: &Saved, facts: &Facts, verdict: &mut Verdict
 }
 
 fn judge_ending(command: &str, ending: &Ending, verdict: &mut Verdict) {
-    verdict.expect(Claim::EndsExplicitly, !matches!(ending, Ending::Broke(_)), || {
+    verdict.expect(Claim::EndsExplicitly, !matches!(ending, Ending::Broke(_) | Ending::Flawed), || {
         format!("{command}: {ending:?}")
     });
     let outcome = match ending {
         Ending::Succeeded => "succeeded".into(),
         Ending::Killed => "killed".into(),
-        Ending::Broke(_) => "broke".into(),
+        Ending::Broke(_) | Ending::Flawed => "broke".into(),
         Ending::Failed(message) => format!("failed: {}", without_numbers(message)),
     };
     verdict.count(format!("{command} {outcome}"), 1);

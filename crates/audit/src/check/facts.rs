@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use crate::{
     manifest::Manifest,
-    record::{Ending, Event, Record},
+    record::{Ending, Event, Lack, Record},
 };
 
 pub struct Sent<'a> {
@@ -21,6 +21,7 @@ pub struct Facts<'a> {
     /// Those that the keeper asked to forget at any time.
     pub expired: HashSet<&'a str>,
     pub snapshots_by_tag: HashMap<&'a str, HashSet<&'a str>>,
+    pub lack_by_tag: HashMap<&'a str, Lack>,
     tag_by_snapshot: HashMap<&'a str, &'a str>,
     /// The digests of each snapshot's successful restores.
     restores: HashMap<&'a str, Vec<Option<&'a str>>>,
@@ -34,6 +35,7 @@ impl<'a> Facts<'a> {
                 Event::Sending { tag, host, manifest, cold } => {
                     facts.sent_by_tag.insert(tag, Sent { host, manifest, cold: *cold });
                 }
+                Event::Lacking { tag, lack } => _ = facts.lack_by_tag.insert(tag, *lack),
                 Event::BackedUp { tag, saved: Some(saved), .. } => {
                     facts.confirmed.insert(&saved.snapshot);
                     facts.link(&saved.snapshot, tag);
@@ -60,6 +62,10 @@ impl<'a> Facts<'a> {
 
     pub fn sent_as(&self, snapshot: &str) -> Option<&Sent<'a>> {
         self.sent_by_tag.get(self.tag_by_snapshot.get(snapshot)?)
+    }
+
+    pub fn is_lacking(&self, snapshot: &str) -> bool {
+        self.tag_by_snapshot.get(snapshot).is_some_and(|tag| self.lack_by_tag.contains_key(tag))
     }
 
     pub fn is_exact(&self, snapshot: &str, digest: Option<&str>) -> bool {

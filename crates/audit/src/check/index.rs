@@ -82,7 +82,7 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
 fn judge_snapshot(snapshot: &str, dump: &HashSet<ChunkPrefix>, facts: &Facts, verdict: &mut Verdict) {
     let Some(sent) = facts.sent_as(snapshot) else { return };
     let missing: Vec<_> =
-        sent.manifest.chunks.iter().copied().filter(|chunk| !dump.contains(chunk)).collect();
+        sent.manifest.chunks.iter().filter(|ids| !ids.is_in(dump)).map(|ids| ids.shared).collect();
     verdict
         .expect(Claim::NeededIsIndexed, missing.is_empty(), || format!("{snapshot}: {}", describe(&missing)));
 }
@@ -96,7 +96,7 @@ fn judge_discarded(
     verdict: &mut Verdict,
 ) -> bool {
     let Some(sent) = facts.sent_as(snapshot) else { return true };
-    let is_gone = !sent.manifest.chunks.iter().any(|chunk| dump.contains(chunk));
+    let is_gone = !sent.manifest.chunks.iter().any(|ids| ids.is_in(dump));
     let is_closed = is_gone || rounds >= ROUNDS_TO_FREE;
     if is_closed {
         verdict.expect(Claim::DiscardedGoes, is_gone, || snapshot.to_owned());

@@ -2,8 +2,10 @@
 
 mod backups;
 mod facts;
+mod good_news;
 mod index;
 mod ledger;
+mod privacy;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -28,6 +30,8 @@ fn judge(records: &[Record]) -> Verdict {
         backups::judge(record, &facts, &mut verdict);
         index::judge(record, &facts, &mut verdict);
         ledger::judge(record, &facts, &mut verdict);
+        good_news::judge(record, &facts, &mut verdict);
     }
+    privacy::judge(records, &facts, &mut verdict);
     verdict
 }

@@ -2,18 +2,48 @@
 
 use super::{judge, verdict::Claim};
 use crate::{
-    manifest::Manifest,
-    record::{Ending, Event, Record, Saved, Snapshot, Status},
+    manifest::{Ids, Manifest},
+    record::{Ending, Event, Lack, Margin, Record, Saved, Snapshot, Status},
 };
 
 fn status(epoch: u64) -> Status {
-    Status { healthy: true, epoch, collecting: false, lost_packs: 0, unsettled_writers: 0, segments: 1 }
+    Status {
+        healthy: true,
+        epoch,
+        collecting: false,
+        lost_packs: 0,
+        unsettled_writers: 0,
+        segments: 1,
+        code: "4+2".into(),
+        bears: Some(Margin { disks: 2, nodes: 2, domains: 1 }),
+        layout_bears_domain: true,
+    }
+}
+
+fn row(id: &str, tag: &str, incomplete: bool) -> Snapshot {
+    Snapshot {
+        id: id.into(),
+        host: "web".into(),
+        paths: vec![],
+        tags: vec![tag.into()],
+        damaged: false,
+        incomplete,
+    }
 }
 
 fn listed(id: &str, tag: &str) -> Event {
-    let row =
-        Snapshot { id: id.into(), host: "web".into(), paths: vec![], tags: vec![tag.into()], damaged: false };
-    Event::Listed { host: None, snapshots: vec![row] }
+    Event::Listed { host: None, snapshots: vec![row(id, tag, false)] }
+}
+
+/// The complete snapshot, if it is kept, and the one that lacks a path.
+fn series(is_kept: bool, is_marked: bool) -> Event {
+    let rows = is_kept.then(|| row("s", "t", false)).into_iter().chain([row("worse", "u", is_marked)]);
+    Event::Listed { host: None, snapshots: rows.collect() }
+}
+
+fn backed_up(tag: &str, snapshot: &str, ending: Ending) -> Event {
+    let saved = Some(Saved { snapshot: snapshot.into(), bytes_read: 9, bytes_new: 4, retries: 0 });
+    Event::BackedUp { tag: tag.into(), ending, saved }
 }
 
 fn nothing_listed() -> Event {
@@ -34,12 +64,14 @@ fn collected(ending: Ending) -> Event {
 
 /// Each event that a test replaces has a label.
 fn sound_record() -> Vec<(&'static str, Event)> {
-    let manifest = Manifest { digest: "right".into(), chunks: vec![1] };
-    let saved = Some(Saved { snapshot: "s".into(), bytes_read: 9, bytes_new: 4, retries: 0 });
+    let ids = Ids { shared: 9, private: 1 };
+    let manifest = Manifest { digest: "right".into(), chunks: vec![ids], secrets: vec![ids] };
+    let digest = Some(String::new());
     vec![
+        ("", Event::Scattered { bytes: 100 }),
         ("", Event::Status(status(1))),
         ("", Event::Sending { tag: "t".into(), host: "web".into(), manifest, cold: true }),
-        ("", Event::BackedUp { tag: "t".into(), ending: Ending::Succeeded, saved }),
+        ("backup", backed_up("t", "s", Ending::Succeeded)),
         ("", Event::Status(status(2))),
         ("listing", listed("s", "t")),
         ("", Event::Quiet),
@@ -48,10 +80,27 @@ fn sound_record() -> Vec<(&'static str, Event)> {
         ("", Event::AwaitedSalvage { stored: vec![3] }),
         ("overstep", Event::Overstepped(Ending::Failed("refused".into()))),
         ("status", Event::Status(status(2))),
+        (
+            "",
+            Event::Sending {
+                tag: "u".into(),
+                host: "web".into(),
+                manifest: Manifest::default(),
+                cold: false,
+            },
+        ),
+        ("", Event::Lacking { tag: "u".into(), lack: Lack::MissingPath }),
+        ("flawed backup", backed_up("u", "worse", Ending::Flawed)),
+        (
+            "",
+            Event::Restored { snapshot: "worse".into(), ending: Ending::Succeeded, digest, failed_files: 0 },
+        ),
+        ("", Event::Expired { keep_last: 1, series: vec!["s".into(), "worse".into()] }),
+        ("series", series(true, true)),
         ("", Event::Closing),
         ("restore", restored(Ending::Succeeded, "right", 0)),
         ("mending", Event::AwaitedMending { degraded_at_first: 2, degraded: 0 }),
-        ("", Event::Forgetting(vec!["s".into()])),
+        ("", Event::Forgetting(vec!["s".into(), "worse".into()])),
         ("", Event::Forgot(vec!["s".into()])),
         ("", Event::Discarded("s".into())),
         ("", Event::Collecting),
@@ -85,6 +134,13 @@ fn each_claim_can_fail() {
         (Claim::CompleteRestores, "restore", restored(Ending::Failed("no cluster".into()), "", 0)),
         (Claim::RestoreIsExact, "restore", wrong_bytes()),
         (Claim::RestoreIsExact, "restore", restored(Ending::Failed("damaged".into()), "right", 1)),
+        (Claim::PatchedRestores, "restore", wrong_bytes()),
+        (Claim::EndsExplicitly, "backup", backed_up("t", "s", Ending::Flawed)),
+        (Claim::LackIsNamed, "flawed backup", backed_up("u", "worse", Ending::Succeeded)),
+        (Claim::LackIsNamed, "series", series(true, false)),
+        (Claim::GoodOutlastsWorse, "series", series(false, true)),
+        (Claim::HealthyHasFullMargin, "status", Event::Status(Status { bears: None, ..status(2) })),
+        (Claim::SecretsStayPrivate, "second dump", dumped(&[3, 9], &[])),
         (Claim::NothingLost, "status", Event::Status(Status { lost_packs: 1, ..status(2) })),
         (Claim::PresentIsReadable, "restore", wrong_bytes()),
         (Claim::StoredIsIndexed, "second dump", dumped(&[], &[])),

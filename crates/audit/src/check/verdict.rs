@@ -15,6 +15,7 @@ macro_rules! claims {
 claims! {
     CompleteRestores: "P1 a backup reported complete was restored from an empty cache",
     RestoreIsExact: "P1 a restore gives the tree that was sent, and misses no file",
+    PatchedRestores: "P1 a backup that sent far less than the chunks that had changed restores",
     NothingLost: "P1 no pack is called lost and no snapshot damaged",
     PresentIsReadable: "P2 a backup that only the index spared uploads restores",
     StoredIsIndexed: "P3 a chunk that a crashed backup had stored enters the index",
@@ -27,6 +28,10 @@ claims! {
     ListedWasSent: "P6 a listed snapshot is the only one of a backup that its host ran",
     EpochNeverFalls: "P6 the epoch never falls",
     Heals: "P6 after the faults the cluster is healthy, and passes its own check",
+    LackIsNamed: "P7 a missing path gives exit code 3, and what lacks files is listed as incomplete",
+    GoodOutlastsWorse: "P7 expiry keeps a job's last complete snapshots, whatever came after them",
+    HealthyHasFullMargin: "P7 a healthy cluster says that it bears its parity, and a rack if it ever can",
+    SecretsStayPrivate: "-- a small private file never has the id that another host could guess",
     HostsAreConfined: "-- a host lists only its own snapshots, and can't forget any",
     CollectionEnds: "-- a collection succeeds, whatever faults come meanwhile",
     DiscardedGoes: "-- content that nothing needs has left the index four collections later",

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use super::Places;
 use crate::{
     command::Running,
-    manifest::FleetSecret,
+    manifest::Keys,
     record::{Ending, Event, Recorder, Saved, Snapshot, Status},
 };
 
@@ -26,7 +26,7 @@ pub struct Actor {
     credential: PathBuf,
     /// If present, everything but backups runs under this credential.
     admin: Option<PathBuf>,
-    secret: FleetSecret,
+    keys: Keys,
     /// Held from a listing's start until it is noted. The check takes a backup that was noted before a listing for one
     /// that ended before it began, and the keeper lists while its backups run.
     listing: Mutex<()>,
@@ -34,7 +34,7 @@ pub struct Actor {
 
 pub struct Backup {
     pub running: Running,
-    tag: String,
+    pub tag: String,
     _empty_cache: TempDir,
 }
 
@@ -45,7 +45,7 @@ struct RestoreReport {
 
 impl Actor {
     pub fn new(places: &Places, credential: &Path, admin: Option<&Path>) -> Result<Self> {
-        let (host, secret) =
+        let (host, keys) =
             read_credential(credential).with_context(|| format!("{credential:?} is no host's credential"))?;
         let work = std::path::absolute(places.work.join(&host))?;
         fs::create_dir_all(&work)?;
@@ -56,7 +56,7 @@ impl Actor {
             cairn: places.cairn.clone(),
             credential: credential.to_owned(),
             admin: admin.map(Path::to_owned),
-            secret,
+            keys,
             listing: Mutex::default(),
         })
     }
@@ -80,7 +80,7 @@ impl Actor {
     /// Without a `cache`, `source` must be new to the store, so that only the index can spare an upload.
     pub fn start_backup(&self, source: &Path, cache: Option<&Path>, options: &[&str]) -> Result<Backup> {
         let (tag, empty_cache) = (format!("{:016x}", fastrand::u64(..)), self.scratch()?);
-        let (host, manifest) = (self.host.clone(), self.secret.manifest(source)?);
+        let (host, manifest) = (self.host.clone(), self.keys.manifest(source)?);
         self.recorder.note(Event::Sending { tag: tag.clone(), host, manifest, cold: cache.is_none() })?;
         let mut command = self.command(&self.credential, cache.unwrap_or(empty_cache.path()));
         command.args(["backup", "--tag", &tag]).args(options).arg(source);
@@ -89,10 +89,10 @@ impl Actor {
         Ok(Backup { running, tag, _empty_cache: empty_cache })
     }
 
-    /// Returns its snapshot's id, if it was complete.
+    /// Returns its snapshot's id, if it saved one.
     pub fn finish_backup(&self, backup: Backup) -> Result<Option<String>> {
         let (ending, saved) = backup.running.finish::<Saved>()?;
-        let saved = saved.filter(|_| ending == Ending::Succeeded);
+        let saved = saved.filter(|_| matches!(ending, Ending::Succeeded | Ending::Flawed));
         let snapshot = saved.as_ref().map(|saved| saved.snapshot.clone());
         let _no_listing = self.listing.lock();
         self.recorder.note(Event::BackedUp { tag: backup.tag, ending, saved })?;
@@ -105,7 +105,7 @@ impl Actor {
         let (ending, report) =
             self.ask::<RestoreReport>(&["restore", &snapshot.id, &target.path().to_string_lossy()])?;
         let root = snapshot.paths.first().and_then(|path| path.strip_prefix("/").ok());
-        let manifest = root.and_then(|root| self.secret.manifest(&target.path().join(root)).ok());
+        let manifest = root.and_then(|root| self.keys.manifest(&target.path().join(root)).ok());
         let succeeded = ending == Ending::Succeeded;
         self.recorder.note(Event::Restored {
             snapshot: snapshot.id.clone(),
@@ -136,15 +136,16 @@ impl Actor {
     }
 }
 
-fn read_credential(path: &Path) -> Result<(String, FleetSecret)> {
+fn read_credential(path: &Path) -> Result<(String, Keys)> {
     let credential: toml::Value = toml::from_str(&fs::read_to_string(path)?)?;
     let text = |keys: &[&str]| {
         let value = keys.iter().try_fold(&credential, |value, key| value.get(key));
         value.and_then(toml::Value::as_str).with_context(|| format!("it lacks {}", keys.join(".")))
     };
-    let mut secret = [0; 32];
-    hex::decode_to_slice(text(&["keys", "host", "fleet"])?, &mut secret)?;
-    Ok((text(&["name"])?.to_owned(), FleetSecret(secret)))
+    let mut keys = Keys::default();
+    hex::decode_to_slice(text(&["keys", "host", "fleet"])?, &mut keys.fleet)?;
+    hex::decode_to_slice(text(&["keys", "host", "own"])?, &mut keys.own)?;
+    Ok((text(&["name"])?.to_owned(), keys))
 }
 
 #[cfg(test)]
@@ -169,7 +170,11 @@ esac"#;
         fs::write(at("script"), SLOW_LISTER).unwrap();
         // A file that this process wrote may still be open in another test's fork, and couldn't be run.
         Command::new("install").args([at("script"), at("cairn")]).status().unwrap();
-        fs::write(at("host"), format!("name = 'web1'\nkeys.host.fleet = '{}'", "0".repeat(64))).unwrap();
+        fs::write(
+            at("host"),
+            format!("name = 'web1'\nkeys.host = {{ fleet = '{0}', own = '{0}' }}", "0".repeat(64)),
+        )
+        .unwrap();
         let places =
             Places { cairn: at("cairn"), records: at("records"), work: at("work"), caches: at("caches") };
         let actor = Actor::new(&places, &at("host"), None).unwrap();

@@ -78,7 +78,7 @@ fn change_mapped(actor: &Actor, source: &Path, mapped: &mut Option<Mapped>) -> R
     actor.recorder.note(Event::Fault("file written through a mapping".into()))
 }
 
-fn harm_cache(actor: &Actor, cache: &Path) -> Result<()> {
+pub fn harm_cache(actor: &Actor, cache: &Path) -> Result<()> {
     let copy = actor.work.join("old-cache");
     let (outcome, fault) = match fastrand::u8(..30) {
         _ if !cache.exists() => return Ok(()),
@@ -114,7 +114,7 @@ fn any_interval() -> &'static str {
     ["200ms", "500ms", "2s", "30s"][fastrand::usize(..4)]
 }
 
-fn back_up(actor: &Actor, source: &Path, cache: Option<&Path>) -> Result<()> {
+pub fn back_up(actor: &Actor, source: &Path, cache: Option<&Path>) -> Result<()> {
     let mut options = vec!["--checkpoint-interval", any_interval()];
     let is_slow = fastrand::u8(..3) == 0;
     if is_slow {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, de::IgnoredAny};
 use tempfile::TempDir;
 
-use super::{Places, actor::Actor, both, crash::Crash, each_at_once, files, random_time};
+use super::{Places, actor::Actor, both, crash::Crash, each_at_once, files, random_time, series};
 use crate::{
     manifest::{ChunkPrefix, parse_prefix},
     record::{Ending, Event, Snapshot, Status},
@@ -65,6 +65,7 @@ impl Keeper {
         let started = Instant::now();
         while started.elapsed() < duration {
             self.discard()?;
+            series::back_up_and_expire(&self.actor)?;
             // A collection without grace may rightly remove what a crashed backup stored.
             let mut sources = if self.is_quiet()? { self.crash_backups()? } else { Vec::new() };
             for _ in 0..REUSES_A_CYCLE {

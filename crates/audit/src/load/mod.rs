@@ -6,6 +6,8 @@ pub mod files;
 mod host;
 mod keeper;
 mod mapped;
+pub mod nights;
+mod series;
 pub mod stairs;
 
 use std::{path::PathBuf, thread, time::Duration};

@@ -1,102 +1,243 @@
-//! Nodes at 4+2 on this machine, each a child process behind a relay.
+//! Nodes at 4+2 on this machine, formed as the operations guide says. Each is a child process behind a relay.
 
 use std::{
     fs::{self, File},
     net::{Ipv4Addr, SocketAddr, TcpListener},
     path::{Path, PathBuf},
     process::Command,
-    time::Duration,
+    thread::sleep,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{
+    Deserialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 
 use super::relay::Relay;
 use crate::{
-    command::{POLL, Process, Running},
-    record::Ending,
+    command::{Process, Running},
+    disk::swap_for_empty,
+    record::{Ending, Margin},
 };
+
+/// The longest that `docs/disks.md` allows for noticing a dead disk.
+pub const DISK_NOTICE: Duration = Duration::from_secs(3);
+/// For whatever the cluster has to do by itself, on a store of a few hundred megabytes.
+const PATIENCE: Duration = Duration::from_secs(180);
+
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub nodes: usize,
+    pub racks: usize,
+    /// Each node's folders for shards, if it has any apart from `data`.
+    pub disks: usize,
+}
 
 pub struct Cluster {
     pub nodes: Vec<Node>,
-    cairn: PathBuf,
-    dir: PathBuf,
+    /// Nodes that have been drained, and that no further fault touches.
+    pub leaving: Vec<Node>,
+    pub cairn: PathBuf,
+    pub dir: PathBuf,
+    disks: usize,
+    nodes_made: usize,
 }
 
 pub struct Node {
     pub name: String,
+    pub rack: usize,
     pub dir: PathBuf,
+    pub disks: Vec<PathBuf>,
     pub relay: Relay,
-    cairn: PathBuf,
+    /// The binary that its next start runs.
+    pub cairn: PathBuf,
+    address: SocketAddr,
     process: Option<Process>,
 }
 
+/// The part of `cairn status` that decides what happens next. An earlier release leaves some of it out.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Health {
+    pub healthy: bool,
+    pub halted: bool,
+    pub recovering: bool,
+    pub leader: Option<String>,
+    pub level: u32,
+    pub bears: Option<Margin>,
+    pub lost_packs: u64,
+    pub nodes: Vec<Member>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub state: String,
+    pub role: Option<String>,
+}
+
+impl Health {
+    pub fn state_of(&self, node: &str) -> Option<&str> {
+        self.nodes.iter().find(|member| member.name == node).map(|member| member.state.as_str())
+    }
+
+    pub fn is_voter(&self, node: &str) -> bool {
+        self.nodes.iter().any(|member| member.name == node && member.role.as_deref() != Some("follower"))
+    }
+}
+
+#[derive(Deserialize)]
+struct Invitation {
+    token: String,
+}
+
 impl Cluster {
-    pub fn create(cairn: &Path, dir: &Path, nodes: usize, lease: &str) -> Result<Self> {
-        form(cairn, dir, nodes, lease)?;
-        let nodes = (1..=nodes).map(|number| Node::adopt(cairn, dir, format!("node{number}")));
-        Ok(Self { nodes: nodes.collect::<Result<_>>()?, cairn: cairn.to_owned(), dir: dir.to_owned() })
+    pub fn create(cairn: &Path, dir: &Path, shape: Shape, lease: &str) -> Result<Self> {
+        fs::create_dir(dir)?;
+        let (cairn, dir) = (cairn.to_owned(), std::path::absolute(dir)?);
+        let mut cluster =
+            Self { nodes: vec![], leaving: vec![], cairn, dir, disks: shape.disks, nodes_made: 0 };
+        let first = cluster.plan_node(0)?;
+        let mut init = Command::new(&cluster.cairn);
+        init.args(["--json", "init", "--code", "4+2", "--lease", lease]).args(first.description());
+        let (ending, _) =
+            Running::start(init.arg("--dir").arg(&first.dir).arg("--out").arg(cluster.admin()))?
+                .finish::<IgnoredAny>()?;
+        ensure!(ending == Ending::Succeeded, "init: {ending:?}");
+        cluster.launch(first)?;
+        cluster.until("the first node leads", |health| health.leader.is_some())?;
+        (1..shape.nodes).try_for_each(|number| cluster.add_node(number % shape.racks))?;
+        let addresses: Vec<_> = cluster.nodes.iter().map(|node| node.address.to_string()).collect();
+        set(&cluster.admin(), "nodes", addresses)?;
+        cluster.until_healthy()?;
+        Ok(cluster)
+    }
+
+    pub fn add_node(&mut self, rack: usize) -> Result<()> {
+        let node = self.plan_node(rack)?;
+        let description = node.description();
+        let invite: Vec<_> =
+            ["node", "invite"].into_iter().chain(description.iter().map(String::as_str)).collect();
+        // A token is void once the leader has changed, and the guide then says to invite the name again.
+        let join = || {
+            let Invitation { token } = self.succeed(&invite)?;
+            self.succeed::<IgnoredAny>(&["node", "join", &token, "--dir", &node.dir.to_string_lossy()])
+        };
+        join().or_else(|_| join())?;
+        self.launch(node)
+    }
+
+    fn plan_node(&mut self, rack: usize) -> Result<Node> {
+        self.nodes_made += 1;
+        let name = format!("node{}", self.nodes_made);
+        let dir = self.dir.join(&name);
+        let disks = (0..self.disks).map(|disk| dir.join("disks").join(disk.to_string())).collect();
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let address = listener.local_addr()?;
+        let relay = Relay::start(listener, behind_relay(address));
+        Ok(Node { name, rack, dir, disks, relay, cairn: self.cairn.clone(), address, process: None })
+    }
+
+    fn launch(&mut self, mut node: Node) -> Result<()> {
+        let settings = node.dir.join("node.toml");
+        set(&settings, "listen", behind_relay(node.address).to_string())?;
+        if !node.disks.is_empty() {
+            node.disks.iter().try_for_each(fs::create_dir_all)?;
+            set(&settings, "disks", toml::Value::try_from(&node.disks)?)?;
+        }
+        node.start()?;
+        self.nodes.push(node);
+        Ok(())
+    }
+
+    pub fn drain(&self, node: &str) -> Result<()> {
+        self.succeed::<IgnoredAny>(&["node", "drain", node]).map(drop)
     }
 
     pub fn admin(&self) -> PathBuf {
         self.dir.join("admin.toml")
     }
 
-    pub fn ask<T: DeserializeOwned>(&self, arguments: &[&str]) -> Result<(Ending, Option<T>)> {
-        self.ask_as(&self.admin(), &self.dir.join("cache"), arguments)
+    /// Starts a command as the admin.
+    pub fn start(&self, arguments: &[&str]) -> Result<Running> {
+        self.start_as(&self.admin(), &self.dir.join("cache"), arguments)
     }
 
-    pub fn ask_as<T: DeserializeOwned>(
-        &self,
-        credential: &Path,
-        cache: &Path,
-        arguments: &[&str],
-    ) -> Result<(Ending, Option<T>)> {
+    pub fn start_as(&self, credential: &Path, cache: &Path, arguments: &[&str]) -> Result<Running> {
         let mut command = Command::new(&self.cairn);
         command.arg("--json").arg("--config").arg(credential).arg("--cache-dir").arg(cache);
-        Running::start(command.args(arguments))?.finish()
+        Running::start(command.args(arguments))
+    }
+
+    pub fn succeed<T: DeserializeOwned>(&self, arguments: &[&str]) -> Result<T> {
+        match self.start(arguments)?.finish()? {
+            (Ending::Succeeded, Some(output)) => Ok(output),
+            (ending, _) => bail!("{arguments:?}: {ending:?}"),
+        }
     }
 
     /// Returns the new host's credential.
     pub fn enrol(&self, host: &str) -> Result<PathBuf> {
         let credential = self.dir.join(format!("{host}.toml"));
-        let (ending, _) =
-            self.ask::<IgnoredAny>(&["host", "add", host, "--out", &credential.to_string_lossy()])?;
-        ensure!(ending == Ending::Succeeded, "can't enrol {host}: {ending:?}");
+        self.succeed::<IgnoredAny>(&["host", "add", host, "--out", &credential.to_string_lossy()])?;
         Ok(credential)
+    }
+
+    /// Returns the last status, healthy or not.
+    pub fn await_health(&self, patience: Duration) -> Result<Health> {
+        self.watch(patience, |health| health.healthy)
+    }
+
+    pub fn until_healthy(&self) -> Result<Health> {
+        // `healthy` doesn't wait for a node that is only invited.
+        let is_up = |health: &Health, node: &Node| health.state_of(&node.name) == Some("up");
+        self.until("it is healthy", |health| {
+            health.healthy && self.nodes.iter().all(|node| is_up(health, node))
+        })
+    }
+
+    pub fn until(&self, what: &str, holds: impl Fn(&Health) -> bool) -> Result<Health> {
+        let health = self.watch(PATIENCE, &holds)?;
+        ensure!(holds(&health), "it never came to pass that {what}: {health:?}");
+        Ok(health)
+    }
+
+    fn watch(&self, patience: Duration, holds: impl Fn(&Health) -> bool) -> Result<Health> {
+        let started = Instant::now();
+        loop {
+            let health: Health = self.start(&["status"])?.finish()?.1.unwrap_or_default();
+            if holds(&health) || started.elapsed() >= patience {
+                return Ok(health);
+            }
+            sleep(Duration::from_millis(100));
+        }
     }
 }
 
-/// Has `cairn dev` make the nodes' folders, and stops it.
-fn form(cairn: &Path, dir: &Path, nodes: usize, lease: &str) -> Result<()> {
-    let log = dir.with_extension("log");
-    let mut command = Command::new(cairn);
-    command.args(["dev", "--nodes", &nodes.to_string(), "--code", "4+2", "--lease", lease, "--dir"]).arg(dir);
-    let mut dev = Process::start(command.stdout(File::create(&log)?))?;
-    while !fs::read_to_string(&log)?.lines().any(|line| line.starts_with("ready")) {
-        ensure!(!dev.wait_for(POLL)?, "`cairn dev` ended before it was ready");
-    }
-    dev.signal(Signal::TERM)?;
-    ensure!(dev.wait_for(Duration::from_secs(60))?, "`cairn dev` didn't stop");
-    Ok(())
+/// The relay holds the same port on the usual loopback address, which keeps others from choosing it.
+fn behind_relay(address: SocketAddr) -> SocketAddr {
+    SocketAddr::from((Ipv4Addr::new(127, 0, 0, 2), address.port()))
+}
+
+fn set(file: &Path, setting: &str, value: impl Into<toml::Value>) -> Result<()> {
+    let mut settings: toml::Table = toml::from_str(&fs::read_to_string(file)?)?;
+    settings.insert(setting.into(), value.into());
+    Ok(fs::write(file, toml::to_string(&settings)?)?)
 }
 
 impl Node {
-    fn adopt(cairn: &Path, cluster: &Path, name: String) -> Result<Self> {
-        let dir = cluster.join(&name);
-        let text = fs::read_to_string(dir.join("node.toml"))?;
-        let settings: toml::Table = toml::from_str(&text)?;
-        let address =
-            settings.get("address").and_then(toml::Value::as_str).context("a node has no address")?;
-        let address: SocketAddr = address.parse()?;
-        // The relay holds the port on the node's old loopback address, which keeps others from choosing it.
-        let listen = SocketAddr::from((Ipv4Addr::new(127, 0, 0, 2), address.port()));
-        fs::write(dir.join("node.toml"), format!("listen = \"{listen}\"\n{text}"))?;
-        let relay = Relay::start(TcpListener::bind(address)?, listen);
-        let mut node = Self { name, dir, relay, cairn: cairn.to_owned(), process: None };
-        node.start()?;
-        Ok(node)
+    /// As `init` and `node invite` take it.
+    fn description(&self) -> [String; 3] {
+        [self.name.clone(), format!("--address={}", self.address), format!("--domain=rack{}", self.rack)]
+    }
+
+    /// Empties every folder that may hold its shards. It must not be running.
+    pub fn lose_shards(&self) -> Result<()> {
+        let store = Some(self.dir.join("data/store")).filter(|store| store.exists());
+        self.disks.iter().chain(&store).try_for_each(|disk| swap_for_empty(disk))
     }
 
     pub fn start(&mut self) -> Result<()> {

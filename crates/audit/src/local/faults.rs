@@ -4,24 +4,25 @@
 
 use std::{
     fs,
-    path::Path,
+    path::{Path, PathBuf},
     thread::sleep,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use rustix::process::Signal;
-use serde::Deserialize;
 
-use super::cluster::{Cluster, Node};
+use super::cluster::{Cluster, DISK_NOTICE, Node};
 use crate::{
-    disk::{replace_with_copy, rot_node},
+    disk::{replace_with_copy, rot_node, swap_for_empty},
     load::random_time,
     record::{Event, Recorder},
 };
 
 const ROTTING: &str = "node1";
 const HEALTH_PATIENCE: Duration = Duration::from_secs(20);
+/// So that credentials, which name only the first nodes, still lead to the cluster.
+const MOST_NEW_NODES: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -31,43 +32,63 @@ enum Fault {
     EmptyDisk,
     OldDisk,
     Rot,
-}
-
-#[derive(Default, Deserialize)]
-struct Health {
-    healthy: bool,
-    leader: String,
+    RackDown,
+    /// One of a node's disks for shards is replaced while the node serves.
+    ShardDiskSwapped,
+    /// The ledger and the index are lost, and the shards are kept.
+    EmptyDataFolder,
+    /// A machine is destroyed, replaced by a new one and drained.
+    Destroyed,
+    /// A machine is drained while it serves, and a new one joins.
+    Drained,
+    Joined,
 }
 
 pub fn inject(cluster: &mut Cluster, recorder: &Recorder, duration: Duration) -> Result<()> {
     use Fault::*;
     for node in &mut cluster.nodes {
         node.kill()?;
-        keep_copy(&node.dir)?;
+        keep_copy(node)?;
         node.start()?;
     }
-    let (started, nodes) = (Instant::now(), cluster.nodes.len());
+    let (started, mut new_nodes) = (Instant::now(), 0);
+    let common = [Killed, Killed, Frozen, CutOff, EmptyDisk, OldDisk, Rot, RackDown, ShardDiskSwapped];
+    let rare = [EmptyDataFolder, Destroyed, Drained, Joined];
     while started.elapsed() < duration {
         sleep(random_time(200..2000));
-        let fault = [Killed, Killed, Frozen, CutOff, EmptyDisk, OldDisk, Rot][fastrand::usize(..7)];
-        let harms_disk = matches!(fault, EmptyDisk | OldDisk | Rot);
-        let health = await_health(cluster, if harms_disk { HEALTH_PATIENCE } else { Duration::ZERO })?;
-        if harms_disk && !health.healthy {
+        let kinds = if fastrand::u8(..5) == 0 { &rare[..] } else { &common };
+        let (fault, nodes) = (kinds[fastrand::usize(..kinds.len())], cluster.nodes.len());
+        let needs_health = !matches!(fault, Killed | Frozen | CutOff | RackDown);
+        let adds_node = matches!(fault, Destroyed | Drained | Joined);
+        let health = cluster.await_health(if needs_health { HEALTH_PATIENCE } else { Duration::ZERO })?;
+        if needs_health && !health.healthy || adds_node && new_nodes == MOST_NEW_NODES {
             continue;
         }
-        let count = match (fault, fastrand::u8(..6)) {
+        // The guide lets a drained machine be switched off once it is no longer listed.
+        cluster.leaving.retain(|node| !health.healthy || health.state_of(&node.name).is_some());
+        let mut count = match (fault, fastrand::u8(..6)) {
             (Killed, 0) => nodes,
             (Killed | Frozen | CutOff | EmptyDisk, 1 | 2) => 2,
             _ => 1,
         };
         fastrand::shuffle(&mut cluster.nodes);
         if fastrand::bool() {
-            cluster.nodes.sort_by_key(|node| node.name != health.leader);
+            cluster.nodes.sort_by_key(|node| Some(&node.name) != health.leader.as_ref());
         }
         if matches!((fault, count), (Rot, _) | (EmptyDisk, 2)) {
             cluster.nodes.sort_by_key(|node| node.name != ROTTING);
         }
-        recorder.note(Event::Fault(format!("{fault:?}, {count} of {nodes} nodes")))?;
+        if matches!(fault, RackDown) {
+            let rack = cluster.nodes[0].rack;
+            cluster.nodes.sort_by_key(|node| node.rack != rack);
+            count = cluster.nodes.iter().filter(|node| node.rack == rack).count();
+        }
+        recorder.note(Event::Fault(format!("{fault:?}, {count} of the nodes")))?;
+        if adds_node {
+            new_nodes += 1;
+            change_members(fault, cluster)?;
+            continue;
+        }
         let victims = &mut cluster.nodes[..count];
         victims.iter_mut().try_for_each(|node| begin(fault, node))?;
         sleep(random_time(100..5000));
@@ -76,47 +97,65 @@ pub fn inject(cluster: &mut Cluster, recorder: &Recorder, duration: Duration) ->
     Ok(())
 }
 
+fn change_members(fault: Fault, cluster: &mut Cluster) -> Result<()> {
+    cluster.nodes.sort_by_key(|node| node.name == ROTTING);
+    let rack = cluster.nodes[0].rack;
+    if matches!(fault, Fault::Joined) {
+        return cluster.add_node(rack);
+    }
+    let mut old = cluster.nodes.remove(0);
+    if matches!(fault, Fault::Destroyed) {
+        old.kill()?;
+    }
+    cluster.add_node(rack)?;
+    cluster.drain(&old.name)?;
+    cluster.leaving.push(old);
+    Ok(())
+}
+
 /// The last fault, since it leaves nothing to spare.
 pub fn rot_two(cluster: &mut Cluster, recorder: &Recorder) -> Result<()> {
-    if await_health(cluster, HEALTH_PATIENCE)?.healthy {
+    if cluster.await_health(HEALTH_PATIENCE)?.healthy {
         cluster.nodes.sort_by_key(|node| node.name != ROTTING);
-        recorder.note(Event::Fault(format!("Rot, 2 of {} nodes", cluster.nodes.len())))?;
+        recorder.note(Event::Fault("Rot, 2 of the nodes".into()))?;
         cluster.nodes[..2].iter_mut().try_for_each(|node| begin(Fault::Rot, node))?;
     }
     Ok(())
 }
 
-fn await_health(cluster: &Cluster, patience: Duration) -> Result<Health> {
-    let started = Instant::now();
-    loop {
-        let health: Health = cluster.ask(&["status"])?.1.unwrap_or_default();
-        if health.healthy || started.elapsed() >= patience {
-            return Ok(health);
-        }
-        sleep(Duration::from_millis(100));
-    }
-}
-
 fn begin(fault: Fault, node: &mut Node) -> Result<()> {
-    let data = node.dir.join("data");
     match fault {
         Fault::Frozen => node.signal(Signal::STOP)?,
         Fault::CutOff => node.relay.set_cut(true),
         Fault::Rot => _ = rot_node(&node.dir)?,
-        Fault::Killed => {
-            node.kill()?;
-            if fastrand::bool() {
-                keep_copy(&node.dir)?;
+        Fault::ShardDiskSwapped => {
+            if let Some(disk) = fastrand::choice(&node.disks) {
+                swap_for_empty(disk)?;
+                sleep(DISK_NOTICE);
             }
         }
-        Fault::EmptyDisk => {
+        Fault::Killed | Fault::RackDown => {
             node.kill()?;
-            fs::remove_dir_all(data)?;
+            if fastrand::bool() {
+                keep_copy(node)?;
+            }
+        }
+        Fault::EmptyDisk | Fault::EmptyDataFolder => {
+            node.kill()?;
+            fs::remove_dir_all(node.dir.join("data"))?;
+            if matches!(fault, Fault::EmptyDisk) {
+                node.lose_shards()?;
+            }
         }
         Fault::OldDisk => {
             node.kill()?;
-            replace_with_copy(&data, &node.dir.join("old-data"))?;
+            // Each of a node's disks may go back by itself, and a node that has just joined has no past.
+            let all = fastrand::bool();
+            for disk in all_disks(node).filter(|disk| old_copy(disk).exists() && (all || fastrand::bool())) {
+                replace_with_copy(&disk, &old_copy(&disk))?;
+            }
         }
+        Fault::Destroyed | Fault::Drained | Fault::Joined => unreachable!("these change the members"),
     }
     Ok(())
 }
@@ -125,8 +164,8 @@ fn end(fault: Fault, node: &mut Node) -> Result<()> {
     match fault {
         Fault::Frozen => node.signal(Signal::CONT)?,
         Fault::CutOff => node.relay.set_cut(false),
-        Fault::Rot => {}
-        Fault::Killed | Fault::EmptyDisk | Fault::OldDisk => node.start()?,
+        Fault::Rot | Fault::ShardDiskSwapped => {}
+        _ => node.start()?,
     }
     Ok(())
 }
@@ -134,12 +173,27 @@ fn end(fault: Fault, node: &mut Node) -> Result<()> {
 /// Takes the shards of all nodes but three, which is one fewer than the code needs.
 pub fn plant_loss(cluster: &mut Cluster) -> Result<()> {
     cluster.nodes.iter_mut().try_for_each(Node::kill)?;
-    cluster.nodes[3..].iter().try_for_each(|node| fs::remove_dir_all(node.dir.join("data/store")))?;
+    cluster.nodes[3..].iter().try_for_each(Node::lose_shards)?;
     cluster.nodes.iter_mut().try_for_each(Node::start)
 }
 
-fn keep_copy(node: &Path) -> Result<()> {
-    // A node that is killed right after losing its disk may not have made the folder yet.
-    fs::create_dir_all(node.join("data"))?;
-    replace_with_copy(&node.join("old-data"), &node.join("data"))
+fn all_disks(node: &Node) -> impl Iterator<Item = PathBuf> {
+    node.disks.iter().cloned().chain([node.dir.join("data")])
+}
+
+/// It lies outside `disks`, where it would rot.
+fn old_copy(disk: &Path) -> PathBuf {
+    let (folder, name) =
+        (disk.parent().expect("a disk is in a folder"), disk.file_name().expect("and has a name"));
+    folder.with_extension("copies").join(name)
+}
+
+fn keep_copy(node: &Node) -> Result<()> {
+    for disk in all_disks(node) {
+        // A node that is killed right after losing its disk may not have made the folder yet.
+        fs::create_dir_all(&disk)?;
+        fs::create_dir_all(old_copy(&disk))?;
+        replace_with_copy(&old_copy(&disk), &disk)?;
+    }
+    Ok(())
 }

@@ -1,15 +1,14 @@
 //! The whole check on one machine.
 
-mod cluster;
+pub mod cluster;
 mod faults;
 mod relay;
-pub mod rollback;
 
 use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 
-use self::cluster::Cluster;
+use self::cluster::{Cluster, Shape};
 use crate::{
     check,
     load::{self, Keeper, KeeperOptions, Places, both},
@@ -29,6 +28,12 @@ pub struct Options {
     /// With six, a fault narrows the code. With more, large backups are spread over several groups
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(6..))]
     nodes: u8,
+    /// The nodes are dealt to this many failure domains
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..))]
+    racks: u8,
+    /// Each node's folders for shards. With none, shards lie beside the ledger
+    #[arg(long, default_value_t = 3)]
+    disks: usize,
     #[arg(long, default_value_t = 12)]
     hosts: usize,
     /// With a short one, frozen backups are evicted. With a long one, they outlast several faults
@@ -43,8 +48,8 @@ pub fn run(options: &Options) -> Result<bool> {
     let temporary = tempfile::tempdir()?;
     let dir = options.dir.clone().unwrap_or_else(|| temporary.path().join("audit"));
     fs::create_dir(&dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
-    let mut cluster =
-        Cluster::create(&options.cairn, &dir.join("cluster"), options.nodes.into(), &options.lease)?;
+    let shape = Shape { nodes: options.nodes.into(), racks: options.racks.into(), disks: options.disks };
+    let mut cluster = Cluster::create(&options.cairn, &dir.join("cluster"), shape, &options.lease)?;
     let places = Places {
         cairn: options.cairn.clone(),
         records: dir.join("records"),
@@ -57,12 +62,14 @@ pub fn run(options: &Options) -> Result<bool> {
         KeeperOptions { places: places.clone(), admin: cluster.admin(), host: cluster.enrol("keeper")? };
     let (keeper, recorder) = (Keeper::new(&keeper)?, Recorder::open(&places.records, "faults")?);
     let climber = cluster.enrol("stairs")?;
-    let fleet = || {
+    let databases = [cluster.enrol("nights0")?, cluster.enrol("nights1")?];
+    let others = || {
         both(
-            || load::hosts(&places, &hosts, 1, options.duration),
             || load::stairs::run(&places, &climber, options.duration),
+            || load::nights::run(&places, &databases, options.duration),
         )
     };
+    let fleet = || both(|| load::hosts(&places, &hosts, 1, options.duration), others);
     both(
         || faults::inject(&mut cluster, &recorder, options.duration),
         || both(|| keeper.run(options.duration), fleet),

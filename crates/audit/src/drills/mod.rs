@@ -1,0 +1,82 @@
+//! Disasters and upgrades, each staged on a cluster of its own. A drill does what the guides tell an operator to do,
+//! and fails at the first thing that goes otherwise than they say.
+
+mod losses;
+mod recovery;
+mod rollback;
+mod scene;
+mod upgrade;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The binary under test
+    #[arg(long, default_value = "target/release/cairn")]
+    cairn: PathBuf,
+    /// The binary of an earlier release, which the upgrade starts from
+    #[arg(long)]
+    earlier: Option<PathBuf>,
+    /// By default all, and the upgrade only with --earlier
+    drills: Vec<Drill>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Drill {
+    /// The disks of the leader and another node go back in time. The others remember, so nothing may be lost
+    TwoOldDisks,
+    /// Every disk goes back. The milestones beside them prove it, so the ledger must halt
+    EveryDiskOld,
+    /// Every machine goes back. Nothing proves it, and the admin recovers as the guide says
+    EveryMachineOld,
+    /// The admin doesn't, so a host's cache names packs whose numbers were given out again
+    EveryMachineOldUnnoticed,
+    /// As many disks, nodes or racks lose their shards as `status` has just said can be borne
+    Margins,
+    /// Backups run while one rack is down, and another rack is destroyed once the cluster is healthy again
+    RackLost,
+    /// More machines die than the code bears, and are drained
+    MachinesGone,
+    /// Most voters lose their ledger, and `recover` is killed again and again, each time a little later
+    InterruptedRecovery,
+    /// The nodes are upgraded in a random order and killed as they start, while hosts back up
+    Upgrade,
+}
+
+pub fn run(options: &Options) -> Result<bool> {
+    let mut drills = options.drills.clone();
+    if drills.is_empty() {
+        drills.extend(Drill::value_variants());
+        drills.retain(|&drill| drill != Drill::Upgrade || options.earlier.is_some());
+    }
+    let mut passed = true;
+    for drill in drills {
+        let dir = tempfile::tempdir()?;
+        match stage(drill, options, dir.path()) {
+            Ok(()) => println!("{drill:?}: as documented"),
+            Err(error) => {
+                println!("{drill:?}: {error:#}; see {:?}", dir.keep());
+                passed = false;
+            }
+        }
+    }
+    println!("{}", if passed { "PASSED" } else { "FAILED" });
+    Ok(passed)
+}
+
+fn stage(drill: Drill, Options { cairn, earlier, .. }: &Options, dir: &Path) -> Result<()> {
+    match drill {
+        Drill::TwoOldDisks => rollback::two_disks(cairn, dir),
+        Drill::EveryDiskOld => rollback::every_disk(cairn, dir),
+        Drill::EveryMachineOld => rollback::every_machine(cairn, dir, true),
+        Drill::EveryMachineOldUnnoticed => rollback::every_machine(cairn, dir, false),
+        Drill::Margins => losses::margins(cairn, dir),
+        Drill::RackLost => losses::rack(cairn, dir),
+        Drill::MachinesGone => losses::machines(cairn, dir),
+        Drill::InterruptedRecovery => recovery::interrupted(cairn, dir),
+        Drill::Upgrade => upgrade::run(earlier.as_ref().context("name a binary with --earlier")?, cairn, dir),
+    }
+}

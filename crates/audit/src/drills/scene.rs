@@ -1,0 +1,106 @@
+//! A cluster, its hosts, and every backup that they were told is complete.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, bail, ensure};
+use serde::de::IgnoredAny;
+
+use crate::{
+    command::Running,
+    load::{each_at_once, files},
+    local::cluster::{Cluster, Shape},
+    manifest::Keys,
+    record::{Ending, Saved},
+};
+
+pub struct Scene {
+    pub cluster: Cluster,
+    pub hosts: Vec<Host>,
+    /// These must restore.
+    pub complete: Vec<Complete>,
+}
+
+pub struct Host {
+    credential: PathBuf,
+    source: PathBuf,
+    cache: PathBuf,
+}
+
+pub struct Complete {
+    pub snapshot: String,
+    source: PathBuf,
+    digest: String,
+}
+
+impl Scene {
+    pub fn new(cairn: &Path, dir: &Path, shape: Shape, lease: &str, hosts: usize) -> Result<Self> {
+        let cluster = Cluster::create(cairn, &dir.join("cluster"), shape, lease)?;
+        let hosts = (0..hosts).map(|host| Host::new(&cluster, dir, &format!("host{host}")));
+        Ok(Self { hosts: hosts.collect::<Result<_>>()?, cluster, complete: Vec::new() })
+    }
+
+    /// Each host gains files and backs up.
+    pub fn night(&mut self) -> Result<()> {
+        let back_up = |host: &Host| host.add_files().and_then(|()| host.back_up(&self.cluster));
+        let complete = each_at_once(&self.hosts, back_up)?;
+        self.complete.extend(complete);
+        Ok(())
+    }
+
+    pub fn expect_all_restore(&self) -> Result<()> {
+        self.complete.iter().try_for_each(|backup| backup.expect_exact(&self.cluster))
+    }
+
+    /// How every drill ends.
+    pub fn collect_and_verify(&self) -> Result<()> {
+        self.cluster.succeed::<IgnoredAny>(&["gc", "--grace", "0s"])?;
+        self.expect_all_restore()?;
+        self.cluster.succeed::<IgnoredAny>(&["check", "--read-data"]).map(drop)
+    }
+}
+
+fn digest(root: &Path) -> Result<String> {
+    // The digest doesn't depend on the keys.
+    Ok(Keys::default().manifest(root)?.digest)
+}
+
+impl Host {
+    fn new(cluster: &Cluster, dir: &Path, name: &str) -> Result<Self> {
+        let (source, cache) = (dir.join(name), dir.join(format!("{name}-cache")));
+        files::make_unique(&source, 50)?;
+        Ok(Self { credential: cluster.enrol(name)?, source, cache })
+    }
+
+    pub fn add_files(&self) -> Result<()> {
+        files::make_unique(&self.source.join(format!("later {}", fastrand::u32(..))), 50)
+    }
+
+    pub fn start_backup(&self, cluster: &Cluster) -> Result<Running> {
+        cluster.start_as(&self.credential, &self.cache, &["backup", &self.source.to_string_lossy()])
+    }
+
+    pub fn back_up(&self, cluster: &Cluster) -> Result<Complete> {
+        match self.start_backup(cluster)?.finish()? {
+            (Ending::Succeeded, Some(saved)) => self.confirm(saved),
+            (ending, _) => bail!("backup: {ending:?}"),
+        }
+    }
+
+    /// The files must not have changed since the backup began.
+    pub fn confirm(&self, Saved { snapshot, .. }: Saved) -> Result<Complete> {
+        Ok(Complete { snapshot, source: self.source.clone(), digest: digest(&self.source)? })
+    }
+}
+
+impl Complete {
+    pub fn expect_exact(&self, cluster: &Cluster) -> Result<()> {
+        let target = cluster.dir.join("restored");
+        cluster.succeed::<IgnoredAny>(&["restore", &self.snapshot, &target.to_string_lossy()])?;
+        let restored = digest(&target.join(self.source.strip_prefix("/")?))?;
+        ensure!(restored == self.digest, "{} restores to other files than were sent", self.snapshot);
+        Ok(fs::remove_dir_all(target)?)
+    }
+}
