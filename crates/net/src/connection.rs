@@ -24,7 +24,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::{
     addresses,
-    delays::Delays,
+    delays::{Delays, Trickle},
     frame::{self, ALIVE_INTERVAL, FrameWriter, Kind},
     tls,
 };
@@ -97,6 +97,10 @@ pub(crate) struct Connection {
     heard: AtomicBool,
     /// How many looks in a row have found none, while the peer owed an answer.
     silent_checks: AtomicU32,
+    /// Of the reply that is arriving.
+    trickle: Trickle,
+    /// Of the request that is arriving at the peer, by its word.
+    peers_trickle: AtomicU32,
     delays: Arc<Delays>,
     /// Nothing has arrived since we last spoke. It outlasts an abandoned call, so that callers who give up
     /// early still find out that the peer is silent.
@@ -121,6 +125,8 @@ impl Connection {
             outbox,
             heard: false.into(),
             silent_checks: 0.into(),
+            trickle: Trickle::default(),
+            peers_trickle: 0.into(),
             delays,
             unanswered: true.into(),
             spoke: Notify::new(),
@@ -201,9 +207,17 @@ impl Connection {
         loop {
             let header = frame::read_header(&mut stream).await?;
             self.hear();
-            let (_, payload) = frame::read_body(&mut stream, header, || self.hear()).await?;
+            let on_progress = || {
+                self.hear();
+                self.trickle.note_progress();
+            };
+            let (_, payload) = frame::read_body(&mut stream, header, on_progress).await?;
+            self.trickle.note_end();
             let reply = match header.kind {
-                Kind::Alive => continue,
+                Kind::Alive => {
+                    self.peers_trickle.fetch_max(header.call.try_into().unwrap_or(u32::MAX), Relaxed);
+                    continue;
+                }
                 Kind::Reply => Ok(payload),
                 Kind::Failure => Err(decode_failure(&payload.head)),
                 Kind::Request | Kind::Cancel => return Err(frame::malformed("a request to a caller")),
@@ -261,7 +275,8 @@ impl Connection {
             let before = Instant::now();
             tokio::time::sleep(ALIVE_INTERVAL).await;
             if self.heard.swap(false, Relaxed) {
-                self.delays.note(&self.address, self.silent_checks.swap(0, Relaxed));
+                let trickled = self.trickle.check().max(self.peers_trickle.swap(0, Relaxed));
+                self.delays.note(&self.address, self.silent_checks.swap(0, Relaxed), trickled);
                 unheard_checks = 0;
             } else {
                 let silent_checks = self.silent_checks.fetch_add(1, Relaxed) + 1;

@@ -4,7 +4,13 @@
 //! Giving them up would only send the same bytes again. A peer that is frozen or dead is silent while the others are
 //! prompt, and is given up as soon as on a sound network.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -30,10 +36,12 @@ struct Peer {
 }
 
 impl Delays {
-    /// Notes that a peer has spoken, on any connection, after `silent_checks` in which it owed an answer.
-    pub fn note(&self, address: &Arc<str>, silent_checks: u32) {
+    /// Notes that a peer has spoken, on any connection, after `silent_checks` in which it owed an answer. A frame that
+    /// has trickled shows a slow link before the first loss on it does.
+    pub fn note(&self, address: &Arc<str>, silent_checks: u32, trickled_checks: u32) {
         // The peer's timer and ours have the same period, so missing one check means nothing.
-        let (late, now) = (silent_checks.saturating_sub(1), Instant::now());
+        let late = silent_checks.saturating_sub(1).max(trickled_checks.saturating_sub(1) / 2);
+        let (late, now) = (late.min(MOST_CHECKS), Instant::now());
         let mut peers = self.0.lock();
         let peer = peers.entry(address.clone()).or_insert(Peer { heard: now, latest: (late, now) });
         peer.heard = now;
@@ -61,16 +69,39 @@ impl Delays {
     }
 }
 
+/// Counts the checks for which one frame has kept arriving. A frame that waits for a busy server doesn't count.
+#[derive(Default)]
+pub(crate) struct Trickle {
+    has_moved: AtomicBool,
+    checks: AtomicU32,
+}
+
+impl Trickle {
+    pub fn note_progress(&self) {
+        self.has_moved.store(true, Relaxed);
+    }
+
+    pub fn note_end(&self) {
+        self.has_moved.store(false, Relaxed);
+        self.checks.store(0, Relaxed);
+    }
+
+    pub fn check(&self) -> u32 {
+        let moved = self.has_moved.swap(false, Relaxed).into();
+        self.checks.fetch_add(moved, Relaxed) + moved
+    }
+}
+
 #[test]
 fn patience_grows_only_when_most_other_peers_are_late() {
     let (delays, peers) = (Delays::default(), ["a", "b", "c", "d"].map(Arc::<str>::from));
     assert_eq!(delays.limit("a"), FIRST_CHECKS);
-    peers.iter().for_each(|peer| delays.note(peer, 1));
+    peers.iter().for_each(|peer| delays.note(peer, 1, 2));
     assert_eq!(delays.limit("a"), FEWEST_CHECKS);
-    delays.note(&peers[0], 5);
-    delays.note(&peers[1], 5);
+    delays.note(&peers[0], 5, 0);
+    delays.note(&peers[1], 5, 0);
     assert_eq!(delays.limit("a"), FEWEST_CHECKS);
-    delays.note(&peers[2], 4);
-    delays.note(&peers[2], 0);
+    delays.note(&peers[2], 0, 7);
+    delays.note(&peers[2], 0, 0);
     assert_eq!(delays.limit("a"), FEWEST_CHECKS + 3 * CHECKS_PER_LATE_CHECK);
 }

@@ -32,6 +32,11 @@ const CALLS_A_STRAND: usize = 6;
 /// Fewer will do, if they send this much together.
 const BYTES_A_STRAND: usize = 8 << 20;
 
+/// More strands are used only once this much has moved in [`FAST_WITHIN`]. On a slower link one core is plenty, and
+/// many connections would make each other lose packets.
+const FAST_BYTES: usize = 4 << 20;
+const FAST_WITHIN: Duration = Duration::from_millis(100);
+
 /// One of the connections to a peer: its lane, and its number in that lane.
 type Strand = (Lane, u8);
 
@@ -52,6 +57,26 @@ struct State {
     silent: FxHashMap<Arc<str>, Instant>,
     /// Methods that have replied with bulk bytes, and so are likely to again.
     bulk_methods: FxHashSet<&'static str>,
+    speed: Speed,
+}
+
+#[derive(Default)]
+struct Speed {
+    since: Option<Instant>,
+    bytes: usize,
+    is_fast: bool,
+}
+
+impl Speed {
+    fn note(&mut self, bytes: usize, began: Instant) {
+        if self.since.is_none_or(|since| since.elapsed() > FAST_WITHIN) {
+            (self.since, self.bytes) = (Some(Instant::now()), 0);
+        }
+        // Calls that share a slow link may all end together, so each counts at its own pace.
+        let share = FAST_WITHIN.div_duration_f64(began.elapsed().max(FAST_WITHIN));
+        self.bytes += (bytes as f64 * share) as usize;
+        self.is_fast |= self.bytes >= FAST_BYTES;
+    }
 }
 
 impl TcpNetwork {
@@ -92,7 +117,7 @@ impl TcpNetwork {
             };
             // A connection stays on the thread where it began, so the move to other threads takes new ones.
             let first = if self.drivers.has_more_threads() { STRANDS } else { 0 };
-            (first..first + STRANDS)
+            (first..first + if state.speed.is_fast { STRANDS } else { 1 })
                 .map(|number| (Lane::Bulk, number))
                 .min_by_key(load)
                 .expect("there are strands")
@@ -125,6 +150,7 @@ impl TcpNetwork {
     }
 
     fn ended(&self, address: Arc<str>, strand: Strand, ending: &Ending) {
+        tracing::debug!(cause = %ending.error(&address, None), "a connection has ended");
         let mut state = self.state.lock();
         state.connections.remove(&(address.clone(), strand));
         if matches!(ending, Ending::Silent)
@@ -148,14 +174,18 @@ impl Network for TcpNetwork {
             Ok(chosen) => chosen,
             Err(error) => return Box::pin(future::ready(Err(error))),
         };
-        let sent_bytes = payload.bulk.len();
+        let (sent_bytes, began) = (payload.bulk.len(), Instant::now());
         let reply = connection.call(Request { node: to.node, method, payload });
         let this = self.this.upgrade().expect("a network in use is alive");
         Box::pin(async move {
             let reply = reply.await?;
-            this.drivers.note_traffic(sent_bytes + reply.bulk.len());
+            let (bytes, mut state) = (sent_bytes + reply.bulk.len(), this.state.lock());
+            state.speed.note(bytes, began);
+            if state.speed.is_fast {
+                this.drivers.note_traffic(bytes);
+            }
             if Lane::of(reply.bulk.len()) > lane {
-                this.state.lock().bulk_methods.insert(method);
+                state.bulk_methods.insert(method);
             }
             Ok(reply)
         })

@@ -21,6 +21,7 @@ use tokio::{
 
 use crate::{
     budget::{ConnectionBudget, Lane, Reservation},
+    delays::Trickle,
     frame::{self, ALIVE_INTERVAL, FrameWriter, Kind, STALL_LIMIT},
     tls::Stream,
 };
@@ -65,6 +66,7 @@ struct Serving {
     running: Mutex<FxHashMap<u64, AbortHandle>>,
     /// A frame is waiting for memory or is being read.
     receiving: AtomicBool,
+    trickle: Trickle,
     /// A frame has arrived since we last wrote one.
     owes_answer: AtomicBool,
     arrived: Notify,
@@ -85,6 +87,7 @@ pub(crate) async fn serve(
         outbox: Outbox { frames, unsent_bytes: watch::Sender::new(0) },
         running: Mutex::default(),
         receiving: false.into(),
+        trickle: Trickle::default(),
         owes_answer: false.into(),
         arrived: Notify::new(),
     };
@@ -117,7 +120,9 @@ impl Serving {
             let reservation =
                 self.budget.reserve(Lane::of(header.bulk_bytes()), header.payload_bytes()).await;
             let reservation = reservation.ok_or_else(|| frame::malformed("an oversized request"))?;
-            let (method, request) = frame::read_body(&mut stream, header, || {}).await?;
+            let (method, request) =
+                frame::read_body(&mut stream, header, || self.trickle.note_progress()).await?;
+            self.trickle.note_end();
             let (handler, peer, outbox) = (self.handler.clone(), self.peer, self.outbox.clone());
             let task = tokio::spawn(async move {
                 let method = String::from_utf8_lossy(&method).into_owned();
@@ -164,8 +169,12 @@ impl Serving {
                 if !is_busy && !self.owes_answer.load(Relaxed) {
                     break;
                 }
-                let alive =
-                    Outgoing { kind: Kind::Alive, call: 0, payload: Payload::default(), _reservation: None };
+                let alive = Outgoing {
+                    kind: Kind::Alive,
+                    call: self.trickle.check().into(),
+                    payload: Payload::default(),
+                    _reservation: None,
+                };
                 let _ = self.outbox.frames.send(alive);
             }
         }

@@ -9,7 +9,7 @@ use cairn_core::{ChunkId, Epoch, ErrorKind, Place, Position, Result, WriterId, e
 use cairn_env::{Env, Outage};
 use cairn_ledger::{ClusterMap, LedgerClient};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use self::{claims::Stakes, routing::Routing};
 use crate::{
@@ -24,6 +24,14 @@ const LOCATE_PAUSE: Duration = Duration::from_millis(200);
 /// How long lookups wait for servers that are silent. Overloaded ones look dead for a few seconds, and if 300
 /// hosts then uploaded everything, they would stay overloaded.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(10);
+
+/// While the leader takes longer than this to answer, too, the servers' silence is taken for overload, and the wait
+/// for them starts afresh.
+const PROMPT_ANSWER: Duration = Duration::from_millis(300);
+/// A lookup that has waited this long asks the leader. By then a range's second server has had its turn.
+const SUSPECT_OVERLOAD_AFTER: Duration = Duration::from_secs(4);
+/// No lookup waits longer than this, overload or not.
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(300);
 
 pub struct Lookups {
     /// One for each id, in the order asked.
@@ -67,7 +75,7 @@ impl IndexClient {
     }
 
     async fn ask_patiently(&self, writer: WriterId, epoch: Epoch, ids: &[ChunkId], claim: bool) -> Lookups {
-        let position = self.ledger.position();
+        let (position, began) = (self.ledger.position(), Instant::now());
         let mut lookups = Lookups { answers: ids.iter().map(|_| Answer::Absent).collect(), contended: false };
         let (mut open, mut has_waited) = ((0..ids.len()).collect::<Vec<_>>(), false);
         loop {
@@ -93,6 +101,11 @@ impl IndexClient {
                     self.outage.lock().end();
                 }
                 return lookups;
+            }
+            if (SUSPECT_OVERLOAD_AFTER..OVERLOAD_PATIENCE).contains(&began.elapsed())
+                && !matches!(timeout(PROMPT_ANSWER, self.ledger.refresh_map()).await, Ok(Ok(_)))
+            {
+                self.outage.lock().end();
             }
             let Some(pause) = self.outage.lock().pause(Instant::now()) else {
                 tracing::info!(chunks = open.len(), "no index server answers, so these count as absent");
