@@ -4,7 +4,7 @@ use crate::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::HostKeys,
 };
-use cairn_core::{Result, envelope::checksum, error};
+use cairn_core::{ChunkId, Result, envelope::checksum, error};
 
 use super::{
     Entry, Tag,
@@ -86,29 +86,81 @@ impl DirectoryBuilder {
     pub const MAX_XATTR_BYTES: usize = 2 << 20;
 
     pub fn push(&mut self, keys: &HostKeys, entry: Entry, nodes: &mut Vec<Chunk>) {
+        self.push_beside(keys, entry, &|_| true, nodes);
+    }
+
+    /// For a directory that was saved before. A leaf that isn't `unchanged` is cut into short ones, since names that
+    /// changed once tend to change again. The same entries give the same short leaves the next time.
+    pub fn push_beside(
+        &mut self,
+        keys: &HostKeys,
+        entry: Entry,
+        unchanged: &dyn Fn(&ChunkId) -> bool,
+        nodes: &mut Vec<Chunk>,
+    ) {
         self.leaf_bytes += entry.weight();
         let ends = LEAF.ends(self.leaf.len() + 1, checksum(&entry.name), 0);
         self.leaf.push(entry);
         if ends || self.leaf_bytes >= LEAF_BYTES {
-            self.end_leaf(keys, nodes);
+            self.end_leaf(keys, unchanged, nodes);
         }
     }
 
     /// Returns the directory's top node.
-    pub fn finish(mut self, keys: &HostKeys, nodes: &mut Vec<Chunk>) -> ChunkRef {
+    pub fn finish(self, keys: &HostKeys, nodes: &mut Vec<Chunk>) -> ChunkRef {
+        self.finish_beside(keys, &|_| true, nodes)
+    }
+
+    /// See [`Self::push_beside`].
+    pub fn finish_beside(
+        mut self,
+        keys: &HostKeys,
+        unchanged: &dyn Fn(&ChunkId) -> bool,
+        nodes: &mut Vec<Chunk>,
+    ) -> ChunkRef {
         if !self.leaf.is_empty() || self.branches.is_empty() {
-            self.end_leaf(keys, nodes);
+            let is_small = self.branches.is_empty() && self.leaf.len() < knob("SMALL");
+            self.end_leaf(keys, &|id| is_small || unchanged(id), nodes);
         }
         self.branches.finish(keys, nodes).expect("there is at least one leaf").node
     }
 
-    fn end_leaf(&mut self, keys: &HostKeys, nodes: &mut Vec<Chunk>) {
-        let children = self.leaf.iter().filter_map(Entry::chunk).collect();
-        let leaf = Tag::Entries.encode(keys, children, &row::encode(&self.leaf));
-        let first_name = self.leaf.drain(..).next().map(|entry| entry.name).unwrap_or_default();
-        let branch = Branch { first_name, node: leaf.reference };
-        nodes.push(leaf);
+    fn end_leaf(&mut self, keys: &HostKeys, unchanged: &dyn Fn(&ChunkId) -> bool, nodes: &mut Vec<Chunk>) {
+        let whole = leaf(keys, &self.leaf);
+        let short = Fanout { least: knob("LEAST"), odds: knob("ODDS") as u32, most: knob("MOST") };
+        let mut add = |leaf: Chunk, first: Option<&Entry>| {
+            let first_name = first.map(|entry| entry.name.clone()).unwrap_or_default();
+            let branch = Branch { first_name, node: leaf.reference };
+            nodes.push(leaf);
+            self.branches.push(keys, branch, nodes);
+        };
+        let mut rest = &self.leaf[..];
+        if rest.is_empty() || unchanged(&whole.id()) {
+            add(whole, rest.first());
+        } else {
+            while !rest.is_empty() {
+                let hash = |entry: &Entry| match knob("INODE") {
+                    1 => checksum(&entry.stamp.unwrap().inode.to_le_bytes()),
+                    _ => checksum(&entry.name),
+                };
+                let len = (1..=rest.len().saturating_sub(knob("TAIL")))
+                    .find(|&len| short.ends(len, hash(&rest[len - 1]), 0))
+                    .unwrap_or(rest.len());
+                add(leaf(keys, &rest[..len]), rest.first());
+                rest = &rest[len..];
+            }
+        }
+        self.leaf.clear();
         self.leaf_bytes = 0;
-        self.branches.push(keys, branch, nodes);
     }
+}
+
+fn knob(name: &str) -> usize {
+    let defaults = [("SMALL", 24), ("LEAST", 3), ("ODDS", 4), ("MOST", 16), ("TAIL", 2), ("INODE", 0)];
+    let default = defaults.into_iter().find(|(known, _)| *known == name).unwrap().1;
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}
+
+fn leaf(keys: &HostKeys, entries: &[Entry]) -> Chunk {
+    Tag::Entries.encode(keys, entries.iter().filter_map(Entry::chunk).collect(), &row::encode(entries))
 }
