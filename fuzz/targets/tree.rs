@@ -9,15 +9,25 @@ use cairn_format::{
     keys::Key,
 };
 
-libfuzzer_sys::fuzz_target!(|input: (u64, Vec<bool>, &[u8])| {
-    let (len, are_trees, content) = input;
+libfuzzer_sys::fuzz_target!(|input: (u64, Vec<bool>, &[u8], &[u8])| {
+    let (len, are_trees, base_content, content) = input;
     let named = |is_tree| {
         let kind = if is_tree { ChunkKind::Tree } else { ChunkKind::Data };
         ChunkRef { kind, id: ChunkId([0; 32]), key: Key([0; 32]) }
     };
     let children = are_trees.into_iter().map(named).collect();
     let chunk = Chunk { reference: named(true), children, content: Bytes::copy_from_slice(content) };
-    if let Ok(DirectoryNode::Entries(entries)) = DirectoryNode::decode(&chunk) {
+    let base = Chunk {
+        reference: named(true),
+        children: chunk.children.iter().skip(1).copied().collect(),
+        content: Bytes::copy_from_slice(base_content),
+    };
+    let entries = match DirectoryNode::decode(&chunk) {
+        Ok(DirectoryNode::Entries(entries)) => Some(entries),
+        Ok(DirectoryNode::Amended(leaf)) => leaf.apply(&base).ok(),
+        _ => None,
+    };
+    if let Some(entries) = entries {
         assert!(entries.is_sorted_by(|a, b| a.name < b.name));
         assert!(entries.iter().all(|entry| !entry.name.contains(&b'/') && entry.name != b".."));
     }

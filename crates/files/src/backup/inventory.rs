@@ -40,15 +40,16 @@ fn hash_of_inode(inode: u64) -> u32 {
 }
 
 /// The folders, and the files of several chunks, in a node of any kind. A file of one chunk is found by its id.
-fn entries_with_trees(node: &Chunk) -> Vec<Entry> {
+/// `None` if the node amends a leaf that can't be read.
+fn entries_with_trees(cache: &FileCache, node: &Chunk) -> Option<Vec<Entry>> {
     let is_tree = |chunk: &ChunkRef| chunk.kind == ChunkKind::Tree;
-    match node.children.iter().any(is_tree).then(|| DirectoryNode::decode(node)) {
-        Some(Ok(DirectoryNode::Entries(mut entries))) => {
-            entries.retain(|entry| entry.chunk().as_ref().is_some_and(is_tree));
-            entries
-        }
+    let mut entries = match node.children.iter().any(is_tree).then(|| DirectoryNode::decode(node)) {
+        Some(Ok(DirectoryNode::Entries(entries))) => entries,
+        Some(Ok(DirectoryNode::Amended(leaf))) => leaf.apply(&cache.get(&leaf.base())?).ok()?,
         _ => Vec::new(),
-    }
+    };
+    entries.retain(|entry| entry.chunk().as_ref().is_some_and(is_tree));
+    Some(entries)
 }
 
 impl Inventory {
@@ -73,7 +74,8 @@ impl Inventory {
                     ChunkKind::Tree => ahead.push((*child, number)),
                 }
             }
-            let stamps = entries_with_trees(&node).into_iter().filter_map(|entry| entry.stamp);
+            let stamps =
+                entries_with_trees(cache, &node).into_iter().flatten().filter_map(|entry| entry.stamp);
             hashes.extend(stamps.map(|stamp| hash_of_inode(stamp.inode)));
             table.add(&Vec::from_iter(
                 hashes.drain(..).map(|hash| u64::from(hash) << 32 | u64::from(number)),
@@ -129,8 +131,11 @@ impl Pass<'_> {
         let Some((inventory, cache)) = self.inventory() else { return Vec::new() };
         let mut found = Vec::new();
         for node in inventory.candidates(hash_of_inode(inode)) {
-            let mut entries =
-                inventory.node(cache, node).into_iter().flat_map(|node| entries_with_trees(&node));
+            let mut entries = inventory
+                .node(cache, node)
+                .and_then(|node| entries_with_trees(cache, &node))
+                .into_iter()
+                .flatten();
             let entry = entries.find(|entry| entry.stamp.is_some_and(|stamp| stamp.inode == inode));
             found.extend(entry.map(|entry| Namesake { entry, node }));
         }
@@ -144,8 +149,8 @@ impl Pass<'_> {
         let chain = iter::successors(Some(namesake.node), |&number| Some(inventory.above[number as usize]));
         for number in chain.take_while(|&number| number != 0).map(|number| number as usize) {
             let is_it = |chunk: ChunkRef| chunk.id.prefix() == inventory.prefixes[number];
-            let entries = entries_with_trees(&inventory.node(cache, inventory.above[number])?);
-            // A node of branches has no entries, and adds no name.
+            let entries = entries_with_trees(cache, &inventory.node(cache, inventory.above[number])?)?;
+            // Only a step from an entry to its folder adds a name.
             names
                 .extend(entries.into_iter().find(|entry| entry.chunk().is_some_and(is_it)).map(|it| it.name));
         }

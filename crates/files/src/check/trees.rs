@@ -3,14 +3,17 @@
 use std::collections::HashSet;
 
 use cairn_core::{HostId, Result};
-use cairn_format::chunk::Chunk;
+use cairn_format::chunk::{Chunk, ChunkRef};
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::{
     Check,
     records::{Edge, Need, Sets, fingerprint},
 };
-use crate::read::Node;
+use crate::{
+    read::{Listed, Node, read_nodes},
+    tree::Amendment,
+};
 
 const BATCH_NODES: usize = 1024;
 const BATCHES_AT_ONCE: usize = 8;
@@ -41,21 +44,19 @@ pub async fn visit(check: &Check<'_>, sets: &mut Sets) -> Result<Vec<u64>> {
                 ))
             };
             let batch: Vec<_> = std::iter::from_fn(|| stack.pop()).filter(is_new).take(BATCH_NODES).collect();
-            let (reader, keys, nodes) = (check.reader.clone(), check.keys.clone(), batch.clone());
-            reads.push(check.cluster.env.spawn(async move {
-                let ids: Vec<_> = batch.iter().map(|(_, node)| node.reference().id).collect();
-                let expand = move |number: usize, stored: bytes::Bytes| {
-                    let (host, node): (HostId, Node) = nodes[number];
-                    let chunk = Chunk::open(&keys[&host], &node.reference(), &stored)?;
-                    Ok((node.decode(&chunk)?.nodes(), chunk.children))
-                };
-                (reader.read_with(&ids, expand).await, batch)
-            }));
+            let nodes = batch.iter().map(|&(host, node)| (check.keys[&host], node)).collect();
+            let reader = check.reader.clone();
+            reads.push(
+                check
+                    .cluster
+                    .env
+                    .spawn(async move { (read_nodes(&reader, nodes, |_| true, expand).await, batch) }),
+            );
         }
         let Some((expanded, batch)) = reads.next().await else { return Ok(unreadable) };
         for (&(host, node), expanded) in batch.iter().zip(expanded?).rev() {
             let parent = fingerprint(&node.reference());
-            let Ok((below, children)) = expanded else {
+            let Ok(Some((below, children))) = expanded else {
                 unreadable.push(parent);
                 continue;
             };
@@ -66,4 +67,11 @@ pub async fn visit(check: &Check<'_>, sets: &mut Sets) -> Result<Vec<u64>> {
             }
         }
     }
+}
+
+/// The nodes to visit next, and all children. A base is visited like any leaf, as collection keeps all that it lists.
+fn expand(chunk: &Chunk, listed: Listed) -> (Vec<Node>, Vec<ChunkRef>) {
+    let mut below = listed.nodes();
+    below.extend(Amendment::of(chunk).map(|leaf| Node::Listing(leaf.base())));
+    (below, chunk.children.clone())
 }

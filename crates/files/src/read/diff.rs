@@ -10,8 +10,8 @@ use futures::{
     stream,
 };
 
-use super::{SnapshotPath, Tree, compare::has_same_bytes};
-use crate::tree::{DirectoryNode, Entry, Kind};
+use super::{Listed, Node, SnapshotPath, Tree, compare::has_same_bytes, read_nodes};
+use crate::tree::{Entry, Kind};
 
 /// How many folders share each round trip.
 const FOLDERS_AT_ONCE: usize = 256;
@@ -82,18 +82,23 @@ async fn unshared_entries(
     let mut nodes = listings.map(Vec::from_iter);
     while nodes.iter().any(|side| !side.is_empty()) {
         let [old_nodes, new_nodes] = nodes.map(HashSet::<ChunkRef>::from_iter);
-        let old_only: Vec<_> = old_nodes.difference(&new_nodes).copied().collect();
-        let new_only: Vec<_> = new_nodes.difference(&old_nodes).copied().collect();
-        let (old_chunks, new_chunks) = try_join(trees[0].read(&old_only), trees[1].read(&new_only)).await?;
+        let read = |tree: &Tree, own: &HashSet<ChunkRef>, other| {
+            let nodes = own.difference(other).map(|&node| (tree.keys, Node::Listing(node))).collect();
+            let reader = tree.reader.clone();
+            async move { read_nodes(&reader, nodes, |_| true, |_, listed| listed).await }
+        };
+        let (old, new) =
+            try_join(read(trees[0], &old_nodes, &new_nodes), read(trees[1], &new_nodes, &old_nodes)).await?;
         nodes = Default::default();
-        for (side, chunks) in [old_chunks, new_chunks].into_iter().enumerate() {
-            for chunk in chunks {
-                match DirectoryNode::decode(&chunk?)? {
-                    DirectoryNode::Branches(branches) => nodes[side].extend(branches.iter().map(|b| b.node)),
-                    DirectoryNode::Entries(leaf) => leaf.into_iter().for_each(|entry| {
+        for (side, answers) in [old, new].into_iter().enumerate() {
+            for listed in answers {
+                match listed? {
+                    Some(Listed::Branches(branches)) => nodes[side].extend(branches),
+                    Some(Listed::Entries(leaf)) => leaf.into_iter().for_each(|entry| {
                         let name = entry.name.clone();
                         entries.entry(name).or_default()[side] = Some(entry);
                     }),
+                    _ => unreachable!("every node is wanted, and is read as a listing"),
                 }
             }
         }

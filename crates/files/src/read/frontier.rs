@@ -159,7 +159,10 @@ mod tests {
     };
 
     use super::*;
-    use crate::tree::{DirectoryBuilder, Time};
+    use crate::{
+        read::node::Decoded,
+        tree::{DirectoryBuilder, Time},
+    };
 
     const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
 
@@ -196,7 +199,10 @@ mod tests {
         while !frontier.items.is_empty() {
             // Some answers are put off, as when nodes are large.
             let answer = |(number, node): (usize, Node)| {
-                (number % 8 != 7).then(|| node.decode(&nodes[&node.reference().id])).transpose()
+                let Decoded::Listed(listed) = node.decode(&nodes[&node.reference().id])? else {
+                    unreachable!("a first backup amends nothing")
+                };
+                Ok((number % 8 != 7).then_some(listed))
             };
             frontier.fill(frontier.wanted().into_iter().enumerate().map(answer).collect());
             most_items = most_items.max(frontier.items.len());

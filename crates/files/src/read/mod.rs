@@ -28,7 +28,11 @@ pub use self::{
     pin::{Choice, Pinned},
     walk::{Depth, Step, Walk},
 };
-pub(crate) use self::{content::Identity, node::Node, scope::Scope};
+pub(crate) use self::{
+    content::Identity,
+    node::{Listed, Node, read_nodes},
+    scope::Scope,
+};
 use crate::tree::{Branch, DirectoryNode, Entry, Kind};
 
 /// One snapshot's files. Cheap to clone.
@@ -100,9 +104,11 @@ pub(crate) async fn find<F: Future<Output = Result<Chunk>>>(
     name: &[u8],
     read: impl Fn(ChunkRef) -> F,
 ) -> Result<Option<Entry>> {
+    let named = |leaf: Vec<Entry>| leaf.into_iter().find(|entry| entry.name == name);
     loop {
         match DirectoryNode::decode(&read(node).await?)? {
-            DirectoryNode::Entries(leaf) => return Ok(leaf.into_iter().find(|entry| entry.name == name)),
+            DirectoryNode::Entries(leaf) => return Ok(named(leaf)),
+            DirectoryNode::Amended(leaf) => return Ok(named(leaf.apply(&read(leaf.base()).await?)?)),
             DirectoryNode::Branches(branches) => match Branch::holding(&branches, name) {
                 Some(branch) => node = branch.node,
                 None => return Ok(None),

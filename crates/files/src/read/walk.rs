@@ -1,8 +1,10 @@
 //! A walk in the order of names that reads ahead.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
 
-use bytes::Bytes;
 use cairn_core::{Error, Result};
 use cairn_env::Task;
 use cairn_format::chunk::{Chunk, ChunkRef};
@@ -11,7 +13,7 @@ use tokio::sync::mpsc;
 use super::{
     Node, SnapshotPath, Tree,
     frontier::{Frontier, WINDOW_BYTES},
-    node::Listed,
+    node::{Listed, read_nodes},
 };
 use crate::tree::{Entry, Kind, Region};
 
@@ -147,15 +149,12 @@ async fn read_ahead(tree: Tree, mut frontier: Frontier, lots: mpsc::Sender<Resul
 
 /// If the nodes turn out far larger than usual, some are left for a later round, but never the first.
 async fn read_round(tree: &Tree, nodes: Vec<Node>) -> Result<Vec<Result<Option<Listed>>>> {
-    let ids: Vec<_> = nodes.iter().map(|node| node.reference().id).collect();
-    let (keys, decoded_bytes) = (tree.keys, AtomicUsize::new(0));
-    let decode = move |number: usize, stored: Bytes| {
-        if number > 0 && decoded_bytes.load(Ordering::Relaxed) > 2 * WINDOW_BYTES {
-            return Ok(None);
-        }
-        let listed = nodes[number].decode(&Chunk::open(&keys, &nodes[number].reference(), &stored)?)?;
+    let decoded_bytes = Arc::new(AtomicUsize::new(0));
+    let so_far = decoded_bytes.clone();
+    let has_room = move |number| number == 0 || so_far.load(Ordering::Relaxed) <= 2 * WINDOW_BYTES;
+    let count = move |_: &Chunk, listed| {
         decoded_bytes.fetch_add(Frontier::bytes_of(&listed), Ordering::Relaxed);
-        Ok(Some(listed))
+        listed
     };
-    tree.reader.read_with(&ids, decode).await
+    read_nodes(&tree.reader, nodes.into_iter().map(|node| (tree.keys, node)).collect(), has_room, count).await
 }

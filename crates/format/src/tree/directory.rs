@@ -1,21 +1,25 @@
 //! The listings of directories.
 
+use std::{collections::VecDeque, mem};
+
 use crate::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::HostKeys,
 };
-use cairn_core::{ChunkId, Result, envelope::checksum, error};
+use cairn_core::{Result, envelope::checksum, error};
 
 use super::{
-    Entry, Tag,
+    Amendment, Entry, OldLeaf, Tag,
     levels::{Fanout, Levels, Link},
     row,
 };
 
-/// A changed file rewrites its whole leaf, at about 90 bytes an entry.
+/// A leaf takes about 100 bytes an entry.
 const LEAF: Fanout = Fanout { least: 12, odds: 16, most: 128 };
 /// Ends a leaf of heavy entries long before it outgrows a chunk.
 const LEAF_BYTES: usize = 64 << 10;
+/// Old leaves would pile up in a builder that is given none of their names.
+const MOST_LEAVES_AHEAD: usize = 128;
 
 /// One tree chunk of a directory. Names rise strictly, bytewise, within a node. Only a reader of several
 /// nodes can see whether they also do from one node to the next.
@@ -23,6 +27,8 @@ const LEAF_BYTES: usize = 64 << 10;
 pub enum DirectoryNode {
     Entries(Vec<Entry>),
     Branches(Vec<Branch>),
+    /// A leaf whose entries take one more chunk to read.
+    Amended(Amendment),
 }
 
 /// The part of a directory from `first_name` up to the next branch's.
@@ -43,6 +49,8 @@ impl DirectoryNode {
                 && chunk.children.iter().all(|child| child.kind == ChunkKind::Tree);
             let branch = |(name, &node): (&[u8], _)| Branch { first_name: name.to_vec(), node };
             valid.then(|| Self::Branches(names.into_iter().zip(&chunk.children).map(branch).collect()))
+        } else if Tag::Amended.marks(chunk) {
+            Amendment::of(chunk).map(Self::Amended)
         } else {
             row::decode(Tag::Entries.decode(chunk)?, &chunk.children).map(Self::Entries)
         };
@@ -79,88 +87,95 @@ pub struct DirectoryBuilder {
     leaf: Vec<Entry>,
     leaf_bytes: usize,
     branches: Levels<Branch>,
+    /// The old leaf whose names `leaf` is taking, and those after it.
+    old: Option<OldLeaf>,
+    ahead: VecDeque<OldLeaf>,
 }
 
 impl DirectoryBuilder {
     /// The most that the xattrs of one entry may take, so that its leaf fits in a chunk.
     pub const MAX_XATTR_BYTES: usize = 2 << 20;
 
-    pub fn push(&mut self, keys: &HostKeys, entry: Entry, nodes: &mut Vec<Chunk>) {
-        self.push_beside(keys, entry, &|_| true, nodes);
+    /// Gives a leaf of the directory as it was last saved, before the names that it would hold. New leaves then end
+    /// where the old ones did, and may be amendments of them. Leaves come in order, and any may be left out.
+    pub fn follow(&mut self, old: OldLeaf) {
+        self.ahead.drain(..self.ahead.len().saturating_sub(MOST_LEAVES_AHEAD));
+        self.ahead.push_back(old);
     }
 
-    /// For a directory that was saved before. A leaf that isn't `unchanged` is cut into short ones, since names that
-    /// changed once tend to change again. The same entries give the same short leaves the next time.
-    pub fn push_beside(
-        &mut self,
-        keys: &HostKeys,
-        entry: Entry,
-        unchanged: &dyn Fn(&ChunkId) -> bool,
-        nodes: &mut Vec<Chunk>,
-    ) {
-        self.leaf_bytes += entry.weight();
-        let ends = LEAF.ends(self.leaf.len() + 1, checksum(&entry.name), 0);
-        self.leaf.push(entry);
-        if ends || self.leaf_bytes >= LEAF_BYTES {
-            self.end_leaf(keys, unchanged, nodes);
+    pub fn push(&mut self, keys: &HostKeys, entry: Entry, nodes: &mut Vec<Chunk>) {
+        let is_first = self.leaf.is_empty() && self.branches.is_empty();
+        let reached = self.ahead.iter().take_while(|old| old.first_name <= entry.name).count();
+        // Names before the first old leaf's belong to it too.
+        let reached = if is_first { reached.max(1).min(self.ahead.len()) } else { reached };
+        let old = self.ahead.drain(..reached).next_back();
+        if let Some(old) = old {
+            self.leave_old(keys, false, nodes);
+            self.old = Some(old);
         }
+        if self.leaf.len() >= LEAF.most || self.leaf_bytes >= LEAF_BYTES {
+            self.cut_afresh(keys, nodes);
+        }
+        self.add(keys, entry, nodes);
     }
 
     /// Returns the directory's top node.
-    pub fn finish(self, keys: &HostKeys, nodes: &mut Vec<Chunk>) -> ChunkRef {
-        self.finish_beside(keys, &|_| true, nodes)
-    }
-
-    /// See [`Self::push_beside`].
-    pub fn finish_beside(
-        mut self,
-        keys: &HostKeys,
-        unchanged: &dyn Fn(&ChunkId) -> bool,
-        nodes: &mut Vec<Chunk>,
-    ) -> ChunkRef {
-        if !self.leaf.is_empty() || self.branches.is_empty() {
-            let is_small = self.branches.is_empty() && self.leaf.len() < knob("SMALL");
-            self.end_leaf(keys, &|id| is_small || unchanged(id), nodes);
+    pub fn finish(mut self, keys: &HostKeys, nodes: &mut Vec<Chunk>) -> ChunkRef {
+        self.leave_old(keys, true, nodes);
+        if self.branches.is_empty() {
+            self.end_leaf(keys, self.plain_leaf(keys), nodes);
         }
         self.branches.finish(keys, nodes).expect("there is at least one leaf").node
     }
 
-    fn end_leaf(&mut self, keys: &HostKeys, unchanged: &dyn Fn(&ChunkId) -> bool, nodes: &mut Vec<Chunk>) {
-        let whole = leaf(keys, &self.leaf);
-        let short = Fanout { least: knob("LEAST"), odds: knob("ODDS") as u32, most: knob("MOST") };
-        let mut add = |leaf: Chunk, first: Option<&Entry>| {
-            let first_name = first.map(|entry| entry.name.clone()).unwrap_or_default();
-            let branch = Branch { first_name, node: leaf.reference };
-            nodes.push(leaf);
-            self.branches.push(keys, branch, nodes);
-        };
-        let mut rest = &self.leaf[..];
-        if rest.is_empty() || unchanged(&whole.id()) {
-            add(whole, rest.first());
-        } else {
-            while !rest.is_empty() {
-                let hash = |entry: &Entry| match knob("INODE") {
-                    1 => checksum(&entry.stamp.unwrap().inode.to_le_bytes()),
-                    _ => checksum(&entry.name),
-                };
-                let len = (1..=rest.len().saturating_sub(knob("TAIL")))
-                    .find(|&len| short.ends(len, hash(&rest[len - 1]), 0))
-                    .unwrap_or(rest.len());
-                add(leaf(keys, &rest[..len]), rest.first());
-                rest = &rest[len..];
-            }
+    fn add(&mut self, keys: &HostKeys, entry: Entry, nodes: &mut Vec<Chunk>) {
+        self.leaf_bytes += entry.weight();
+        let ends = self.old.is_none()
+            && (LEAF.ends(self.leaf.len() + 1, checksum(&entry.name), 0) || self.leaf_bytes >= LEAF_BYTES);
+        self.leaf.push(entry);
+        if ends {
+            self.end_leaf(keys, self.plain_leaf(keys), nodes);
         }
-        self.leaf.clear();
-        self.leaf_bytes = 0;
     }
-}
 
-fn knob(name: &str) -> usize {
-    let defaults = [("SMALL", 24), ("LEAST", 3), ("ODDS", 4), ("MOST", 16), ("TAIL", 2), ("INODE", 0)];
-    let default = defaults.into_iter().find(|(known, _)| *known == name).unwrap().1;
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
+    /// Gives up the old leaf, and cuts the entries where their names say.
+    fn cut_afresh(&mut self, keys: &HostKeys, nodes: &mut Vec<Chunk>) {
+        (self.old, self.leaf_bytes) = (None, 0);
+        mem::take(&mut self.leaf).into_iter().for_each(|entry| self.add(keys, entry, nodes));
+    }
 
-fn leaf(keys: &HostKeys, entries: &[Entry]) -> Chunk {
-    Tag::Entries.encode(keys, entries.iter().filter_map(Entry::chunk).collect(), &row::encode(entries))
+    /// Ends the leaf where the old one ended, unless it has shrunk to a few entries, which join the next.
+    fn leave_old(&mut self, keys: &HostKeys, is_last: bool, nodes: &mut Vec<Chunk>) {
+        if self.leaf.is_empty() {
+            return;
+        }
+        let (plain, old) = (self.plain_leaf(keys), self.old.take());
+        let amended = old.as_ref().and_then(|old| old.amend(keys, &self.leaf, &plain));
+        let has_changed = old.is_some_and(|old| old.node.id() != plain.id());
+        match amended {
+            Some(amended) => self.end_leaf(keys, amended, nodes),
+            None if has_changed && self.leaf.len() > LEAF.most / 2 => {
+                self.cut_afresh(keys, nodes);
+                self.leave_old(keys, is_last, nodes);
+            }
+            None if has_changed && !is_last && self.leaf.len() < LEAF.least / 2 => {}
+            None => self.end_leaf(keys, plain, nodes),
+        }
+    }
+
+    fn plain_leaf(&self, keys: &HostKeys) -> Chunk {
+        Tag::Entries.encode(
+            keys,
+            self.leaf.iter().filter_map(Entry::chunk).collect(),
+            &row::encode(&self.leaf),
+        )
+    }
+
+    fn end_leaf(&mut self, keys: &HostKeys, leaf: Chunk, nodes: &mut Vec<Chunk>) {
+        let first_name = self.leaf.drain(..).next().map(|entry| entry.name).unwrap_or_default();
+        let branch = Branch { first_name, node: leaf.reference };
+        nodes.push(leaf);
+        self.leaf_bytes = 0;
+        self.branches.push(keys, branch, nodes);
+    }
 }

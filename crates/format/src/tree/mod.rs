@@ -4,6 +4,7 @@
 //! [`Entry`]s in the leaves. A big file is a tree of [`Extent`]s. Both split where their content says so,
 //! which keeps every node small and lets one change rewrite only the nodes above it.
 
+mod amendment;
 mod directory;
 mod entry;
 mod extent;
@@ -17,6 +18,7 @@ use crate::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::HostKeys,
 };
+pub use amendment::{Amendment, OldLeaf};
 use cairn_core::{Result, ensure, envelope};
 pub use directory::{Branch, DirectoryBuilder, DirectoryNode};
 pub use entry::{Content, Entry, HardLink, Kind, Special, Stamp, Time, Xattr};
@@ -34,6 +36,8 @@ enum Tag {
     Extents = b'X' as isize,
     /// Extents, of which some are patches.
     Patched = b'P' as isize,
+    /// Entries, as their difference from another node's.
+    Amended = b'A' as isize,
 }
 
 impl Tag {
@@ -42,11 +46,19 @@ impl Tag {
     }
 
     fn encode<T: Serialize>(self, keys: &HostKeys, children: Vec<ChunkRef>, rows: &[T]) -> Chunk {
-        Chunk::tree(keys, children, envelope::encode(&(VERSION, self as u8, rows)).into())
+        self.encode_body(keys, children, &rows)
+    }
+
+    fn encode_body<T: Serialize>(self, keys: &HostKeys, children: Vec<ChunkRef>, body: &T) -> Chunk {
+        Chunk::tree(keys, children, envelope::encode(&(VERSION, self as u8, body)).into())
+    }
+
+    fn decode<'a, T: Deserialize<'a>>(self, chunk: &'a Chunk) -> Result<Vec<T>> {
+        self.decode_body(chunk)
     }
 
     /// A chunk is verified against its id when it is opened, so a node needs no checksum of its own.
-    fn decode<'a, T: Deserialize<'a>>(self, chunk: &'a Chunk) -> Result<Vec<T>> {
+    fn decode_body<'a, T: Deserialize<'a>>(self, chunk: &'a Chunk) -> Result<T> {
         let id = chunk.id();
         // The version comes first, because a later one may have other tags.
         if let (ChunkKind::Tree, Some(&version)) = (chunk.reference.kind, chunk.content.first()) {

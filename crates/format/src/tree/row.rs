@@ -57,21 +57,29 @@ impl TimeStep {
 
 /// What the rows so far have established.
 #[derive(Default)]
-struct Previous {
+pub(super) struct Previous {
     access: Access,
     mtime: Time,
     stamp: Stamp,
 }
 
-pub(super) fn encode(entries: &[Entry]) -> Vec<Row<'_>> {
-    let mut previous = Previous::default();
-    let mut previous_name: &[u8] = &[];
-    let mut rows = Vec::with_capacity(entries.len());
-    for entry in entries {
+impl Previous {
+    pub fn then(self, entry: &Entry) -> Self {
+        Self { access: Access::of(entry), mtime: entry.mtime, stamp: entry.stamp.unwrap_or(self.stamp) }
+    }
+}
+
+impl Access {
+    fn of(entry: &Entry) -> Self {
+        Self { permissions: entry.permissions, uid: entry.uid, gid: entry.gid }
+    }
+}
+
+impl<'a> Row<'a> {
+    pub fn of(entry: &'a Entry, previous_name: &[u8], previous: &Previous) -> Self {
         let common = previous_name.iter().zip(&entry.name).take_while(|(a, b)| a == b).count();
         let shared = u8::try_from(common).unwrap_or(u8::MAX);
-        let access = Access { permissions: entry.permissions, uid: entry.uid, gid: entry.gid };
-        rows.push(Row {
+        Self {
             shared,
             suffix: &entry.name[shared.into()..],
             body: match &entry.kind {
@@ -82,7 +90,7 @@ pub(super) fn encode(entries: &[Entry]) -> Vec<Row<'_>> {
                 Kind::Symlink(target) => Body::Symlink(target),
                 Kind::Special(special) => Body::Special(*special),
             },
-            access: (access != previous.access).then_some(access),
+            access: Some(Access::of(entry)).filter(|access| *access != previous.access),
             mtime: TimeStep::between(previous.mtime, entry.mtime),
             stamp: entry.stamp.map(|Stamp { inode, ctime }| {
                 (
@@ -92,9 +100,50 @@ pub(super) fn encode(entries: &[Entry]) -> Vec<Row<'_>> {
             }),
             rare: (!entry.xattrs.is_empty() || entry.hard_link.is_some())
                 .then_some((Cow::Borrowed(&entry.xattrs), entry.hard_link)),
-        });
-        previous = Previous { access, mtime: entry.mtime, stamp: entry.stamp.unwrap_or(previous.stamp) };
-        previous_name = &entry.name;
+        }
+    }
+
+    /// `child` is asked only if the row has a chunk. `None` if the row breaks any rule of the format.
+    pub fn entry(
+        self,
+        previous_name: &[u8],
+        previous: &Previous,
+        child: impl FnOnce() -> Option<ChunkRef>,
+    ) -> Option<Entry> {
+        let name = [previous_name.get(..self.shared.into())?, self.suffix].concat();
+        let kind = match self.body {
+            Body::Chunk { len } => Kind::File(Content::Extent(Extent::checked(len, Some(child()?))?)),
+            Body::Hole { len } => Kind::File(Content::Extent(Extent::checked(len, None)?)),
+            Body::Inline(bytes) => Kind::File(Content::Inline(bytes.to_vec())),
+            Body::Directory => Kind::Directory(child().filter(|child| child.kind == ChunkKind::Tree)?),
+            Body::Symlink(target) => Kind::Symlink(is_c_string(target).then(|| target.to_vec())?),
+            Body::Special(special) => Kind::Special(special),
+        };
+        let Access { permissions, uid, gid } = self.access.unwrap_or(previous.access);
+        let mtime = self.mtime.after(previous.mtime)?;
+        let stamp = match self.stamp {
+            Some((inode, ctime)) => Some(Stamp {
+                inode: previous.stamp.inode.wrapping_add_signed(inode),
+                ctime: ctime.after(previous.stamp.ctime)?,
+            }),
+            None => None,
+        };
+        let (xattrs, hard_link) = self.rare.unwrap_or_default();
+        let valid = is_safe_name(&name)
+            && permissions <= 0o7777
+            && xattrs.iter().all(|xattr| is_c_string(&xattr.name))
+            && !(hard_link.is_some() && matches!(kind, Kind::Directory(_)));
+        let xattrs = xattrs.into();
+        valid.then_some(Entry { name, kind, permissions, uid, gid, mtime, xattrs, hard_link, stamp })
+    }
+}
+
+pub(super) fn encode(entries: &[Entry]) -> Vec<Row<'_>> {
+    let (mut previous, mut previous_name) = (Previous::default(), &[][..]);
+    let mut rows = Vec::with_capacity(entries.len());
+    for entry in entries {
+        rows.push(Row::of(entry, previous_name, &previous));
+        (previous, previous_name) = (previous.then(entry), &entry.name);
     }
     rows
 }
@@ -106,47 +155,12 @@ pub(super) fn decode(rows: Vec<Row>, children: &[ChunkRef]) -> Option<Vec<Entry>
     let mut entries: Vec<Entry> = Vec::with_capacity(rows.len());
     for row in rows {
         let previous_name = entries.last().map_or(&[][..], |entry| &entry.name);
-        let name = [previous_name.get(..row.shared.into())?, row.suffix].concat();
-        let kind = match row.body {
-            Body::Chunk { len } => Kind::File(Content::Extent(Extent::checked(len, Some(children.next()?))?)),
-            Body::Hole { len } => Kind::File(Content::Extent(Extent::checked(len, None)?)),
-            Body::Inline(bytes) => Kind::File(Content::Inline(bytes.to_vec())),
-            Body::Directory => {
-                Kind::Directory(children.next().filter(|child| child.kind == ChunkKind::Tree)?)
-            }
-            Body::Symlink(target) => Kind::Symlink(is_c_string(target).then(|| target.to_vec())?),
-            Body::Special(special) => Kind::Special(special),
-        };
-        let access @ Access { permissions, uid, gid } = row.access.unwrap_or(previous.access);
-        let mtime = row.mtime.after(previous.mtime)?;
-        let stamp = match row.stamp {
-            Some((inode, ctime)) => Some(Stamp {
-                inode: previous.stamp.inode.wrapping_add_signed(inode),
-                ctime: ctime.after(previous.stamp.ctime)?,
-            }),
-            None => None,
-        };
-        let (xattrs, hard_link) = row.rare.unwrap_or_default();
-        let valid = is_safe_name(&name)
-            && previous_name < name.as_slice()
-            && permissions <= 0o7777
-            && xattrs.iter().all(|xattr| is_c_string(&xattr.name))
-            && !(hard_link.is_some() && matches!(kind, Kind::Directory(_)));
-        if !valid {
+        let entry = row.entry(previous_name, &previous, || children.next())?;
+        if previous_name >= entry.name.as_slice() {
             return None;
         }
-        previous = Previous { access, mtime, stamp: stamp.unwrap_or(previous.stamp) };
-        entries.push(Entry {
-            name,
-            kind,
-            permissions,
-            uid,
-            gid,
-            mtime,
-            xattrs: xattrs.into(),
-            hard_link,
-            stamp,
-        });
+        previous = previous.then(&entry);
+        entries.push(entry);
     }
     children.next().is_none().then_some(entries)
 }

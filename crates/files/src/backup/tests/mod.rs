@@ -183,6 +183,7 @@ impl Host {
     fn list(&self, node: ChunkRef) -> Vec<Entry> {
         match DirectoryNode::decode(&self.chunk(node)).unwrap() {
             DirectoryNode::Entries(entries) => entries,
+            DirectoryNode::Amended(leaf) => leaf.apply(&self.chunk(leaf.base())).unwrap(),
             DirectoryNode::Branches(branches) => {
                 branches.iter().flat_map(|branch| self.list(branch.node)).collect()
             }

@@ -118,3 +118,43 @@ fn a_folder_is_never_taken_for_its_twin_on_another_disk() {
     host.back_up_only(&["1", "2/lost+found"], Filter::default());
     assert_eq!(back_up(host).0, ["file"]);
 }
+
+fn has_amendments(host: &Host) -> bool {
+    let mut ahead = vec![host.parent.unwrap().root];
+    std::iter::from_fn(|| {
+        let node = host.chunk(ahead.pop()?);
+        ahead.extend(node.children.iter().filter(|child| child.kind == ChunkKind::Tree));
+        Some(node)
+    })
+    .any(|node| crate::tree::Amendment::of(&node).is_some())
+}
+
+#[test]
+fn leaves_are_amended_only_at_level_two_and_beside_a_whole_parent() {
+    let mut host = backed_up_host();
+    for (night, (is_level_two, is_whole)) in
+        [(false, true), (true, true), (true, false)].into_iter().enumerate()
+    {
+        (host.has_private_chunks, host.parent.as_mut().unwrap().is_whole) = (is_level_two, is_whole);
+        rename(&host, &format!("a/{night}/file-{night}"), &format!("a/{night}/file-{night}:2,S"));
+        back_up(&mut host);
+        assert_eq!(has_amendments(&host), is_level_two && is_whole);
+    }
+}
+
+#[test]
+fn an_amended_leaf_serves_as_a_parent_and_one_without_its_base_is_read_again() {
+    let mut host = backed_up_host();
+    rename(&host, "a/0/file-3", "a/0/file-3:2,S");
+    back_up(&mut host);
+    host.cache = tempfile::tempdir().unwrap();
+    let before = host.entry(&host.path("a"));
+    assert_eq!(back_up(&mut host), (Vec::new(), 0));
+    assert_eq!(host.entry(&host.path("a")), before);
+
+    let leaves = host.chunk(host.entry(&host.path("a/0")).chunk().unwrap()).children;
+    let amended = leaves.into_iter().find_map(|leaf| crate::tree::Amendment::of(&host.chunk(leaf))).unwrap();
+    host.store.chunks.lock().remove(&amended.base().id);
+    host.cache = tempfile::tempdir().unwrap();
+    assert!(back_up(&mut host).0.contains(&"file-3:2,S".into()));
+}

@@ -17,7 +17,7 @@ use cairn_format::{
 };
 
 use super::{MOST_RUNS_AHEAD, threads::Mutex};
-use crate::tree::{DirectoryBuilder, Entry, Kind};
+use crate::tree::{DirectoryBuilder, Entry, Kind, OldLeaf};
 
 /// How many of the parent's nodes a directory remembers. It covers the leaves around the current run.
 const REUSABLE_NODES: usize = 128;
@@ -41,10 +41,19 @@ pub enum Target<C> {
     Root(Arc<OnceLock<ChunkRef>>),
 }
 
+/// The nodes that were read of the stored directory since the last run.
+#[derive(Default)]
+pub struct LatelyRead {
+    /// Those that need not be stored, should the builder produce them again.
+    pub reusable: Vec<ChunkId>,
+    /// Those that it may amend.
+    pub leaves: Vec<OldLeaf>,
+}
+
 #[derive(Default)]
 struct Finished {
     entries: Vec<Option<Entry>>,
-    reusable: Vec<ChunkId>,
+    old: LatelyRead,
     is_last: bool,
 }
 
@@ -86,15 +95,14 @@ impl<C> Assembly<C> {
         })))
     }
 
-    /// `reusable` lists nodes that need not be stored, should the builder produce them again.
     pub fn begin_run(
         self: &Arc<Self>,
         number: u64,
         len: usize,
-        reusable: Vec<ChunkId>,
+        old: LatelyRead,
         is_last: bool,
     ) -> OpenRun<C> {
-        let state = Mutex::new((Finished { entries: Vec::new(), reusable, is_last }, 1));
+        let state = Mutex::new((Finished { entries: Vec::new(), old, is_last }, 1));
         OpenRun {
             run: Arc::new(Run { directory: self.clone(), number, state }),
             entries: Vec::with_capacity(len),
@@ -121,9 +129,10 @@ impl<C> Assembly<C> {
             state.early_runs.extend(next.map(|run| (number, run)));
             return None;
         }
-        while let Some(Finished { entries, reusable, is_last }) = next {
+        while let Some(Finished { entries, old, is_last }) = next {
             state.reusable.drain(..state.reusable.len().saturating_sub(REUSABLE_NODES));
-            state.reusable.extend(reusable);
+            state.reusable.extend(old.reusable);
+            old.leaves.into_iter().for_each(|leaf| state.builder.follow(leaf));
             let mut built = Vec::new();
             entries.into_iter().flatten().for_each(|entry| state.builder.push(tools.keys, entry, &mut built));
             top = is_last.then(|| mem::take(&mut state.builder).finish(tools.keys, &mut built));

@@ -97,7 +97,7 @@ impl Listing<'_> {
             self.old.peek(trees);
         }
         let has_more = !self.names.is_finished() || self.was_saved && self.old.peek(trees).is_some();
-        let run = self.assembly.begin_run(self.next_run, names.len(), self.old.take_reusable(), !has_more);
+        let run = self.assembly.begin_run(self.next_run, names.len(), self.old.take_lately_read(), !has_more);
         self.next_run += 1;
         (names, run, has_more)
     }

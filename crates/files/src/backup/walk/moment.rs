@@ -28,6 +28,10 @@ impl Moment {
         Self { exact, tick }
     }
 
+    pub fn time(self) -> Time {
+        self.exact
+    }
+
     /// Whether a change after this moment could have left `ctime`. FAT rounds it down by up to two seconds.
     pub fn may_precede(self, ctime: Time) -> bool {
         ctime >= self.tick || ctime.nanoseconds == 0 && ctime.seconds >= self.tick.seconds - 2

@@ -13,16 +13,18 @@ use cairn_format::chunk::{Chunk, ChunkRef};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::forerunner::Neighbours;
+use super::{assembly::LatelyRead, forerunner::Neighbours, moment::Moment};
 use crate::{
     backup::{cache::FileCache, pass::Pass},
-    tree::{DirectoryNode, Entry},
+    tree::{Branch, DirectoryNode, Entry, OldLeaf},
 };
 
 /// How much of its new nodes a pass keeps in memory, with a file cache and without one. A megabyte lists some
 /// 7,000 files.
 const KEPT_BYTES: usize = 2 << 20;
 const KEPT_BYTES_WITHOUT_CACHE: usize = 64 << 20;
+/// More than one run of names can span. Only a folder that has lost most of its names passes more.
+const MOST_LEAVES: usize = 64;
 
 /// Where the nodes of stored directories are found.
 pub struct OldTrees<'a> {
@@ -70,22 +72,50 @@ impl<'a> OldTrees<'a> {
         self.has_lost_node.load(Relaxed)
     }
 
-    fn node(&self, reference: ChunkRef) -> Option<DirectoryNode> {
+    fn chunk(&self, reference: ChunkRef) -> Option<Chunk> {
         let new = || {
             let in_memory = self.new.lock().nodes.get(&reference.id).cloned();
             in_memory.or_else(|| self.reloaded.as_ref()?.get(&reference))
         };
-        let chunk = match self.is_first_look {
+        match self.is_first_look {
             true => self.pass.old_node(reference),
             false if self.has_lost_node() => None,
             false => new().or_else(|| self.pass.old_node(reference)),
-        };
-        let node = chunk.and_then(|chunk| DirectoryNode::decode(&chunk).ok());
+        }
+    }
+
+    fn node(&self, reference: ChunkRef) -> Option<OldNode> {
+        let node = self.chunk(reference).and_then(|node| {
+            let (entries, base) = match DirectoryNode::decode(&node).ok()? {
+                DirectoryNode::Branches(branches) => return Some(OldNode::Branches(branches)),
+                DirectoryNode::Entries(entries) => (entries, None),
+                DirectoryNode::Amended(leaf) => {
+                    let base = self.chunk(leaf.base())?;
+                    (leaf.apply(&base).ok()?, Some(base))
+                }
+            };
+            let first_name = entries.first().map(|entry| entry.name.clone()).unwrap_or_default();
+            Some(OldNode::Leaf(
+                entries,
+                Box::new(OldLeaf { first_name, node, base, now: Moment::now().time() }),
+            ))
+        });
         if node.is_none() && !self.is_first_look {
             self.has_lost_node.store(true, Relaxed);
         }
         node
     }
+
+    /// Amendments came with level 2, as private chunks did. A base refers to chunks that the walk never looks at, so
+    /// a parent that may have lost some gives none (rule 18).
+    fn may_amend(&self) -> bool {
+        self.pass.has_private_chunks && self.pass.parent.is_none_or(|parent| parent.is_whole)
+    }
+}
+
+enum OldNode {
+    Branches(Vec<Branch>),
+    Leaf(Vec<Entry>, Box<OldLeaf>),
 }
 
 /// One stored directory, read once in the order of its names. What can't be read seems absent.
@@ -93,7 +123,7 @@ pub struct OldListing {
     /// The nodes still to read, the next one last.
     nodes: Vec<ChunkRef>,
     leaf: Peekable<vec::IntoIter<Entry>>,
-    reusable: Vec<ChunkId>,
+    lately_read: LatelyRead,
     passed: Neighbours,
 }
 
@@ -102,7 +132,7 @@ impl OldListing {
         Self {
             nodes: top.into_iter().collect(),
             leaf: Vec::new().into_iter().peekable(),
-            reusable: Vec::new(),
+            lately_read: LatelyRead::default(),
             passed: Neighbours::default(),
         }
     }
@@ -111,15 +141,20 @@ impl OldListing {
         while self.leaf.peek().is_none() {
             let reference = self.nodes.pop()?;
             match trees.node(reference) {
-                Some(DirectoryNode::Entries(entries)) => self.leaf = entries.into_iter().peekable(),
-                Some(DirectoryNode::Branches(branches)) => {
+                Some(OldNode::Leaf(entries, leaf)) => {
+                    self.leaf = entries.into_iter().peekable();
+                    let leaves = &mut self.lately_read.leaves;
+                    leaves.drain(..leaves.len().saturating_sub(MOST_LEAVES));
+                    leaves.extend(trees.may_amend().then_some(*leaf));
+                }
+                Some(OldNode::Branches(branches)) => {
                     self.nodes.extend(branches.iter().rev().map(|branch| branch.node))
                 }
                 None => continue,
             }
             match trees.is_first_look {
-                true => self.reusable.extend(trees.pass.reusable(vec![reference])),
-                false => self.reusable.push(reference.id),
+                true => self.lately_read.reusable.extend(trees.pass.reusable(vec![reference])),
+                false => self.lately_read.reusable.push(reference.id),
             }
         }
         self.leaf.peek().map(|entry| &entry.name[..])
@@ -143,8 +178,7 @@ impl OldListing {
         self.passed.like(name, self.leaf.peek())
     }
 
-    /// The nodes read lately that the new snapshot may refer to without storing them.
-    pub fn take_reusable(&mut self) -> Vec<ChunkId> {
-        mem::take(&mut self.reusable)
+    pub fn take_lately_read(&mut self) -> LatelyRead {
+        mem::take(&mut self.lately_read)
     }
 }

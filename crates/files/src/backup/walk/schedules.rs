@@ -105,7 +105,7 @@ fn build_in_order(depth: usize, nodes: &mut Vec<Chunk>) -> ChunkRef {
 fn take_run(mut listing: Listing, hand: &Hand<Job>, tools: &mut Tools<Listing>) {
     let Listing { depth, next_run: number, .. } = listing;
     let is_last = number + 1 >= RUNS[depth];
-    let mut run = listing.assembly.begin_run(number, 3, Vec::new(), is_last);
+    let mut run = listing.assembly.begin_run(number, 3, Default::default(), is_last);
     listing.next_run += 1;
     if !is_last && let Some(listing) = listing.assembly.clone().pace(number + 1, listing) {
         hand.push(Job::Run(listing));

@@ -1,3 +1,5 @@
+mod amending;
+
 use std::collections::HashMap;
 
 use crate::keys::Key;
@@ -51,6 +53,7 @@ fn build_file(extents: impl IntoIterator<Item = Extent>) -> (Extent, Nodes) {
 fn list(top: ChunkRef, nodes: &Nodes) -> Vec<Entry> {
     match DirectoryNode::decode(&nodes[&top.id]).unwrap() {
         DirectoryNode::Entries(entries) => entries,
+        DirectoryNode::Amended(leaf) => leaf.apply(&nodes[&leaf.base().id]).unwrap(),
         DirectoryNode::Branches(branches) => branches.iter().flat_map(|b| list(b.node, nodes)).collect(),
     }
 }
