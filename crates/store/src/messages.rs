@@ -48,6 +48,11 @@ pub struct Piece {
 pub struct Read(pub Vec<Piece>);
 rpc!(Read, "store.read", Members, Vec<Result<()>>);
 
+/// A [`Read`] of tree chunks, which the node should have on its SSD for the next mark.
+#[derive(Serialize, Deserialize)]
+pub struct ReadTrees(pub Read);
+rpc!(ReadTrees, "store.read_trees", Nodes, Vec<Result<()>>);
+
 /// Asks what a node holds of each object. With `verify` it first reads each shard in full.
 #[derive(Serialize, Deserialize)]
 pub struct Survey {

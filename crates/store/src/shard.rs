@@ -145,10 +145,15 @@ impl ShardHeader {
 
     /// The body for a payload.
     pub fn frame(&self, payload: &[u8]) -> Bytes {
-        let mut body = Vec::with_capacity(self.body_len());
-        for block in payload.chunks(BLOCK_BYTES) {
+        self.frame_from(0, payload)
+    }
+
+    /// The end of the body, for the payload from block number `first` on.
+    pub(crate) fn frame_from(&self, first: usize, payload: &[u8]) -> Bytes {
+        let mut body = Vec::with_capacity(self.body_len() - first * FRAME_BYTES);
+        for (index, block) in (first..).zip(payload.chunks(BLOCK_BYTES)) {
             body.extend_from_slice(block);
-            self.close_block(&mut body, block.len());
+            body.extend(self.sum(index, block));
         }
         body.into()
     }

@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_client::ChunkReader;
+use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{ChunkId, Error, ErrorKind, Place, Position, Result};
 use cairn_format::chunk::{ChunkKind, children_of};
 use cairn_ledger::View;
@@ -141,7 +141,8 @@ impl Step for Walk {
     type Report = Walked;
 
     async fn run(self, share: Arc<Share>) -> Result<Walked> {
-        let (reader, mut walked) = (ChunkReader::new(&share.cluster, self.0), Walked::default());
+        let cluster = Cluster { objects: share.cluster.objects.for_trees(), ..share.cluster.clone() };
+        let (reader, mut walked) = (ChunkReader::new(&cluster, self.0), Walked::default());
         let (stint, mut undone) = (Stint::new(self.1), Vec::new());
         let mut wave = Wave::take(&share, |share| &share.located).await;
         while undone.is_empty()

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::{Objects, objects::endpoint};
-use crate::messages::{Piece, Read};
+use crate::messages::{Piece, Read, ReadTrees};
 
 /// A larger piece is worth a request of its own.
 const SMALL_PIECE_BYTES: usize = 64 << 10;
@@ -70,8 +70,12 @@ impl Objects {
     /// One request, with a result for each piece.
     async fn request(&self, node: NodeId, to: &Endpoint, pieces: Vec<Piece>) -> Result<Vec<Result<Bytes>>> {
         let awaited = self.health.await_from(node, pieces.iter().map(|piece| piece.ranges.len()).sum());
-        let request = Read(pieces);
-        let reply = self.env.call_bulk(to, &request, Bytes::new()).await;
+        let of_trees = ReadTrees(Read(pieces));
+        let ReadTrees(request) = &of_trees;
+        let reply = match self.reads_trees {
+            true => self.env.call_bulk(to, &of_trees, Bytes::new()).await,
+            false => self.env.call_bulk(to, request, Bytes::new()).await,
+        };
         let (results, mut bulk) = reply.inspect_err(|_| self.health.suspect(node))?;
         awaited.note_answered();
         let served = || request.0.iter().zip(&results);

@@ -29,13 +29,21 @@ pub struct Objects {
     pub(super) ledger: LedgerClient,
     pub(super) health: Arc<Health>,
     pub(super) batches: Arc<Batches>,
+    pub(super) reads_trees: bool,
     /// Of many reads that meet a new group, one fetches the map.
     map_turn: Arc<Mutex<()>>,
 }
 
 impl Objects {
     pub fn new(env: Env, ledger: LedgerClient) -> Self {
-        Self { env, ledger, health: Arc::default(), batches: Arc::default(), map_turn: Arc::default() }
+        let (health, batches, map_turn) = Default::default();
+        Self { env, ledger, health, batches, reads_trees: false, map_turn }
+    }
+
+    /// For a node that reads nothing but tree chunks with it. Their holders then copy them to their SSDs.
+    #[must_use]
+    pub fn for_trees(&self) -> Self {
+        Self { batches: Arc::default(), reads_trees: true, ..self.clone() }
     }
 
     /// A range of an object. Every byte has passed its writer's checksum.

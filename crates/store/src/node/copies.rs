@@ -13,7 +13,7 @@ use cairn_env::{Disk, Env, Space};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{DiskFolder, Ranges, ShardHeader, disks::LoadedDisk, erasure};
+use crate::{DiskFolder, Ranges, ShardHeader, disks::LoadedDisk, erasure, shard::BLOCK_BYTES};
 
 /// What a file takes beyond its bytes, at most.
 const FILE_OVERHEAD_BYTES: u64 = 4096;
@@ -61,7 +61,16 @@ struct Kept {
 }
 
 impl Kept {
+    /// Returns the copy that this makes needless.
     fn insert(&mut self, tail: Tail) -> Option<Tail> {
+        // Two reads may fill at once, and the longer copy serves both.
+        if self
+            .tails
+            .get(&tail.header.object.id)
+            .is_some_and(|kept| kept.header == tail.header && kept.start < tail.start)
+        {
+            return Some(tail);
+        }
         let replaced = self.remove(tail.header.object.id);
         self.bytes += tail.disk_bytes();
         self.tails.insert(tail.header.object.id, tail);
@@ -103,29 +112,59 @@ impl Copies {
         // Parity is read only while a node is down.
         let mut parts = erasure::locate(header.code, len, from.unwrap_or(len)..len);
         if let Some((_, part)) = parts.find(|(slot, _)| header.fits(*slot)) {
-            let start = header.frames(&part).start;
-            self.keep(Tail { header, start }, body.slice(start..)).await;
+            let tail = Tail { header, start: header.frames(&part).start };
+            if self.has_room(tail).await {
+                self.keep(tail, body.slice(tail.start..)).await;
+            }
         }
     }
 
-    async fn keep(self: &Arc<Self>, tail: Tail, frames: Bytes) {
-        if self.disks.borrow().is_empty() {
-            return;
+    /// Copies metadata that is about to be read and has no copy: it was rebuilt, or written by an earlier build, or
+    /// its copy was lost. If that fails, so be it.
+    pub async fn fill(
+        self: &Arc<Self>,
+        disk: &LoadedDisk,
+        peer: Principal,
+        header: ShardHeader,
+        ranges: &Ranges,
+    ) {
+        let first =
+            if header.kind == ObjectKind::Segment { 0 } else { ranges.span().start as usize / BLOCK_BYTES };
+        let rest = (first * BLOCK_BYTES) as u32..header.payload_len();
+        let tail = Tail { header, start: header.frames(&rest).start };
+        let is_data = header.code.data == 1 || header.slot < header.code.data;
+        if is_data
+            && !ranges.is_empty()
+            && self.find(&header, ranges).is_none()
+            && self.has_room(tail).await
+            && let Some(Ok(payload)) = disk.read(peer, vec![(header, rest.into())]).await.pop()
+        {
+            self.keep(tail, self.env.compute(move || header.frame_from(first, &payload)).await).await;
         }
+    }
+
+    /// Marking reads every tree in turn, so making room by dropping other copies would gain nothing.
+    async fn has_room(self: &Arc<Self>, tail: Tail) -> bool {
+        let (bytes, count) = {
+            let kept = self.kept.lock();
+            (kept.bytes + tail.disk_bytes(), kept.tails.len() + 1)
+        };
+        let has_disks = !self.disks.borrow().is_empty();
+        has_disks && self.in_folder(move |_, folder| fits(folder, bytes, count)).await == Some(true)
+    }
+
+    async fn keep(self: &Arc<Self>, tail: Tail, frames: Bytes) {
         let write = move |this: &Self, folder: &dyn Disk| {
-            let (bytes, count) = {
-                let kept = this.kept.lock();
-                (kept.bytes + tail.disk_bytes(), kept.tails.len())
-            };
-            // Marking reads every tree in turn, so making room by dropping others would gain nothing.
-            if !fits(folder, bytes, count + 1) {
-                return;
-            }
             let written = folder.open_or_create(&tail.name()).and_then(|file| file.write_at(&frames, 0));
             let spare = if written.is_ok() { this.kept.lock().insert(tail) } else { Some(tail) };
             spare.inspect(|spare| drop(folder.remove(&spare.name())));
         };
         self.in_folder(write).await;
+    }
+
+    fn find(&self, header: &ShardHeader, ranges: &Ranges) -> Option<Tail> {
+        let tail = *self.kept.lock().tails.get(&header.object.id)?;
+        (tail.header == *header && tail.start <= header.frames(&ranges.span()).start).then_some(tail)
     }
 
     /// Ranges of the payloads of shards on `disk`, verified. The disk reads those that have no copy.
@@ -149,11 +188,8 @@ impl Copies {
     }
 
     async fn read_copied(self: &Arc<Self>, pieces: &[(ShardHeader, Ranges)]) -> Vec<Option<Bytes>> {
-        let find = |(header, ranges): &(ShardHeader, Ranges)| {
-            let tail = *self.kept.lock().tails.get(&header.object.id)?;
-            (tail.header == *header && tail.start <= header.frames(&ranges.span()).start)
-                .then(|| (tail, ranges.clone()))
-        };
+        let find =
+            |(header, ranges): &(ShardHeader, Ranges)| Some((self.find(header, ranges)?, ranges.clone()));
         let found: Vec<_> = pieces.iter().map(find).collect();
         let has_any = found.iter().any(Option::is_some);
         let read_all = move |this: &Self, folder: &dyn Disk| {

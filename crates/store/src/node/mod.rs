@@ -98,6 +98,7 @@ impl Store {
         router.on_bulk(&store, Self::put);
         router.on_bulk(&store, Self::stage);
         router.on_bulk(&store, Self::read);
+        router.on_bulk(&store, Self::read_trees);
         router.on(&store, Self::survey);
         router.on(&store, Self::seal);
         router.on(&store, Self::list_written);

@@ -11,7 +11,7 @@ use super::Store;
 use crate::{
     MAX_OBJECT_BYTES, Ranges, ShardHeader,
     disks::LoadedDisk,
-    messages::{Held, MAX_BATCH, Piece, Read, Survey},
+    messages::{Held, MAX_BATCH, Piece, Read, ReadTrees, Survey},
 };
 
 impl Store {
@@ -20,6 +20,24 @@ impl Store {
         peer: Principal,
         Read(pieces): Read,
         _: Bytes,
+    ) -> Result<(Vec<Result<()>>, Bytes)> {
+        self.read_pieces(peer, pieces, false).await
+    }
+
+    pub(super) async fn read_trees(
+        self: Arc<Self>,
+        peer: Principal,
+        ReadTrees(Read(pieces)): ReadTrees,
+        _: Bytes,
+    ) -> Result<(Vec<Result<()>>, Bytes)> {
+        self.read_pieces(peer, pieces, true).await
+    }
+
+    async fn read_pieces(
+        &self,
+        peer: Principal,
+        pieces: Vec<Piece>,
+        are_trees: bool,
     ) -> Result<(Vec<Result<()>>, Bytes)> {
         self.admit(peer)?;
         let bytes: usize = pieces.iter().map(|piece| piece.ranges.span().len()).sum();
@@ -33,6 +51,11 @@ impl Store {
         });
         let reads = by_disk(numbered).into_iter().map(async |(disk, numbered)| {
             let (numbers, pieces): (Vec<_>, Vec<_>) = numbered.into_iter().unzip();
+            for (header, ranges) in &pieces {
+                if are_trees || header.kind == ObjectKind::Segment {
+                    self.copies.fill(&disk, peer, *header, ranges).await;
+                }
+            }
             numbers.into_iter().zip(self.copies.read(&disk, peer, pieces).await)
         });
         let mut served: BTreeMap<_, _> = join_all(reads).await.into_iter().flatten().collect();

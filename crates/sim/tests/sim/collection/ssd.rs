@@ -56,6 +56,31 @@ fn marking_reads_no_disk_after_a_restart_but_a_verifying_survey_does() {
 }
 
 #[test]
+fn copies_that_are_lost_or_rotten_are_made_again_by_a_mark() {
+    scenario(with_disks(), async |cluster, host| {
+        let tree = Tree::of(0..400);
+        let snapshot = host.back_up(&tree).await?;
+        sleep(MINUTE).await;
+        for machine in cluster.machines() {
+            for (number, (path, len)) in copies(&machine).into_iter().enumerate() {
+                match (number + machine.id.0 as usize) % 2 {
+                    0 => machine.drive.lose_file(&path),
+                    _ => (0..len).step_by(50).for_each(|offset| machine.drive.rot(&path, offset)),
+                }
+            }
+        }
+        let marked = mark(cluster).await?.trees_marked;
+        host.restore(snapshot, &tree).await?;
+        restart_all(cluster).await;
+        mark(cluster).await?;
+        restart_all(cluster).await;
+        rot_every_block(cluster);
+        assert_eq!(mark(cluster).await?.trees_marked, marked);
+        Ok(())
+    });
+}
+
+#[test]
 fn copies_go_with_their_shards_and_give_way_on_a_filling_ssd() {
     scenario(with_disks(), async |cluster, host| {
         let bytes = || cluster.machines().iter().flat_map(copies).map(|(_, len)| len).sum::<u64>();
