@@ -56,7 +56,11 @@ fn a_drained_voter_is_removed_only_once_it_has_lost_its_seat() {
 
 #[test]
 fn a_restore_of_a_lost_chunk_and_a_doubled_one_ends() {
-    World::run(1, async |world| {
+    (1..=10).for_each(restore_a_lost_chunk_and_a_doubled_one);
+}
+
+fn restore_a_lost_chunk_and_a_doubled_one(seed: u64) {
+    World::run(seed, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
         let host = cluster.enrol("web1").await;
         host.back_up(&Tree::of([1])).await.unwrap();
@@ -74,7 +78,9 @@ fn a_restore_of_a_lost_chunk_and_a_doubled_one_ends() {
             .collect();
         cluster.admin.ledger.submit(Command::MarkLost(doubled)).await.unwrap();
         cluster.enrol("web2").await.back_up(&Tree::of([2])).await.unwrap();
-        for (machine, files) in cluster.machines().iter().zip(shards) {
+        for (machine, mut files) in cluster.machines().iter().zip(shards) {
+            // With its label rotten too, the disk would leave service, and the restore might meet no bad copy.
+            files.retain(|(path, _)| path.contains("/volumes/"));
             rot_shards(&machine.drive, files);
         }
         let restored = timeout(MINUTE, host.restore(snapshot, &tree)).await.expect("the restore ends");
