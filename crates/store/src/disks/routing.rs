@@ -1,9 +1,12 @@
 //! Finding shards on the disks, and choosing a disk for a new one.
 //!
-//! No table says which disk holds what: each shelf's catalog is asked in turn, so a disk comes and goes with its
-//! shelf alone. An object may then have copies on two disks, as when a disk returns after it was rebuilt.
+//! No table says which disk holds what, so a disk comes and goes with its shelf alone. Instead each object ranks the
+//! disks by a hash. It is stored on one of the first few, and looked for in that order, so a lookup seldom asks more.
+//! An object may have copies on two disks, as when a disk returns after it was rebuilt.
 
 use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
     ops::{Bound, RangeBounds},
     sync::Arc,
 };
@@ -13,12 +16,23 @@ use futures::future::join_all;
 
 use super::{
     Condition, Disks, Entry, LoadedDisk,
+    label::DiskId,
     space::{Promise, Room},
 };
 use crate::{
     ShardHeader,
     messages::{Held, MAX_BATCH},
 };
+
+/// A shard goes to the best of this many disks. More would even out queues no better, and lengthen lookups.
+const CHOICES: usize = 4;
+
+/// Where a disk comes in an object's ranking. Adding or losing a disk leaves the order of the others as it was.
+fn affinity(disk: Option<DiskId>, id: ObjectId) -> u64 {
+    const ODD: u128 = 0x9e37_79b9_7f4a_7c15;
+    let stir = |word: u64| ((u128::from(word) * ODD) >> 64) as u64 ^ (u128::from(word) * ODD) as u64;
+    stir(stir(id.0) ^ disk.unwrap_or(0))
+}
 
 /// Room for one write, on one disk.
 pub struct Berth {
@@ -42,7 +56,10 @@ impl Disks {
     /// The copy of an object to use: the first that is sound, or else the first on a disk in service, or else any.
     pub(crate) fn locate(&self, id: ObjectId) -> Option<(Arc<LoadedDisk>, Held)> {
         let mut best: Option<(Arc<LoadedDisk>, Held)> = None;
-        for disk in self.entries.read().iter().flat_map(|entry| &entry.disk) {
+        let entries = self.entries.read();
+        let rank = |(number, entry): (usize, &Entry)| Some((affinity(entry.disk.as_ref()?.id, id), number));
+        let mut ranking: BinaryHeap<_> = entries.iter().enumerate().filter_map(rank).collect();
+        while let Some(disk) = ranking.pop().and_then(|(_, number)| entries[number].disk.as_ref()) {
             let Some((header, is_sound)) = disk.find(id) else { continue };
             let found = (disk.clone(), Held { header, rotten: !is_sound });
             if is_sound {
@@ -107,7 +124,7 @@ impl Disks {
         working(stores(&self.entries.read())).next().is_some()
     }
 
-    /// Sets room aside for a shard, on the disk with the shortest queue of writes, and of those the emptiest.
+    /// Sets room aside for a shard, on whichever of its first disks has the shortest queue of writes, or is emptiest.
     pub(crate) fn place(&self, header: &ShardHeader, is_maintenance: bool) -> Result<Berth> {
         let (bytes, held) = (header.stored_bytes(), self.locate(header.object.id));
         let mut disks: Vec<_> = working(stores(&self.entries.read())).cloned().collect();
@@ -124,14 +141,16 @@ impl Disks {
         if let Some((disk, Held { rotten: false, .. })) = &held {
             disks = vec![disk.clone()];
         }
+        let is_elsewhere =
+            |disk: &Arc<LoadedDisk>| held.as_ref().is_some_and(|(holder, _)| !Arc::ptr_eq(holder, disk));
+        disks.sort_by_key(|disk| (is_elsewhere(disk), Reverse(affinity(disk.id, header.object.id))));
         let rank = |disk: &Arc<LoadedDisk>| {
             let used_bytes = u128::from(disk.shelf.used_bytes());
             let size_bytes = used_bytes + u128::from(disk.room(capacity_bytes).free_bytes);
-            let is_elsewhere = held.as_ref().is_some_and(|(holder, _)| !Arc::ptr_eq(holder, disk));
-            (is_elsewhere, disk.promised.bytes(), (used_bytes << 64) / size_bytes.max(1))
+            (is_elsewhere(disk), disk.promised.bytes(), (used_bytes << 64) / size_bytes.max(1))
         };
         let fitting = disks.into_iter().filter(|disk| room(disk).fits(bytes, is_maintenance));
-        let disk = fitting.min_by_key(rank).ok_or_else(|| error!(Full, "its disk is full"))?;
+        let disk = fitting.take(CHOICES).min_by_key(rank).ok_or_else(|| error!(Full, "its disk is full"))?;
         Ok(Berth { _promise: disk.promised.add(bytes), disk })
     }
 
@@ -189,4 +208,16 @@ impl Disks {
     fn in_service(&self) -> Vec<Arc<LoadedDisk>> {
         working(self.entries.read().iter()).cloned().collect()
     }
+}
+
+#[test]
+fn each_disk_comes_first_for_an_equal_share_of_objects() {
+    let mut firsts = [0u32; 36];
+    for (writer, sequence) in (0..360).flat_map(|writer| (0..100).map(move |sequence| (writer, sequence))) {
+        let id = ObjectId::new(cairn_core::WriterId(writer), sequence);
+        firsts[(0..36)
+            .max_by_key(|&disk| affinity(Some(u64::from(cairn_core::envelope::checksum(&[disk]))), id))
+            .unwrap() as usize] += 1;
+    }
+    assert!(firsts.iter().all(|count| count.abs_diff(1000) < 150), "{firsts:?}");
 }

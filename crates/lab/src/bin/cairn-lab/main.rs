@@ -38,6 +38,8 @@ enum Command {
     Cold(cold::Args),
     /// Time an unchanged backup of a cold source at 1,000 operations a second. It needs root
     ColdWalk(cold::walk::Args),
+    /// Measure the memory and the cold start of a node with full, slow disks. It needs root
+    ColdStart(cold::start::Args),
     /// Time one client: first, unchanged and changed backups, and a restore
     Single(single::Args),
     /// Measure one client's memory, its smallest backup, and what a kill costs it
@@ -81,6 +83,7 @@ fn main() -> Result<()> {
         Command::Window(args) => window::run(&args),
         Command::Cold(args) => cold::run(&args),
         Command::ColdWalk(args) => cold::walk::run(&args),
+        Command::ColdStart(args) => cold::start::run(&args),
         Command::Faults(command) => faults::run(&command),
         Command::Transport(args) => transport::run(&args),
         Command::Index(command) => index::run(&command),

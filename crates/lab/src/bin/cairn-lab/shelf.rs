@@ -33,7 +33,7 @@ pub struct Args {
     dir: PathBuf,
 }
 
-struct NoNetwork;
+pub struct NoNetwork;
 
 impl Network for NoNetwork {
     fn call(

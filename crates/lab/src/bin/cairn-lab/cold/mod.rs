@@ -3,6 +3,7 @@
 mod contender;
 mod hardware;
 mod report;
+pub mod start;
 pub mod walk;
 
 use std::{
@@ -70,12 +71,18 @@ pub struct Args {
     seed: u64,
 }
 
-pub fn run(args: &Args) -> Result<()> {
+/// Runs this program again in namespaces of its own, unless it is in them.
+fn isolate() -> Result<()> {
     if std::env::var_os(ISOLATED).is_none() {
         let mut again = Command::new("unshare");
         again.args(["--net", "--mount"]).arg(std::env::current_exe()?).args(std::env::args_os().skip(1));
         return Err(again.env(ISOLATED, "1").exec()).context("can't run unshare");
     }
+    Ok(())
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    isolate()?;
     let (link, root) = (Link::up()?, tempfile::Builder::new().prefix("cairn-cold-").tempdir()?);
     // PostgreSQL runs as another user.
     fs::set_permissions(root.path(), fs::Permissions::from_mode(0o755))?;
