@@ -27,45 +27,60 @@ const CHECKS_PER_LATE_CHECK: u32 = 6;
 const MEMORY: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
-pub(crate) struct Delays(Mutex<FxHashMap<Arc<str>, Peer>>);
+pub(crate) struct Delays(Mutex<Known>);
 
-struct Peer {
-    heard: Instant,
-    /// By how many checks it was latest within [`MEMORY`], and when.
-    latest: (u32, Instant),
+#[derive(Default)]
+struct Known {
+    /// When each peer was last heard, and how late it has been.
+    peers: FxHashMap<Arc<str>, (Instant, Peak)>,
+    /// On a slow link a few connections may take it all, while the rest fall silent. So any one frame that
+    /// trickles counts, and it shows such a link before the first loss does.
+    trickle: Peak,
+}
+
+/// The most checks within [`MEMORY`], and when.
+#[derive(Default)]
+struct Peak(Option<(u32, Instant)>);
+
+impl Peak {
+    fn get(&self) -> u32 {
+        self.0.filter(|(_, at)| at.elapsed() < MEMORY).map_or(0, |(checks, _)| checks)
+    }
+
+    fn note(&mut self, checks: u32) {
+        if checks >= self.get() {
+            self.0 = Some((checks.min(MOST_CHECKS), Instant::now()));
+        }
+    }
 }
 
 impl Delays {
-    /// Notes that a peer has spoken, on any connection, after `silent_checks` in which it owed an answer. A frame that
-    /// has trickled shows a slow link before the first loss on it does.
+    /// Notes that a peer has spoken, on any connection, after `silent_checks` in which it owed an answer.
     pub fn note(&self, address: &Arc<str>, silent_checks: u32, trickled_checks: u32) {
+        let (mut known, now) = (self.0.lock(), Instant::now());
+        known.trickle.note(trickled_checks.saturating_sub(1) / 2);
+        let (heard, late) = known.peers.entry(address.clone()).or_insert((now, Peak::default()));
+        *heard = now;
         // The peer's timer and ours have the same period, so missing one check means nothing.
-        let late = silent_checks.saturating_sub(1).max(trickled_checks.saturating_sub(1) / 2);
-        let (late, now) = (late.min(MOST_CHECKS), Instant::now());
-        let mut peers = self.0.lock();
-        let peer = peers.entry(address.clone()).or_insert(Peer { heard: now, latest: (late, now) });
-        peer.heard = now;
-        if late >= peer.latest.0 || now - peer.latest.1 > MEMORY {
-            peer.latest = (late, now);
-        }
+        late.note(silent_checks.saturating_sub(1));
     }
 
     pub fn was_heard_since(&self, address: &str, since: Instant) -> bool {
-        self.0.lock().get(address).is_some_and(|peer| peer.heard > since)
+        self.0.lock().peers.get(address).is_some_and(|(heard, _)| *heard > since)
     }
 
     /// After how many silent checks to give up a peer. Its own record counts only if there is no other.
     pub fn limit(&self, address: &str) -> u32 {
-        let peers = self.0.lock();
-        let others =
-            peers.iter().filter(|(other, peer)| ***other != *address && peer.heard.elapsed() < MEMORY);
-        let mut late: Vec<u32> = others.map(|(_, peer)| peer.latest.0).collect();
-        late.sort_unstable();
-        match late.get(late.len() / 2).or(peers.get(address).map(|peer| &peer.latest.0)) {
-            Some(usual) => (FEWEST_CHECKS + CHECKS_PER_LATE_CHECK * usual).min(MOST_CHECKS),
-            None if peers.is_empty() => FIRST_CHECKS,
-            None => FEWEST_CHECKS,
+        let Known { peers, trickle } = &*self.0.lock();
+        if peers.is_empty() {
+            return FIRST_CHECKS;
         }
+        let others =
+            peers.iter().filter(|(other, (heard, _))| ***other != *address && heard.elapsed() < MEMORY);
+        let mut late: Vec<u32> = others.map(|(_, (_, late))| late.get()).collect();
+        late.sort_unstable();
+        let usual = late.get(late.len() / 2).copied().or(peers.get(address).map(|(_, late)| late.get()));
+        (FEWEST_CHECKS + CHECKS_PER_LATE_CHECK * usual.unwrap_or(0).max(trickle.get())).min(MOST_CHECKS)
     }
 }
 
@@ -93,7 +108,7 @@ impl Trickle {
 }
 
 #[test]
-fn patience_grows_only_when_most_other_peers_are_late() {
+fn patience_grows_only_when_most_other_peers_are_late_or_the_link_is_slow() {
     let (delays, peers) = (Delays::default(), ["a", "b", "c", "d"].map(Arc::<str>::from));
     assert_eq!(delays.limit("a"), FIRST_CHECKS);
     peers.iter().for_each(|peer| delays.note(peer, 1, 2));
@@ -101,7 +116,9 @@ fn patience_grows_only_when_most_other_peers_are_late() {
     delays.note(&peers[0], 5, 0);
     delays.note(&peers[1], 5, 0);
     assert_eq!(delays.limit("a"), FEWEST_CHECKS);
-    delays.note(&peers[2], 0, 7);
+    delays.note(&peers[2], 4, 0);
     delays.note(&peers[2], 0, 0);
     assert_eq!(delays.limit("a"), FEWEST_CHECKS + 3 * CHECKS_PER_LATE_CHECK);
+    delays.note(&peers[3], 0, 11);
+    assert_eq!(delays.limit("a"), FEWEST_CHECKS + 5 * CHECKS_PER_LATE_CHECK);
 }

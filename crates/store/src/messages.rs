@@ -1,5 +1,7 @@
 //! Requests to a storage node.
 
+use std::time::Duration;
+
 use cairn_core::{LedgerId, ObjectId, ObjectRef, Position, Result, WriterId};
 use cairn_env::rpc;
 use cairn_ledger::leader_rpc;
@@ -27,6 +29,22 @@ pub struct Stored {
     /// shard arrived. So once all nodes have answered, the writer must ask whether they still have theirs.
     pub needs_confirming: bool,
 }
+
+/// Asks how the node is getting on with its shard of this object. If that hasn't been read from the network yet, the
+/// answer is about the shard that has waited longest, if any waits.
+#[derive(Serialize, Deserialize)]
+pub struct AskProgress(pub ObjectId);
+rpc!(AskProgress, "store.progress", Members, Option<Progress>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Progress {
+    pub waited: Duration,
+    /// How many other shards its disk has stored in that time.
+    pub stored_meanwhile: u32,
+    /// The time since its disk last stored any.
+    pub idle: Option<Duration>,
+}
+
 /// Sends part of a body ahead, so that a limited upload is smooth. The node promises nothing about it.
 #[derive(Serialize, Deserialize)]
 pub struct Stage {

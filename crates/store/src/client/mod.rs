@@ -3,6 +3,7 @@
 mod batches;
 mod gather;
 mod health;
+mod laggards;
 mod objects;
 mod route;
 mod scattered;

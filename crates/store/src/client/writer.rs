@@ -1,7 +1,6 @@
 //! Writing objects.
 
 use std::{
-    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
@@ -16,13 +15,18 @@ use cairn_core::{
 use cairn_env::Env;
 use cairn_format::pack::{Pack, PackBuilder};
 use cairn_ledger::{ClusterMap, Group, Lease};
-use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     sync::Mutex,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep},
 };
 
-use super::{Objects, objects::endpoint, route::Route, spread::Upload};
+use super::{
+    Objects,
+    laggards::{Failures, Watch},
+    objects::endpoint,
+    route::Route,
+    spread::Upload,
+};
 use crate::{
     MAX_OBJECT_BYTES, ShardHeader,
     messages::{Held, Put, Stage, Survey},
@@ -34,9 +38,6 @@ use crate::{
 pub const SMALL_OBJECT_BYTES: usize = 64 << 10;
 /// Encoding this much takes about as long as handing the work to another thread.
 const INLINE_BYTES: usize = 256 << 10;
-/// A node is slow once it lags this far behind most of its group, plus three times what those took. In a
-/// cluster that is merely busy they all take long, so nothing is sent twice.
-const SHORTEST_LAG: Duration = Duration::from_millis(750);
 /// How long to keep trying: enough for all of a cluster's machines to reboot.
 const PATIENCE: Duration = Duration::from_secs(300);
 /// How many attempts may blame a passing outage before the writer settles for fewer nodes.
@@ -65,9 +66,6 @@ struct Shared {
     retries: AtomicU64,
     has_warned: AtomicBool,
 }
-
-/// The nodes that failed an attempt, and how.
-type Failures = Vec<(NodeId, Error)>;
 
 impl ObjectWriter {
     /// The limit counts all bytes sent, parity included.
@@ -236,7 +234,8 @@ impl Shared {
         // Going round a slow node is worth space, but not redundancy.
         let has_spare_node =
             map.members().filter(|node| node.up).count() > usize::from(map.settings.code.parity) + 1;
-        let lag = (has_spare_node && attempt < 2).then_some(SHORTEST_LAG * (1 + 3 * attempt));
+        let leniency = (has_spare_node && attempt < 2).then_some(1 + 3 * attempt);
+        let watch = Watch { env: &self.env, map, object: header.object.id, leniency };
         let (mut offset, needs_confirming) = (0, &AtomicBool::new(false));
         loop {
             let end = len.min(offset + step);
@@ -259,10 +258,10 @@ impl Shared {
                 }
                 Ok(())
             });
-            let failures = await_all(group.nodes().zip(calls).collect(), lag).await;
+            let failures = watch.await_all(group.nodes().zip(calls).collect()).await;
             if failures.is_empty() && needs_confirming.load(Relaxed) {
                 let calls = group.nodes().map(|node| (node, self.confirm(map, node, header.object.id)));
-                return await_all(calls.collect(), lag).await;
+                return watch.await_all(calls.collect()).await;
             }
             if end == len || !failures.is_empty() {
                 return failures;
@@ -280,34 +279,5 @@ impl Shared {
             "it has lost a shard that it had just stored"
         );
         Ok(())
-    }
-}
-
-/// Waits for every node's answer, except from a minority that lags.
-async fn await_all(
-    calls: Vec<(NodeId, impl Future<Output = Result<()>>)>,
-    lag: Option<Duration>,
-) -> Failures {
-    let (began, width) = (Instant::now(), calls.len());
-    let mut waiting: BTreeSet<NodeId> = calls.iter().map(|(node, _)| *node).collect();
-    let mut calls: FuturesUnordered<_> =
-        calls.into_iter().map(|(node, call)| async move { (node, call.await) }).collect();
-    let (mut failures, mut deadline) = (Vec::new(), None);
-    loop {
-        tokio::select! {
-            biased;
-            answer = calls.next() => {
-                let Some((node, result)) = answer else { return failures };
-                waiting.remove(&node);
-                failures.extend(result.err().map(|cause| (node, cause)));
-                if waiting.len() * 3 <= width && deadline.is_none() {
-                    deadline = lag.map(|lag| began + lag + 4 * began.elapsed());
-                }
-            }
-            () = sleep_until(deadline.unwrap_or(began)), if deadline.is_some() => {
-                failures.extend(waiting.iter().map(|&node| (node, error!(Unavailable, "it is too slow"))));
-                return failures;
-            }
-        }
     }
 }

@@ -3,6 +3,7 @@
 mod copies;
 mod evacuate;
 mod put;
+mod queues;
 mod read;
 mod repair;
 mod staging;
@@ -16,7 +17,7 @@ use cairn_ledger::{LedgerClient, Replica};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::{copies::Copies, staging::Staging, sweep::Sweeper};
+use self::{copies::Copies, queues::Queues, staging::Staging, sweep::Sweeper};
 use crate::{DiskFolder, Disks, Objects};
 
 /// How long a request waits for the replica. A node that lags further is as good as down.
@@ -63,6 +64,7 @@ pub struct Store {
     disk: Arc<dyn Disk>,
     disks: Arc<Disks>,
     copies: Arc<Copies>,
+    queues: Queues,
     staging: Staging,
     sweeper: Sweeper,
     /// The last writer whose shards another node has listed here.
@@ -86,6 +88,7 @@ impl Store {
             objects: Objects::new(env.clone(), ledger.clone()),
             copies: Copies::open(&env, disk.clone(), options.disks.clone()).await,
             staging: Staging::open(&env, disk.clone()).await?,
+            queues: Queues::default(),
             sweeper: Sweeper::default(),
             last_listed_writer: Mutex::default(),
             env,
@@ -99,6 +102,7 @@ impl Store {
         router.on_bulk(&store, Self::stage);
         router.on_bulk(&store, Self::read);
         router.on_bulk(&store, Self::read_trees);
+        router.on(&store, Self::progress);
         router.on(&store, Self::survey);
         router.on(&store, Self::seal);
         router.on(&store, Self::list_written);

@@ -34,6 +34,7 @@ impl Store {
         );
         if held.is_none_or(|held| held.rotten) {
             let berth = self.disks.place(&header, role == Role::Maintenance)?;
+            let ticket = self.queues.join(&berth.disk, id);
             let turn = berth.disk.wait_for_turn(purpose(role), header.body_len()).await?;
             if staged > 0 {
                 body = self.staging.complete(id, staged, body).await?;
@@ -41,6 +42,7 @@ impl Store {
             }
             header.verify(&body)?;
             self.keep(berth, turn, header, body.clone()).await?;
+            ticket.note_stored();
             self.copies.note_stored(header, body, trees_from).await;
         }
         // The seal. The shard is listed by now, and the writer is still open. So a salvager, who is answered
@@ -64,8 +66,10 @@ impl Store {
         // The upload may take minutes, so it is refused now if no disk could take it.
         drop(self.disks.place(&header, role == Role::Maintenance)?);
         let berth = self.disks.place_at_home(header.stored_bytes(), role == Role::Maintenance)?;
+        let ticket = self.queues.join(&berth.disk, header.object.id);
         let _turn = berth.disk.wait_for_turn(purpose(role), part.len()).await?;
         self.staging.write(header.object.id, offset, part).await?;
+        ticket.note_stored();
         Ok(((), Bytes::new()))
     }
 

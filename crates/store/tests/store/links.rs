@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use cairn_store::Options;
 use cairn_world::Link;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{LARGE, MEDIUM, SECOND, content, on_cluster};
 
@@ -67,5 +68,23 @@ fn a_node_whose_disk_hangs_is_gone_round_even_when_the_budget_is_spent() {
             assert!(objects.read(pack, 0..1_000_000).await.unwrap() == content(LARGE)[..1_000_000]);
         }
         assert!(cluster.world.elapsed() - began < SECOND * 3);
+    });
+}
+
+#[test]
+fn the_backlog_at_the_slowest_disk_is_waited_for() {
+    on_cluster(6, "4+2", Options::default(), async |cluster| {
+        let host = &cluster.host("web").await;
+        host.put(MEDIUM).await.unwrap();
+        cluster.nodes()[5].process.set_work_delay(SECOND * 3 / 2);
+        let put = |number: u32| async move {
+            sleep(SECOND / 10 * number).await;
+            let began = Instant::now();
+            host.put(MEDIUM).await.unwrap();
+            began.elapsed()
+        };
+        let longest = join_all((0..60).map(put)).await.into_iter().max().unwrap();
+        assert_eq!(host.writer.retries(), 0);
+        assert!(longest > SECOND, "there was no backlog: {longest:?}");
     });
 }
