@@ -188,6 +188,21 @@ impl Chunk {
         self.seal_as(worthwhile.then_some(&compressed), out)
     }
 
+    /// The stored form that is `len` bytes long, if this build makes one. It tries the `likely` effort first, and sets
+    /// it to the one that fitted.
+    pub fn seal_to_length(&self, len: usize, likely: &mut Effort) -> Option<Vec<u8>> {
+        let mut stored = Vec::with_capacity(self.most_stored_bytes());
+        if len == self.most_stored_bytes() {
+            return self.seal_as(None, &mut stored).ok().map(|()| stored);
+        }
+        let other = if *likely == Effort::Quick { Effort::Thorough } else { Effort::Quick };
+        *likely = [*likely, other].into_iter().find(|&effort| {
+            stored.clear();
+            self.seal_with(effort, &mut stored).is_ok() && stored.len() == len
+        })?;
+        Some(stored)
+    }
+
     fn seal_as(&self, compressed: Option<&[u8]>, out: &mut Vec<u8>) -> Result<()> {
         let ChunkRef { kind, id, key } = self.reference;
         if let Some(compressed) = compressed {

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cairn_core::{Result, error};
-use cairn_format::chunk::{Chunk, ChunkRef};
+use cairn_format::chunk::Chunk;
 use cairn_index::LONGEST_CLAIM;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::{Life, Origin, Shared, dedup::Verdict, work::Unfinished};
+use super::{Life, Origin, Shared, dedup::Verdict, verify::Met, work::Unfinished};
 
 /// About 7 MB of bookkeeping, for 4 GB of content. Past this, claims are ignored.
 const MAX_PUT_OFF: usize = 65_536;
@@ -43,9 +43,8 @@ struct Queue {
 }
 
 struct PutOff {
-    reference: ChunkRef,
+    chunk: Met,
     len: usize,
-    origin: Origin,
     unfinished: Arc<Unfinished>,
 }
 
@@ -58,9 +57,8 @@ impl Shared {
         }
         let unfinished = self.work.begin();
         queue.arrivals.extend(chunks.into_iter().map(|(chunk, origin)| PutOff {
-            reference: chunk.reference,
+            chunk: Met::InSource { reference: chunk.reference, len: chunk.content.len(), origin },
             len: chunk.content.len(),
-            origin,
             unfinished: unfinished.clone(),
         }));
         self.claims.arrived.notify_one();
@@ -110,8 +108,11 @@ impl Shared {
             let mut verdicts = Vec::with_capacity(waiting.len());
             for batch in waiting.chunks(LOOKUP_BATCH) {
                 verdicts.extend(
-                    self.look_up(&batch.iter().map(|chunk| chunk.reference).collect::<Vec<_>>(), true)
-                        .await?,
+                    self.look_up(
+                        &batch.iter().map(|put_off| put_off.chunk.clone()).collect::<Vec<_>>(),
+                        true,
+                    )
+                    .await?,
                 );
             }
             if verdicts.iter().any(|&verdict| verdict != Verdict::Claimed) {
@@ -141,14 +142,10 @@ impl Shared {
         let memory = self.reserve(chunks.iter().map(|chunk| chunk.len).sum()).await;
         let (shared, keys) = (self.clone(), self.keys);
         self.work.start(async move {
-            let reread = move |PutOff { reference, len, origin, unfinished }| {
+            let reread = move |PutOff { chunk, unfinished, .. }| {
                 // This task now stands for the chunk.
                 drop(unfinished);
-                let content =
-                    origin.source.reread(origin.offset, len).filter(|content| content.len() == len)?;
-                reference
-                    .names(&keys, &content)
-                    .then_some((Chunk { reference, children: Vec::new(), content }, Life::Long))
+                chunk.load(&keys).map(|chunk| (chunk, Life::Long))
             };
             let chunks = shared
                 .cluster

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use cairn_core::{ChunkId, Epoch, ErrorKind, ObjectId, Place, Result};
-use cairn_format::chunk::{Chunk, ChunkKind, ChunkRef};
+use cairn_core::{ChunkId, Epoch, ObjectId, Place, Result};
+use cairn_format::chunk::ChunkRef;
 use cairn_index::Answer;
 use cairn_ledger::{PackSet, queries::WhichOffered};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Life, Offer, Shared, cache::Hit};
+use super::{Life, Offer, Shared, cache::Hit, verify::Met};
 
 /// What a chunk costs in memory beside its content.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
@@ -52,8 +52,9 @@ impl Shared {
     }
 
     async fn sort_out(self: Arc<Self>, offers: Vec<Offer>, memory: OwnedSemaphorePermit) -> Result<()> {
-        let chunks: Vec<ChunkRef> = offers.iter().map(|offer| offer.chunk.reference).collect();
+        let chunks: Vec<_> = offers.iter().map(|offer| Met::InMemory(offer.chunk.clone())).collect();
         let verdicts = self.look_up(&chunks, !self.options.dry_run).await?;
+        drop(chunks);
         let (mut missing, mut claimed) = (Vec::new(), Vec::new());
         for (Offer { chunk, origin, life }, verdict) in offers.into_iter().zip(verdicts) {
             match (verdict, origin) {
@@ -72,18 +73,22 @@ impl Shared {
     }
 
     pub(super) async fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
-        let verdicts = self.ask_indexes(chunks, false, false).await?;
+        let verdicts = self.ask_indexes(chunks.iter().map(|chunk| chunk.id).collect(), false, None).await?;
         Ok(verdicts.into_iter().map(|verdict| verdict.pack().is_some()).collect())
     }
 
     /// For chunks that the parent doesn't vouch for.
-    pub(super) async fn look_up(&self, chunks: &[ChunkRef], claim: bool) -> Result<Vec<Verdict>> {
-        self.ask_indexes(chunks, claim, true).await
+    pub(super) async fn look_up(&self, chunks: &[Met], claim: bool) -> Result<Vec<Verdict>> {
+        self.ask_indexes(chunks.iter().map(|chunk| chunk.reference().id).collect(), claim, Some(chunks)).await
     }
 
     /// Asks the cached index, then the index servers, and takes up the packs that they name.
-    async fn ask_indexes(&self, chunks: &[ChunkRef], claim: bool, verify: bool) -> Result<Vec<Verdict>> {
-        let ids: Vec<ChunkId> = chunks.iter().map(|chunk| chunk.id).collect();
+    async fn ask_indexes(
+        &self,
+        ids: Vec<ChunkId>,
+        claim: bool,
+        verify: Option<&[Met]>,
+    ) -> Result<Vec<Verdict>> {
         loop {
             let epoch = self.reuse.lock().epoch();
             let remembered = self.cache.get(&ids).await;
@@ -115,58 +120,20 @@ impl Shared {
             }
             if self.reuse.lock().adopt(epoch, verdicts.iter().filter_map(|verdict| verdict.pack())) {
                 let is_unfamiliar = |&&(at, place): &&(usize, Place)| {
-                    verify && remembered[at].is_none_or(|hit| hit.pack != place.pack.id)
+                    verify.is_some() && remembered[at].is_none_or(|hit| hit.pack != place.pack.id)
                 };
-                for at in self.unverified(chunks, found.iter().filter(is_unfamiliar).copied().collect()).await
+                for at in self
+                    .unverified(
+                        verify.unwrap_or_default(),
+                        found.iter().filter(is_unfamiliar).copied().collect(),
+                    )
+                    .await
                 {
                     verdicts[at] = Verdict::Missing;
                 }
                 self.cache
                     .note(epoch, found.iter().filter_map(|&(at, _)| Some((ids[at], verdicts[at].pack()?))));
                 return Ok(verdicts);
-            }
-        }
-    }
-
-    /// Reads the copies that other writers stored, and returns the numbers of those that aren't known to be
-    /// right. Any host can publish any bytes under a data chunk's id, and nodes can't tell.
-    ///
-    /// Trees are read whatever the options say. A forged one would cost all that lies below it, and a check
-    /// can convict its forger only if there is a good copy.
-    async fn unverified(&self, chunks: &[ChunkRef], found: Vec<(usize, Place)>) -> Vec<usize> {
-        let others = found.iter().filter(|(_, place)| place.pack.id.writer() != self.lease.writer());
-        let doubted =
-            others.filter(|&&(at, _)| self.options.verify_reuse || chunks[at].kind == ChunkKind::Tree);
-        let (mut untried, mut unverified): (Vec<(usize, Place)>, _) =
-            (doubted.copied().collect(), Vec::new());
-        if untried.is_empty() {
-            return unverified;
-        }
-        loop {
-            let (wanted, places): (Vec<ChunkRef>, Vec<Place>) =
-                untried.iter().map(|&(at, place)| (chunks[at], place)).unzip();
-            let keys = self.keys;
-            let open = move |number: usize, stored: bytes::Bytes| {
-                Chunk::open(&keys, &wanted[number], &stored).map(drop)
-            };
-            let outcomes = self.reader.read_places_with(&places, open).await;
-            let mut forgery = None;
-            for (copy, outcome) in std::mem::take(&mut untried).into_iter().zip(outcomes) {
-                match outcome {
-                    Ok(()) => {}
-                    Err(error) if error.is(ErrorKind::Unavailable) => untried.push(copy),
-                    Err(error) => {
-                        unverified.push(copy.0);
-                        forgery = forgery.or(Some(error).filter(|error| error.is(ErrorKind::Corrupt)));
-                    }
-                }
-            }
-            if let Some(error) = forgery {
-                tracing::warn!(%error, "uploading a good copy of a stored chunk; have the admin run `cairn check --read-data`");
-            }
-            if untried.is_empty() || !self.reader.wait().await {
-                unverified.extend(untried.into_iter().map(|(at, _)| at));
-                return unverified;
             }
         }
     }

@@ -13,6 +13,7 @@ mod moves;
 mod packer;
 mod reach;
 mod reuse;
+mod verify;
 mod work;
 
 use std::{sync::Arc, time::Duration};
@@ -53,7 +54,7 @@ pub struct Options {
     /// Whether to put off chunks that another host is uploading. That needs a second read of the source, so
     /// turn it off when making a pass again.
     pub honour_claims: bool,
-    /// Whether to read and verify another writer's copy of a data chunk before relying on it. Trees always are.
+    /// Whether to verify another writer's copy of a data chunk before relying on it. Trees always are.
     pub verify_reuse: bool,
     /// Counts what would be uploaded, and writes nothing.
     pub dry_run: bool,

@@ -1,0 +1,110 @@
+//! Checking another writer's copy of a chunk before relying on it. Any host can publish any bytes under a data
+//! chunk's id, and nodes can't tell.
+//!
+//! Sealing is deterministic, so this host seals the chunk again and compares digests with the nodes that hold the
+//! copy. Only a copy that doesn't match is downloaded: it may be forged, or compressed by another version of zstd.
+
+use cairn_core::{ErrorKind, Place};
+use cairn_format::{
+    chunk::{Chunk, ChunkKind, ChunkRef, Effort},
+    keys::HostKeys,
+};
+
+use super::{Origin, Shared};
+
+/// Copies that lie together were most likely compressed alike, so after this many misses in a row the rest of a
+/// batch isn't sealed again.
+const MOST_MISSES: usize = 8;
+
+/// A chunk that this host has met, and how to get at its content.
+#[derive(Clone)]
+pub(super) enum Met {
+    InMemory(Chunk),
+    InSource { reference: ChunkRef, len: usize, origin: Origin },
+}
+
+impl Met {
+    pub(super) fn reference(&self) -> ChunkRef {
+        match self {
+            Self::InMemory(chunk) => chunk.reference,
+            Self::InSource { reference, .. } => *reference,
+        }
+    }
+
+    /// May block. `None` if the source has changed.
+    pub(super) fn load(&self, keys: &HostKeys) -> Option<Chunk> {
+        match self {
+            Self::InMemory(chunk) => Some(chunk.clone()),
+            &Self::InSource { reference, len, ref origin } => {
+                let content =
+                    origin.source.reread(origin.offset, len).filter(|content| content.len() == len)?;
+                reference.names(keys, &content).then_some(Chunk { reference, children: Vec::new(), content })
+            }
+        }
+    }
+}
+
+impl Shared {
+    /// The numbers of the chunks whose copies aren't known to be right.
+    ///
+    /// Trees are read whatever the options say. A forged one would cost all that lies below it, and a check
+    /// can convict its forger only if there is a good copy.
+    pub(super) async fn unverified(&self, chunks: &[Met], mut found: Vec<(usize, Place)>) -> Vec<usize> {
+        found.retain(|(_, place)| place.pack.id.writer() != self.lease.writer());
+        let (mut to_read, data): (Vec<_>, Vec<_>) =
+            found.into_iter().partition(|&(at, _)| chunks[at].reference().kind == ChunkKind::Tree);
+        if self.options.verify_reuse && !data.is_empty() {
+            let matches = self.compare(chunks, &data).await;
+            to_read
+                .extend(data.into_iter().zip(matches).filter(|(_, matches)| !matches).map(|(copy, _)| copy));
+        }
+        self.read_back(chunks, to_read).await
+    }
+
+    async fn compare(&self, chunks: &[Met], copies: &[(usize, Place)]) -> Vec<bool> {
+        let (wanted, places): (Vec<_>, Vec<_>) =
+            copies.iter().map(|&(at, place)| ((chunks[at].clone(), place.len as usize), place)).unzip();
+        let (keys, mut effort, mut misses) = (self.keys, Effort::Quick, 0);
+        let seal_again = move |number: usize| {
+            let (chunk, len) = wanted.get(number).filter(|_| misses < MOST_MISSES)?;
+            let stored = chunk.load(&keys)?.seal_to_length(*len, &mut effort);
+            misses = if stored.is_some() { 0 } else { misses + 1 };
+            stored
+        };
+        self.cluster.objects.compare(places, seal_again).await
+    }
+
+    async fn read_back(&self, chunks: &[Met], mut untried: Vec<(usize, Place)>) -> Vec<usize> {
+        let mut unverified = Vec::new();
+        if untried.is_empty() {
+            return unverified;
+        }
+        loop {
+            let (wanted, places): (Vec<ChunkRef>, Vec<Place>) =
+                untried.iter().map(|&(at, place)| (chunks[at].reference(), place)).unzip();
+            let keys = self.keys;
+            let open = move |number: usize, stored: bytes::Bytes| {
+                Chunk::open(&keys, &wanted[number], &stored).map(drop)
+            };
+            let outcomes = self.reader.read_places_with(&places, open).await;
+            let mut forgery = None;
+            for (copy, outcome) in std::mem::take(&mut untried).into_iter().zip(outcomes) {
+                match outcome {
+                    Ok(()) => {}
+                    Err(error) if error.is(ErrorKind::Unavailable) => untried.push(copy),
+                    Err(error) => {
+                        unverified.push(copy.0);
+                        forgery = forgery.or(Some(error).filter(|error| error.is(ErrorKind::Corrupt)));
+                    }
+                }
+            }
+            if let Some(error) = forgery {
+                tracing::warn!(%error, "uploading a good copy of a stored chunk; have the admin run `cairn check --read-data`");
+            }
+            if untried.is_empty() || !self.reader.wait().await {
+                unverified.extend(untried.into_iter().map(|(at, _)| at));
+                return unverified;
+            }
+        }
+    }
+}
