@@ -5,7 +5,7 @@ use std::sync::{
 
 use cairn_index::Answer;
 use cairn_ledger::{Command, Outcome};
-use cairn_world::Weather;
+use cairn_world::{Link, Weather};
 use tokio::time::{Instant, sleep};
 
 use crate::support::*;
@@ -234,5 +234,20 @@ fn servers_that_nobody_asks_read_no_deltas() {
         populate(cluster, 0, 10, 10).await;
         assert!(segments(cluster).iter().all(|segment| segment.level == 0));
         assert_eq!(calls(cluster, "store.read"), reads);
+    });
+}
+
+#[test]
+fn servers_that_are_silent_for_a_minute_cost_no_upload_while_the_leader_is_slow_too() {
+    on_cluster(async |cluster| {
+        let entries = populate(cluster, 0, 1, 50).await;
+        let writer = cut_off_from_the_servers(cluster).await;
+        let starved = Link { bytes_per_second: 1 << 20, delay: SECOND / 4 };
+        cluster.world.net().set_link(writer.process.name(), starved);
+        let heal = async {
+            sleep(SECOND * 60).await;
+            cluster.world.net().heal();
+        };
+        tokio::join!(writer.assert_finds(&entries), heal);
     });
 }
