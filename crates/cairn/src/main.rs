@@ -9,6 +9,7 @@ mod fleet;
 mod known_nodes;
 mod logging;
 mod node;
+mod outlook;
 mod output;
 mod progress;
 mod redundancy;

@@ -41,9 +41,6 @@ impl Redundancy<'_> {
             ));
         }
         lines.extend(self.domains().map(|text| ("Domains", text)));
-        if map.has_moves() {
-            lines.push(("Moving", "shards go to other nodes".into()));
-        }
         let silent = map.members().filter(|node| node.state == NodeState::Draining && !node.up);
         lines.extend(silent.map(|node| {
             let name = output::escape(&node.spec.name);
@@ -117,11 +114,11 @@ impl Redundancy<'_> {
                      {needed} domains, counting at most {} of each",
                     code.width(),
                     code.parity
-                )
+                ) + if domains.can_bear_a_server() { "; data is spread over their servers instead" } else { "" }
             });
         }
         domains.crowded().next()?;
-        let is_stuck = !map.has_moves() && domains.plan(|_| true).is_empty();
+        let is_stuck = !map.has_moves() && domains.plan(&self.status.usage(), |_| true).is_empty();
         let outlook = if is_stuck {
             "it is spread out once other domains have nodes up with room"
         } else {

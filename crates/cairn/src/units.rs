@@ -15,7 +15,12 @@ pub fn parse_bytes(text: &str) -> Result<u64, String> {
     text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "write a size such as 65536, 64KiB or 10MB".into())
 }
 
-/// For clap: the name of a host, node or failure domain.
+/// For clap: a failure domain.
+pub fn parse_domain(text: &str) -> cairn_core::Result<String> {
+    cairn_core::check_domain(text).map(|()| text.into())
+}
+
+/// For clap: the name of a host or node.
 pub fn parse_name(text: &str) -> cairn_core::Result<String> {
     cairn_core::check_name(text).map(|()| text.into())
 }

@@ -22,7 +22,7 @@ use crate::{
     clock::{ReadClock, agreed_time},
     collection::{self, Attempt, Options, Progress},
     crew::Worker,
-    retention,
+    recoding, retention,
 };
 
 /// How often a caller hears of progress.
@@ -130,6 +130,8 @@ impl Collector {
                 tokio::join!(
                     self.resume(),
                     self.follow_schedule(),
+                    recoding::keep_recoding(&self.replica, &self.cluster.ledger, || self
+                        .collect_unasked(Goal::OwnRound)),
                     assessment::keep_assessing(&self.cluster, &self.replica)
                 )
             };
@@ -221,10 +223,11 @@ impl Collector {
         timeout(patience, self.replica.until(|ledger| !ledger.has_data_out_of_reach())).await.is_err()
     }
 
-    /// Its failure has been logged, and there is nobody else to tell.
-    async fn collect_unasked(self: &Arc<Self>, goal: Goal) {
+    /// A failure has been logged, and there is nobody else to tell.
+    async fn collect_unasked(self: &Arc<Self>, goal: Goal) -> Option<Progress> {
         let request = Collect { ticket: self.cluster.env.random(), options: Options::default() };
-        let _ = self.job(request, goal).outcome.await;
+        let job = self.job(request, goal);
+        job.outcome.await.ok().map(|()| *job.progress.borrow())
     }
 
     /// Takes over a round that an earlier leader left with a bookmark, or with packs condemned.

@@ -9,6 +9,7 @@ mod clock;
 mod collection;
 mod collector;
 mod crew;
+mod recoding;
 pub mod recovery;
 pub mod retention;
 pub mod salvage;

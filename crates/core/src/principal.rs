@@ -44,3 +44,8 @@ pub fn check_name(name: &str) -> Result<()> {
     );
     Ok(())
 }
+
+/// A failure domain is a name, or two with a slash between them, as in `rack1/server2`.
+pub fn check_domain(domain: &str) -> Result<()> {
+    domain.splitn(2, '/').try_for_each(check_name)
+}

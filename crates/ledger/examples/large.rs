@@ -11,7 +11,7 @@ use cairn_ledger::{
 
 /// All that the leader does for one command, but for the log and the network.
 fn commit(ledger: &mut Ledger, command: Command) -> Applied {
-    let decision = policy::decide(ledger, Principal::Admin, &command, 0).unwrap();
+    let decision = policy::decide(ledger, &Default::default(), Principal::Admin, &command, 0).unwrap();
     let entry =
         Proposal { by: Principal::Admin, time: Timestamp(0), command, decision }.encode(ledger.level());
     ledger

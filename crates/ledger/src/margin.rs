@@ -45,8 +45,9 @@ impl Margin {
 }
 
 impl ClusterMap {
+    /// The outer level of the node's domain.
     pub fn domain_of(&self, node: NodeId) -> Option<&str> {
-        self.node(node).map(|node| node.spec.domain.as_str())
+        self.node(node).map(|node| node.spec.rack())
     }
 
     /// What the group's objects can still lose, if only the nodes that are up and `is_whole` count. `None` if
@@ -67,7 +68,7 @@ impl ClusterMap {
     /// The groups that may have objects that can't be read now.
     pub fn doubtful_groups(&self, is_whole: impl Fn(NodeId) -> bool) -> BTreeSet<GroupId> {
         let is_short = |group: &&Group| self.whole_slots(group, &is_whole).count() < group.data_shards.into();
-        self.groups.iter().filter(is_short).map(|group| group.id).collect()
+        self.standing_groups().filter(is_short).map(|group| group.id).collect()
     }
 
     /// Whether so many of the group's nodes are down that none of its objects can be read.
@@ -121,7 +122,7 @@ impl Status {
                 .get(&node)
                 .is_some_and(|report| report.missing_shards.is_some() && !report.has_gaps())
         };
-        let margins = self.map.groups.iter().map(|group| self.map.margin_of(group, is_whole));
+        let margins = self.map.standing_groups().map(|group| self.map.margin_of(group, is_whole));
         margins.reduce(|least, next| Some(least?.min(next?))).unwrap_or_else(|| {
             let wide = policy::groups::grant(&self.map, 0, &[], true).ok()?.remove(0);
             Margin::of(&self.map, wide.nodes.into_iter().map(|node| [node]), wide.data_shards.into())

@@ -6,7 +6,11 @@ use cairn_core::{Build, Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Re
 use cairn_env::{Access, Endpoint, Rpc, rpc};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{ClusterMap, Command, Ledger, Outcome, policy::domains::Domains, queries::Summary};
+use crate::{
+    ClusterMap, Command, Ledger, Outcome,
+    policy::{domains::Domains, usage::Usage},
+    queries::Summary,
+};
 
 /// A request that only the leader serves. It travels inside a [`ToLeader`].
 pub trait LeaderRpc: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -179,6 +183,12 @@ pub struct NodeReport {
     /// It has counted the committed objects that it lacks. `missing_shards` also waits for those of open writers.
     #[serde(default)]
     pub has_counted: bool,
+    /// What it can hold, apart from its reserve. `None` while it is loading a disk.
+    pub usable_bytes: Option<u64>,
+    /// What it holds of each group.
+    pub group_bytes: Vec<(GroupId, u64)>,
+    /// How fast it has lately been getting the shards that it lacks, in bytes a second.
+    pub repair_rate: Option<u64>,
 }
 
 /// One of a node's folders for shards. The ledger itself knows nothing of them.
@@ -248,9 +258,15 @@ pub struct Status {
     pub is_seated: bool,
     /// The latest report of each node that the leader has heard from lately.
     pub reports: BTreeMap<NodeId, NodeReport>,
+    /// By how many bytes a day the groups have been growing, parity included.
+    pub growth: Option<u64>,
 }
 
 impl Status {
+    pub fn usage(&self) -> Usage {
+        Usage::of(&self.map, self.reports.iter().map(|(&node, report)| (node, report)))
+    }
+
     /// Whether all nodes are up and caught up, and the ledger and every object have their full redundancy.
     /// That includes surviving the loss of a failure domain, if the layout of the nodes allows it.
     pub fn is_healthy(&self) -> bool {
@@ -265,7 +281,7 @@ impl Status {
         self.map.members().all(|node| node.up && self.reports.get(&node.id).is_some_and(is_sound))
             && self.is_seated
             && self.map.members().count() > parity.into()
-            && self.map.groups.iter().all(|group| group.code().parity >= parity)
+            && self.map.standing_groups().all(|group| group.code().parity >= parity)
             && !self.map.has_moves()
             && Domains::of(&self.map).crowded().next().is_none()
             && self.summary.lost_packs == 0

@@ -2,6 +2,7 @@
 
 mod backup;
 mod check;
+mod code;
 mod completions;
 mod demo;
 mod dev;
@@ -64,6 +65,8 @@ pub enum Command {
     Host(host::Args),
     /// Run a node, or add, list and remove nodes
     Node(node::Args),
+    /// Show or change the erasure code (changing it is admin only)
+    Code(code::Args),
     /// Show, hold or raise the format level during an upgrade (admin only)
     Level(level::Args),
     /// Make a new cluster: the admin's credential and the first node's folder
@@ -99,6 +102,7 @@ impl Command {
             Self::Status(args) => status::run(args, context).await,
             Self::Host(args) => host::run(args, context).await,
             Self::Node(args) => node::run(args, context).await,
+            Self::Code(args) => code::run(args, context).await,
             Self::Level(args) => level::run(args, context).await,
             Self::Init(args) => init::run(args, context),
             Self::Recover(args) => recover::run(args, context).await,

@@ -16,6 +16,7 @@ use crate::{
     Exit,
     context::Context,
     fleet::{Attention, OLD_AFTER},
+    outlook::Outlook,
     output,
     redundancy::Redundancy,
     units,
@@ -47,7 +48,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let redundancy = Redundancy { status: &status, awaited };
     let nodes = NodeRow::all(&status);
     let summary = &status.summary;
-    let space = Space::of(&status);
+    let (space, outlook) = (Space::of(&status), Outlook::of(&status));
     let mut value = json!({
         "healthy": status.is_healthy(),
         "level": status.map.level,
@@ -75,8 +76,10 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         "hosts": hosts,
     });
     redundancy.extend_json(&mut value);
-    context
-        .print(&value, || describe(&redundancy, &space, hosts.as_ref()) + "\n" + &NodeRow::table(&nodes))?;
+    outlook.extend_json(&mut value);
+    context.print(&value, || {
+        describe(&redundancy, &space, &outlook, hosts.as_ref()) + "\n" + &NodeRow::table(&nodes)
+    })?;
     Ok(Exit::Complete)
 }
 
@@ -115,7 +118,7 @@ impl Space {
     }
 }
 
-fn describe(redundancy: &Redundancy, space: &Space, hosts: Option<&Attention>) -> String {
+fn describe(redundancy: &Redundancy, space: &Space, outlook: &Outlook, hosts: Option<&Attention>) -> String {
     let status = redundancy.status;
     let summary = &status.summary;
     let mut text = String::new();
@@ -169,6 +172,7 @@ fn describe(redundancy: &Redundancy, space: &Space, hosts: Option<&Attention>) -
         "Capacity",
         format!("{} used, {} free", units::bytes(space.used_bytes), units::bytes(space.free_bytes)),
     );
+    outlook.lines().into_iter().for_each(|(label, value)| line(label, value));
     let ratio =
         space.dedup_ratio.map(|ratio| format!(", {ratio:.1} times what one copy takes")).unwrap_or_default();
     line("Snapshots", format!("{}, of {}{ratio}", summary.snapshots, units::bytes(summary.snapshot_bytes)));

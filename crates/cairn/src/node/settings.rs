@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use cairn_core::{Context, NodeId, Principal, Result, check_name, ensure, error};
+use cairn_core::{Context, NodeId, Principal, Result, check_domain, check_name, ensure, error};
 use cairn_env::OsDisk;
 use cairn_ledger::NodeSpec;
 use cairn_net::Identity;
@@ -40,7 +40,7 @@ pub struct NodeSettings {
     pub disks: Vec<PathBuf>,
     /// The most that it may store, if not all that its disks have free.
     pub capacity: Option<bytesize::ByteSize>,
-    /// How much it may rebuild each second, if not the default.
+    /// How much it may rebuild each second, if not as much as its disks allow.
     pub repair_rate: Option<bytesize::ByteSize>,
     pub identity: Identity,
 }
@@ -52,7 +52,7 @@ pub struct Placement {
     #[arg(long, value_name = "HOST:PORT")]
     pub address: Address,
     /// Nodes that may fail together, such as those of a rack, share a domain [default: the node's name]
-    #[arg(long, value_parser = crate::units::parse_name)]
+    #[arg(long, value_parser = crate::units::parse_domain)]
     pub domain: Option<String>,
 }
 
@@ -87,7 +87,7 @@ impl NodeSettings {
         let check = || {
             settings_file::check_seeds(&settings.nodes)?;
             super::disks::check(&settings.disks).context(|| "`disks`")?;
-            check_name(&settings.name).and(check_name(&settings.domain)).and(settings.id())
+            check_name(&settings.name).and(check_domain(&settings.domain)).and(settings.id())
         };
         check().context(|| output::path(&path))?;
         Ok(settings)

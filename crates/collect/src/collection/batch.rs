@@ -56,7 +56,7 @@ impl Round<'_> {
         self.spare(|&Candidate { pack, condition, .. }| match condition {
             Condition::Needless => may_be_back(pack.id),
             Condition::Lost => may_be_back(pack.id) || packs.is_omitted(pack.id),
-            Condition::Sound | Condition::Narrowed => packs.is_omitted(pack.id),
+            Condition::Sound | Condition::Narrowed | Condition::TooWide => packs.is_omitted(pack.id),
         });
     }
 

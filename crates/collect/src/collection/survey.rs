@@ -109,9 +109,12 @@ impl Nominate {
         if writer >= self.collector || self.unsettled.contains(&writer) || is_in_grace {
             return None;
         }
-        let code = ledger.map().group(ledger.packs().group_of(pack.id)?)?.code();
+        let group = ledger.map().group(ledger.packs().group_of(pack.id)?)?;
+        let code = group.code();
         let condition = if ledger.packs().lost().contains(&pack.id) {
             Condition::Lost
+        } else if self.target == ledger.settings().code && group.is_too_wide(self.target) {
+            Condition::TooWide
         } else if code.data < self.target.data && pack.len as usize > cairn_store::SMALL_OBJECT_BYTES {
             Condition::Narrowed
         } else {

@@ -27,6 +27,8 @@ pub enum Condition {
     Lost,
     /// Lost, and chosen without a tally because the assessment found that no snapshot needs it.
     Needless,
+    /// Its code is wider than the one that the cluster has changed to. It is rewritten whatever that costs in space.
+    TooWide,
 }
 
 /// A pack of a settled writer, as the first mark found it.
@@ -75,7 +77,9 @@ impl Nominees {
     /// `target` is the code that copies get.
     pub fn new(mut packs: Vec<Candidate>, live_bytes: u64, target: Code, collector: WriterId) -> Self {
         packs.retain(|pack| {
-            pack.live_bytes == 0 || (pack.condition != Condition::Lost && pack.waste_bytes(target) > 0)
+            pack.live_bytes == 0
+                || pack.condition == Condition::TooWide
+                || (pack.condition != Condition::Lost && pack.waste_bytes(target) > 0)
         });
         packs.sort_by_cached_key(|pack| pack.rank(target, collector));
         packs.truncate(MAX_NOMINEES);
@@ -103,7 +107,7 @@ pub fn choose(nominees: Vec<Nominees>, target: Code, collector: WriterId) -> Vec
         let (gain, copy) = (pack.waste_bytes(target), on_disk(pack.live_bytes, target));
         let is_affordable = copied_bytes + copy <= gained_bytes + gain;
         let is_victim = pack.live_bytes == 0
-            || pack.condition == Condition::Narrowed
+            || matches!(pack.condition, Condition::Narrowed | Condition::TooWide)
             || waste_bytes > if is_affordable { tolerated_bytes } else { most_bytes };
         if is_victim {
             (waste_bytes, gained_bytes, copied_bytes) =

@@ -120,6 +120,9 @@ fn add_forgotten_node(map: &mut ClusterMap) -> NodeId {
 /// Gives each slot to the node that has most of its shards. Other nodes that have some keep serving them until
 /// that node is filled.
 fn regroup(map: &mut ClusterMap, id: GroupId, remembered: Option<&Group>, mut claims: Vec<Claim>) -> Group {
+    if let Some(dissolved) = remembered.filter(|group| group.is_dissolved() && claims.is_empty()) {
+        return dissolved.clone();
+    }
     claims.sort_by_key(|claim| Reverse(claim.shards));
     let copies = Code { data: 1, parity: map.settings.code.parity };
     let code =

@@ -68,7 +68,7 @@ impl Job {
         segments.iter().map(|segment| segment.object.id).chain(packs.iter().copied())
     }
 
-    fn merge(inputs: &[SegmentRef], range: IdRange) -> Self {
+    pub(super) fn merge(inputs: &[SegmentRef], range: IdRange) -> Self {
         let is_large = entries_in(inputs) > MAX_SEGMENT_ENTRIES as u64;
         let bits = if is_large { (range.bits + CHILD_BITS).min(IdRange::MAX_BITS) } else { range.bits };
         Self::Merge { inputs: inputs.to_vec(), range, bits }

@@ -157,6 +157,14 @@ impl<'a> Planner<'a> {
         self.gather_at = any_waits.then(|| self.gather_at.unwrap_or(Instant::now() + GATHER_AFTER));
 
         self.start(situation, Lane::Merge, plan::merge(others.iter().copied()));
+        // A group of an earlier, wider code can't be dissolved while it holds a segment.
+        let map = &situation.map;
+        let is_behind = |segment: &&SegmentRef| {
+            map.group(segment.object.group).is_some_and(|group| group.is_too_wide(map.settings.code))
+                && !self.busy.contains(&segment.object.id)
+        };
+        let rewrites: Vec<_> = others.iter().filter(is_behind).map(|&s| Job::merge(&[s], s.range)).collect();
+        self.start(situation, Lane::Purge, rewrites);
         others.retain(|segment| {
             self.unsampled.contains(&segment.object.id) && !self.busy.contains(&segment.object.id)
         });

@@ -2,103 +2,154 @@
 //!
 //! A group is *crowded* if one domain has more of its slots than it has parity, so that losing that domain loses its
 //! objects. That comes of writing while a domain is down or full, and of moving slots out of one.
+//!
+//! A node's domain may have two levels, as in `rack1/server2`. Where the racks are too few for a code, the servers count.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use cairn_core::{Code, NodeId};
 
-use crate::{ClusterMap, Group, Node, NodeState, SlotMove};
+use super::usage::{Loads, Usage};
+use crate::{ClusterMap, Group, Node, NodeSpec, NodeState, SlotMove};
 
-/// The active nodes of each domain, whether they are up or not.
+/// How many of `members` share the node's rack, and how many its server.
+pub fn crowding(map: &ClusterMap, members: &[NodeId], node: &Node) -> (usize, usize) {
+    let peers =
+        members.iter().filter_map(|&id| map.node(id)).filter(|peer| peer.spec.rack() == node.spec.rack());
+    peers.fold((0, 0), |(rack, server), peer| {
+        (rack + 1, server + usize::from(peer.spec.domain == node.spec.domain))
+    })
+}
+
+/// The active nodes, whether they are up or not, by rack and by server.
 pub struct Domains<'a> {
     map: &'a ClusterMap,
+    tiers: [Tier<'a>; 2],
+}
+
+/// One level of the domains.
+struct Tier<'a> {
+    map: &'a ClusterMap,
+    domain: fn(&NodeSpec) -> &str,
     nodes: BTreeMap<&'a str, Vec<&'a Node>>,
+    /// For each parity, the widest group that these domains can hold without crowding it.
+    widest: [usize; Code::MAX_WIDTH],
 }
 
 impl<'a> Domains<'a> {
     pub fn of(map: &'a ClusterMap) -> Self {
-        let mut nodes = BTreeMap::<_, Vec<_>>::new();
-        for node in map.nodes.iter().filter(|node| node.state == NodeState::Active) {
-            nodes.entry(node.spec.domain.as_str()).or_default().push(node);
-        }
-        Self { map, nodes }
+        Self { map, tiers: [Tier::of(map, NodeSpec::rack), Tier::of(map, |spec| &spec.domain)] }
     }
 
-    /// Whether these nodes could hold new objects so that they survive the loss of any one domain.
+    /// Whether these nodes could hold new objects so that they survive the loss of any one rack.
     pub fn can_bear_a_loss(&self) -> bool {
-        let (code, nodes) = (self.map.settings.code, self.nodes.values().map(Vec::len).sum::<usize>());
-        let data = nodes.saturating_sub(code.parity.into()).clamp(1, code.data.into()) as u8;
-        self.can_spread(Code { data, ..code })
+        self.tiers[0].can_bear_a_loss()
+    }
+
+    /// The same for any one server.
+    pub fn can_bear_a_server(&self) -> bool {
+        self.tiers[1].can_bear_a_loss()
     }
 
     /// The crowded groups that these nodes could hold better.
     pub fn crowded(&self) -> impl Iterator<Item = &'a Group> {
-        self.map.groups.iter().filter(|group| {
-            let code = group.code();
-            self.shares(group.nodes()).values().any(|&share| share > code.parity.into())
-                && self.can_spread(code)
+        self.map.standing_groups().filter(|group| {
+            let (code, is_over) = (group.code(), |share: &usize| *share > group.code().parity.into());
+            self.tier_for(code).is_some_and(|tier| tier.shares(group.nodes()).values().any(is_over))
         })
     }
 
-    /// The fewest moves that end the crowding of the groups that `may_move`. Slots go from the nodes that have most
-    /// to those that have fewest. A group is left alone until all of its own moves and outages are over, and until
-    /// enough nodes are up and have room to spread it in full.
-    pub fn plan(&self, may_move: impl Fn(&Group) -> bool) -> Vec<SlotMove> {
+    /// Whether a group on `nodes` is no more crowded after a move than before.
+    pub fn allows(&self, code: Code, nodes: &[NodeId], from: NodeId, to: NodeId) -> bool {
+        self.tier_for(code).is_none_or(|tier| {
+            let domain = tier.domain_of(to);
+            domain == tier.domain_of(from)
+                || nodes.iter().filter(|&&node| tier.domain_of(node) == domain).count() < code.parity.into()
+        })
+    }
+
+    /// The fewest moves that end the crowding of the groups that `may_move`. Slots go from the fullest nodes to the
+    /// emptiest. A group is left alone until all of its own moves and outages are over, and until enough nodes are up
+    /// and have room to spread it in full.
+    pub fn plan(&self, usage: &Usage, may_move: impl Fn(&Group) -> bool) -> Vec<SlotMove> {
         let is_up = |node| self.map.node(node).is_some_and(|node| node.up);
         let is_at_rest =
             |group: &Group| group.slots.iter().all(|slot| slot.filling.is_none() && is_up(slot.node));
-        let groups: Vec<_> = self.crowded().filter(|group| is_at_rest(group) && may_move(group)).collect();
-        if groups.is_empty() {
-            return Vec::new();
-        }
-        let mut loads = BTreeMap::<NodeId, usize>::new();
-        self.map.groups.iter().flat_map(Group::nodes).for_each(|node| *loads.entry(node).or_default() += 1);
-        let mut moves = Vec::new();
-        for group in groups {
-            for step in self.spread(group, &loads).unwrap_or_default() {
-                loads.entry(step.from.expect("spreading adds no slot")).and_modify(|load| *load -= 1);
-                *loads.entry(step.to).or_default() += 1;
+        let (mut moves, mut loads) = (Vec::new(), None);
+        for group in self.crowded().filter(|group| is_at_rest(group) && may_move(group)) {
+            let loads = loads.get_or_insert_with(|| Loads::of(self.map, usage));
+            for step in
+                self.tier_for(group.code()).and_then(|tier| tier.spread(group, loads)).unwrap_or_default()
+            {
+                loads.note(step);
                 moves.push(step);
             }
         }
         moves
     }
 
-    fn spread(&self, group: &Group, loads: &BTreeMap<NodeId, usize>) -> Option<Vec<SlotMove>> {
-        let (parity, load) =
-            (usize::from(group.code().parity), |node| loads.get(&node).copied().unwrap_or(0));
+    /// A group that is spread over racks is spread over servers too.
+    fn tier_for(&self, code: Code) -> Option<&Tier<'a>> {
+        self.tiers.iter().find(|tier| tier.can_spread(code))
+    }
+}
+
+impl<'a> Tier<'a> {
+    fn of(map: &'a ClusterMap, domain: fn(&NodeSpec) -> &str) -> Self {
+        let mut nodes = BTreeMap::<_, Vec<_>>::new();
+        for node in map.nodes.iter().filter(|node| node.state == NodeState::Active) {
+            nodes.entry(domain(&node.spec)).or_default().push(node);
+        }
+        let widest = std::array::from_fn(|parity| nodes.values().map(|nodes| nodes.len().min(parity)).sum());
+        Self { map, domain, nodes, widest }
+    }
+
+    fn domain_of(&self, node: NodeId) -> Option<&'a str> {
+        self.map.node(node).map(|node| (self.domain)(&node.spec))
+    }
+
+    fn can_bear_a_loss(&self) -> bool {
+        let (code, nodes) = (self.map.settings.code, self.nodes.values().map(Vec::len).sum::<usize>());
+        let data = nodes.saturating_sub(code.parity.into()).clamp(1, code.data.into()) as u8;
+        self.can_spread(Code { data, ..code })
+    }
+
+    fn spread(&self, group: &Group, loads: &Loads) -> Option<Vec<SlotMove>> {
+        let parity = usize::from(group.code().parity);
         let (mut nodes, mut moves): (Vec<NodeId>, _) = (group.nodes().collect(), Vec::new());
         loop {
             let shares = self.shares(nodes.iter().copied());
             let share = |domain: &str| shares.get(domain).copied().unwrap_or(0);
-            let is_crowded =
-                |&slot: &usize| self.map.domain_of(nodes[slot]).is_some_and(|d| share(d) > parity);
+            let is_crowded = |&slot: &usize| self.domain_of(nodes[slot]).is_some_and(|d| share(d) > parity);
             let Some(slot) =
-                (0..nodes.len()).filter(is_crowded).min_by_key(|&slot| Reverse(load(nodes[slot])))
+                (0..nodes.len()).filter(is_crowded).min_by_key(|&slot| Reverse(loads.rank(nodes[slot])))
             else {
                 return Some(moves);
             };
             let is_free = |node: &&&Node| {
-                node.up && !node.full && !nodes.contains(&node.id) && group.slot_of(node.id).is_none()
+                node.takes_writes()
+                    && !nodes.contains(&node.id)
+                    && group.slot_of(node.id).is_none()
+                    && loads.fits(node.id, group.id)
             };
             let roomy =
                 self.nodes.iter().filter(|(domain, _)| share(domain) < parity).flat_map(|(_, nodes)| nodes);
-            let to = roomy.filter(is_free).min_by_key(|node| (share(&node.spec.domain), load(node.id)))?.id;
+            let rank = |node: &&&Node| (crowding(self.map, &nodes, node), loads.rank(node.id));
+            let to = roomy.filter(is_free).min_by_key(rank)?.id;
             let from = Some(std::mem::replace(&mut nodes[slot], to));
             moves.push(SlotMove { group: group.id, slot: slot as u8, from, to });
         }
     }
 
     fn can_spread(&self, code: Code) -> bool {
-        let room = self.nodes.values().map(|nodes| nodes.len().min(code.parity.into()));
-        room.sum::<usize>() >= code.width()
+        self.widest.get(usize::from(code.parity)).is_some_and(|&widest| widest >= code.width())
     }
 
     /// How many of these nodes each domain has.
     fn shares(&self, nodes: impl Iterator<Item = NodeId>) -> BTreeMap<&'a str, usize> {
         let mut shares = BTreeMap::new();
         nodes
-            .filter_map(|node| self.map.domain_of(node))
+            .filter_map(|node| self.domain_of(node))
             .for_each(|domain| *shares.entry(domain).or_default() += 1);
         shares
     }
@@ -110,7 +161,7 @@ mod tests {
     use proptest::{collection::vec, prelude::*};
 
     use super::*;
-    use crate::{NodeSpec, Slot, policy::groups};
+    use crate::{Slot, policy::groups};
 
     fn cluster(code: &str, racks: &[u8]) -> ClusterMap {
         let mut map = ClusterMap::default();
@@ -150,14 +201,14 @@ mod tests {
             }
             let domains = Domains::of(&map);
             let excess = |group: &Group| -> usize {
-                domains.shares(group.nodes()).values().map(|share| share.saturating_sub(group.code().parity.into())).sum()
+                domains.tiers[0].shares(group.nodes()).values().map(|share| share.saturating_sub(group.code().parity.into())).sum()
             };
-            let (moves, can_bear) = (domains.plan(|_| true), domains.can_bear_a_loss());
+            let (moves, can_bear) = (domains.plan(&Usage::default(), |_| true), domains.can_bear_a_loss());
             assert_eq!(moves.len(), domains.crowded().map(excess).sum::<usize>());
 
             map.move_slots(&moves, Position(1));
             map.groups.iter_mut().flat_map(|group| &mut group.slots).for_each(|slot| slot.filling = None);
-            assert_eq!(Domains::of(&map).plan(|_| true), []);
+            assert_eq!(Domains::of(&map).plan(&Usage::default(), |_| true), []);
             for group in map.groups.iter().filter(|group| can_bear && group.code().parity == map.settings.code.parity) {
                 assert!(map.margin_of(group, |_| true).unwrap().domains > 0, "{group:?}");
             }

@@ -1,76 +1,102 @@
 //! Which nodes make up a new group.
 
-use cairn_core::{NodeId, Result, ensure, error};
+use cairn_core::{GroupId, NodeId, Result, ensure, error};
 
-use crate::{ClusterMap, Layout, Node, NodeState};
+use super::{
+    domains::crowding,
+    usage::{FULL_WEIGHT, Usage},
+};
+use crate::{ClusterMap, Group, Layout, Node, NodeState};
 
 /// How many groups a large upload may choose from. Each costs it connections, and salvage more nodes to hear from.
 const SPREAD_GROUPS: usize = 8;
 
-/// A wide group and a group of copies. `turn` spreads writers over the nodes. Full nodes are left out, unless
-/// `use_reserve` is set and too few others are left: collection needs room to make room.
+/// What a writer would be given if all nodes were of one size. That tells which code can be written now.
 pub fn grant(map: &ClusterMap, turn: u64, avoid: &[NodeId], use_reserve: bool) -> Result<Vec<Layout>> {
-    let wide = wide(map, turn, avoid, use_reserve)?;
-    let copies = wide.nodes.iter().copied().take(usize::from(map.settings.code.parity) + 1).collect();
-    Ok(vec![wide, Layout { data_shards: 1, nodes: copies }])
+    Placer { map, usage: &Usage::default(), avoid, use_reserve }.grant(turn)
 }
 
-/// The wide group of `turn`, and those that follow it round the cluster.
-pub fn spread(map: &ClusterMap, turn: u64, avoid: &[NodeId], use_reserve: bool) -> Result<Vec<Layout>> {
-    let starts = (0..map.members().count().max(1)).step_by(map.settings.code.width()).take(SPREAD_GROUPS);
-    starts.map(|skipped| wide(map, turn + skipped as u64, avoid, use_reserve)).collect()
+/// Chooses the groups of one writer. A `turn` spreads writers over the nodes.
+pub struct Placer<'a> {
+    pub map: &'a ClusterMap,
+    pub usage: &'a Usage,
+    pub avoid: &'a [NodeId],
+    /// Full nodes are left out, unless this is set and too few others are left: collection needs room to make room.
+    pub use_reserve: bool,
 }
 
-/// A small node is full long before the others. Jobs would use up its reserve for nothing, so they too do without it.
-fn wide(map: &ClusterMap, turn: u64, avoid: &[NodeId], use_reserve: bool) -> Result<Layout> {
-    let roomy = wide_among(map, turn, avoid, false);
-    if !use_reserve {
-        return roomy;
+impl Placer<'_> {
+    /// A wide group and a group of copies.
+    pub fn grant(&self, turn: u64) -> Result<Vec<Layout>> {
+        let wide = self.wide(turn)?;
+        let copies = wide.iter().copied().take(self.parity() + 1).collect();
+        Ok(vec![self.layout(wide), self.layout(copies)])
     }
-    let (widest, parity) = (wide_among(map, turn, avoid, true)?, usize::from(map.settings.code.parity));
-    let is_enough =
-        |roomy: &Layout| roomy.nodes.len() > parity && roomy.nodes.len() + parity >= widest.nodes.len();
-    Ok(roomy.ok().filter(is_enough).unwrap_or(widest))
+
+    /// The wide group of `turn`, and those that follow it round the cluster.
+    pub fn spread(&self, turn: u64) -> Result<Vec<Layout>> {
+        let starts = (0..self.map.members().count().max(1)).step_by(self.map.settings.code.width());
+        let turn = |(lap, skipped): (usize, usize)| turn + (lap * self.map.nodes.len() + skipped) as u64;
+        starts.take(SPREAD_GROUPS).enumerate().map(|start| Ok(self.layout(self.wide(turn(start))?))).collect()
+    }
+
+    fn parity(&self) -> usize {
+        self.map.settings.code.parity.into()
+    }
+
+    fn layout(&self, nodes: Vec<NodeId>) -> Layout {
+        // A narrower code gives up data shards first, so it bears as many failures for as long as it can.
+        let data_shards = nodes.len().saturating_sub(self.parity()).max(1) as u8;
+        let is_open = |group: &&Group| group.is_on(data_shards, &nodes) && self.usage.is_open(group);
+        let next = GroupId(self.map.groups.len() as u32);
+        let first = self.map.groups.iter().find(is_open).map_or(next, |group| group.id);
+        Layout { data_shards, nodes, first }
+    }
+
+    /// A small node is full long before the others. Jobs would use up its reserve for nothing, so they too do without it.
+    fn wide(&self, turn: u64) -> Result<Vec<NodeId>> {
+        let roomy = self.wide_among(turn, false);
+        if !self.use_reserve {
+            return roomy;
+        }
+        let (widest, parity) = (self.wide_among(turn, true)?, self.parity());
+        let is_enough = |roomy: &Vec<_>| roomy.len() > parity && roomy.len() + parity >= widest.len();
+        Ok(roomy.ok().filter(is_enough).unwrap_or(widest))
+    }
+
+    fn wide_among(&self, turn: u64, use_reserve: bool) -> Result<Vec<NodeId>> {
+        let (map, count) = (self.map, self.map.nodes.len().max(1) as u64);
+        let is_usable = |node: &&Node| !self.avoid.contains(&node.id) && (use_reserve || !node.full);
+        let mut queue: Vec<&Node> = in_turn(map, turn).filter(is_usable).collect();
+        queue.sort_by_cached_key(|node| self.reluctance(node.id, turn / count));
+        let mut nodes = Vec::new();
+        while nodes.len() < map.settings.code.width() && !queue.is_empty() {
+            // The first search nearly always ends at once.
+            let crowding = |&at: &usize| crowding(map, &nodes, queue[at]);
+            let apart = (0..queue.len()).find(|at| crowding(at) == (0, 0));
+            let best = apart.or_else(|| (0..queue.len()).min_by_key(crowding));
+            nodes.extend(best.map(|at| queue.remove(at).id));
+        }
+        let needed = if self.parity() == 0 { 1 } else { 2 };
+        if nodes.len() < needed {
+            let full = !use_reserve && map.members().any(|node| node.up && node.full);
+            ensure!(!full, Full, "the store is full; add a node, or forget snapshots and run `cairn gc`");
+            return Err(error!(Unavailable, "fewer than {needed} nodes can take writes; see `cairn status`"));
+        }
+        Ok(nodes)
+    }
+
+    /// A node sits out some laps of the turns, the more the less it weighs. It then goes to the back of the queue.
+    /// Drawing at random would do that too, but would hardly ever give the same group twice.
+    fn reluctance(&self, node: NodeId, lap: u64) -> u64 {
+        // Three shares no factor with the number of tickets, so the laps that a node sits out lie apart.
+        let (ticket, weight) = ((lap + u64::from(node.0)) * 3 % FULL_WEIGHT, self.usage.weight(node));
+        if ticket < weight { 0 } else { ticket * FULL_WEIGHT / weight }
+    }
 }
 
-fn wide_among(map: &ClusterMap, turn: u64, avoid: &[NodeId], use_reserve: bool) -> Result<Layout> {
-    let code = map.settings.code;
-    let usable = |node: &Node| !avoid.contains(&node.id) && (use_reserve || !node.full);
-    let mut nodes = Vec::new();
-    while nodes.len() < code.width()
-        && let Some(next) = next_member(map, &nodes, turn, usable)
-    {
-        nodes.push(next);
-    }
-    let needed = if code.parity == 0 { 1 } else { 2 };
-    if nodes.len() < needed {
-        let full = !use_reserve && map.members().any(|node| node.up && node.full);
-        ensure!(!full, Full, "the store is full; add a node, or forget snapshots and run `cairn gc`");
-        return Err(error!(Unavailable, "fewer than {needed} nodes can take writes; see `cairn status`"));
-    }
-    // A narrower code gives up data shards first, so it bears as many failures for as long as it can.
-    Ok(Layout { data_shards: nodes.len().saturating_sub(code.parity.into()).max(1) as u8, nodes })
-}
-
-/// The best node to join `members`: the first, from `turn` on, of the domain least used among them.
-pub fn next_member(
-    map: &ClusterMap,
-    members: &[NodeId],
-    turn: u64,
-    usable: impl Fn(&Node) -> bool,
-) -> Option<NodeId> {
+/// The nodes that are active and up, beginning with the one whose turn it is.
+pub fn in_turn(map: &ClusterMap, turn: u64) -> impl Iterator<Item = &Node> {
     let (before, after) = map.nodes.split_at((turn % map.nodes.len().max(1) as u64) as usize);
-    let is_free = |node: &&Node| {
-        node.state == NodeState::Active && node.up && !members.contains(&node.id) && usable(node)
-    };
-    let crowding = |node: &&Node| {
-        members
-            .iter()
-            .filter_map(|&id| map.node(id))
-            .filter(|peer| peer.spec.domain == node.spec.domain)
-            .count()
-    };
-    let free = || after.iter().chain(before).filter(is_free);
-    // The first search nearly always ends at once, which keeps the cost of a group apart from the number of nodes.
-    free().find(|node| crowding(node) == 0).or_else(|| free().min_by_key(crowding)).map(|node| node.id)
+    after.iter().chain(before).filter(|node| node.state == NodeState::Active && node.up)
 }

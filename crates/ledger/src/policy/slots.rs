@@ -1,55 +1,79 @@
 //! Which slots move, and where to. Submit the result as [`Command::MoveSlots`](crate::Command::MoveSlots).
 
-use cairn_core::NodeId;
+use std::collections::BTreeSet;
 
-use super::{domains::Domains, groups::next_member};
-use crate::{ClusterMap, Group, Ledger, SlotMove};
+use cairn_core::{GroupId, NodeId};
 
-/// A node that could take a slot of the group, beside the nodes in `staying`.
-pub fn recruit(map: &ClusterMap, group: &Group, staying: &[NodeId]) -> Option<NodeId> {
-    next_member(map, staying, group.id.0.into(), |node| !node.full && group.slot_of(node.id).is_none())
+use super::{
+    domains::{Domains, crowding},
+    groups::in_turn,
+    usage::{Loads, Usage},
+};
+use crate::{ClusterMap, Group, Ledger, Node, SlotMove};
+
+/// The best node to take a slot of the group, beside the nodes in `staying`. One without room comes last, and a full
+/// one only with `may_be_full`: the planner must then make room on it.
+fn recruit(
+    map: &ClusterMap,
+    loads: &Loads,
+    group: &Group,
+    staying: &[NodeId],
+    may_be_full: bool,
+) -> Option<NodeId> {
+    let is_free = |node: &&Node| {
+        (may_be_full || !node.full) && !staying.contains(&node.id) && group.slot_of(node.id).is_none()
+    };
+    let rank = |node: &&Node| {
+        (node.full, !loads.fits(node.id, group.id), crowding(map, staying, node), loads.rank(node.id))
+    };
+    in_turn(map, group.id.0.into()).filter(is_free).min_by_key(rank).map(|node| node.id)
 }
 
 /// Moves those of a node's slots that have somewhere to go.
-pub fn evacuate(map: &ClusterMap, node: NodeId) -> Vec<SlotMove> {
+pub fn evacuate(map: &ClusterMap, usage: &Usage, node: NodeId, may_fill: bool) -> Vec<SlotMove> {
+    let mut loads = Loads::of(map, usage);
     let replace = |group: &Group| {
         let slot = group.nodes().position(|member| member == node)? as u8;
         let staying: Vec<NodeId> = group.nodes().filter(|&member| member != node).collect();
         // A node that the slot was leaving still has most of its shards.
         let is_fit = |id: &NodeId| map.is_active(*id) && map.node(*id).is_some_and(|node| node.up);
         let earlier = group.slots[usize::from(slot)].previous.iter().copied().find(is_fit);
-        let to = earlier.or_else(|| recruit(map, group, &staying))?;
-        Some(SlotMove { group: group.id, slot, from: Some(node), to })
+        let to = earlier.or_else(|| recruit(map, &loads, group, &staying, may_fill))?;
+        let step = SlotMove { group: group.id, slot, from: Some(node), to };
+        loads.note(step);
+        Some(step)
     };
     map.groups.iter().filter_map(replace).collect()
 }
 
-/// Brings groups that were made with too few copies up to strength. Other narrow groups have their full parity,
-/// and only cost space until collection rewrites their packs.
-pub fn widen(map: &ClusterMap, may_widen: impl Fn(&Group) -> bool) -> Vec<SlotMove> {
-    let wanted = usize::from(map.settings.code.parity) + 1;
-    let mut moves = Vec::new();
-    let is_short = |group: &&Group| group.data_shards == 1 && group.slots.len() < wanted;
-    for group in map.groups.iter().filter(is_short).filter(|group| may_widen(group)) {
+/// Gives the cluster's parity to groups that were made with too few nodes, or under an earlier code. Groups with too
+/// few data shards only cost space, until collection rewrites their packs.
+pub fn widen(map: &ClusterMap, usage: &Usage, may_widen: impl Fn(&Group) -> bool) -> Vec<SlotMove> {
+    let wanted = |group: &Group| usize::from(map.settings.code.parity) + usize::from(group.data_shards);
+    let (mut moves, mut loads) = (Vec::new(), None);
+    for group in map.standing_groups().filter(|group| group.slots.len() < wanted(group) && may_widen(group)) {
+        let loads = loads.get_or_insert_with(|| Loads::of(map, usage));
         let mut nodes: Vec<NodeId> = group.nodes().collect();
-        while nodes.len() < wanted
-            && let Some(to) = recruit(map, group, &nodes)
+        while nodes.len() < wanted(group).min(cairn_core::Code::MAX_WIDTH)
+            && let Some(to) = recruit(map, loads, group, &nodes, false)
+            && loads.fits(to, group.id)
         {
-            moves.push(SlotMove { group: group.id, slot: nodes.len() as u8, from: None, to });
+            let step = SlotMove { group: group.id, slot: nodes.len() as u8, from: None, to };
+            loads.note(step);
+            moves.push(step);
             nodes.push(to);
         }
     }
     moves
 }
 
-/// What the leader moves unasked.
+/// What the leader moves unasked, for the sake of redundancy.
 ///
 /// A writer may be going round a node that was never marked down. If its groups were mended at once, each of its
 /// grants would make a new one. So they are touched only with `disturb_writers`, which the leader seldom sets.
-pub fn upkeep(ledger: &Ledger, disturb_writers: bool) -> Vec<SlotMove> {
-    let is_granted =
-        |group: &Group| ledger.writers().flat_map(|w| &w.groups).any(|given| given.id == group.id);
-    let may_move = |group: &Group| disturb_writers || !is_granted(group);
-    let moves = widen(ledger.map(), may_move);
-    if moves.is_empty() { Domains::of(ledger.map()).plan(may_move) } else { moves }
+pub fn upkeep(ledger: &Ledger, usage: &Usage, disturb_writers: bool) -> Vec<SlotMove> {
+    let granted = std::cell::LazyCell::<BTreeSet<GroupId>, _>::new(|| ledger.granted_groups().collect());
+    let may_move = |group: &Group| disturb_writers || !granted.contains(&group.id);
+    let moves = widen(ledger.map(), usage, may_move);
+    if moves.is_empty() { Domains::of(ledger.map()).plan(usage, may_move) } else { moves }
 }

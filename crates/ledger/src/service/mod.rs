@@ -1,5 +1,6 @@
 //! Serves the ledger over Raft. Every node runs a [`LedgerService`], whether it votes or not.
 
+mod balancing;
 mod comparing;
 mod doubts;
 mod halting;
@@ -32,6 +33,7 @@ use self::liveness::Liveness;
 use crate::{
     Command, Ledger, Milestone, NodeSpec, Proposal, Replica,
     messages::{Report, ToLeader},
+    policy::usage::Usage,
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -95,6 +97,8 @@ pub struct LedgerService {
     raft: Arc<Raft<Replica>>,
     replica: Replica,
     liveness: Mutex<Liveness>,
+    /// The leader renews it a few times a second.
+    usage: Mutex<Arc<Usage>>,
     under_way: proposing::UnderWay,
     last_comparison: comparing::LastComparison,
     long_replies: Mutex<long_replies::LongReplies>,
@@ -138,6 +142,7 @@ impl LedgerService {
             raft,
             replica,
             liveness,
+            usage: Mutex::default(),
             under_way: Default::default(),
             voters_down_since,
             caught_up,

@@ -74,6 +74,7 @@ impl LedgerService {
     }
 
     fn prepare(&self, proposal: &mut Proposal, opening: u64) -> Result<Vec<u8>> {
+        let usage = self.usage.lock().clone();
         let ledger = self.replica.read();
         // The level never falls, so every node that must apply this entry can read it.
         let level = match proposal.command {
@@ -82,7 +83,7 @@ impl LedgerService {
         };
         let decision: Option<Decision> = match level {
             Level::FIRST => None,
-            _ => policy::decide(&ledger, proposal.by, &proposal.command, opening)?,
+            _ => policy::decide(&ledger, &usage, proposal.by, &proposal.command, opening)?,
         };
         drop(ledger);
         proposal.decision = decision;

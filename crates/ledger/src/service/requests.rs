@@ -236,6 +236,7 @@ impl LedgerService {
         let liveness = self.liveness.lock();
         let latest = |node: &crate::Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?.clone()));
         let reports = ledger.map().members().filter_map(latest).collect();
-        Status { summary, map: ledger.map().clone(), leader: self.settings.node, voters, is_seated, reports }
+        let (map, growth) = (ledger.map().clone(), ledger.growth().bytes_per_day());
+        Status { summary, map, leader: self.settings.node, voters, is_seated, reports, growth }
     }
 }

@@ -50,6 +50,7 @@ impl LedgerService {
                 biased;
                 _ = self.raft.status().until(|status| status.leading != term) => {}
                 () = self.supervise(), if term.is_some() => {}
+                () = self.keep_balancing(), if term.is_some() => {}
             }
         }
     }
@@ -87,7 +88,7 @@ impl LedgerService {
 
     /// `is_just_seated` says that no older wish for voters is left, which might yet seat a drained node.
     fn plan_chores(&self, is_just_seated: bool, disturb_writers: bool) -> Vec<(Subject, Chore)> {
-        let voters = self.status().voters;
+        let (voters, usage) = (self.status().voters, self.usage.lock().clone());
         let ledger = self.replica.read();
         let raise =
             (is_just_seated && !ledger.is_halted()).then(|| self.next_level(&ledger, Patience::Everyone));
@@ -117,7 +118,7 @@ impl LedgerService {
             chores.push((Subject::Node(node.id), chore));
         }
         if is_just_seated && ledger.level() > Level::FIRST && !ledger.is_halted() {
-            let moves = policy::slots::upkeep(&ledger, disturb_writers);
+            let moves = policy::slots::upkeep(&ledger, &usage, disturb_writers);
             chores.extend(
                 (!moves.is_empty()).then(|| (Subject::Slots, Chore::Record(Command::MoveSlots(moves)))),
             );

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use cairn_core::NodeId;
 use cairn_raft::Members;
 
-use crate::{ClusterMap, Node, NodeState};
+use crate::{ClusterMap, Node, NodeState, policy::domains::crowding};
 
 /// How things stand.
 #[derive(Default)]
@@ -30,8 +30,9 @@ pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
     }
     let mut chosen: Vec<&Node> = Vec::new();
     while chosen.len() < count {
+        let peers: Vec<NodeId> = chosen.iter().map(|peer| peer.id).collect();
         let rank = |node: &Node| {
-            let crowding = chosen.iter().filter(|peer| peer.spec.domain == node.spec.domain).count();
+            let crowding = crowding(map, &peers, node);
             (
                 seats.absent.contains(&node.id) && !node.up,
                 crowding,

@@ -4,8 +4,8 @@
 
 use bytes::Bytes;
 use cairn_core::{
-    Build, ChunkId, Epoch, HostId, LedgerId, Level, NodeId, ObjectId, ObjectRef, Position, Principal, Result,
-    SegmentRef, SnapshotId, SourceId, Timestamp, WriterId, ensure,
+    Build, ChunkId, Code, Epoch, GroupId, HostId, LedgerId, Level, NodeId, ObjectId, ObjectRef, Position,
+    Principal, Result, SegmentRef, SnapshotId, SourceId, Timestamp, WriterId, ensure,
 };
 use cairn_env::Access;
 use cairn_format::snapshot::SnapshotRecord;
@@ -163,7 +163,7 @@ pub enum Command {
         writer: WriterId,
         avoid: Vec<NodeId>,
     },
-    /// Moves slots, or adds them to groups of copies. A move that no longer fits is passed over.
+    /// Moves slots, or adds slots of parity. A move that no longer fits is passed over.
     MoveSlots(Vec<SlotMove>),
     /// Allows newer formats. Only the leader proposes it, once every member has said that it supports them.
     RaiseLevel {
@@ -200,6 +200,14 @@ pub enum Command {
         host: HostId,
         build: Build,
     },
+    /// Changes the code that new groups get.
+    SetCode(Code),
+    /// The packs have been rewritten under this code. It does nothing if the code has changed again.
+    Recoded(Code),
+    /// Takes the slots of these groups away. One that isn't empty is passed over.
+    Dissolve(Vec<GroupId>),
+    /// Records how many bytes all groups hold, parity included. It does nothing within a day of the last.
+    NoteStored(u64),
 }
 
 impl Command {

@@ -25,6 +25,8 @@ pub struct Decision {
 pub struct Layout {
     pub data_shards: u8,
     pub nodes: Vec<NodeId>,
+    /// No group before this one is reused. That is how the leader passes over those that have grown large.
+    pub first: GroupId,
 }
 
 /// Gives a slot to `to`. The node that had it keeps serving its shards until `to` is filled.
@@ -32,7 +34,7 @@ pub struct Layout {
 pub struct SlotMove {
     pub group: GroupId,
     pub slot: u8,
-    /// The node that has the slot now. `None` adds a slot at the end of a group of copies.
+    /// The node that has the slot now. `None` adds a slot of parity at the end.
     pub from: Option<NodeId>,
     pub to: NodeId,
 }
@@ -48,7 +50,7 @@ impl ClusterMap {
     }
 
     pub(super) fn check_layouts(&self, layouts: &[Layout]) -> Result<()> {
-        for Layout { data_shards, nodes } in layouts {
+        for Layout { data_shards, nodes, .. } in layouts {
             ensure!(
                 (1..=nodes.len()).contains(&usize::from(*data_shards))
                     && nodes.len() <= Code::MAX_WIDTH
@@ -61,9 +63,13 @@ impl ClusterMap {
     }
 
     pub(super) fn group_of(&mut self, data_shards: u8, nodes: &[NodeId]) -> Group {
-        let same =
-            |group: &&Group| group.data_shards == data_shards && group.nodes().eq(nodes.iter().copied());
-        if let Some(group) = self.groups.iter().find(same) {
+        self.group_for(&Layout { data_shards, nodes: nodes.to_vec(), first: GroupId(0) })
+    }
+
+    pub(crate) fn group_for(&mut self, &Layout { data_shards, ref nodes, first }: &Layout) -> Group {
+        if let Some(group) =
+            self.groups.iter().skip(first.0 as usize).find(|group| group.is_on(data_shards, nodes))
+        {
             return group.clone();
         }
         let slots = nodes.iter().map(|&node| Slot { node, filling: None, previous: Vec::new() }).collect();
@@ -82,7 +88,7 @@ impl ClusterMap {
                 continue;
             }
             let (group, slot) = (&mut self.groups[group.0 as usize], usize::from(slot));
-            let may_grow = group.data_shards == 1 && slot == group.slots.len() && slot < Code::MAX_WIDTH;
+            let may_grow = !group.is_dissolved() && slot == group.slots.len() && slot < Code::MAX_WIDTH;
             match (from, group.slots.get_mut(slot)) {
                 (Some(from), Some(slot)) if slot.node == from => {
                     slot.previous.retain(|&holder| holder != to);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Code, GroupId, LedgerId, Level, NodeId, Position, Result, check_name, error};
+use cairn_core::{Code, GroupId, LedgerId, Level, NodeId, Position, Result, check_domain, check_name, error};
 use cairn_env::Endpoint;
 use serde::{Deserialize, Serialize};
 
@@ -28,14 +28,24 @@ pub struct ClusterMap {
     /// What clients may write, since hosts read each other's chunks. It is never above `level`.
     #[serde(default)]
     pub client_level: Level,
+    /// The code has been changed, and some packs may still be under an earlier one.
+    #[serde(default)]
+    pub is_recoding: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeSpec {
     pub name: String,
     pub address: Arc<str>,
-    /// Nodes that may fail together share a domain.
+    /// Nodes that may fail together share a domain. From level 2 it may be `rack/server`.
     pub domain: String,
+}
+
+impl NodeSpec {
+    /// The outer level of its domain.
+    pub fn rack(&self) -> &str {
+        self.domain.split_once('/').map_or(&self.domain, |(rack, _)| rack)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +69,10 @@ pub struct Node {
 }
 
 impl Node {
+    pub fn takes_writes(&self) -> bool {
+        self.state == NodeState::Active && self.up && !self.full
+    }
+
     pub fn endpoint(&self) -> Endpoint {
         Endpoint { address: self.spec.address.clone(), node: Some(self.id) }
     }
@@ -69,7 +83,7 @@ impl Node {
 pub struct Group {
     pub id: GroupId,
     pub data_shards: u8,
-    /// Only a group of copies ever gains slots.
+    /// It may gain slots of parity. It has none once it is dissolved.
     pub slots: Vec<Slot>,
 }
 
@@ -91,7 +105,21 @@ impl Slot {
 
 impl Group {
     pub fn code(&self) -> Code {
-        Code { data: self.data_shards, parity: self.slots.len() as u8 - self.data_shards }
+        Code { data: self.data_shards, parity: (self.slots.len() as u8).saturating_sub(self.data_shards) }
+    }
+
+    /// Whether it has ended, after its last object had gone.
+    pub fn is_dissolved(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    /// Whether it is wider than `code`, or has more data shards. Only a change of the code leaves such groups.
+    pub fn is_too_wide(&self, code: Code) -> bool {
+        self.data_shards > code.data || self.slots.len() > code.width()
+    }
+
+    pub fn is_on(&self, data_shards: u8, nodes: &[NodeId]) -> bool {
+        self.data_shards == data_shards && self.nodes().eq(nodes.iter().copied())
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -111,6 +139,11 @@ impl ClusterMap {
 
     pub fn group(&self, id: GroupId) -> Option<&Group> {
         self.groups.get(id.0 as usize)
+    }
+
+    /// The groups that aren't dissolved.
+    pub fn standing_groups(&self) -> impl Iterator<Item = &Group> {
+        self.groups.iter().filter(|group| !group.is_dissolved())
     }
 
     /// The nodes that have joined and haven't been removed.
@@ -173,7 +206,7 @@ impl ClusterMap {
 
     pub(super) fn invite_node(&mut self, spec: NodeSpec) -> Result<NodeId> {
         check_name(&spec.name)?;
-        check_name(&spec.domain)?;
+        if self.level >= Level::SECOND { check_domain(&spec.domain) } else { check_name(&spec.domain) }?;
         if let Some(node) = self.named(&spec.name) {
             return Ok(node.id);
         }

@@ -5,6 +5,8 @@
 mod collection;
 mod command;
 mod decision;
+mod groups;
+mod growth;
 mod halt;
 mod hosts;
 mod jobs;
@@ -36,6 +38,7 @@ pub use self::{
     collection::Collection,
     command::{Acknowledgement, Batch, Command, Grant, Opened, Outcome, Parent, Proposal, Role, View},
     decision::{Decision, Layout, SlotMove},
+    growth::Growth,
     halt::Milestone,
     hosts::{Host, Hosts},
     jobs::{Ending, Intent, Job, Jobs, Run},
@@ -71,6 +74,8 @@ pub struct Ledger {
     recovery: Option<Recovery>,
     #[serde(default)]
     tombstones: Tombstones,
+    #[serde(default)]
+    growth: Growth,
 }
 
 impl Ledger {
@@ -164,6 +169,10 @@ impl Ledger {
             Command::MoveSlots(moves) => self.map.move_slots(&moves, position),
             Command::RaiseLevel { level, client_level } => self.map.raise_level(level, client_level),
             Command::NoteBuild { host, build } => self.hosts.note_build(host, build),
+            Command::SetCode(code) => self.set_code(code)?,
+            Command::Recoded(code) => self.end_recoding(code),
+            Command::Dissolve(groups) => self.dissolve(&groups),
+            Command::NoteStored(bytes) => self.growth.note(time, bytes),
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }

@@ -110,6 +110,7 @@ impl Ledger {
             last_retirement: _,
             last_removal: _,
             recovery: _,
+            growth: _,
         } = self;
         let mut tombstones = tombstones.clone();
         tombstones.retain(|&id| snapshots.get(id).is_none());
@@ -155,7 +156,10 @@ impl Ledger {
         let first = u64::from(generation) << WRITER_BITS;
         let position = Position(u64::from(generation) << POSITION_BITS);
         map.version = first;
-        map.widen(position);
+        // From level 2 on the leader sees to this, and passes over the groups that are dissolved.
+        if map.level == Level::FIRST {
+            map.widen(position);
+        }
         map.assign_ranges();
         let witnesses = map.members().filter(|node| node.up).map(|node| node.id).collect();
         let mut ledger = Self {

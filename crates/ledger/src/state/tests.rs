@@ -42,7 +42,8 @@ impl Bench {
         let untouched = Ledger { position, ..self.0.clone() };
         let decision = match self.0.level() {
             Level::FIRST => None,
-            _ => crate::policy::decide(&self.0, by, &command, 0).map_err(|error| error.kind)?,
+            _ => crate::policy::decide(&self.0, &Default::default(), by, &command, 0)
+                .map_err(|error| error.kind)?,
         };
         let proposal = Proposal { by, time: Timestamp(position.0), command, decision };
         for level in [proposal.level(), Level::NEWEST] {

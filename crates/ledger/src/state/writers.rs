@@ -219,8 +219,8 @@ impl Ledger {
             None => self.map.place(id.0, avoid, is_job)?,
             Some(layouts @ [wide, copies]) if copies.data_shards == 1 => {
                 self.map.check_layouts(layouts)?;
-                let copies = self.map.group_of(1, &copies.nodes);
-                Grant { wide: self.map.group_of(wide.data_shards, &wide.nodes), copies }
+                let copies = self.map.group_for(copies);
+                Grant { wide: self.map.group_for(wide), copies }
             }
             Some(_) => return Err(error!(Unavailable, "no groups were chosen for writer {id}")),
         };
@@ -241,7 +241,7 @@ impl Ledger {
             None => self.map.place_all_over(id.0, avoid, is_job)?,
             Some(Decision { groups, .. }) => {
                 self.map.check_layouts(groups)?;
-                groups.iter().map(|layout| self.map.group_of(layout.data_shards, &layout.nodes)).collect()
+                groups.iter().map(|layout| self.map.group_for(layout)).collect()
             }
         };
         let mut groups = Vec::new();

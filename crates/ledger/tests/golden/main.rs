@@ -99,7 +99,9 @@ fn write_level_2() -> String {
         for left in (0..count).rev() {
             let drawn = added_in_level_2(&ledger, &dice).unwrap_or_else(|| script::next(&ledger, &dice));
             let (by, command) = if left == 0 { (Principal::Admin, Command::Halt) } else { drawn };
-            let Ok(decision) = policy::decide(&ledger, by, &command, 0) else { continue };
+            let Ok(decision) = policy::decide(&ledger, &Default::default(), by, &command, 0) else {
+                continue;
+            };
             let proposal = Proposal { by, time: Timestamp(ledger.position().0 % 100_000), command, decision };
             lines.push(apply(&mut ledger, &proposal.encode(Level::SECOND).unwrap()));
         }
@@ -142,6 +144,10 @@ fn added_in_level_2(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Command)
             host: own.owner.host(),
             build: Build { version: "2".into(), level: Level::SECOND },
         },
+        13 => Command::SetCode(dice.pick(["1+1", "1+2", "2+1"])?.parse().unwrap()),
+        14 => Command::Dissolve(vec![dice.pick(&map.groups)?.id]),
+        16 => Command::Recoded(map.settings.code),
+        15 => Command::NoteStored(dice.roll()),
         _ => return None,
     };
     Some((if command.access().admits(own.owner) { own.owner } else { Principal::Admin }, command))

@@ -103,10 +103,10 @@ impl Objects {
         loop {
             let at = Located::new(&map, object);
             let code = at.group.code();
-            let read = if usize::from(slot) < code.width() {
+            let read = if usize::from(slot) < at.group.slots.len() {
                 self.gather(at, &[slot], (0..erasure::shard_len(code, object.len)).into()).await
             } else {
-                Err(error!(Unavailable, "the map doesn't show slot {slot} yet"))
+                Err(error!(Unavailable, "the map shows no slot {slot} in group {}", object.group))
             };
             match read {
                 Ok(mut shards) => return Ok(shards.remove(0)),

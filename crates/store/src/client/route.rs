@@ -15,6 +15,12 @@ const SPREAD_AFTER_OBJECTS: u64 = 2;
 /// Writes need no ledger, so they go on with one group if it is out of reach, and ask again this much later.
 const SPREAD_AGAIN_OBJECTS: u64 = 100;
 const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
+/// A writer asks for groups anew after this many wide objects, or this share of all that it has written if that is
+/// more. Its groups may have grown too large to move, and even a backup of many terabytes asks only a few hundred times.
+const RENEW_AFTER_OBJECTS: u64 = 8;
+const RENEW_DIVISOR: u64 = 32;
+/// The planner begins its next moves well within this time of the last ones' end.
+const BETWEEN_MOVES: Duration = Duration::from_secs(10);
 
 pub struct Route {
     grant: Option<Grant>,
@@ -24,6 +30,8 @@ pub struct Route {
     /// It goes with `grant`.
     spread: Option<Spread>,
     objects_until_spread: u64,
+    wide_objects: u64,
+    last_seen_moving: Option<Instant>,
 }
 
 impl Route {
@@ -35,6 +43,8 @@ impl Route {
             shunned: BTreeMap::new(),
             spread: None,
             objects_until_spread: SPREAD_AFTER_OBJECTS,
+            wide_objects: 0,
+            last_seen_moving: None,
         }
     }
 
@@ -46,12 +56,15 @@ impl Route {
     pub async fn wide(&mut self, lease: &Lease) -> Result<(Group, Option<Upload>)> {
         let own = self.grant(lease).await?.wide;
         let map = lease.ledger().map().await?;
-        if self.spread.is_none() && map.members().count() > map.settings.code.width() {
+        self.wide_objects += 1;
+        let (members, width) = (map.members().count(), map.settings.code.width());
+        if members > width || (members == width && self.wide_objects > RENEW_AFTER_OBJECTS) {
             if self.objects_until_spread > 0 {
                 self.objects_until_spread -= 1;
             } else if let Ok(Ok(groups)) = timeout(SPREAD_PATIENCE, lease.spread(self.basis.0.clone())).await
             {
-                self.spread = Some(Spread::new(groups));
+                self.spread = Some(Spread::new(groups, self.spread.take()));
+                self.objects_until_spread = RENEW_AFTER_OBJECTS.max(self.wide_objects / RENEW_DIVISOR);
             } else {
                 self.objects_until_spread = SPREAD_AGAIN_OBJECTS;
             }
@@ -77,8 +90,11 @@ impl Route {
             None => {
                 let granted = lease.grant(avoid.clone()).await;
                 map = lease.ledger().map().await?;
-                (self.basis, self.spread) = ((avoid, map.version), None);
-                granted.map_err(|error| self.explain(error))?
+                self.basis = (avoid, map.version);
+                if self.spread.take().is_some() {
+                    self.objects_until_spread = 0;
+                }
+                granted.map_err(|error| self.explain(error, &map))?
             }
         };
         // Dead nodes come back or are replaced, and the group is then widened. Full ones just stay full.
@@ -87,7 +103,7 @@ impl Route {
             self.has_met_full_node() || map.members().any(|node| node.up && node.full && is_left_out(node));
         if is_full && grant.wide.code().parity < map.settings.code.parity {
             self.shunned.clear();
-            return Err(full());
+            return Err(self.full(&map));
         }
         Ok(self.grant.insert(grant).clone())
     }
@@ -97,9 +113,9 @@ impl Route {
     }
 
     /// Adds what the nodes said to a refused grant, and gives them all another chance.
-    fn explain(&mut self, mut refusal: Error) -> Error {
-        if refusal.is(ErrorKind::Unavailable) && self.has_met_full_node() {
-            refusal = full();
+    fn explain(&mut self, mut refusal: Error, map: &ClusterMap) -> Error {
+        if refusal.is(ErrorKind::Full) || (refusal.is(ErrorKind::Unavailable) && self.has_met_full_node()) {
+            refusal = self.full(map);
         }
         for (node, (_, cause)) in std::mem::take(&mut self.shunned) {
             if refusal.is(ErrorKind::Unavailable) {
@@ -108,14 +124,22 @@ impl Route {
         }
         refusal
     }
+
+    /// While shards move to nodes that have room, it is worth trying again.
+    fn full(&mut self, map: &ClusterMap) -> Error {
+        let mut slots = map.groups.iter().flat_map(|group| &group.slots);
+        if slots.any(|slot| slot.filling.is_some() && map.node(slot.node).is_some_and(Node::takes_writes)) {
+            self.last_seen_moving = Some(Instant::now());
+        }
+        if self.last_seen_moving.is_some_and(|seen| seen.elapsed() < BETWEEN_MOVES) {
+            return error!(Unavailable, "the store is full until more shards have moved; see `cairn status`");
+        }
+        error!(Full, "the store is full; add a node, or forget snapshots and run `cairn gc`")
+    }
 }
 
 /// Whether no change of the map could improve on this wide group.
 fn is_ideal(granted: &Group, map: &ClusterMap) -> bool {
     let is_well = |node| map.node(node).is_some_and(|node| node.up && !node.full);
     granted.code() == map.settings.code && granted.nodes().all(is_well) && !map.has_moved_since(granted)
-}
-
-fn full() -> Error {
-    error!(Full, "the store is full; add a node, or forget snapshots and run `cairn gc`")
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use cairn_core::Result;
+use cairn_core::{Result, ensure};
 use futures::future::try_join_all;
 
 use super::{Objects, gather::Located};
@@ -30,6 +30,7 @@ impl Scattered {
 
 impl Objects {
     pub(super) async fn read_scattered(&self, at: Located<'_>, ranges: &Ranges) -> Result<Scattered> {
+        ensure!(!at.group.is_dissolved(), NotFound, "object {} has been collected", at.object.id);
         let (code, len) = (at.group.code(), at.object.len);
         let shard_len = erasure::shard_len(code, len);
         let mut by_slot: BTreeMap<u8, Vec<Range<u32>>> = BTreeMap::new();

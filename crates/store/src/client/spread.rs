@@ -32,8 +32,16 @@ pub struct Upload {
 }
 
 impl Spread {
-    pub fn new(groups: Vec<Group>) -> Self {
-        Self(groups.into_iter().map(|group| (group, Arc::default())).collect())
+    /// What `earlier` has learnt of a group holds for its successor on the same nodes.
+    pub fn new(groups: Vec<Group>, earlier: Option<Self>) -> Self {
+        let load = |group: &Group| {
+            let mut known = earlier.iter().flat_map(|earlier| &earlier.0);
+            known
+                .find(|(old, _)| old.nodes().eq(group.nodes()))
+                .map(|(_, load)| load.clone())
+                .unwrap_or_default()
+        };
+        Self(groups.iter().map(|group| (group.clone(), load(group))).collect())
     }
 
     /// The usable group that should be done soonest with one more object.

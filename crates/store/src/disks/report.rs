@@ -1,21 +1,53 @@
 //! What a node tells the leader about its disks.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
 
+use cairn_core::GroupId;
 use cairn_ledger::messages::{DiskReport, DiskState};
+use tokio::time::{Instant, sleep};
 
 use super::{
     Condition, Disks, Entry,
     routing::{stores, working},
 };
+use crate::messages::MAX_BATCH;
 
 const REPORT_EVERY: Duration = Duration::from_millis(500);
+/// A big node takes many seconds to list its shards, and its groups take hours to grow. It rests this many times as long.
+const REST_PER_COUNT: u32 = 50;
 
 impl Disks {
     pub(super) async fn keep_reporting(self: Arc<Self>) {
+        let _tallying = self.env.spawn(self.clone().keep_tallying());
         loop {
             self.report();
-            tokio::time::sleep(REPORT_EVERY).await;
+            sleep(REPORT_EVERY).await;
+        }
+    }
+
+    /// Counts what the node holds of each group, which the leader needs for placement.
+    async fn keep_tallying(self: Arc<Self>) {
+        let mut counted = None;
+        loop {
+            let (began, now) =
+                (Instant::now(), (self.life(), self.replica.report(|report| report.used_bytes)));
+            if counted.replace(now) != Some(now) {
+                let bytes = self.bytes_by_group().await;
+                self.replica.report(|report| report.group_bytes = bytes.into_iter().collect());
+            }
+            sleep(REPORT_EVERY.max(began.elapsed() * REST_PER_COUNT)).await;
+        }
+    }
+
+    async fn bytes_by_group(&self) -> BTreeMap<GroupId, u64> {
+        let (mut bytes, mut start) = (BTreeMap::new(), Bound::Unbounded);
+        loop {
+            let page = self.list((start, Bound::Unbounded), MAX_BATCH);
+            page.iter()
+                .for_each(|header| *bytes.entry(header.object.group).or_default() += header.stored_bytes());
+            let Some(last) = page.get(MAX_BATCH - 1) else { return bytes };
+            start = Bound::Excluded(last.object.id);
+            tokio::task::yield_now().await;
         }
     }
 
@@ -32,7 +64,13 @@ impl Disks {
             .collect();
         let is_full = !rooms.is_empty() && rooms.values().all(|room| room.is_full());
         let free_bytes = rooms.values().map(|room| room.free_bytes).sum::<u64>().min(allowed_bytes);
-        let used_bytes = working(entries.iter()).map(|disk| disk.shelf.used_bytes()).sum();
+        let used_bytes: u64 = working(entries.iter()).map(|disk| disk.shelf.used_bytes()).sum();
+        let (all_free_bytes, reserves) =
+            (rooms.values().map(|room| room.free_bytes), rooms.values().map(|room| room.reserve_bytes));
+        let usable_bytes = (used_bytes + all_free_bytes.sum::<u64>())
+            .saturating_sub(reserves.clone().sum())
+            .min(capacity_bytes.saturating_sub(reserves.max().unwrap_or(0)));
+        let is_loading = entries.iter().any(|entry| entry.condition == Condition::Loading);
         let disks = entries.iter().filter_map(|entry| {
             let is_store = stores(&entries).any(|store| store.path == entry.path);
             let report = describe(entry, capacity_bytes, allowed_bytes);
@@ -48,6 +86,7 @@ impl Disks {
         self.replica.report(|report| {
             (report.used_bytes, report.free_bytes, report.full) = (used_bytes, free_bytes, is_full);
             (report.disks, report.store_failure) = (disks, failure);
+            report.usable_bytes = (!is_loading).then_some(usable_bytes);
         });
         is_full
     }

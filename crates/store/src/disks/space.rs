@@ -14,7 +14,7 @@ const BYTES_PER_FILE: u64 = 1 << 20;
 #[derive(Clone, Copy)]
 pub struct Room {
     pub free_bytes: u64,
-    reserve_bytes: u64,
+    pub reserve_bytes: u64,
 }
 
 /// What backups must leave, so that collection can copy chunks forward before it frees anything.

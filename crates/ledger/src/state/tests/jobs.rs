@@ -24,7 +24,7 @@ fn failure(source: u64, writer: Option<WriterId>, reason: Bytes) -> Command {
 
 /// Skips the bench's copying and encoding, for tests that make large states.
 fn apply(ledger: &mut Ledger, time: u64, command: Command) -> Result<Outcome, ErrorKind> {
-    let decision = crate::policy::decide(ledger, ALICE, &command, 0).unwrap();
+    let decision = crate::policy::decide(ledger, &Default::default(), ALICE, &command, 0).unwrap();
     let proposal = Proposal { decision, ..Proposal::new(ALICE, Timestamp(time), command) };
     ledger.apply(Position(ledger.position.0 + 1), proposal).map_err(|error| error.kind)
 }

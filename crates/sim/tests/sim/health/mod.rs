@@ -3,6 +3,7 @@
 mod disks;
 mod domains;
 mod gone;
+mod growth;
 mod seating;
 pub mod unreadable;
 

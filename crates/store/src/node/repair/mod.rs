@@ -29,8 +29,9 @@ use crate::{
     pace::Pace,
 };
 
-/// Enough to hide seeks and syncs. Each holds `k` shards in memory.
-const REBUILDS_AT_ONCE: usize = 16;
+/// Enough to hide seeks and syncs on all of a node's disks. Each holds `k` shards in memory, hence the upper bound.
+const REBUILDS_PER_DISK: usize = 6;
+const REBUILDS_AT_ONCE: RangeInclusive<usize> = 16..=96;
 /// While work is left undone, the pause between passes doubles from the first of these to the second.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
@@ -189,7 +190,9 @@ impl Pass<'_> {
         let (store, pace, duties) = (*store, *pace, &*duties);
         let spare = |shards: usize, state: &Redundancy| shards.saturating_sub(state.code.data.into());
         let mut needy = duties.iter().filter(|&duty| store.needs_mending(duties, duty));
-        let mut next = None;
+        let disks = store.replica.report(|report| report.disks.len());
+        let at_once = (disks * REBUILDS_PER_DISK).clamp(*REBUILDS_AT_ONCE.start(), *REBUILDS_AT_ONCE.end());
+        let (mut next, began, mut mended_bytes) = (None, Instant::now(), 0);
         while let page = needy.by_ref().take(MAX_BATCH).collect::<Vec<_>>()
             && !page.is_empty()
         {
@@ -202,12 +205,19 @@ impl Pass<'_> {
             due.sort_by_key(|(_, state)| spare(state.sound + state.silent, state));
 
             let (mut lost, mut found, mut segments) = (Vec::new(), Vec::new(), Vec::new());
-            let mend = |(duty, state)| async move { (duty, store.mend(duties, duty, state, pace).await) };
-            let mut mendings = stream::iter(due).map(mend).buffer_unordered(REBUILDS_AT_ONCE);
-            while let Some((Duty { id, .. }, mending)) = mendings.next().await {
+            let mend = |(duty, state): (Duty, Redundancy)| async move {
+                (duty, state.header, store.mend(duties, duty, state, pace).await)
+            };
+            let mut mendings = stream::iter(due).map(mend).buffer_unordered(at_once);
+            while let Some((Duty { id, .. }, header, mending)) = mendings.next().await {
                 match mending {
                     Mending::Later => continue,
-                    Mending::Done => found.extend(duties.packs.may_be_found(id).then_some(id)),
+                    Mending::Done => {
+                        found.extend(duties.packs.may_be_found(id).then_some(id));
+                        mended_bytes += header.map_or(0, |header| header.stored_bytes());
+                        let rate = mended_bytes as f64 / began.elapsed().max(SHORTEST_PAUSE).as_secs_f64();
+                        store.replica.report(|report| report.repair_rate = Some(rate as u64));
+                    }
                     // Index servers that have loaded it may never read it again. It is missing until it is replaced.
                     Mending::Gone if store.replica.read().segments().get(id).is_some() => {
                         segments.push(id);

@@ -1,0 +1,249 @@
+//! Placement and the planners together, on clusters that exist only as sizes.
+
+use std::collections::BTreeMap;
+
+use cairn_core::{GroupId, Position};
+use proptest::{collection::vec, prelude::*};
+
+use super::{balance::Plan, capacity::Capacity, domains::Domains, *};
+use crate::{Group, NodeSpec, SlotMove, messages::NodeReport};
+
+const TB: u64 = 1 << 40;
+
+struct Model {
+    map: ClusterMap,
+    sizes: Vec<u64>,
+    slot_bytes: BTreeMap<GroupId, u64>,
+    turn: u64,
+}
+
+impl Model {
+    fn new(code: &str, nodes: impl IntoIterator<Item = (String, u64)>) -> Self {
+        let mut model =
+            Self { map: ClusterMap::default(), sizes: Vec::new(), slot_bytes: BTreeMap::new(), turn: 0 };
+        (model.map.settings.code, model.map.level) = (code.parse().unwrap(), cairn_core::Level::NEWEST);
+        nodes.into_iter().for_each(|(domain, size)| model.add(domain, size));
+        model
+    }
+
+    fn apart(code: &str, sizes: impl IntoIterator<Item = u64>) -> Self {
+        Self::new(code, sizes.into_iter().enumerate().map(|(number, size)| (format!("rack{number}"), size)))
+    }
+
+    fn add(&mut self, domain: String, size: u64) {
+        let name = format!("node{}", self.sizes.len());
+        self.map.admit_node(NodeSpec { address: name.as_str().into(), domain, name }).unwrap();
+        self.sizes.push(size);
+    }
+
+    fn held(&self) -> Vec<Vec<(GroupId, u64)>> {
+        let mut held = vec![Vec::new(); self.sizes.len()];
+        for (&id, &bytes) in &self.slot_bytes {
+            self.map.group(id).unwrap().nodes().for_each(|node| held[node.0 as usize - 1].push((id, bytes)));
+        }
+        held
+    }
+
+    fn used(&self) -> Vec<u64> {
+        self.held().iter().map(|groups| groups.iter().map(|(_, bytes)| bytes).sum()).collect()
+    }
+
+    fn fills(&self) -> Vec<f64> {
+        self.used().iter().zip(&self.sizes).map(|(&used, &size)| used as f64 / size as f64).collect()
+    }
+
+    fn mean_fill(&self) -> f64 {
+        self.used().iter().sum::<u64>() as f64 / self.sizes.iter().sum::<u64>() as f64
+    }
+
+    fn report(&mut self) -> Usage {
+        let mut reports = Vec::new();
+        for ((group_bytes, used), (node, &size)) in
+            self.held().into_iter().zip(self.used()).zip(self.map.nodes.iter_mut().zip(&self.sizes))
+        {
+            node.full = used >= size;
+            let (usable_bytes, free_bytes) = (Some(size), size.saturating_sub(used));
+            let report = NodeReport {
+                usable_bytes,
+                free_bytes,
+                group_bytes,
+                has_counted: true,
+                ..NodeReport::default()
+            };
+            reports.push((node.id, report));
+        }
+        Usage::of(&self.map, reports.iter().map(|(node, report)| (*node, report)))
+    }
+
+    /// Writes until the mean fill is reached, or the code can't be kept. `bytes` go to each slot in each turn.
+    fn write(&mut self, fill: f64, bytes: u64) {
+        while self.mean_fill() < fill {
+            let usage = self.report();
+            for _ in 0..self.sizes.len() / 2 {
+                self.turn += 1;
+                let placer = Placer { map: &self.map, usage: &usage, avoid: &[], use_reserve: false };
+                let layouts = placer.grant(self.turn).unwrap_or_default();
+                let Some(wide) =
+                    layouts.first().filter(|wide| wide.nodes.len() == self.map.settings.code.width())
+                else {
+                    return;
+                };
+                *self.slot_bytes.entry(self.map.group_for(wide).id).or_default() += bytes;
+            }
+        }
+    }
+
+    fn carry_out(&mut self, moves: &[SlotMove]) -> u64 {
+        self.map.move_slots(moves, Position(1));
+        for slot in self.map.groups.iter_mut().flat_map(|group| &mut group.slots) {
+            (slot.filling, slot.previous) = (None, Vec::new());
+        }
+        moves.iter().map(|step| self.slot_bytes[&step.group]).sum()
+    }
+
+    /// Returns the bytes moved.
+    fn balance(&mut self) -> u64 {
+        let mut moved = 0;
+        for _ in 0..1000 {
+            let usage = self.report();
+            let batch = Plan::of(&self.map, &usage, |_| true).next_batch();
+            if batch.is_empty() {
+                return moved;
+            }
+            moved += self.carry_out(&batch);
+        }
+        panic!("the planner doesn't come to rest");
+    }
+
+    /// Checks the fill, and the bytes moved against the least that would make all fills equal.
+    fn assert_evens_out(&mut self) {
+        let mean = self.mean_fill();
+        let excess = |(fill, &size): (&f64, &u64)| (fill - mean).max(0.0) * size as f64;
+        let least: f64 = self.fills().iter().zip(&self.sizes).map(excess).sum();
+        let ratio = self.balance() as f64 / least;
+        let worst = self.fills().iter().map(|fill| (fill - mean).abs() * 100.0).fold(0.0, f64::max);
+        let (nodes, groups) = (self.sizes.len(), self.map.groups.len());
+        println!(
+            "{nodes} nodes, {groups} groups: {worst:.1} points from the mean, {ratio:.2} times the least"
+        );
+        assert!(worst < 5.0 && ratio < 1.2);
+    }
+}
+
+#[test]
+fn one_empty_node_makes_room_in_a_full_cluster_with_few_moves() {
+    for (code, nodes) in [("1+2", 3), ("4+2", 6), ("4+2", 9), ("8+3", 11), ("8+3", 24)] {
+        let mut model = Model::apart(code, vec![20 * TB; nodes]);
+        model.write(1.0, TB / 100);
+        model.add("new".into(), 20 * TB);
+        model.assert_evens_out();
+        model.write(1.0, TB / 100);
+        assert!(model.mean_fill() > 0.96, "{:?}", model.fills());
+    }
+}
+
+#[test]
+fn nodes_of_unequal_size_fill_alike_without_any_move() {
+    let mut model =
+        Model::apart("4+2", [10, 10, 10, 20, 20, 20, 20, 20, 30, 30, 40, 40].map(|size| size * TB));
+    model.write(0.8, TB / 100);
+    println!("{} groups: {:.2?}", model.map.groups.len(), model.fills());
+    assert!(model.fills().iter().all(|fill| (fill - 0.8).abs() < 0.1));
+}
+
+#[test]
+fn an_empty_node_takes_no_more_than_about_twice_its_share_of_the_writes() {
+    let mut model = Model::apart("4+2", vec![20 * TB; 30]);
+    model.write(0.9, TB / 50);
+    model.add("new".into(), 20 * TB);
+    let before: u64 = model.used().iter().sum();
+    model.write(model.mean_fill() + 0.03, TB / 200);
+    let share = model.used()[30] as f64 * 31.0 / (model.used().iter().sum::<u64>() - before) as f64;
+    assert!((1.3..2.4).contains(&share), "{share}");
+}
+
+#[test]
+fn a_dead_nodes_slots_go_to_many_others_and_a_node_that_has_shrunk_sheds_some() {
+    let mut model = Model::apart("4+2", vec![20 * TB; 16]);
+    model.write(0.7, TB / 50);
+    let usage = model.report();
+    let takers: std::collections::BTreeSet<_> =
+        slots::evacuate(&model.map, &usage, NodeId(1), false).iter().map(|step| step.to).collect();
+    assert_eq!(takers.len(), 15);
+    model.sizes[0] /= 2;
+    model.assert_evens_out();
+}
+
+#[test]
+fn a_full_node_is_drained_if_the_others_have_room_between_them() {
+    let mut model = Model::apart("4+2", vec![20 * TB; 7]);
+    model.write(1.0, TB / 100);
+    let usage = model.report();
+    assert!(drain(model.map.clone(), &usage, NodeId(1)).unwrap_err().is(cairn_core::ErrorKind::Full));
+    model.add("new".into(), 24 * TB);
+    let usage = model.report();
+    let moves = drain(model.map.clone(), &usage, NodeId(1)).unwrap().moves;
+    model.carry_out(&moves);
+    assert!(model.used()[0] == 0 && model.fills().iter().all(|&fill| fill < 1.01), "{:?}", model.fills());
+}
+
+#[test]
+fn servers_count_where_racks_are_too_few() {
+    let nodes = (0..9).map(|number| (format!("rack1/server{}", number / 3), 20 * TB));
+    let mut model = Model::new("4+2", nodes);
+    model.write(0.5, TB / 10);
+    model.add("rack1/server0".into(), 20 * TB);
+    assert!(model.balance() > 0);
+    let on_first = |group: &Group| group.nodes().filter(|node| [1, 2, 3, 10].contains(&node.0)).count();
+    assert!(model.map.groups.iter().all(|group| on_first(group) == 2));
+}
+
+#[test]
+fn the_warning_comes_early_and_names_enough_nodes() {
+    let mut model = Model::apart("4+2", vec![20 * TB; 10]);
+    model.write(0.5, TB / 100);
+    let usage = model.report();
+    let outlook = |growth| Capacity::of(&model.map, &usage, growth).unwrap();
+    assert_eq!((outlook(None).days_left, outlook(Some(TB)).shortfall), (None, None));
+    // Half a year at this rate comes to 460 TB.
+    let Capacity { days_left, shortfall, .. } = outlook(Some(2 * TB));
+    assert_eq!((days_left, shortfall.unwrap().nodes), (Some(49), 14));
+}
+
+/// Run it with `--nocapture` to see the time.
+#[test]
+fn a_thousand_nodes_are_planned_for() {
+    let mut model = Model::new("8+3", (0..900).map(|number| (format!("rack{}", number % 25), 720 * TB)));
+    for turn in 0..8000u32 {
+        let nodes = (0..11).map(|slot| NodeId((turn * 11 + slot) % 900 + 1)).collect();
+        let id = model.map.group_for(&crate::Layout { data_shards: 8, nodes, first: GroupId(turn) }).id;
+        model.slot_bytes.insert(id, 7 * TB);
+    }
+    (0..100).for_each(|number| model.add(format!("rack{}", number % 25), 720 * TB));
+    let (usage, began) = (model.report(), std::time::Instant::now());
+    let plan = Plan::of(&model.map, &usage, |_| true);
+    println!("{} moves begin, planned in {:?}", plan.next_batch().len(), began.elapsed());
+    let takers = plan.bytes_by_taker();
+    assert!(takers.len() == 100 && takers.values().all(|&bytes| bytes > 570 * TB));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn the_planner_comes_to_rest_and_neither_overfills_a_node_nor_crowds_a_group(
+        code in proptest::sample::select(&["1+2", "4+2", "8+3"][..]),
+        old in vec((0u8..5, 5u64..40), 11..16),
+        new in vec((0u8..6, 1u64..200), 1..4),
+    ) {
+        let spec = |(rack, size): (u8, u64)| (format!("rack{rack}"), size * TB);
+        let mut model = Model::new(code, old.into_iter().map(spec));
+        model.write(0.9, TB / 10);
+        new.into_iter().map(spec).for_each(|(rack, size)| model.add(rack, size));
+        let crowded = |model: &Model| Domains::of(&model.map).crowded().map(|group| group.id).collect::<Vec<_>>();
+        let (crowded_before, fills_before) = (crowded(&model), model.fills());
+        model.balance();
+        assert!(crowded(&model).iter().all(|group| crowded_before.contains(group)));
+        assert!(model.fills().iter().zip(fills_before).all(|(&now, before)| now <= before.max(1.0)));
+    }
+}

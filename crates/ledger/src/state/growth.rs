@@ -1,0 +1,44 @@
+//! How fast the stored data grows. It is in the ledger so that it outlasts leaders and restarts.
+
+use std::{collections::VecDeque, time::Duration};
+
+use cairn_core::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::Ledger;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+/// Four whole weeks, so that weekly backups and collections even out.
+const SAMPLES: usize = 29;
+
+/// What all groups held, once a day, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Growth(VecDeque<(Timestamp, u64)>);
+
+impl Growth {
+    /// A clock that has been set back makes a sample due too.
+    pub fn is_due(&self, now: Timestamp) -> bool {
+        self.0.back().is_none_or(|&(last, _)| last > now || now.since(last) >= DAY)
+    }
+
+    pub(super) fn note(&mut self, now: Timestamp, bytes: u64) {
+        if self.is_due(now) {
+            self.0.retain(|&(time, _)| time < now);
+            self.0.push_back((now, bytes));
+            self.0.drain(..self.0.len().saturating_sub(SAMPLES));
+        }
+    }
+
+    /// `None` until there are two samples. It is zero if the store has shrunk.
+    pub fn bytes_per_day(&self) -> Option<u64> {
+        let (&(began, first), &(ended, last)) = (self.0.front()?, self.0.back()?);
+        let days = ended.since(began).div_duration_f64(DAY);
+        (self.0.len() > 1).then(|| (last.saturating_sub(first) as f64 / days) as u64)
+    }
+}
+
+impl Ledger {
+    pub fn growth(&self) -> &Growth {
+        &self.growth
+    }
+}

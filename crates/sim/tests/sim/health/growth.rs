@@ -1,0 +1,203 @@
+//! Clusters that fill, grow, change their code and shrink.
+
+use std::sync::Arc;
+
+use cairn_core::{ErrorKind, NodeId, ObjectRef, SnapshotId};
+use cairn_ledger::{
+    Command,
+    messages::{GetStatus, Status},
+    policy::balance::Plan,
+};
+use cairn_sim::{Blueprint, Host, TestCluster, Tree};
+use tokio::time::sleep;
+
+use super::{MINUTE, each_seed, first, ms, unreadable::switch_off};
+
+const NODE_BYTES: u64 = 3 << 20;
+
+fn small_nodes(nodes: usize, domain: fn(u32) -> String) -> Blueprint {
+    let configure = move |config: &mut cairn_node::Config| {
+        config.store.capacity_bytes = Some(NODE_BYTES);
+        config.spec.domain = domain(config.ledger.node.0);
+    };
+    Blueprint { configure: Arc::new(configure), ..Blueprint::new(nodes) }
+}
+
+/// A host whose every backup brings new files.
+struct Customer {
+    host: Host,
+    snapshots: Vec<(SnapshotId, Tree)>,
+    next_file: u64,
+}
+
+impl Customer {
+    async fn enrol(cluster: &TestCluster) -> Self {
+        Self { host: cluster.enrol("web1").await, snapshots: Vec::new(), next_file: 0 }
+    }
+
+    async fn back_up(&mut self) -> cairn_core::Result<()> {
+        let tree = Tree::of(self.next_file..self.next_file + 8);
+        self.next_file += 8;
+        self.snapshots.push((self.host.back_up(&tree).await?, tree));
+        sleep(ms(300)).await;
+        Ok(())
+    }
+
+    async fn fill(&mut self) {
+        loop {
+            if let Err(error) = self.back_up().await {
+                return assert!(error.is(ErrorKind::Full), "{error}");
+            }
+        }
+    }
+
+    /// Backs up a few times, which must succeed, while the cluster comes to rest with this many nodes.
+    async fn back_up_until_settled(&mut self, cluster: &TestCluster, members: usize) {
+        for _ in 0..3 {
+            self.back_up().await.unwrap();
+        }
+        until_settled(cluster, members).await;
+    }
+
+    async fn restore_all(&self) {
+        for (snapshot, tree) in &self.snapshots {
+            self.host.restore(*snapshot, tree).await.unwrap();
+        }
+    }
+}
+
+fn is_settled(status: &Status, members: usize) -> bool {
+    status.is_healthy()
+        && status.map.members().count() == members
+        && !status.map.is_recoding
+        && status.reports.values().all(|report| report.usable_bytes.is_some())
+        && Plan::of(&status.map, &status.usage(), |_| true).next_batch().is_empty()
+}
+
+async fn until_settled(cluster: &TestCluster, members: usize) {
+    let is_over =
+        async || cluster.admin.ledger.ask(GetStatus).await.is_ok_and(|status| is_settled(&status, members));
+    cluster.until(&format!("{members} nodes are at rest"), is_over).await;
+}
+
+async fn assert_even(cluster: &TestCluster, members: usize) {
+    until_settled(cluster, members).await;
+    sleep(ms(10_000)).await;
+    let status = first(cluster, MINUTE, |_| true).await.unwrap();
+    let fills: Vec<_> =
+        status.reports.values().map(|report| report.used_bytes as f64 / NODE_BYTES as f64).collect();
+    let mean = fills.iter().sum::<f64>() / fills.len() as f64;
+    assert!(fills.len() == members && fills.iter().all(|fill| (fill - mean).abs() < 0.05), "{fills:.2?}");
+}
+
+fn givers(status: &Status) -> impl Iterator<Item = NodeId> {
+    status.map.groups.iter().flat_map(|group| &group.slots).flat_map(|slot| &slot.previous).copied()
+}
+
+async fn until_moving(cluster: &TestCluster) -> Status {
+    first(cluster, MINUTE, |status| givers(status).next().is_some()).await.expect("a move begins")
+}
+
+#[test]
+fn backups_resume_when_one_node_joins_a_full_cluster_whatever_befalls_the_moves() {
+    each_seed(3, async |world| {
+        let cluster = TestCluster::start(&world, small_nodes(6, |node| format!("node{node}"))).await;
+        let mut customer = Customer::enrol(&cluster).await;
+        customer.fill().await;
+        let new = cluster.add_node().await.unwrap();
+        for fault in 0..3 {
+            let status = until_moving(&cluster).await;
+            let giver = world.dice().pick(givers(&status)).unwrap();
+            let victim = cluster.machine(world.dice().pick([new, giver, status.leader]).unwrap());
+            sleep(ms(world.dice().below(50) as u64)).await;
+            if fault == 0 {
+                victim.process.pause();
+                sleep(ms(4000)).await;
+                victim.process.resume();
+                continue;
+            }
+            victim.process.lose_power();
+            if fault == 2 {
+                victim.drive.wipe();
+            }
+            cluster.restart(victim.id);
+        }
+        assert_even(&cluster, 7).await;
+        let groups = cluster.ledger().map().groups.len();
+        for _ in 0..10 {
+            customer.back_up().await.unwrap();
+        }
+        assert!(
+            cluster.ledger().map().groups[groups..].iter().all(|group| [3, 6].contains(&group.slots.len()))
+        );
+        customer.restore_all().await;
+    });
+}
+
+#[test]
+fn a_cluster_grows_from_three_nodes_to_twelve_fills_grows_by_one_loses_a_rack_and_shrinks() {
+    each_seed(1, async |world| {
+        let rack = |node| if node == 13 { "rack4".into() } else { format!("rack{}", node % 4) };
+        let cluster = TestCluster::start(&world, small_nodes(3, rack)).await;
+        let (admin, mut customer) = (&cluster.admin.ledger, Customer::enrol(&cluster).await);
+        let set_code = async |code: &str| admin.submit(Command::SetCode(code.parse().unwrap())).await;
+        set_code("1+2").await.unwrap();
+        assert!(set_code("4+2").await.unwrap_err().is(ErrorKind::Invalid));
+        for members in 4..=12 {
+            customer.back_up().await.unwrap();
+            cluster.add_node().await.unwrap();
+            customer.back_up_until_settled(&cluster, members).await;
+            if let Some(code) =
+                [(6, "4+2"), (12, "8+3")].iter().find(|(at, _)| *at == members).map(|(_, code)| code)
+            {
+                set_code(code).await.unwrap();
+                customer.back_up_until_settled(&cluster, members).await;
+            }
+        }
+        let ledger = cluster.ledger();
+        let codes: Vec<_> =
+            ledger.packs().groups().map(|id| ledger.map().group(id).unwrap().code()).collect();
+        assert!(codes.iter().all(|code| code.parity == 3 && [1, 8].contains(&code.data)), "{codes:?}");
+        let (id, group) =
+            ledger.packs().iter().find(|&(_, id)| ledger.map().group(id).unwrap().data_shards == 8).unwrap();
+        let wide_pack = ObjectRef { id, group, len: 1000 };
+        let stored: u64 =
+            first(&cluster, MINUTE, |_| true).await.unwrap().reports.values().map(|r| r.used_bytes).sum();
+        assert!(stored < customer.snapshots.len() as u64 * 170_000, "{stored} bytes");
+
+        customer.fill().await;
+        cluster.add_node().await.unwrap();
+        until_moving(&cluster).await;
+        customer.back_up_until_settled(&cluster, 13).await;
+
+        // The rack comes back empty, once there is room for what backups will write meanwhile.
+        let kept = customer.snapshots.split_off(customer.snapshots.len() * 3 / 4);
+        let forgotten = std::mem::replace(&mut customer.snapshots, kept);
+        cluster.forget(forgotten.into_iter().map(|(snapshot, _)| snapshot).collect()).await.unwrap();
+        cluster.collect().await.unwrap();
+        customer.back_up_until_settled(&cluster, 13).await;
+        let lost = [1, 5, 9].map(NodeId);
+        switch_off(&cluster, &lost).await;
+        customer.back_up().await.unwrap();
+        customer.restore_all().await;
+        for node in lost {
+            cluster.machine(node).drive.wipe();
+            cluster.restart(node);
+        }
+        customer.back_up_until_settled(&cluster, 13).await;
+
+        set_code("4+2").await.unwrap();
+        customer.back_up_until_settled(&cluster, 13).await;
+        // A reader may still know a place in a group that has been dissolved.
+        let is_dissolved = async || cluster.ledger().map().group(wide_pack.group).unwrap().is_dissolved();
+        cluster.until("the wide groups are dissolved", is_dissolved).await;
+        admin.refresh_map().await.unwrap();
+        assert!(cluster.admin.objects.read(wide_pack, 0..10).await.unwrap_err().is(ErrorKind::NotFound));
+        for members in (9..13).rev() {
+            let drain = async || admin.submit(Command::Drain(NodeId(members as u32 + 1))).await.is_ok();
+            cluster.until("the wide groups are gone", drain).await;
+            customer.back_up_until_settled(&cluster, members).await;
+        }
+        customer.restore_all().await;
+    });
+}
