@@ -47,3 +47,11 @@ verdict. The log shows a commit a millisecond before, most likely an expiry, so 
 | Repair starts before the adoption has ended | 70 |
 | A recovery drops the remembered snapshots | 5 |
 | A recovery ignores tombstones | None in 100 s. The nodes have swept the records before they go away, so a written scenario covers it |
+
+## Four seeds in 10,000
+
+| Seed, at "Doubt a restarted node only until it has counted its committed shards" | Cause | Change |
+|---|---|---|
+| 2976 | A chunk's only copy lay on a node that the ledger had marked down, but that still answered the host's survey | The product: a shard counts only on a node that is marked up |
+| 6214, 8633 | A recovery ran with more nodes away than the code bears, and ended well without packs that no snapshot needed | The judge: P3 excuses the chunks of just those packs. Waiting for them would keep a cluster from collecting, to save an upload |
+| 5330 | A volume's table rotted after a shard had been removed. The judge opens a copy of the disk, as a start would, and so saw the shard again | The judge: a node whose table is still rotten is restarted first, and must then sweep it |

@@ -116,7 +116,7 @@ impl Shared {
         let mut unreadable: PackSet =
             packs.extract_if(.., |(_, group)| is_hopeless(*group)).map(|(pack, _)| pack).collect();
         let shards = self.cluster.objects.survey(&packs, false).await?;
-        let short = packs.iter().zip(shards).filter(|(_, shards)| !shards.is_readable());
+        let short = packs.iter().zip(shards).filter(|(_, shards)| !shards.is_in_reach());
         unreadable.extend(short.map(|((pack, _), _)| pack));
         Ok(unreadable)
     }

@@ -7,7 +7,12 @@ use cairn_ledger::{Command, Policy};
 use cairn_store::{Redundancy, ShardHeader};
 use futures::future::join_all;
 
-use super::{Run, census::Store, disaster, watch::read_index};
+use super::{
+    Run,
+    census::{Store, content},
+    disaster,
+    watch::read_index,
+};
 use crate::{TestCluster, Tree};
 
 /// A pack that a closing writer pinned may take a second round.
@@ -49,7 +54,7 @@ pub async fn audit(run: &Run) {
         restored.expect("P1: a complete backup restores");
         run.count("restores after healing");
     }
-    check_that_garbage_goes(cluster).await;
+    check_that_garbage_goes(run).await;
 }
 
 /// Waits until the last of the storm's rot has been found and mended.
@@ -65,7 +70,7 @@ async fn check_that_nothing_is_lost(run: &Run) {
     until_sound(run).await;
     let indexed = check_index(cluster).await.expect("P2: the index and every pack that it lists can be read");
     for host in run.hosts.iter().filter(|_| !run.scenario.collects) {
-        let missing = &host.stored_chunks() - &indexed;
+        let missing = &(&host.stored_chunks() - &indexed) - &run.out_of_recovery.lock();
         assert!(missing.is_empty(), "P3: {} stored {missing:?}, which the index lacks", host.name);
     }
 }
@@ -116,7 +121,8 @@ async fn check_index(cluster: &TestCluster) -> Result<BTreeSet<ChunkId>> {
 }
 
 /// With every snapshot forgotten, no pack stays live, and the nodes hold nothing but what the ledger keeps.
-async fn check_that_garbage_goes(cluster: &TestCluster) {
+async fn check_that_garbage_goes(run: &Run) {
+    let cluster = &run.cluster;
     until_settled(cluster).await;
     let snapshots = cluster.ledger().snapshots().iter().map(|snapshot| snapshot.id).collect();
     cluster.forget(snapshots).await.expect("a healed cluster forgets");
@@ -130,6 +136,16 @@ async fn check_that_garbage_goes(cluster: &TestCluster) {
     let ledger = cluster.ledger();
     for node in ledger.map().members() {
         for store in Store::all_of(&cluster.machine(node.id)) {
+            // A table that has rotted since a shard was removed brings that back at the next start, and no sooner.
+            let is_still_rotten = |(path, bytes): &(String, Vec<u8>)| {
+                store.files().iter().any(|(file, _)| file == path)
+                    && content(&store.drive, path).as_ref() == Some(bytes)
+            };
+            if run.rotten_tables.lock().iter().any(is_still_rotten) {
+                cluster.machine(node.id).process.crash();
+                cluster.restart(node.id);
+                cluster.until_healthy().await;
+            }
             let is_clean = async || holds_no_garbage(cluster, node.id, &store.copy()).await;
             cluster.until(&format!("node {} has removed all garbage", node.id), is_clean).await;
         }

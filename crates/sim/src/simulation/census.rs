@@ -46,6 +46,13 @@ impl Store {
     }
 }
 
+/// What a file of the drive holds.
+pub fn content(drive: &Drive, path: &str) -> Option<Vec<u8>> {
+    let (folders, name) = path.rsplit_once('/')?;
+    let folder = folders.split('/').try_fold(drive.copy().mount(), |above, name| above.folder(name));
+    folder.ok()?.read(name).ok()?
+}
+
 struct Shard {
     node: NodeId,
     header: ShardHeader,

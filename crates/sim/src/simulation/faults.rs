@@ -9,7 +9,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::Run;
+use super::{Run, census::content};
 use crate::{Machine, cluster::POLL_INTERVAL};
 
 pub(super) const SECOND: Duration = Duration::from_secs(1);
@@ -130,6 +130,9 @@ impl Run {
         for number in 0..[1, 4, 100][self.dice.below(3)] {
             let within = if number % 2 == 0 { size.min(20_000) } else { size };
             drive.rot(path, self.dice.below(within as usize) as u64);
+        }
+        if path.ends_with(".table") {
+            self.rotten_tables.lock().extend(content(drive, path).map(|bytes| (path.into(), bytes)));
         }
     }
 

@@ -12,7 +12,7 @@ mod watch;
 mod workload;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Deref,
     sync::{
         Arc,
@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Code, NodeId};
+use cairn_core::{ChunkId, Code, NodeId};
 use cairn_ledger::{Command, Policy, Settings};
 use cairn_world::{Dice, Process, World};
 use futures::future::join_all;
@@ -154,6 +154,10 @@ struct Notes {
     /// Nodes that are never to come back.
     destroyed: Mutex<Vec<NodeId>>,
     is_ruined: AtomicBool,
+    /// The chunks of packs that lay beyond the code's reach during a recovery, which may have gone on without them.
+    out_of_recovery: Mutex<BTreeSet<ChunkId>>,
+    /// Each volume table that was rotted, with what it held afterwards.
+    rotten_tables: Mutex<Vec<(String, Vec<u8>)>>,
     judge: Judge,
     tally: Mutex<Tally>,
 }
@@ -241,6 +245,8 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
                 backups: Mutex::default(),
                 destroyed: Mutex::default(),
                 is_ruined: false.into(),
+                out_of_recovery: Mutex::default(),
+                rotten_tables: Mutex::default(),
                 judge: Judge::new(&world),
                 tally: Mutex::default(),
             }),

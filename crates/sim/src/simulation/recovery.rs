@@ -6,7 +6,7 @@ use cairn_core::{ErrorKind, NodeId, SnapshotId};
 use cairn_node::LEDGER_FOLDER;
 use tokio::time::sleep;
 
-use super::{Run, audit::until_sound, catastrophe::with_backups, faults::SECOND};
+use super::{Run, audit::until_sound, catastrophe::with_backups, census::Census, faults::SECOND};
 use crate::TestCluster;
 
 /// One to adopt, one after the nodes' restarts have spoilt that, and one after the admin has forgotten something.
@@ -39,6 +39,9 @@ pub async fn lose_the_ledger(run: &Run) {
     } else {
         "recovery: begun"
     });
+    if away.len() > parity {
+        note_packs_out_of_reach(run, away.iter().copied().collect()).await;
+    }
     let story = async {
         sleep(dice.up_to(SECOND)).await;
         away.iter().for_each(|&node| cluster.machine(node).process.lose_power());
@@ -65,6 +68,18 @@ pub async fn lose_the_ledger(run: &Run) {
         with_backups(run, story).await
     }
     check_listing(run, &forgotten, true).await;
+}
+
+/// A recovery waits for what snapshots need, and P1 judges that. What only a crashed backup stored can be sent again.
+async fn note_packs_out_of_reach(run: &Run, away: BTreeSet<NodeId>) {
+    let (ledger, census) =
+        (run.cluster.ledger(), Census::take(&run.cluster.admin.env, &run.machines()).await);
+    for (pack, _) in ledger.packs().iter() {
+        if !census.spread(ledger.map(), pack).outlives(&away) {
+            let chunks = census.chunks_of(pack).await;
+            run.out_of_recovery.lock().extend(chunks.into_iter().flatten());
+        }
+    }
 }
 
 /// Their records stay on the nodes that are about to go away, if those haven't swept yet.

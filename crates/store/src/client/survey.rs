@@ -17,6 +17,8 @@ use crate::{
 pub struct Redundancy {
     pub code: Code,
     pub sound: usize,
+    /// The sound shards on nodes that the ledger has marked up. Another node may answer one caller and not the next.
+    pub in_reach: usize,
     /// Shards with a damaged block. Their nodes are mending them, and serve the other blocks.
     pub rotten: usize,
     /// Slots whose nodes didn't answer.
@@ -28,6 +30,10 @@ pub struct Redundancy {
 impl Redundancy {
     pub fn is_readable(&self) -> bool {
         self.sound >= self.code.data.into()
+    }
+
+    pub fn is_in_reach(&self) -> bool {
+        self.in_reach >= self.code.data.into()
     }
 
     pub fn is_complete(&self) -> bool {
@@ -60,7 +66,8 @@ impl Objects {
             loop {
                 let answers = self.ask_holders(&map, page, verify).await?;
                 let group = |id: GroupId| &map.groups[id.0 as usize];
-                let tally: Vec<_> = page.iter().map(|&(id, at)| count(id, group(at), &answers)).collect();
+                let tally: Vec<_> =
+                    page.iter().map(|&(id, at)| count(&map, id, group(at), &answers)).collect();
                 // A shard that was moving may have been missed on both its nodes.
                 if !tally.iter().all(Redundancy::is_complete) {
                     let newest = self.ledger.refresh_map().await?;
@@ -111,11 +118,14 @@ impl Objects {
     }
 }
 
-fn count(id: ObjectId, group: &Group, answers: &Answers) -> Redundancy {
-    let mut tally = Redundancy { code: group.code(), sound: 0, rotten: 0, silent: 0, header: None };
+fn count(map: &ClusterMap, id: ObjectId, group: &Group, answers: &Answers) -> Redundancy {
+    let mut tally =
+        Redundancy { code: group.code(), sound: 0, in_reach: 0, rotten: 0, silent: 0, header: None };
     for (index, slot) in (0..).zip(&group.slots) {
-        let shards = slot.holders().filter_map(|node| answers.get(&node)?.get(&id));
-        let best = shards.filter(|held| held.header.belongs(group, index)).min_by_key(|held| held.rotten);
+        let held_by = |node| answers.get(&node)?.get(&id).filter(|held| held.header.belongs(group, index));
+        let best = slot.holders().filter_map(held_by).min_by_key(|held| held.rotten);
+        let up = slot.holders().filter(|&node| map.node(node).is_some_and(|node| node.up));
+        tally.in_reach += usize::from(up.filter_map(held_by).any(|held| !held.rotten));
         tally.header = tally.header.or(best.map(|held| held.header));
         match best {
             Some(Held { rotten: false, .. }) => tally.sound += 1,

@@ -48,6 +48,29 @@ fn a_backup_uploads_again_what_its_parent_its_cache_or_the_index_has_on_nodes_th
 }
 
 #[test]
+fn a_shard_on_a_node_that_only_the_host_can_reach_does_not_count() {
+    each_seed(6, async |world| {
+        let tree = Tree::of(0..20);
+        let (cluster, host) = backed_up(&world, &tree).await;
+        let [emptied, dead, cut_off] = one_too_many(&cluster).await[..] else { unreachable!() };
+        let names = |is_cut_off: bool| -> Vec<_> {
+            let nodes = cluster.ledger().map().nodes.clone().into_iter();
+            nodes.filter(|node| (node.id == cut_off) == is_cut_off).map(|node| node.spec.address).collect()
+        };
+        world.net().partition(&names(true), &names(false));
+        switch_off(&cluster, &[emptied, dead]).await;
+        cluster.until("it is marked down", async || !cluster.ledger().map().node(cut_off).unwrap().up).await;
+        cluster.machine(emptied).drive.wipe();
+        cluster.restart(emptied);
+        cluster.until("it is back", async || cluster.ledger().map().node(emptied).unwrap().up).await;
+        sleep(ms(3000)).await;
+        let snapshot = host.back_up(&tree).await.unwrap();
+        cluster.machine(cut_off).process.lose_power();
+        host.restore(snapshot, &tree).await.unwrap();
+    });
+}
+
+#[test]
 fn a_backup_that_loses_its_packs_midway_makes_another_pass_unless_the_nodes_soon_return() {
     each_seed(12, async |world| {
         let (cluster, old_host) = backed_up(&world, &Tree::of(0..20)).await;
