@@ -18,6 +18,10 @@ use super::{
 };
 use crate::{Ranges, ShardHeader, Shelf};
 
+/// About what removing shards costs: a new table, and the file system's records of their blocks.
+const TABLE_SEEKS: usize = 8;
+const REMOVALS_A_SEEK: usize = 4;
+
 /// A disk never returns to service. If it works again, it is loaded anew.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Service {
@@ -149,6 +153,11 @@ impl LoadedDisk {
             return Ok(false);
         }
         let remove = async {
+            if !ids.is_empty() {
+                // The turn isn't held, or a compaction that takes longer than it paid for would stop the backups.
+                let work = Work::Read { bytes: 0, seeks: TABLE_SEEKS + ids.len() / REMOVALS_A_SEEK };
+                drop(self.schedule.enter(Purpose::Collection, work).await);
+            }
             self.shelf.remove(ids).await?;
             self.measure().await.map(|()| true)
         };

@@ -209,4 +209,19 @@ mod tests {
             "{restore}, {backup}"
         );
     }
+
+    #[test]
+    fn work_that_was_paid_for_in_advance_delays_the_next_until_backups_have_had_their_share() {
+        World::run(0, async |_| {
+            let (schedule, batch) = (Schedule::default(), Work::Write { bytes: 16 << 20 });
+            let removal = || schedule.enter(Purpose::Collection, Work::Read { bytes: 0, seeks: 10 });
+            let _backup = schedule.enter(Purpose::Backup, batch).await;
+            drop(removal().await);
+            assert!(timeout(Duration::from_secs(1), removal()).await.is_err());
+            for _ in 0..8 {
+                drop(schedule.enter(Purpose::Backup, batch).await);
+            }
+            assert!(timeout(Duration::from_secs(1), removal()).await.is_ok());
+        });
+    }
 }
