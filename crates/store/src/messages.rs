@@ -70,15 +70,30 @@ rpc!(Read, "store.read", Members, Vec<Result<()>>);
 #[derive(Serialize, Deserialize)]
 pub struct ReadTrees(pub Read);
 rpc!(ReadTrees, "store.read_trees", Nodes, Vec<Result<()>>);
-/// Asks whether enough hosts have vouched for these chunks of a pack: half of each id, its offset and its length.
+/// Asks for the digest of some parts of a pack's shard. Each is a start and an end in the payload, and they are in
+/// order. The node remembers each part's digest, so callers should cut where chunks end.
 #[derive(Serialize, Deserialize)]
-pub struct Vouch {
-    pub pack: ObjectId,
-    pub chunks: Vec<([u8; 16], u32, u32)>,
-    /// The caller has read and verified them, and vouches for them too.
-    pub has_read: bool,
+pub struct GetDigest {
+    pub object: ObjectRef,
+    pub slot: u8,
+    pub parts: Vec<(u32, u32)>,
 }
-rpc!(Vouch, "store.vouch", Members, Vec<bool>, frozen);
+rpc!(GetDigest, "store.digest", Members, Digest);
+
+pub const MAX_DIGEST_PARTS: usize = 8192;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest([u8; 32]);
+
+impl Digest {
+    pub fn of(part: &[u8]) -> Self {
+        Self(blake3::hash(part).into())
+    }
+
+    pub fn of_all(parts: impl Iterator<Item = Self>) -> Self {
+        Self::of(&parts.flat_map(|part| part.0).collect::<Vec<_>>())
+    }
+}
 
 /// Asks what a node holds of each object. With `verify` it first reads each shard in full.
 #[derive(Serialize, Deserialize)]

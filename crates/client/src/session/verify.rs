@@ -1,15 +1,20 @@
 //! Checking another writer's copy of a chunk before relying on it. Any host can publish any bytes under a data
 //! chunk's id, and nodes can't tell.
 //!
-//! So a copy is downloaded and verified, until enough hosts have done that and vouched for it.
+//! Sealing is deterministic, so this host seals the chunk again and compares digests with the nodes that hold the
+//! copy. Only a copy that doesn't match is downloaded: it may be forged, or compressed by another version of zstd.
 
 use cairn_core::{ErrorKind, Place};
 use cairn_format::{
-    chunk::{Chunk, ChunkKind, ChunkRef},
+    chunk::{Chunk, ChunkKind, ChunkRef, Effort},
     keys::HostKeys,
 };
 
 use super::{Origin, Shared};
+
+/// Copies that lie together were most likely compressed alike, so after this many misses in a row the rest of a
+/// batch isn't sealed again.
+const MOST_MISSES: usize = 8;
 
 /// A chunk that this host has met, and how to get at its content.
 #[derive(Clone)]
@@ -48,18 +53,25 @@ impl Shared {
         found.retain(|(_, place)| place.pack.id.writer() != self.lease.writer());
         let (mut to_read, data): (Vec<_>, Vec<_>) =
             found.into_iter().partition(|&(at, _)| chunks[at].reference().kind == ChunkKind::Tree);
-        let named = |copies: &[(usize, Place)]| -> Vec<_> {
-            copies.iter().map(|&(at, place)| (chunks[at].reference().id, place)).collect()
-        };
-        if self.options.verify_reuse {
-            let vouched = self.cluster.objects.vouch(&named(&data), false).await;
+        if self.options.verify_reuse && !data.is_empty() {
+            let matches = self.compare(chunks, &data).await;
             to_read
-                .extend(data.into_iter().zip(vouched).filter(|(_, vouched)| !vouched).map(|(copy, _)| copy));
+                .extend(data.into_iter().zip(matches).filter(|(_, matches)| !matches).map(|(copy, _)| copy));
         }
-        let unverified = self.read_back(chunks, to_read.clone()).await;
-        to_read.retain(|(at, _)| !unverified.contains(at));
-        self.cluster.objects.vouch(&named(&to_read), true).await;
-        unverified
+        self.read_back(chunks, to_read).await
+    }
+
+    async fn compare(&self, chunks: &[Met], copies: &[(usize, Place)]) -> Vec<bool> {
+        let (wanted, places): (Vec<_>, Vec<_>) =
+            copies.iter().map(|&(at, place)| ((chunks[at].clone(), place.len as usize), place)).unzip();
+        let (keys, mut effort, mut misses) = (self.keys, Effort::Quick, 0);
+        let seal_again = move |number: usize| {
+            let (chunk, len) = wanted.get(number).filter(|_| misses < MOST_MISSES)?;
+            let stored = chunk.load(&keys)?.seal_to_length(*len, &mut effort);
+            misses = if stored.is_some() { 0 } else { misses + 1 };
+            stored
+        };
+        self.cluster.objects.compare(places, seal_again).await
     }
 
     async fn read_back(&self, chunks: &[Met], mut untried: Vec<(usize, Place)>) -> Vec<usize> {

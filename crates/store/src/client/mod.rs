@@ -1,6 +1,7 @@
 //! The side of the store that talks to nodes. Backups, restores and the nodes' own jobs all use it.
 
 mod batches;
+mod compare;
 mod gather;
 mod health;
 mod laggards;
@@ -10,7 +11,6 @@ mod scattered;
 mod seal;
 mod spread;
 mod survey;
-mod vouching;
 mod writer;
 
 pub use self::{

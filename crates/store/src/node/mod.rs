@@ -1,6 +1,7 @@
 //! A node's side of the store: it serves its shards, and keeps them in step with the ledger.
 
 mod copies;
+mod digests;
 mod evacuate;
 mod put;
 mod queues;
@@ -8,7 +9,6 @@ mod read;
 mod repair;
 mod staging;
 mod sweep;
-mod vouchers;
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,7 +18,7 @@ use cairn_ledger::{LedgerClient, Replica};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::{copies::Copies, queues::Queues, staging::Staging, sweep::Sweeper, vouchers::Vouchers};
+use self::{copies::Copies, digests::Digests, queues::Queues, staging::Staging, sweep::Sweeper};
 use crate::{DiskFolder, Disks, Objects};
 
 /// How long a request waits for the replica. A node that lags further is as good as down.
@@ -65,7 +65,7 @@ pub struct Store {
     disk: Arc<dyn Disk>,
     disks: Arc<Disks>,
     copies: Arc<Copies>,
-    vouchers: Vouchers,
+    digests: Digests,
     queues: Queues,
     staging: Staging,
     sweeper: Sweeper,
@@ -90,7 +90,7 @@ impl Store {
             objects: Objects::new(env.clone(), ledger.clone()),
             copies: Copies::open(&env, disk.clone(), options.disks.clone()).await,
             staging: Staging::open(&env, disk.clone()).await?,
-            vouchers: Vouchers::default(),
+            digests: Digests::default(),
             queues: Queues::default(),
             sweeper: Sweeper::default(),
             last_listed_writer: Mutex::default(),
@@ -105,7 +105,7 @@ impl Store {
         router.on_bulk(&store, Self::stage);
         router.on_bulk(&store, Self::read);
         router.on_bulk(&store, Self::read_trees);
-        router.on(&store, Self::vouch);
+        router.on(&store, Self::digest);
         router.on(&store, Self::progress);
         router.on(&store, Self::survey);
         router.on(&store, Self::seal);

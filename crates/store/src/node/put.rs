@@ -120,7 +120,7 @@ impl Store {
         let keep = async move {
             let stored = berth.disk.put(turn, header, body).await;
             drop(berth);
-
+            store.digests.forget(header.object.id);
             if stored.is_ok() {
                 store.env.step("store.shard_synced").await;
             }
