@@ -70,7 +70,10 @@ impl<'s, 'a> Section<'s, 'a> {
 
     /// Lets changed chunks be stored as patches, unless they are only named.
     pub fn with_patches(self, file: Option<&'s FilePatches>) -> Self {
-        let patcher = file.filter(|_| self.outbox.is_some()).and_then(|file| Patcher::new(self.pass, file));
+        let range = self.offset..self.offset + self.pass.chunker.section_bytes();
+        let patcher = file
+            .filter(|_| self.outbox.is_some())
+            .and_then(|file| Patcher::new(self.pass, file, &self.old, &range));
         Self { patcher, ..self }
     }
 

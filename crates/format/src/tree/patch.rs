@@ -41,6 +41,8 @@ pub struct History {
     pub first_day: u32,
     pub patches: u32,
     pub stored_bytes: u32,
+    /// Whether the last of them cost more than starting afresh would have, in the long run.
+    pub is_due: bool,
 }
 
 impl From<Extent> for Region {
@@ -173,4 +175,72 @@ fn copy_from(bases: &[Bytes], mut start: usize, len: usize) -> Option<&[u8]> {
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        keys::{HostKeys, Key},
+        tree::FileBuilder,
+    };
+
+    const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+    const NEW: &[u8] = b"0123x567 defgh!";
+
+    fn bases(second: &'static [u8]) -> [Chunk; 2] {
+        [b"0123456789", second].map(|content| Chunk::data(&KEYS, Bytes::from_static(content)))
+    }
+
+    fn patch_against(bases: &[Chunk; 2]) -> Chunk {
+        let named = bases.each_ref().map(|base| (base.reference, base.content.len()));
+        let matches = [(0..4, 0, 0), (5..8, 0, 5), (9..14, 1, 3)].map(|(range, base, from)| Match {
+            range,
+            base,
+            from,
+        });
+        Chunk::data(&KEYS, encode_patch((&ChunkRef::of_data(&KEYS, NEW), NEW), &named, &matches))
+    }
+
+    #[test]
+    fn golden_bytes_give_back_their_region_and_need_every_child() {
+        let bases = bases(b"abcdefgh");
+        let script = patch_against(&bases);
+        assert_eq!(script.content[16..], *b"\x03\x00\x00\x04\x01\x00\x03\x01\x08\x05\x03x !");
+        let history = History { first_day: 5, patches: 2, stored_bytes: 9, is_due: true };
+        let patch = Patch {
+            content: ChunkId([7; 32]),
+            bases: bases.iter().map(|base| base.reference).collect(),
+            history,
+        };
+        let region = Region { len: 15, chunk: Some(script.reference), patch: Some(Arc::new(patch)) };
+        let (mut builder, mut nodes) = (FileBuilder::default(), Vec::new());
+        builder.push(&KEYS, region.clone(), &mut nodes);
+        let (file, mut node) = (builder.finish(&KEYS, &mut nodes).unwrap(), nodes.remove(0));
+        assert_eq!(node.content, [&b"\x01P\x01\x0f\x02"[..], &[7; 32], b"\x02\x05\x02\x09\x01"].concat());
+        assert_eq!(region.bytes(&mut [script].into_iter().chain(bases).map(Ok)).unwrap(), NEW);
+        assert_eq!(file.parts(&node).unwrap(), [region]);
+        node.children[2].kind = ChunkKind::Tree;
+        assert!(file.parts(&node).is_err());
+        node.children.pop();
+        assert!(file.parts(&node).is_err());
+    }
+
+    #[test]
+    fn a_patch_is_refused_for_another_length_or_a_shorter_base() {
+        let [first, second] = bases(b"abcdefgh").map(|base| base.content);
+        let script = patch_against(&bases(b"abcdefgh")).content;
+        assert!(
+            [14, 16, u64::MAX]
+                .iter()
+                .all(|&len| apply(&script, &[first.clone(), second.clone()], len).is_none())
+        );
+        assert!(apply(&script, &[first, second.slice(..7)], 15).is_none());
+    }
+
+    /// Otherwise whoever knows the new content could name the patch, and learn from it what the base held.
+    #[test]
+    fn a_patch_has_a_name_that_depends_on_all_of_its_bases() {
+        assert_ne!(patch_against(&bases(b"abcdefgh")).id(), patch_against(&bases(b"ABCdefgh")).id());
+    }
 }

@@ -9,64 +9,88 @@ const STRIDE_BYTES: usize = 8;
 /// After bytes that were overwritten in place, a match is worth a step from this length on.
 const RESUMED_BYTES: usize = 6;
 
+/// Enough for the strides of the longest chunk.
+const STRIDES_MASK: u32 = (1 << 20) - 1;
+
 /// A chunk, ready to be searched.
 pub struct Base {
     pub chunk: Chunk,
     /// What it takes when it is compressed.
     pub stored_bytes: usize,
-    /// Offsets by hash. Its length is a power of two.
-    offsets: Vec<u32>,
+    /// By hash, a number of strides beneath more bits of that hash. Its length is a power of two.
+    slots: Vec<u32>,
 }
 
 impl Base {
     pub fn new(chunk: Chunk, stored_bytes: usize) -> Self {
         let content = &chunk.content;
-        let mut offsets = vec![0; (2 * content.len() / STRIDE_BYTES).next_power_of_two()];
-        let mask = offsets.len() - 1;
+        let mut slots = vec![0; (2 * content.len() / STRIDE_BYTES).next_power_of_two()];
+        let mask = slots.len() - 1;
         // Going backwards leaves the start of a run of equal bytes, which gives the longest match.
-        for at in (0..content.len().saturating_sub(HASHED_BYTES)).step_by(STRIDE_BYTES).rev() {
-            offsets[hash(&content[at..]) & mask] = at as u32;
+        for strides in (0..content.len().saturating_sub(HASHED_BYTES) / STRIDE_BYTES).rev() {
+            let hash = hash(content, strides * STRIDE_BYTES);
+            slots[hash as usize & mask] = hash & !STRIDES_MASK | strides as u32;
         }
-        Self { chunk, stored_bytes, offsets }
+        Self { chunk, stored_bytes, slots }
+    }
+
+    /// Where bytes with this hash probably are.
+    fn offset_of(&self, hash: u32) -> Option<usize> {
+        let strides = self.slots[hash as usize & (self.slots.len() - 1)] ^ (hash & !STRIDES_MASK);
+        (strides <= STRIDES_MASK).then_some(strides as usize * STRIDE_BYTES)
     }
 }
 
-fn hash(bytes: &[u8]) -> usize {
-    let start = u128::from_le_bytes(*bytes.first_chunk().expect("the caller leaves room"));
-    let mixed = (start as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32) ^ (start >> 64) as u64;
-    (mixed.wrapping_mul(0xc2b2_ae3d_27d4_eb4f) >> 40) as usize
+fn word(bytes: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(*bytes[at..].first_chunk().expect("the caller leaves room"))
 }
 
+fn hash(bytes: &[u8], at: usize) -> u32 {
+    let mixed = word(bytes, at).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32) ^ word(bytes, at + 8);
+    (mixed.wrapping_mul(0xc2b2_ae3d_27d4_eb4f) >> 32) as u32
+}
+
+/// How many bytes both begin with.
 fn common_start(a: &[u8], b: &[u8]) -> usize {
-    let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0).take_while(|(a, b)| a == b).count();
-    words * 8 + a[words * 8..].iter().zip(&b[words * 8..]).take_while(|(a, b)| a == b).count()
+    let (mut len, most) = (0, a.len().min(b.len()));
+    while len + 8 <= most {
+        let difference = word(a, len) ^ word(b, len);
+        if difference != 0 {
+            return len + difference.trailing_zeros() as usize / 8;
+        }
+        len += 8;
+    }
+    len + (len..most).take_while(|&at| a[at] == b[at]).count()
 }
 
-/// The matches are in order, and don't overlap.
+/// The matches are in order, and don't overlap. Of two equal ones, that in the earlier base is taken.
 pub fn find(bases: &[&Base], new: &[u8]) -> Vec<Match> {
     let (mut matches, mut at) = (Vec::<Match>::new(), 0);
     while at + HASHED_BYTES <= new.len() {
-        let try_at = |base: usize, from: usize, least: usize| {
-            let len = common_start(bases[base].chunk.content.get(from..)?, &new[at..]);
-            (len >= least).then_some(Match { range: at..at + len, base, from })
+        let found_in = |base: usize, from: usize| {
+            let len = bases[base].chunk.content.get(from..).map_or(0, |old| common_start(old, &new[at..]));
+            Match { range: at..at + len, base, from }
         };
-        let resumed = matches
-            .last()
-            .and_then(|last| try_at(last.base, last.from + at - last.range.start, RESUMED_BYTES));
-        let found = resumed.or_else(|| {
-            let hash = hash(&new[at..]);
-            let offset_in = |base: &Base| base.offsets[hash & (base.offsets.len() - 1)] as usize;
-            let each =
-                bases.iter().enumerate().filter_map(|(n, base)| try_at(n, offset_in(base), HASHED_BYTES));
-            each.max_by_key(|found| found.range.end)
-        });
+        let resumed = matches.last().map(|last| found_in(last.base, last.from + at - last.range.start));
+        let mut found = resumed.filter(|found| found.range.len() >= RESUMED_BYTES);
+        if found.is_none() {
+            let (hash, mut least) = (hash(new, at), HASHED_BYTES);
+            for (number, base) in bases.iter().enumerate() {
+                if let Some(longer) = base.offset_of(hash).map(|from| found_in(number, from))
+                    && longer.range.len() >= least
+                {
+                    least = longer.range.len() + 1;
+                    found = Some(longer);
+                }
+            }
+        }
         match found {
             Some(found) => {
                 at = found.range.end;
                 push_extended(&mut matches, &bases[found.base].chunk.content, new, found);
             }
             // Longer steps hurry through new content. They are odd, so they still meet the base's stride.
-            None => at += ((at - matches.last().map_or(0, |last| last.range.end)) >> 8).min(16) | 1,
+            None => at += ((at - matches.last().map_or(0, |last| last.range.end)) >> 5).min(16) | 1,
         }
     }
     matches

@@ -56,10 +56,12 @@ pub struct FilePatches {
 #[derive(Default)]
 struct Found {
     landmarks: Landmarks,
-    /// The bases that some section looked at, and no longer refers to.
-    dropped: FxHashSet<ChunkId>,
-    /// What the sections refer to near their ends, where their neighbours look too.
-    at_ends: FxHashSet<ChunkId>,
+    /// Cached bases that some section looked at and doesn't need, but that another may: a neighbour, or one that their
+    /// content has moved to.
+    doubtful: FxHashSet<ChunkId>,
+    referred_to_at_ends: FxHashSet<ChunkId>,
+    /// Whether some content has moved far.
+    has_jumped: bool,
 }
 
 impl FilePatches {
@@ -78,13 +80,17 @@ impl FilePatches {
     /// Leaves the cache ready for the file's next version.
     pub fn finish(&self, pass: &Pass, content: &Content) {
         let Some(cache) = pass.bases.filter(|_| !pass.is_stopped()) else { return };
-        let Found { landmarks, dropped, at_ends } = mem::take(&mut *self.found.lock());
-        dropped.difference(&at_ends).for_each(|id| cache.remove(id));
+        let Found { mut landmarks, doubtful, referred_to_at_ends, has_jumped } =
+            mem::take(&mut *self.found.lock());
+        if !has_jumped {
+            doubtful.difference(&referred_to_at_ends).for_each(|id| cache.remove(id));
+        }
         let Some(new) = content.extent().filter(|&new| new != self.old).and_then(|new| new.node()) else {
             return;
         };
         if self.is_rewritten.load(Relaxed) || self.old_landmarks(cache).is_some() {
-            self.old.chunk.inspect(|old| cache.remove(&old.id));
+            self.old_landmarks(cache).and_then(|old| old.previous).inspect(|id| cache.remove(id));
+            landmarks.previous = self.old.chunk.map(|old| old.id);
             cache.add(&new.id, Need::Landmarks, || Some(landmarks.encode()));
         }
     }

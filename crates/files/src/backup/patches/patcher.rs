@@ -38,6 +38,9 @@ const SAMPLE_CHUNKS: usize = 16;
 /// How many chunks at each end of a section may share a base with the next section.
 const END_CHUNKS: usize = 16;
 
+/// Bounds the memory for [`super::Found::doubtful`]. A file with more is hardly one that patches serve.
+const MOST_DOUBTFUL: usize = 100_000;
+
 /// A chunk of the file as it is now.
 #[derive(Clone, Copy)]
 pub struct New<'c> {
@@ -50,15 +53,20 @@ pub struct Patcher<'s, 'a> {
     pass: &'a Pass<'a>,
     cache: &'a BaseCache,
     file: &'s FilePatches,
+    /// Whether all its changed chunks are stored whole tonight.
+    is_renewal: bool,
     /// What to add to an offset to get to the same content in the old file.
     shift: i64,
+    first_shift: i64,
     /// A part of the old file, and what it holds.
     window: (Range<u64>, OldContent),
     /// The bases that were read last. Neighbours share them.
     loaded: VecDeque<Rc<Base>>,
     failures: usize,
     landmarks: Vec<(u32, u64)>,
-    looked_at: FxHashSet<ChunkId>,
+    looked_at: Vec<ChunkId>,
+    /// The bases whose content was found again in this section.
+    matched: Vec<ChunkId>,
     referred_to: Vec<ChunkId>,
 }
 
@@ -75,10 +83,30 @@ struct Attempt {
 }
 
 impl<'s, 'a> Patcher<'s, 'a> {
-    pub fn new(pass: &'a Pass<'a>, file: &'s FilePatches) -> Option<Self> {
-        let (window, loaded, failures, landmarks, looked_at, referred_to) = Default::default();
-        let (cache, shift) = (pass.bases?, file.shift.load(Relaxed));
-        Some(Self { pass, cache, file, shift, window, loaded, failures, landmarks, looked_at, referred_to })
+    /// `old` is what the parent has in and around the section's `range`.
+    pub fn new(
+        pass: &'a Pass<'a>,
+        file: &'s FilePatches,
+        old: &OldContent,
+        range: &Range<u64>,
+    ) -> Option<Self> {
+        let is_renewal = rules::is_renewal_due(old.overlapping(range).map(|(_, region)| region));
+        let shift = file.shift.load(Relaxed);
+        Some(Self {
+            pass,
+            cache: pass.bases?,
+            file,
+            is_renewal,
+            shift,
+            first_shift: shift,
+            window: Default::default(),
+            loaded: VecDeque::new(),
+            failures: 0,
+            landmarks: Vec::new(),
+            looked_at: Vec::new(),
+            matched: Vec::new(),
+            referred_to: Vec::new(),
+        })
     }
 
     /// Takes note of a chunk that the old file has as `region`, at `old_offset`.
@@ -100,6 +128,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
         let attempt = self.best_attempt(new, outbox);
         if attempt.matched_bytes >= new.content.len() / 2 {
             self.failures = 0;
+            self.matched.extend(attempt.bases.iter().map(|base| base.chunk.id()));
             self.file.shift.store(self.shift, Relaxed);
         } else {
             self.failures += usize::from(attempt.had_candidates);
@@ -124,15 +153,22 @@ impl<'s, 'a> Patcher<'s, 'a> {
         region
     }
 
-    pub fn finish(mut self) {
+    /// Drops the bases that the section has replaced from the cache, to make room for their successors.
+    pub fn finish(self) {
+        let referred_to: FxHashSet<_> = self.referred_to.iter().collect();
+        let mut replaced: FxHashSet<_> = self.matched.iter().filter(|id| !referred_to.contains(id)).collect();
+        ends_of(&self.matched).for_each(|id| _ = replaced.remove(id));
         let mut found = self.file.found.lock();
+        found.has_jumped |= !self.is_near(self.first_shift);
         found.landmarks.extend(self.landmarks);
-        for id in &self.referred_to {
-            self.looked_at.remove(id);
+        found.referred_to_at_ends.extend(ends_of(&self.referred_to));
+        let doubtful = self.looked_at.iter().filter(|id| !referred_to.contains(id) && !replaced.contains(id));
+        match found.doubtful.len() < MOST_DOUBTFUL {
+            true => found.doubtful.extend(doubtful),
+            false => replaced = self.looked_at.iter().filter(|id| !referred_to.contains(id)).collect(),
         }
-        found.dropped.extend(self.looked_at);
-        let ids = self.referred_to.iter();
-        found.at_ends.extend(ids.clone().take(END_CHUNKS).chain(ids.rev().take(END_CHUNKS)));
+        drop(found);
+        replaced.into_iter().for_each(|id| self.cache.remove(id));
     }
 
     fn note_landmark(&mut self, new: New) -> Option<u32> {
@@ -249,7 +285,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
             // Rule 18: the cluster may have lost it. Our copy also heals the older snapshots that need it.
             outbox.push_data(reference, &base.chunk.content, None, Life::WithFile);
         }
-        self.looked_at.insert(reference.id);
+        self.looked_at.push(reference.id);
         self.loaded.truncate(MOST_CANDIDATES - 1);
         self.loaded.push_front(base.clone());
         Some(base)
@@ -258,7 +294,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
     /// Stores the patch, if it is worthwhile.
     fn encode(&self, new: New, attempt: &Attempt, outbox: &mut Outbox) -> Option<Region> {
         let Attempt { bases, matches, history, .. } = attempt;
-        let (main, len) = (bases.first()?, new.content.len());
+        let (main, len) = (bases.first().filter(|_| !self.is_renewal)?, new.content.len());
         let named: Vec<_> =
             bases.iter().map(|base| (base.chunk.reference, base.chunk.content.len())).collect();
         let script = Some(encode_patch((&new.reference, new.content), &named, matches))
@@ -283,6 +319,10 @@ impl<'s, 'a> Patcher<'s, 'a> {
     }
 }
 
+fn ends_of(ids: &[ChunkId]) -> impl Iterator<Item = &ChunkId> {
+    ids.iter().take(END_CHUNKS).chain(ids.iter().rev().take(END_CHUNKS))
+}
+
 /// Only whole chunks serve, so a reader never follows a chain.
 fn bases_of(region: &Region) -> impl Iterator<Item = ChunkRef> {
     region.chunks().skip(region.patch.is_some().into()).filter(|base| !base.is_private())
@@ -294,13 +334,21 @@ fn choose(candidates: Vec<Rc<Base>>, new: &[u8]) -> (Vec<Rc<Base>>, Vec<Match>) 
         [] => Vec::new(),
         _ => matching::find(&bases.iter().map(|base| &**base).collect::<Vec<_>>(), new),
     };
-    let mut given = vec![0; candidates.len()];
-    find(&candidates).iter().for_each(|found| given[found.base] += found.range.len());
-    let mut ranked: Vec<_> =
-        given.into_iter().zip(candidates).filter(|(bytes, _)| *bytes > new.len() / LEAST_SHARE).collect();
-    ranked.sort_by_key(|(bytes, _)| Reverse(*bytes));
-    let bases: Vec<_> = ranked.into_iter().take(MOST_BASES).map(|(_, base)| base).collect();
-    let matches = find(&bases);
+    let (mut matches, mut given) = (find(&candidates), vec![0; candidates.len()]);
+    matches.iter().for_each(|found| given[found.base] += found.range.len());
+    let mut chosen: Vec<_> = (0..given.len()).filter(|&base| given[base] > new.len() / LEAST_SHARE).collect();
+    chosen.sort_by_key(|&base| Reverse(given[base]));
+    chosen.truncate(MOST_BASES);
+    let bases: Vec<_> = chosen.iter().map(|&base| candidates[base].clone()).collect();
+    let lost_bytes = given.iter().sum::<usize>() - chosen.iter().map(|&base| given[base]).sum::<usize>();
+    if lost_bytes > new.len() / 256 {
+        // The chosen ones may have those bytes too.
+        matches = find(&bases);
+    } else {
+        matches.retain_mut(|found| {
+            chosen.iter().position(|&base| base == found.base).map(|base| found.base = base).is_some()
+        });
+    }
     (bases, matches)
 }
 

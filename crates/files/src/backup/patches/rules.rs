@@ -1,11 +1,9 @@
 //! When a region is stored whole again. Nothing here does I/O.
 
-use cairn_format::tree::{History, Patch};
+use cairn_format::tree::{History, Patch, Region};
 
-/// Deleted bytes live on in a base, so a region is stored whole after this many days of patches, and up to
-/// [`SPREAD_DAYS`] more, which keeps a file's regions from all falling due on one night.
-const LEAST_DAYS: u32 = 42;
-const SPREAD_DAYS: u64 = 12;
+/// Deleted bytes live on in a base, so a region is stored whole after this many days of patches.
+const MOST_DAYS: u32 = 53;
 /// How often the tree of a file that no longer changes is searched for such regions.
 const SEARCH_DAYS: u64 = 7;
 
@@ -19,8 +17,7 @@ pub struct Days {
 impl Days {
     /// A day far ahead comes from a clock that was wrong, and mustn't keep the base alive.
     pub fn has_expired(self, patch: &Patch) -> bool {
-        let spread = patch.bases.first().map_or(0, |base| base.id.prefix() % SPREAD_DAYS);
-        self.today.abs_diff(patch.history.first_day) >= LEAST_DAYS + spread as u32
+        self.today.abs_diff(patch.history.first_day) >= MOST_DAYS
     }
 
     /// Whether it is the turn of the unchanged file with this inode.
@@ -30,26 +27,39 @@ impl Days {
     }
 }
 
-/// The history after one more patch, or `None` if the whole chunk is the better buy.
+/// Whether tonight is the night on which a section with these regions starts afresh.
+///
+/// If each region chose its own night, a section's bases would lie in the packs of many nights, and would die one by
+/// one. Restores would seek between them, and collection would copy them.
+pub fn is_renewal_due<'r>(regions: impl Iterator<Item = &'r Region>) -> bool {
+    let (mut all, mut patched, mut due) = (0, 0, 0);
+    for region in regions {
+        all += 1;
+        patched += usize::from(region.patch.is_some());
+        due += usize::from(region.patch.as_ref().is_some_and(|patch| patch.history.is_due));
+    }
+    // The few patches that outlast a renewal, since they didn't change that night, mustn't start another.
+    due * 5 > patched * 2 && due * 8 > all
+}
+
+/// The history after one more patch, or `None` if the patch is too large: a restore reads both it and its base.
 ///
 /// Each patch repeats all changes since the base, so patches grow. The mean cost of a night is least if the region
-/// starts afresh once a patch would raise that mean. A restore reads patch and base, hence the second limit.
+/// starts afresh once a patch would raise that mean. Being late costs little, so it then waits for its section.
 pub fn after_patch(before: History, patch_bytes: usize, whole_bytes: usize) -> Option<History> {
     let patches = before.patches.saturating_add(1);
     let mean_bytes = (whole_bytes as u64 + u64::from(before.stored_bytes)) / u64::from(patches);
     let stored_bytes = before.stored_bytes.saturating_add(patch_bytes as u32);
-    (patch_bytes as u64 <= mean_bytes && patch_bytes <= whole_bytes / 2).then_some(History {
-        patches,
-        stored_bytes,
-        ..before
-    })
+    let is_due = patch_bytes as u64 > mean_bytes;
+    (patch_bytes * 5 <= whole_bytes * 3).then_some(History { patches, stored_bytes, is_due, ..before })
 }
 
 #[test]
-fn a_region_starts_afresh_when_that_makes_the_mean_night_cheapest() {
+fn a_region_falls_due_when_starting_afresh_makes_the_mean_night_cheapest() {
     let (whole, nightly) = (20_000, 400);
     let next = |history: &History| after_patch(*history, nightly * (history.patches as usize + 1), whole);
-    let chosen = std::iter::successors(Some(History::default()), next).count();
+    let due =
+        std::iter::successors(Some(History::default()), next).position(|history| history.is_due).unwrap();
     let mean = |nights: &usize| (whole + nightly * (0..*nights).sum::<usize>()) / nights;
-    assert_eq!(mean(&chosen), (1..100).map(|nights| mean(&nights)).min().unwrap());
+    assert_eq!(mean(&due), (1..100).map(|nights| mean(&nights)).min().unwrap());
 }

@@ -56,14 +56,17 @@ impl Table {
 }
 
 #[test]
-fn a_month_of_small_changes_costs_a_fraction_and_leaves_the_cache_no_larger() {
+fn weeks_of_small_changes_cost_a_fraction_and_leave_the_cache_no_larger() {
     let mut table = Table::warm();
-    let mut total = 0;
-    for _ in 0..28 {
+    let night = |_| {
         table.update();
-        total += table.save("table");
-    }
-    assert!(total < 28 * FILE_BYTES / 4, "{total}");
+        table.save("table")
+    };
+    let costs: Vec<_> = (0..40).map(night).collect();
+    assert!(costs.iter().sum::<usize>() < 40 * FILE_BYTES / 4, "{costs:?}");
+    // A section's bases are replaced on one night, so that they lie together and die together.
+    assert!(costs.iter().any(|&cost| cost > FILE_BYTES / 3), "{costs:?}");
+    assert!(costs[25..].iter().any(|&cost| cost < FILE_BYTES / 8), "{costs:?}");
     assert!(table.cached().len() < table.regions().len() * 3 / 2);
 }
 
@@ -91,8 +94,10 @@ fn a_dump_with_a_new_name_finds_its_bases_after_shifting_by_sections() {
         assert!(table.host.content(&table.host.entry(&path)) == table.bytes);
         table.host.store.data_bytes.swap(0, Relaxed) as usize - inserted
     };
-    let costs = [dump(0, 0), dump(1, 0), dump(2, 700_000)];
+    let costs = [dump(0, 0), dump(1, 0), dump(2, 700_000), dump(3, 0), dump(4, 0)];
     assert!(costs[1] > FILE_BYTES / 2 && costs[2] < FILE_BYTES / 5, "{costs:?}");
+    // What was inserted enters the cache with its own first change.
+    assert!(costs[3] < 700_000 + FILE_BYTES / 5 && costs[4] < FILE_BYTES / 5, "{costs:?}");
 }
 
 #[test]
