@@ -6,7 +6,7 @@ use cairn_ledger::{Acknowledgement, Command, Role, Wholeness};
 use crate::{
     Fence, Rule,
     book::{BACKUP, Life, SALVAGER, first_slot},
-    chunks::{Chunks, ROOTS, Slots, closure, highest, members, subsets},
+    chunks::{Chunks, DATA, ROOTS, Slots, closure, highest, members, subsets},
     state::State,
 };
 
@@ -44,6 +44,8 @@ pub enum Step {
         root: Chunks,
     },
     SkipThroughParent,
+    /// The data chunk becomes the base of a patch, which goes with the new tree above it.
+    PatchCachedBase,
     Reuse {
         pack: usize,
     },
@@ -68,6 +70,9 @@ pub fn steps(state: &State, index: usize, add: &mut impl FnMut(Step)) {
             let next = highest(backup.missing);
             if backup.inherited & next != 0 {
                 add(Step::SkipThroughParent);
+            }
+            if backup.missing & DATA != 0 {
+                add(Step::PatchCachedBase);
             }
             let holders = members(backup.heard).filter(|&pack| state.holds[pack] & next != 0);
             holders.for_each(|pack| add(Step::Reuse { pack }));
@@ -114,6 +119,12 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
             };
         }
         Step::SkipThroughParent => backup.missing = 0,
+        Step::PatchCachedBase => {
+            if backup.inherited & DATA == 0 && fence.keeps(Rule::TakeBasesFromParent) {
+                return None;
+            }
+            backup.missing &= !DATA;
+        }
         Step::Reuse { pack } => {
             backup.reused |= 1 << pack;
             backup.missing = if fence.keeps(Rule::LookBelowTrees) { backup.missing & !next } else { 0 };

@@ -52,6 +52,8 @@ pub enum Rule {
     Salvage,
     /// 6: a tree being present says nothing of its children
     LookBelowTrees,
+    /// 7: a patch refers to a base from the host's cache only if the parent has it
+    TakeBasesFromParent,
     /// 8, 9: trust only what was offered as of the writer's epoch
     FilterAtOpen,
     /// 10: apply rules 8 and 9, to lookups in flight too, before acknowledging an epoch

@@ -9,9 +9,10 @@ use cairn_client::{
 };
 use cairn_core::{ChunkId, Level, Principal, Result, SnapshotId};
 use cairn_format::{
-    chunk::{Chunk, ChunkRef},
+    chunk::{Chunk, ChunkKind, ChunkRef},
     keys::{HostKeys, Key},
     snapshot::{Details, Private, Public},
+    tree::Extent,
 };
 use cairn_ledger::{Lease, Role};
 use cairn_world::{Drive, Process};
@@ -234,8 +235,14 @@ impl passes::Source for Reading<'_> {
 async fn inherited(attempt: &Attempt) -> BTreeSet<ChunkId> {
     let Some(parent) = attempt.parent().filter(|parent| parent.is_whole) else { return BTreeSet::new() };
     let folders = attempt.fetch(&[parent.root]).await.pop().map(|root| root.children).unwrap_or_default();
-    let listings = attempt.fetch(&folders).await.into_iter();
+    let mut listings = attempt.fetch(&folders).await;
+    let files = listings.iter().flat_map(|folder| &folder.children);
+    let patched: Vec<_> = files.filter(|file| file.kind == ChunkKind::Tree).copied().collect();
+    if !patched.is_empty() {
+        listings.extend(attempt.fetch(&patched).await);
+    }
     listings
+        .into_iter()
         .flat_map(|folder| folder.children.into_iter().chain([folder.reference]))
         .map(|chunk| chunk.id)
         .collect()
@@ -250,7 +257,18 @@ async fn compare(connection: &Cluster, lease: &Lease, keys: &HostKeys, tree: &Tr
     };
     let folders = read(reader.read_one(keys, details.root).await?.children).await?;
     let files = read(folders.iter().flat_map(|folder| folder.children.clone()).collect()).await?;
-    let (saved_folders, saved_files): (Vec<_>, Vec<_>) = tree.folders(keys).into_iter().unzip();
-    assert!(folders == saved_folders && files == saved_files.concat(), "P1: a restore gave wrong bytes");
+    let saved_folders = tree.folders(keys).into_iter().map(|(folder, _)| folder);
+    assert!(saved_folders.eq(folders), "P1: a restore gave wrong folders");
+    for (&number, file) in tree.0.iter().flatten().zip(files) {
+        let (restored, saved) = match Tree::unpatched(keys, number) {
+            None => (file.content, Tree::file(keys, number).content),
+            Some((_, content)) => {
+                let region =
+                    Extent { len: content.len() as u64, chunk: Some(file.reference) }.parts(&file)?.remove(0);
+                (region.bytes(&mut read(region.chunks().collect()).await?.into_iter().map(Ok))?, content)
+            }
+        };
+        assert!(restored == saved, "P1: a restore gave wrong bytes");
+    }
     Ok(())
 }

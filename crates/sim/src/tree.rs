@@ -1,8 +1,12 @@
 //! Synthetic sources.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use cairn_format::{
     chunk::{Chunk, MAX_CONTENT_BYTES, Sharing},
     keys::HostKeys,
+    tree::{FileBuilder, History, Match, Patch, Region, encode_patch},
 };
 use cairn_world::Dice;
 
@@ -15,7 +19,9 @@ impl Tree {
     pub const HUGE_FILE: u64 = Self::FIRST_TINY_FILE - 1;
     /// Files from this number on hold a few bytes, so that thousands of them cost little.
     pub const FIRST_TINY_FILE: u64 = 1 << 40;
-    /// Files from this number on are as small, and private to their host. They need level 2.
+    /// Files from this number up to the private ones are patches. They need level 2.
+    const FIRST_PATCHED_FILE: u64 = 1 << 50;
+    /// Files from this number on are tiny too, and private to their host. They need level 2.
     pub const FIRST_PRIVATE_FILE: u64 = 1 << 60;
 
     /// These files, four to a folder.
@@ -44,11 +50,43 @@ impl Tree {
         Chunk::data(keys, content.into())
     }
 
-    /// Each folder's tree chunk, with its files.
+    /// The number of a later version of an ordinary file, which is stored as a patch against that.
+    pub fn patched(base: u64, version: u8) -> u64 {
+        Self::FIRST_PATCHED_FILE + (base << 8) + u64::from(version)
+    }
+
+    /// The base and the content of a patched file, whose first byte is its version.
+    pub(crate) fn unpatched(keys: &HostKeys, number: u64) -> Option<(Chunk, Bytes)> {
+        let within =
+            number.checked_sub(Self::FIRST_PATCHED_FILE).filter(|_| number < Self::FIRST_PRIVATE_FILE)?;
+        let base = Self::file(keys, within >> 8);
+        let content = [&[within as u8], &base.content[..]].concat();
+        Some((base, content.into()))
+    }
+
+    /// The chunk that a folder lists for a file, and then those below it.
+    pub fn chunks_of(keys: &HostKeys, number: u64) -> Vec<Chunk> {
+        let Some((base, content)) = Self::unpatched(keys, number) else {
+            return vec![Self::file(keys, number)];
+        };
+        let (whole, len) = (Sharing::Fleet.name(keys, &content), content.len());
+        let matches = [Match { range: 1..len, base: 0, from: 0 }];
+        let script =
+            Chunk::data(keys, encode_patch((&whole, &content), &[(base.reference, len - 1)], &matches));
+        let patch = Patch { content: whole.id, bases: vec![base.reference], history: History::default() };
+        let region = Region { len: len as u64, chunk: Some(script.reference), patch: Some(Arc::new(patch)) };
+        let (mut builder, mut chunks) = (FileBuilder::default(), Vec::new());
+        builder.push(keys, region, &mut chunks);
+        builder.finish(keys, &mut chunks);
+        chunks.extend([script, base]);
+        chunks
+    }
+
+    /// Each folder's tree chunk, with all the chunks of its files.
     pub fn folders(&self, keys: &HostKeys) -> Vec<(Chunk, Vec<Chunk>)> {
         let folder = |numbers: &Vec<u64>| {
-            let files: Vec<_> = numbers.iter().map(|&number| Self::file(keys, number)).collect();
-            (parent_of(keys, files.iter()), files)
+            let files: Vec<_> = numbers.iter().map(|&number| Self::chunks_of(keys, number)).collect();
+            (parent_of(keys, files.iter().map(|chunks| &chunks[0])), files.concat())
         };
         self.0.iter().map(folder).collect()
     }

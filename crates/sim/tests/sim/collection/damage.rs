@@ -19,7 +19,7 @@ async fn commit_broken(host: &Host) -> Result<SnapshotId> {
     commit_without(host, &Chunk::tree(&host.keys, Vec::new(), "never stored".into())).await
 }
 
-async fn until_damaged_are(cluster: &TestCluster, expected: &[SnapshotId]) {
+pub async fn until_damaged_are(cluster: &TestCluster, expected: &[SnapshotId]) {
     let is_assessed = async || {
         let ledger = cluster.ledger();
         let snapshots = ledger.snapshots();

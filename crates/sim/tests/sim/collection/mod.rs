@@ -4,6 +4,7 @@ mod copies;
 mod damage;
 mod full_nodes;
 mod pace;
+mod patches;
 mod races;
 mod resumption;
 mod ssd;
