@@ -5,6 +5,8 @@
 
 use std::{io, ops::Range, sync::Arc};
 
+use bytes::Bytes;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Space {
     pub total_bytes: u64,
@@ -57,9 +59,14 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Fills `buffer`, or fails.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
-    /// Starts to fetch each stretch from the medium, in one operation if it is at most 1 MiB. Reads through this
-    /// handle then fetch nothing that they weren't asked for. It is only advice.
-    fn prefetch(&self, _stretches: &[Range<u64>]) {}
+    /// Starts to fetch a stretch from the medium. Reads through this handle then fetch nothing that they weren't
+    /// asked for. It is only advice.
+    fn prefetch(&self, _stretch: Range<u64>) {}
+    /// Reads a long stretch in the fewest operations, and doesn't cache it. `None` if that fails, or if
+    /// [`File::read_at`] would do better.
+    fn read_if_cold(&self, _stretch: Range<u64>) -> Option<Bytes> {
+        None
+    }
     /// Writes all of `bytes`, or fails.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// The room that the file takes on the disk. Holes take none.

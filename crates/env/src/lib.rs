@@ -3,6 +3,7 @@
 //! Code that takes its tasks, randomness, wall clock, disk and network from here, and its timers from
 //! `tokio::time`, runs unchanged in the simulator.
 
+mod direct;
 mod disk;
 mod os;
 mod outage;

@@ -10,11 +10,12 @@ use std::{
     time::SystemTime,
 };
 
+use bytes::Bytes;
 use cairn_core::Timestamp;
 use futures::future::BoxFuture;
-use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
+use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 
-use crate::{Disk, File, Runtime, Space};
+use crate::{Disk, File, Runtime, Space, direct};
 
 pub struct OsRuntime {
     tokio: tokio::runtime::Handle,
@@ -102,28 +103,6 @@ impl OsDisk {
         };
         Ok(Arc::new(OsFile { file: naming(&path, file)?, path }))
     }
-
-    /// Fails as `InvalidInput` on a file system without `O_DIRECT`.
-    fn read_direct(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        /// `O_DIRECT` needs the address, offset and length to be multiples of the device's sector size.
-        const ALIGNMENT: usize = 4096;
-        let direct = OFlags::DIRECT.bits() as i32;
-        let file = fs::File::options().read(true).custom_flags(direct).open(self.0.join(name))?;
-        let skipped = (offset % ALIGNMENT as u64) as usize;
-        let (needed, first) = (skipped + buffer.len(), offset - skipped as u64);
-        let mut memory = vec![0u8; needed.next_multiple_of(ALIGNMENT) + ALIGNMENT];
-        let padding = memory.as_ptr().addr().wrapping_neg() % ALIGNMENT;
-        let sectors = &mut memory[padding..][..needed.next_multiple_of(ALIGNMENT)];
-        let mut filled = 0;
-        while filled < needed {
-            match FileExt::read_at(&file, &mut sectors[filled..], first + filled as u64)? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                count => filled += count,
-            }
-        }
-        buffer.copy_from_slice(&sectors[skipped..needed]);
-        Ok(())
-    }
 }
 
 /// Adds the path to an error that the user must mend there. Others stay as they are, since callers tell damage by
@@ -207,14 +186,14 @@ impl Disk for OsDisk {
     }
 
     fn read_uncached(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        match self.read_direct(name, buffer, offset) {
+        match direct::read(&self.0.join(name), offset..offset + buffer.len() as u64) {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                 // The whole file, since the kernel keeps any page that is only partly in the range.
                 let file = fs::File::open(self.0.join(name))?;
                 let _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
                 file.read_exact_at(buffer, offset)
             }
-            read => read,
+            read => read.map(|bytes| buffer.copy_from_slice(&bytes)),
         }
     }
 }
@@ -229,12 +208,18 @@ impl File for OsFile {
         self.file.read_exact_at(buffer, offset)
     }
 
-    fn prefetch(&self, stretches: &[Range<u64>]) {
+    fn prefetch(&self, stretch: Range<u64>) {
+        /// The kernel cuts longer advice short.
+        const STEP_BYTES: u64 = 1 << 20;
         let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::Random);
-        for stretch in stretches.iter().filter(|stretch| !stretch.is_empty()) {
-            let len = NonZero::new(stretch.end - stretch.start);
-            let _ = rustix::fs::fadvise(&self.file, stretch.start, len, Advice::WillNeed);
+        for start in stretch.clone().step_by(STEP_BYTES as usize) {
+            let len = NonZero::new(STEP_BYTES.min(stretch.end - start));
+            let _ = rustix::fs::fadvise(&self.file, start, len, Advice::WillNeed);
         }
+    }
+
+    fn read_if_cold(&self, stretch: Range<u64>) -> Option<Bytes> {
+        direct::is_cold(&self.file, &self.path, &stretch).then(|| direct::read(&self.path, stretch).ok())?
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

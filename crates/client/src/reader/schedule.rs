@@ -12,6 +12,9 @@ use rustc_hash::FxHashMap;
 
 /// The memory for batches that are known and haven't left: some 4 GB of large files, or 25,000 small ones.
 const KNOWN_BYTES: u64 = 16 << 20;
+/// A visit begins once one of so many batches at the front needs it. That keeps the disks and a long link busy. Sooner, it
+/// would only take memory from those that need a window to save seeks.
+const LEAD_BATCHES: u64 = 16;
 /// What the schedule itself keeps for a chunk.
 const SLOT_BYTES: u64 = 200;
 /// So few bytes are cheaper to keep, from however far beyond the window, than to seek for again.
@@ -24,6 +27,8 @@ struct Slot {
     id: ChunkId,
     /// The best copy.
     place: Option<Place>,
+    /// The number of the first batch that wants it.
+    batch: u64,
     first_position: u64,
     last_position: u64,
     uses: usize,
@@ -39,7 +44,6 @@ impl Slot {
 
 struct Known<T> {
     batch: T,
-    position: u64,
     memory_bytes: u64,
     slots: Vec<u64>,
     /// How many of `slots`, from the first on, are known to have arrived.
@@ -57,6 +61,8 @@ pub struct Visit {
 pub struct Schedule<T> {
     window_bytes: u64,
     batches: VecDeque<Known<T>>,
+    /// The number of the first of `batches`.
+    front: u64,
     known_bytes: u64,
     end: u64,
     is_complete: bool,
@@ -79,6 +85,7 @@ impl<T> Schedule<T> {
         Self {
             window_bytes,
             batches: VecDeque::new(),
+            front: 0,
             known_bytes: 0,
             end: 0,
             is_complete: false,
@@ -102,13 +109,11 @@ impl<T> Schedule<T> {
 
     /// `memory_bytes` is what the batch itself takes.
     pub fn push(&mut self, batch: T, memory_bytes: u64, chunks: Vec<(ChunkId, Option<Place>)>) {
-        let (position, memory_bytes) = (self.end, memory_bytes + chunks.len() as u64 * SLOT_BYTES);
-        let slots: Vec<_> = chunks.into_iter().map(|(id, place)| self.want(id, place, position)).collect();
-        let stored_bytes: u64 = slots.iter().map(|slot| self.slots[slot].bytes()).sum();
-        // Tiny files count for more than their bytes, so that at least two windows can always be known.
-        self.end += stored_bytes.max((memory_bytes * 2 * self.window_bytes).div_ceil(KNOWN_BYTES));
+        let memory_bytes = memory_bytes + chunks.len() as u64 * SLOT_BYTES;
+        let position = self.end;
+        let slots = chunks.into_iter().map(|(id, place)| self.want(id, place, position)).collect();
         self.known_bytes += memory_bytes;
-        self.batches.push_back(Known { batch, position, memory_bytes, slots, arrived: 0 });
+        self.batches.push_back(Known { batch, memory_bytes, slots, arrived: 0 });
     }
 
     /// No more batches will come.
@@ -121,14 +126,25 @@ impl<T> Schedule<T> {
             && let Some(slot) = self.slots.get_mut(&number)
             && position - slot.last_position < self.window_bytes
         {
+            self.end += if slot.last_position == position { 0 } else { slot.bytes() };
             (slot.last_position, slot.uses) = (position, slot.uses + 1);
             return number;
         }
         let (number, pack) = (self.next_slot, place.map(|place| place.pack.id));
         self.next_slot += 1;
-        let (first_position, last_position) = (position, position);
-        let slot =
-            Slot { id, place, first_position, last_position, uses: 1, is_leftover: false, stored: None };
+        let (batch, first_position, last_position) =
+            (self.front + self.batches.len() as u64, position, position);
+        let slot = Slot {
+            id,
+            place,
+            batch,
+            first_position,
+            last_position,
+            uses: 1,
+            is_leftover: false,
+            stored: None,
+        };
+        self.end += slot.bytes();
         self.slots.insert(number, slot);
         self.latest.insert(id, number);
         let unread = self.unread.entry(pack).or_default();
@@ -143,15 +159,14 @@ impl<T> Schedule<T> {
     pub fn next_visit(&mut self) -> Option<Visit> {
         let (&first, &pack) = self.turns.first_key_value()?;
         let (start, unread) = (self.slots[&first].first_position, &self.unread[&pack]);
-        let is_awaited = start <= self.batches.front()?.position;
-        if self.end - start < self.window_bytes && !self.is_complete && (!is_awaited || self.wants_batches())
-        {
+        let lead = self.slots[&first].batch - self.front;
+        if lead >= LEAD_BATCHES || (self.end - start < self.window_bytes && self.wants_batches()) {
             return None;
         }
         let near = unread.partition_point(|slot| self.slots[slot].first_position < start + self.window_bytes);
         let bytes = |slot: &u64| self.slots[slot].bytes();
         let near_bytes: u64 = unread.range(..near).map(bytes).sum();
-        if self.held_bytes - self.leftover_bytes + near_bytes > self.window_bytes && !is_awaited {
+        if self.held_bytes - self.leftover_bytes + near_bytes > self.window_bytes && lead > 0 {
             return None;
         }
         let room = LEFTOVER_BYTES.min(self.window_bytes / 4 - self.leftover_bytes);
@@ -193,6 +208,7 @@ impl<T> Schedule<T> {
             first.arrived += 1;
         }
         let Known { batch, memory_bytes, slots, .. } = self.batches.pop_front()?;
+        self.front += 1;
         self.known_bytes -= memory_bytes;
         Some((batch, slots.into_iter().map(|slot| self.take(slot)).collect()))
     }
@@ -280,7 +296,8 @@ mod tests {
 
     #[test]
     fn packs_that_lie_within_a_window_are_visited_once() {
-        assert_eq!(run(WINDOW, 32, CHUNK, &aged(128 * 700, 1, 128)).visits, 700);
+        let fresh = run(WINDOW, 32, CHUNK, &aged(128 * 700, 1, 128));
+        assert!(fresh.visits == 700 && fresh.most_held_bytes <= 40 << 20, "{fresh:?}");
         assert_eq!(run(WINDOW, 32, CHUNK, &aged(128 * 700, 7, 128)).visits, 700);
     }
 

@@ -9,8 +9,12 @@ use cairn_env::Disk;
 use super::is_damage;
 use crate::{Ranges, ShardHeader, shard::BLOCK_BYTES};
 
-/// A seek takes as long as reading this much, and Linux sends as much to a disk in one operation.
-const SWEEP_BYTES: u64 = 1 << 20;
+/// The most that Linux sends to a disk in one operation, by default. A seek takes about as long as reading it.
+const OPERATION_BYTES: u64 = 1280 << 10;
+/// A read goes on across such a gap even if that begins another operation, as the disk passes over it anyway.
+const SMALL_GAP_BYTES: u64 = 128 << 10;
+/// Up to this size, a read through the page cache takes one operation too.
+const SHORT_SWEEP_BYTES: u64 = 512 << 10;
 const PAGE_BYTES: u64 = 4 << 10;
 
 /// Where a read may get its bytes from.
@@ -50,17 +54,37 @@ impl Body<'_> {
         let runs: Ranges = ranges.iter().map(whole_blocks).collect();
         let file = (source == Source::Cache).then(|| self.folder.open(&self.file));
         let file = file.transpose().map_err(unreadable)?;
+        let sweeps = sweeps(runs.iter().map(|run| in_file(&run)));
+        let is_short = |sweep: &Range<u64>| sweep.end - sweep.start <= SHORT_SWEEP_BYTES;
         if let Some(file) = &file {
-            file.prefetch(&sweeps(runs.iter().map(|run| in_file(&run))));
+            sweeps.iter().filter(|sweep| is_short(sweep)).for_each(|sweep| file.prefetch(sweep.clone()));
         }
+        // The sweep that the last run lay in, and its bytes if they didn't go to the page cache.
+        let (mut sweeps, mut sweep, mut swept) = (sweeps.into_iter(), 0..0, None);
         let (mut parts, mut wanted) = (Vec::new(), ranges.iter().peekable());
         for run in runs.iter() {
-            let (mut frames, start) = (vec![0; header.frames(&run).len()], in_file(&run).start);
-            match &file {
-                Some(file) => file.read_at(&mut frames, start),
-                None => self.folder.read_uncached(&self.file, &mut frames, start),
+            let Range { start, end } = in_file(&run);
+            if end > sweep.end {
+                sweep = sweeps.next().expect("each run lies in a sweep");
+                swept = file.as_ref().filter(|_| !is_short(&sweep)).and_then(|file| {
+                    let swept = file.read_if_cold(sweep.clone());
+                    if swept.is_none() {
+                        file.prefetch(sweep.clone());
+                    }
+                    swept
+                });
             }
-            .map_err(unreadable)?;
+            let frames = if let Some(swept) = &swept {
+                swept[(start - sweep.start) as usize..(end - sweep.start) as usize].to_vec()
+            } else {
+                let mut frames = vec![0; (end - start) as usize];
+                match &file {
+                    Some(file) => file.read_at(&mut frames, start),
+                    None => self.folder.read_uncached(&self.file, &mut frames, start),
+                }
+                .map_err(unreadable)?;
+                frames
+            };
             let payload = header.unframe(frames, &run)?;
             while let Some(range) = wanted.next_if(|range| range.end <= run.end) {
                 parts.push(payload.slice((range.start - run.start) as usize..).slice(..range.len()));
@@ -70,18 +94,17 @@ impl Body<'_> {
     }
 }
 
-/// The fewest stretches of at most [`SWEEP_BYTES`] that cover `wanted`, which is in order.
+/// The stretches for the disk to read, each without a pause. `wanted` is in order, and each of them lies within one.
 fn sweeps(wanted: impl Iterator<Item = Range<u64>>) -> Vec<Range<u64>> {
     let mut sweeps: Vec<Range<u64>> = Vec::new();
     for range in wanted {
-        let mut start = range.start / PAGE_BYTES * PAGE_BYTES;
-        while start < range.end {
-            if sweeps.last().is_none_or(|last| start >= last.start + SWEEP_BYTES) {
-                sweeps.push(start..start);
-            }
-            let last = sweeps.last_mut().expect("one has been begun");
-            last.end = range.end.min(last.start + SWEEP_BYTES);
-            start = last.end;
+        let reach = |last: &Range<u64>| {
+            (last.start + (last.end - last.start).next_multiple_of(OPERATION_BYTES))
+                .max(last.end + SMALL_GAP_BYTES)
+        };
+        match sweeps.last_mut() {
+            Some(last) if range.start < reach(last) => last.end = range.end,
+            _ => sweeps.push(range.start / PAGE_BYTES * PAGE_BYTES..range.end),
         }
     }
     sweeps
@@ -90,9 +113,7 @@ fn sweeps(wanted: impl Iterator<Item = Range<u64>>) -> Vec<Range<u64>> {
 #[test]
 fn small_gaps_are_read_across_and_large_ones_are_not() {
     const MIB: u64 = 1 << 20;
-    let wanted = [5000..9000, 900_000..MIB + 50_000, 2 * MIB..2 * MIB + 10, 7 * MIB + 1..7 * MIB + 2];
-    assert_eq!(
-        sweeps(wanted.into_iter()),
-        [4096..MIB + 4096, MIB + 4096..2 * MIB + 10, 7 * MIB..7 * MIB + 2]
-    );
+    let wanted =
+        [5000..9000, 900_000..2 * MIB, 2 * MIB + 400_000..2 * MIB + 400_010, 3 * MIB + 1..3 * MIB + 2];
+    assert_eq!(sweeps(wanted.into_iter()), [4096..2 * MIB + 400_010, 3 * MIB..3 * MIB + 2]);
 }
