@@ -66,19 +66,6 @@ impl Ranges {
     pub fn within(&self, bounds: Range<u32>) -> Self {
         self.iter().map(|range| range.start.max(bounds.start)..range.end.min(bounds.end)).collect()
     }
-
-    /// The offsets that aren't in `other`.
-    pub fn without(&self, other: &Self) -> Self {
-        let (mut kept, mut cuts) = (Vec::new(), other.iter().peekable());
-        for Range { mut start, end } in self.iter() {
-            while let Some(cut) = cuts.next_if(|cut| cut.end <= end) {
-                kept.push(start..cut.start);
-                start = start.max(cut.end);
-            }
-            kept.push(start..cuts.peek().map_or(end, |cut| cut.start.min(end)));
-        }
-        kept.into_iter().collect()
-    }
 }
 
 #[cfg(test)]
@@ -91,13 +78,12 @@ mod tests {
 
     proptest! {
         #[test]
-        fn ranges_behave_as_sets_of_offsets(a in vec((0u32..60, 0u32..60), 0..5), b in vec((0u32..60, 0u32..60), 0..5)) {
-            let set = |pairs: &[(u32, u32)]| pairs.iter().flat_map(|&(start, end)| start..end).collect::<BTreeSet<_>>();
-            let (set_a, set_b, a, b) = (set(&a), set(&b), Ranges::from(a), Ranges::from(b));
-            assert!(a.iter().flatten().eq(set_a.iter().copied()) && a.len() == set_a.len());
-            assert!(a.0.windows(2).all(|pair| pair[0].end < pair[1].start));
-            assert!(a.without(&b).iter().flatten().eq(set_a.difference(&set_b).copied()));
-            assert!(a.within(20..40).iter().flatten().eq(set_a.range(20..40).copied()));
+        fn ranges_behave_as_sets_of_offsets(pairs in vec((0u32..60, 0u32..60), 0..5)) {
+            let set: BTreeSet<_> = pairs.iter().flat_map(|&(start, end)| start..end).collect();
+            let ranges = Ranges::from(pairs);
+            assert!(ranges.iter().flatten().eq(set.iter().copied()) && ranges.len() == set.len());
+            assert!(ranges.0.windows(2).all(|pair| pair[0].end < pair[1].start));
+            assert!(ranges.within(20..40).iter().flatten().eq(set.range(20..40).copied()));
         }
     }
 }

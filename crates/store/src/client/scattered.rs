@@ -9,11 +9,15 @@ use futures::future::try_join_all;
 use super::{Objects, gather::Located};
 use crate::{Ranges, erasure};
 
-/// Parts of an object that have been read, by their offsets.
-#[derive(Default)]
+/// Parts of an object or a shard that have been read, by their offsets.
 pub struct Scattered(BTreeMap<u32, Bytes>);
 
 impl Scattered {
+    /// `bytes` are those of `ranges`, back to back.
+    fn of(ranges: &Ranges, mut bytes: Bytes) -> Self {
+        Self(ranges.iter().map(|range| (range.start, bytes.split_to(range.len()))).collect())
+    }
+
     /// `range` must be among what was asked for. It is copied only if it came in several parts.
     pub fn get(&self, range: Range<u32>) -> Bytes {
         let (mut parts, mut at) = (Vec::new(), range.start);
@@ -24,47 +28,85 @@ impl Scattered {
             at += part.len() as u32;
             parts.push(part);
         }
-        if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }
+        join(parts)
     }
 }
+
+/// By slot, what is wanted of each shard, and what has been read of it.
+type Wanted = BTreeMap<u8, Ranges>;
+type Shards = BTreeMap<u8, Scattered>;
 
 impl Objects {
     pub(super) async fn read_scattered(&self, at: Located<'_>, ranges: &Ranges) -> Result<Scattered> {
         ensure!(!at.group.is_dissolved(), NotFound, "object {} has been collected", at.object.id);
         let (code, len) = (at.group.code(), at.object.len);
         let shard_len = erasure::shard_len(code, len);
-        let mut by_slot: BTreeMap<u8, Vec<Range<u32>>> = BTreeMap::new();
+        let mut parts: BTreeMap<u8, Vec<Range<u32>>> = BTreeMap::new();
         for (slot, part) in ranges.iter().flat_map(|range| erasure::locate(code, len, range)) {
-            by_slot.entry(slot).or_default().push(part);
+            parts.entry(slot).or_default().push(part);
         }
-        let is_suspect = |slot: u8| self.health.is_suspect(at.map, at.group.slots[usize::from(slot)].node);
-        // To rebuild a range, the same range of k shards is read. Those bytes serve the other shards' readers too.
-        // Nearly all of an object is read in that way from the start, so that a node that fails costs only one more shard.
-        let shared: Ranges = if code.data > 1 && ranges.len() >= (len - len / 16) as usize {
-            (0..shard_len).into()
-        } else {
-            by_slot
-                .iter()
-                .filter(|(slot, _)| is_suspect(**slot))
-                .flat_map(|(_, parts)| parts.clone())
+        let wanted: Wanted =
+            parts.into_iter().map(|(slot, parts)| (slot, parts.into_iter().collect())).collect();
+        let slots: Vec<u8> = wanted.keys().copied().collect();
+        // Nearly all of an object is read as one, so that a node that fails costs only one more shard.
+        let shards = if code.data > 1 && !ranges.is_empty() && ranges.len() >= (len - len / 16) as usize {
+            let whole = Ranges::from(0..shard_len);
+            let gathered = self.gather(at, &slots, whole.clone()).await?;
+            slots
+                .into_iter()
+                .zip(gathered)
+                .map(|(slot, bytes)| (slot, Scattered::of(&whole, bytes)))
                 .collect()
+        } else if let Some(Ok(shards)) = self.read_round_suspects(at, &wanted).await {
+            shards
+        } else {
+            self.read_each(at, &wanted).await?
         };
-        let mut reads = vec![(by_slot.keys().copied().collect::<Vec<_>>(), shared.clone())];
-        reads.extend(
-            by_slot.into_iter().map(|(slot, own)| (vec![slot], Ranges::from_iter(own).without(&shared))),
-        );
-        reads.retain(|(slots, ranges)| !slots.is_empty() && !ranges.is_empty());
-        let gathered =
-            try_join_all(reads.iter().map(|(slots, ranges)| self.gather(at, slots, ranges.clone()))).await?;
-        let mut scattered = Scattered::default();
-        for ((slots, ranges), shards) in reads.iter().zip(gathered) {
-            for (&slot, mut bytes) in slots.iter().zip(shards) {
-                let start = u32::from(slot) * shard_len;
-                scattered
-                    .0
-                    .extend(ranges.iter().map(|range| (start + range.start, bytes.split_to(range.len()))));
-            }
-        }
-        Ok(scattered)
+        let in_object = |(slot, shard): (u8, Scattered)| {
+            shard.0.into_iter().map(move |(offset, bytes)| (u32::from(slot) * shard_len + offset, bytes))
+        };
+        Ok(Scattered(
+            shards.into_iter().filter(|(slot, _)| wanted.contains_key(slot)).flat_map(in_object).collect(),
+        ))
     }
+
+    async fn read_each(&self, at: Located<'_>, wanted: &Wanted) -> Result<Shards> {
+        let reads = wanted.iter().map(|(&slot, ranges)| async move {
+            let bytes = self.gather(at, &[slot], ranges.clone()).await?.remove(0);
+            Ok((slot, Scattered::of(ranges, bytes)))
+        });
+        try_join_all(reads).await.map(Shards::from_iter)
+    }
+
+    /// To rebuild a range, the same range of `k` shards is needed. Each of those is asked once, for that and for
+    /// what is wanted of it anyway. `None` if nothing needs rebuilding.
+    async fn read_round_suspects(&self, at: Located<'_>, wanted: &Wanted) -> Option<Result<Shards>> {
+        let code = at.group.code();
+        let mut sources = self.preference(at, &wanted.keys().copied().collect::<Vec<_>>());
+        sources.truncate(code.data.into());
+        let avoided: Vec<u8> = wanted.keys().copied().filter(|slot| !sources.contains(slot)).collect();
+        if code.data == 1 || avoided.is_empty() {
+            return None;
+        }
+        let shared: Ranges = avoided.iter().flat_map(|slot| wanted[slot].iter()).collect();
+        let nodes = avoided.iter().map(|&slot| at.group.slots[usize::from(slot)].node);
+        self.health.note_detour(nodes, sources.len() - avoided.len(), shared.len());
+        let with_shared = |slot| {
+            (slot, wanted.get(&slot).into_iter().flat_map(Ranges::iter).chain(shared.iter()).collect())
+        };
+        Some(self.read_each(at, &sources.into_iter().map(with_shared).collect()).await.map(|mut shards| {
+            let piece = |slot: usize| {
+                let shard = shards.get(&(slot as u8))?;
+                Some(join(shared.iter().map(|range| shard.get(range)).collect()))
+            };
+            let pieces: Vec<_> = (0..code.width()).map(piece).collect();
+            let rebuild = |slot| (slot, Scattered::of(&shared, erasure::rebuild(code, &pieces, slot)));
+            shards.extend(avoided.into_iter().map(rebuild));
+            shards
+        }))
+    }
+}
+
+fn join(mut parts: Vec<Bytes>) -> Bytes {
+    if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }
 }

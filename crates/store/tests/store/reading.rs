@@ -52,7 +52,7 @@ fn scattered_ranges_take_a_request_for_each_shard_and_only_the_bytes_that_are_ne
         read(50_001, 5000).await;
         // A quarter of the bytes are rebuilt from four times as many. In a dense read, those are wanted anyway.
         let (sparse, dense) = (read(50_001, 5000).await, read(50_001, 50_000).await);
-        assert!(sparse.0 <= 7 && sparse.1 <= 180, "{sparse:?}");
+        assert!(sparse.0 == 4 && sparse.1 <= 180, "{sparse:?}");
         assert!(dense.0 == 4 && dense.1 <= 102, "{dense:?}");
     });
 }
