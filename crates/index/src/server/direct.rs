@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::{ChunkId, Entry, IdRange, Place, Result, SegmentRef};
-use cairn_ledger::{Lease, Role};
+use cairn_core::{ChunkId, Entry, ErrorKind, IdRange, Place, Result, SegmentRef};
+use cairn_ledger::{Lease, Replica, Role};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
@@ -19,21 +19,36 @@ const LOT_ENTRIES: u64 = 1 << 17;
 const READS_AT_ONCE: usize = 16;
 
 /// Locates chunks as of the present position, from a pinned list of segments.
-pub(super) async fn locate(reader: &Segments, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
+///
+/// While a segment is on nodes that are down, nobody knows every copy. Backups then store what they need anew
+/// (rule 21), so this answers without that segment if it finds a copy in reach of each chunk that it might list.
+pub(super) async fn locate(reader: &Segments, replica: &Replica, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
     let lease = Lease::open(&reader.ledger, Role::Reader { snapshot: None }).await?;
-    let places = locate_pinned(reader, &lease, ids).await;
+    let places = locate_pinned(reader, replica, &lease, ids).await;
     let closed = lease.close().await;
     places.and_then(|places| closed.map(|_| places))
 }
 
-async fn locate_pinned(reader: &Segments, lease: &Lease, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
+async fn locate_pinned(
+    reader: &Segments,
+    replica: &Replica,
+    lease: &Lease,
+    ids: &[ChunkId],
+) -> Result<Vec<Vec<Place>>> {
     let view = lease.pin(false).await?;
     let mut found: BTreeMap<ChunkId, Vec<Place>> = ids.iter().map(|&id| (id, Vec::new())).collect();
     let sorted: Vec<ChunkId> = found.keys().copied().collect();
-    let mut keep = |segment: &SegmentRef, entries: Vec<Entry>| {
-        for entry in entries.iter().filter(|entry| segment::counts(segment, entry)) {
-            found.entry(entry.chunk).and_modify(|places| places.push(entry.place));
+    let mut silent = Vec::new();
+    let mut keep = |segment: &SegmentRef, entries: Result<Vec<Entry>>| {
+        match entries {
+            Err(error) if error.is(ErrorKind::Unavailable) => silent.push((segment.range, error)),
+            entries => {
+                for entry in entries?.iter().filter(|entry| segment::counts(segment, entry)) {
+                    found.entry(entry.chunk).and_modify(|places| places.push(entry.place));
+                }
+            }
         }
+        Result::<()>::Ok(())
     };
     let mut whole = Vec::new();
     for segment in &view.segments {
@@ -45,15 +60,28 @@ async fn locate_pinned(reader: &Segments, lease: &Lease, ids: &[ChunkId]) -> Res
             whole.push(*segment);
             continue;
         }
-        let header = reader.read_header(segment).await?;
-        let around = |id| reader.read_range(segment, &header, IdRange::of(id, IdRange::MAX_BITS));
-        let probes: Vec<_> = sought.iter().map(around).collect();
-        keep(segment, stream::iter(probes).buffered(READS_AT_ONCE).try_concat().await?);
+        keep(segment, probe(reader, segment, sought).await)?;
     }
     for lot in segment::in_lots(&whole, LOT_ENTRIES) {
         for (segment, entries) in lot.iter().zip(reader.read_whole(lot).await) {
-            keep(segment, entries?);
+            keep(segment, entries)?;
         }
     }
-    Ok(ids.iter().map(|id| live_places(&view.packs, found[id].clone())).collect())
+    let places = |id: &ChunkId| live_places(&view.packs, found[id].clone());
+    let ledger = replica.read();
+    for (range, error) in silent {
+        let is_in_reach = |id| places(id).iter().any(|place| ledger.is_in_reach(place.pack));
+        if !sorted[segment::stretch(&sorted, range, ChunkId::prefix)].iter().all(is_in_reach) {
+            return Err(error);
+        }
+    }
+    drop(ledger);
+    Ok(ids.iter().map(places).collect())
+}
+
+async fn probe(reader: &Segments, segment: &SegmentRef, sought: &[ChunkId]) -> Result<Vec<Entry>> {
+    let header = reader.read_header(segment).await?;
+    let around = |id| reader.read_range(segment, &header, IdRange::of(id, IdRange::MAX_BITS));
+    let probes: Vec<_> = sought.iter().map(around).collect();
+    stream::iter(probes).buffered(READS_AT_ONCE).try_concat().await
 }

@@ -195,7 +195,7 @@ impl IndexServer {
         ensure!(self.state.read().map_version > 0, Unavailable, "this node is still catching up");
         self.replica.read().admit(peer)?;
         let _turn = self.searches.acquire().await;
-        direct::locate(&self.segments, &ids).await
+        direct::locate(&self.segments, &self.replica, &ids).await
     }
 
     /// Checks a question, and waits until this node knows all that the caller does.

@@ -115,7 +115,16 @@ fn asking_whether_the_chunks_of_a_parent_are_still_there_downloads_none() {
 /// No index server can load the older segment, and so none can say that it knows every copy of a chunk.
 #[test]
 fn a_backup_restores_while_part_of_the_index_is_on_nodes_that_are_down() {
-    each_seed(10, async |world| {
+    restore_without_a_segment(false);
+}
+
+#[test]
+fn it_restores_also_if_the_index_servers_are_down_too() {
+    restore_without_a_segment(true);
+}
+
+fn restore_without_a_segment(without_servers: bool) {
+    each_seed(10, async move |world| {
         let tree = Tree::of(0..20);
         let (cluster, host) = backed_up(&world, &tree).await;
         let voters = first(&cluster, MINUTE, |_| true).await.unwrap().voters;
@@ -139,7 +148,15 @@ fn a_backup_restores_while_part_of_the_index_is_on_nodes_that_are_down() {
             cluster.restart(machine.id);
         }
         sleep(MINUTE).await;
+        // Without two more nodes, only what is stored from now on can be read.
+        let tree = if without_servers { Tree::of(200..220) } else { tree };
         let snapshot = host.back_up(&tree).await.unwrap();
+        let (map, root) = (cluster.ledger().map().clone(), tree.folders(&host.keys)[0].0.id());
+        let servers = map.index_servers(cairn_core::IdRange::of(&root, map.range_bits));
+        for &server in servers.iter().filter(|_| without_servers) {
+            let restorers = (1..100).map(|run| format!("{}.{run}", host.name));
+            restorers.for_each(|process| world.net().cut(&process, &server.spec.address));
+        }
         host.restore(snapshot, &tree).await.unwrap();
     });
 }
