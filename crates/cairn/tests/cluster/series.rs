@@ -177,7 +177,25 @@ fn a_disk_below_the_named_path_is_missed_when_it_is_no_longer_mounted() -> Resul
         let run = run("true")?;
         assert!(run.code == Some(3) && run.stderr.contains("disk is no longer mounted"), "{}", run.stderr);
     }
+    let replaced = run("mount -t tmpfs none disk; echo data > beside")?.ok()?;
+    assert!(replaced.stderr.contains("disk has lost all its data"), "{}", replaced.stderr);
     assert_eq!(keep_last(&cluster, "1")?[0], good);
+    Ok(())
+}
+
+#[test]
+fn a_named_file_that_has_lost_its_bytes_displaces_no_good_snapshot() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let (dump, etc) = (cluster.path("dump.sql"), cluster.path("etc"));
+    let paths = [text(&dump), fill(&etc)?, "/proc/version"];
+    write(&dump, b"rows")?;
+    back_up(&host, 0, &paths)?;
+    let good = back_up(&host, 0, &paths)?;
+    assert_eq!(hosts(&cluster, "incomplete")?, json!([]));
+    write(&dump, b"")?;
+    let emptied = back_up(&host, 0, &paths)?;
+    assert_eq!(keep_last(&cluster, "1")?, [good, emptied]);
+    assert_eq!(hosts(&cluster, "incomplete")?, json!(["web"]));
     Ok(())
 }
 

@@ -3,6 +3,8 @@
 
 use std::{
     fs,
+    io::Read,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::mpsc,
     time::Duration,
@@ -49,6 +51,8 @@ const PASSING_TYPES: &[&str] = &[
     "sysfs",
     "tracefs",
 ];
+/// What is mounted here is expected to start empty.
+const SCRATCH_FOLDERS: [&str; 2] = ["/dev", "/run"];
 /// The walk has already named a path whose file system doesn't answer. This keeps it from hanging the backup here.
 const PATIENCE: Duration = Duration::from_secs(30);
 const LOOKUPS_AT_ONCE: usize = 32;
@@ -77,7 +81,8 @@ impl Job {
         }
         let mut suspects = Vec::new();
         if !self.is_stream {
-            suspects = self.look(self.vanished_mounts(baseline), tree).await;
+            let filled = self.filled_mounts(baseline, tree).await;
+            suspects = self.look(self.vanished_mounts(baseline), filled, tree).await;
         }
         let checked =
             stream::iter(suspects).map(async |suspect| (has_files(tree, &suspect.path).await, suspect));
@@ -106,9 +111,30 @@ impl Job {
         before.iter().filter(|mount| !now.contains(*mount)).cloned().collect()
     }
 
-    /// The vanished mounts that left their folder behind, and the named paths that hold no file.
-    async fn look(&self, vanished: Vec<Vec<u8>>, tree: &Tree) -> Vec<Emptied> {
-        let (paths, (tell, told)) = (self.paths.clone(), mpsc::channel());
+    /// The mounts below the named paths that had files in the baseline. Any of them may be a new, empty disk by now.
+    /// The baseline is asked first, so that a mount which the job leaves out isn't touched.
+    async fn filled_mounts(&self, baseline: &Past, tree: &Tree) -> Vec<Vec<u8>> {
+        let before = baseline.private.as_ref().map_or(&[][..], |private| &private.mounts);
+        let named: FxHashSet<_> = self.paths.iter().map(|path| as_path(path)).collect();
+        let is_inside = |mount: &&Vec<u8>| {
+            !named.contains(as_path(mount))
+                && as_path(mount).ancestors().any(|folder| named.contains(folder))
+                && mount.as_slice() != b"/tmp"
+                && !SCRATCH_FOLDERS.iter().any(|folder| as_path(mount).starts_with(folder))
+        };
+        let mut filled = Vec::new();
+        for mount in before.iter().filter(is_inside) {
+            if has_files(tree, mount).await.unwrap_or(false) {
+                filled.push(mount.clone());
+            }
+        }
+        filled
+    }
+
+    /// The vanished mounts that left their folder behind, and the named paths and `filled` mounts that hold no file.
+    async fn look(&self, vanished: Vec<Vec<u8>>, filled: Vec<Vec<u8>>, tree: &Tree) -> Vec<Emptied> {
+        let (mut paths, (tell, told)) = (self.paths.clone(), mpsc::channel());
+        paths.extend(filled.into_iter().filter(|mount| !vanished.contains(mount)));
         std::thread::spawn(move || {
             let unmounted: Vec<_> = vanished.into_iter().filter(|mount| as_path(mount).is_dir()).collect();
             for path in &unmounted {
@@ -129,8 +155,11 @@ impl Job {
 
 /// Programs may make their folders anew on a bare mount point, so folders alone don't count.
 fn holds_a_file(path: &Path) -> bool {
-    if path.metadata().is_ok_and(|status| !status.is_dir()) {
-        return true;
+    if let Some(status) = path.metadata().ok().filter(|status| !status.is_dir()) {
+        // A dump that failed leaves an empty file. Those of `/proc` only seem so, and its private ones aren't saved.
+        let has_a_byte =
+            || fs::File::open(path).is_ok_and(|mut file| file.read(&mut [0]).is_ok_and(|read| read > 0));
+        return !status.is_file() || status.len() > 0 || (status.mode() & 0o004 != 0 && has_a_byte());
     }
     // Breadth first, so as to find a file before it strays into a mount far below.
     let mut folders = std::collections::VecDeque::from([PathBuf::from(path)]);
@@ -155,6 +184,7 @@ async fn has_files(tree: &Tree, path: &[u8]) -> Result<bool> {
         Some(Kind::Directory(node)) => node,
         // A link that dangles was saved as a link, and has lost nothing.
         None | Some(Kind::Symlink(_)) => return Ok(false),
+        Some(Kind::File(content)) => return Ok(content.size() > 0),
         Some(_) => return Ok(true),
     };
     let mut walk = Walk::inside(tree, path, node, Depth::Entries);
