@@ -105,7 +105,10 @@ impl Contender {
             link.set_rate(megabits.filter(|_| on))
         };
         // Measuring a peer's store would bring its folders into the cache, so the disks' own count is used.
-        let stored_before = self.stored_bytes()?;
+        // A volume may be compacted away just then.
+        let ahead =
+            || self.spindles.iter().map(|it| it.written_ahead_bytes().unwrap_or(0) as i64).sum::<i64>();
+        let stored_before = self.stored_bytes()? as i64 - ahead();
         set_limits(true)?;
         let (work, wire, began) = (self.work()?, link.bytes()?, Instant::now());
         let cpu = act()?;
@@ -125,7 +128,7 @@ impl Contender {
             wire_bytes,
             client_cpu_seconds: cpu.as_secs_f64(),
             stored_bytes,
-            growth_bytes: stored_bytes as i64 - stored_before as i64,
+            growth_bytes: stored_bytes as i64 - ahead() - stored_before,
         };
         eprintln!("{}", serde_json::to_string(&figures)?);
         Ok(figures)

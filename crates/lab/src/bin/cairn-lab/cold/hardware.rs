@@ -9,8 +9,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use cairn_env::{Disk, OsDisk};
 use cairn_lab::harness::{Process, wait_for};
-use rustix::fs::{Advice, fadvise, syncfs};
+use rustix::fs::{Advice, SeekFrom, fadvise, syncfs};
 use tempfile::NamedTempFile;
 
 const OPERATIONS_A_SECOND: u64 = 150;
@@ -85,6 +86,23 @@ impl Spindle {
     pub fn used_bytes(&self) -> Result<u64> {
         let space = rustix::fs::statvfs(&self.folder)?;
         Ok((space.f_blocks - space.f_bfree) * space.f_frsize - self.empty_bytes)
+    }
+
+    /// The zeros that a node has written after its last shard. They take at most 2 MiB a disk however many nights pass,
+    /// so they are no part of a night's growth.
+    pub fn written_ahead_bytes(&self) -> Result<u64> {
+        let volumes = OsDisk::named(self.folder.join("volumes"));
+        let Some(name) = volumes.list().unwrap_or_default().into_iter().rfind(|it| it.ends_with(".volume"))
+        else {
+            return Ok(0);
+        };
+        let file = File::open(self.folder.join("volumes").join(&name))?;
+        let len = file.metadata()?.len();
+        let mut tail = vec![0; len.min(2 << 20) as usize];
+        let offset = len - tail.len() as u64;
+        volumes.read_uncached(&name, &mut tail, offset)?;
+        let start = offset + tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last as u64 + 1);
+        Ok(rustix::fs::seek(&file, SeekFrom::Hole(start)).map_or(0, |end| end - start))
     }
 
     fn mount(&self) -> Result<()> {
