@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cairn_format::snapshot::Uploaded;
 use cairn_ledger::{Host, fleet::Trouble};
 use serde::Serialize;
 
@@ -20,10 +21,10 @@ pub struct Attention {
 }
 
 impl Attention {
-    pub fn of(fleet: &[(Host, Trouble)]) -> Self {
+    pub fn of(fleet: &[(Host, Trouble, Uploaded)]) -> Self {
         let names = |is_named: fn(&Host, &Trouble) -> bool| {
-            let named = fleet.iter().filter(|(host, trouble)| !host.revoked && is_named(host, trouble));
-            named.map(|(host, _)| host.name.clone()).collect()
+            let named = fleet.iter().filter(|(host, trouble, _)| !host.revoked && is_named(host, trouble));
+            named.map(|(host, ..)| host.name.clone()).collect()
         };
         Self {
             failed: names(|_, trouble| trouble.failed.is_some()),

@@ -7,4 +7,4 @@ mod session;
 
 pub use cluster::Cluster;
 pub use reader::{ChunkReader, Open, Wants};
-pub use session::{Life, Offer, Options, Origin, Reread, Session, Totals};
+pub use session::{Life, Nature, Offer, Options, Origin, Reread, Session, Totals};

@@ -9,7 +9,7 @@ use cairn_core::{Error, ErrorKind, Result, SnapshotId, SourceId, WriterId, error
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
-    snapshot::{Details, Private, Public, seal_note},
+    snapshot::{Details, Private, Public, Uploaded, seal_note},
 };
 use cairn_ledger::{Command, LedgerClient, Wholeness};
 
@@ -87,15 +87,24 @@ impl Attempt {
         reads.into_iter().flatten().collect()
     }
 
-    async fn save(self: &Arc<Self>, source: &impl Source, options: &Options) -> Result<Option<SnapshotId>> {
+    /// `earlier` is what the passes before this one uploaded.
+    async fn save(
+        self: &Arc<Self>,
+        source: &impl Source,
+        options: &Options,
+        earlier: Uploaded,
+    ) -> Result<Option<SnapshotId>> {
         let details = source.read(self).await?;
         let additions = match options.intent {
-            Some(_) => Some(source.additions(self, &details).await?),
+            Some(_) => {
+                let (public, private) = source.additions(self, &details).await?;
+                Some((Public { uploaded: earlier, ..public }, private))
+            }
             None => None,
         };
         match options.dry_run {
             true => self.session.flush().await.map(|()| None),
-            false => self.session.commit_with(&details, additions.as_ref()).await.map(Some),
+            false => self.session.commit_with(&details, additions).await.map(Some),
         }
     }
 }
@@ -144,7 +153,7 @@ async fn make_passes(
     loop {
         let attempt = Arc::new(unless(&mut interrupt, Attempt::open(cluster, keys, options.clone())).await?);
         *writer = Some(attempt.session.lease().writer());
-        let saved = unless(&mut interrupt, attempt.save(source, &options)).await;
+        let saved = unless(&mut interrupt, attempt.save(source, &options, totals.uploaded)).await;
         if !matches!(saved, Ok(Some(_))) {
             // If this fails, the lease runs out and salvage does the same.
             let _ = tokio::time::timeout(ABANDON_PATIENCE, attempt.session.abandon()).await;

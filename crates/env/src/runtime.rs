@@ -3,7 +3,10 @@
 use std::{
     future::Future,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     task::{Context, Poll},
 };
 
@@ -35,12 +38,13 @@ pub struct Env {
     runtime: Arc<dyn Runtime>,
     network: Arc<dyn Network>,
     cores: Arc<Semaphore>,
+    bytes_received: Arc<AtomicU64>,
 }
 
 impl Env {
     pub fn new(runtime: Arc<dyn Runtime>, network: Arc<dyn Network>) -> Self {
         let cores = Arc::new(Semaphore::new(runtime.cores()));
-        Self { runtime, network, cores }
+        Self { runtime, network, cores, bytes_received: Arc::default() }
     }
 
     /// Starts a task that ends when its handle is dropped, unless it is detached.
@@ -100,7 +104,13 @@ impl Env {
     ) -> Result<(R::Reply, Bytes)> {
         let head = rpc::encode::<R>(request);
         let reply = self.network.call(to, R::METHOD, Payload { head, bulk }).await?;
+        self.bytes_received.fetch_add(reply.size() as u64, Relaxed);
         Ok((rpc::decode::<R, _>(&reply.head)?, reply.bulk))
+    }
+
+    /// In the replies to all calls so far.
+    pub fn bytes_received(&self) -> u64 {
+        self.bytes_received.load(Relaxed)
     }
 }
 

@@ -55,6 +55,29 @@ pub struct Public {
     pub emptied_paths: u32,
     /// What it lacks, in words, from [`seal_note`]. The ledger keeps this after the snapshot has expired.
     pub reason: Bytes,
+    pub uploaded: Uploaded,
+}
+
+/// The chunks that a backup stored, in bytes after compression and before parity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uploaded {
+    /// Of files that the parent had in another version, patches included.
+    pub changed_files: u64,
+    pub new_files: u64,
+    /// Of any file, where it didn't compress: archives, media, and whatever is encrypted.
+    pub compressed_files: u64,
+    /// Listings, and files' lists of chunks.
+    pub metadata: u64,
+}
+
+impl std::ops::AddAssign for Uploaded {
+    /// Nodes add up what hosts claim, so this must not overflow.
+    fn add_assign(&mut self, other: Self) {
+        self.changed_files = self.changed_files.saturating_add(other.changed_files);
+        self.new_files = self.new_files.saturating_add(other.new_files);
+        self.compressed_files = self.compressed_files.saturating_add(other.compressed_files);
+        self.metadata = self.metadata.saturating_add(other.metadata);
+    }
 }
 
 impl Public {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cairn_core::{HostId, Principal, Result, SourceId, Timestamp};
+use cairn_format::snapshot::Uploaded;
 use serde::{Deserialize, Serialize};
 
 use crate::{Host, Job, Ledger, Snapshot, Wholeness, leader_rpc, queries::Query};
@@ -26,18 +27,21 @@ pub struct Age {
 }
 
 impl Ledger {
-    /// Every host, and what is wrong with it. One job's success hides nothing of another's.
-    pub fn fleet(&self, age: Age) -> Vec<(Host, Trouble)> {
+    /// Every host, what is wrong with it, and what the last backups of its jobs uploaded. One job's success hides
+    /// nothing of another's.
+    pub fn fleet(&self, age: Age) -> Vec<(Host, Trouble, Uploaded)> {
         let of_host = |host: &Host| {
             let is_old = host.last_success.is_some_and(|time| age.now.since(time) > age.old_after);
             let mut sum = Trouble { failed: host.last_failure, is_incomplete: false, is_old };
+            let mut uploaded = Uploaded::default();
             for source in self.sources(host.id) {
+                uploaded += self.last_uploaded(host.id, source);
                 let trouble = self.trouble(host.id, source, age);
                 sum.failed = sum.failed.max(trouble.failed);
                 sum.is_incomplete |= trouble.is_incomplete;
                 sum.is_old |= trouble.is_old;
             }
-            (host.clone(), sum)
+            (host.clone(), sum, uploaded)
         };
         self.hosts().iter().map(of_host).collect()
     }
@@ -46,6 +50,12 @@ impl Ledger {
     fn sources(&self, host: HostId) -> BTreeSet<SourceId> {
         let of_jobs = self.hosts().jobs().of_host(host).map(|(source, _)| source);
         self.snapshots().sources(host).chain(of_jobs).collect()
+    }
+
+    fn last_uploaded(&self, host: HostId, source: SourceId) -> Uploaded {
+        let is_dismissed = self.hosts().jobs().get(host, source).is_some_and(|job| job.is_dismissed);
+        let newest = self.snapshots().newest(host, source).filter(|_| !is_dismissed);
+        newest.map(|snapshot| snapshot.public().uploaded).unwrap_or_default()
     }
 
     fn trouble(&self, host: HostId, source: SourceId, age: Age) -> Trouble {
@@ -66,7 +76,7 @@ impl Ledger {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetFleet(pub Age);
-leader_rpc!(GetFleet, "ledger.fleet", Trusted, Vec<(Host, Trouble)>);
+leader_rpc!(GetFleet, "ledger.fleet", Trusted, Vec<(Host, Trouble, Uploaded)>);
 
 impl Query for GetFleet {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Self::Reply> {

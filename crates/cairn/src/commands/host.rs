@@ -7,6 +7,7 @@ use std::{
 };
 
 use cairn_core::{Context as _, Principal, Result, check_name, ensure, error};
+use cairn_format::snapshot::Uploaded;
 use cairn_ledger::{
     Command, Host, Outcome,
     fleet::{Age, GetFleet, Trouble},
@@ -45,7 +46,7 @@ enum Action {
         #[arg(long, value_name = "DIR")]
         out_dir: PathBuf,
     },
-    /// List the hosts, and how their last backups went
+    /// List the hosts, how their last backups went, and what those uploaded
     List,
     /// Refuse every credential that a host has been given. Its snapshots stay
     Revoke { name: String },
@@ -112,7 +113,7 @@ async fn enrol(context: &Context, hosts: Vec<(String, PathBuf)>) -> Result<()> {
 async fn list(context: &Context) -> Result<()> {
     let ledger = context.ledger()?;
     let hosts = ledger.ask(GetFleet(Age { now: ledger.env().wall_clock(), old_after: OLD_AFTER })).await?;
-    let value = |(host, trouble): &(Host, Trouble)| {
+    let value = |(host, trouble, uploaded): &(Host, Trouble, Uploaded)| {
         json!({
             "name": host.name,
             "revoked": host.revoked,
@@ -122,14 +123,20 @@ async fn list(context: &Context) -> Result<()> {
             "last_failure": trouble.failed.map(units::rfc3339),
             "incomplete": trouble.is_incomplete,
             "old": trouble.is_old,
+            "uploaded": uploaded,
         })
     };
-    let row = |(host, trouble): &(Host, Trouble)| {
+    let row = |(host, trouble, uploaded): &(Host, Trouble, Uploaded)| {
         let state = if host.revoked { "revoked".into() } else { describe(trouble) };
         let version = host.build.as_ref().map_or("-".into(), |build| build.version.clone());
-        [host.name.clone(), version, host.last_success.map_or("never".into(), units::local_time), state]
+        let last = host.last_success.map_or("never".into(), units::local_time);
+        let Uploaded { changed_files, new_files, compressed_files, metadata } = *uploaded;
+        let [changed, new, compressed, metadata] =
+            [changed_files, new_files, compressed_files, metadata].map(units::bytes);
+        [host.name.clone(), version, last, changed, new, compressed, metadata, state]
     };
     context.print(&hosts.iter().map(value).collect::<Vec<_>>(), || {
-        output::table(["HOST", "VERSION", "LAST BACKUP", "NOTE"], hosts.iter().map(row))
+        let headings = ["HOST", "VERSION", "LAST BACKUP", "CHANGED", "NEW", "COMPRESSED", "METADATA", "NOTE"];
+        output::table(headings, hosts.iter().map(row))
     })
 }

@@ -198,3 +198,23 @@ fn one_file_system_leaves_mount_points_empty_unless_they_are_named() -> Result<(
     }
     Ok(())
 }
+
+#[test]
+fn the_report_and_the_list_of_hosts_say_where_the_bytes_went() -> Result<()> {
+    let (cluster, host, source) = host_with_files()?;
+    let hex = |seed, len| noise(seed, len).iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    write(&source.join("changed"), hex(100, 100).repeat(9).as_bytes())?;
+    host.backup(&source)?;
+    write(&source.join("changed"), hex(101, 20_000).as_bytes())?;
+    write(&source.join("new"), hex(102, 40_000).as_bytes())?;
+    write(&source.join("dump.gz"), &noise(103, 80_000))?;
+    let report = host.backup(&source)?;
+    let [changed, new, compressed, metadata] =
+        numbers(&report["uploaded"], ["changed_files", "new_files", "compressed_files", "metadata"]);
+    assert_eq!([changed, new, compressed].map(|bytes| (bytes + 1000) / 20_000), [1, 2, 4], "{report}");
+    let [sent, received] = numbers(&report, ["bytes_sent", "bytes_received"]);
+    assert!(metadata > 0 && (0..5000).contains(&(sent - changed - new - compressed - metadata)), "{report}");
+    assert!((1..20_000).contains(&received), "{report}");
+    assert_eq!(cluster.admin().json(&["host", "list"])?[0]["uploaded"], report["uploaded"]);
+    Ok(())
+}

@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::{Life, Origin, Shared, dedup::Verdict, verify::Met, work::Unfinished};
+use super::{Nature, Origin, Shared, dedup::Verdict, verify::Met, work::Unfinished};
 
 /// About 7 MB of bookkeeping, for 4 GB of content. Past this, claims are ignored.
 const MAX_PUT_OFF: usize = 65_536;
@@ -145,7 +145,7 @@ impl Shared {
             let reread = move |PutOff { chunk, unfinished, .. }| {
                 // This task now stands for the chunk.
                 drop(unfinished);
-                chunk.load(&keys).map(|chunk| (chunk, Life::Long))
+                chunk.load(&keys).map(|chunk| (chunk, Nature::default()))
             };
             let chunks = shared
                 .cluster

@@ -8,7 +8,7 @@ use cairn_index::Answer;
 use cairn_ledger::{PackSet, queries::WhichOffered};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Life, Offer, Shared, cache::Hit, verify::Met};
+use super::{Nature, Offer, Shared, cache::Hit, verify::Met};
 
 /// What a chunk costs in memory beside its content.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
@@ -56,17 +56,17 @@ impl Shared {
         let verdicts = self.look_up(&chunks, !self.options.dry_run).await?;
         drop(chunks);
         let (mut missing, mut claimed) = (Vec::new(), Vec::new());
-        for (Offer { chunk, origin, life }, verdict) in offers.into_iter().zip(verdicts) {
+        for (Offer { chunk, origin, nature }, verdict) in offers.into_iter().zip(verdicts) {
             match (verdict, origin) {
-                _ if self.distrusted.lock().contains(&chunk.id()) => missing.push((chunk, life)),
+                _ if self.distrusted.lock().contains(&chunk.id()) => missing.push((chunk, nature)),
                 (Verdict::Held(_), _) => {}
                 (Verdict::Claimed, Some(origin)) if self.options.honour_claims => {
                     claimed.push((chunk, origin))
                 }
-                _ => missing.push((chunk, life)),
+                _ => missing.push((chunk, nature)),
             }
         }
-        missing.extend(self.put_off(claimed).into_iter().map(|chunk| (chunk, Life::Long)));
+        missing.extend(self.put_off(claimed).into_iter().map(|chunk| (chunk, Nature::default())));
         self.pack(missing).await?;
         drop(memory);
         Ok(())

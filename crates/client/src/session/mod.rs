@@ -24,7 +24,7 @@ use cairn_env::Disk;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
-    snapshot::{Details, Private, Public},
+    snapshot::{Details, Private, Public, Uploaded},
 };
 use cairn_ledger::{
     Intent, Lease, LedgerClient, Parent, Role, Wholeness,
@@ -85,7 +85,15 @@ pub struct Offer {
     /// Lets a data chunk be dropped from memory while another host uploads it.
     pub origin: Option<Origin>,
     /// It means nothing for a tree chunk.
+    pub nature: Nature,
+}
+
+/// What the source knows of a data chunk.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Nature {
     pub life: Life,
+    /// Whether the parent has another version of its file. Only the report depends on this.
+    pub is_change: bool,
 }
 
 /// A guess at when snapshots will stop needing a chunk. Each kind has packs of its own, so that packs tend to die
@@ -103,7 +111,7 @@ pub enum Life {
 
 impl From<Chunk> for Offer {
     fn from(chunk: Chunk) -> Self {
-        Self { chunk, origin: None, life: Life::Long }
+        Self { chunk, origin: None, nature: Nature::default() }
     }
 }
 
@@ -126,6 +134,7 @@ pub struct Totals {
     pub bytes_new: u64,
     /// To the nodes, parity included.
     pub bytes_sent: u64,
+    pub uploaded: Uploaded,
     /// Writes that had to be made again.
     pub retries: u64,
 }
@@ -135,6 +144,7 @@ impl std::ops::AddAssign for Totals {
         self.chunks_new += other.chunks_new;
         self.bytes_new += other.bytes_new;
         self.bytes_sent += other.bytes_sent;
+        self.uploaded += other.uploaded;
         self.retries += other.retries;
     }
 }
@@ -262,14 +272,15 @@ impl Session {
         self.commit_with(details, None).await
     }
 
-    /// With `additions`, the record is one of level 2.
+    /// With `additions`, the record is one of level 2, and says what this session uploaded besides.
     pub async fn commit_with(
         &self,
         details: &Details,
-        additions: Option<&(Public, Private)>,
+        mut additions: Option<(Public, Private)>,
     ) -> Result<SnapshotId> {
         self.0.flush().await?;
-        self.0.finish(details, additions).await
+        additions.iter_mut().for_each(|(public, _)| public.uploaded += self.totals().uploaded);
+        self.0.finish(details, additions.as_ref()).await
     }
 
     /// Ends the writer without a snapshot. What it has packed is kept for the next run.

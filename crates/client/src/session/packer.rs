@@ -6,11 +6,12 @@ use cairn_core::{Code, HostId, Result, Spares};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, Effort},
     pack::{PackBuilder, TARGET_BYTES},
+    snapshot::Uploaded,
 };
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::{Life, Shared};
+use super::{Life, Nature, Shared};
 
 /// Below this, a pack's requests and syncs cost more than its bytes.
 const MIN_TARGET_BYTES: usize = 256 << 10;
@@ -25,6 +26,8 @@ const INLINE_BYTES: usize = 256 << 10;
 const THOROUGH_AFTER_BYTES: u64 = 64 << 20;
 const THOROUGH_CORES: usize = 8;
 const SMALL_CHUNK_BYTES: usize = 32 << 10;
+/// This much of any text shrinks.
+const COMPRESSIBLE_BYTES: usize = 512;
 
 pub(super) struct Packer {
     open: Mutex<OpenPacks>,
@@ -73,26 +76,28 @@ impl Packer {
         self.uploads.acquire_many(self.max_uploads as u32).await.expect("the semaphore is never closed")
     }
 
-    /// Adds chunks to the open packs, and returns those that this fills.
-    fn add(&self, chunks: &[(Chunk, Life)], effort: Effort) -> Result<Vec<PackBuilder>> {
+    /// Adds chunks to the open packs, and returns those that this fills, and what the chunks came to.
+    fn add(&self, chunks: &[(Chunk, Nature)], effort: Effort) -> Result<(Vec<PackBuilder>, Uploaded)> {
         let bytes: usize = chunks.iter().map(|(chunk, _)| chunk.most_stored_bytes()).sum();
         // Full batches differ a little in size, and any buffer should fit the next.
         let room = if bytes > INLINE_BYTES { bytes.next_multiple_of(512 << 10) } else { bytes };
         let mut sealed = self.batch_spares.take(room);
         let (mut lengths, mut last_shrank) = (Vec::with_capacity(chunks.len()), false);
-        for (chunk, _) in chunks {
+        let mut uploaded = Uploaded::default();
+        for (chunk, nature) in chunks {
             let start = sealed.len();
             // Effort is wasted on media, and neighbours tend to be alike.
             chunk.seal_with(if last_shrank { effort } else { Effort::Quick }, &mut sealed)?;
             lengths.push(sealed.len() - start);
             last_shrank = sealed.len() - start < chunk.content.len();
+            *account(&mut uploaded, chunk, *nature, last_shrank) += (sealed.len() - start) as u64;
         }
         // All at once. Mixed with other threads' chunks, each would cost a restore a read of its own.
         let (mut sealed, mut full) = (self.batch_spares.lend(sealed), Vec::new());
         let open = &mut *self.open.lock();
-        for ((chunk, life), len) in chunks.iter().zip(lengths) {
+        for ((chunk, nature), len) in chunks.iter().zip(lengths) {
             let is_tree = chunk.reference.kind == ChunkKind::Tree;
-            let pack = &mut open.0[if is_tree { TREES } else { *life as usize }];
+            let pack = &mut open.0[if is_tree { TREES } else { nature.life as usize }];
             if pack.is_empty() {
                 *pack = PackBuilder::within(&self.spares, self.target_bytes);
             }
@@ -101,12 +106,24 @@ impl Packer {
                 full.push(std::mem::take(pack));
             }
         }
-        Ok(full)
+        Ok((full, uploaded))
+    }
+}
+
+fn account<'u>(uploaded: &'u mut Uploaded, chunk: &Chunk, nature: Nature, has_shrunk: bool) -> &'u mut u64 {
+    // A patch or a short chunk may fail to shrink, whatever its file is like.
+    let is_compressed =
+        !has_shrunk && nature.life != Life::Short && chunk.content.len() >= COMPRESSIBLE_BYTES;
+    match chunk.reference.kind {
+        ChunkKind::Tree => &mut uploaded.metadata,
+        ChunkKind::Data if is_compressed => &mut uploaded.compressed_files,
+        ChunkKind::Data if nature.is_change => &mut uploaded.changed_files,
+        ChunkKind::Data => &mut uploaded.new_files,
     }
 }
 
 impl Shared {
-    pub(super) async fn pack(self: &Arc<Self>, chunks: Vec<(Chunk, Life)>) -> Result<()> {
+    pub(super) async fn pack(self: &Arc<Self>, chunks: Vec<(Chunk, Nature)>) -> Result<()> {
         let bytes: usize = chunks.iter().map(|(chunk, _)| chunk.content.len()).sum();
         let effort = {
             let mut totals = self.totals.lock();
@@ -126,7 +143,9 @@ impl Shared {
             chunks.iter().map(|(chunk, _)| chunk.most_stored_bytes()).sum::<usize>() <= INLINE_BYTES;
         let shared = self.clone();
         let add = move || shared.packer.add(&chunks, effort);
-        for pack in if is_small { add()? } else { self.cluster.env.compute(add).await? } {
+        let (full, uploaded) = if is_small { add()? } else { self.cluster.env.compute(add).await? };
+        self.totals.lock().uploaded += uploaded;
+        for pack in full {
             let turn = self.upload_turn().await;
             self.work.start(self.clone().upload(pack, turn));
         }

@@ -3,7 +3,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use cairn_client::{Life, Offer, Origin};
+use cairn_client::{Nature, Offer, Origin};
 use cairn_core::{ChunkId, Result};
 use cairn_format::chunk::{Chunk, ChunkRef};
 
@@ -36,14 +36,14 @@ impl<'a> Outbox<'a> {
         }
     }
 
-    pub fn push_data(&mut self, reference: ChunkRef, content: &[u8], origin: Option<Origin>, life: Life) {
+    pub fn push_data(&mut self, reference: ChunkRef, content: &[u8], origin: Option<Origin>, nature: Nature) {
         if self.content.capacity() == 0 {
             self.content = self.pass.spares.take(BATCH_BYTES + self.pass.chunker.max_bytes() / 2);
         }
         self.content.extend_from_slice(content);
         self.lengths.push((self.offers.len(), content.len()));
         let chunk = Chunk { reference, children: Vec::new(), content: Bytes::new() };
-        self.push(Offer { chunk, origin, life }, content.len());
+        self.push(Offer { chunk, origin, nature }, content.len());
     }
 
     fn push(&mut self, offer: Offer, bytes: usize) {

@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use cairn_client::{Life, Origin, Reread};
+use cairn_client::{Life, Nature, Origin, Reread};
 use cairn_format::chunk::{Chunk, ChunkRef, Sharing};
 
 use super::{
@@ -37,7 +37,7 @@ pub struct Section<'s, 'a> {
     sharing: Sharing,
     /// Of the chunks and holes so far, however they are stored.
     digest: blake3::Hasher,
-    life: Life,
+    nature: Nature,
     builder: FileBuilder,
     /// The length of the hole that ends at `offset`. It is listed once it can grow no more.
     hole: u64,
@@ -62,7 +62,10 @@ impl<'s, 'a> Section<'s, 'a> {
             patcher: None,
             sharing,
             digest: blake3::Hasher::new(),
-            life: if range.end >= LARGE_FILE_BYTES { Life::WithFile } else { Life::Long },
+            nature: Nature {
+                life: if range.end >= LARGE_FILE_BYTES { Life::WithFile } else { Life::Long },
+                is_change: old.is_some(),
+            },
             builder: FileBuilder::default(),
             hole: 0,
         }
@@ -138,7 +141,7 @@ impl<'s, 'a> Section<'s, 'a> {
             let patch = self.patcher.as_mut().and_then(|patcher| patcher.patch(new, outbox));
             if patch.is_none() {
                 let origin = self.source.clone().map(|source| Origin { source, offset: new.offset });
-                outbox.push_data(new.reference, new.content, origin, self.life);
+                outbox.push_data(new.reference, new.content, origin, self.nature);
             }
             patch
         });

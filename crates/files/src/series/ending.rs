@@ -38,6 +38,8 @@ impl Job {
             } else {
                 seal_note(keys, writer.0, &reasons.join("; "))
             },
+            // The session fills this in.
+            uploaded: Default::default(),
         };
         let emptied = first_that_fit(emptied.iter().map(|emptied| emptied.path.clone()), EMPTIED_BYTES);
         (public, Private { mounts: self.mounts(), emptied, ..self.private(keys) })

@@ -17,6 +17,7 @@ use cairn_client::Options;
 use cairn_core::{Context as _, Result, ensure};
 use cairn_files::backup::{self, Counters, Filter, Observer, Patterns, Request, Source, Summary};
 use cairn_files::series::job_name;
+use cairn_format::snapshot::Uploaded;
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -127,6 +128,8 @@ struct Report {
     chunks_new: u64,
     bytes_new: u64,
     bytes_sent: u64,
+    bytes_received: u64,
+    uploaded: Uploaded,
     retries: u64,
     flawed_files: u64,
     flaws: Vec<NamedFlaw>,
@@ -188,7 +191,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let summary = backup::backup(&cluster, &request, watcher.clone(), interrupted).await;
     drop(display);
 
-    let mut report = Report::new(&summary?, &request, &watcher);
+    let mut report = Report::new(&summary?, &request, &watcher, cluster.env.bytes_received());
     let emptied = watcher.take_emptied();
     for emptied in &emptied {
         output::note(&format!("warning: {emptied}"));
@@ -226,7 +229,12 @@ fn source(args: &Args) -> Result<Source> {
 }
 
 impl Report {
-    fn new(Summary { snapshot, totals }: &Summary, request: &Request, watcher: &Watcher) -> Self {
+    fn new(
+        Summary { snapshot, totals }: &Summary,
+        request: &Request,
+        watcher: &Watcher,
+        bytes_received: u64,
+    ) -> Self {
         let Counters { files, bytes, bytes_read, flawed_files } = watcher.counters();
         Self {
             snapshot: snapshot.map(|id| id.to_string()),
@@ -238,6 +246,8 @@ impl Report {
             chunks_new: totals.chunks_new,
             bytes_new: totals.bytes_new,
             bytes_sent: totals.bytes_sent,
+            bytes_received,
+            uploaded: totals.uploaded,
             retries: totals.retries,
             flawed_files: flawed_files.load(Relaxed),
             flaws: watcher.take_flaws(),

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_client::Life;
+use cairn_client::{Life, Nature};
 use cairn_core::ChunkId;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
@@ -283,7 +283,12 @@ impl<'s, 'a> Patcher<'s, 'a> {
         let base = Rc::new(self.cache.get(&reference.id, open)?);
         if !self.window.1.reusable.contains(&reference.id) {
             // Rule 18: the cluster may have lost it. Our copy also heals the older snapshots that need it.
-            outbox.push_data(reference, &base.chunk.content, None, Life::WithFile);
+            outbox.push_data(
+                reference,
+                &base.chunk.content,
+                None,
+                Nature { life: Life::WithFile, is_change: true },
+            );
         }
         self.looked_at.push(reference.id);
         self.loaded.truncate(MOST_CANDIDATES - 1);
@@ -314,7 +319,12 @@ impl<'s, 'a> Patcher<'s, 'a> {
         {
             return None;
         }
-        outbox.push_data(chunk.reference, &chunk.content, None, Life::Short);
+        outbox.push_data(
+            chunk.reference,
+            &chunk.content,
+            None,
+            Nature { life: Life::Short, is_change: true },
+        );
         Some(Region { len: len as u64, chunk: Some(chunk.reference), patch: Some(Arc::new(patch)) })
     }
 }
