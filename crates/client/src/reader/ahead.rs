@@ -13,8 +13,8 @@ use super::{
 };
 
 /// The chunks that wait in memory. A client may take 128 MiB on two cores, and 256 MiB on more.
-const SMALL_WINDOW_BYTES: u64 = 40 << 20;
-const WINDOW_BYTES: u64 = 96 << 20;
+const SMALL_WINDOW_BYTES: u64 = 24 << 20;
+const WINDOW_BYTES: u64 = 88 << 20;
 /// How many batches one question to the index covers, and how many questions are open.
 const LOCATE_BATCHES: usize = 8;
 const LOCATES_AT_ONCE: usize = 4;

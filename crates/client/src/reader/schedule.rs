@@ -10,8 +10,9 @@ use bytes::Bytes;
 use cairn_core::{ChunkId, ObjectId, Place, Result};
 use rustc_hash::FxHashMap;
 
-/// The memory for batches that are known and haven't left: some 4 GB of large files, or 25,000 small ones.
-const KNOWN_BYTES: u64 = 16 << 20;
+/// The batches that are known and haven't left take this share of a window's memory, besides the window. At 16 MiB
+/// that is some 4 GB of large files, or 25,000 small ones.
+const KNOWN_SHARE: u64 = 5;
 /// A visit begins once one of so many batches at the front needs it. That keeps the disks and a long link busy. Sooner, it
 /// would only take memory from those that need a window to save seeks.
 const LEAD_BATCHES: u64 = 16;
@@ -104,7 +105,7 @@ impl<T> Schedule<T> {
     }
 
     pub fn wants_batches(&self) -> bool {
-        !self.is_complete && self.known_bytes < KNOWN_BYTES
+        !self.is_complete && self.known_bytes < self.window_bytes / KNOWN_SHARE
     }
 
     /// `memory_bytes` is what the batch itself takes.
@@ -317,7 +318,7 @@ mod tests {
     #[test]
     fn tiny_files_are_still_read_many_at_a_time() {
         let cost = run(WINDOW, 256, 100, &aged(300_000, 5, 80_000));
-        assert!(cost.visits <= 5 * 20, "{cost:?}");
+        assert!(cost.visits <= 5 * 16, "{cost:?}");
     }
 
     #[test]

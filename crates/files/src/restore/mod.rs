@@ -1,8 +1,8 @@
 //! Recreating a snapshot's files.
 //!
 //! ```text
-//! walk -> plan batches -> fetch chunks -> enter folders -> write drafts -> sync -> rename -> link, close folders
-//!         (far ahead)     (by pack)       (in order)       (a batch a thread)                (in order)
+//! walk -> plan batches -> enter folders, fetch chunks -> write drafts -> sync -> rename -> link, close folders
+//!         (far ahead)     (in order)     (by pack)       (a batch a thread)                (in order)
 //! ```
 
 mod attributes;

@@ -102,11 +102,13 @@ pub enum Closing {
     LostEntries(Arc<Place>, Error),
 }
 
+/// Those above what was asked for come with their entries.
+pub type Folders = Vec<(Arc<Place>, Option<Box<Entry>>)>;
+
 /// Folders are entered in the order of batches, and links and closings follow it too. Writes need no order.
 #[derive(Default)]
 pub struct Batch {
-    /// Those above what was asked for come with their entries.
-    pub folders: Vec<(Arc<Place>, Option<Box<Entry>>)>,
+    pub folders: Folders,
     pub chunks: Vec<ChunkRef>,
     pub writes: Vec<Write>,
     pub links: Vec<Link>,

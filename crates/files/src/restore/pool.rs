@@ -21,7 +21,7 @@ use super::{
     attributes::Restorer,
     folder::Folder,
     place::Place,
-    plan::{Batch, Closing, Link, Planner},
+    plan::{Batch, Closing, Folders, Link, Planner},
     source::{Batches, Source, Steps},
     target::Target,
     write::{Done, Tools, Worker},
@@ -33,7 +33,7 @@ const MAX_WRITERS: usize = 16;
 /// Batches whose chunks wait for a thread, so that none is ever idle.
 const BATCHES_IN_RESERVE: usize = 2;
 /// The batches that are started and not yet closed, without their content. Most of them wait for a sync.
-const PLANNED_BYTES: usize = 12 << 20;
+const PLANNED_BYTES: usize = 8 << 20;
 /// How many batches of copies are under way.
 const COPIES_AT_ONCE: usize = 64;
 
@@ -113,8 +113,14 @@ impl<S: Source> Pool<S> {
         scope: Scope,
         batches: mpsc::UnboundedSender<Started>,
     ) -> Result<()> {
-        let mut fetched =
-            self.source.fetch(plan(Planner::new(self.root.clone(), scope), steps.map_ok(Work::Step)));
+        let (send_folders, folders) = mpsc::unbounded_channel();
+        let (send_entered, mut entered) = mpsc::unbounded_channel();
+        let _entering = self.source.env().spawn(self.clone().enter_folders(folders, send_entered));
+        let planned = plan(Planner::new(self.root.clone(), scope), steps.map_ok(Work::Step));
+        let mut fetched = self.source.fetch(Box::pin(planned.map_ok(move |mut batch| {
+            let _ = send_folders.send(mem::take(&mut batch.folders));
+            batch
+        })));
         let planned = Arc::new(Semaphore::new(PLANNED_BYTES));
         loop {
             let next = tokio::select! {
@@ -125,12 +131,8 @@ impl<S: Source> Pool<S> {
             let Some((mut batch, stored)) = next else { return Ok(()) };
             let room =
                 planned.clone().acquire_many_owned(batch.memory_bytes().min(PLANNED_BYTES) as u32).await;
-            let (folders, links) = (mem::take(&mut batch.folders), mem::take(&mut batch.links));
-            let closings = mem::take(&mut batch.closings);
-            let mut problems = Vec::new();
-            if !folders.is_empty() {
-                problems = self.work(|worker| worker.enter_folders(folders)).await?.problems;
-            }
+            let (links, closings) = (mem::take(&mut batch.links), mem::take(&mut batch.closings));
+            let problems = entered.recv().await.expect("each batch's folders are entered")?;
             let (writing, _planned) =
                 (self.start_writing(batch, stored).await?, room.expect("it is never closed"));
             if let Err(mpsc::error::SendError(unwanted)) =
@@ -138,6 +140,24 @@ impl<S: Source> Pool<S> {
             {
                 // Aborted, it would let go of its draft on another thread, perhaps after the process has exited.
                 let _ = unwanted.writing.await;
+            }
+        }
+    }
+
+    /// Makes each batch's folders while its chunks are on their way.
+    async fn enter_folders(
+        self: Arc<Self>,
+        mut batches: mpsc::UnboundedReceiver<Folders>,
+        entered: mpsc::UnboundedSender<Result<Vec<Problem>>>,
+    ) {
+        while let Some(folders) = batches.recv().await {
+            let mut done = Ok(Done::default());
+            if !folders.is_empty() {
+                done = self.work(|worker| worker.enter_folders(folders)).await;
+            }
+            let has_failed = done.is_err();
+            if entered.send(done.map(|done| done.problems)).is_err() || has_failed {
+                return;
             }
         }
     }

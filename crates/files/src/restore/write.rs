@@ -22,7 +22,7 @@ use super::{
     folder::{DraftName, Folder},
     names::Names,
     place::Place,
-    plan::{Closing, Destination, Link, Original, Write},
+    plan::{Closing, Destination, Folders, Link, Original, Write},
     target::Target,
 };
 use crate::{
@@ -63,7 +63,7 @@ impl<'a> Worker<'a> {
         work(&mut worker).map(|()| worker.done)
     }
 
-    pub fn enter_folders(&mut self, folders: Vec<(Arc<Place>, Option<Box<Entry>>)>) -> Result<()> {
+    pub fn enter_folders(&mut self, folders: Folders) -> Result<()> {
         for (place, entry) in folders {
             let Some(parent) = place.parent.as_ref().filter(|parent| parent.is_entered()) else { continue };
             let entered = self.folder(parent).and_then(|parent| Ok(parent.enter(&place)?));
