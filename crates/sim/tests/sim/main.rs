@@ -7,6 +7,7 @@ mod levels;
 mod recovered_state;
 mod recovery;
 mod regressions;
+mod reuse;
 mod salvage;
 mod uncommitted;
 mod upgrade;

@@ -37,7 +37,7 @@ const STEPS: [&str; 8] = [
 /// In a cluster of six it is no voter, so the coordinator outlives it.
 const MEMBER: NodeId = NodeId(6);
 
-fn scenario(blueprint: Blueprint, test: impl AsyncFnOnce(&TestCluster, Host) -> Result<()>) {
+pub fn scenario(blueprint: Blueprint, test: impl AsyncFnOnce(&TestCluster, Host) -> Result<()>) {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, blueprint).await;
         test(&cluster, cluster.enrol("web").await).await.unwrap();
@@ -60,7 +60,7 @@ async fn start_shaken(cluster: &TestCluster) -> Task<Result<Progress>> {
     collection
 }
 
-async fn places(cluster: &TestCluster, chunk: ChunkId) -> Result<Vec<Place>> {
+pub async fn places(cluster: &TestCluster, chunk: ChunkId) -> Result<Vec<Place>> {
     let position = cluster.admin.ledger.ask(GetPosition).await?;
     Ok(cluster.admin.index.locate(position, &[chunk]).await?.remove(0))
 }
@@ -69,7 +69,7 @@ async fn places_of_file(cluster: &TestCluster, host: &Host, file: u64) -> Result
     places(cluster, Tree::file(&host.keys, file).id()).await
 }
 
-fn sealed(host: &Host, file: u64) -> (ChunkId, Vec<u8>) {
+pub fn sealed(host: &Host, file: u64) -> (ChunkId, Vec<u8>) {
     let (chunk, mut stored) = (Tree::file(&host.keys, file), Vec::new());
     chunk.seal_into(&mut stored).unwrap();
     (chunk.id(), stored)
@@ -89,7 +89,7 @@ async fn commit_without(host: &Host, absent: &Chunk) -> Result<SnapshotId> {
 }
 
 /// Commits a pack of exactly these chunks, as a backup that then crashes.
-async fn plant(cluster: &TestCluster, host: &Host, chunks: &[(ChunkId, Vec<u8>)]) -> Result<ObjectId> {
+pub async fn plant(cluster: &TestCluster, host: &Host, chunks: &[(ChunkId, Vec<u8>)]) -> Result<ObjectId> {
     plant_listing(cluster, host, chunks, chunks.len()).await
 }
 
