@@ -91,9 +91,11 @@ pub fn machines(cairn: &Path, dir: &Path) -> Result<()> {
     // No file has changed, so each backup is tempted to trust its parent.
     complete.clear();
     let (early, late) = hosts.split_at(HOSTS);
+    // A failure here is reported last, so that the drill also shows whether the data was lost for good.
+    let mut restored_while_down = Ok(());
     for host in early {
         let backup = host.back_up(cluster)?;
-        backup.expect_exact(cluster).context("of a backup made while the machines were down")?;
+        restored_while_down = restored_while_down.and_then(|()| backup.expect_exact(cluster));
         complete.push(backup);
     }
     replace(cluster, 4)?;
@@ -108,7 +110,8 @@ pub fn machines(cairn: &Path, dir: &Path) -> Result<()> {
     let forget: Vec<_> = ["forget"].into_iter().chain(older.iter().map(|row| row.id.as_str())).collect();
     cluster.succeed::<IgnoredAny>(&forget)?;
     scene.collect_and_verify()?;
-    scene.cluster.until_healthy().map(drop)
+    scene.cluster.until_healthy()?;
+    restored_while_down.context("only while the machines were down, of a backup made then")
 }
 
 /// Puts the racks in a random order, each with its nodes together.
