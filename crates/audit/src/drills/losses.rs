@@ -5,7 +5,7 @@ use std::{path::Path, thread::sleep};
 use anyhow::{Context, Result, ensure};
 use serde::de::IgnoredAny;
 
-use super::scene::Scene;
+use super::scene::{Host, Scene};
 use crate::{
     disk::swap_for_empty,
     load::random_time,
@@ -61,6 +61,26 @@ fn lose_shards(nodes: &mut [Node], bears: Margin) -> Result<String> {
     Ok(format!("{disks:?}"))
 }
 
+pub fn recoded(cairn: &Path, dir: &Path) -> Result<()> {
+    let mut scene = Scene::new(cairn, dir, RACKS, LEASE, HOSTS)?;
+    (0..2).try_for_each(|_| scene.night())?;
+    for (code, parity) in [("6+3", 3), ("2+2", 2)] {
+        scene.cluster.succeed::<IgnoredAny>(&["code", "set", code])?;
+        sleep(random_time(0..1000));
+        scene.cluster.nodes.iter_mut().try_for_each(Node::kill)?;
+        scene.cluster.nodes.iter_mut().try_for_each(Node::start)?;
+        scene.night()?;
+        // Old packs may still await their rewrite, and `healthy` promises the new parity for those too.
+        scene.cluster.until_healthy()?;
+        let loss =
+            lose_shards(&mut scene.cluster.nodes, Margin { disks: parity, nodes: parity, domains: 0 })?;
+        sleep(DISK_NOTICE);
+        scene.expect_all_restore().with_context(|| format!("after losing {loss} at {code}"))?;
+        scene.cluster.until_healthy()?;
+    }
+    scene.collect_and_verify()
+}
+
 pub fn rack(cairn: &Path, dir: &Path) -> Result<()> {
     let mut scene = Scene::new(cairn, dir, Shape { disks: 0, ..RACKS }, LEASE, HOSTS)?;
     scene.night()?;
@@ -80,7 +100,7 @@ pub fn rack(cairn: &Path, dir: &Path) -> Result<()> {
 
 pub fn machines(cairn: &Path, dir: &Path) -> Result<()> {
     let mut scene = Scene::new(cairn, dir, Shape { nodes: 9, racks: 9, disks: 0 }, LEASE, 2 * HOSTS)?;
-    scene.night()?;
+    (0..3).try_for_each(|_| scene.night())?;
     // The four that don't vote can all die, and the ledger goes on.
     let health: Health = scene.cluster.succeed(&["status"])?;
     scene.cluster.nodes.sort_by_key(|node| health.is_voter(&node.name));
@@ -88,8 +108,9 @@ pub fn machines(cairn: &Path, dir: &Path) -> Result<()> {
     let Scene { cluster, hosts, complete } = &mut scene;
     ensure!(cluster.succeed::<Health>(&["status"])?.bears.is_none(), "it claims that all data can be read");
 
-    // No file has changed, so each backup is tempted to trust its parent.
+    // Half the hosts are tempted to trust their last snapshot whole, and half to patch bases that are lost.
     complete.clear();
+    hosts.iter().step_by(2).try_for_each(Host::add_files)?;
     let (early, late) = hosts.split_at(HOSTS);
     // A failure here is reported last, so that the drill also shows whether the data was lost for good.
     let mut restored_while_down = Ok(());

@@ -71,11 +71,14 @@ impl Host {
     fn new(cluster: &Cluster, dir: &Path, name: &str) -> Result<Self> {
         let (source, cache) = (dir.join(name), dir.join(format!("{name}-cache")));
         files::make_unique(&source, 50)?;
+        fs::write(source.join("table"), files::pages(&mut fastrand::Rng::new(), 100))?;
         Ok(Self { credential: cluster.enrol(name)?, source, cache })
     }
 
+    /// Also edits a table, which from the second time on is stored as patches.
     pub fn add_files(&self) -> Result<()> {
-        files::make_unique(&self.source.join(format!("later {}", fastrand::u32(..))), 50)
+        files::scatter(&self.source.join("table"))?;
+        files::make_unique(&self.source.join(format!("later {}", fastrand::u32(..))), 20)
     }
 
     pub fn start_backup(&self, cluster: &Cluster) -> Result<Running> {

@@ -4,7 +4,7 @@
 use std::{
     fs::{self, File, Permissions},
     io::Write,
-    os::unix::fs::{PermissionsExt, symlink},
+    os::unix::fs::{FileExt, PermissionsExt, symlink},
     path::Path,
     time::SystemTime,
 };
@@ -17,6 +17,9 @@ use crate::manifest::ONE_CHUNK_BYTES;
 const FASHION_SECONDS: u64 = 20;
 const SEEDS_A_POOL: u64 = 300;
 const FOLDERS: usize = 7;
+const PAGE_BYTES: usize = 8192;
+/// Less than the shortest chunk, so that each one is hit.
+const BYTES_AN_EDIT: usize = 16 << 10;
 
 fn content(seed: u64) -> Vec<u8> {
     let mut random = fastrand::Rng::with_seed(seed);
@@ -62,6 +65,24 @@ pub fn noise(len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
     fastrand::fill(&mut bytes);
     bytes
+}
+
+/// Half of each page compresses away.
+pub fn pages(random: &mut fastrand::Rng, count: usize) -> Vec<u8> {
+    let mut bytes = vec![b'.'; count * PAGE_BYTES];
+    bytes.chunks_mut(PAGE_BYTES).for_each(|page| random.fill(&mut page[..PAGE_BYTES / 2]));
+    bytes
+}
+
+/// Changes a few bytes in every chunk, and returns the file's length.
+pub fn scatter(table: &Path) -> Result<u64> {
+    let file = File::options().write(true).open(table)?;
+    let len = file.metadata()?.len();
+    for stretch in 0..len as usize / BYTES_AN_EDIT {
+        let at = stretch * BYTES_AN_EDIT + fastrand::usize(..BYTES_AN_EDIT - 20);
+        file.write_all_at(&noise(20), at as u64)?;
+    }
+    Ok(len)
 }
 
 pub fn folder(name: usize) -> String {

@@ -12,13 +12,16 @@ use std::{
 use anyhow::Result;
 use fastrand::Rng;
 
-use super::{Places, actor::Actor, each_at_once, files, host, random_time};
+use super::{
+    Places,
+    actor::Actor,
+    each_at_once,
+    files::{self, pages, scatter},
+    host, random_time,
+};
 use crate::{manifest::SECRET_NAME, record::Event};
 
-const PAGE_BYTES: usize = 8192;
 const TABLES: usize = 3;
-/// Less than the shortest chunk, so that each one is hit.
-const BYTES_AN_EDIT: usize = 16 << 10;
 /// All hosts move to the same new release this often.
 const RELEASE_SECONDS: u64 = 10;
 const MAILBOXES: usize = 4;
@@ -37,8 +40,10 @@ fn run_one(places: &Places, credential: &Path, duration: Duration) -> Result<()>
             let change = site.change()?;
             actor.recorder.note(Event::Fault(change.into()))?;
         }
-        if fastrand::bool() {
-            actor.recorder.note(Event::Scattered { bytes: scatter(&site.any_table())? })?;
+        // Mostly the same table, since patches build on several nights in a row.
+        if fastrand::u8(..5) > 0 {
+            let table = if fastrand::u8(..4) > 0 { site.table(TABLES - 1) } else { site.any_table() };
+            actor.recorder.note(Event::Scattered { bytes: scatter(&table)? })?;
         }
         host::back_up(&actor, &site.root, Some(&cache))?;
         host::harm_cache(&actor, &cache)?;
@@ -73,8 +78,9 @@ impl Site {
         self.root.join(format!("table{number}"))
     }
 
+    /// The last is the least likely.
     fn any_table(&self) -> PathBuf {
-        self.table(fastrand::usize(..TABLES))
+        self.table(fastrand::usize(..TABLES).min(fastrand::usize(..TABLES)))
     }
 
     fn dump(&self) -> PathBuf {
@@ -125,7 +131,7 @@ impl Site {
     fn upgrade(&self) -> Result<()> {
         let release = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / RELEASE_SECONDS;
         let (mut content, mut random) = (pages(&mut Rng::with_seed(0), 80), Rng::with_seed(release));
-        for stretch in content.chunks_exact_mut(4 * BYTES_AN_EDIT) {
+        for stretch in content.chunks_exact_mut(64 << 10) {
             stretch[random.usize(..stretch.len())] = random.u8(..);
         }
         Ok(fs::write(self.root.join("release"), content)?)
@@ -166,29 +172,11 @@ impl Site {
     }
 }
 
-/// Half of each page compresses away.
-fn pages(random: &mut Rng, count: usize) -> Vec<u8> {
-    let mut bytes = vec![b'.'; count * PAGE_BYTES];
-    bytes.chunks_mut(PAGE_BYTES).for_each(|page| random.fill(&mut page[..PAGE_BYTES / 2]));
-    bytes
-}
-
 /// All mails have one length and one modification time, so neither tells them apart.
 fn write_mail(path: &Path) -> Result<()> {
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
     file.write_all_at(&files::noise(3000), 0)?;
     Ok(file.set_modified(SystemTime::UNIX_EPOCH + Duration::new(1_000_000_000, 1))?)
-}
-
-/// Changes a few bytes in every chunk, and returns the file's length.
-fn scatter(table: &Path) -> Result<u64> {
-    let file = File::options().write(true).open(table)?;
-    let len = file.metadata()?.len();
-    for stretch in 0..len as usize / BYTES_AN_EDIT {
-        let at = stretch * BYTES_AN_EDIT + fastrand::usize(..BYTES_AN_EDIT - 20);
-        file.write_all_at(&files::noise(20), at as u64)?;
-    }
-    Ok(len)
 }
 
 fn resize(table: &Path) -> Result<()> {
