@@ -150,7 +150,7 @@ most likely these were in flight when their backups died. On the one machine no 
 
 ## The runs after the changes to `healthy` and `recover`
 
-All were on the commit "Halt the nodes before drawing the ledger that they keep", and each was run once. `docs/promises.md` has the figures.
+All were on the commit "Halt the nodes before drawing the ledger that they keep", and each was run once. The 16 machines made 32,529 restores.
 
 | Run | Verdict |
 |---|---|
@@ -196,3 +196,48 @@ one, as the guide says. A folder was restored with the admin's credential. These
 - `data/` was a symlink to the disk, not a mount, and files were copied by other means than `scp`.
 - In the later runs each machine invited or enrolled itself with the admin's credential, to save time.
 - The lease was a few seconds, so that frozen backups are evicted. `--lease` was missing from the guide.
+
+## P7, P8, disks and patches
+
+An outside check had found false good news in a build that this one passed. It had one disk a node, no racks and no change of members, and it never
+lost more than the code bears.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Is a margin true? | Parse the disks, as the simulation does | It would share the stored format with the product |
+| | Destroy that much under load | One node rots throughout, so the load has only one loss to spare |
+| | Drills: destroy that much on a cluster of its own, and restore | Chosen. Shards are destroyed under running nodes, since a restart would test the ledger's limits instead |
+| Were patches tried at all? | Look for them in the trees | No command shows them |
+| | Edit every chunk of a file, and count a backup that sent under an eighth of it | Chosen. A run without such a backup fails |
+| Which id does a file have, now that some are private? | Work it out from the modes | A file that has become public may rightly keep its private chunks |
+| | Accept either, and give some hosts a file that must never have the shared one | Chosen |
+| A change of code under load? | | Left to a drill. It starts collections by itself, and the claim about P4 needs to know when none runs |
+
+Four bugs were planted in one private build, and each was caught in its first run of 60 s: bases in the wrong order (7 of 77 backups), a stamp ignored
+(25 of 69), expiry that ignores flaws (2 of 2 jobs) and private files shared (31 of 31). A wrapper that added one to `bears` failed the drill of margins.
+
+### What it found
+
+| Finding | How |
+|---|---|
+| With more nodes down than the code bears, a backup rightly uploaded everything again, and then restored nothing. One index segment lay on the dead nodes, and that failed every lookup | The drill of dead machines, in its first four runs |
+| **A backup exited 0 and was damaged for good,** though `status` had just said that data may be unreadable. The leader had asked the nodes afresh for the status, and thrown the silence away. For half a second it told backups that all was well | The same drill. The backup's commit came 0.34 s before the first node was marked down |
+| A disk below a named path came back empty, or a named file dropped to no bytes beside another path. The snapshot counted as complete, and expired the last one with the data | Trying twelve ways for a source to go empty |
+
+The two faults of the drill fail it alike, and the first runs were all put down to the segment. Only the preserved cluster of the first was examined, and
+its commit too fell in the second of the marks. The second fault showed once the drill went on after a failed restore, and the drains didn't mend it.
+
+### Second readings of changed fault tests
+
+| Test | Verdict |
+|---|---|
+| `a_host_that_publishes_wrong_bytes…` | Stricter. The last check now needs a `forget`, but of exactly the rogue's own snapshot, and the victim's check must pass before |
+| `a_snapshot_whose_record_is_not_found…` | Stricter. Three reruns must each keep the snapshot, where the second used to give it up |
+| `client_crashes.rs`, `consolidation.rs` | As strict. Only the credential for `index dump` changed |
+| `shard_files` in the store's tests | As strict. It leaves out the label and the probe, which hold no shard. Stored bytes no longer count holes |
+| `a_damaged_parent_has_just_the_files…` | Stricter, by a bound on what is offered |
+| The shelf's faults at every change, the scrub's tests, `a_restore_of_a_lost_chunk_and_a_doubled_one_ends` | As strict or stricter: more workloads and seeds, and rot in the same two shards |
+| The simulation's judge of P7 | New, and sound. It passes over a backup if any readable pack has never been seen whole, and judges neither `bears.disks` nor `ledger_bears` |
+| Its excuses for packs beyond a recovery's reach, and for rotten tables | Looser, and rightly. Each is bound to its cause, and P1 still judges all that a snapshot needs |
+| Its garbage check | The slack of 68 KiB is now for each disk, not each node. Every unwanted shard still fails it |
+| `seeds_that_once_failed_pass` | **Weaker than it looks.** New kinds of fault changed the draws, so the older seeds no longer replay the histories that failed |
