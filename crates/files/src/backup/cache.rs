@@ -20,7 +20,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_collect::sorter::Sorter;
+use cairn_collect::sorter::{Record, Sorter};
 use cairn_core::{ChunkId, SourceId, envelope::Envelope};
 use cairn_env::OsDisk;
 use cairn_format::{
@@ -208,8 +208,8 @@ impl FileCache {
 
     /// A set that spills into a file beside the log. Its name is fixed, so the next run replaces what a crash left.
     /// If two runs meet there, its checksums fail.
-    pub fn scratch(&self, memory_bytes: usize) -> Sorter<u64> {
-        let name = format!("{}.scratch", self.path.file_name().unwrap_or_default().display());
+    pub fn scratch<T: Record>(&self, suffix: &str, memory_bytes: usize) -> Sorter<T> {
+        let name = format!("{}.{suffix}", self.path.file_name().unwrap_or_default().display());
         Sorter::new(OsDisk::named(self.folder()), name, memory_bytes)
     }
 

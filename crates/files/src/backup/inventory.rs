@@ -3,12 +3,11 @@
 //! The first question makes a table of the parent's nodes in the file cache. Each record is half a hash and the
 //! number of a node, so it only says where to look. Every answer is then read from that node (rule 7).
 
-use std::iter;
-
-use cairn_collect::sorter::Sorter;
+use cairn_collect::sorter::{Record, Sorter};
 use cairn_core::{ChunkId, Result};
 use cairn_format::chunk::{Chunk, ChunkKind, ChunkRef};
 use rustc_hash::FxHashSet;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{cache::FileCache, pass::Pass};
 use crate::tree::{DirectoryNode, Entry};
@@ -20,9 +19,23 @@ const MOST_CANDIDATES: usize = 64;
 
 pub struct Inventory {
     table: Sorter<u64>,
-    /// By number, the prefix of each node's id and the number of the node above it. The root is the first.
-    prefixes: Vec<u64>,
-    above: Vec<u32>,
+    visits: Sorter<Visit>,
+}
+
+/// A node, as it was met. The root has the number 0.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Visit {
+    number: u32,
+    above: u32,
+    /// Of its id.
+    prefix: u64,
+}
+
+impl Record for Visit {
+    fn key(&self) -> u64 {
+        self.number.into()
+    }
 }
 
 /// An entry of the parent, and the node that lists it.
@@ -55,18 +68,18 @@ fn entries_with_trees(cache: &FileCache, node: &Chunk) -> Option<Vec<Entry>> {
 impl Inventory {
     /// Nodes that can't be read are left out, with all below them.
     fn take(pass: &Pass, cache: &FileCache, root: ChunkRef) -> Result<Self> {
-        let (mut table, mut prefixes, mut above) = (cache.scratch(TABLE_BYTES), Vec::new(), Vec::new());
+        let (mut table, mut visits) = (cache.scratch("table", TABLE_BYTES), cache.scratch("nodes", TABLE_BYTES / 4));
+        let mut numbers = 0..u32::MAX;
         let (mut ahead, mut hashes, mut may_fetch) = (vec![(root, 0)], Vec::new(), true);
-        while let Some((reference, number_above)) = ahead.pop().filter(|_| !pass.is_stopped()) {
+        while let Some((reference, above)) = ahead.pop().filter(|_| !pass.is_stopped()) {
             let node = cache.get(&reference).or_else(|| {
                 // One fetch brings all that is below. If the cluster or the cache fails at it, more would only wait.
                 let node = may_fetch.then(|| pass.old_node(reference))?;
                 may_fetch = node.is_some() && cache.lists(&reference.id);
                 node
             });
-            let (Some(node), Ok(number)) = (node, u32::try_from(prefixes.len())) else { continue };
-            prefixes.push(reference.id.prefix());
-            above.push(number_above);
+            let (Some(node), Some(number)) = (node, numbers.next()) else { continue };
+            visits.add(&[Visit { number, above, prefix: reference.id.prefix() }])?;
             hashes.push(hash_of_id(&reference.id));
             for child in node.children.iter().rev() {
                 match child.kind {
@@ -82,7 +95,8 @@ impl Inventory {
             ))?;
         }
         table.sort();
-        Ok(Self { table, prefixes, above })
+        visits.sort();
+        Ok(Self { table, visits })
     }
 
     fn candidates(&self, hash: u32) -> impl Iterator<Item = u32> {
@@ -91,8 +105,12 @@ impl Inventory {
         records.take(MOST_CANDIDATES).map(|record| record as u32)
     }
 
+    fn visit(&self, number: u32) -> Option<Visit> {
+        self.visits.find(&[number.into()]).ok()?.pop()
+    }
+
     fn node(&self, cache: &FileCache, number: u32) -> Option<Chunk> {
-        cache.get_without_key(self.prefixes[number as usize])
+        cache.get_without_key(self.visit(number)?.prefix)
     }
 }
 
@@ -146,13 +164,14 @@ impl Pass<'_> {
     pub fn old_path(&self, namesake: &Namesake) -> Option<Vec<Vec<u8>>> {
         let (inventory, cache) = self.inventory()?;
         let mut names = vec![namesake.entry.name.clone()];
-        let chain = iter::successors(Some(namesake.node), |&number| Some(inventory.above[number as usize]));
-        for number in chain.take_while(|&number| number != 0).map(|number| number as usize) {
-            let is_it = |chunk: ChunkRef| chunk.id.prefix() == inventory.prefixes[number];
-            let entries = entries_with_trees(cache, &inventory.node(cache, inventory.above[number])?)?;
+        let mut below = inventory.visit(namesake.node)?;
+        while below.number != 0 {
+            let is_it = |chunk: ChunkRef| chunk.id.prefix() == below.prefix;
+            let above = inventory.visit(below.above)?;
+            let entries = entries_with_trees(cache, &cache.get_without_key(above.prefix)?)?;
             // Only a step from an entry to its folder adds a name.
-            names
-                .extend(entries.into_iter().find(|entry| entry.chunk().is_some_and(is_it)).map(|it| it.name));
+            names.extend(entries.into_iter().find(|entry| entry.chunk().is_some_and(is_it)).map(|it| it.name));
+            below = above;
         }
         Some(names)
     }
