@@ -68,7 +68,8 @@ fn entries_with_trees(cache: &FileCache, node: &Chunk) -> Option<Vec<Entry>> {
 impl Inventory {
     /// Nodes that can't be read are left out, with all below them.
     fn take(pass: &Pass, cache: &FileCache, root: ChunkRef) -> Result<Self> {
-        let (mut table, mut visits) = (cache.scratch("table", TABLE_BYTES), cache.scratch("nodes", TABLE_BYTES / 4));
+        let (mut table, mut visits) =
+            (cache.scratch("table", TABLE_BYTES), cache.scratch("nodes", TABLE_BYTES / 4));
         let mut numbers = 0..u32::MAX;
         let (mut ahead, mut hashes, mut may_fetch) = (vec![(root, 0)], Vec::new(), true);
         while let Some((reference, above)) = ahead.pop().filter(|_| !pass.is_stopped()) {
@@ -170,7 +171,8 @@ impl Pass<'_> {
             let above = inventory.visit(below.above)?;
             let entries = entries_with_trees(cache, &cache.get_without_key(above.prefix)?)?;
             // Only a step from an entry to its folder adds a name.
-            names.extend(entries.into_iter().find(|entry| entry.chunk().is_some_and(is_it)).map(|it| it.name));
+            names
+                .extend(entries.into_iter().find(|entry| entry.chunk().is_some_and(is_it)).map(|it| it.name));
             below = above;
         }
         Some(names)

@@ -84,8 +84,7 @@ impl Worker<'_, '_> {
         });
         moved.or(by_name).or_else(|| {
             let similar = found.similar.as_deref().filter(|_| self.moves.look == Look::First)?;
-            let is_beside = stays_in_mount(above.descriptor().ok()?.as_fd(), &similar.name);
-            listing_of(similar).filter(|_| is_beside)
+            listing_of(similar).filter(|_| stays_in_mount(above, &similar.name))
         })
     }
 
@@ -121,14 +120,26 @@ fn shares_mount(folder: &Arc<Folder>, names: &[Vec<u8>]) -> Option<bool> {
     let is_one_device = chain[common..].iter().all(|each| each.status.device == folder.status.device);
     let rest = path.split_off(common).join(&b'/');
     let meeting = folder.ancestor(chain.len() - 1 - common)?;
-    Some(is_one_device && stays_in_mount(meeting.descriptor().ok()?.as_fd(), &rest))
+    Some(is_one_device && stays_in_mount(meeting, &rest))
 }
 
-/// Whether `path` ends, or breaks off, without leaving the mount of `from`. No other mount is touched.
-fn stays_in_mount(from: BorrowedFd, path: &[u8]) -> bool {
-    let rules = ResolveFlags::NO_XDEV | ResolveFlags::NO_SYMLINKS;
-    let opened = openat2(from, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), rules);
-    matches!(opened, Ok(_) | Err(Errno::NOENT | Errno::NOTDIR))
+/// Whether as much of `path` as still exists lies in the mount of `from`, and on its device, which a Btrfs subvolume
+/// doesn't. No other mount is touched.
+fn stays_in_mount(from: &Arc<Folder>, mut path: &[u8]) -> bool {
+    let (Ok(start), rules) = (from.descriptor(), ResolveFlags::NO_XDEV | ResolveFlags::NO_SYMLINKS) else {
+        return false;
+    };
+    while !path.is_empty() {
+        match openat2(&*start, path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty(), rules)
+        {
+            Ok(end) => return Status::of(end.as_fd()).is_ok_and(|end| end.device == from.status.device),
+            Err(Errno::NOENT | Errno::NOTDIR) => {
+                path = &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)]
+            }
+            Err(_) => return false,
+        }
+    }
+    true
 }
 
 fn birth_of(directory: BorrowedFd, name: &[u8]) -> Option<Time> {
