@@ -67,6 +67,6 @@ each batch spares the packs that it could widen only into a reserve. With 384 Mi
 
 ## Known limits
 
-- A node whose other disks have no room for a dead disk's shards stays `repairing` until one is added.
+- A node whose other disks have no room for a dead disk's shards stays `repairing` if no other node can take slots ([growth.md](growth.md)).
 - Rebuilding a disk pulls `k` times its size through that node's link.
-- Nothing moves shards to a new disk, or off `data/store`. They even out as data expires.
+- Nothing moves shards off `data/store`. They go as data expires.

@@ -61,7 +61,8 @@ impl<'a> Outlook<'a> {
     pub fn lines(&self) -> Vec<(&'static str, String)> {
         let mut lines = Vec::new();
         if let Some(capacity) = &self.capacity {
-            let percent = capacity.stored_bytes as f64 * 100.0 / capacity.total_bytes.max(1) as f64;
+            let percent =
+                (capacity.stored_bytes as f64 / capacity.total_bytes.max(1) as f64).min(1.0) * 100.0;
             let days =
                 capacity.days_left.map(|days| format!("; full in about {days} days")).unwrap_or_default();
             let room = units::bytes(self.usable_bytes(capacity));
@@ -93,15 +94,13 @@ impl<'a> Outlook<'a> {
     }
 
     fn advice(&self, lack: &Shortfall) -> String {
-        let disks = self.disks_for(lack).map(|(count, bytes)| {
-            format!(", or {count} more disks of {} spread over the nodes", units::bytes(bytes))
-        });
-        let (count, size) = (lack.nodes, units::bytes(lack.node_bytes));
-        format!(
-            "add {count} more node{} of {size}{}",
-            if count == 1 { "" } else { "s" },
-            disks.unwrap_or_default()
-        )
+        let more = |count: u64, noun, bytes| {
+            format!("{count} more {noun}{} of {}", if count == 1 { "" } else { "s" }, units::bytes(bytes))
+        };
+        let disks = self
+            .disks_for(lack)
+            .map(|(count, bytes)| format!(", or {} on the fullest nodes", more(count, "disk", bytes)));
+        format!("add {}{}", more(lack.nodes as u64, "node", lack.node_bytes), disks.unwrap_or_default())
     }
 
     /// How many disks like the largest would do, and its size. `None` if no node has several.

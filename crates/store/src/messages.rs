@@ -70,6 +70,15 @@ rpc!(Read, "store.read", Members, Vec<Result<()>>);
 #[derive(Serialize, Deserialize)]
 pub struct ReadTrees(pub Read);
 rpc!(ReadTrees, "store.read_trees", Nodes, Vec<Result<()>>);
+
+/// A [`Read`] for a repair or a move. It gives way to backups unless it is urgent.
+#[derive(Serialize, Deserialize)]
+pub struct ReadForRepair {
+    pub read: Read,
+    pub is_urgent: bool,
+}
+rpc!(ReadForRepair, "store.read_for_repair", Nodes, Vec<Result<()>>);
+
 /// Asks for the digest of some parts of a pack's shard. Each is a start and an end in the payload, and they are in
 /// order. The node remembers each part's digest, so callers should cut where chunks end.
 #[derive(Serialize, Deserialize)]

@@ -114,7 +114,9 @@ impl<'a> Draft<'a> {
         let loads = Loads::of(map, usage);
         // A node that is repairing is left to it, unless what it must hold no longer fits.
         let takes_part = |node: &&Node| {
-            let is_fit = usage.node(node.id).is_some_and(|said| said.is_whole || loads.fill(node.id) > 1.0);
+            let is_fit = usage
+                .node(node.id)
+                .is_some_and(|said| said.is_whole || node.full || loads.fill(node.id) > 1.0);
             node.state == NodeState::Active && node.up && is_fit
         };
         let mut groups_of: BTreeMap<_, _> =

@@ -77,9 +77,14 @@ impl Placer<'_> {
             let best = apart.or_else(|| (0..queue.len()).min_by_key(crowding));
             nodes.extend(best.map(|at| queue.remove(at).id));
         }
+        let full = !use_reserve && map.members().any(|node| node.up && node.full);
+        ensure!(
+            nodes.len() > self.parity() || !full || !self.usage.is_making_room,
+            Stale,
+            "the store is full until more shards have moved; see `cairn status`"
+        );
         let needed = if self.parity() == 0 { 1 } else { 2 };
         if nodes.len() < needed {
-            let full = !use_reserve && map.members().any(|node| node.up && node.full);
             ensure!(!full, Full, "the store is full; add a node, or forget snapshots and run `cairn gc`");
             return Err(error!(Unavailable, "fewer than {needed} nodes can take writes; see `cairn status`"));
         }

@@ -23,6 +23,8 @@ pub struct Usage {
     /// The bytes in one slot of each group, by its id.
     slot_bytes: Vec<u64>,
     weights: BTreeMap<NodeId, u64>,
+    /// Shards are moving to nodes with room, or just have, so nodes that are full won't stay so.
+    pub is_making_room: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{LedgerService, requests::REPORT_LIFE};
 use crate::{
-    Command, Group, Ledger,
+    ClusterMap, Command, Group, Ledger, Node,
     policy::{
         balance::Plan,
         usage::{Loads, Usage},
@@ -17,6 +17,8 @@ use crate::{
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 /// Planning for a thousand nodes takes a while. The pause is this many times as long.
 const REST_PER_PLAN: u32 = 10;
+/// Within this time of a move's end, its old node has removed the shards and said so, and the next move has begun.
+const BETWEEN_MOVES: Duration = Duration::from_secs(10);
 /// An empty group may be just what the next writer needs, so most are left for this long.
 const TIDY_EVERY: Duration = Duration::from_secs(3600);
 /// Those of an earlier, wider code are of no more use, and may stand in the way of a drain.
@@ -26,10 +28,16 @@ impl LedgerService {
     /// Runs while this node leads.
     pub(super) async fn keep_balancing(&self) {
         let (mut tidied, mut tidied_too_wide) = (Instant::now(), Instant::now());
+        let mut last_moving: Option<Instant> = None;
         loop {
             let began = Instant::now();
             let ledger = self.replica.read().clone();
-            let usage = Arc::new(self.usage_now(&ledger));
+            if is_moving_to_room(ledger.map()) {
+                last_moving = Some(began);
+            }
+            let mut usage = self.usage_now(&ledger);
+            usage.is_making_room = last_moving.is_some_and(|last| last.elapsed() < BETWEEN_MOVES);
+            let usage = Arc::new(usage);
             *self.usage.lock() = usage.clone();
             let mut commands = Vec::new();
             if ledger.level() > Level::FIRST && ledger.recovery().is_none() {
@@ -46,6 +54,11 @@ impl LedgerService {
             }
             let pause = SHORTEST_PAUSE.max(began.elapsed() * REST_PER_PLAN);
             for command in commands {
+                // A small batch may be over before the next look.
+                if matches!(command, Command::MoveSlots(_)) {
+                    last_moving = Some(Instant::now() + pause);
+                    Arc::make_mut(&mut self.usage.lock()).is_making_room = true;
+                }
                 // What fails is planned again.
                 let _ = self.propose(Principal::Node(self.settings.node), command).await;
             }
@@ -55,7 +68,7 @@ impl LedgerService {
 
     fn usage_now(&self, ledger: &Ledger) -> Usage {
         let liveness = self.liveness.lock();
-        let report = |node: &crate::Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?));
+        let report = |node: &Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?));
         Usage::of(ledger.map(), ledger.map().members().filter_map(report))
     }
 
@@ -66,6 +79,11 @@ impl LedgerService {
         (silent <= map.settings.code.parity.into() && ledger.growth().is_due(self.env.wall_clock()))
             .then(|| Command::NoteStored(map.nodes.iter().map(|node| loads.bytes(node.id)).sum()))
     }
+}
+
+fn is_moving_to_room(map: &ClusterMap) -> bool {
+    let mut slots = map.groups.iter().flat_map(|group| &group.slots).filter(|slot| slot.filling.is_some());
+    slots.any(|slot| !slot.previous.is_empty() && map.node(slot.node).is_some_and(Node::takes_writes))
 }
 
 fn restart_if_over(timer: &mut Instant, period: Duration) -> bool {

@@ -10,8 +10,11 @@ use cairn_ledger::ClusterMap;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::{Objects, objects::endpoint};
-use crate::messages::{Piece, Read, ReadTrees};
+use super::{
+    Objects,
+    objects::{Errand, endpoint},
+};
+use crate::messages::{Piece, Read, ReadForRepair, ReadTrees};
 
 /// A larger piece is worth a request of its own.
 const SMALL_PIECE_BYTES: usize = 64 << 10;
@@ -70,11 +73,15 @@ impl Objects {
     /// One request, with a result for each piece.
     async fn request(&self, node: NodeId, to: &Endpoint, pieces: Vec<Piece>) -> Result<Vec<Result<Bytes>>> {
         let awaited = self.health.await_from(node, pieces.iter().map(|piece| piece.ranges.len()).sum());
-        let of_trees = ReadTrees(Read(pieces));
-        let ReadTrees(request) = &of_trees;
-        let reply = match self.reads_trees {
-            true => self.env.call_bulk(to, &of_trees, Bytes::new()).await,
-            false => self.env.call_bulk(to, request, Bytes::new()).await,
+        let (request, none) = (Read(pieces), Bytes::new());
+        let reply = match self.errand {
+            Errand::Plain => self.env.call_bulk(to, &request, none).await,
+            Errand::Trees => self.env.call_bulk(to, &ReadTrees(Read(request.0.clone())), none).await,
+            Errand::Repair { is_urgent } => {
+                self.env
+                    .call_bulk(to, &ReadForRepair { read: Read(request.0.clone()), is_urgent }, none)
+                    .await
+            }
         };
         let (results, mut bulk) = reply.inspect_err(|_| self.health.suspect(node))?;
         awaited.note_answered();

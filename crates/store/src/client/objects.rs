@@ -29,21 +29,34 @@ pub struct Objects {
     pub(super) ledger: LedgerClient,
     pub(super) health: Arc<Health>,
     pub(super) batches: Arc<Batches>,
-    pub(super) reads_trees: bool,
+    pub(super) errand: Errand,
     /// Of many reads that meet a new group, one fetches the map.
     map_turn: Arc<Mutex<()>>,
+}
+
+/// What the nodes are told of the reason for a read.
+#[derive(Clone, Copy)]
+pub(super) enum Errand {
+    Plain,
+    Trees,
+    Repair { is_urgent: bool },
 }
 
 impl Objects {
     pub fn new(env: Env, ledger: LedgerClient) -> Self {
         let (health, batches, map_turn) = Default::default();
-        Self { env, ledger, health, batches, reads_trees: false, map_turn }
+        Self { env, ledger, health, batches, errand: Errand::Plain, map_turn }
     }
 
     /// For a node that reads nothing but tree chunks with it. Their holders then copy them to their SSDs.
     #[must_use]
     pub fn for_trees(&self) -> Self {
-        Self { batches: Arc::default(), reads_trees: true, ..self.clone() }
+        Self { batches: Arc::default(), errand: Errand::Trees, ..self.clone() }
+    }
+
+    /// For a node that rebuilds one shard with it.
+    pub(crate) fn for_repair(&self, is_urgent: bool) -> Self {
+        Self { batches: Arc::default(), errand: Errand::Repair { is_urgent }, ..self.clone() }
     }
 
     /// A range of an object. Every byte has passed its writer's checksum.

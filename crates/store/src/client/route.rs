@@ -19,8 +19,6 @@ const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
 /// more. Its groups may have grown too large to move, and even a backup of many terabytes asks only a few hundred times.
 const RENEW_AFTER_OBJECTS: u64 = 8;
 const RENEW_DIVISOR: u64 = 32;
-/// The planner begins its next moves well within this time of the last ones' end.
-const BETWEEN_MOVES: Duration = Duration::from_secs(10);
 
 pub struct Route {
     grant: Option<Grant>,
@@ -31,7 +29,6 @@ pub struct Route {
     spread: Option<Spread>,
     objects_until_spread: u64,
     wide_objects: u64,
-    last_seen_moving: Option<Instant>,
 }
 
 impl Route {
@@ -44,7 +41,6 @@ impl Route {
             spread: None,
             objects_until_spread: SPREAD_AFTER_OBJECTS,
             wide_objects: 0,
-            last_seen_moving: None,
         }
     }
 
@@ -94,7 +90,7 @@ impl Route {
                 if self.spread.take().is_some() {
                     self.objects_until_spread = 0;
                 }
-                granted.map_err(|error| self.explain(error, &map))?
+                granted.map_err(|error| self.explain(error))?
             }
         };
         // Dead nodes come back or are replaced, and the group is then widened. Full ones just stay full.
@@ -103,7 +99,7 @@ impl Route {
             self.has_met_full_node() || map.members().any(|node| node.up && node.full && is_left_out(node));
         if is_full && grant.wide.code().parity < map.settings.code.parity {
             self.shunned.clear();
-            return Err(self.full(&map));
+            return Err(full());
         }
         Ok(self.grant.insert(grant).clone())
     }
@@ -113,9 +109,12 @@ impl Route {
     }
 
     /// Adds what the nodes said to a refused grant, and gives them all another chance.
-    fn explain(&mut self, mut refusal: Error, map: &ClusterMap) -> Error {
-        if refusal.is(ErrorKind::Full) || (refusal.is(ErrorKind::Unavailable) && self.has_met_full_node()) {
-            refusal = self.full(map);
+    fn explain(&mut self, mut refusal: Error) -> Error {
+        if refusal.is(ErrorKind::Stale) {
+            // The store is full, but shards are moving to nodes with room, so it is worth trying again.
+            refusal.kind = ErrorKind::Unavailable;
+        } else if refusal.is(ErrorKind::Unavailable) && self.has_met_full_node() {
+            refusal = full();
         }
         for (node, (_, cause)) in std::mem::take(&mut self.shunned) {
             if refusal.is(ErrorKind::Unavailable) {
@@ -124,22 +123,14 @@ impl Route {
         }
         refusal
     }
-
-    /// While shards move to nodes that have room, it is worth trying again.
-    fn full(&mut self, map: &ClusterMap) -> Error {
-        let mut slots = map.groups.iter().flat_map(|group| &group.slots);
-        if slots.any(|slot| slot.filling.is_some() && map.node(slot.node).is_some_and(Node::takes_writes)) {
-            self.last_seen_moving = Some(Instant::now());
-        }
-        if self.last_seen_moving.is_some_and(|seen| seen.elapsed() < BETWEEN_MOVES) {
-            return error!(Unavailable, "the store is full until more shards have moved; see `cairn status`");
-        }
-        error!(Full, "the store is full; add a node, or forget snapshots and run `cairn gc`")
-    }
 }
 
 /// Whether no change of the map could improve on this wide group.
 fn is_ideal(granted: &Group, map: &ClusterMap) -> bool {
     let is_well = |node| map.node(node).is_some_and(|node| node.up && !node.full);
     granted.code() == map.settings.code && granted.nodes().all(is_well) && !map.has_moved_since(granted)
+}
+
+fn full() -> Error {
+    error!(Full, "the store is full; add a node, or forget snapshots and run `cairn gc`")
 }

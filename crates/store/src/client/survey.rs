@@ -40,6 +40,11 @@ impl Redundancy {
         self.sound == self.code.width()
     }
 
+    /// Whether it has lost shards, and one more failure may lose it.
+    pub fn is_in_peril(&self) -> bool {
+        self.sound <= self.code.data.into() && !self.is_complete()
+    }
+
     /// Whether too few shards are left, whatever the silent nodes hold.
     pub fn is_gone(&self) -> bool {
         self.sound + self.rotten + self.silent < self.code.data.into()

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use bytes::Bytes;
-use cairn_core::{ErrorKind, ObjectId, Principal, Result, error};
+use cairn_core::{ErrorKind, ObjectId, Result, error};
 use cairn_env::{Disk, Env, Space};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -115,12 +115,11 @@ impl LoadedDisk {
     }
 
     /// Ranges of the payloads of shards, verified.
-    pub async fn read(&self, peer: Principal, pieces: Vec<(ShardHeader, Ranges)>) -> Vec<Result<Bytes>> {
+    pub async fn read(&self, purpose: Purpose, pieces: Vec<(ShardHeader, Ranges)>) -> Vec<Result<Bytes>> {
         let count = pieces.len();
         let read = async {
             let bytes = pieces.iter().map(|(_, ranges)| ranges.span().len()).sum();
-            let _turn =
-                self.schedule.enter(Purpose::of_reader(peer), Work::Read { bytes, seeks: count }).await;
+            let _turn = self.schedule.enter(purpose, Work::Read { bytes, seeks: count }).await;
             self.shelf.read(pieces).await
         };
         let results = self.until(|service| service == Service::None, read).await;

@@ -4,6 +4,7 @@
 //! restarted with some shards missing. So each such change begins a new *life* of the store (rule 5 and rule 19).
 
 mod bay;
+mod evening;
 mod label;
 mod loaded;
 mod probe;
@@ -30,6 +31,7 @@ use self::{
     loaded::Service,
 };
 pub(crate) use self::{
+    evening::{Cursors, Shift},
     loaded::LoadedDisk,
     routing::Berth,
     schedule::{Purpose, Turn},

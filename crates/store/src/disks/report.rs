@@ -39,16 +39,25 @@ impl Disks {
         }
     }
 
+    /// What a failed disk held doesn't count, since it has yet to be rebuilt.
     async fn bytes_by_group(&self) -> BTreeMap<GroupId, u64> {
-        let (mut bytes, mut start) = (BTreeMap::new(), Bound::Unbounded);
-        loop {
-            let page = self.list((start, Bound::Unbounded), MAX_BATCH);
-            page.iter()
-                .for_each(|header| *bytes.entry(header.object.group).or_default() += header.stored_bytes());
-            let Some(last) = page.get(MAX_BATCH - 1) else { return bytes };
-            start = Bound::Excluded(last.object.id);
-            tokio::task::yield_now().await;
+        let (mut bytes, disks) =
+            (BTreeMap::new(), Vec::from_iter(working(self.entries.read().iter()).cloned()));
+        for disk in disks {
+            let mut start = Bound::Unbounded;
+            while let page = disk.shelf.list((start, Bound::Unbounded), MAX_BATCH)
+                && let Some(last) = page.last()
+            {
+                page.iter().for_each(|header| {
+                    *bytes.entry(header.object.group).or_default() += header.stored_bytes()
+                });
+                start = Bound::Excluded(last.object.id);
+                if page.len() == MAX_BATCH {
+                    tokio::task::yield_now().await;
+                }
+            }
         }
+        bytes
     }
 
     /// Updates the node's report, and says whether it is full.

@@ -28,7 +28,7 @@ use crate::{
 const CHOICES: usize = 4;
 
 /// Where a disk comes in an object's ranking. Adding or losing a disk leaves the order of the others as it was.
-fn affinity(disk: Option<DiskId>, id: ObjectId) -> u64 {
+pub(super) fn affinity(disk: Option<DiskId>, id: ObjectId) -> u64 {
     const ODD: u128 = 0x9e37_79b9_7f4a_7c15;
     let stir = |word: u64| ((u128::from(word) * ODD) >> 64) as u64 ^ (u128::from(word) * ODD) as u64;
     stir(stir(id.0) ^ disk.unwrap_or(0))
@@ -38,6 +38,12 @@ fn affinity(disk: Option<DiskId>, id: ObjectId) -> u64 {
 pub struct Berth {
     pub disk: Arc<LoadedDisk>,
     _promise: Promise,
+}
+
+impl Berth {
+    pub fn on(disk: Arc<LoadedDisk>, bytes: u64) -> Self {
+        Self { _promise: disk.promised.add(bytes), disk }
+    }
 }
 
 /// The entries that are meant to take new shards.
@@ -151,7 +157,7 @@ impl Disks {
         };
         let fitting = disks.into_iter().filter(|disk| room(disk).fits(bytes, is_maintenance));
         let disk = fitting.take(CHOICES).min_by_key(rank).ok_or_else(|| error!(Full, "its disk is full"))?;
-        Ok(Berth { _promise: disk.promised.add(bytes), disk })
+        Ok(Berth::on(disk, bytes))
     }
 
     /// Sets room aside in the store's own folder, for the beginning of a shard.
@@ -159,7 +165,7 @@ impl Disks {
         let home = working(self.entries.read().iter().take(1)).next().cloned();
         let disk = home.ok_or_else(|| error!(Unavailable, "its disk has failed"))?;
         ensure!(disk.room(self.capacity().0).fits(bytes, is_maintenance), Full, "its disk is full");
-        Ok(Berth { _promise: disk.promised.add(bytes), disk })
+        Ok(Berth::on(disk, bytes))
     }
 
     /// The most that the node may store, and how much of that is left.

@@ -30,24 +30,31 @@ pub enum Purpose {
     Backup,
     /// Any read that a host or an admin waits for.
     Restore,
+    /// Also moves between nodes.
     Repair,
+    /// The repair of an object that one more failure would lose.
+    Rescue,
     /// Also consolidation and salvage, and whatever else other nodes read.
     Collection,
     /// Also `check --read-data`.
     Scrub,
 }
 
-const PURPOSES: usize = 5;
+const PURPOSES: usize = 6;
 
 impl Purpose {
     pub fn of_reader(peer: Principal) -> Self {
         if matches!(peer, Principal::Node(_)) { Self::Collection } else { Self::Restore }
     }
 
-    /// Beside backups, repair gets a ninth of a disk, and all maintenance together a sixth.
+    pub fn of_repair(is_urgent: bool) -> Self {
+        if is_urgent { Self::Rescue } else { Self::Repair }
+    }
+
+    /// Beside backups, repair gets a ninth of a disk, and all maintenance together a sixth. A rescue gets half.
     fn weight(self) -> u64 {
         match self {
-            Self::Backup | Self::Restore => 16,
+            Self::Backup | Self::Restore | Self::Rescue => 16,
             Self::Repair => 2,
             Self::Collection | Self::Scrub => 1,
         }
@@ -55,7 +62,7 @@ impl Purpose {
 
     /// What maintenance has handed to the kernel can't be overtaken, so it gets fewer.
     fn large_reads_at_once(self) -> usize {
-        if matches!(self, Self::Backup | Self::Restore) { 16 } else { 4 }
+        if matches!(self, Self::Backup | Self::Restore | Self::Rescue) { 16 } else { 4 }
     }
 }
 
@@ -203,6 +210,8 @@ mod tests {
         for (share, weight) in shares.into_iter().zip([16, 2, 1]) {
             assert!(share.abs_diff(alone * weight / 19) < alone / 50, "{shares:?} of {alone}");
         }
+        let [rescue, backup] = served([(Purpose::of_repair(true), 300), (Purpose::Backup, 300)]);
+        assert!(rescue.abs_diff(backup) < alone / 50, "{rescue}, {backup}");
         let [restore, backup] = served([(Purpose::Restore, 2), (Purpose::Backup, 300)]);
         assert!(
             restore.abs_diff(backup) < alone / 50 && restore + backup >= alone - 1,

@@ -8,12 +8,17 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use cairn_core::{ObjectId, ObjectKind, Principal, Result};
+use cairn_core::{ObjectId, ObjectKind, Result};
 use cairn_env::{Disk, Env, Space};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{DiskFolder, Ranges, ShardHeader, disks::LoadedDisk, erasure, shard::BLOCK_BYTES};
+use crate::{
+    DiskFolder, Ranges, ShardHeader,
+    disks::{LoadedDisk, Purpose},
+    erasure,
+    shard::BLOCK_BYTES,
+};
 
 /// What a file takes beyond its bytes, at most.
 const FILE_OVERHEAD_BYTES: u64 = 4096;
@@ -124,7 +129,7 @@ impl Copies {
     pub async fn fill(
         self: &Arc<Self>,
         disk: &LoadedDisk,
-        peer: Principal,
+        purpose: Purpose,
         header: ShardHeader,
         ranges: &Ranges,
     ) {
@@ -137,7 +142,7 @@ impl Copies {
             && !ranges.is_empty()
             && self.find(&header, ranges).is_none()
             && self.has_room(tail).await
-            && let Some(Ok(payload)) = disk.read(peer, vec![(header, rest.into())]).await.pop()
+            && let Some(Ok(payload)) = disk.read(purpose, vec![(header, rest.into())]).await.pop()
         {
             self.keep(tail, self.env.compute(move || header.frame_from(first, &payload)).await).await;
         }
@@ -171,7 +176,7 @@ impl Copies {
     pub async fn read(
         self: &Arc<Self>,
         disk: &LoadedDisk,
-        peer: Principal,
+        purpose: Purpose,
         pieces: Vec<(ShardHeader, Ranges)>,
     ) -> Vec<Result<Bytes>> {
         let copied = self.read_copied(&pieces).await;
@@ -181,7 +186,8 @@ impl Copies {
             .filter(|(_, copy)| copy.is_none())
             .map(|(piece, _)| piece)
             .collect();
-        let mut read = if missed.is_empty() { Vec::new() } else { disk.read(peer, missed).await }.into_iter();
+        let mut read =
+            if missed.is_empty() { Vec::new() } else { disk.read(purpose, missed).await }.into_iter();
         let either =
             |copy: Option<Bytes>| copy.map(Ok).or_else(|| read.next()).expect("each piece has an answer");
         copied.into_iter().map(either).collect()

@@ -34,7 +34,7 @@ pub struct Options {
     pub cluster: u64,
     /// The most that shards may take, on all disks together. The default is all that the disks have.
     pub capacity_bytes: Option<u64>,
-    /// How fast repair may write shards. It reads `k` times as much from other nodes.
+    /// How fast repair may write shards. By default only the disks limit it, which it shares with backups.
     pub repair_bytes_per_second: u64,
     /// How long it takes to read and check every shard once.
     pub scrub_period: Duration,
@@ -49,7 +49,7 @@ impl Default for Options {
             home_path: "data/store".into(),
             cluster: 0,
             capacity_bytes: None,
-            repair_bytes_per_second: 128 << 20,
+            repair_bytes_per_second: u64::MAX,
             scrub_period: Duration::from_secs(14 * 24 * 3600),
             evacuate_after: Duration::from_secs(30 * 60),
         }
@@ -104,6 +104,7 @@ impl Store {
         router.on_bulk(&store, Self::put);
         router.on_bulk(&store, Self::stage);
         router.on_bulk(&store, Self::read);
+        router.on_bulk(&store, Self::read_for_repair);
         router.on_bulk(&store, Self::read_trees);
         router.on(&store, Self::digest);
         router.on(&store, Self::progress);

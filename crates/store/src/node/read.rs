@@ -3,15 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use cairn_core::{ObjectKind, Principal, Result, ensure, error};
+use cairn_core::{ErrorKind, ObjectKind, Principal, Result, ensure, error};
 
 use futures::future::{join_all, try_join_all};
 
 use super::Store;
 use crate::{
     MAX_OBJECT_BYTES, Ranges, ShardHeader,
-    disks::LoadedDisk,
-    messages::{Held, MAX_BATCH, Piece, Read, ReadTrees, Survey},
+    disks::{LoadedDisk, Purpose},
+    messages::{Held, MAX_BATCH, Piece, Read, ReadForRepair, ReadTrees, Survey},
 };
 
 impl Store {
@@ -21,7 +21,7 @@ impl Store {
         Read(pieces): Read,
         _: Bytes,
     ) -> Result<(Vec<Result<()>>, Bytes)> {
-        self.read_pieces(peer, pieces, false).await
+        self.read_pieces(peer, Purpose::of_reader(peer), pieces, false).await
     }
 
     pub(super) async fn read_trees(
@@ -30,12 +30,22 @@ impl Store {
         ReadTrees(Read(pieces)): ReadTrees,
         _: Bytes,
     ) -> Result<(Vec<Result<()>>, Bytes)> {
-        self.read_pieces(peer, pieces, true).await
+        self.read_pieces(peer, Purpose::of_reader(peer), pieces, true).await
+    }
+
+    pub(super) async fn read_for_repair(
+        self: Arc<Self>,
+        peer: Principal,
+        ReadForRepair { read: Read(pieces), is_urgent }: ReadForRepair,
+        _: Bytes,
+    ) -> Result<(Vec<Result<()>>, Bytes)> {
+        self.read_pieces(peer, Purpose::of_repair(is_urgent), pieces, false).await
     }
 
     async fn read_pieces(
         &self,
         peer: Principal,
+        purpose: Purpose,
         pieces: Vec<Piece>,
         are_trees: bool,
     ) -> Result<(Vec<Result<()>>, Bytes)> {
@@ -53,10 +63,19 @@ impl Store {
             let (numbers, pieces): (Vec<_>, Vec<_>) = numbered.into_iter().unzip();
             for (header, ranges) in &pieces {
                 if are_trees || header.kind == ObjectKind::Segment {
-                    self.copies.fill(&disk, peer, *header, ranges).await;
+                    self.copies.fill(&disk, purpose, *header, ranges).await;
                 }
             }
-            numbers.into_iter().zip(self.copies.read(&disk, peer, pieces).await)
+            let mut reads = self.copies.read(&disk, purpose, pieces.clone()).await;
+            // A shard may have moved to another disk while the read waited for its turn.
+            for (read, piece) in reads.iter_mut().zip(pieces) {
+                if read.as_ref().is_err_and(|error| error.is(ErrorKind::NotFound))
+                    && let Some((disk, _)) = self.disks.locate(piece.0.object.id)
+                {
+                    *read = disk.read(purpose, vec![piece]).await.remove(0);
+                }
+            }
+            numbers.into_iter().zip(reads)
         });
         let mut served: BTreeMap<_, _> = join_all(reads).await.into_iter().flatten().collect();
         let mut parts = Vec::new();

@@ -40,6 +40,8 @@ enum Command {
     ColdWalk(cold::walk::Args),
     /// Measure the memory and the cold start of a node with full, slow disks. It needs root
     ColdStart(cold::start::Args),
+    /// Time the rebuilding of a disk and of a node on cold, slow disks. It needs root
+    ColdRepair(cold::repair::Args),
     /// Time one client: first, unchanged and changed backups, and a restore
     Single(single::Args),
     /// Measure one client's memory, its smallest backup, and what a kill costs it
@@ -84,6 +86,7 @@ fn main() -> Result<()> {
         Command::Cold(args) => cold::run(&args),
         Command::ColdWalk(args) => cold::walk::run(&args),
         Command::ColdStart(args) => cold::start::run(&args),
+        Command::ColdRepair(args) => cold::repair::run(&args),
         Command::Faults(command) => faults::run(&command),
         Command::Transport(args) => transport::run(&args),
         Command::Index(command) => index::run(&command),

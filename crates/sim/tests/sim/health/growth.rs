@@ -8,12 +8,13 @@ use cairn_ledger::{
     messages::{GetStatus, Status},
     policy::balance::Plan,
 };
-use cairn_sim::{Blueprint, Host, TestCluster, Tree};
+use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
 use tokio::time::sleep;
 
 use super::{MINUTE, each_seed, first, ms, unreadable::switch_off};
 
 const NODE_BYTES: u64 = 3 << 20;
+const DISK_BYTES: u64 = 16 << 20;
 
 fn small_nodes(nodes: usize, domain: fn(u32) -> String) -> Blueprint {
     let configure = move |config: &mut cairn_node::Config| {
@@ -28,16 +29,17 @@ struct Customer {
     host: Host,
     snapshots: Vec<(SnapshotId, Tree)>,
     next_file: u64,
+    files_a_backup: u64,
 }
 
 impl Customer {
     async fn enrol(cluster: &TestCluster) -> Self {
-        Self { host: cluster.enrol("web1").await, snapshots: Vec::new(), next_file: 0 }
+        Self { host: cluster.enrol("web1").await, snapshots: Vec::new(), next_file: 0, files_a_backup: 8 }
     }
 
     async fn back_up(&mut self) -> cairn_core::Result<()> {
-        let tree = Tree::of(self.next_file..self.next_file + 8);
-        self.next_file += 8;
+        let tree = Tree::of(self.next_file..self.next_file + self.files_a_backup);
+        self.next_file += self.files_a_backup;
         self.snapshots.push((self.host.back_up(&tree).await?, tree));
         sleep(ms(300)).await;
         Ok(())
@@ -198,6 +200,66 @@ fn a_cluster_grows_from_three_nodes_to_twelve_fills_grows_by_one_loses_a_rack_an
             cluster.until("the wide groups are gone", drain).await;
             customer.back_up_until_settled(&cluster, members).await;
         }
+        customer.restore_all().await;
+    });
+}
+
+/// Four nodes with two small disks each, over half full. The shards are large, since small ones give their room back
+/// only when their volume is compacted, and a volume would be as large as such a disk.
+async fn on_small_disks(world: &World) -> (TestCluster, Customer) {
+    let mut blueprint = Blueprint { disks: 2, ..Blueprint::new(4) };
+    blueprint.settings.code = "1+2".parse().unwrap();
+    let cluster = TestCluster::start(world, blueprint).await;
+    let disks = cluster.machines().into_iter().flat_map(|machine| machine.disks);
+    disks.for_each(|disk| disk.set_capacity(Some(DISK_BYTES)));
+    sleep(MINUTE / 4).await;
+    let mut customer = Customer { files_a_backup: 32, ..Customer::enrol(&cluster).await };
+    while disk_fills(&cluster).await.iter().sum::<f64>() < 1.1 {
+        customer.back_up().await.unwrap();
+    }
+    (cluster, customer)
+}
+
+async fn disk_fills(cluster: &TestCluster) -> Vec<f64> {
+    let status = first(cluster, MINUTE, |status| status.reports.contains_key(&NodeId(1))).await.unwrap();
+    let disks = status.reports[&NodeId(1)].disks.iter();
+    disks.map(|disk| disk.used_bytes as f64 / (disk.used_bytes + disk.free_bytes) as f64).collect()
+}
+
+#[test]
+fn shards_even_out_over_a_new_disk_through_a_power_cut() {
+    each_seed(2, async |world| {
+        let (cluster, customer) = on_small_disks(&world).await;
+        until_settled(&cluster, 4).await;
+        sleep(MINUTE).await;
+        let mut stop = world.stop_at("store.shifted");
+        cluster.add_disk(NodeId(1)).set_capacity(Some(DISK_BYTES));
+        stop.reached().await.lose_power();
+        drop(stop);
+        let is_down = |machine: &cairn_sim::Machine| machine.process.is_crashed();
+        cluster.restart(cluster.machines().into_iter().find(is_down).unwrap().id);
+        let is_even = async || {
+            let fills = disk_fills(&cluster).await;
+            fills.len() == 3
+                && fills.iter().all(|one| *one > 0.2 && fills.iter().all(|other| one - other < 0.06))
+        };
+        cluster.until("the disks are even", is_even).await;
+        until_settled(&cluster, 4).await;
+        let packs: Vec<_> = cluster.ledger().packs().iter().collect();
+        assert!(
+            cluster.admin.objects.survey(&packs, true).await.unwrap().iter().all(|pack| pack.is_complete())
+        );
+        customer.restore_all().await;
+    });
+}
+
+#[test]
+fn a_node_without_room_for_its_dead_disks_shards_gives_slots_away() {
+    each_seed(2, async |world| {
+        let (cluster, customer) = on_small_disks(&world).await;
+        cluster.machine(NodeId(1)).disks[0].die();
+        first(&cluster, MINUTE, |status| !status.is_healthy()).await.expect("the loss is noticed");
+        until_settled(&cluster, 4).await;
         customer.restore_all().await;
     });
 }

@@ -2,6 +2,7 @@
 //! are beyond that (rule 18).
 
 mod duties;
+mod evening;
 mod rebuild;
 mod unsettled;
 
@@ -15,7 +16,7 @@ use std::{
 use cairn_core::{GroupId, ObjectId, Position, Result, WriterId};
 use cairn_ledger::{Command, Group, Ledger};
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::{
     duties::{Duties, Duty},
@@ -25,6 +26,7 @@ use self::{
 use super::Store;
 use crate::{
     Redundancy, ShardHeader,
+    disks::Cursors,
     messages::{MAX_BATCH, Suspect},
     pace::Pace,
 };
@@ -37,6 +39,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// A big node takes seconds to scan its duties. It rests this many times as long between passes.
 const REST_PER_SCAN: u32 = 10;
+/// How often an idle node compares the fills of its disks.
+const EVENING_PAUSE: Duration = Duration::from_secs(30);
 
 /// What makes another pass worth while when it changes.
 #[derive(PartialEq)]
@@ -68,7 +72,7 @@ impl Store {
         let mut unsettled = Unsettled::at_start(&self.replica.read(), self.replica.node());
         // Until a recovery has adopted everything, this node would count too few duties, and call its slots filled.
         self.replica.until(|ledger| ledger.check_not_adopting().is_ok()).await;
-        let mut has_spare_copies = true;
+        let (mut has_spare_copies, mut cursors, mut even_at) = (true, Cursors::default(), Instant::now());
         loop {
             let (prompt, mut duties) = {
                 let ledger = self.replica.read();
@@ -99,11 +103,20 @@ impl Store {
             let is_done =
                 outcome.inspect_err(|error| tracing::warn!(%error, "can't repair")).unwrap_or(false);
             sleep(rest).await;
-            pause = tokio::select! {
-                biased;
-                () = self.disks.rot_found.notified() => SHORTEST_PAUSE,
-                () = self.replica.until(|ledger| self.prompt(ledger) != prompt) => SHORTEST_PAUSE,
-                () = sleep(pause), if !is_done || !prompt.earlier_writers.is_empty() => (pause * 2).min(LONGEST_PAUSE),
+            let retry_at = Instant::now() + pause;
+            let may_even = is_done && self.replica.report(|report| report.disks.len() > 1);
+            pause = loop {
+                tokio::select! {
+                    biased;
+                    () = self.disks.rot_found.notified() => break SHORTEST_PAUSE,
+                    () = self.replica.until(|ledger| self.prompt(ledger) != prompt) => break SHORTEST_PAUSE,
+                    () = sleep_until(retry_at), if !is_done || !prompt.earlier_writers.is_empty() => break (pause * 2).min(LONGEST_PAUSE),
+                    () = sleep_until(even_at), if may_even => {}
+                }
+                let moved = self.even_out_disks(&mut cursors).await;
+                has_spare_copies |= moved.is_err();
+                even_at =
+                    Instant::now() + if moved.unwrap_or(false) { Duration::ZERO } else { EVENING_PAUSE };
             };
         }
     }

@@ -31,7 +31,7 @@ impl Store {
         pace: &Pace,
     ) -> Mending {
         let stored = match self.rebuild(duties, duty, state, pace).await {
-            Ok(Some((header, payload))) => self.store_rebuilt(header, payload).await,
+            Ok(Some((header, payload))) => self.store_rebuilt(header, payload, state).await,
             Ok(None) => Ok(()),
             Err(_) if self.replica.read().is_garbage(duty.kind, duty.id) => Ok(()),
             Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Corrupt) => {
@@ -88,7 +88,10 @@ impl Store {
         if self.holds(duties, duty) {
             return Ok(None);
         }
-        Ok(Some((own(sibling), self.objects.read_shard(sibling.object, slot).await?)))
+        Ok(Some((
+            own(sibling),
+            self.objects.for_repair(state.is_in_peril()).read_shard(sibling.object, slot).await?,
+        )))
     }
 
     /// The node that had the slot deletes its shards once this one is filled. Those of a lost object must move
@@ -105,12 +108,17 @@ impl Store {
         let (group, slot) = duties.slot(duty);
         let payload = self.objects.read_shard(sibling.object, slot).await?;
         pace.admit(payload.len()).await;
-        self.store_rebuilt(ShardHeader { slot, code: group.code(), ..sibling }, payload).await
+        self.store_rebuilt(ShardHeader { slot, code: group.code(), ..sibling }, payload, state).await
     }
 
-    async fn store_rebuilt(self: &Arc<Self>, header: ShardHeader, payload: Bytes) -> Result<()> {
+    async fn store_rebuilt(
+        self: &Arc<Self>,
+        header: ShardHeader,
+        payload: Bytes,
+        state: Redundancy,
+    ) -> Result<()> {
         let berth = self.disks.place(&header, true)?;
-        let turn = berth.disk.wait_for_turn(Purpose::Repair, payload.len()).await?;
+        let turn = berth.disk.wait_for_turn(Purpose::of_repair(state.is_in_peril()), payload.len()).await?;
         let body = self.env.compute(move || header.frame(&payload)).await;
         self.keep(berth, turn, header, body).await
     }

@@ -67,8 +67,13 @@ impl Spindle {
     }
 
     pub fn made_by(mkfs: &str, images: &Path, folder: PathBuf) -> Result<Self> {
+        Self::of_size(DISK_BYTES, mkfs, images, folder)
+    }
+
+    /// An empty ext4 takes some 3% of this in `images`.
+    pub fn of_size(bytes: u64, mkfs: &str, images: &Path, folder: PathBuf) -> Result<Self> {
         let image = NamedTempFile::new_in(images)?;
-        image.as_file().set_len(DISK_BYTES)?;
+        image.as_file().set_len(bytes)?;
         let device = run("losetup", &["--find", "--show", &image.path().to_string_lossy()])?;
         fs::create_dir_all(&folder)?;
         let mut spindle = Self { folder, device, empty_bytes: 0, _image: image };

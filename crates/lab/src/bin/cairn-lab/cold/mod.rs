@@ -2,6 +2,7 @@
 
 mod contender;
 mod hardware;
+pub mod repair;
 mod report;
 pub mod start;
 pub mod walk;
