@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_client::{
-    ChunkReader, Cluster, Offer, Options, Origin, Reread,
+    ChunkReader, Cluster, Offer, Options, Origin, Reread, Wants,
     passes::{self, Attempt},
 };
 use cairn_core::{ChunkId, Level, Principal, Result, SnapshotId};
@@ -16,6 +16,7 @@ use cairn_format::{
 };
 use cairn_ledger::{Lease, Role};
 use cairn_world::{Drive, Process};
+use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -248,6 +249,34 @@ async fn inherited(attempt: &Attempt) -> BTreeSet<ChunkId> {
         .collect()
 }
 
+/// The chunks that one folder lists.
+struct Listed(Vec<ChunkRef>);
+
+impl Wants for Listed {
+    fn chunks(&self) -> Vec<ChunkId> {
+        self.0.iter().map(|chunk| chunk.id).collect()
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+}
+
+/// Reads as a real restore does: far ahead, and from the other copies if one doesn't open.
+async fn read_files(reader: &ChunkReader, keys: &HostKeys, folders: &[Chunk]) -> Result<Vec<Chunk>> {
+    let batches: Vec<_> = folders.iter().map(|folder| Ok(Listed(folder.children.clone()))).collect();
+    let (mut fetched, mut files) = (reader.read_ahead(stream::iter(batches)), Vec::new());
+    while let Some((Listed(references), stored)) = fetched.try_next().await? {
+        for (reference, stored) in references.into_iter().zip(stored) {
+            files.push(match Chunk::open(keys, &reference, &stored?) {
+                Ok(file) => file,
+                Err(_) => reader.read_one(keys, reference).await?,
+            });
+        }
+    }
+    Ok(files)
+}
+
 async fn compare(connection: &Cluster, lease: &Lease, keys: &HostKeys, tree: &Tree) -> Result<()> {
     let opened = lease.opened();
     let details = opened.parent.as_ref().expect("a reader pins its snapshot").snapshot.record.open(keys)?;
@@ -256,7 +285,7 @@ async fn compare(connection: &Cluster, lease: &Lease, keys: &HostKeys, tree: &Tr
         reader.read(keys, &references).await?.into_iter().collect::<Result<Vec<_>>>()
     };
     let folders = read(reader.read_one(keys, details.root).await?.children).await?;
-    let files = read(folders.iter().flat_map(|folder| folder.children.clone()).collect()).await?;
+    let files = read_files(&reader, keys, &folders).await?;
     let saved_folders = tree.folders(keys).into_iter().map(|(folder, _)| folder);
     assert!(saved_folders.eq(folders), "P1: a restore gave wrong folders");
     for (&number, file) in tree.0.iter().flatten().zip(files) {
