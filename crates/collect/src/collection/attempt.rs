@@ -12,7 +12,7 @@ use cairn_core::{ErrorKind, Result};
 use cairn_ledger::{Lease, Replica, Role};
 use tokio::{sync::watch, time::Instant};
 
-use super::{Options, Progress, notes::Notes, round::Round, schedule, survey::Nominate};
+use super::{Options, Progress, fading, notes::Notes, round::Round, schedule, survey::Nominate};
 use crate::{
     clock::agreed_time,
     crew::{Crew, ENDLESS},
@@ -103,7 +103,12 @@ async fn run(
 impl Round<'_> {
     pub async fn begin_or_resume(&mut self) -> Result<()> {
         // Later attempts leave newer roots to the fence, or the first mark would chase the backups for ever.
-        let Some(notes) = self.crew.load().await? else { return self.crew.add_roots(&self.view).await };
+        let Some(notes) = self.crew.load().await? else {
+            self.replica.reach(self.view.position).await;
+            let (snapshots, view) = (self.replica.read().snapshots().clone(), self.view.clone());
+            let newest = self.cluster.env.compute(move || fading::newest_roots(&snapshots, &view)).await;
+            return self.crew.add_roots(&newest).await;
+        };
         self.notes = notes;
         self.notes.drop_retired(&self.replica.read());
         let victims_left = self.notes.victims.len() + self.notes.batch.victims.len();

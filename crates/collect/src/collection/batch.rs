@@ -122,7 +122,7 @@ impl Round<'_> {
         env.step("collect.drained").await;
         self.view = Arc::new(fence.mark().await?);
         fence.check(&self.view, &self.notes.batch.relied_on).inspect_err(|_| self.is_spoilt = true)?;
-        self.crew.add_roots(&self.view).await?;
+        self.crew.add_roots(&self.view.roots).await?;
         self.mark().await?;
         env.step("collect.marked_again").await;
         self.fence = Some(fence);

@@ -111,6 +111,7 @@ struct Fetched {
     own: Option<Bytes>,
     other: Option<(Place, Bytes)>,
     is_lost: bool,
+    is_fading: bool,
 }
 
 async fn fetch(share: &Share, reader: &ChunkReader, moves: Vec<Move>) -> Vec<Fetched> {
@@ -143,7 +144,14 @@ async fn fetch(share: &Share, reader: &ChunkReader, moves: Vec<Move>) -> Vec<Fet
             let (is_lost, origin) = (own.is_none(), origin(entry.place));
             let own = own.and_then(|_| bytes.next()?).filter(|_| origin.is_some());
             let other = other.and_then(|place| Some((place, bytes.next()??)));
-            fetched.push(Fetched { entry, origin: origin.unwrap_or_default(), own, other, is_lost });
+            fetched.push(Fetched {
+                entry,
+                origin: origin.unwrap_or_default(),
+                own,
+                other,
+                is_lost,
+                is_fading: step.is_fading(),
+            });
         }
     }
     fetched
@@ -170,6 +178,7 @@ struct Carrier {
     /// Opened for the first pack. Most rescues have none.
     writer: Option<ObjectWriter>,
     data: PackBuilder,
+    fading: PackBuilder,
     /// Kept apart, as a backup keeps them, so that walking a snapshot takes few reads.
     trees: PackBuilder,
     /// Oldest first.
@@ -181,17 +190,24 @@ struct Carrier {
 
 impl Carrier {
     fn new(share: Arc<Share>) -> Self {
-        let (data, trees, writes, uncommitted, entries, report) = Default::default();
-        Self { share, writer: None, data, trees, writes, uncommitted, entries, report }
+        let (data, fading, trees, writes, uncommitted, entries, report) = Default::default();
+        Self { share, writer: None, data, fading, trees, writes, uncommitted, entries, report }
     }
 
-    async fn settle(&mut self, Fetched { entry, origin, own, other, is_lost }: Fetched) -> Result<()> {
+    async fn settle(
+        &mut self,
+        Fetched { entry, origin, own, other, is_lost, is_fading }: Fetched,
+    ) -> Result<()> {
         match (own, other) {
             (own, Some((survivor, bytes))) if is_lost || own.as_ref() == Some(&bytes) => {
                 self.rely_on(survivor.pack.id)
             }
             (Some(stored), _) => {
-                let pack = if is_tree(&stored) { &mut self.trees } else { &mut self.data };
+                let pack = match (is_tree(&stored), is_fading) {
+                    (true, _) => &mut self.trees,
+                    (false, true) => &mut self.fading,
+                    (false, false) => &mut self.data,
+                };
                 pack.push(entry.chunk, &stored, origin);
                 if pack.len() >= TARGET_BYTES {
                     let full = std::mem::take(pack);
@@ -247,7 +263,9 @@ impl Carrier {
     }
 
     async fn finish(mut self) -> Result<Carried> {
-        for pack in PackBuilder::join_small([&mut self.data, &mut self.trees].map(std::mem::take)) {
+        for pack in
+            PackBuilder::join_small([&mut self.data, &mut self.fading, &mut self.trees].map(std::mem::take))
+        {
             self.write(pack).await?;
         }
         while !self.writes.is_empty() {

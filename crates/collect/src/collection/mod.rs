@@ -4,6 +4,7 @@ mod attempt;
 mod batch;
 mod carry;
 mod copies;
+mod fading;
 mod fence;
 mod notes;
 mod plan;
@@ -28,6 +29,8 @@ use crate::crew::Worker;
 
 /// Has a node perform the steps that collection adds to marking.
 pub(crate) fn serve(worker: &Arc<Worker>, router: &mut Router) {
+    worker.serve::<fading::NoteCurrent>(router);
+    worker.serve::<fading::NoteFading>(router);
     worker.serve::<survey::Tally>(router);
     worker.serve::<survey::Nominate>(router);
     worker.serve::<plan::BeginBatch>(router);

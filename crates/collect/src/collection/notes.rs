@@ -34,6 +34,8 @@ pub enum Stage {
     /// Condemn, drain and mark again; or retire, if this attempt has done that for just these victims.
     Fence,
     Done,
+    /// The first of all. It is listed last because bookmarks hold these by number.
+    MarkNewest,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -57,7 +59,15 @@ impl Batch {
 impl Notes {
     pub fn new(ticket: u64, nominate: Nominate) -> Self {
         let (victims, batch, progress) = Default::default();
-        Self { ticket, nominate, stage: Stage::Mark, victims, chosen_after_loss: Epoch(0), batch, progress }
+        Self {
+            ticket,
+            nominate,
+            stage: Stage::MarkNewest,
+            victims,
+            chosen_after_loss: Epoch(0),
+            batch,
+            progress,
+        }
     }
 
     /// The bookmark may be older than its batch's retirement.

@@ -31,9 +31,12 @@ pub struct Move {
     order: u64,
     chunk: [u8; 32],
     from: FlatPlace,
+    /// Its lowest two bits; and [`FADING`].
     fate: u64,
     other: FlatPlace,
 }
+
+const FADING: u64 = 4;
 
 impl Record for Move {
     fn key(&self) -> u64 {
@@ -42,13 +45,14 @@ impl Record for Move {
 }
 
 impl Move {
-    fn new(rank: u32, entry: &Entry, fate: Fate) -> Self {
+    fn new(rank: u32, entry: &Entry, fate: Fate, is_fading: bool) -> Self {
         let (fate, other) = match fate {
             Fate::Keep => (0, entry.place),
             Fate::DuplicateOf(other) => (1, other),
             Fate::ReplacedBy(other) => (2, other),
             Fate::Irreplaceable => (3, entry.place),
         };
+        let fate = if is_fading { fate | FADING } else { fate };
         let order = u64::from(rank) << 32 | u64::from(entry.place.offset);
         Self { order, chunk: entry.chunk.0, from: entry.place.into(), fate, other: other.into() }
     }
@@ -57,8 +61,12 @@ impl Move {
         Entry { chunk: ChunkId(self.chunk), place: self.from.into() }
     }
 
+    pub fn is_fading(&self) -> bool {
+        self.fate & FADING != 0
+    }
+
     pub fn fate(&self) -> Fate {
-        match self.fate {
+        match self.fate & !FADING {
             0 => Fate::Keep,
             1 => Fate::DuplicateOf(self.other.into()),
             2 => Fate::ReplacedBy(self.other.into()),
@@ -131,7 +139,7 @@ impl Step for Plan {
                 _ if victims.contains_key(&pack) => Standing::Victim,
                 _ => Standing::Offered,
             };
-            let mut doomed = Vec::new();
+            let (mut doomed, fading) = (Vec::new(), slice.marks_in(&share.fading.read())?);
             for (copies, is_marked) in slice.chunks(&marks) {
                 if !copies.iter().any(|copy| victims.contains_key(&copy.place.pack.id)) {
                     continue;
@@ -140,9 +148,10 @@ impl Step for Plan {
                     doomed.extend(copies.iter().map(FlatEntry::from));
                     continue;
                 }
+                let is_fading = fading.binary_search(&copies[0].chunk.prefix()).is_ok();
                 for (entry, fate) in fates(copies, standing) {
                     if let Some(&(rank, member)) = victims.get(&entry.place.pack.id) {
-                        parcels[member].moves.push(Move::new(rank, entry, fate));
+                        parcels[member].moves.push(Move::new(rank, entry, fate, is_fading));
                     }
                 }
             }

@@ -14,6 +14,7 @@ use tokio::{sync::watch, time::Instant};
 
 use super::{
     Attempt, Phase, Progress,
+    fading::{NoteCurrent, NoteFading},
     fence::Fence,
     notes::{Notes, Stage},
     room,
@@ -53,6 +54,7 @@ impl Round<'_> {
         self.set_pace().await?;
         loop {
             self.notes.stage = match self.notes.stage.clone() {
+                Stage::MarkNewest => self.mark_newest().await?,
                 Stage::Mark => self.mark_first().await?,
                 Stage::Tally(stretches) => self.tally(stretches).await?,
                 Stage::TakeBatch => self.take_batch().await?,
@@ -84,9 +86,18 @@ impl Round<'_> {
         self.crew.perform(&GiveWay(has_time)).await.map(drop)
     }
 
+    async fn mark_newest(&mut self) -> Result<Stage> {
+        self.enter(Phase::Marking);
+        self.mark().await?;
+        self.crew.perform(&NoteCurrent).await?;
+        self.crew.add_roots(&self.view.roots).await?;
+        Ok(Stage::Mark)
+    }
+
     async fn mark_first(&mut self) -> Result<Stage> {
         self.enter(Phase::Marking);
         self.mark().await?;
+        self.crew.perform(&NoteFading).await?;
         self.cluster.env.step("collect.marked").await;
         Ok(Stage::Tally(self.crew.stretches()))
     }

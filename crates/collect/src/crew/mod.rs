@@ -41,7 +41,7 @@ pub(crate) use self::{
     join::{Join, Slice, Stretch},
     pace::{GiveWay, is_nearly_full},
     records::{FlatEntry, FlatPlace},
-    share::{Parcel, Share, Wave},
+    share::{PAGE_RECORDS, Parcel, Share, Wave},
     stint::{ENDLESS, Stint},
     worker::Worker,
 };

@@ -29,7 +29,7 @@ use crate::{
     sorter::{Record, Sorter},
 };
 
-/// What each set may hold in RAM before it spills. A share has eleven.
+/// What each set may hold in RAM before it spills. A share has twelve.
 pub(super) const BUFFER_BYTES: usize = 32 << 20;
 /// How many records are taken out of a set at a time.
 pub const PAGE_RECORDS: usize = 1 << 16;
@@ -127,6 +127,8 @@ pub struct Share {
     /// The marks that have arrived since [`Share::absorb_new_marks`].
     pub new_marks: RwLock<Sorter<u64>>,
     pub marks: RwLock<Sorter<u64>>,
+    /// Those of the first mark that no newest snapshot needs.
+    pub fading: RwLock<Sorter<u64>>,
     /// Filled only when tracing.
     pub references: Mutex<Sorter<Reference>>,
     /// Chunks that are missing, and the trees above them.
@@ -162,6 +164,7 @@ impl Share {
             located: set(scratch, name, "located").into(),
             new_marks: set(scratch, name, "new-marks").into(),
             marks: set(scratch, name, "marks").into(),
+            fading: set(scratch, name, "fading").into(),
             references: set(scratch, name, "references").into(),
             hits: Search {
                 arrived: set(scratch, name, "new-hits").into(),
@@ -179,6 +182,7 @@ impl Share {
         let Self {
             trees, located, new_marks, marks, references, hits, moves, doomed,
             cluster: _, replica: _, run: _, bookmarks: _, trace: _, pace: _, memory: _, roster: _, parcels: _, usage: _,
+            fading: _,
         } = self;
         act(&mut *trees.arrived.lock())?;
         act(&mut *trees.seen.lock())?;

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_client::{ChunkReader, Cluster};
-use cairn_core::{ChunkId, Error, ErrorKind, Place, Position, Result};
+use cairn_core::{ChunkId, Error, ErrorKind, Place, Position, Result, SnapshotId};
 use cairn_format::chunk::{ChunkKind, children_of};
 use cairn_ledger::View;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -58,14 +58,14 @@ impl Walked {
 impl Crew {
     /// Marks all that the view's roots reach, and goes on past trees that can't be read.
     pub async fn mark(&mut self, view: &View) -> Result<()> {
-        self.add_roots(view).await?;
+        self.add_roots(&view.roots).await?;
         while self.walk(view.position, ENDLESS).await?.has_more {}
         Ok(())
     }
 
     /// Trees that have been visited already cost nothing.
-    pub async fn add_roots(&self, view: &View) -> Result<()> {
-        for roots in view.roots.chunks(PAGE_RECORDS) {
+    pub async fn add_roots(&self, roots: &[(SnapshotId, ChunkId)]) -> Result<()> {
+        for roots in roots.chunks(PAGE_RECORDS) {
             let mut parcels = self.roster.parcels();
             for (_, root) in roots {
                 parcels[self.roster.owner(root.prefix())].trees.push(root.0);
