@@ -18,7 +18,7 @@ use super::{
     fence::Fence,
     notes::{Notes, Stage},
     room,
-    survey::{Nominate, Tally},
+    survey::Tally,
     victims::{self, Candidate},
 };
 use crate::{
@@ -158,9 +158,8 @@ impl Round<'_> {
         let nominate = &self.notes.nominate;
         let nominees = self.crew.perform(nominate).await?;
         let bytes_live = nominees.iter().map(|part| part.live_bytes).sum();
-        let Nominate { target, collector, .. } = *nominate;
-        let mut victims =
-            self.cluster.env.compute(move || victims::choose(nominees, target, collector)).await;
+        let target = nominate.target;
+        let mut victims = self.cluster.env.compute(move || victims::choose(nominees, target)).await;
         victims::spare_unless_wider(
             &mut victims,
             room::data_shards(&self.cluster.ledger.ask(GetStatus).await?),

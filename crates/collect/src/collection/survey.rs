@@ -138,7 +138,7 @@ impl Step for Nominate {
             let tallied =
                 usage.values().filter(|usage| !share.replica.read().packs().is_omitted(usage.pack.id));
             let candidates = tallied.filter_map(|usage| self.candidate(&share.replica.read(), usage));
-            Nominees::new(candidates.collect(), live_bytes, self.target, self.collector)
+            Nominees::new(candidates.collect(), live_bytes, self.target)
         };
         Ok(share.compute(nominate).await)
     }

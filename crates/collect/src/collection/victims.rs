@@ -1,6 +1,6 @@
 //! Which packs are worth retiring (rule 11), and in which batches. No I/O.
 
-use cairn_core::{Code, HostId, ObjectRef, WriterId};
+use cairn_core::{Code, HostId, ObjectRef};
 use serde::{Deserialize, Serialize};
 
 /// Sparse packs are rewritten until waste is at most this share of what live data needs, for as long as the round
@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 const TOLERATED_WASTE_PERCENT: u64 = 5;
 /// Beyond this share they are rewritten whatever that costs.
 const MOST_WASTE_PERCENT: u64 = 8;
-/// A disk reads this much in the time of the seek that each victim costs.
-const SEEK_BYTES: u64 = 1 << 20;
 /// Packs whose only waste is that they are stored as copies are merged along with other work. On their own, it
 /// takes this many to be worth an epoch.
 const MIN_SMALL_PACKS: usize = 32;
@@ -51,13 +49,9 @@ impl Candidate {
         self.stored_bytes().saturating_sub(on_disk(self.live_bytes, target))
     }
 
-    /// Those that free the most for the least work come first. Waste counts for more in an old pack: a young one
-    /// that has as much is dying fast, and will be cheaper tomorrow. Writers' numbers serve as the clock.
-    fn rank(&self, target: Code, collector: WriterId) -> impl Ord + use<> {
-        let age = collector.0.saturating_sub(self.pack.id.writer().0);
-        let work_bytes = if self.live_bytes == 0 { 0 } else { on_disk(self.live_bytes, target) + SEEK_BYTES };
-        let worth = u128::from(self.waste_bytes(target).max(1)) * u128::from(age.max(1));
-        ((u128::from(work_bytes) << 64) / worth, self.pack.id)
+    /// Those that free the most for the least copying come first.
+    fn rank(&self, target: Code) -> impl Ord + use<> {
+        ((on_disk(self.live_bytes, target) << 20).div_ceil(self.stored_bytes().max(1)), self.pack.id)
     }
 }
 
@@ -75,20 +69,20 @@ pub struct Nominees {
 
 impl Nominees {
     /// `target` is the code that copies get.
-    pub fn new(mut packs: Vec<Candidate>, live_bytes: u64, target: Code, collector: WriterId) -> Self {
+    pub fn new(mut packs: Vec<Candidate>, live_bytes: u64, target: Code) -> Self {
         packs.retain(|pack| {
             pack.live_bytes == 0
                 || pack.condition == Condition::TooWide
                 || (pack.condition != Condition::Lost && pack.waste_bytes(target) > 0)
         });
-        packs.sort_by_cached_key(|pack| pack.rank(target, collector));
+        packs.sort_by_cached_key(|pack| pack.rank(target));
         packs.truncate(MAX_NOMINEES);
         Self { packs, live_bytes }
     }
 }
 
 /// The victims, best first.
-pub fn choose(nominees: Vec<Nominees>, target: Code, collector: WriterId) -> Vec<Candidate> {
+pub fn choose(nominees: Vec<Nominees>, target: Code) -> Vec<Candidate> {
     let live_bytes = nominees.iter().map(|part| part.live_bytes).sum();
     let mut packs: Vec<_> = nominees.into_iter().flat_map(|part| part.packs).collect();
     let is_only_small =
@@ -98,7 +92,7 @@ pub fn choose(nominees: Vec<Nominees>, target: Code, collector: WriterId) -> Vec
     if small_packs < if has_garbage { 2 } else { MIN_SMALL_PACKS } {
         packs.retain(|pack| !is_only_small(pack));
     }
-    packs.sort_by_cached_key(|pack| pack.rank(target, collector));
+    packs.sort_by_cached_key(|pack| pack.rank(target));
     let [tolerated_bytes, most_bytes] = [TOLERATED_WASTE_PERCENT, MOST_WASTE_PERCENT]
         .map(|percent| on_disk(live_bytes, target) * percent / 100);
     let mut waste_bytes: u64 = packs.iter().map(|pack| pack.waste_bytes(target)).sum();
@@ -150,7 +144,6 @@ mod tests {
 
     use super::*;
 
-    const COLLECTOR: WriterId = WriterId(1000);
     const WIDE: Code = Code { data: 4, parity: 2 };
     const COPIES: Code = Code { data: 1, parity: 2 };
 
@@ -161,7 +154,7 @@ mod tests {
 
     fn choose(packs: Vec<Candidate>, target: Code) -> Vec<Candidate> {
         let live_bytes = packs.iter().map(|pack| pack.live_bytes).sum();
-        super::choose(vec![Nominees::new(packs, live_bytes, target, COLLECTOR)], target, COLLECTOR)
+        super::choose(vec![Nominees::new(packs, live_bytes, target)], target)
     }
 
     fn ids(packs: &[Candidate]) -> Vec<u64> {
@@ -193,15 +186,6 @@ mod tests {
         let thin = || (1..=100).map(|id| pack(id, 100 * MB, u64::from(94 * MB)));
         assert!(choose(thin().collect(), WIDE).is_empty());
         assert_eq!(ids(&choose(thin().chain([pack(0, 200 * MB, 0)]).collect(), WIDE)), [0, 1, 2]);
-    }
-
-    #[test]
-    fn a_young_pack_that_is_dying_waits_for_an_old_one_with_less_waste() {
-        const MB: u32 = 1 << 20;
-        let of =
-            |writer, live: u32| pack(ObjectId::new(WriterId(writer), 0).0, 10 * MB, u64::from(live * MB));
-        let (old, young) = (of(100, 7), of(950, 6));
-        assert_eq!(choose((0..5).map(|writer| of(writer, 10)).chain([young, old]).collect(), WIDE), [old]);
     }
 
     #[test]
