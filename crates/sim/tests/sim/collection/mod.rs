@@ -3,6 +3,7 @@
 mod copies;
 mod damage;
 mod full_nodes;
+mod lifetimes;
 mod pace;
 mod patches;
 mod races;
