@@ -50,3 +50,7 @@ Leaves now end where the parent's did. With cuts by name alone, each deleted or 
 The goal was half the best peer's bytes. In that run a night put 1.8 MB on the wire in both directions, and rustic's store grew by
 2.2 MB, so it is 0.8. By the replay about 0.4 MB of it is trees. The rest is new mail, which no listing can shrink: with free metadata the
 ratio would be about 0.65.
+
+On the web fleet (`cold web --hosts 3 --megabytes 60 --nights 28 --timed 3 --keep 7 --seed 1`) a night put 3.2-4.7 MB on the wire,
+against the released 20-23 MB and a growth of 17-19 MB for rustic and restic. Nearly all of that gain is from patches. By the replay, trees are
+about 0.25 MB of it. What is truly new in those nights wasn't measured, so the goal of 1.15 times that is unconfirmed.
