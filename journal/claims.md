@@ -75,7 +75,7 @@ being committed or a reused chunk verified.
 A star marks the version that still waited 15 s. One more run of the old version on four cores ended with an error, which
 wasn't kept. The median run on the idle machine took 3.99 s before and 3.98 s after.
 
-The last row is a limit that stays. Hosts there reached no index server for 10 s, and then took everything as absent, as the
+The last row was [mended later](slow-links.md#overload). Hosts there reached no index server for 10 s, and then took everything as absent, as the
 design tells them to. Whether the extra keep-alives make that worse wasn't measured.
 
 ## Trust, or verify at first reuse
@@ -94,4 +94,4 @@ on the same loaded machine; client and node CPU seconds together:
 | First backups | 63.7, 63.6 | 76.7, 73.5 | 18% |
 
 In steady state nearly every chunk comes from the parent, and needs no lookup at all. That is far below the 10% that
-was allowed, so verifying is the default. A new host downloads what it shares with the fleet, once.
+was allowed, so verifying is the default. A new host downloaded what it shared with the fleet, until [digests](reuse-by-digest.md) replaced that.

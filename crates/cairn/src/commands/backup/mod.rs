@@ -68,7 +68,7 @@ pub struct Args {
     /// Skip files whose timestamps are unchanged on the file system that holds PATH, such as an NFS mount
     #[arg(long, value_name = "PATH", value_parser = parse_device, conflicts_with = "force")]
     trust_timestamps: Vec<u64>,
-    /// Rely on what other hosts stored without reading it back first
+    /// Rely on what other hosts stored without checking it first
     #[arg(long)]
     no_verify_reuse: bool,
     /// Name each new or changed file on standard error
