@@ -48,8 +48,10 @@ pub struct FilePatches {
     shift: AtomicI64,
     /// `None` unless the last backup found the file rewritten too.
     old_landmarks: OnceLock<Option<Landmarks>>,
-    /// Whether it has changed other than at its end. Only then is it worth room in the cache.
+    /// Whether it has changed other than at its end.
     is_rewritten: AtomicBool,
+    /// Whether it has been seen to have something in common with `old`.
+    is_related: AtomicBool,
     found: Mutex<Found>,
 }
 
@@ -69,8 +71,12 @@ impl FilePatches {
     pub fn new(pass: &Pass, old: Option<Extent>, sharing: Sharing) -> Option<Self> {
         let is_allowed = pass.bases.is_some() && sharing == Sharing::Fleet;
         let old = old.filter(|old| is_allowed && pass.may_have_patches(old))?;
-        let (shift, old_landmarks, is_rewritten, found) = Default::default();
-        Some(Self { old, shift, old_landmarks, is_rewritten, found })
+        let (shift, old_landmarks, is_rewritten, is_related, found) = Default::default();
+        Some(Self { old, shift, old_landmarks, is_rewritten, is_related, found })
+    }
+
+    fn is_worth_caching(&self) -> bool {
+        self.is_rewritten.load(Relaxed) && self.is_related.load(Relaxed)
     }
 
     fn old_landmarks(&self, cache: &BaseCache) -> Option<&Landmarks> {
@@ -88,7 +94,7 @@ impl FilePatches {
         let Some(new) = content.extent().filter(|&new| new != self.old).and_then(|new| new.node()) else {
             return;
         };
-        if self.is_rewritten.load(Relaxed) || self.old_landmarks(cache).is_some() {
+        if self.is_worth_caching() || self.old_landmarks(cache).is_some() {
             self.old_landmarks(cache).and_then(|old| old.previous).inspect(|id| cache.remove(id));
             landmarks.previous = self.old.chunk.map(|old| old.id);
             cache.add(&new.id, Need::Landmarks, || Some(landmarks.encode()));

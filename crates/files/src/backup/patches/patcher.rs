@@ -63,6 +63,8 @@ pub struct Patcher<'s, 'a> {
     /// The bases that were read last. Neighbours share them.
     loaded: VecDeque<Rc<Base>>,
     failures: usize,
+    /// Of the last few chunks.
+    lengths: Vec<u64>,
     landmarks: Vec<(u32, u64)>,
     looked_at: Vec<ChunkId>,
     /// The bases whose content was found again in this section.
@@ -102,6 +104,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
             window: Default::default(),
             loaded: VecDeque::new(),
             failures: 0,
+            lengths: Vec::new(),
             landmarks: Vec::new(),
             looked_at: Vec::new(),
             matched: Vec::new(),
@@ -112,6 +115,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
     /// Takes note of a chunk that the old file has as `region`, at `old_offset`.
     pub fn keep(&mut self, new: New, old_offset: u64, region: &Region) {
         self.note_landmark(new);
+        self.note_likeness(new, true);
         let shift = old_offset.wrapping_sub(new.offset) as i64;
         // A chunk that occurs twice mustn't lead us away from a place that serves.
         if self.failures > 0 || self.is_near(shift) {
@@ -133,6 +137,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
         } else {
             self.failures += usize::from(attempt.had_candidates);
         }
+        self.note_likeness(new, attempt.matched_bytes >= new.content.len() / 2);
         let region = attempt.same.clone().or_else(|| self.encode(new, &attempt, outbox));
         // The last chunk of a log changes whenever the log grows.
         if self.old_range(new, self.shift).start + (self.pass.chunker.max_bytes() as u64) < self.file.old.len
@@ -144,7 +149,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
             None => {
                 let is_hopeful =
                     self.failures < MOST_FAILURES || self.referred_to.len().is_multiple_of(SAMPLE_CHUNKS);
-                if is_hopeful && self.file.is_rewritten.load(Relaxed) {
+                if is_hopeful && self.file.is_worth_caching() {
                     self.cache_chunk(new, Need::Likely);
                 }
                 self.referred_to.push(new.reference.id);
@@ -169,6 +174,20 @@ impl<'s, 'a> Patcher<'s, 'a> {
         }
         drop(found);
         replaced.into_iter().for_each(|id| self.cache.remove(id));
+    }
+
+    fn note_likeness(&mut self, new: New, was_found: bool) {
+        // The longest chunks are runs of equal bytes, which any two files may have.
+        if self.file.is_related.load(Relaxed) || new.content.len() == self.pass.chunker.max_bytes() {
+            return;
+        }
+        self.lengths.drain(..self.lengths.len().saturating_sub(rules::TELLING_CHUNKS - 1));
+        self.lengths.push(new.content.len() as u64);
+        let old =
+            || self.window.1.overlapping(&(0..u64::MAX)).map(|(_, region)| region.len).collect::<Vec<_>>();
+        if was_found || rules::resembles(&self.lengths, &old()) {
+            self.file.is_related.store(true, Relaxed);
+        }
     }
 
     fn note_landmark(&mut self, new: New) -> Option<u32> {

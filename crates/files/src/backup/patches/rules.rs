@@ -1,4 +1,4 @@
-//! When a region is stored whole again. Nothing here does I/O.
+//! Which files are worth patching, and when a region is stored whole again. Nothing here does I/O.
 
 use cairn_format::tree::{History, Patch, Region};
 
@@ -25,6 +25,16 @@ impl Days {
         let week = |day: u32| (u64::from(day) + inode % SEARCH_DAYS) / SEARCH_DAYS;
         week(self.today) != week(self.of_parent)
     }
+}
+
+/// So many chunks in a row with about their old lengths are no accident.
+pub const TELLING_CHUNKS: usize = 4;
+
+/// Whether new chunks of these lengths seem to be the `old` ones, or some of them, with a few changes. That needs no
+/// base, so new photographs and logs with numbered names, or compressed dumps, never get into the cache.
+pub fn resembles(new: &[u64], old: &[u64]) -> bool {
+    let is_close = |(new, old): (&u64, &u64)| new.abs_diff(*old) <= old / 128;
+    new.len() == TELLING_CHUNKS && old.windows(TELLING_CHUNKS).any(|old| new.iter().zip(old).all(is_close))
 }
 
 /// Whether tonight is the night on which a section with these regions starts afresh.

@@ -191,8 +191,17 @@ fn logs_hopeless_files_and_private_files_take_little_or_no_room() {
     for night in 10..15 {
         table.bytes = noise(night, FILE_BYTES);
         table.save("table");
+        table.bytes = noise(night + 10, FILE_BYTES / 8);
+        table.save(&format!("photo-{night}.jpg"));
     }
-    assert!(table.patches().is_empty() && table.cached().len() < table.regions().len() / 3);
+    assert_eq!(table.cached().len(), 0);
+
+    // Its first bytes are always the same, so it takes a night to find out.
+    for night in 20..25 {
+        table.bytes = [noise(1, 10_000), noise(night, FILE_BYTES)].concat();
+        table.save("table");
+    }
+    assert!(table.cached().len() < table.regions().len() / 3);
 }
 
 #[test]
