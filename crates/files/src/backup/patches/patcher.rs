@@ -13,7 +13,7 @@ use cairn_client::{Life, Nature};
 use cairn_core::ChunkId;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
-    tree::{History, Match, Patch, Region, encode_patch},
+    tree::{History, Match, Patch, Region, apply_patch, encode_patch},
 };
 use rustc_hash::FxHashSet;
 
@@ -129,10 +129,10 @@ impl<'s, 'a> Patcher<'s, 'a> {
 
     /// The region for a chunk that wasn't found nearby. With `None` the caller stores it whole.
     pub fn patch(&mut self, new: New, outbox: &mut Outbox) -> Option<Region> {
-        let attempt = self.best_attempt(new);
+        let attempt = self.best_attempt(new, outbox);
         if attempt.matched_bytes >= new.content.len() / 2 {
             self.failures = 0;
-            self.matched.extend(attempt.bases.iter().map(|base| base.reference.id));
+            self.matched.extend(attempt.bases.iter().map(|base| base.chunk.id()));
             self.file.shift.store(self.shift, Relaxed);
         } else {
             self.failures += usize::from(attempt.had_candidates);
@@ -200,8 +200,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
     fn cache_chunk(&self, new: New, need: Need) {
         self.cache.add(&new.reference.id, need, || {
             let content = Bytes::copy_from_slice(new.content);
-            let stored = sealed(&Chunk { reference: new.reference, children: Vec::new(), content })?;
-            Some(matching::sign(&new.reference, new.content, stored.len()))
+            sealed(&Chunk { reference: new.reference, children: Vec::new(), content })
         });
     }
 
@@ -215,18 +214,18 @@ impl<'s, 'a> Patcher<'s, 'a> {
     }
 
     /// Tries where the last chunk led, and then where this one's landmark points. That may be one moved row.
-    fn best_attempt(&mut self, new: New) -> Attempt {
+    fn best_attempt(&mut self, new: New, outbox: &mut Outbox) -> Attempt {
         let (end, expected) = (new.offset + new.content.len() as u64, self.old_range(new, self.shift).end);
         let old_end = self
             .note_landmark(new)
             .and_then(|mark| self.file.old_landmarks(self.cache)?.find(mark, expected));
-        let here = self.attempt(new, self.shift);
+        let here = self.attempt(new, self.shift, outbox);
         let Some(shift) = old_end.map(|old_end| old_end.wrapping_sub(end) as i64) else { return here };
         let len = new.content.len();
         if shift.abs_diff(self.shift) <= self.slack_bytes() {
             self.shift = shift;
         } else if here.matched_bytes < len - len / 8 {
-            let there = self.attempt(new, shift);
+            let there = self.attempt(new, shift, outbox);
             if there.matched_bytes > here.matched_bytes.max(len / 8) {
                 self.shift = shift;
                 return there;
@@ -242,7 +241,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
         self.pass.chunker.mean_bytes() as u64 / 4
     }
 
-    fn attempt(&mut self, new: New, shift: i64) -> Attempt {
+    fn attempt(&mut self, new: New, shift: i64, outbox: &mut Outbox) -> Attempt {
         let range = self.old_range(new, shift);
         if range.start < self.window.0.start || range.end > self.window.0.end {
             let wanted = range.start..range.end + self.pass.chunker.section_bytes() / 4;
@@ -258,14 +257,15 @@ impl<'s, 'a> Patcher<'s, 'a> {
         let nearby = self.regions_near(&range);
         let mut bases: Vec<Rc<Base>> = Vec::new();
         for reference in nearby.iter().flat_map(bases_of) {
-            if bases.len() < MOST_CANDIDATES && !bases.iter().any(|base| base.reference == reference) {
-                bases.extend(self.load(reference));
+            if bases.len() < MOST_CANDIDATES && !bases.iter().any(|base| base.chunk.reference == reference) {
+                bases.extend(self.load(reference, outbox));
             }
         }
         let had_candidates = !bases.is_empty();
         let (bases, matches) = choose(bases, new.content);
-        let gives_a_base =
-            |region: &&Region| bases_of(region).any(|own| bases.iter().any(|base| base.reference == own));
+        let gives_a_base = |region: &&Region| {
+            bases_of(region).any(|own| bases.iter().any(|base| base.chunk.reference == own))
+        };
         let patches = || nearby.iter().filter(gives_a_base).filter_map(|region| region.patch.as_deref());
         // A base stays as old as it is, whichever region takes it over.
         let first_day = patches().map(|patch| patch.history.first_day).fold(self.pass.days.today, u32::min);
@@ -292,12 +292,23 @@ impl<'s, 'a> Patcher<'s, 'a> {
         regions.into_iter().map(|(_, region)| region.clone()).collect()
     }
 
-    fn load(&mut self, reference: ChunkRef) -> Option<Rc<Base>> {
-        if let Some(base) = self.loaded.iter().find(|base| base.reference == reference) {
+    fn load(&mut self, reference: ChunkRef, outbox: &mut Outbox) -> Option<Rc<Base>> {
+        if let Some(base) = self.loaded.iter().find(|base| base.chunk.reference == reference) {
             return Some(base.clone());
         }
-        self.window.1.reusable.get(&reference.id)?;
-        let base = Rc::new(self.cache.get(&reference.id, |signature| Base::open(reference, signature))?);
+        let open = |stored: &[u8]| {
+            Some(Base::new(Chunk::open(&self.pass.keys, &reference, stored).ok()?, stored.len()))
+        };
+        let base = Rc::new(self.cache.get(&reference.id, open)?);
+        if !self.window.1.reusable.contains(&reference.id) {
+            // Rule 18: the cluster may have lost it. Our copy also heals the older snapshots that need it.
+            outbox.push_data(
+                reference,
+                &base.chunk.content,
+                None,
+                Nature { life: Life::WithFile, is_change: true },
+            );
+        }
         self.looked_at.push(reference.id);
         self.loaded.truncate(MOST_CANDIDATES - 1);
         self.loaded.push_front(base.clone());
@@ -308,18 +319,23 @@ impl<'s, 'a> Patcher<'s, 'a> {
     fn encode(&self, new: New, attempt: &Attempt, outbox: &mut Outbox) -> Option<Region> {
         let Attempt { bases, matches, history, .. } = attempt;
         let (main, len) = (bases.first().filter(|_| !self.is_renewal)?, new.content.len());
-        let named: Vec<_> = bases.iter().map(|base| (base.reference, base.len)).collect();
+        let named: Vec<_> =
+            bases.iter().map(|base| (base.chunk.reference, base.chunk.content.len())).collect();
         let script = Some(encode_patch((&new.reference, new.content), &named, matches))
             .filter(|script| script.len() < len)?;
         let chunk = Chunk::data(&self.pass.keys, script);
-        let whole_bytes = main.stored_bytes * len / main.len;
+        let whole_bytes = main.stored_bytes * len / main.chunk.content.len();
         let history = rules::after_patch(*history, sealed(&chunk)?.len(), whole_bytes)?;
         let patch = Patch {
             content: new.reference.id,
             bases: named.iter().map(|(base, _)| *base).collect(),
             history,
         };
-        if self.pass.days.has_expired(&patch) {
+        // A wrong patch would go unnoticed until a restore, so each is tried first.
+        let contents: Vec<_> = bases.iter().map(|base| base.chunk.content.clone()).collect();
+        if self.pass.days.has_expired(&patch)
+            || apply_patch(&chunk.content, &contents, len as u64)? != new.content
+        {
             return None;
         }
         outbox.push_data(
