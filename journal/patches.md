@@ -77,7 +77,7 @@ Two more first guesses were wrong:
 
 - A section dropped the bases that it had looked at in vain. After a large insertion those were the ones that the next section needed.
 - Any file with a forerunner was cached, and so new photographs with numbered names were. A file must now resemble its forerunner, by
-  an equal chunk or by four chunks in a row of about the old lengths. That took one web host's cache from 12.1 to 4.8 MB.
+  an equal chunk, a chunk with its old cuts, or four chunks in a row of about the old lengths. That took one web host's cache from 12.1 to 4.8 MB.
 
 The index isn't asked for the whole chunk before a patch is made. That would double the lookups and stall the reading thread, to save at
 most the patch. The cost is that a copy of a patched file is stored whole once.

@@ -185,7 +185,9 @@ impl<'s, 'a> Patcher<'s, 'a> {
         self.lengths.push(new.content.len() as u64);
         let old =
             || self.window.1.overlapping(&(0..u64::MAX)).map(|(_, region)| region.len).collect::<Vec<_>>();
-        if was_found || rules::resembles(&self.lengths, &old()) {
+        let has_old_cuts =
+            self.window.1.at(new.offset).is_some_and(|old| old.len == new.content.len() as u64);
+        if was_found || has_old_cuts || rules::resembles(&self.lengths, &old()) {
             self.file.is_related.store(true, Relaxed);
         }
     }
