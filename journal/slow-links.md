@@ -17,8 +17,10 @@ reached. One run each, on a machine at a load of 50 to 200.
 | 2 Mbit/s, 6 MB | 2.38, 41% | 1.03, 92% | 3.25, 30% | 1.02, 94% |
 | 20 Mbit/s, 800 ms, 20 MB | can't connect | 1.04, 38% | can't connect | 1.19, 25% |
 
-At 1 Gbit/s and 600 MB a backup reached 92% and a restore 86%, which misses the goal of 90%. The last row is a limit that stays. Its restore took 1.19 to 1.33 times the bytes in three runs, and no connection was given up. Whether
-that is TCP's own overshoot, which the relay drops after it is counted, or a hedge wasn't established. The simulator shows no hedge on such a link.
+At 1 Gbit/s with 500 to 600 MB, four runs at a load of 200 gave 87 to 92% for the backup and 84 to 90% for the restore, which is short of the goal of 90%.
+
+The last row is a limit that stays. Its restore took 1.18 to 1.33 times the bytes in four runs. The guess was a hedge, but in the run with 1.18 the
+kernel had sent 1,862 segments again, which with the headers is all of the excess: TCP overshoots the relay's queue as it starts.
 
 ## Reads
 
