@@ -98,7 +98,7 @@ impl LedgerService {
     /// Refuses a command that was planned on this replica or the peer's, if either is known to differ.
     pub(super) fn check_no_divergence(&self, peer: Principal) -> Result<()> {
         let peer_differs = matches!(peer, Principal::Node(node)
-            if self.liveness.lock().report(node, Duration::MAX).is_some_and(|report| report.differs));
+            if self.liveness.lock().last_report(node).is_some_and(|report| report.differs));
         if peer_differs || self.replica.differs() { Err(divergence()) } else { Ok(()) }
     }
 

@@ -24,6 +24,8 @@ struct Deadline {
 struct Heard {
     at: Duration,
     report: NodeReport,
+    /// The node has failed to answer since.
+    is_outdated: bool,
 }
 
 impl Liveness {
@@ -64,8 +66,13 @@ impl Liveness {
     /// A report that others have overtaken is passed over. It might call a node full that no longer is.
     pub fn hear(&mut self, node: NodeId, report: NodeReport) {
         if self.nodes.get(&node).is_none_or(|heard| heard.report.position <= report.position) {
-            self.nodes.insert(node, Heard { at: self.now, report });
+            self.nodes.insert(node, Heard { at: self.now, report, is_outdated: false });
         }
+    }
+
+    /// Stops going by the node's last report, though it is too soon to mark it down.
+    pub fn miss(&mut self, node: NodeId) {
+        self.nodes.entry(node).and_modify(|heard| heard.is_outdated = true);
     }
 
     /// How long the node has failed to report while this leader listened.
@@ -73,7 +80,12 @@ impl Liveness {
         self.now - self.nodes.get(&node).map_or(self.amnesty, |heard| heard.at.max(self.amnesty))
     }
 
+    pub fn last_report(&self, node: NodeId) -> Option<&NodeReport> {
+        self.nodes.get(&node).map(|heard| &heard.report)
+    }
+
     pub fn report(&self, node: NodeId, within: Duration) -> Option<&NodeReport> {
-        self.nodes.get(&node).filter(|heard| self.now - heard.at <= within).map(|heard| &heard.report)
+        let is_current = |heard: &&Heard| !heard.is_outdated && self.now - heard.at <= within;
+        self.nodes.get(&node).filter(is_current).map(|heard| &heard.report)
     }
 }

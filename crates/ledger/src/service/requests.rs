@@ -220,6 +220,10 @@ impl LedgerService {
                 Some((node.id, report.ok()?.ok()?))
             };
             status.reports = join_all(status.map.members().map(ask)).await.into_iter().flatten().collect();
+            // Backups mustn't go on relying on a node that this answer calls silent.
+            let mut liveness = self.liveness.lock();
+            let silent = status.map.members().filter(|node| !status.reports.contains_key(&node.id));
+            silent.for_each(|node| liveness.miss(node.id));
         }
         Ok(status)
     }

@@ -71,6 +71,26 @@ fn a_shard_on_a_node_that_only_the_host_can_reach_does_not_count() {
 }
 
 #[test]
+fn a_backup_heeds_what_the_status_has_found_before_the_nodes_are_marked_down() {
+    each_seed(6, async |world| {
+        let tree = Tree::of(0..20);
+        let (cluster, host) = backed_up(&world, &tree).await;
+        cluster.until_healthy().await;
+        let leader = cluster.leader().unwrap().id;
+        let away = one_too_many(&cluster).await;
+        if away.contains(&leader) {
+            return;
+        }
+        away.iter().for_each(|&node| cluster.machine(node).process.crash());
+        assert!(!cluster.is_healthy().await);
+        let doubts = cluster.admin.ledger.ask(cairn_ledger::messages::GetDoubts(Vec::new())).await.unwrap();
+        assert!(doubts.touch_stored_data);
+        let snapshot = host.back_up(&tree).await.unwrap();
+        host.restore(snapshot, &tree).await.unwrap();
+    });
+}
+
+#[test]
 fn a_backup_that_loses_its_packs_midway_makes_another_pass_unless_the_nodes_soon_return() {
     each_seed(12, async |world| {
         let (cluster, old_host) = backed_up(&world, &Tree::of(0..20)).await;
@@ -153,7 +173,9 @@ fn restore_without_a_segment(without_servers: bool) {
         let snapshot = host.back_up(&tree).await.unwrap();
         let (map, root) = (cluster.ledger().map().clone(), tree.folders(&host.keys)[0].0.id());
         let servers = map.index_servers(cairn_core::IdRange::of(&root, map.range_bits));
-        for &server in servers.iter().filter(|_| without_servers) {
+        // The restore must still reach the ledger, so a server that leads is spared.
+        let leader = cluster.leader().unwrap().id;
+        for &server in servers.iter().filter(|server| without_servers && server.id != leader) {
             let restorers = (1..100).map(|run| format!("{}.{run}", host.name));
             restorers.for_each(|process| world.net().cut(&process, &server.spec.address));
         }
