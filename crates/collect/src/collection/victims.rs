@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// copies no more than it gains.
 const TOLERATED_WASTE_PERCENT: u64 = 5;
 /// Beyond this share they are rewritten whatever that costs.
-const MOST_WASTE_PERCENT: u64 = 8;
+const MOST_WASTE_PERCENT: u64 = 7;
 /// Packs whose only waste is that they are stored as copies are merged along with other work. On their own, it
 /// takes this many to be worth an epoch.
 const MIN_SMALL_PACKS: usize = 32;
@@ -163,13 +163,13 @@ mod tests {
 
     proptest! {
         #[test]
-        fn what_stays_is_within_eight_percent_of_live_data(packs in vec((1u32..2000, 0u64..=100), 0..200)) {
+        fn what_stays_is_within_seven_percent_of_live_data(packs in vec((1u32..2000, 0u64..=100), 0..200)) {
             let packs = (0..).zip(packs).map(|(id, (len, percent))| pack(id, len * 200, u64::from(len) * 2 * percent));
             let packs: Vec<_> = packs.collect();
             let victims = choose(packs.clone(), WIDE);
             let after = |pack: &Candidate| if victims.contains(pack) { pack.live_bytes } else { pack.pack.len.into() };
             let live: u64 = packs.iter().map(|pack| pack.live_bytes).sum();
-            assert!(packs.iter().map(after).sum::<u64>() * 100 <= live * 108);
+            assert!(packs.iter().map(after).sum::<u64>() * 100 <= live * 107);
             assert!(victims.iter().all(|victim| victim.live_bytes < victim.pack.len.into()));
         }
     }
