@@ -124,7 +124,10 @@ impl Job {
         by_age.reverse();
         let likeness = |last: &Past| {
             let is_here = last.private.as_ref().is_none_or(|private| private.machine == self.machine);
-            Some(paths::overlap(&last.details.paths, &self.paths)).filter(|&n| n > 0).map(|n| (is_here, n))
+            let overlap = paths::overlap(&last.details.paths, &self.paths);
+            // Yesterday's dump, under yesterday's name, has the bases for today's patches.
+            let is_dated = matches!((&last.details.paths[..], &self.paths[..]), ([old], [new]) if without_digits(old).eq(without_digits(new)));
+            (overlap > 0 || is_dated).then_some((overlap > 0, is_here, overlap))
         };
         let related = by_age.iter().filter_map(|(last, series)| Some((likeness(last)?, series)));
         let nearest = related.max_by_key(|(likeness, _)| *likeness);
@@ -284,6 +287,11 @@ pub fn short_id(source: SourceId) -> String {
 /// every night, and isn't read again when it returns.
 fn baseline<'a>(mut series: impl DoubleEndedIterator<Item = &'a Past> + Clone) -> Option<&'a Past> {
     series.clone().rfind(|past| !past.is_emptied).or_else(|| series.next_back())
+}
+
+/// What stays the same in a name that holds a date or a number.
+pub(crate) fn without_digits(name: &[u8]) -> impl Iterator<Item = &u8> {
+    name.iter().filter(|byte| !byte.is_ascii_digit())
 }
 
 /// The tags that tell jobs apart. One with a digit is most likely a date or a version, and differs from run to run.

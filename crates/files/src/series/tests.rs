@@ -153,3 +153,12 @@ fn a_job_of_fewer_top_folders_continues_no_series_when_the_others_are_gone() {
     host.remove("/srv");
     assert_ne!(host.back_up(&job("/etc")).0, both);
 }
+
+#[test]
+fn a_dump_with_a_dated_name_starts_from_the_last_one() {
+    let mut host = Host::default();
+    let dump = |name| Job { is_stream: true, ..job(name) };
+    let parents = ["/shop-09.sql", "/crm-09.sql", "/shop-10.sql", "/shop-11.sql"]
+        .map(|name| host.back_up(&dump(name)).1);
+    assert_eq!(parents, [None, None, Some(1), Some(3)]);
+}

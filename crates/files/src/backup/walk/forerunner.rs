@@ -19,6 +19,7 @@ use rustix::{
 use super::{Found, Worker, directory::SMALL_FILE_BYTES, looks::Look};
 use crate::{
     backup::{folder::Folder, inspect::Status, inventory::Namesake},
+    series::without_digits,
     tree::{Entry, Extent, Kind, Time},
 };
 
@@ -48,10 +49,6 @@ fn may_be_replaced(entry: &Entry) -> bool {
     let is_large =
         entry.size() > SMALL_FILE_BYTES && entry.chunk().is_some_and(|top| top.kind == ChunkKind::Tree);
     is_large || matches!(entry.kind, Kind::Directory(_))
-}
-
-fn without_digits(name: &[u8]) -> impl Iterator<Item = &u8> {
-    name.iter().filter(|byte| !byte.is_ascii_digit())
 }
 
 fn listing_of(entry: &Entry) -> Option<ChunkRef> {
