@@ -41,7 +41,11 @@ fn shards_that_arrive_in_a_stream_keep_a_spinning_disk_busy_with_bytes() {
 
 #[test]
 fn large_shards_are_freed_without_copying_even_on_a_full_disk() {
-    World::run(0, async |world| {
+    (0..8).for_each(free_large_shards_and_cut_the_power);
+}
+
+fn free_large_shards_and_cut_the_power(seed: u64) {
+    World::run(seed, async |world| {
         let drive = world.drive();
         let (process, shelf) = open(&world, &drive).await;
         let (kept, doomed): (Vec<u32>, Vec<u32>) = (MB..MB + 10).partition(|len| len % 2 == 0);

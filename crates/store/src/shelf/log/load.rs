@@ -18,8 +18,6 @@ use crate::{
 
 /// How much of a volume a scan holds at once, unless a shard is larger.
 const WINDOW_BYTES: u64 = 8 << 20;
-/// A file system charges a file for its list of extents too: up to this share of it.
-const OVERHEAD_DIVISOR: u64 = 1024;
 
 impl Log {
     /// Loads the volumes into the catalog. None of them is appended to again, since its tail may be torn.
@@ -77,18 +75,17 @@ impl Log {
             }
             table.records.extend(found);
         }
-        let (mut catalog, hole_bytes) = (self.catalog.lock(), len.saturating_sub(used_bytes));
+        let mut catalog = self.catalog.lock();
         catalog.extend_volume(name, len);
-        catalog.note_holes(name, hole_bytes);
+        // Holes that a crash undid, or that a copy of the disk filled, count as garbage again.
+        catalog.note_holes(name, len.saturating_sub(used_bytes));
         for &Record { header, offset } in &table.records {
             catalog.insert(header, Home::Volume { name, offset });
         }
         for Record { header, offset } in unsynced {
             catalog.insert_unsynced(header, Home::Volume { name, offset });
         }
-        // The last process may have died between a table and its holes, or a copy of the disk may have filled them.
-        let lacks_holes = catalog.has_large(name) && table.gap_bytes() > hole_bytes + len / OVERHEAD_DIVISOR;
-        if has_tail || table.records.is_empty() || lacks_holes {
+        if has_tail || table.records.is_empty() {
             catalog.outdate_table(name);
         }
         Ok(())
