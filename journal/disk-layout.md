@@ -1,5 +1,7 @@
 # A node's disk: files for large shards, shared volumes for small ones
 
+Large shards have since joined the volumes; [append-stream.md](append-stream.md) says why.
+
 ## The problem
 
 A nightly backup writes one smallish pack, a segment of about 2 KB and a snapshot record of about 300 bytes: 9 to

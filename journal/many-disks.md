@@ -12,7 +12,7 @@ that can leave service while the process runs, so there is one mechanism. A node
 | A table on the SSD of which disk has what | One lookup | It must agree with the disks after every crash and swap, and losing the SSD costs a scan anyway |
 | **Ask each disk's shelf in turn** | Nothing to keep in step: a disk comes and goes with its shelf | A lookup costs one search for each disk, and a shard can be on two |
 
-Only the last was built. Its lookups haven't been timed at 36 disks. Second copies are removed by repair alone, between passes. If
+Only the last was built. The order of asking has since changed ([append-stream.md](append-stream.md)). Second copies are removed by repair alone, between passes. If
 the sweeper removed one while repair replaced the other, both could go.
 
 ## Lives
