@@ -85,7 +85,7 @@ Backups sent 280 to 290 MB with parity, and 68 MB were live at the end.
 | 5% | 1.064 | 466 MB |
 | 10% | 1.125 | 259 MB |
 
-We keep 5%. At 10% the copying nearly halves, but headers, the index and the nodes' volumes come on top, and the
+We kept 5%, until [garbage.md](garbage.md). At 10% the copying nearly halves, but headers, the index and the nodes' volumes come on top, and the
 sixty simulated nights already reach 1.11 against a limit of 1.15.
 
 Packs of 64 KiB or less are stored as copies, at twice the cost of 4+2. At first they were merged only once there were
