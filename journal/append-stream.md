@@ -32,14 +32,15 @@ and compared after each run. The builds took turns with `dd conv=fsync` on the s
 | 4+2, 6 disks | `dd` | 96, 134, 131 | 507-513 |
 | | The stream | 95, 68, 121 | 585-645 |
 | | Files in batches | 48, 53, 52 | 1,151-1,176 |
-| | Released | 31, 29 | 1,354-1,426 |
-| 8+3, 11 disks | `dd` | 105, 136 | 252-263 |
-| | The stream | 49, 58 | 411-415 |
-| | Files in batches | 36, 41 | 607-628 |
-| | Released | 24, 24 | 663-677 |
+| | Released | 31, 29, 27 | 1,354-1,519 |
+| 8+3, 11 disks | `dd` | 105, 136, 120 | 252-263 |
+| | The stream | 49, 58, 100 | 316-415 |
+| | Files in batches | 36, 41, 40 | 607-628 |
+| | Released | 24, 24, 27 | 597-677 |
 
-At 4+2 the stream got 99%, 51% and 92% of the floor. At 8+3 it got 47% and 43%, short of the goal of 70%. The cap allows its writes
-in about half the time that they took, so the likely limit there is the shared processor. That hasn't been shown on separate machines.
+At 4+2 the stream got 99%, 51% and 92% of the floor. At 8+3 it got 47%, 43% and 83%. The goal is 70%. The cap allows the slow
+runs' writes in about half the time that they took, so their likely limit is the shared processor. That hasn't been shown on separate machines.
+
 A fleet of uneven hosts (`cold web --hosts 16 --nights 0`, 4+2, one run) took 11.8 s, against 11.6 with batched files, 15.9
 released and a floor of 2.6 to 4.6. On one node, 12 such hosts took 9.9, 10.9 and 16.7 s, and the floor was 8.6 to 9.2.
 

@@ -1,19 +1,25 @@
 //! Shard headers and bodies, volumes and their tables.
 #![no_main]
 
+#[allow(dead_code)]
 #[path = "../../crates/store/src/shelf/volume.rs"]
 mod volume;
 
 use cairn_store::ShardHeader;
-use volume::{Record, Table, VolumeName, record_bytes};
+use volume::{Table, VolumeName};
+
+/// The volume's code expects this of its parent. Here a later version is just more bad bytes.
+fn unless_damaged<T>(decoded: cairn_core::Result<T>) -> cairn_core::Result<Option<T>> {
+    Ok(decoded.ok())
+}
 
 libfuzzer_sys::fuzz_target!(|input: (u16, u16, &[u8])| {
     let (start, len, bytes) = input;
-    let end = |record: &Record| record.offset + record_bytes(&record.header);
-    let scanned = VolumeName { number: 1, mark: 0 }.scan(bytes, 0);
-    assert!(scanned.iter().all(|record| end(record) as usize <= bytes.len()));
+    let (name, window) = (VolumeName { number: 1, mark: 0 }, bytes.len() as u64);
+    let (scanned, next) = name.scan(bytes, 0, window + u64::from(len)).unwrap();
+    assert!(scanned.iter().all(|record| record.end() <= window) && next.is_none_or(|next| next.end > window));
     if let Ok(table) = Table::decode(bytes) {
-        assert!(table.records.iter().all(|record| end(record) <= table.covered));
+        assert!(table.records.iter().all(|record| record.end() <= table.covered));
     }
 
     let Some((header, body)) = bytes.split_at_checked(ShardHeader::BYTES) else { return };
