@@ -16,6 +16,7 @@ use std::{
     path::Path,
     ptr, slice,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::UNIX_EPOCH,
 };
 
 use bytes::Bytes;
@@ -46,11 +47,12 @@ pub fn read(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
     Ok(Bytes::from_owner(memory).slice((range.start - first) as usize..needed))
 }
 
-/// Whether the page cache lacks most of the range, and nobody has asked for it lately. What many hosts want at once
+/// Whether the page cache lacks most of the range, and nobody has asked for it in this minute. What many hosts want at once
 /// does belong in the cache.
 pub fn is_cold(file: &File, path: &Path, range: &Range<u64>) -> bool {
     let mut hasher = DefaultHasher::new();
-    (path, range.start >> 20).hash(&mut hasher);
+    let minute = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 60;
+    (path, range.start >> 20, minute).hash(&mut hasher);
     let hash = hasher.finish();
     is_mostly_cached(file, range).is_ok_and(|is_cached| !is_cached)
         && RECENT[hash as usize % RECENT.len()].swap(hash, Relaxed) != hash
@@ -150,7 +152,9 @@ fn a_range_is_cold_only_if_it_is_uncached_and_only_the_first_time() -> io::Resul
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
     // A file system in memory has nothing but its cache.
     if !is_mostly_cached(&file, &range)? {
-        assert!(is_cold(&file, &path, &range) && !is_cold(&file, &path, &range));
+        assert!(is_cold(&file, &path, &range));
+        // A new minute may begin before one of these.
+        assert!(!is_cold(&file, &path, &range) || !is_cold(&file, &path, &range));
         assert!(read(&path, range)? == bytes[70_001..]);
     }
     Ok(())

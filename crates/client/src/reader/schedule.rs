@@ -161,7 +161,9 @@ impl<T> Schedule<T> {
         let (&first, &pack) = self.turns.first_key_value()?;
         let (start, unread) = (self.slots[&first].first_position, &self.unread[&pack]);
         let lead = self.slots[&first].batch - self.front;
-        if lead >= LEAD_BATCHES || (self.end - start < self.window_bytes && self.wants_batches()) {
+        // With only one window known, the first visits would know of no leftovers.
+        let knows_enough = self.end - start >= 2 * self.window_bytes || !self.wants_batches();
+        if lead >= LEAD_BATCHES || !knows_enough {
             return None;
         }
         let near = unread.partition_point(|slot| self.slots[slot].first_position < start + self.window_bytes);
