@@ -17,7 +17,7 @@ in random order, and must keep each one unnamed until its last chunk arrives. We
 and merge reads only within a batch. A night's changes lie in its packs in the order of the tree, and collection
 keeps their order, so a batch costs at most one read for each night. A small file is then verified
 in full before it is created, and needs no rename. We didn't build the other order; `cairn-lab aging` measures what
-scattering costs this one.
+scattering costs this one. On cold disks it cost too much, and [cold-restores.md](cold-restores.md) has what replaced it.
 
 ## Round trips
 
@@ -55,7 +55,7 @@ size of its records. A tree doesn't record link counts, so no entry can be dropp
 ## Large files
 
 Buffered writes to one file take its inode's lock, so threads gain only on different files. The planner runs some
-4 GB ahead, and each long file queues for memory one batch at a time, which makes them take turns.
+4 GB ahead, and each long file queues for memory one batch at a time, which makes them take turns. They [no longer do](cold-restores.md#the-price).
 
 With one node, the next limit was the single task that decrypts a connection. Four files of 300 MiB, in seconds:
 
