@@ -15,7 +15,10 @@ use std::{
     },
     path::Path,
     ptr, slice,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::UNIX_EPOCH,
 };
 
@@ -26,6 +29,12 @@ const SECTOR_BYTES: u64 = 4096;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The largest page size, which `mmap` needs an offset to be a multiple of.
 const MAX_PAGE_BYTES: u64 = 64 << 10;
+
+/// Buffers are used again, as the kernel may have to compact memory for each new huge page. One holds a full pack, and
+/// takes only as much memory as it has been filled with.
+static SPARES: Mutex<Vec<Mapping>> = Mutex::new(Vec::new());
+const SPARE_BYTES: usize = 12 << 20;
+const MAX_SPARES: usize = 8;
 
 /// Hashes of the latest stretches that were read directly.
 static RECENT: [AtomicU64; 4096] = [const { AtomicU64::new(0) }; 4096];
@@ -105,28 +114,36 @@ impl Drop for Mapping {
     }
 }
 
-/// A buffer that begins a huge page.
+/// A buffer that begins a huge page. It may hold bytes of earlier reads.
 struct Memory {
-    mapping: Mapping,
+    /// `None` once it is being dropped.
+    mapping: Option<Mapping>,
     within: Range<usize>,
 }
 
 #[allow(unsafe_code)]
 impl Memory {
     fn new(len: usize) -> io::Result<Self> {
-        let mapped = len.next_multiple_of(HUGE_PAGE_BYTES) + HUGE_PAGE_BYTES;
-        let mapping = Mapping::new(mapped, libc::PROT_READ | libc::PROT_WRITE, None)?;
-        if len > HUGE_PAGE_BYTES / 4 {
+        let is_long = len > HUGE_PAGE_BYTES / 4;
+        let mapped = (len + HUGE_PAGE_BYTES).max(if is_long { SPARE_BYTES } else { 0 });
+        let spare = (mapped == SPARE_BYTES).then(|| SPARES.lock().ok()?.pop()).flatten();
+        let mapping =
+            spare.map_or_else(|| Mapping::new(mapped, libc::PROT_READ | libc::PROT_WRITE, None), Ok)?;
+        if is_long {
             // SAFETY: the range is ours, and this advice changes no byte. Small pages will do if it is refused.
             unsafe { libc::madvise(mapping.start.cast(), mapping.len, libc::MADV_HUGEPAGE) };
         }
         let padding = mapping.start.addr().wrapping_neg() % HUGE_PAGE_BYTES;
-        Ok(Self { mapping, within: padding..padding + len })
+        Ok(Self { mapping: Some(mapping), within: padding..padding + len })
+    }
+
+    fn mapping(&self) -> &Mapping {
+        self.mapping.as_ref().expect("it hasn't been dropped")
     }
 
     fn bytes_mut(&mut self) -> &mut [u8] {
         // SAFETY: the mapping is writable, starts as zeros, and is borrowed for as long as the slice is.
-        let all = unsafe { slice::from_raw_parts_mut(self.mapping.start, self.mapping.len) };
+        let all = unsafe { slice::from_raw_parts_mut(self.mapping().start, self.mapping().len) };
         &mut all[self.within.clone()]
     }
 }
@@ -135,8 +152,18 @@ impl Memory {
 impl AsRef<[u8]> for Memory {
     fn as_ref(&self) -> &[u8] {
         // SAFETY: as in `bytes_mut`.
-        let all = unsafe { slice::from_raw_parts(self.mapping.start, self.mapping.len) };
+        let all = unsafe { slice::from_raw_parts(self.mapping().start, self.mapping().len) };
         &all[self.within.clone()]
+    }
+}
+
+impl Drop for Memory {
+    fn drop(&mut self) {
+        if let Ok(mut spares) = SPARES.lock()
+            && spares.len() < MAX_SPARES
+        {
+            spares.extend(self.mapping.take_if(|mapping| mapping.len == SPARE_BYTES));
+        }
     }
 }
 
@@ -156,6 +183,9 @@ fn a_range_is_cold_only_if_it_is_uncached_and_only_the_first_time() -> io::Resul
         // A new minute may begin before one of these.
         assert!(!is_cold(&file, &path, &range) || !is_cold(&file, &path, &range));
         assert!(read(&path, range)? == bytes[70_001..]);
+        // These get the buffer that has just been used.
+        assert!(read(&path, 5..1_000_000)? == bytes[5..1_000_000]);
+        assert!(read(&path, 2_000_000..3_000_001).is_err());
     }
     Ok(())
 }
