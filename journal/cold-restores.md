@@ -48,7 +48,7 @@ Each row aged a store of its own, and packing and collection changed between the
 | A window, a request for each shard, and advice to the page cache in place of its readahead ("Plan long reads far ahead, and visit each pack with one request a shard") | 383 | 128 | 100 |
 | Long stretches read directly into huge pages ("Read long cold stretches round the page cache, and no sooner than needed") | 180 | 137 | 100 |
 | The window cut from 96 to 88 MiB | 227-246 | 150 | 100 |
-@WEB@
+| Two windows known before the first visit | 170-178 | 138-139 | 100 |
 
 The second row asked for 240 stretches of at most 1 MiB, and we expected 240 operations. But the device takes 128 separate pieces of
 memory in one, and the page cache's pieces are 4 KiB. Reading 6 MiB of each of four files took 41 operations with advice, 40 with
@@ -60,7 +60,24 @@ that is cached, or is asked for a second time within the minute, goes through th
 
 ## Beside the peer
 
-@PEER@
+Nights 26 to 28, with one node and one disk. The released build's single runs took 8.3 s and 1,185 operations for the web host, and 7.9 s and
+1,125 for the mail host.
+
+| | Cairn: seconds | Operations | MB read | rustic: seconds | Operations | MB read |
+|---|---|---|---|---|---|---|
+| Web | 1.50, 1.32, 1.36 | 170-178 | 138-139 | 3.63, 3.76, 3.62 | 437-474 | 157-162 |
+| Web, one folder | 0.85, 0.48, 0.50 | 68-76 | 43-45 | 1.70, 1.58, 1.98 | 184-244 | 27-31 |
+| Mail | 4.19, 3.14, 1.15 | 136-165 | 123-126 | 4.68, 3.24, 3.31 | 375-396 | 187-189 |
+| Mail, one folder | 0.58, 0.63, 0.38 | 54-56 | 28 | 1.45, 1.38, 1.10 | 101-158 | 41-47 |
+| Databases | 1.34, 0.73, 0.69 | 94-127 | 89-92 | 1.36, 1.48, 1.37 | 139-171 | 70 |
+
+The mail host's two slow runs made hardly more operations than its fast one. The machine was short of memory and cores then, and we didn't find
+the cause. The kernel had stalled 900 times to compact memory for huge pages, so direct reads now use their buffers again. That wasn't timed.
+
+The database host is mostly patches, and reading their bases makes it fetch 82 MB where rustic reads 70.
+
+The targets were in memory. Cairn waits for a sync and rustic doesn't: with the target on this machine's busy disk, one restore of the
+database host took 10.6 s to rustic's 2.0, at 169 operations. We suspect the sync, but didn't trace that run.
 
 ## Six nodes at 4+2, the web host
 
@@ -79,7 +96,7 @@ which made up to seven requests for a sparse pack. Each of the `k` is now asked 
 
 One node with a warm cache, and the target on tmpfs, against the build just before these changes. Four alternating runs each.
 
-| | Before: seconds | Processor, client and node | MB | After: seconds | Processor | MB |
+| | Before: seconds | Processor, client and node | MiB | After: seconds | Processor | MiB |
 |---|---|---|---|---|---|---|
 | 44,821 source files | 1.0-2.6 | 6.4-7.1 | 72-77 | 1.3-2.2 | 5.7-6.3 | 154-178 |
 | Four files of 120 MiB | 0.29-0.40 | 2.2-2.3 | 90-97 | 0.64-0.99 | 2.4 | 185-209 |
@@ -87,8 +104,8 @@ One node with a warm cache, and the target on tmpfs, against the build just befo
 Long files no longer take turns, since four at once would give each a quarter of the window. One file takes about 1 GB a second on
 tmpfs, and that is now the limit. With the target on ext4, where the sync counts, the times were 1.1-1.5 s before and 1.1-3.3 s after.
 
-Memory is the other price. 60,000 files, of which 3% changed on each of 28 nights, peaked at 212-228 MB with a window of 96 MiB, and
-at 148 MB on two cores with 40 MiB. That broke the bound of 128 MiB. With 88 and 24 MiB they peak at 213 and 116 MB.
+Memory is the other price. 60,000 files, of which 3% changed on each of 28 nights, peaked at 212-228 MiB with a window of 96 MiB, and
+at 148 MiB on two cores with 40 MiB. That broke the bound of 128 MiB. With 88 and 24 MiB they peak at 213-223 and 116 MiB.
 
-The first version began visits whenever the window had room. A fresh snapshot then held a whole window for nothing, and peaked at 244 MB.
+The first version began visits whenever the window had room. A fresh snapshot then held a whole window for nothing, and peaked at 244 MiB.
 A visit now begins only when one of the next 16 batches needs it.
