@@ -43,6 +43,16 @@ the next emptiest is an old node that has just given something, and data would m
 It is below 1 because it stops short of equal. A plan for 100 nodes joining 900, with 8,000 groups, took 1.3 s in the development profile on a
 busy machine. Disks don't enter into it, since slots name nodes.
 
+One run on real processes, six full nodes of 160 MiB at 4+2 and a seventh: the moves took 7 s, every node ended within 2.1 points of the mean,
+0.98 times the least was moved, and backups then stored 72 MiB more on top of 474.
+
+## A backup that comes while room is being made
+
+It should wait, and not fail. The first version had the client look for moves in its map, and seed 11 of the growth test failed: between two batches
+there are none. So the leader says it, with another kind of refusal. That failed twice more, on seeds 0 and 5. The leader raised its flag only at its next
+look, a quarter of a second after the first move. And a new leader began with the flag down, when a node in a new rack is just what changes the voters.
+Both were found by reading, not in a trace. With both mended, 20 seeds pass.
+
 ## Where new data goes
 
 Drawing nodes at random by free space would make a new group for nearly every writer, and every client holds the map. So writers still go round
@@ -59,6 +69,31 @@ disks, and the garbage of an earlier life could outvote the data. An id costs a 
 
 A row of parity doesn't depend on how many others there are, so more parity is one more slot, and is in place long before the packs are rewritten.
 More data shards do need the rewrite, which collection already did for packs written during outages. It now also takes packs that are too wide.
+
+## A node's own disks
+
+A shard is copied to the emptiest disk and removed from the fullest, between passes of repair, which alone may remove a second copy. Taking the oldest
+shards first would have put all of one old snapshot on the new disk, so each page of the list gives only its share.
+
+The first test of a node that can't hold a dead disk's shards never ended. It gave its slots away, but repair had filled the disk, and the garbage lay in
+a volume as large as that disk, which there was no room to compact. A real disk keeps 64 MiB or more from repair, so the test now uses shards that are freed
+without compaction. A repairing node that is full now also goes on giving slots away.
+
+## Repair
+
+The ceiling of 128 MiB a second is gone, since each disk now shares itself between purposes. `cairn-lab cold-repair --nodes 8 --code 4+2 --mebibytes 1200`,
+one run each, in the development profile on a machine with a load near 200. The disks are slowed so that they are the limit:
+
+| Disks | Operations a second | One disk writes | A dead disk | A dead node |
+|---|---|---|---|---|
+| 48 | 5 | 3.1 MB/s | 5.9 MB/s, read from 36 disks and written to 5 | 22.2 MB/s, read from 41 and written to 35 |
+| 96 | 2 | 1.6 MB/s | 2.4 MB/s, read from 26 and written to 8 | 8.5 MB/s, read from 83 and written to 66 |
+
+A node is rebuilt at 5 to 7 times one disk's rate. A disk reaches only 1.5 to 1.9 times, and the goal is 3. These runs can't show whether the rate grows with the disks:
+a disk held 17 to 37 MB, and at two operations a second the syncs and the probes of idle disks take much of the budget. A disk is rebuilt only on its own node, so that node's
+disks and link bound it. Giving a dead disk's share of slots to other nodes would lift the bound, but a slot's shards lie on all of a node's disks, so 36 times as much would move.
+
+Partial sums weren't built or measured. They would spare the rebuilding node's link, and no disk a read. The effect of a repair on the window wasn't measured either.
 
 ## What can't be had
 

@@ -45,6 +45,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Losing one failure domain may lose data, which wasn't so before. See `cairn status`.
+      - alert: CairnSpaceLow
+        expr: cairn_space_low == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster is over 80% full, or will be full within 60 days. `cairn status` says how much to add.
       - alert: CairnNodeFillingUp
         expr: cairn_node_free_bytes / (cairn_node_free_bytes + cairn_node_used_bytes) < 0.15
         for: 30m

@@ -85,6 +85,18 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: The cluster has lacked a node or full redundancy for 6 hours. See `cairn status`.
+  - name: the cluster runs low on space
+    interval: 1m
+    input_series:
+      - { series: cairn_space_low, values: 0x59 1x59 }
+    alert_rule_test:
+      - { eval_time: 59m, alertname: CairnSpaceLow, exp_alerts: [] }
+      - eval_time: 91m
+        alertname: CairnSpaceLow
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The cluster is over 80% full, or will be full within 60 days. `cairn status` says how much to add.
   - name: a node fills up
     interval: 1m
     input_series:

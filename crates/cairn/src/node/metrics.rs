@@ -6,6 +6,7 @@ use cairn_core::{Build, Context, Principal, Result};
 use cairn_env::{Handler, OsRuntime, Payload, Runtime};
 use cairn_ledger::fleet::Age;
 use cairn_ledger::messages::{GetStatus, Status};
+use cairn_ledger::policy::capacity::Capacity;
 use cairn_node::Node;
 use futures::future::BoxFuture;
 use hyper::{
@@ -201,6 +202,12 @@ impl Metrics {
         let (nodes, domains) = status.margin().map_or((0, 0), |margin| (margin.nodes, margin.domains));
         gauge("bearable_nodes", "How many more nodes all data can lose now", nodes as u64);
         gauge("bearable_domains", "How many whole failure domains all data can lose now", domains as u64);
+        let capacity = Capacity::of(&status.map, &status.usage(), status.growth);
+        let is_low = capacity.as_ref().is_some_and(|capacity| capacity.shortfall.is_some());
+        gauge("space_low", "Whether it is time to add nodes or disks", is_low.into());
+        if let Some(days) = capacity.and_then(|capacity| capacity.days_left) {
+            gauge("days_until_full", "At the last four weeks' rate of growth", days);
+        }
         gauge("level", "The format level that nodes may write", status.map.level.0.into());
         gauge("client_level", "The format level that hosts may write", status.map.client_level.0.into());
         gauge("epoch", "The epoch", summary.epoch.0);

@@ -134,3 +134,23 @@ fn draining_dead_machines_beyond_parity_names_the_loss_and_the_next_backup_heals
     assert_eq!(status["gone_nodes"].as_array().map(Vec::len), Some(3));
     host.expect_restores(&host.snapshot(&path)?, &path)
 }
+
+#[test]
+fn the_code_is_changed_under_load_and_status_counts_room_at_the_new_one() -> Result<()> {
+    let spec = ClusterSpec { code: Some("1+2".into()), ..ClusterSpec::nodes(4) };
+    under_load(&mut crate::start(spec)?, |cluster| {
+        let admin = cluster.admin();
+        // The share of the free space that is usable, in whole eighths.
+        let eighths =
+            |status: &Value| Some(status["usable_bytes"].as_u64()? * 8 / status["free_bytes"].as_u64()?);
+        admin.wait_for_status("data at 1+2", |status| {
+            status["snapshots"].as_u64() > Some(2) && eighths(status) == Some(2)
+        })?;
+        assert!(admin.run(&["code", "set", "4+2"])?.stderr.contains("add nodes first"));
+        assert!(cluster.host("other")?.run(&["code", "set", "2+2"])?.ok().is_err());
+        assert_eq!(admin.json(&["code", "set", "2+2"])?["code"], "2+2");
+        admin
+            .wait_for_status("room at 2+2", |status| status["code"] == "2+2" && eighths(status) > Some(2))?;
+        admin.wait_for_status("old data has been rewritten", |status| !status["last_collected"].is_null())
+    })
+}

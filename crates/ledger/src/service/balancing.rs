@@ -28,15 +28,16 @@ impl LedgerService {
     /// Runs while this node leads.
     pub(super) async fn keep_balancing(&self) {
         let (mut tidied, mut tidied_too_wide) = (Instant::now(), Instant::now());
-        let mut last_moving: Option<Instant> = None;
+        // The last leader may have been between two moves, and this one plans none until the nodes have reported.
+        let mut making_room_until = Instant::now() + REPORT_LIFE * 2;
         loop {
             let began = Instant::now();
             let ledger = self.replica.read().clone();
             if is_moving_to_room(ledger.map()) {
-                last_moving = Some(began);
+                making_room_until = making_room_until.max(began + BETWEEN_MOVES);
             }
             let mut usage = self.usage_now(&ledger);
-            usage.is_making_room = last_moving.is_some_and(|last| last.elapsed() < BETWEEN_MOVES);
+            usage.is_making_room = began < making_room_until;
             let usage = Arc::new(usage);
             *self.usage.lock() = usage.clone();
             let mut commands = Vec::new();
@@ -56,7 +57,7 @@ impl LedgerService {
             for command in commands {
                 // A small batch may be over before the next look.
                 if matches!(command, Command::MoveSlots(_)) {
-                    last_moving = Some(Instant::now() + pause);
+                    making_room_until = Instant::now() + pause + BETWEEN_MOVES;
                     Arc::make_mut(&mut self.usage.lock()).is_making_room = true;
                 }
                 // What fails is planned again.

@@ -42,3 +42,14 @@ impl Ledger {
         &self.growth
     }
 }
+
+#[test]
+fn growth_is_that_of_the_last_four_weeks_and_outlasts_a_clock_that_was_set_back() {
+    let (mut growth, hour) = (Growth::default(), |hours: u64| Timestamp(hours * 3_600_000));
+    (0..24).for_each(|hours| growth.note(hour(hours), hours));
+    assert_eq!(growth.bytes_per_day(), None);
+    (1..60).for_each(|day| growth.note(hour(day * 24), 1_000_000 + day * 100));
+    assert_eq!(growth.bytes_per_day(), Some(100));
+    growth.note(hour(40 * 24), 0);
+    assert_eq!(growth.bytes_per_day(), Some(0));
+}

@@ -56,7 +56,11 @@ impl Customer {
     /// Backs up a few times, which must succeed, while the cluster comes to rest with this many nodes.
     async fn back_up_until_settled(&mut self, cluster: &TestCluster, members: usize) {
         for _ in 0..3 {
-            self.back_up().await.unwrap();
+            if let Err(error) = self.back_up().await {
+                let status = cluster.admin.ledger.ask(GetStatus).await.unwrap();
+                let used: Vec<_> = status.reports.values().map(|report| report.used_bytes).collect();
+                panic!("{error}; {members} nodes at {} hold {used:?}", status.map.settings.code);
+            }
         }
         until_settled(cluster, members).await;
     }

@@ -39,6 +39,8 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let spindles: Vec<_> =
         (0..args.cluster.nodes * args.disks_per_node).map(spindle).collect::<Result<_>>()?;
+    // A running node would take a disk that is this busy for one that hangs.
+    println!("one disk writes {:.1} MB/s", rate_of(&spindles[0], args.operations)?);
     let mut cluster = LocalCluster::start(crate::cairn_binary()?, args.cluster.clone())?;
     cluster.kill_all()?;
     for (node, disks) in spindles.chunks(args.disks_per_node).enumerate() {
@@ -81,7 +83,6 @@ pub fn run(args: &Args) -> Result<()> {
         );
         spindles.iter().try_for_each(|spindle| spindle.cap(None))
     };
-    println!("one disk writes {:.1} MB/s", rate_of(&spindles[0], args.operations)?);
     let (first, second) =
         (&spindles[..args.disks_per_node], &spindles[args.disks_per_node..][..args.disks_per_node]);
     time("a disk", &first[..1], &|| {
@@ -111,7 +112,7 @@ fn list_disks(cluster: &LocalCluster, node: usize, disks: &[Spindle]) -> Result<
 
 /// Of one long file, in MB/s.
 fn rate_of(spindle: &Spindle, operations: u64) -> Result<f64> {
-    let (path, bytes) = (spindle.folder.join("trial"), noise(0, 64 << 20));
+    let (path, bytes) = (spindle.folder.join("trial"), noise(0, 32 << 20));
     spindle.cap(Some(operations))?;
     let began = Instant::now();
     write(&path, &bytes)?;
