@@ -22,7 +22,7 @@ impl Redundancy<'_> {
         let losses =
             |Margin { nodes, domains }| json!({ "disks": nodes, "nodes": nodes, "domains": domains });
         let writer = |writer: &Awaited| json!({ "host": writer.host, "began": units::rfc3339(writer.began), "holds_up": holds_up(writer) });
-        value["bears"] = json!(status.margin().map(losses));
+        value["bears"] = json!(status.margin().filter(|_| status.summary.lost_packs == 0).map(losses));
         value["ledger_bears"] = json!(status.ledger_margin());
         value["layout_bears_domain"] = json!(Domains::of(&status.map).can_bear_a_loss());
         value["gone_nodes"] = json!(self.gone());
@@ -89,8 +89,9 @@ impl Redundancy<'_> {
                 } else {
                     format!("or of {}", count(domains, "domain"))
                 };
+                let data = if self.status.summary.lost_packs == 0 { "all data" } else { "what isn't lost" };
                 format!(
-                    "code {code}; all data survives the loss of any {} or {}, {or}",
+                    "code {code}; {data} survives the loss of any {} or {}, {or}",
                     count(nodes, "disk"),
                     count(nodes, "node")
                 )
