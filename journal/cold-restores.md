@@ -72,7 +72,9 @@ Nights 26 to 28, with one node and one disk. The released build's single runs to
 | Databases | 1.34, 0.73, 0.69 | 94-127 | 89-92 | 1.36, 1.48, 1.37 | 139-171 | 70 |
 
 The mail host's two slow runs made hardly more operations than its fast one. The machine was short of memory and cores then, and we didn't find
-the cause. The kernel had stalled 900 times to compact memory for huge pages, so direct reads now use their buffers again. That wasn't timed.
+the cause. The kernel had stalled 900 times to compact memory for huge pages, so direct reads now use their buffers again.
+After that change, but also at a load that fell to 35, the mail host took 1.08, 1.09 and 1.14 s to rustic's 3.01, 3.04 and 3.32, and one folder
+took 0.34-0.37 s to 0.99.
 
 The database host is mostly patches, and reading their bases makes it fetch 82 MB where rustic reads 70.
 
