@@ -92,7 +92,9 @@ fn split(
     let mut shards: BTreeMap<_, (ObjectRef, Vec<Part>)> = BTreeMap::new();
     for (number, &Place { pack, offset, len }) in places.iter().enumerate() {
         let end = offset.checked_add(len).filter(|&end| end <= pack.len);
-        let (Some(group), Some(end)) = (map.group(pack.group), end) else { continue };
+        // An index entry may outlive its group, or name one that it never lay in.
+        let group = map.group(pack.group).filter(|group| !group.is_dissolved());
+        let (Some(group), Some(end)) = (group, end) else { continue };
         let Some(bytes) = expected(number).filter(|bytes| bytes.len() == len as usize) else { continue };
         let mut rest = &bytes[..];
         for (slot, range) in erasure::locate(group.code(), pack.len, offset..end) {

@@ -1,4 +1,4 @@
-use cairn_core::{ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef};
+use cairn_core::{ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef, Place};
 use cairn_ledger::Command;
 use cairn_store::{Options, Ranges};
 use cairn_world::Link;
@@ -129,5 +129,21 @@ fn hosts_read_neither_snapshot_records_nor_anything_once_revoked() {
         cluster.admin.submit(Command::RevokeHost("web".into())).await.unwrap();
         tokio::time::sleep(SECOND).await;
         assert_eq!(host.objects.read(pack, 0..60).await.unwrap_err().kind, ErrorKind::Denied);
+    });
+}
+
+#[test]
+fn nothing_matches_in_a_group_that_was_dissolved() {
+    on_cluster(6, "4+2", Options::default(), async |cluster| {
+        let job = cluster.job("job").await;
+        let packs = [job.put(5000).await.unwrap(), job.put(LARGE).await.unwrap()];
+        job.lease.close().await.unwrap();
+        cluster.admin.submit(Command::Dissolve(packs.map(|pack| pack.group).into())).await.unwrap();
+        for pack in packs {
+            assert!(cluster.map().await.group(pack.group).unwrap().is_dissolved());
+            let place = Place { pack, offset: 0, len: 100 };
+            let expected = move |_| Some(content(pack.len as usize)[..100].to_vec());
+            assert_eq!(cluster.objects().compare(vec![place], expected).await, [false]);
+        }
     });
 }
