@@ -1,7 +1,6 @@
 //! A snapshot's files as one stream: a single file's bytes, or a tar archive.
 
 use std::{
-    collections::{HashMap, hash_map},
     io::{self, Read, Write},
     mem,
     sync::Arc,
@@ -18,7 +17,7 @@ use futures::{
 };
 use tokio::sync::mpsc;
 
-use super::{Depth, Identity, Scope, SnapshotPath, Step, Tree, Walk, tar};
+use super::{Depth, FirstNames, Identity, Scope, SnapshotPath, Step, Tree, Walk, tar};
 use crate::tree::{Content, Entry, Kind, Region};
 
 /// The content that is decoded in one go, and how many such batches are decoded ahead of the output.
@@ -43,16 +42,9 @@ pub async fn write_tar(
     path: SnapshotPath,
     out: &mut impl Write,
 ) -> Result<()> {
-    let mut first_names = HashMap::new();
+    let mut first_names = FirstNames::new();
     let frame = move |path: &SnapshotPath, entry: &Entry| {
-        let first_name = match Identity::of(entry).map(|identity| first_names.entry(identity)) {
-            Some(hash_map::Entry::Occupied(known)) => Some(known.into_mut()),
-            Some(hash_map::Entry::Vacant(place)) => {
-                place.insert(path.clone());
-                None
-            }
-            None => None,
-        };
+        let first_name = first_names.earlier(Identity::all_of(entry), || Arc::new(path.clone()));
         let has_content = first_name.is_none() && matches!(entry.kind, Kind::File(_));
         let padding = if has_content { entry.size().wrapping_neg() % tar::BLOCK_BYTES } else { 0 };
         let head = tar::head(path, entry, first_name.as_deref())?.unwrap_or_default();

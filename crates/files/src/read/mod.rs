@@ -29,7 +29,7 @@ pub use self::{
     walk::{Depth, Step, Walk},
 };
 pub(crate) use self::{
-    content::Identity,
+    content::{FirstNames, Identity},
     node::{Listed, Node, read_nodes},
     scope::Scope,
 };

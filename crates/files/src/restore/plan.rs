@@ -1,7 +1,6 @@
 //! Cuts a walk into batches of work. Nothing here does I/O.
 
 use std::{
-    collections::{HashMap, hash_map},
     mem,
     sync::{
         Arc,
@@ -16,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::{draft::Draft, place::Place};
 use crate::{
-    read::{Identity, Scope, SnapshotPath, Step},
+    read::{FirstNames, Identity, Scope, SnapshotPath, Step},
     tree::{Entry, Kind, Region},
 };
 
@@ -145,7 +144,7 @@ pub struct Planner {
     folder: Arc<Place>,
     open_folders: Vec<Entry>,
     current: Option<Current>,
-    originals: HashMap<Identity, Arc<Original>>,
+    originals: FirstNames<Arc<Original>>,
 }
 
 impl Planner {
@@ -156,7 +155,7 @@ impl Planner {
             folder: root,
             open_folders: Vec::new(),
             current: None,
-            originals: HashMap::new(),
+            originals: FirstNames::new(),
         }
     }
 
@@ -219,7 +218,8 @@ impl Planner {
             return self.open_folders.push(entry);
         }
         let mut destination = Destination { folder: self.folder.clone(), entry, original: None };
-        let original = self.earlier_name(&mut destination);
+        let original =
+            self.originals.earlier(Identity::all_of(&destination.entry), || destination.make_original());
         self.push_file(destination, original);
     }
 
@@ -234,17 +234,6 @@ impl Planner {
             None => Some(Write::Part(Arc::new(Draft::new(destination)), 0, Vec::new())),
         };
         self.advance(Current { write, offset: 0, size });
-    }
-
-    /// Remembers the destination if it is the first name of its file.
-    fn earlier_name(&mut self, destination: &mut Destination) -> Option<Arc<Original>> {
-        match self.originals.entry(Identity::of(&destination.entry)?) {
-            hash_map::Entry::Occupied(known) => Some(known.get().clone()),
-            hash_map::Entry::Vacant(place) => {
-                place.insert(destination.make_original());
-                None
-            }
-        }
     }
 
     fn push_piece(&mut self, len: u64, piece: Piece) {

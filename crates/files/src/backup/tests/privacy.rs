@@ -5,7 +5,10 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use rustix::fs::{XattrFlags, setxattr};
 
 use super::*;
-use crate::backup::privacy::PRIVATE_BYTES;
+use crate::{
+    backup::privacy::PRIVATE_BYTES,
+    read::{FirstNames, Identity},
+};
 
 impl Host {
     /// A host whose source everyone may reach, whatever the umask.
@@ -110,4 +113,26 @@ fn a_commands_short_output_is_private() {
         assert_eq!(host.is_private(path), len <= PRIVATE_BYTES);
         assert_eq!(host.content(&host.entry(path)), output);
     }
+}
+
+#[test]
+fn a_private_and_a_shared_name_of_one_file_are_restored_as_one() {
+    let mut host = Host::open_to_all();
+    ["closed/other", "open/file", "open/other"].iter().for_each(|name| host.write_public(name, 5000));
+    host.write("open/other", noise(1, 5000));
+    fs::hard_link(host.path("open/file"), host.path("closed/file")).unwrap();
+    host.set_mode("closed", 0o700);
+    host.back_up();
+    assert_eq!(host.private_names(), ["closed/file", "closed/other"]);
+
+    let [private, shared] = ["closed/file", "open/file"].map(|name| host.entry(&host.path(name)));
+    let mut first_names = FirstNames::new();
+    let mut earlier = |entry: &Entry| first_names.earlier(Identity::all_of(entry), || "first");
+    assert_eq!([earlier(&private), earlier(&shared)], [None, Some("first")]);
+    assert_eq!(earlier(&Entry { stamp: None, ..shared.clone() }), Some("first"));
+
+    // Another file may have been given the inode, with the same length and mtime.
+    let mut successor = Entry { kind: host.entry(&host.path("open/other")).kind, ..shared };
+    successor.stamp.as_mut().unwrap().ctime.seconds += 1;
+    assert_eq!(earlier(&successor), None);
 }
