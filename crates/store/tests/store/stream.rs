@@ -118,3 +118,32 @@ fn a_rotten_file_of_the_first_release_gives_way_to_its_replacement_wherever_the_
         });
     }
 }
+
+/// Repair would take such a shard for sound, and remove the real one from the disk that it had been moved to.
+#[test]
+fn a_removed_shard_never_comes_back_as_a_hole() {
+    for (first, is_full) in [(100_000, false), (100_000, true), (MB, false), (MB, true)] {
+        for changes in 0..30 {
+            World::run(changes as u64, async |world| {
+                let drive = world.drive();
+                let (process, shelf) = open(&world, &drive).await;
+                for len in (first..first + 4).chain([10]) {
+                    put(&shelf, len).await.unwrap();
+                }
+                // This gives the volume a table.
+                remove(&shelf, &[10]).await.unwrap();
+                if is_full {
+                    drive.fill();
+                }
+                let victim = process.clone();
+                drive.after_changes(changes, move || victim.crash());
+                process.run(async move { remove(&shelf, &[first, first + 2]).await }).await;
+                process.crash();
+                drive.after_changes(usize::MAX, || {});
+                drive.mend();
+                let listed = sound_shards(&open(&world, &drive).await.1).await;
+                assert!(listed.contains(&(first + 1)) && listed.contains(&(first + 3)));
+            });
+        }
+    }
+}

@@ -57,17 +57,42 @@ impl Log {
         if is_remnant || is_sparse { self.empty_out(name) } else { Ok(()) }
     }
 
-    /// In that order, so that no table lists a hole. A disk too full for the table has no choice: after a crash, its
-    /// removed shards come back as rotten. Says whether the file system can punch holes.
+    /// In that order, if the disk has room. Says whether the file system can punch holes.
     fn write_table_and_punch(&self, name: VolumeName, table: &Table) -> io::Result<bool> {
-        let write = || self.folder.replace(&name.table_file(), &table.encode());
-        match write() {
-            Ok(()) => self.punch(name, table),
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                self.punch(name, table).and_then(|can_punch| write().map(|()| can_punch))
-            }
-            Err(error) => Err(error),
+        let is_written = self.write_or_remove_table(name, table)?;
+        let can_punch = self.punch(name, table)?;
+        if !is_written {
+            self.folder.replace(&name.table_file(), &table.encode())?;
         }
+        Ok(can_punch)
+    }
+
+    /// Comes before any hole. After a crash, a removed shard that a table still listed would pass for sound, and
+    /// repair might remove the real one from the disk that it had been moved to. Says whether the table was written.
+    fn write_or_remove_table(&self, name: VolumeName, table: &Table) -> io::Result<bool> {
+        let unless_full = |result: io::Result<()>| match result {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(false),
+            result => result.map(|()| true),
+        };
+        let may_vouch = !self.catalog.lock().is_unsynced(name);
+        let write = || {
+            Ok::<_, io::Error>(
+                may_vouch && unless_full(self.folder.replace(&name.table_file(), &table.encode()))?,
+            )
+        };
+        if write()? {
+            return Ok(true);
+        }
+        // A disk that is too full even for this has no choice but to go on.
+        unless_full(
+            remove_if_there(&*self.folder, &name.table_file()).and_then(|()| self.folder.sync_dir()),
+        )?;
+        // The old table's room may be enough.
+        let written = write();
+        if !matches!(written, Ok(true)) {
+            self.catalog.lock().outdate_table(name);
+        }
+        written
     }
 
     fn punch(&self, name: VolumeName, table: &Table) -> io::Result<bool> {
@@ -106,9 +131,12 @@ impl Log {
     /// Moves a volume's shards to the open one, and removes it. A crash in between leaves two copies.
     fn empty_out(&self, name: VolumeName) -> io::Result<()> {
         self.close_if_open(name);
-        let records = self.catalog.lock().table(name).records;
+        let table = self.catalog.lock().table(name);
+        if !table.records.is_empty() {
+            self.write_or_remove_table(name, &table)?;
+        }
         let file = self.folder.open(&name.file());
-        for step in steps(&records) {
+        for step in steps(&table.records) {
             // Hands back what has been moved, so that compaction works on a full disk. Not every file system can.
             if let Ok(file) = &file {
                 let _ = file.punch_hole(0, step[0].offset);
