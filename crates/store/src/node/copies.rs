@@ -5,7 +5,11 @@
 //! for a shard that the node holds, and never counts as one. So it may be lost, cut short or rotten at any time: the
 //! read then goes to the disk. The scrub and a check's survey don't come through here.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use cairn_core::{ObjectId, ObjectKind, Result};
@@ -63,6 +67,8 @@ impl Tail {
 struct Kept {
     tails: BTreeMap<ObjectId, Tail>,
     bytes: u64,
+    /// Files that couldn't be removed, as while the SSD was failing.
+    unremoved: BTreeSet<String>,
 }
 
 impl Kept {
@@ -77,6 +83,7 @@ impl Kept {
             return Some(tail);
         }
         let replaced = self.remove(tail.header.object.id);
+        self.unremoved.remove(&tail.name());
         self.bytes += tail.disk_bytes();
         self.tails.insert(tail.header.object.id, tail);
         replaced.filter(|replaced| *replaced != tail)
@@ -162,7 +169,9 @@ impl Copies {
         let write = move |this: &Self, folder: &dyn Disk| {
             let written = folder.open_or_create(&tail.name()).and_then(|file| file.write_at(&frames, 0));
             let spare = if written.is_ok() { this.kept.lock().insert(tail) } else { Some(tail) };
-            spare.inspect(|spare| drop(folder.remove(&spare.name())));
+            if let Some(spare) = spare {
+                this.remove_file(folder, spare.name());
+            }
         };
         self.in_folder(write).await;
     }
@@ -225,9 +234,11 @@ impl Copies {
         self.remove(&orphans.collect::<Vec<_>>()).await;
     }
 
-    /// Gives way, oldest first, to whatever else has grown on the SSD.
+    /// Gives way, oldest first, to whatever else has grown on the SSD. It also tries failed removals again.
     pub async fn make_room(self: &Arc<Self>) {
         let trim = |this: &Self, folder: &dyn Disk| {
+            let unremoved = std::mem::take(&mut this.kept.lock().unremoved);
+            unremoved.into_iter().for_each(|name| this.remove_file(folder, name));
             let oldest_if_over = || {
                 let kept = this.kept.lock();
                 let (oldest, bytes, count) =
@@ -239,15 +250,23 @@ impl Copies {
                 this.discard(folder, id);
             }
         };
-        if self.kept.lock().bytes > 0 {
+        let has_files = |kept: &Kept| kept.bytes > 0 || !kept.unremoved.is_empty();
+        if has_files(&self.kept.lock()) {
             self.in_folder(trim).await;
         }
     }
 
-    /// A file that can't be removed is met again at the next start.
     fn discard(&self, folder: &dyn Disk, id: ObjectId) {
         let removed = self.kept.lock().remove(id);
-        removed.inspect(|tail| drop(folder.remove(&tail.name())));
+        if let Some(tail) = removed {
+            self.remove_file(folder, tail.name());
+        }
+    }
+
+    fn remove_file(&self, folder: &dyn Disk, name: String) {
+        if folder.remove(&name).is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+            self.kept.lock().unremoved.insert(name);
+        }
     }
 
     async fn in_folder<T: Send + 'static>(

@@ -103,3 +103,29 @@ fn copies_go_with_their_shards_and_give_way_on_a_filling_ssd() {
         host.restore(small, &tree).await
     });
 }
+
+#[test]
+fn copies_that_a_failing_ssd_kept_go_once_it_works_again() {
+    scenario(with_disks(), async |cluster, host| {
+        let snapshot = host.back_up(&Tree::of(0..400)).await?;
+        sleep(MINUTE).await;
+        let leader = cluster.leader().unwrap().id;
+        let has_copies = |machine: &Machine| machine.id != leader && !copies(machine).is_empty();
+        let machine = cluster.machines().into_iter().rfind(has_copies).unwrap();
+        cluster.forget(vec![snapshot]).await?;
+        let mut stop = cluster.world.stop_at("collect.marked_again");
+        let fail_meanwhile = async {
+            stop.reached().await;
+            machine.drive.die();
+            drop(stop);
+        };
+        futures::future::join(cluster.collect(), fail_meanwhile).await.0?;
+        sleep(MINUTE).await;
+        machine.drive.revive();
+        cluster.until_healthy().await;
+        cluster.collect().await?;
+        sleep(MINUTE).await;
+        assert_eq!(copies(&machine), []);
+        Ok(())
+    });
+}
