@@ -128,5 +128,5 @@ unnoticed because the code that it removed was redundant, and that code is gone.
 On a real kernel, `cairn-lab faults load` ran while every node's ext4 was shut down at once without flushing its log, every 3 to 7 s.
 One node at 1+0 took 18 and 19 cuts, and six at 4+2 took 15. Nothing acknowledged was lost, and `check --read-data` passed each time.
 In the first run, two backups that the load had stopped were ended by a signal, about when the shell that started the run ended.
-That didn't recur in a session of its own, and its cause wasn't established. A loop device keeps what it was given, so these runs don't
+That didn't recur once the run was detached from its shell, and its cause wasn't established. A loop device keeps what it was given, so these runs don't
 test a disk's own write cache.

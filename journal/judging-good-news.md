@@ -55,3 +55,6 @@ verdict. The log shows a commit a millisecond before, most likely an expiry, so 
 | 2976 | A chunk's only copy lay on a node that the ledger had marked down, but that still answered the host's survey | The product: a shard counts only on a node that is marked up |
 | 6214, 8633 | A recovery ran with more nodes away than the code bears, and ended well without packs that no snapshot needed | The judge: P3 excuses the chunks of just those packs. Waiting for them would keep a cluster from collecting, to save an upload |
 | 5330 | A volume's table rotted after a shard had been removed. The judge opens a copy of the disk, as a start would, and so saw the shard again | The judge: a node whose table is still rotten is restarted first, and must then sweep it |
+
+After the work on slow disks, seven seeds of 10,000 failed with garbage left on a node. Those that were traced were copies of metadata on
+an SSD that had failed for a while: a removal that failed was forgotten until the next start. It is now tried again at each sweep.

@@ -132,6 +132,7 @@ fn draining_dead_machines_beyond_parity_names_the_loss_and_the_next_backup_heals
     let status = admin.wait_for_status("the loss to be known", |status| status["damaged_snapshots"] == 1)?;
     assert_eq!(status["nodes"].as_array().map(Vec::len), Some(6));
     assert_eq!(status["gone_nodes"].as_array().map(Vec::len), Some(3));
+    assert!(status["bears"].is_null(), "{status}");
     host.expect_restores(&host.snapshot(&path)?, &path)
 }
 

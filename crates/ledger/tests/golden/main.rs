@@ -2,7 +2,7 @@
 //!
 //! A line is `state HEX`, or `COMMAND VERDICT DIGEST HEX` for an entry and the state after it. The first release wrote
 //! `level1.log`, from [`script`]; it must never change. `level2.log` may change until level 2 is released:
-//! `CAIRN_REWRITE_GOLDEN=1 cargo test -p cairn-ledger --test golden -- --ignored` writes it again.
+//! `CAIRN_REWRITE_GOLDEN=1 cargo test -p cairn-ledger --test golden` writes it again.
 
 mod script;
 
@@ -47,7 +47,6 @@ fn the_first_releases_log_gives_the_states_that_it_gave_then() {
 }
 
 #[test]
-#[ignore = "level 2 may change until it is released; write its log again then, and remove this line"]
 fn the_log_of_level_2_gives_the_states_that_it_gave_when_it_was_written() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/level2.log");
     if std::env::var_os("CAIRN_REWRITE_GOLDEN").is_some() {
