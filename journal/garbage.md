@@ -86,3 +86,10 @@ Mail is stored 4% larger than by 0.1.0, with more waste and the copies on the SS
 The assessment of a loss takes any offered copy of a data chunk for a survivor. If that copy is forged and no check has rejected it yet,
 the snapshot passes for whole. We left this. A node can't tell a forgery from another compression. A rule by length is evaded by padding, and one
 by age fails once the forgery has been copied forward. Either would also call honest snapshots damaged that no backup would then heal.
+
+## A round's end was known only to its leader
+
+A change to the shelf shifted the draws of the test that kills a node every five seconds, and it ran out of time. Its round had ended, but
+the leader died, or a job of the cluster's own did the last step, before the caller heard of it. The next leader knew nothing of the
+caller's ticket, and began a second round. Other seeds reported no packs retired after retiring 3,000. The members now keep how the
+last round ended, so whichever of them leads next can answer, and a round counts its own retirements in its bookmarks.

@@ -20,7 +20,7 @@ use tokio::{
 use crate::{
     assessment,
     clock::{ReadClock, agreed_time},
-    collection::{self, Attempt, Options, Progress},
+    collection::{self, Attempt, Ending, Options, Progress, Retired},
     crew::Worker,
     recoding, retention,
 };
@@ -53,6 +53,8 @@ struct Report {
     job: u64,
     progress: Progress,
     outcome: Option<Result<()>>,
+    /// Known once the caller's own round has ended.
+    retired: Retired,
 }
 
 /// Runs a collection in the cluster and waits for it, through changes of leader.
@@ -73,6 +75,9 @@ pub async fn collect(
         total = report.progress.after(&earlier);
         show(&total);
         if let Some(outcome) = report.outcome {
+            // A leader may have died between retiring packs and saying so.
+            total.packs_retired = total.packs_retired.max(report.retired.packs);
+            total.bytes_freed = total.bytes_freed.max(report.retired.bytes);
             return outcome.map(|()| total);
         }
     }
@@ -151,7 +156,12 @@ impl Collector {
         call.check_ledger(self.replica.read().id())?;
         let job = self.job(call.request, Goal::OwnRound);
         let outcome = timeout(REPORT_INTERVAL, job.outcome).await.ok();
-        Ok(Routed::Served(Report { job: job.id, progress: *job.progress.borrow(), outcome }))
+        let retired = self.ending_of(job.ticket).map(|ending| ending.retired).unwrap_or_default();
+        Ok(Routed::Served(Report { job: job.id, progress: *job.progress.borrow(), outcome, retired }))
+    }
+
+    fn ending_of(&self, ticket: u64) -> Option<Ending> {
+        self.worker.last_word::<Ending>().filter(|ending| ending.ticket == ticket)
     }
 
     fn job(self: &Arc<Self>, Collect { ticket, options }: Collect, goal: Goal) -> Job {
@@ -182,6 +192,11 @@ impl Collector {
         let mut attempt =
             Attempt { ticket, options, is_retry: false, is_cramped: false, has_advanced: false };
         loop {
+            // Another leader or job may have finished this job's round, and a second would take as long again.
+            if let Some(ending) = self.ending_of(ticket) {
+                progress.send_modify(|progress| *progress = ending.progress.after(progress));
+                return Ok(());
+            }
             match collection::collect(&self.cluster, &self.replica, &mut attempt, &progress).await {
                 Ok(begun_by) if begun_by != ticket && goal == Goal::OwnRound => failures = 0,
                 Ok(_) => {

@@ -12,7 +12,7 @@ use cairn_core::{ErrorKind, Result};
 use cairn_ledger::{Lease, Replica, Role};
 use tokio::{sync::watch, time::Instant};
 
-use super::{Options, Progress, fading, notes::Notes, round::Round, schedule, survey::Nominate};
+use super::{Ending, Options, Progress, fading, notes::Notes, round::Round, schedule, survey::Nominate};
 use crate::{
     clock::agreed_time,
     crew::{Crew, ENDLESS},
@@ -95,7 +95,9 @@ async fn run(
     });
     if !is_interrupted && !dry_run {
         round.attempt.has_advanced = false;
-        round.crew.discard_bookmarks().await;
+        let Notes { ticket, retired, .. } = round.notes;
+        let ending = Ending { ticket, progress: progress.borrow().without_deeds(0), retired };
+        round.crew.discard_bookmarks(outcome.is_ok().then_some(ending)).await;
     }
     outcome.map(|()| round.notes.ticket)
 }

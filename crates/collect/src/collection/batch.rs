@@ -137,6 +137,7 @@ impl Round<'_> {
             progress.packs_pinned += (batch.len() - retired.len()) as u64;
             progress.phase = Phase::Sweeping;
         });
+        self.notes.retired.add(batch.iter().filter(|victim| retired.contains(&victim.pack.id)));
         self.has_unsaved_work = true;
         self.cluster.env.step("collect.retired").await;
         self.cluster.objects.wait_swept(self.cluster.ledger.position()).await?;

@@ -37,3 +37,4 @@ pub(crate) fn serve(worker: &Arc<Worker>, router: &mut Router) {
     worker.serve::<plan::Plan>(router);
     worker.serve::<carry::Carry>(router);
 }
+pub(crate) use self::progress::{Ending, Retired};

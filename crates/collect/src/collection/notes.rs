@@ -6,7 +6,7 @@ use cairn_core::{Epoch, ObjectId};
 use cairn_ledger::{Ledger, PackSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Progress, plan::Scope, survey::Nominate, victims::Candidate};
+use super::{Progress, Retired, plan::Scope, survey::Nominate, victims::Candidate};
 use crate::crew::Stretch;
 
 #[derive(Serialize, Deserialize)]
@@ -21,6 +21,7 @@ pub struct Notes {
     pub chosen_after_loss: Epoch,
     pub batch: Batch,
     pub progress: Progress,
+    pub retired: Retired,
 }
 
 /// What comes next. A stage that joins lists the ids that it has yet to cover.
@@ -58,7 +59,7 @@ impl Batch {
 
 impl Notes {
     pub fn new(ticket: u64, nominate: Nominate) -> Self {
-        let (victims, batch, progress) = Default::default();
+        let (victims, batch, progress, retired) = Default::default();
         Self {
             ticket,
             nominate,
@@ -67,11 +68,13 @@ impl Notes {
             chosen_after_loss: Epoch(0),
             batch,
             progress,
+            retired,
         }
     }
 
     /// The bookmark may be older than its batch's retirement.
     pub fn drop_retired(&mut self, ledger: &Ledger) {
+        self.retired.add(self.batch.victims.iter().filter(|victim| !ledger.packs().is_live(victim.pack.id)));
         for victims in [&mut self.victims, &mut self.batch.victims] {
             victims.retain(|victim| ledger.packs().is_live(victim.pack.id));
         }

@@ -5,6 +5,8 @@ use std::{fmt, time::Duration};
 use cairn_core::Epoch;
 use serde::{Deserialize, Serialize};
 
+use super::victims::Candidate;
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Options {
     /// How long the uploads of a crashed backup are spared. `None` is what the policy says.
@@ -83,4 +85,29 @@ impl Progress {
         let packs_chosen = victims_left as u64;
         Self { packs_chosen, packs_retired: 0, bytes_freed: 0, bytes_copied: 0, backups_evicted: 0, ..self }
     }
+}
+
+/// What a round has retired, under all the leaders that it has had.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Retired {
+    pub packs: u64,
+    pub bytes: u64,
+}
+
+impl Retired {
+    pub(super) fn add<'a>(&mut self, victims: impl Iterator<Item = &'a Candidate>) {
+        for victim in victims {
+            self.packs += 1;
+            self.bytes += u64::from(victim.pack.len);
+        }
+    }
+}
+
+/// How a round ended.
+#[derive(Serialize, Deserialize)]
+pub struct Ending {
+    /// Of the job that began it.
+    pub ticket: u64,
+    pub progress: Progress,
+    pub retired: Retired,
 }

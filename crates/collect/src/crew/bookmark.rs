@@ -19,7 +19,7 @@ use super::share::PAGE_RECORDS;
 use crate::sorter::{Record, Sorter};
 
 /// Raise the version whenever a set, a record or the coordinator's notes change. The round then starts over.
-const FRAME: Envelope = Envelope { name: "bookmark", magic: *b"CBMK", version: 4 };
+const FRAME: Envelope = Envelope { name: "bookmark", magic: *b"CBMK", version: 5 };
 const PREFIX: &str = "bookmark-";
 /// An empty file that is there from the start of a round to its end.
 const UNFINISHED: &str = "bookmark-unfinished";

@@ -56,7 +56,7 @@ impl Crew {
             let bookmark = label.map(|label| label.id);
             (crew.bookmark, crew.worked_before) =
                 (bookmark, label.map_or(Duration::ZERO, |label| label.worked));
-            crew.perform(&Tidy { keep: bookmark, is_unfinished: true }).await?;
+            crew.perform(&Tidy { keep: bookmark, is_unfinished: true, last_word: None }).await?;
             return Ok((crew, was_interrupted || bookmark.is_some()));
         }
     }
@@ -90,10 +90,12 @@ impl Crew {
         Ok(is_whole)
     }
 
-    /// One member that hears of this is enough: no bookmark is whole after that.
-    pub async fn discard_bookmarks(mut self) {
+    /// One member that hears of this is enough: no bookmark is whole after that. Each keeps `last_word`, in
+    /// case it leads before the round's caller has heard of the end.
+    pub async fn discard_bookmarks(mut self, last_word: Option<impl Serialize>) {
+        let last_word = last_word.map(|word| envelope::encode(&word));
         self.steps_taken += 1;
-        let step = wire::encode(&Tidy { keep: None, is_unfinished: false });
+        let step = wire::encode(&Tidy { keep: None, is_unfinished: false, last_word });
         let members = self.roster.members.iter();
         join_all(
             members.map(|member| member.perform::<Tidy>(&self.env, self.steps_taken, step.clone().into())),
@@ -114,6 +116,7 @@ impl Share {
 pub struct Tidy {
     keep: Option<BookmarkId>,
     is_unfinished: bool,
+    last_word: Option<Vec<u8>>,
 }
 
 impl Step for Tidy {
@@ -121,6 +124,9 @@ impl Step for Tidy {
     type Report = ();
 
     async fn run(self, share: Arc<Share>) -> Result<()> {
+        if let Some(word) = self.last_word {
+            *share.last_word.lock() = word;
+        }
         let tidy = move |share: &Share| {
             share.keep_only(self.keep).and(share.bookmarks.note_unfinished(self.is_unfinished))
         };

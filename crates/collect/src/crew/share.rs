@@ -115,6 +115,7 @@ pub struct Share {
     pub replica: Replica,
     pub(super) run: WriterId,
     pub(super) bookmarks: Bookmarks,
+    pub(super) last_word: Arc<Mutex<Vec<u8>>>,
     pub trace: bool,
     pub pace: Pace,
     pub memory: Memory,
@@ -152,6 +153,7 @@ impl Share {
             replica: worker.replica.clone(),
             run,
             bookmarks: worker.bookmarks.clone(),
+            last_word: worker.last_word.clone(),
             pace: Pace::new(worker.replica.clone()),
             trace,
             memory,
@@ -181,7 +183,8 @@ impl Share {
         #[rustfmt::skip]
         let Self {
             trees, located, new_marks, marks, references, hits, moves, doomed,
-            cluster: _, replica: _, run: _, bookmarks: _, trace: _, pace: _, memory: _, roster: _, parcels: _, usage: _,
+            cluster: _, replica: _, run: _, bookmarks: _, last_word: _, trace: _, pace: _,
+            memory: _, roster: _, parcels: _, usage: _,
             fading: _,
         } = self;
         act(&mut *trees.arrived.lock())?;

@@ -93,6 +93,8 @@ pub struct Worker {
     pub(super) replica: Replica,
     pub(super) scratch: Arc<dyn Disk>,
     pub(super) bookmarks: Bookmarks,
+    /// What the coordinator said at the end of the last round.
+    pub(super) last_word: Arc<Mutex<Vec<u8>>>,
     runs: Mutex<BTreeMap<WriterId, Enlistment>>,
     /// What the last round left for the next.
     remembered: Mutex<Option<Arc<Sorter<Line>>>>,
@@ -113,6 +115,7 @@ impl Worker {
             replica,
             scratch,
             bookmarks,
+            last_word: Arc::default(),
             runs: Mutex::default(),
             remembered: Mutex::default(),
         });
@@ -139,6 +142,10 @@ impl Worker {
     /// Whether this node holds part of a round that may be resumed.
     pub async fn has_bookmark(&self) -> bool {
         !self.kept().await.labels.is_empty()
+    }
+
+    pub fn last_word<T: serde::de::DeserializeOwned>(&self) -> Option<T> {
+        cairn_core::envelope::decode(&self.last_word.lock(), "the end of a round").ok()
     }
 
     async fn kept(&self) -> Kept {
