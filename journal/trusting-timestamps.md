@@ -56,3 +56,19 @@ ZFS and F2FS weren't at hand. Their locks were read in `zfs_read` and `f2fs_seek
 
 `RWF_DONTCACHE` does just what is wanted, but needs Linux 6.14. Dropping all that was read would evict a database's hot pages. So
 `mincore` notes what was cached before each section, and only the rest is dropped after it.
+
+## The price
+
+On a warm SSD this version is slower than the first, and these changes are one cause among several: each backup also asks the leader
+about its jobs and about doubtful groups, and messages have a slower encoding that lets them grow. How the cost divides wasn't measured.
+
+| On 32 idle cores | 0.1.0 | Now, from one run of two nights |
+|---|---|---|
+| The window of 2,000 hosts, one node, s | 1.17-1.55 | 1.40, 1.90 |
+| The same at 4+2 | 1.61-2.14 | 1.86, 2.53 |
+| The clients' processor time, one node, s | 22-27 | 29, 41 |
+| A first backup of a copy of `/usr/share`, s | 0.58, 0.76 | 1.66 |
+| The same, unchanged | | level |
+
+In a profile of that first backup, asking which pages are cached took 5% of the processor time, and settling files 1.4%. The tree had
+been synced for the profile. One that was just written is also written back file by file, which a lease used to spare it.
