@@ -79,6 +79,7 @@ struct State {
     failing_syncs: usize,
     syncs_lack_space: bool,
     failing_folder_syncs: usize,
+    failing_reads: usize,
     tripwire: Option<(usize, Box<dyn FnOnce() + Send>)>,
     arm: Arm,
     is_dead: bool,
@@ -240,6 +241,11 @@ impl Drive {
         self.state.lock().failing_folder_syncs = count;
     }
 
+    /// Makes the next `count` reads of open files fail with `EIO`.
+    pub fn fail_reads(&self, count: usize) {
+        self.state.lock().failing_reads = count;
+    }
+
     /// Makes every call fail with `EIO`, until [`Drive::revive`].
     pub fn die(&self) {
         self.state.lock().is_dead = true;
@@ -266,7 +272,7 @@ impl Drive {
         self.set_mounted(true);
         let mut state = self.state.lock();
         (state.is_dead, state.is_out_of_inodes, state.failing_folder_syncs) = (false, false, 0);
-        (state.capacity_bytes, state.failing_syncs, state.tripwire) = (None, 0, None);
+        (state.capacity_bytes, state.failing_syncs, state.failing_reads, state.tripwire) = (None, 0, 0, None);
     }
 
     /// Every file's path, such as `"store/00.log"`, and size.
@@ -451,7 +457,13 @@ impl File for OpenFile {
         if self.size()?.saturating_sub(offset) < buffer.len() as u64 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        self.handle.reading()?.arm.read(Arc::as_ptr(&self.inode).addr(), offset, buffer.len());
+        let mut state = self.handle.reading()?;
+        if state.failing_reads > 0 {
+            state.failing_reads -= 1;
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
+        state.arm.read(Arc::as_ptr(&self.inode).addr(), offset, buffer.len());
+        drop(state);
         self.inode.lock().cached.read(buffer, offset);
         Ok(())
     }

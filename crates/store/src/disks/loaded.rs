@@ -145,9 +145,10 @@ impl LoadedDisk {
         Ok(())
     }
 
-    /// Removes those of the shards that are here. Says whether there was anything to do.
-    pub async fn remove(&self, ids: &[ObjectId]) -> Result<bool> {
-        let ids: Vec<_> = ids.iter().copied().filter(|&id| self.shelf.find(id).is_some()).collect();
+    /// Removes those of the shards that are here, and still unwanted after the wait for a turn. Says whether there was
+    /// anything to do.
+    pub async fn remove(&self, ids: &[ObjectId], is_unwanted: impl Fn(&ShardHeader) -> bool) -> Result<bool> {
+        let mut ids: Vec<_> = ids.iter().copied().filter(|&id| self.shelf.find(id).is_some()).collect();
         if ids.is_empty() && !self.shelf.is_untidy() {
             return Ok(false);
         }
@@ -157,7 +158,13 @@ impl LoadedDisk {
                 let work = Work::Read { bytes: 0, seeks: TABLE_SEEKS + ids.len() / REMOVALS_A_SEEK };
                 drop(self.schedule.enter(Purpose::Collection, work).await);
             }
-            self.shelf.remove(ids).await?;
+            ids.retain(|&id| self.shelf.find(id).is_some_and(|(header, _)| is_unwanted(&header)));
+            let rot_findings = self.shelf.rot_findings();
+            let removed = self.shelf.remove(ids).await;
+            if self.shelf.rot_findings() > rot_findings {
+                self.rot_found.notify_one();
+            }
+            removed?;
             self.measure().await.map(|()| true)
         };
         self.until(|service| service != Service::Full, remove).await.unwrap_or(Ok(false))
@@ -191,4 +198,27 @@ impl LoadedDisk {
             done = work => Ok(done),
         }
     }
+}
+
+#[test]
+fn a_shard_that_is_wanted_again_while_its_removal_waits_is_kept() {
+    use crate::shard::tests::{content, header};
+
+    cairn_world::World::run(0, async |world| {
+        let (process, shard) = (world.start("node", cairn_core::Principal::Admin), header(1, 0, 100));
+        let folder = process.mount(&world.drive());
+        let disk =
+            LoadedDisk::load(process.env(), folder, None, String::new(), Arc::default()).await.unwrap();
+        disk.shelf.put(shard, shard.frame(&content(100))).await.unwrap();
+        let backup = disk.wait_for_turn(Purpose::Backup, 1).await.unwrap();
+        drop(disk.wait_for_turn(Purpose::Collection, 64 << 20).await);
+        let (ids, is_unwanted) = ([shard.object.id], AtomicBool::new(true));
+        let move_back = async {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            is_unwanted.store(false, Relaxed);
+            drop(backup);
+        };
+        tokio::join!(disk.remove(&ids, |_| is_unwanted.load(Relaxed)), move_back).0.unwrap();
+        assert_eq!(disk.find(shard.object.id), Some((shard, true)));
+    });
 }

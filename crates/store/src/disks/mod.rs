@@ -13,6 +13,7 @@ mod routing;
 mod schedule;
 mod scrub;
 mod space;
+mod spares;
 
 use std::sync::{
     Arc,

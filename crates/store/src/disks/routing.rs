@@ -19,10 +19,7 @@ use super::{
     label::DiskId,
     space::{Promise, Room},
 };
-use crate::{
-    ShardHeader,
-    messages::{Held, MAX_BATCH},
-};
+use crate::{ShardHeader, messages::Held};
 
 /// A shard goes to the best of this many disks. More would even out queues no better, and lengthen lookups.
 const CHOICES: usize = 4;
@@ -175,43 +172,21 @@ impl Disks {
         (capacity_bytes, capacity_bytes.saturating_sub(used_bytes))
     }
 
-    /// Removes every copy of these objects, on all disks at once. Says whether there was anything to do.
-    pub(crate) async fn remove(&self, ids: &[ObjectId]) -> Result<bool> {
-        let outcomes = join_all(self.in_service().iter().map(|disk| disk.remove(ids))).await;
+    /// Removes every copy of these objects, on all disks at once, as [`LoadedDisk::remove`] does.
+    pub(crate) async fn remove(
+        &self,
+        ids: &[ObjectId],
+        is_unwanted: impl Fn(&ShardHeader) -> bool,
+    ) -> Result<bool> {
+        let outcomes = join_all(self.in_service().iter().map(|disk| disk.remove(ids, &is_unwanted))).await;
         outcomes.into_iter().try_fold(false, |has_worked, outcome| Ok(outcome? || has_worked))
-    }
-
-    /// Removes each copy, in this range of ids, of which another disk has the sound one. Only repair may call this, so
-    /// that no copy is chosen for removal just as it is being rebuilt.
-    pub(crate) async fn remove_spare_copies(&self, ids: (Bound<ObjectId>, Bound<ObjectId>)) -> Result<()> {
-        let disks = self.in_service();
-        for disk in disks.iter().filter(|_| disks.len() > 1) {
-            let is_spare = |header: &&ShardHeader| {
-                self.locate(header.object.id).is_some_and(|(holder, held)| {
-                    let is_same = ShardHeader { code: header.code, ..held.header } == **header;
-                    is_same && !held.rotten && !Arc::ptr_eq(&holder, disk)
-                })
-            };
-            let mut start = ids.0;
-            while let page = disk.shelf.list((start, ids.1), MAX_BATCH)
-                && let Some(last) = page.last()
-            {
-                let spare: Vec<_> = page.iter().filter(is_spare).map(|header| header.object.id).collect();
-                if !spare.is_empty() {
-                    disk.remove(&spare).await?;
-                }
-                start = Bound::Excluded(last.object.id);
-                tokio::task::yield_now().await;
-            }
-        }
-        Ok(())
     }
 
     fn loaded(&self) -> Vec<Arc<LoadedDisk>> {
         self.entries.read().iter().filter_map(|entry| entry.disk.clone()).collect()
     }
 
-    fn in_service(&self) -> Vec<Arc<LoadedDisk>> {
+    pub(super) fn in_service(&self) -> Vec<Arc<LoadedDisk>> {
         working(self.entries.read().iter()).cloned().collect()
     }
 }

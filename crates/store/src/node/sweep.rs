@@ -215,14 +215,16 @@ impl Store {
     }
 
     async fn remove(&self, mut shards: Vec<ShardHeader>) -> Result<()> {
+        // A slot may move back here during any wait.
+        let is_still_unwanted =
+            |header: &ShardHeader| is_unwanted(&self.replica.read(), self.replica.node(), header);
         if !shards.is_empty() {
             self.replica.confirm().await?;
-            // A slot may have moved back here during the wait.
-            shards.retain(|header| is_unwanted(&self.replica.read(), self.replica.node(), header));
+            shards.retain(is_still_unwanted);
         }
         let ids: Vec<ObjectId> = shards.iter().map(|header| header.object.id).collect();
         self.copies.remove(&ids).await;
-        if self.disks.remove(&ids).await? {
+        if self.disks.remove(&ids, is_still_unwanted).await? {
             self.env.step("store.swept").await;
         }
         Ok(())

@@ -94,6 +94,7 @@ pub struct Catalog {
     outdated_tables: BTreeSet<VolumeName>,
     /// The shards that have failed a checksum since they were loaded or stored.
     rotten: BTreeSet<ObjectId>,
+    rot_findings: u64,
     /// The shards that may be only in the page cache.
     unsynced: BTreeSet<ObjectId>,
     /// Includes the garbage.
@@ -132,7 +133,13 @@ impl Catalog {
 
     /// How many shards are rotten now, if this one is news.
     pub fn note_rotten(&mut self, id: ObjectId) -> Option<usize> {
-        (self.entries.get(id).is_some() && self.rotten.insert(id)).then_some(self.rotten.len())
+        let is_news = self.entries.get(id).is_some() && self.rotten.insert(id);
+        self.rot_findings += u64::from(is_news);
+        is_news.then_some(self.rotten.len())
+    }
+
+    pub fn rot_findings(&self) -> u64 {
+        self.rot_findings
     }
 
     /// Lists a shard that can be read, but that a power cut may take away.

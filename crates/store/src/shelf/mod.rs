@@ -95,6 +95,11 @@ impl Shelf {
         self.catalog.lock().unsound()
     }
 
+    /// How often a shard has turned out to be rotten.
+    pub fn rot_findings(&self) -> u64 {
+        self.catalog.lock().rot_findings()
+    }
+
     pub fn count(&self) -> u64 {
         self.catalog.lock().count()
     }
@@ -217,10 +222,11 @@ impl Shelf {
     /// Removes shards, and gives their space back once that is worth the copying. Should this fail, or the
     /// node crash, they may return.
     pub async fn remove(self: &Arc<Self>, ids: Vec<ObjectId>) -> Result<()> {
+        // They are unlisted before any wait for a thread, during which repair might come to count on them.
+        let removed = ids.into_iter().filter_map(|id| self.catalog.lock().remove(id));
+        let in_files: Vec<_> =
+            removed.filter(|(_, home)| *home == Home::OwnFile).map(|(header, _)| header).collect();
         let remove = move |shelf: &Arc<Self>| {
-            let removed = ids.into_iter().filter_map(|id| shelf.catalog.lock().remove(id));
-            let in_files: Vec<_> =
-                removed.filter(|(_, home)| *home == Home::OwnFile).map(|(header, _)| header).collect();
             shelf.files.remove(&in_files)?;
             shelf.log.tidy()
         };

@@ -281,3 +281,22 @@ fn space_comes_back_on_a_nearly_full_disk_while_reads_go_on() {
         );
     });
 }
+
+#[test]
+fn compaction_loses_nothing_to_one_failed_read_and_gets_past_a_lasting_failure() {
+    for failures in [1, usize::MAX] {
+        World::run(0, async |world| {
+            let drive = world.drive();
+            let (_process, shelf) = open(&world, &drive).await;
+            join_all([5000, 50_000].map(|len| put(&shelf, len))).await;
+            drive.fail_reads(failures);
+            let _ = remove(&shelf, &[50_000]).await;
+            remove(&shelf, &[]).await.unwrap();
+            drive.mend();
+            assert!(!shelf.is_untidy());
+            assert_eq!(shelf.unsound(), [header(5000)]);
+            let read = shelf.read(vec![(header(5000), 0..5000)]).await.remove(0);
+            assert_eq!(read.is_ok_and(|bytes| bytes == content(5000)), failures == 1);
+        });
+    }
+}

@@ -191,6 +191,26 @@ fn only_what_a_dead_disk_held_is_rebuilt_and_its_return_leaves_one_copy() {
 }
 
 #[test]
+fn a_disk_that_returns_damaged_displaces_no_rebuilt_shard() {
+    each_seed(2, async |world| {
+        let filled = Filled::new(&world, 6, 3).await;
+        // This puts every shard in a table, so that loading the disk reads none of them.
+        filled.cluster.restart(NODE);
+        sleep(MINUTE).await;
+        let disk = filled.disk(NODE, 0);
+        disk.die();
+        filled.until_disks_are(&[DiskState::Failed, DiskState::Up, DiskState::Up]).await;
+        for (path, size) in disk.files().into_iter().filter(|(path, _)| path.ends_with(".volume")) {
+            (0..size).step_by(1000).for_each(|offset| disk.rot(&path, offset));
+        }
+        disk.revive();
+        filled.until_disks_are(&[DiskState::Up; 3]).await;
+        sleep(MINUTE).await;
+        filled.assert_complete().await;
+    });
+}
+
+#[test]
 fn every_disk_can_be_replaced_in_turn_under_open_writers() {
     each_seed(2, async |world| {
         let filled = Filled::new(&world, 6, 2).await;

@@ -24,14 +24,15 @@ impl Store {
         let Some(shift) = is_calm.then(|| self.disks.next_shift(cursors)).flatten() else { return Ok(false) };
         let copies = stream::iter(shift.shards.clone()).map(|header| self.copy(&shift, header));
         let copied: Vec<_> = copies.buffer_unordered(COPIES_AT_ONCE).collect().await;
-        let mut ids: Vec<_> = copied.into_iter().flatten().collect();
+        let ids: Vec<_> = copied.into_iter().flatten().collect();
         if ids.is_empty() {
             return Ok(false);
         }
         sleep(LOOKUPS_END).await;
         self.env.step("store.shifted").await;
-        ids.retain(|&id| shift.to.find(id).is_some_and(|(_, is_sound)| is_sound));
-        shift.from.remove(&ids).await
+        let is_copied =
+            |header: &ShardHeader| shift.to.find(header.object.id).is_some_and(|(_, is_sound)| is_sound);
+        shift.from.remove(&ids, is_copied).await
     }
 
     /// The copy is durable on return.

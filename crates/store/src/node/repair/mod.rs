@@ -6,12 +6,7 @@ mod evening;
 mod rebuild;
 mod unsettled;
 
-use std::{
-    collections::BTreeSet,
-    ops::{Bound, RangeInclusive},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use cairn_core::{GroupId, ObjectId, Position, Result, WriterId};
 use cairn_ledger::{Command, Group, Ledger};
@@ -72,7 +67,9 @@ impl Store {
         let mut unsettled = Unsettled::at_start(&self.replica.read(), self.replica.node());
         // Until a recovery has adopted everything, this node would count too few duties, and call its slots filled.
         self.replica.until(|ledger| ledger.check_not_adopting().is_ok()).await;
-        let (mut has_spare_copies, mut cursors, mut even_at) = (true, Cursors::default(), Instant::now());
+        // A disk that returns may bring any number of spare copies.
+        let mut spares = self.disks.search_for_spares(..);
+        let (mut cursors, mut even_at) = (Cursors::default(), Instant::now());
         loop {
             let (prompt, mut duties) = {
                 let ledger = self.replica.read();
@@ -96,8 +93,9 @@ impl Store {
             }
             .run()
             .await;
-            let tidied = self.remove_spare_copies(has_spare_copies, &rotten).await;
-            has_spare_copies = tidied.is_err();
+            let tidied = self.disks.remove_spare_copies(&mut spares).await;
+            let tidied = tidied.and(self.remove_replaced_copies(&rotten).await);
+            let may_search = tidied.is_ok();
             let outcome =
                 outcome.and_then(|is_done| tidied.map(|()| is_done && self.disks.unsound().is_empty()));
             let is_done =
@@ -111,23 +109,29 @@ impl Store {
                     () = self.disks.rot_found.notified() => break SHORTEST_PAUSE,
                     () = self.replica.until(|ledger| self.prompt(ledger) != prompt) => break SHORTEST_PAUSE,
                     () = sleep_until(retry_at), if !is_done || !prompt.earlier_writers.is_empty() => break (pause * 2).min(LONGEST_PAUSE),
+                    () = std::future::ready(()), if may_search && !spares.is_over() => {
+                        if self.disks.remove_spare_copies(&mut spares).await.is_err() {
+                            // The next pass tries again, and reports the failure.
+                            break SHORTEST_PAUSE;
+                        }
+                        continue;
+                    }
                     () = sleep_until(even_at), if may_even => {}
                 }
                 let moved = self.even_out_disks(&mut cursors).await;
-                has_spare_copies |= moved.is_err();
+                if moved.is_err() {
+                    spares = self.disks.search_for_spares(..);
+                }
                 even_at =
                     Instant::now() + if moved.unwrap_or(false) { Duration::ZERO } else { EVENING_PAUSE };
             };
         }
     }
 
-    /// A disk that returns may bring any number of spare copies. Later, only a shard that is rebuilt elsewhere leaves one.
-    async fn remove_spare_copies(&self, may_be_any: bool, rebuilt: &[ShardHeader]) -> Result<()> {
-        if may_be_any {
-            return self.disks.remove_spare_copies((Bound::Unbounded, Bound::Unbounded)).await;
-        }
-        for id in rebuilt.iter().map(|header| Bound::Included(header.object.id)) {
-            self.disks.remove_spare_copies((id, id)).await?;
+    /// A shard that was rebuilt on another disk leaves its rotten copy behind.
+    async fn remove_replaced_copies(&self, rebuilt: &[ShardHeader]) -> Result<()> {
+        for id in rebuilt.iter().map(|header| header.object.id) {
+            self.disks.remove_spare_copies(&mut self.disks.search_for_spares(id..=id)).await?;
         }
         Ok(())
     }

@@ -38,6 +38,7 @@ const BUFFERED_BYTES: usize = 16 << 10;
 const RUNWAY_BYTES: (u64, u64) = (32 << 10, 2 << 20);
 const RUNWAY_DIVISOR: u64 = 128;
 
+#[derive(Clone)]
 pub struct Append {
     pub header: ShardHeader,
     pub body: Bytes,
@@ -92,6 +93,14 @@ impl Log {
     /// Makes the shards durable with one sync, and then lists them. The batch must keep to [`BATCH_BYTES`].
     pub fn append(&self, batch: &[Append]) -> io::Result<Appended> {
         let mut head = self.head.lock();
+        // A void copy would lie after the shard that has replaced it, so a restart would prefer it.
+        let is_wanted = |&&Append { header, from, .. }: &&Append| {
+            from.is_none_or(|from| self.catalog.lock().get(header.object.id) == Some((header, from)))
+        };
+        let batch = &batch.iter().filter(is_wanted).cloned().collect::<Vec<_>>();
+        if batch.is_empty() {
+            return Ok(Appended::default());
+        }
         let mut open = match head.open.take() {
             Some(open) => open,
             None => self.create(&mut head.last_number)?,

@@ -154,16 +154,27 @@ impl Log {
         self.head.lock().open.take_if(|open| open.name == name);
     }
 
+    /// A shard that can't be read is marked rotten. The medium's error may pass, so the first one fails the compaction
+    /// and the original stays. After that the shard moves as it is, and fails its checksums until it is mended.
     fn copy(&self, name: VolumeName, records: &[Record]) -> io::Result<()> {
-        let read = |&Record { header, offset }: &Record| {
-            let mut body = vec![0; header.body_len()];
-            // A shard that can't be read stays listed, and fails its checksums until it is mended.
-            match self.body(name, offset).read_unchecked(&mut body) {
-                Err(error) if !is_damage(&error) => Err(error),
-                _ => Ok(Append { header, body: body.into(), from: Some(Home::Volume { name, offset }) }),
+        let (mut batch, mut passing) = (Vec::new(), Ok(()));
+        for &Record { header, offset } in records {
+            let (mut body, home) = (vec![0; header.body_len()], Home::Volume { name, offset });
+            if let Err(error) = self.body(name, offset).read_unchecked(&mut body) {
+                if !is_damage(&error) {
+                    return Err(error);
+                }
+                let (mut catalog, id) = (self.catalog.lock(), header.object.id);
+                let is_news = catalog.get(id) == Some((header, home)) && catalog.note_rotten(id).is_some();
+                if is_news && !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+                {
+                    passing = Err(error);
+                }
             }
-        };
-        self.append(&records.iter().map(read).collect::<io::Result<Vec<_>>>()?).map(drop)
+            batch.push(Append { header, body: body.into(), from: Some(home) });
+        }
+        passing?;
+        self.append(&batch).map(drop)
     }
 }
 
@@ -192,6 +203,25 @@ mod tests {
     #[test]
     fn a_copy_that_a_full_disk_cannot_sync_at_the_start_does_not_displace_the_original() {
         (1..=2).for_each(crash_in_compaction_and_restart);
+    }
+
+    #[test]
+    fn a_copy_of_a_shard_that_was_replaced_meanwhile_does_not_return_after_a_crash() {
+        World::run(0, async |world| {
+            let (drive, process) = (world.drive(), world.start("node", Principal::Admin));
+            let shelf = Shelf::open(&process.env(), process.mount(&drive)).await.unwrap();
+            let mut old = header(1, 0, 100);
+            old.code.parity = 1;
+            let (new, body) = (crate::ShardHeader { slot: 1, ..old }, old.frame(&content(100)));
+            shelf.put(old, body.clone()).await.unwrap();
+            let from = shelf.catalog.lock().get(old.object.id).map(|(_, home)| home);
+            shelf.put(new, new.frame(&content(100))).await.unwrap();
+            shelf.log.append(&[super::Append { header: old, body, from }]).unwrap();
+            process.crash();
+            let process = world.start("node", Principal::Admin);
+            let shelf = Shelf::open(&process.env(), process.mount(&drive)).await.unwrap();
+            assert_eq!(shelf.find(new.object.id), Some((new, true)));
+        });
     }
 
     fn crash_in_compaction_and_restart(syncs_without_space: usize) {
