@@ -53,9 +53,11 @@ pub fn inject(cluster: &mut Cluster, recorder: &Recorder, duration: Duration) ->
     }
     let (started, mut new_nodes) = (Instant::now(), 0);
     let common = [Killed, Killed, Frozen, CutOff, EmptyDisk, OldDisk, Rot, RackDown, ShardDiskSwapped];
-    let rare = [EmptyDataFolder, Destroyed, Drained, Joined];
     while started.elapsed() < duration {
         sleep(random_time(200..2000));
+        // The members change only a few times, so the ways take turns and a run meets each.
+        let change = [Destroyed, Joined, Drained][new_nodes % 3];
+        let rare = [EmptyDataFolder, change, change, change];
         let kinds = if fastrand::u8(..5) == 0 { &rare[..] } else { &common };
         let (fault, nodes) = (kinds[fastrand::usize(..kinds.len())], cluster.nodes.len());
         let needs_health = !matches!(fault, Killed | Frozen | CutOff | RackDown);
