@@ -241,3 +241,20 @@ its commit too fell in the second of the marks. The second fault showed once the
 | Its excuses for packs beyond a recovery's reach, and for rotten tables | Looser, and rightly. Each is bound to its cause, and P1 still judges all that a snapshot needs |
 | Its garbage check | The slack of 68 KiB is now for each disk, not each node. Every unwanted shard still fails it |
 | `seeds_that_once_failed_pass` | **Weaker than it looks.** New kinds of fault changed the draws, so the older seeds no longer replay the histories that failed |
+| `it_restores_also_if_the_index_servers_are_down_too` | It now spares a server that leads, since the restore must reach the ledger. That is right, and such a seed no longer tries both servers down |
+| The growth and stream tests | As strict or stricter |
+
+### The last runs
+
+Each was run once, on one machine. No separate machines were to be had, so the run with power cuts and partitions is still owed.
+
+| Commit | Run | Verdict |
+|---|---|---|
+| "Pin what each command of level 2 does" | 10 minutes, 114 faults of nodes, 2,792 backups, 6,148 restores | PASSED, but it drew four joins and no drain. The changes of members now take turns |
+| | 4 minutes with drains, 35 faults, 1,268 backups, 2,693 restores | PASSED |
+| | The ten drills; `--plant-loss` | PASSED; FAILED, as it must |
+| "Keep the only good copy of a shard in four rare cases" | 5 minutes, 50 faults, 1,238 backups, 2,599 restores | PASSED |
+| | The ten drills; `--plant-loss` | PASSED; FAILED, as it must |
+
+The first of those builds still had the four faults that the second mends, and the audit met none of them. Backups reported about one retry for every
+three that were saved, which costs only time and wasn't looked into.
