@@ -2,12 +2,10 @@
 
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 
+use cairn_backup::series::{job_name, summary};
 use cairn_client::Cluster;
 use cairn_core::{Result, SnapshotId, SourceId, ensure};
-use cairn_files::{
-    read::{Candidate, Choice, Latest, Pinned, SnapshotPath, Wanted},
-    series::{job_name, summary},
-};
+use cairn_restore::read::{Candidate, Choice, Latest, Pinned, SnapshotPath, Wanted};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 
 use crate::{context::Context, output, units};

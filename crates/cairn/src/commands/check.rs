@@ -1,7 +1,7 @@
+use cairn_check::{BadPack, DamagedSnapshot, Options, Report, check};
 use cairn_client::Cluster;
 use cairn_core::{Context as _, Result, ensure};
 use cairn_env::OsDisk;
-use cairn_files::check::{BadPack, DamagedSnapshot, Options, Report, check};
 use serde_json::{Value, json};
 
 use crate::{Exit, context::Context, output, units};

@@ -1,5 +1,5 @@
 use cairn_core::Result;
-use cairn_files::read::{Change, Difference, Pinned, diff};
+use cairn_restore::read::{Change, Difference, Pinned, diff};
 use serde_json::json;
 
 use crate::{

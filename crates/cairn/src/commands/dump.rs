@@ -1,10 +1,8 @@
 use std::io::{self, BufWriter, IsTerminal, Write};
 
 use cairn_core::{Result, ensure, error};
-use cairn_files::{
-    read::{Pinned, SnapshotPath, write_file, write_tar},
-    tree::{Entry, Kind},
-};
+use cairn_format::tree::{Entry, Kind};
+use cairn_restore::read::{Pinned, SnapshotPath, write_file, write_tar};
 
 use crate::{
     Exit,

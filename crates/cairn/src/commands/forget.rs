@@ -7,10 +7,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cairn_collect::retention::{self, Verdict};
 use cairn_core::{Result, ensure, error};
-use cairn_files::{read::Choice, series::is_called};
+use cairn_format::series::is_called;
 use cairn_ledger::{LedgerClient, Policy, Wholeness};
+use cairn_restore::read::Choice;
+use cairn_upkeep::retention::{self, Verdict};
 use serde_json::json;
 
 use super::policy::Rules;

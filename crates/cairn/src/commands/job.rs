@@ -1,8 +1,12 @@
 //! `cairn job`
 
+use cairn_backup::series::{Label, job_name};
 use cairn_core::{Result, SnapshotId, SourceId, ensure, error};
-use cairn_files::series::{Label, is_called, job_name, short_id};
-use cairn_format::{keys::HostKeys, snapshot::open_note};
+use cairn_format::{
+    keys::HostKeys,
+    series::{is_called, short_id},
+    snapshot::open_note,
+};
 use cairn_ledger::{
     Command, Ending, Run,
     fleet::{Age, ListJobs, ListedJob},

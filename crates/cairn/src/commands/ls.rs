@@ -1,10 +1,8 @@
 use std::io::{BufWriter, Write};
 
 use cairn_core::Result;
-use cairn_files::{
-    read::{Depth, SnapshotPath, Step, Tree, Walk},
-    tree::{Entry, Kind, Special},
-};
+use cairn_format::tree::{Entry, Kind, Special};
+use cairn_restore::read::{Depth, SnapshotPath, Step, Tree, Walk};
 use jiff::tz::TimeZone;
 use serde::Serialize;
 

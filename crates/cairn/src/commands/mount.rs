@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use cairn_core::{Context as _, Result};
-use cairn_files::{
+use cairn_restore::{
     mount::{Mounted, mount},
     read::Pinned,
 };

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use cairn_collect::{Options, retention};
+use cairn_collect::Options;
 use cairn_core::{Result, ensure};
 use cairn_ledger::{Command, Policy};
+use cairn_upkeep::retention;
 use humantime::format_duration;
 use serde_json::json;
 

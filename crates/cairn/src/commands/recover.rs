@@ -1,9 +1,9 @@
 //! `cairn recover`
 
-use cairn_collect::recovery::{Adopted, Plan, adopt, take_over};
 use cairn_core::{Code, Result, error};
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Command, Settings};
+use cairn_recovery::{Adopted, Plan, adopt, take_over};
 use serde_json::json;
 
 use super::check;

@@ -5,7 +5,7 @@ use std::{
 };
 
 use cairn_core::Result;
-use cairn_files::{
+use cairn_restore::{
     read::{Pinned, SnapshotPath},
     restore::{Problem, Progress, Request, restore},
 };

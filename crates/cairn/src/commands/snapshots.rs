@@ -1,12 +1,13 @@
 use std::collections::{HashMap, hash_map::Entry};
 
+use cairn_backup::series::job_name;
 use cairn_core::{Result, SnapshotId};
-use cairn_files::{
-    read::SnapshotPath,
-    series::{is_called, job_name},
+use cairn_format::{
+    series::is_called,
+    snapshot::{Details, Private},
 };
-use cairn_format::snapshot::{Details, Private};
 use cairn_ledger::{Snapshot, Wholeness};
+use cairn_restore::read::SnapshotPath;
 use serde::Serialize;
 
 use crate::{Exit, context::Context, output, snapshot_choice::path_parser, units};

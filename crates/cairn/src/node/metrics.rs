@@ -4,9 +4,11 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use cairn_core::{Build, Context, Principal, Result};
 use cairn_env::{Handler, OsRuntime, Payload, Runtime};
-use cairn_ledger::fleet::Age;
-use cairn_ledger::messages::{GetStatus, Status};
-use cairn_ledger::policy::capacity::Capacity;
+use cairn_ledger::{
+    fleet::Age,
+    messages::{GetStatus, Status},
+    policy::capacity::Capacity,
+};
 use cairn_node::Node;
 use futures::future::BoxFuture;
 use hyper::{

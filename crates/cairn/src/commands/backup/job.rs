@@ -2,9 +2,9 @@
 
 use std::{os::unix::ffi::OsStrExt, time::Duration};
 
+use cairn_backup::series::{Job, this_machine};
 use cairn_client::passes;
 use cairn_core::{Error, Result, ensure};
-use cairn_files::series::{Job, this_machine};
 use cairn_format::keys::HostKeys;
 use cairn_ledger::LedgerClient;
 

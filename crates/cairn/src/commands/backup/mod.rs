@@ -13,10 +13,9 @@ use std::{
     time::Duration,
 };
 
+use cairn_backup::{Counters, Filter, Observer, Patterns, Request, Source, Summary, series::job_name};
 use cairn_client::Options;
 use cairn_core::{Context as _, Result, ensure};
-use cairn_files::backup::{self, Counters, Filter, Observer, Patterns, Request, Source, Summary};
-use cairn_files::series::job_name;
 use cairn_format::snapshot::Uploaded;
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
@@ -188,7 +187,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let cluster = context.cluster()?;
     let display = watcher.show_progress(&cluster.env, &request.source);
     let _reporting = systemd::report_progress(&cluster.env, watcher.clone());
-    let summary = backup::backup(&cluster, &request, watcher.clone(), interrupted).await;
+    let summary = cairn_backup::backup(&cluster, &request, watcher.clone(), interrupted).await;
     drop(display);
 
     let mut report = Report::new(&summary?, &request, &watcher, cluster.env.bytes_received());

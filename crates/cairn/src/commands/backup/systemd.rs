@@ -14,8 +14,8 @@ use std::{
     time::Duration,
 };
 
+use cairn_backup::Observer;
 use cairn_env::{Env, Task};
-use cairn_files::backup::Observer;
 
 const INTERVAL: Duration = Duration::from_secs(60);
 /// Asks for two more hours, which is the unit's `TimeoutStartSec`. See sd_notify(3).
@@ -57,7 +57,7 @@ async fn the_timeout_is_extended_only_while_the_backup_moves() -> io::Result<()>
     let path = folder.path().join("notify");
     let listener = UnixDatagram::bind(&path)?;
     listener.set_nonblocking(true)?;
-    let counters = cairn_files::backup::Counters::default();
+    let counters = cairn_backup::Counters::default();
     let three_minutes_of_work_and_a_hang = async {
         tokio::time::sleep(INTERVAL / 2).await;
         for _ in 0..3 {

@@ -10,9 +10,8 @@ use std::{
     time::Duration,
 };
 
+use cairn_backup::{Counters, Flaw, Observer, Source, series::Emptied};
 use cairn_env::{Env, Task};
-use cairn_files::backup::{Counters, Flaw, Observer, Source};
-use cairn_files::series::Emptied;
 use parking_lot::Mutex;
 use serde::Serialize;
 

@@ -6,8 +6,10 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use cairn_files::tree::{Content, Extent, Kind};
-use cairn_format::chunk::{Chunk, ChunkKind, ChunkRef};
+use cairn_format::{
+    chunk::{Chunk, ChunkKind, ChunkRef},
+    tree::{Content, Extent, Kind},
+};
 use cairn_lab::{
     fleet::noise,
     harness::{Client, ClusterSpec},

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Result;
-use cairn_files::tree::{Entry, Kind};
+use cairn_format::tree::{Entry, Kind};
 use cairn_lab::{
     fleet::{noise, write},
     harness::{Client, ClusterSpec, Process},
@@ -162,7 +162,7 @@ fn a_hostile_snapshot_writes_nothing_outside() -> Result<()> {
         .map(|name| rogue.folder([rogue::entry(name, planted.clone())]));
     // An entry this heavy ends its leaf, so one name can come twice: as a symlink, and as a folder to fill.
     let heavy = |entry: Entry| {
-        let xattr = cairn_files::tree::Xattr { name: b"user.ballast".to_vec(), value: vec![0; 70_000] };
+        let xattr = cairn_format::tree::Xattr { name: b"user.ballast".to_vec(), value: vec![0; 70_000] };
         Entry { xattrs: vec![xattr], ..entry }
     };
     let (link, folder) = (rogue::symlink("b", &outside), rogue::entry("b", planted));

@@ -5,11 +5,11 @@ use std::os::unix::ffi::OsStrExt;
 use anyhow::Result;
 use cairn_client::{Cluster, Offer, Options, Session};
 use cairn_env::{Endpoint, Env, OsRuntime};
-use cairn_files::tree::{Content, DirectoryBuilder, Entry, Kind, Time};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::{HostKeys, Key},
     snapshot::Details,
+    tree::{Content, DirectoryBuilder, Entry, Kind, Time},
 };
 use cairn_lab::harness::Client;
 use cairn_net::{Identity, TcpNetwork};

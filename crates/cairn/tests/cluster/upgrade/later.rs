@@ -6,7 +6,6 @@ use anyhow::Result;
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{ChunkId, ErrorKind, Level, ObjectId, ObjectKind, ObjectRef, SourceId, envelope::checksum};
 use cairn_env::OsDisk;
-use cairn_files::check;
 use cairn_format::{chunk::Chunk, pack::PackBuilder};
 use cairn_lab::harness::{Client, ClusterSpec};
 use cairn_ledger::{Batch, Command, Lease, Role};
@@ -72,8 +71,11 @@ async fn an_unknown_chunk_flag_is_blamed_only_if_no_host_may_write_it() -> Resul
     let read = ChunkReader::new(&outdated, position).read(&keys, &[chunk.reference]).await;
     assert_eq!(read.err().map(|error| error.kind), Some(ErrorKind::Newer));
     let scratch = OsDisk::at(cluster.path("scratch"))?;
-    let options = check::Options { is_admin: true, read_share: 1.0, keys_of: &|_| Ok(keys), scratch };
-    assert_eq!(check::check(&outdated, options).await.err().map(|error| error.kind), Some(ErrorKind::Newer));
+    let options = cairn_check::Options { is_admin: true, read_share: 1.0, keys_of: &|_| Ok(keys), scratch };
+    assert_eq!(
+        cairn_check::check(&outdated, options).await.err().map(|error| error.kind),
+        Some(ErrorKind::Newer)
+    );
     assert_eq!(admin.json(&["status"])?["lost_packs"], 0);
 
     let report = admin.run(&["check", "--read-data", "--json"])?.json()?;

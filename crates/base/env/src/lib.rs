@@ -1,0 +1,19 @@
+//! The seam between Cairn's logic and the world. Read [`Env`] and [`Disk`] first.
+//!
+//! Code that takes its tasks, randomness, wall clock, disk and network from here, and its timers from
+//! `tokio::time`, runs unchanged in the simulator.
+
+mod direct;
+mod disk;
+mod os;
+mod outage;
+mod rpc;
+mod runtime;
+pub mod sorter;
+pub mod wire;
+
+pub use disk::{Disk, File, Space};
+pub use os::{OsDisk, OsRuntime};
+pub use outage::Outage;
+pub use rpc::{Access, Endpoint, Handler, Network, Payload, Router, Rpc};
+pub use runtime::{Env, Runtime, Task};

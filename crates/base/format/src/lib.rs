@@ -1,0 +1,10 @@
+//! Keys and stored formats, as `docs/formats.md` describes them. Nothing here does I/O.
+
+pub mod acl;
+pub mod chunk;
+pub mod keys;
+pub mod ledger;
+pub mod pack;
+pub mod series;
+pub mod snapshot;
+pub mod tree;

@@ -1,0 +1,140 @@
+//! The content of files.
+
+use std::sync::Arc;
+
+use cairn_core::{ChunkId, Result, error};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    History, MAX_BASES, Patch, Region, Tag,
+    levels::{Fanout, Levels, Link},
+};
+use crate::{
+    chunk::{Chunk, ChunkKind, ChunkRef, MAX_CONTENT_BYTES},
+    keys::HostKeys,
+};
+
+/// Consecutive bytes of a file: a hole (no chunk), a data chunk, or a tree chunk that lists shorter extents.
+/// Offsets are the sums of the lengths before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    /// Never zero.
+    pub len: u64,
+    pub chunk: Option<ChunkRef>,
+}
+
+impl Extent {
+    pub(super) fn checked(len: u64, chunk: Option<ChunkRef>) -> Option<Self> {
+        let is_data = chunk.is_some_and(|chunk| chunk.kind == ChunkKind::Data);
+        let most = if is_data { MAX_CONTENT_BYTES as u64 } else { i64::MAX as u64 };
+        (1..=most).contains(&len).then_some(Self { len, chunk })
+    }
+
+    /// The tree chunk to pass to [`Extent::parts`], unless this is a hole or a data chunk.
+    pub fn node(&self) -> Option<ChunkRef> {
+        self.chunk.filter(|chunk| chunk.kind == ChunkKind::Tree)
+    }
+
+    /// Decodes this extent's tree chunk into regions whose lengths add up to this one's: two or more, or one patch.
+    pub fn parts(&self, node: &Chunk) -> Result<Vec<Region>> {
+        let rows: Vec<(u64, Row)> = if Tag::Patched.marks(node) {
+            Tag::Patched.decode(node)?
+        } else {
+            let row = |(len, is_hole)| (len, if is_hole { Row::Hole } else { Row::Chunk });
+            Tag::Extents.decode(node)?.into_iter().map(row).collect()
+        };
+        let mut children = node.children.iter().copied();
+        let parts: Option<Vec<_>> =
+            rows.into_iter().map(|(len, row)| row.region(len, &mut children)).collect();
+        let total = |parts: &[Region]| parts.iter().try_fold(0u64, |sum, part| sum.checked_add(part.len));
+        let is_list = |parts: &[Region]| parts.len() >= 2 || parts.iter().any(|part| part.patch.is_some());
+        parts
+            .filter(|parts| is_list(parts) && total(parts) == Some(self.len) && children.next().is_none())
+            .ok_or_else(|| {
+                error!(Corrupt, "tree {} is not a list of {} bytes of a file", node.id(), self.len)
+            })
+    }
+}
+
+/// What follows a length in a node with patches.
+#[derive(Serialize, Deserialize)]
+enum Row {
+    /// Takes the node's next child.
+    Chunk,
+    Hole,
+    /// Takes the patch, and then its bases.
+    Patch {
+        content: [u8; 32],
+        bases: u8,
+        history: History,
+    },
+}
+
+impl Row {
+    fn of(region: &Region) -> Self {
+        match (&region.patch, region.chunk) {
+            (Some(patch), _) => Self::Patch {
+                content: patch.content.0,
+                bases: patch.bases.len() as u8,
+                history: patch.history,
+            },
+            (None, Some(_)) => Self::Chunk,
+            (None, None) => Self::Hole,
+        }
+    }
+
+    fn region(self, len: u64, children: &mut impl Iterator<Item = ChunkRef>) -> Option<Region> {
+        let chunk = if matches!(self, Self::Hole) { None } else { Some(children.next()?) };
+        let plain = Region::from(Extent::checked(len, chunk)?);
+        let Self::Patch { content, bases, history } = self else { return Some(plain) };
+        let count = Some(usize::from(bases)).filter(|count| (1..=MAX_BASES).contains(count))?;
+        let bases = (0..count).map(|_| children.next()).collect::<Option<_>>()?;
+        let patch = Some(Arc::new(Patch { content: ChunkId(content), bases, history }));
+        Some(Region { patch, ..plain })
+            .filter(|region| region.chunks().all(|chunk| chunk.kind == ChunkKind::Data))
+    }
+}
+
+impl Link for Region {
+    const FANOUT: Fanout = Fanout { least: 16, odds: 32, most: 256 };
+
+    fn split_hash(&self) -> u32 {
+        self.content_id().map_or(self.len, |id| id.prefix()) as u32
+    }
+
+    fn join(keys: &HostKeys, parts: Vec<Self>) -> (Chunk, Self) {
+        let children = parts.iter().flat_map(Self::chunks).collect();
+        let node = if parts.iter().any(|part| part.patch.is_some()) {
+            let rows: Vec<_> = parts.iter().map(|part| (part.len, Row::of(part))).collect();
+            Tag::Patched.encode(keys, children, &rows)
+        } else {
+            let rows: Vec<_> = parts.iter().map(|part| (part.len, part.chunk.is_none())).collect();
+            Tag::Extents.encode(keys, children, &rows)
+        };
+        let whole = Extent { len: parts.iter().map(|part| part.len).sum(), chunk: Some(node.reference) };
+        (node, whole.into())
+    }
+}
+
+/// Joins regions, in file order, into one extent. Finished nodes are appended to `nodes`, for the caller to store.
+#[derive(Default)]
+pub struct FileBuilder(Levels<Region>);
+
+impl FileBuilder {
+    pub fn push(&mut self, keys: &HostKeys, region: impl Into<Region>, nodes: &mut Vec<Chunk>) {
+        let region = region.into();
+        assert!(region.len > 0);
+        self.0.push(keys, region, nodes);
+    }
+
+    /// `None` if nothing was pushed.
+    pub fn finish(self, keys: &HostKeys, nodes: &mut Vec<Chunk>) -> Option<Extent> {
+        let whole = self.0.finish(keys, nodes)?;
+        // Only a node has room to name a patch's bases.
+        whole.extent().or_else(|| {
+            let (node, above) = Region::join(keys, vec![whole]);
+            nodes.push(node);
+            above.extent()
+        })
+    }
+}

@@ -1,0 +1,308 @@
+//! A node's part in collection. Every node marks and copies; the leader coordinates.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use cairn_client::Cluster;
+use cairn_core::{ErrorKind, Principal, Result, error};
+use cairn_env::{Disk, Router, Task};
+use cairn_ledger::{
+    Command, Ledger, LedgerClient, Replica, leader_rpc,
+    messages::{Routed, ToLeader},
+};
+use cairn_upkeep::{
+    clock::{ReadClock, agreed_time},
+    retention,
+};
+use futures::{FutureExt, future::Shared};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    assessment,
+    collection::{self, Attempt, Ending, Options, Progress, Retired},
+    crew::Worker,
+    recoding,
+};
+
+/// How often a caller hears of progress.
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+/// A job fails after this many attempts in a row that got nowhere. With their pauses, they take about a minute.
+const MAX_ATTEMPTS: u32 = 12;
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// How many finished jobs the leader remembers, for callers that have yet to hear the outcome.
+const FINISHED_JOBS_KEPT: usize = 64;
+/// A new leader waits this long for the caller of an interrupted round to ask again, with its own options.
+const RESUME_DELAY: Duration = Duration::from_secs(5);
+/// The same for a round that has a bookmark. Leaders may be changing often, and a late caller loses little.
+const BOOKMARK_DELAY: Duration = Duration::from_secs(1);
+/// The longest that the schedule trusts the wall clock not to have been corrected.
+const LONGEST_NAP: Duration = Duration::from_secs(600);
+
+/// Starts a collection, or asks after the one that has this ticket.
+#[derive(Clone, Serialize, Deserialize)]
+struct Collect {
+    ticket: u64,
+    options: Options,
+}
+leader_rpc!(Collect, "collect.run", Trusted, Report);
+
+#[derive(Serialize, Deserialize)]
+struct Report {
+    /// Differs when another leader has begun the job anew.
+    job: u64,
+    progress: Progress,
+    outcome: Option<Result<()>>,
+    /// Known once the caller's own round has ended.
+    retired: Retired,
+}
+
+/// Runs a collection in the cluster and waits for it, through changes of leader.
+pub async fn collect(
+    ledger: &LedgerClient,
+    options: Options,
+    mut show: impl FnMut(&Progress),
+) -> Result<Progress> {
+    // The wait may outlast every node that the credential names.
+    ledger.map().await?;
+    let request = Collect { ticket: ledger.env().random(), options };
+    let (mut job, mut earlier, mut total) = (None, Progress::default(), Progress::default());
+    loop {
+        let report = ledger.ask(request.clone()).await?;
+        if job.replace(report.job) != Some(report.job) && !options.dry_run {
+            earlier = total;
+        }
+        total = report.progress.after(&earlier);
+        show(&total);
+        if let Some(outcome) = report.outcome {
+            // A leader may have died between retiring packs and saying so.
+            total.packs_retired = total.packs_retired.max(report.retired.packs);
+            total.bytes_freed = total.bytes_freed.max(report.retired.bytes);
+            return outcome.map(|()| total);
+        }
+    }
+}
+
+/// Every job first finishes a round that was interrupted.
+#[derive(Clone, Copy, PartialEq)]
+enum Goal {
+    /// If another job began that round, a new one follows. The old one's marks may keep snapshots that were forgotten
+    /// before this job was asked for.
+    OwnRound,
+    AnyRound,
+}
+
+#[derive(Clone)]
+struct Job {
+    ticket: u64,
+    id: u64,
+    progress: watch::Receiver<Progress>,
+    outcome: Shared<Task<Result<()>>>,
+}
+
+pub struct Collector {
+    cluster: Cluster,
+    replica: Replica,
+    worker: Arc<Worker>,
+    jobs: Mutex<VecDeque<Job>>,
+    /// Overlapping rounds are safe, but would make each other start over.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Collector {
+    /// `scratch` is a folder of its own, which it empties of all but bookmarks.
+    pub async fn start(
+        cluster: Cluster,
+        replica: Replica,
+        scratch: Arc<dyn Disk>,
+        router: &mut Router,
+    ) -> Result<Arc<Self>> {
+        let worker = Worker::start(cluster.clone(), replica.clone(), scratch, router).await?;
+        collection::serve(&worker, router);
+        let collector =
+            Arc::new(Self { cluster, replica, worker, jobs: Mutex::default(), turn: Default::default() });
+        router.on(&collector, Self::serve);
+        router
+            .on(&collector, |collector, _, ReadClock| async move { Ok(collector.cluster.env.wall_clock()) });
+        collector.cluster.env.spawn(collector.clone().lead_when_elected()).detach();
+        Ok(collector)
+    }
+
+    async fn lead_when_elected(self: Arc<Self>) {
+        loop {
+            self.replica.until_leader_is(true).await;
+            let duties = async {
+                tokio::join!(
+                    self.resume(),
+                    self.follow_schedule(),
+                    recoding::keep_recoding(&self.replica, &self.cluster.ledger, || self
+                        .collect_unasked(Goal::OwnRound)),
+                    assessment::keep_assessing(&self.cluster, &self.replica)
+                )
+            };
+            tokio::select! {
+                biased;
+                () = self.replica.until_leader_is(false) => {}
+                _ = duties => {}
+            }
+            self.jobs.lock().clear();
+        }
+    }
+
+    async fn serve(self: Arc<Self>, _: Principal, call: ToLeader<Collect>) -> Result<Routed<Report>> {
+        if !self.replica.is_leader() {
+            return Ok(Routed::Redirect(None));
+        }
+        call.check_ledger(self.replica.read().id())?;
+        let job = self.job(call.request, Goal::OwnRound);
+        let outcome = timeout(REPORT_INTERVAL, job.outcome).await.ok();
+        let retired = self.ending_of(job.ticket).map(|ending| ending.retired).unwrap_or_default();
+        Ok(Routed::Served(Report { job: job.id, progress: *job.progress.borrow(), outcome, retired }))
+    }
+
+    fn ending_of(&self, ticket: u64) -> Option<Ending> {
+        self.worker.last_word::<Ending>().filter(|ending| ending.ticket == ticket)
+    }
+
+    fn job(self: &Arc<Self>, Collect { ticket, options }: Collect, goal: Goal) -> Job {
+        let mut jobs = self.jobs.lock();
+        if let Some(job) = jobs.iter().find(|job| job.ticket == ticket) {
+            return job.clone();
+        }
+        // Jobs finish in order, and a job's sender of progress ends with it.
+        while jobs.len() > FINISHED_JOBS_KEPT && jobs[0].progress.has_changed().is_err() {
+            jobs.pop_front();
+        }
+        let (env, (tell, progress)) = (&self.cluster.env, watch::channel(Progress::default()));
+        let outcome = env.spawn(self.clone().run(Collect { ticket, options }, goal, tell)).shared();
+        let job = Job { ticket, id: env.random(), progress, outcome };
+        jobs.push_back(job.clone());
+        job
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        request: Collect,
+        goal: Goal,
+        progress: watch::Sender<Progress>,
+    ) -> Result<()> {
+        let _collecting = (!request.options.dry_run).then(|| self.replica.note_collecting());
+        let _turn = self.turn.lock().await;
+        let (Collect { ticket, options }, mut failures) = (request, 0);
+        let mut attempt =
+            Attempt { ticket, options, is_retry: false, is_cramped: false, has_advanced: false };
+        loop {
+            // Another leader or job may have finished this job's round, and a second would take as long again.
+            if let Some(ending) = self.ending_of(ticket) {
+                progress.send_modify(|progress| *progress = ending.progress.after(progress));
+                return Ok(());
+            }
+            match collection::collect(&self.cluster, &self.replica, &mut attempt, &progress).await {
+                Ok(begun_by) if begun_by != ticket && goal == Goal::OwnRound => failures = 0,
+                Ok(_) => {
+                    let Progress { epoch, packs_retired, bytes_freed, bytes_copied, .. } = *progress.borrow();
+                    tracing::info!(%epoch, packs_retired, bytes_freed, bytes_copied, options.dry_run, "collected");
+                    return Ok(());
+                }
+                Err(error) if error.is(ErrorKind::Unavailable) && self.stays_out_of_reach().await => {
+                    tracing::error!(%error, "collection failed");
+                    return Err(error!(
+                        Unavailable,
+                        "more nodes are down than the code bears; start them, or run `cairn node drain` for those \
+                         that are gone for good ({error})"
+                    ));
+                }
+                Err(error) => {
+                    failures = if std::mem::take(&mut attempt.has_advanced) { 1 } else { failures + 1 };
+                    let is_halted = self.replica.read().is_halted();
+                    if is_halted || error.is(ErrorKind::Invalid) || failures == MAX_ATTEMPTS {
+                        tracing::error!(%error, "collection failed");
+                        return Err(error);
+                    }
+                    tracing::warn!(%error, "collection was interrupted, and tries again");
+                    attempt.is_retry = true;
+                    attempt.is_cramped |= error.is(ErrorKind::Full);
+                }
+            }
+            progress.send_modify(|progress| {
+                *progress =
+                    if options.dry_run { Progress::default() } else { Progress::default().after(progress) }
+            });
+            sleep((Duration::from_millis(50) * (1 << failures)).min(LONGEST_PAUSE)).await;
+        }
+    }
+
+    /// Whether some data is on nodes that are down, and still is after time enough for a restart.
+    async fn stays_out_of_reach(&self) -> bool {
+        let patience = self.replica.read().settings().lease;
+        timeout(patience, self.replica.until(|ledger| !ledger.has_data_out_of_reach())).await.is_err()
+    }
+
+    /// A failure has been logged, and there is nobody else to tell.
+    async fn collect_unasked(self: &Arc<Self>, goal: Goal) -> Option<Progress> {
+        let request = Collect { ticket: self.cluster.env.random(), options: Options::default() };
+        let job = self.job(request, goal);
+        job.outcome.await.ok().map(|()| *job.progress.borrow())
+    }
+
+    /// Takes over a round that an earlier leader left with a bookmark, or with packs condemned.
+    async fn resume(self: &Arc<Self>) {
+        let collector = self.replica.read().collection().map(|round| round.collector);
+        if let Some(collector) = collector {
+            // Backups may reuse its victims again at once. Should this fail, its lease runs out.
+            let _ = self.cluster.ledger.submit(Command::Close(collector)).await;
+        }
+        let delay = match (self.worker.has_bookmark().await, collector) {
+            (true, _) => BOOKMARK_DELAY,
+            (false, Some(_)) => RESUME_DELAY,
+            (false, None) => return,
+        };
+        let _collecting = self.replica.note_collecting();
+        sleep(delay).await;
+        if self.jobs.lock().is_empty() {
+            self.collect_unasked(Goal::AnyRound).await;
+        }
+    }
+
+    async fn follow_schedule(self: &Arc<Self>) {
+        let interval = |ledger: &Ledger| ledger.settings().policy.collect_every;
+        let mut last_began: Option<Instant> = None;
+        loop {
+            self.replica.until(|ledger| interval(ledger).is_some()).await;
+            let (policy, last_collected) = {
+                let ledger = self.replica.read();
+                (ledger.settings().policy, ledger.last_collected())
+            };
+            let Some(every) = policy.collect_every else { continue };
+            // The wall clock only bridges a change of leader. A date in the future says nothing.
+            let elapsed = match (last_began, agreed_time(&self.cluster.ledger).await) {
+                (Some(began), _) => began.elapsed(),
+                (None, Ok(now)) => {
+                    last_collected.filter(|&last| last <= now).map_or(every, |last| now.since(last))
+                }
+                (None, Err(_)) => every.saturating_sub(RESUME_DELAY),
+            };
+            if elapsed < every {
+                let changed = self.replica.until(|ledger| interval(ledger) != Some(every));
+                let _ = timeout((every - elapsed).min(LONGEST_NAP), changed).await;
+                continue;
+            }
+            last_began = Some(Instant::now());
+            if retention::has_rules(&policy) {
+                let ledger = &self.cluster.ledger;
+                match async {
+                    retention::expire(ledger, &retention::judge(ledger, &policy, None).await?).await
+                }
+                .await
+                {
+                    Ok(snapshots) => tracing::info!(snapshots, "expired snapshots by policy"),
+                    Err(error) => tracing::error!(%error, "can't expire snapshots"),
+                }
+            }
+            self.collect_unasked(Goal::OwnRound).await;
+        }
+    }
+}

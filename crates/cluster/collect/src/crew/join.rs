@@ -1,0 +1,163 @@
+//! The join of a member's sorted marks against the union of the segments.
+
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use cairn_core::{Context, Entry, IdRange, Result};
+use cairn_env::sorter::Sorter;
+use cairn_index::Union;
+use cairn_ledger::View;
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Parcel, Share, Stint};
+
+/// Where a join stops part way, it reads this small a share of the range a second time.
+const OVERLAP_BITS: u8 = 10;
+
+/// The ids of a range from a prefix on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stretch {
+    range: IdRange,
+    first: u64,
+}
+
+impl From<IdRange> for Stretch {
+    fn from(range: IdRange) -> Self {
+        Self { range, first: *range.prefixes().start() }
+    }
+}
+
+impl Stretch {
+    /// The same ids, in ranges that hold few others. Segments can only be read by the range.
+    fn narrowed(mut self) -> Vec<Self> {
+        let (mut later, most_bits) = (Vec::new(), (self.range.bits + OVERLAP_BITS).min(IdRange::MAX_BITS));
+        while self.range.bits < most_bits && self.first > *self.range.prefixes().start() {
+            for half in self.range.split(self.range.bits + 1) {
+                if half.prefixes().contains(&self.first) {
+                    self.range = half;
+                } else if self.first < *half.prefixes().start() {
+                    later.push(half.into());
+                }
+            }
+        }
+        later.into_iter().chain([self]).rev().collect()
+    }
+}
+
+/// What to join, and for how long.
+#[derive(Serialize, Deserialize)]
+pub struct Join {
+    /// A member gets it without its roots, which it has no use for.
+    #[serde(serialize_with = "without_roots")]
+    pub view: Arc<View>,
+    /// Those of all members.
+    pub stretches: Vec<Stretch>,
+    pub stint: Duration,
+}
+
+fn without_roots<S: serde::Serializer>(view: &Arc<View>, serializer: S) -> Result<S::Ok, S::Error> {
+    view.without_roots().serialize(serializer)
+}
+
+/// All that the view's segments say of some stretch of the id space.
+pub struct Slice {
+    prefixes: RangeInclusive<u64>,
+    /// Sorted, and all in live packs.
+    pub entries: Vec<Entry>,
+}
+
+impl Slice {
+    pub fn marks_in(&self, marks: &Sorter<u64>) -> Result<Vec<u64>> {
+        marks.between(*self.prefixes.start(), *self.prefixes.end())
+    }
+
+    /// The copies of each chunk, and whether it has one of the sorted `marks`.
+    pub fn chunks<'a>(&'a self, marks: &'a [u64]) -> impl Iterator<Item = (&'a [Entry], bool)> {
+        let mut marks = marks.iter().peekable();
+        self.entries.chunk_by(|a, b| a.chunk == b.chunk).map(move |copies| {
+            let prefix = copies[0].chunk.prefix();
+            while marks.next_if(|&&mark| mark < prefix).is_some() {}
+            (copies, marks.peek() == Some(&&prefix))
+        })
+    }
+}
+
+impl Join {
+    /// Calls `visit` on slices of the member's stretches, and delivers the parcels that it fills. Returns what the
+    /// slices haven't covered by the end of the stint.
+    pub async fn for_each_slice<V>(mut self, share: &Arc<Share>, visit: V) -> Result<Vec<Stretch>>
+    where
+        V: Fn(&Share, Slice, &mut [Parcel]) -> Result<()> + Send + Sync + 'static,
+    {
+        let (visit, stint, roster) = (Arc::new(visit), Arc::new(Stint::new(self.stint)), share.roster());
+        self.stretches
+            .retain(|stretch| roster.members[roster.owner(stretch.first)].node == share.replica.node());
+        let joins = self.stretches.into_iter().map(|stretch| {
+            share.cluster.env.spawn(join(
+                share.clone(),
+                self.view.clone(),
+                stretch,
+                stint.clone(),
+                visit.clone(),
+            ))
+        });
+        stream::iter(joins).buffer_unordered(share.lanes()).try_concat().await
+    }
+}
+
+async fn join<V>(
+    share: Arc<Share>,
+    view: Arc<View>,
+    Stretch { range, mut first }: Stretch,
+    stint: Arc<Stint>,
+    visit: Arc<V>,
+) -> Result<Vec<Stretch>>
+where
+    V: Fn(&Share, Slice, &mut [Parcel]) -> Result<()> + Send + Sync + 'static,
+{
+    let mut union = Union::new(&share.cluster.ledger, &share.cluster.objects, &view.segments, range);
+    let end = *range.prefixes().end();
+    while stint.allows_more() {
+        let piece = async {
+            let (mut entries, last) = loop {
+                let entries = union.next().await.context(|| "can't read the index")?.unwrap_or_default();
+                let last = entries.last().map_or(end, |entry| entry.chunk.prefix());
+                if last >= first {
+                    break (entries, last);
+                }
+            };
+            let (view, visit) = (view.clone(), visit.clone());
+            let visiting = share.route(move |share, parcels| {
+                let mut is_live = FxHashMap::default();
+                entries.drain(..entries.partition_point(|entry| entry.chunk.prefix() < first));
+                entries.retain(|entry| {
+                    *is_live.entry(entry.place.pack.id).or_insert_with_key(|&pack| view.packs.is_live(pack))
+                });
+                visit(share, Slice { prefixes: first..=last, entries }, parcels)
+            });
+            visiting.await.map(|()| last)
+        };
+        let last = share.pace.run(piece).await?;
+        if last == end {
+            return Ok(Vec::new());
+        }
+        first = last + 1;
+    }
+    Ok(Stretch { range, first }.narrowed())
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn narrowing_keeps_every_id_once(first: u64, bits in 0..=IdRange::MAX_BITS, zeros in 0..64u32) {
+        let first = first >> zeros << zeros;
+        let range = IdRange { bits, index: (first >> 32 >> (32 - bits)) as u32 };
+        let mut next = Some(first);
+        for part in (Stretch { range, first }).narrowed() {
+            assert!(Some(part.first) == next && part.range.prefixes().contains(&part.first));
+            next = part.range.prefixes().end().checked_add(1);
+        }
+        assert_eq!(next, range.prefixes().end().checked_add(1));
+    }
+}

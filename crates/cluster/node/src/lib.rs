@@ -1,0 +1,241 @@
+//! One node, put together from an [`Env`] and a [`Disk`]: the ledger service, the store, an index server and
+//! the cluster's jobs, behind one gate. It does no I/O of its own, so the simulator runs it as it ships.
+
+mod entrance;
+pub mod invitations;
+
+use std::{
+    convert::Infallible,
+    future,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use cairn_client::Cluster;
+use cairn_collect::Collector;
+use cairn_core::{Context, NodeId, Principal, Result, error};
+use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router};
+use cairn_index::{Consolidator, IndexServer};
+pub use cairn_ledger::service::genesis;
+use cairn_ledger::{
+    ClusterMap, Command, Ledger, LedgerClient, NodeSpec, NodeState, Replica,
+    service::{self, LedgerService},
+};
+use cairn_recovery::Witness;
+pub use cairn_store::DiskFolder;
+use cairn_store::Store;
+use cairn_upkeep::salvage;
+use futures::future::BoxFuture;
+
+pub use crate::entrance::Entrance;
+use crate::invitations::Invitations;
+
+/// The folders of a node's disk.
+pub const LEDGER_FOLDER: &str = "ledger";
+pub const STORE_FOLDER: &str = "store";
+pub const INDEX_FOLDER: &str = "index";
+pub const MARKS_FOLDER: &str = "marks";
+
+/// How long to wait after the ledger couldn't be told of this node.
+const REGISTER_PAUSE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub spec: NodeSpec,
+    pub ledger: service::Settings,
+    pub store: cairn_store::Options,
+}
+
+impl Config {
+    /// `seeds` are where the node finds the cluster when its disk is empty. There must be at least one.
+    pub fn new(id: NodeId, spec: NodeSpec, seeds: Vec<Endpoint>) -> Self {
+        Self {
+            ledger: service::Settings::new(id, spec.address.clone(), seeds),
+            spec,
+            store: Default::default(),
+        }
+    }
+}
+
+/// Prepares the disk of one of the nodes that [`genesis`] lists. Any other node starts from an empty disk.
+pub fn found(disk: &dyn Disk, genesis: &Ledger, node: NodeId) -> Result<()> {
+    service::found(disk.folder(LEDGER_FOLDER)?, genesis, node)
+}
+
+pub struct Node {
+    env: Env,
+    disk: Arc<dyn Disk>,
+    config: Config,
+    replica: Replica,
+    ledger: LedgerClient,
+    ledger_service: Arc<LedgerService>,
+    witness: Arc<Witness>,
+    /// What is served from the start, since it doesn't answer from a replica that may be behind.
+    early_routes: Router,
+    /// Everything else, from when the replica has caught up (P6).
+    other_routes: OnceLock<Router>,
+}
+
+impl Node {
+    /// Loads the ledger's log. Next, open the [`Entrance`] to the node, and call [`Node::run`].
+    pub async fn start(env: Env, disk: Arc<dyn Disk>, config: Config) -> Result<Arc<Self>> {
+        let replica = Replica::new(config.ledger.node);
+        let ledger = LedgerClient::new(env.clone(), config.ledger.seeds.clone());
+        let mut early_routes = Router::default();
+        Invitations::serve(&mut early_routes);
+        let witness = Witness::serve(config.spec.clone(), replica.clone(), &mut early_routes);
+        let folder = folder(&env, &disk, LEDGER_FOLDER).await?;
+        let ledger_service = LedgerService::start(
+            env.clone(),
+            config.ledger.clone(),
+            folder,
+            replica.clone(),
+            &mut early_routes,
+        )
+        .await?;
+        let other_routes = OnceLock::new();
+        Ok(Arc::new(Self {
+            env,
+            disk,
+            config,
+            replica,
+            ledger,
+            ledger_service,
+            witness,
+            early_routes,
+            other_routes,
+        }))
+    }
+
+    /// Catches up, opens the other services and runs their jobs. It ends only if the disk can't be loaded, or the
+    /// ledger can't be followed.
+    pub async fn run(self: Arc<Self>) -> Result<Infallible> {
+        tokio::select! {
+            biased;
+            error = self.ledger_service.stopped() => Err(error),
+            ended = self.clone().serve() => ended,
+        }
+    }
+
+    async fn serve(self: Arc<Self>) -> Result<Infallible> {
+        let Self { env, disk, config, replica, ledger, .. } = &*self;
+        let _registering = env.spawn(self.clone().keep_registering());
+
+        let cluster = Cluster::over(ledger.clone());
+        let mut routes = Router::default();
+        let store_folder = folder(env, disk, STORE_FOLDER).await?;
+        let store = Store::open(
+            env.clone(),
+            replica.clone(),
+            ledger.clone(),
+            store_folder,
+            config.store.clone(),
+            &mut routes,
+        )
+        .await?;
+
+        self.ledger_service.replayed().await;
+        self.witness.note_loaded(store.disks().clone());
+
+        self.caught_up().await;
+        Collector::start(
+            cluster.clone(),
+            replica.clone(),
+            folder(env, disk, MARKS_FOLDER).await?,
+            &mut routes,
+        )
+        .await?;
+        let (objects, index_folder) = (&cluster.objects, folder(env, disk, INDEX_FOLDER).await?);
+        let index =
+            IndexServer::start(replica.clone(), ledger.clone(), objects.clone(), index_folder, &mut routes);
+        let consolidator = Consolidator::start(replica.clone(), ledger.clone(), objects.clone(), &mut routes);
+        let _jobs = [
+            env.spawn(index.run()),
+            env.spawn(consolidator.run()),
+            env.spawn(store.run()),
+            env.spawn(salvage::run(objects.clone(), replica.clone(), ledger.clone())),
+        ];
+        assert!(self.other_routes.set(routes).is_ok(), "a node runs once");
+        tracing::info!(position = replica.read().position().0, "caught up and serving");
+
+        // Keeps this node's own calls on a current map, without asking the leader for it.
+        let mut version = 0;
+        loop {
+            version = ledger.learn_map(self.map_after(version).await).version;
+        }
+    }
+
+    /// Waits until the replica has all that was committed before this node started.
+    pub async fn caught_up(&self) {
+        self.ledger_service.caught_up().await;
+    }
+
+    /// Waits until the replica's map is newer than `version`.
+    pub async fn map_after(&self, version: u64) -> ClusterMap {
+        self.replica.until(|ledger| ledger.map().version > version).await;
+        self.replica.read().map().clone()
+    }
+
+    /// Waits until `cairn recover` has given this node a new ledger. Its process must then start again.
+    pub async fn succeeded(&self) {
+        self.ledger_service.succeeded().await;
+    }
+
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn ledger(&self) -> &LedgerClient {
+        &self.ledger
+    }
+
+    /// The method of that name, if this node serves it by now.
+    pub fn method(&self, name: &str) -> Option<&'static str> {
+        self.early_routes.method(name).or_else(|| self.other_routes.get()?.method(name))
+    }
+
+    async fn keep_registering(self: Arc<Self>) {
+        while let Err(error) = self.register().await {
+            tracing::warn!(%error, "can't register with the cluster");
+            tokio::time::sleep(REGISTER_PAUSE).await;
+        }
+    }
+
+    /// Makes an invited node a member, and tells the ledger of a changed address or domain.
+    async fn register(&self) -> Result<()> {
+        let map = self.ledger.refresh_map().await?;
+        let id = self.replica.node();
+        let known = map.node(id).ok_or_else(|| error!(NotFound, "the ledger has no node {id}"))?;
+        // The ledger finds a node by its name, so under another one this would add a second node.
+        let spec = NodeSpec { name: known.spec.name.clone(), ..self.config.spec.clone() };
+        if known.state == NodeState::Invited || known.spec != spec {
+            self.ledger.submit(Command::AddNode(spec)).await?;
+        }
+        Ok(())
+    }
+
+    /// The gate. Revoked hosts and removed nodes get no further, whatever they ask.
+    fn routes_for(&self, peer: Principal, method: &str) -> Result<&Router> {
+        self.replica.read().admit(peer)?;
+        if self.early_routes.method(method).is_some() {
+            return Ok(&self.early_routes);
+        }
+        self.other_routes
+            .get()
+            .ok_or_else(|| error!(Unavailable, "node {} is catching up", self.config.spec.name))
+    }
+}
+
+impl Handler for Node {
+    fn handle(&self, peer: Principal, method: &str, request: Payload) -> BoxFuture<'static, Result<Payload>> {
+        match self.routes_for(peer, method) {
+            Ok(routes) => routes.handle(peer, method, request),
+            Err(refusal) => Box::pin(future::ready(Err(refusal))),
+        }
+    }
+}
+
+async fn folder(env: &Env, disk: &Arc<dyn Disk>, name: &'static str) -> Result<Arc<dyn Disk>> {
+    let disk = disk.clone();
+    env.blocking(move || disk.folder(name)).await.context(|| format!("can't open data/{name}"))
+}

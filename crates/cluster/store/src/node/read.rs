@@ -1,0 +1,148 @@
+//! Serving shards.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use cairn_core::{ErrorKind, ObjectKind, Principal, Result, ensure, error};
+use futures::future::{join_all, try_join_all};
+
+use super::Store;
+use crate::{
+    MAX_OBJECT_BYTES, Ranges, ShardHeader,
+    disks::{LoadedDisk, Purpose},
+    messages::{Held, MAX_BATCH, Piece, Read, ReadForRepair, ReadTrees, Survey},
+};
+
+impl Store {
+    pub(super) async fn read(
+        self: Arc<Self>,
+        peer: Principal,
+        Read(pieces): Read,
+        _: Bytes,
+    ) -> Result<(Vec<Result<()>>, Bytes)> {
+        self.read_pieces(peer, Purpose::of_reader(peer), pieces, false).await
+    }
+
+    pub(super) async fn read_trees(
+        self: Arc<Self>,
+        peer: Principal,
+        ReadTrees(Read(pieces)): ReadTrees,
+        _: Bytes,
+    ) -> Result<(Vec<Result<()>>, Bytes)> {
+        self.read_pieces(peer, Purpose::of_reader(peer), pieces, true).await
+    }
+
+    pub(super) async fn read_for_repair(
+        self: Arc<Self>,
+        peer: Principal,
+        ReadForRepair { read: Read(pieces), is_urgent }: ReadForRepair,
+        _: Bytes,
+    ) -> Result<(Vec<Result<()>>, Bytes)> {
+        self.read_pieces(peer, Purpose::of_repair(is_urgent), pieces, false).await
+    }
+
+    async fn read_pieces(
+        &self,
+        peer: Principal,
+        purpose: Purpose,
+        pieces: Vec<Piece>,
+        are_trees: bool,
+    ) -> Result<(Vec<Result<()>>, Bytes)> {
+        self.admit(peer)?;
+        let bytes: usize = pieces.iter().map(|piece| piece.ranges.span().len()).sum();
+        ensure!(pieces.len() <= MAX_BATCH && bytes <= MAX_OBJECT_BYTES, Invalid, "too much in one read");
+        let found: Vec<_> = pieces.into_iter().map(|piece| self.find(peer, piece)).collect();
+        let numbered = found.iter().enumerate().filter_map(|(number, found)| {
+            found
+                .as_ref()
+                .ok()
+                .map(|(disk, header, ranges)| (disk.clone(), (number, (*header, ranges.clone()))))
+        });
+        let reads = by_disk(numbered).into_iter().map(async |(disk, numbered)| {
+            let (numbers, pieces): (Vec<_>, Vec<_>) = numbered.into_iter().unzip();
+            for (header, ranges) in &pieces {
+                if are_trees || header.kind == ObjectKind::Segment {
+                    self.copies.fill(&disk, purpose, *header, ranges).await;
+                }
+            }
+            let mut reads = self.copies.read(&disk, purpose, pieces.clone()).await;
+            // A shard may have moved to another disk while the read waited for its turn.
+            for (read, piece) in reads.iter_mut().zip(pieces) {
+                if read.as_ref().is_err_and(|error| error.is(ErrorKind::NotFound))
+                    && let Some((disk, _)) = self.disks.locate(piece.0.object.id)
+                {
+                    *read = disk.read(purpose, vec![piece]).await.remove(0);
+                }
+            }
+            numbers.into_iter().zip(reads)
+        });
+        let mut served: BTreeMap<_, _> = join_all(reads).await.into_iter().flatten().collect();
+        let mut parts = Vec::new();
+        let results = found.into_iter().enumerate().map(|(number, found)| {
+            found?;
+            served.remove(&number).expect("each piece that was found was read").map(|part| parts.push(part))
+        });
+        let results = results.collect();
+        Ok((results, if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }))
+    }
+
+    pub(super) async fn survey(
+        self: Arc<Self>,
+        peer: Principal,
+        request: Survey,
+    ) -> Result<Vec<Option<Held>>> {
+        self.admit(peer)?;
+        ensure!(request.objects.len() <= MAX_BATCH, Invalid, "too many objects in one survey");
+        if request.verify {
+            let found = request.objects.iter().filter_map(|&id| self.disks.locate(id));
+            // An async closure here has made rustc 1.95 panic in incremental builds.
+            let verifications = by_disk(found).into_iter().map(|(disk, shards)| async move {
+                for held in shards {
+                    disk.verify(held.header).await?;
+                }
+                Result::<()>::Ok(())
+            });
+            try_join_all(verifications).await?;
+        }
+        let held: Vec<_> = request.objects.iter().map(|&id| self.disks.find(id)).collect();
+        if held.iter().any(Option::is_none) {
+            self.disks.check_absence_is_proof()?;
+        }
+        Ok(held)
+    }
+
+    fn find(
+        &self,
+        peer: Principal,
+        Piece { object, slot, ranges }: Piece,
+    ) -> Result<(Arc<LoadedDisk>, ShardHeader, Ranges)> {
+        let found = self.disks.locate(object.id);
+        let Some((disk, Held { header, .. })) =
+            found.filter(|(_, held)| held.header.object == object && held.header.fits(slot))
+        else {
+            self.disks.check_absence_is_proof()?;
+            return Err(error!(NotFound, "node {} lacks shard {slot}", self.replica.node()));
+        };
+        let span = ranges.span();
+        ensure!(span.end <= header.payload_len(), Invalid, "{header} has no range {span:?}");
+        // Hosts get their own records from the ledger, and ask the index only about chunks that they can name.
+        ensure!(
+            header.kind == ObjectKind::Pack || peer.is_trusted(),
+            Denied,
+            "a host may read neither snapshot records nor the index"
+        );
+        Ok((disk, header, ranges))
+    }
+}
+
+/// Splits work by its disk, so that the disks do it at once. Each share keeps its order.
+fn by_disk<T>(work: impl Iterator<Item = (Arc<LoadedDisk>, T)>) -> Vec<(Arc<LoadedDisk>, Vec<T>)> {
+    let mut shares: Vec<(Arc<LoadedDisk>, Vec<T>)> = Vec::new();
+    for (disk, item) in work {
+        match shares.iter_mut().find(|(known, _)| Arc::ptr_eq(known, &disk)) {
+            Some((_, share)) => share.push(item),
+            None => shares.push((disk, vec![item])),
+        }
+    }
+    shares
+}

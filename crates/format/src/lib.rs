@@ -1,8 +1,0 @@
-//! Keys and stored formats, as `docs/formats.md` describes them. Nothing here does I/O.
-
-pub mod chunk;
-pub mod keys;
-pub mod ledger;
-pub mod pack;
-pub mod snapshot;
-pub mod tree;

@@ -1,0 +1,281 @@
+//! The file cache: local copies of the tree chunks of one source's recent snapshots.
+//!
+//! It is asked only for chunks that the pinned parent names (rule 7), and a chunk's id fixes its bytes, so it
+//! can be incomplete but never stale. It is a log of blocks, each appended by one `write`:
+//!
+//! ```text
+//! block:  index_len:u32 envelope(is_base:u8 (id_prefix:u64 len:u32)*) record*
+//! record: envelope(id[32] count:u32 (kind:u8 id[32] key[32])*count content)
+//! ```
+//!
+//! Base blocks are those written by compaction or into an empty log. They tell how much of it is live.
+//! Two runs can share it without a lock, and it needs no fsync: whatever a crash tears fails its checksum.
+
+use std::{
+    fs::{self, File},
+    io::{self, Seek, Write},
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cairn_core::{ChunkId, SourceId, envelope::Envelope};
+use cairn_env::{
+    OsDisk,
+    sorter::{Record, Sorter},
+};
+use cairn_format::{
+    chunk::{Chunk, ChunkKind, ChunkRef},
+    keys::Key,
+};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+
+const INDEX: Envelope = Envelope { name: "file cache index", magic: *b"CRNF", version: 1 };
+const RECORD: Envelope = Envelope { name: "file cache record", magic: *b"CRNR", version: 1 };
+const NAME_PREFIX: &str = "trees-";
+/// It is left out of every snapshot, so it has a name that no folder of the user's would.
+const FOLDER_NAME: &str = "cairn-backup-cache";
+const ABANDONED_AFTER: Duration = Duration::from_secs(60 * 24 * 3600);
+const CHILD_BYTES: usize = 65;
+const LISTED_BYTES: usize = 12;
+/// A block is written once it holds this much, which also bounds its index.
+const BLOCK_BYTES: usize = 256 << 10;
+/// Above any chunk that we write. It caps what a damaged length can make us allocate.
+const MAX_RECORD_BYTES: u32 = 8 << 20;
+/// The log is compacted when it has grown to twice what is live, and this much more.
+const SLACK_BYTES: u64 = 128 << 10;
+
+pub struct FileCache {
+    path: PathBuf,
+    file: File,
+    /// Offsets and lengths of records, by id prefix.
+    places: RwLock<FxHashMap<u64, (u64, u32)>>,
+    /// The size of the log when it last held just one snapshot.
+    live_bytes: u64,
+    /// How much of the log was intact when it was opened.
+    sound_bytes: u64,
+    /// Keeps an append and the question where it landed together.
+    appending: Mutex<()>,
+}
+
+/// Chunks on their way into the cache.
+#[derive(Default)]
+pub struct Block {
+    index: Vec<u8>,
+    records: Vec<u8>,
+}
+
+impl Block {
+    pub fn push(&mut self, chunk: &Chunk) {
+        let mut body = Vec::with_capacity(36 + chunk.children.len() * CHILD_BYTES + chunk.content.len());
+        body.extend(chunk.id().0);
+        body.extend((chunk.children.len() as u32).to_le_bytes());
+        for child in &chunk.children {
+            body.push(child.kind as u8);
+            body.extend(child.id.0);
+            body.extend(child.key.0);
+        }
+        body.extend_from_slice(&chunk.content);
+        let record = RECORD.wrap(&body);
+        self.index.extend(chunk.id().prefix().to_le_bytes());
+        self.index.extend((record.len() as u32).to_le_bytes());
+        self.records.extend(record);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.records.len() >= BLOCK_BYTES
+    }
+
+    /// Appends the block, if it holds anything, and empties it.
+    fn write(&mut self, mut file: &File, is_base: bool) -> io::Result<()> {
+        let Self { index, records } = std::mem::take(self);
+        if records.is_empty() {
+            return Ok(());
+        }
+        let index = INDEX.wrap(&[&[u8::from(is_base)], &index[..]].concat());
+        file.write_all(&[&(index.len() as u32).to_le_bytes()[..], &index, &records].concat())
+    }
+}
+
+/// The folder for all that backups cache, inside the one that the user chose.
+pub fn folder_in(cache_dir: &Path) -> PathBuf {
+    let (folder, former) = (cache_dir.join(FOLDER_NAME), cache_dir.join("backup"));
+    // Version 0.1 used that name. Left there, its keys would be backed up.
+    if !folder.exists() && holds_only_a_cache(&former).is_ok_and(|holds| holds) {
+        fs::rename(former, &folder).ok();
+    }
+    folder
+}
+
+fn holds_only_a_cache(folder: &Path) -> io::Result<bool> {
+    let mut has_log = false;
+    for entry in fs::read_dir(folder)? {
+        let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
+        if name.as_encoded_bytes().starts_with(NAME_PREFIX.as_bytes()) && path.is_file() {
+            let file = File::open(&path)?;
+            has_log = has_log || !FileCache::load(path, file)?.began_empty();
+        } else if name != "index" && name != "index.old" {
+            return Ok(false);
+        }
+    }
+    Ok(has_log)
+}
+
+impl FileCache {
+    pub fn of(folder: &Path, source: SourceId) -> io::Result<Self> {
+        let cache = Self::open(folder.join(format!("{NAME_PREFIX}{source}")))?;
+        if cache.file.metadata()?.len() > cache.sound_bytes {
+            // What this run appends would be out of reach behind the damage.
+            cache.file.set_len(cache.sound_bytes)?;
+        }
+        if cache.began_empty() {
+            cache.remove_abandoned().ok();
+        }
+        Ok(cache)
+    }
+
+    /// The log holds names and keys in the clear, so only its owner may read it.
+    fn open(path: PathBuf) -> io::Result<Self> {
+        let file = File::options().read(true).append(true).create(true).mode(0o600).open(&path)?;
+        Self::load(path, file)
+    }
+
+    /// Another view of the log, which has what was appended since this one was opened.
+    pub fn reload(&self) -> io::Result<Self> {
+        Self::load(self.path.clone(), self.file.try_clone()?)
+    }
+
+    fn load(path: PathBuf, file: File) -> io::Result<Self> {
+        let size = file.metadata()?.len();
+        let (places, appending) = Default::default();
+        let mut cache = Self { path, file, places, live_bytes: 0, sound_bytes: 0, appending };
+        while cache.sound_bytes < size
+            && let Some((end, is_base)) = cache.load_block(cache.sound_bytes).filter(|&(end, _)| end <= size)
+        {
+            cache.sound_bytes = end;
+            cache.live_bytes = if is_base { end } else { cache.live_bytes };
+        }
+        Ok(cache)
+    }
+
+    fn began_empty(&self) -> bool {
+        self.sound_bytes == 0
+    }
+
+    fn folder(&self) -> &Path {
+        self.path.parent().expect("a log is inside a folder")
+    }
+
+    /// Notes where the records of the block at `offset` are. Returns its end, and whether it is a base block.
+    fn load_block(&mut self, offset: u64) -> Option<(u64, bool)> {
+        let len = u32::from_le_bytes(*self.read(offset, 4)?.first_chunk()?);
+        let index = self.read(offset + 4, len)?;
+        let (&is_base, listed) = INDEX.open(&index).ok()?.split_first()?;
+        let end = note_places(self.places.get_mut(), listed, offset + 4 + u64::from(len));
+        Some((end, is_base != 0))
+    }
+
+    fn read(&self, offset: u64, len: u32) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; (len <= MAX_RECORD_BYTES).then_some(len)? as usize];
+        self.file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
+    }
+
+    pub fn lists(&self, id: &ChunkId) -> bool {
+        self.places.read().contains_key(&id.prefix())
+    }
+
+    pub fn get(&self, reference: &ChunkRef) -> Option<Chunk> {
+        let chunk = self.get_without_key(reference.id.prefix()).filter(|chunk| chunk.id() == reference.id)?;
+        Some(Chunk { reference: *reference, ..chunk })
+    }
+
+    /// The node whose id has this prefix. Its own key, which only the node above it holds, is left blank.
+    pub fn get_without_key(&self, prefix: u64) -> Option<Chunk> {
+        let (offset, len) = *self.places.read().get(&prefix)?;
+        let record = Bytes::from(self.read(offset, len)?);
+        let (id, rest) = RECORD.open(&record).ok()?.split_first_chunk()?;
+        let reference = ChunkRef { kind: ChunkKind::Tree, id: ChunkId(*id), key: Key([0; 32]) };
+        let (count, rest) = rest.split_first_chunk().filter(|_| reference.id.prefix() == prefix)?;
+        let (children, content) = rest.split_at_checked(u32::from_le_bytes(*count) as usize * CHILD_BYTES)?;
+        let child = |[kind, rest @ ..]: &[u8; CHILD_BYTES]| {
+            let ([id, key], _) = rest.as_chunks() else { unreachable!("an id and a key fill the rest") };
+            let kind = if *kind == ChunkKind::Tree as u8 { ChunkKind::Tree } else { ChunkKind::Data };
+            ChunkRef { kind, id: ChunkId(*id), key: Key(*key) }
+        };
+        let children = children.as_chunks().0.iter().map(child).collect();
+        Some(Chunk { reference, children, content: record.slice_ref(content) })
+    }
+
+    /// A set that spills into a file beside the log. Its name is fixed, so the next run replaces what a crash left.
+    /// If two runs meet there, its checksums fail.
+    pub fn scratch<T: Record>(&self, suffix: &str, memory_bytes: usize) -> Sorter<T> {
+        let name = format!("{}.{suffix}", self.path.file_name().unwrap_or_default().display());
+        Sorter::new(OsDisk::named(self.folder()), name, memory_bytes)
+    }
+
+    /// Saves a block for later runs, and empties it. A full disk costs them time, and nothing more.
+    pub fn append(&self, block: &mut Block) {
+        let _appending = self.appending.lock();
+        block.write(&self.file, self.began_empty()).ok();
+    }
+
+    /// Like [`Self::append`], but this run finds the chunks too. Returns whether they were written.
+    pub fn insert(&self, block: &mut Block) -> bool {
+        let (listed, records_len) = (block.index.clone(), block.records.len() as u64);
+        let _appending = self.appending.lock();
+        let Ok(end) =
+            block.write(&self.file, self.began_empty()).and_then(|()| (&self.file).stream_position())
+        else {
+            return false;
+        };
+        note_places(&mut self.places.write(), &listed, end.saturating_sub(records_len));
+        true
+    }
+
+    /// Drops all that the snapshot with this root doesn't need, if the log has grown enough.
+    pub fn tidy(&self, root: ChunkRef) -> io::Result<()> {
+        let size = self.file.metadata()?.len();
+        if self.began_empty() || size <= self.live_bytes * 2 + SLACK_BYTES {
+            return Ok(());
+        }
+        let mut log = Self::open(self.path.clone())?;
+        let draft = tempfile::Builder::new().prefix(NAME_PREFIX).tempfile_in(self.folder())?;
+        let (mut block, mut wanted) = (Block::default(), vec![root]);
+        while let Some(reference) = wanted.pop() {
+            let Some(chunk) = log.get(&reference) else { continue };
+            log.places.get_mut().remove(&reference.id.prefix());
+            wanted.extend(chunk.children.iter().filter(|child| child.kind == ChunkKind::Tree));
+            block.push(&chunk);
+            if block.is_full() {
+                block.write(draft.as_file(), true)?;
+            }
+        }
+        block.write(draft.as_file(), true)?;
+        Ok(draft.persist(&self.path).map(drop)?)
+    }
+
+    /// Removes the logs of sources that are no longer backed up, and the drafts that crashes left.
+    fn remove_abandoned(&self) -> io::Result<()> {
+        for entry in fs::read_dir(self.folder())? {
+            let entry = entry?;
+            if entry.file_name().as_encoded_bytes().starts_with(NAME_PREFIX.as_bytes())
+                && entry.metadata()?.modified()?.elapsed().is_ok_and(|age| age > ABANDONED_AFTER)
+            {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the end of the records, which start at `offset`.
+fn note_places(places: &mut FxHashMap<u64, (u64, u32)>, listed: &[u8], mut offset: u64) -> u64 {
+    for &[prefix @ .., a, b, c, d] in listed.as_chunks::<LISTED_BYTES>().0 {
+        let len = u32::from_le_bytes([a, b, c, d]);
+        places.insert(u64::from_le_bytes(prefix), (offset, len));
+        offset += u64::from(len);
+    }
+    offset
+}

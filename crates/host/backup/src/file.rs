@@ -1,0 +1,296 @@
+//! Reads a new or changed file, and finds out whether it held still meanwhile.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    ops::Range,
+    os::{
+        fd::AsFd,
+        unix::{ffi::OsStrExt, fs::FileExt},
+    },
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use cairn_client::Reread;
+use cairn_format::{
+    chunk::Sharing,
+    tree::{Content, Entry, Extent, Kind},
+};
+use rustix::{
+    fs::{FileType, SeekFrom, seek},
+    io::Errno,
+};
+
+use super::{
+    folder::Folder,
+    inspect::{self, Status},
+    outbox::Outbox,
+    page_cache::Visit,
+    pass::{Flaw, Pass},
+    patches::FilePatches,
+    privacy,
+    section::{self, Section},
+    stream,
+    trust::Assurance,
+};
+
+/// Files up to this size go inside their directory's node. See `journal/tiny-files.md`.
+const INLINE_BYTES: u64 = 256;
+/// The kernel's limit on a path, with its NUL.
+const PATH_MAX: usize = 4096;
+
+/// A regular file, or a block device.
+pub struct OpenFile {
+    file: File,
+    name: Vec<u8>,
+    folder: Arc<Folder>,
+    /// From before the first read.
+    status: Status,
+    /// Only this many bytes are saved, however the file grows.
+    size: u64,
+    assurance: Assurance,
+    sharing: Sharing,
+    old: Option<Extent>,
+    patches: Option<FilePatches>,
+}
+
+/// A range of a file, and what was read there.
+pub struct Part {
+    pub range: Range<u64>,
+    pub content: Content,
+    /// Equal for equal bytes, which `content` isn't, since a second read makes no patches.
+    digest: blake3::Hash,
+    /// What the file system said were holes. Space that is allocated but unwritten counts as a hole only until
+    /// it is cached, so a second read that asked again would cut the same bytes differently.
+    holes: Vec<Range<u64>>,
+}
+
+impl OpenFile {
+    /// `file_type` is what the name was found to be.
+    pub fn open(
+        pass: &Pass,
+        folder: &Arc<Folder>,
+        name: Vec<u8>,
+        (file_type, follow): (FileType, bool),
+        old: Option<Extent>,
+    ) -> io::Result<Self> {
+        let file = inspect::open_file(folder.descriptor()?.as_fd(), &name, follow)?;
+        let status = Status::of(file.as_fd())?;
+        if status.file_type != file_type {
+            return Err(io::Error::other("it was replaced by another kind of file"));
+        }
+        pass.observer.reading(&|| folder.path_of(&name));
+        let file = File::from(file);
+        let (size, assurance) = match file_type {
+            FileType::BlockDevice => {
+                (seek(&file, SeekFrom::End(0))?, Assurance { size: true, ..Assurance::default() })
+            }
+            _ => (status.size, pass.trust.settle(&file, &status)),
+        };
+        if assurance.is_generated && !status.is_readable_by_all() {
+            // Reading `/proc/kmsg` takes its messages from the log's owner, and `/proc/kcore` is terabytes long.
+            return Err(io::Error::other("it is a private file of the kernel; exclude it, or use -x"));
+        }
+        let size = if assurance.is_generated { 0 } else { size };
+        // An inline file has no chunk, so nothing need be asked about it.
+        let sharing =
+            pass.sharing(size, || size <= INLINE_BYTES || privacy::is_public_file(folder, &file, &status));
+        let patches = FilePatches::new(pass, old, sharing);
+        Ok(Self { file, name, folder: folder.clone(), status, size, assurance, sharing, old, patches })
+    }
+
+    pub fn status(&self) -> &Status {
+        &self.status
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// The section that begins at `start`, or a run of sections that are one hole.
+    pub fn range_from(&self, pass: &Pass, start: u64) -> Range<u64> {
+        let section_bytes = pass.chunker.section_bytes();
+        let data = self.next_data(start..self.size).start;
+        start..(data - data % section_bytes).max(start + section_bytes).min(self.size)
+    }
+
+    /// The first stretch of `range` that isn't a hole. It is empty if there is none.
+    fn next_data(&self, range: Range<u64>) -> Range<u64> {
+        if !self.assurance.holes || !self.status.may_have_holes() {
+            return range;
+        }
+        let start = match seek(&self.file, SeekFrom::Data(range.start)) {
+            Ok(start) if start < range.end => start.max(range.start),
+            Ok(_) | Err(Errno::NXIO) => return range.end..range.end,
+            Err(_) => return range,
+        };
+        start
+            ..seek(&self.file, SeekFrom::Hole(start)).map_or(range.end, |end| end.clamp(start + 1, range.end))
+    }
+
+    fn holes_in(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        let (mut holes, mut offset) = (Vec::new(), range.start);
+        while offset < range.end {
+            let data = self.next_data(offset..range.end);
+            holes.extend(Some(offset..data.start).filter(|hole| !hole.is_empty()));
+            offset = data.end;
+        }
+        holes
+    }
+
+    pub fn read<'a>(
+        &self,
+        pass: &'a Pass<'a>,
+        outbox: &mut Outbox<'a>,
+        buffer: &mut Vec<u8>,
+        range: Range<u64>,
+    ) -> io::Result<Part> {
+        let holes = if self.size <= INLINE_BYTES { Vec::new() } else { self.holes_in(&range) };
+        let (content, digest) = self.read_around(pass, Some(outbox), buffer, &range, &holes)?;
+        Ok(Part { range, content, digest, holes })
+    }
+
+    /// Without an outbox nothing is stored.
+    fn read_around<'a>(
+        &self,
+        pass: &'a Pass<'a>,
+        outbox: Option<&mut Outbox<'a>>,
+        buffer: &mut Vec<u8>,
+        range: &Range<u64>,
+        holes: &[Range<u64>],
+    ) -> io::Result<(Content, blake3::Hash)> {
+        let _visit = (!range.is_empty()).then(|| Visit::new(&self.file, range));
+        if self.size <= INLINE_BYTES {
+            let mut bytes = vec![0; self.size as usize];
+            let read = section::fill(Span(&self.file, range.clone()), &mut bytes)?;
+            pass.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
+            bytes.truncate(read);
+            let digest = blake3::hash(&bytes);
+            return Ok((Content::Inline(bytes), digest));
+        }
+        let mut section =
+            Section::new(pass, outbox, self.old, range, self.sharing).with_patches(self.patches.as_ref());
+        let can_reopen = self.folder.path_bytes + self.name.len() < PATH_MAX;
+        section.source = can_reopen.then(|| Arc::new(FilePath(self.folder.path_of(&self.name))) as _);
+        section.zeros_are_holes = !self.assurance.holes && self.status.allocated_bytes < self.size;
+        for hole in holes.iter().chain([&(range.end..range.end)]) {
+            section.add_data(Span(&self.file, section.offset..hole.start), buffer)?;
+            if section.offset < hole.start {
+                break;
+            }
+            section.add_hole(hole.end - hole.start);
+        }
+        let digest = section.digest();
+        Ok((section.finish().into(), digest))
+    }
+
+    /// `parts` cover the file, in order. `None` if it was unreadable.
+    pub fn finish<'a>(
+        &self,
+        pass: &'a Pass<'a>,
+        outbox: &mut Outbox<'a>,
+        buffer: &mut Vec<u8>,
+        parts: io::Result<Vec<Part>>,
+    ) -> Option<Entry> {
+        let flaw = |flaw| pass.flaw(&self.folder.path_of(&self.name), flaw);
+        let xattrs = inspect::xattrs_of(self.file.as_fd());
+        let judged = parts.and_then(|parts| self.judge(pass, outbox, buffer, &parts));
+        let (content, verdict) = judged.map_err(|cause| flaw(cause.into())).ok()?;
+        let stamped = verdict == Verdict::Untouched && content.size() == self.size && xattrs.is_ok();
+        match (verdict, &xattrs) {
+            (Verdict::Torn, _) => flaw(Flaw::ChangedWhileRead),
+            (_, &Err(cause)) => flaw(Flaw::XattrsUnreadable(cause.into())),
+            _ => {}
+        }
+        pass.count(1, 0);
+        Some(self.status.entry(self.name.clone(), Kind::File(content), xattrs.unwrap_or_default(), stamped))
+    }
+
+    fn judge<'a>(
+        &self,
+        pass: &'a Pass<'a>,
+        outbox: &mut Outbox<'a>,
+        buffer: &mut Vec<u8>,
+        parts: &[Part],
+    ) -> io::Result<(Content, Verdict)> {
+        let has_more = self.assurance.is_generated
+            || (!self.assurance.size && self.file.read_at(&mut [0], self.size).is_ok_and(|read| read > 0));
+        let after = Status::of(self.file.as_fd())?;
+        if has_more && after.size == self.status.size {
+            // It didn't grow, so its size is made up, and so is its content at each read.
+            let content =
+                stream::read_to_end(pass, outbox, self.old, &mut Span(&self.file, 0..u64::MAX), false);
+            return Ok((content?, Verdict::Consistent));
+        }
+        let content = match parts {
+            [whole] => whole.content.clone(),
+            _ => section::join(pass, outbox, parts.iter().filter_map(|part| part.content.extent())).into(),
+        };
+        self.patches.as_ref().inspect(|patches| patches.finish(pass, &content));
+        if after.is_unchanged_since(&self.status) {
+            if self.assurance.writes_show {
+                return Ok((content, Verdict::Untouched));
+            }
+            // The last backup's read serves as the other one.
+            if self.old.is_some() && self.old == content.extent() {
+                return Ok((content, Verdict::Consistent));
+            }
+        }
+        // If a second read finds the same bytes, the file held them all at once, between the two reads.
+        for part in parts {
+            if after.size < self.status.size || !self.still_holds(pass, buffer, part)? {
+                return Ok((content, Verdict::Torn));
+            }
+        }
+        Ok((content, Verdict::Consistent))
+    }
+
+    fn still_holds<'a>(&self, pass: &'a Pass<'a>, buffer: &mut Vec<u8>, part: &Part) -> io::Result<bool> {
+        let mut block = [0; 16 << 10];
+        for hole in &part.holes {
+            let mut data = self.next_data(hole.clone());
+            while !data.is_empty() {
+                let read = section::fill(Span(&self.file, data.clone()), &mut block)?;
+                if read == 0 || !section::is_zero(&block[..read]) {
+                    return Ok(false);
+                }
+                data = self.next_data(data.start + read as u64..hole.end);
+            }
+        }
+        Ok(self.read_around(pass, None, buffer, &part.range, &part.holes)?.1 == part.digest)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Untouched,
+    /// It may have been written to, like a log, but not where it was read.
+    Consistent,
+    Torn,
+}
+
+/// Reads a range without moving the file's position, which threads share.
+struct Span<'f>(&'f File, Range<u64>);
+
+impl Read for Span<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Self(file, range) = self;
+        let len = (range.end - range.start).min(buffer.len() as u64) as usize;
+        let read = if len == 0 { 0 } else { file.read_at(&mut buffer[..len], range.start)? };
+        range.start += read as u64;
+        Ok(read)
+    }
+}
+
+/// It may lead elsewhere by the time it is read again. The session checks the bytes.
+struct FilePath(PathBuf);
+
+impl Reread for FilePath {
+    fn reread(&self, offset: u64, len: usize) -> Option<Bytes> {
+        let file = File::from(inspect::open_file(rustix::fs::CWD, self.0.as_os_str().as_bytes(), true).ok()?);
+        let mut bytes = vec![0; len];
+        file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes.into())
+    }
+}

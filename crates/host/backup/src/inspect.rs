@@ -1,0 +1,206 @@
+//! Asks the kernel about one file.
+
+use std::{
+    os::fd::{AsRawFd, BorrowedFd, OwnedFd},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use cairn_format::tree::{DirectoryBuilder, Entry, HardLink, Kind, Special, Stamp, Time, Xattr};
+use rustix::{
+    buffer::spare_capacity,
+    fs::{self, AtFlags, FileType, Mode, OFlags, Stat},
+    io::{Errno, Result, retry_on_intr},
+};
+
+/// The kernel's limit both on a list of xattr names and on a value.
+const XATTR_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Status {
+    pub file_type: FileType,
+    pub size: u64,
+    pub device: u64,
+    pub stamp: Stamp,
+    pub allocated_bytes: u64,
+    permissions: u16,
+    uid: u32,
+    gid: u32,
+    mtime: Time,
+    has_other_names: bool,
+    represented_device: u64,
+}
+
+impl Status {
+    pub fn of(file: BorrowedFd) -> Result<Self> {
+        fs::fstat(file).map(Self::from)
+    }
+
+    /// A symlink that leads nowhere is never followed.
+    pub fn at(directory: BorrowedFd, name: &[u8], follow: bool) -> Result<Self> {
+        let flags = if follow { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
+        match retry_on_intr(|| fs::statat(directory, name, flags)) {
+            Err(Errno::NOENT) if follow => Self::at(directory, name, false),
+            stat => stat.map(Self::from),
+        }
+    }
+
+    pub fn mtime(&self) -> Time {
+        self.mtime
+    }
+
+    pub fn permissions(&self) -> u16 {
+        self.permissions
+    }
+
+    pub fn identity(&self) -> (u64, u64) {
+        (self.device, self.stamp.inode)
+    }
+
+    /// Whether fewer bytes are allocated than the size needs, so that it pays to look for holes.
+    pub fn may_have_holes(&self) -> bool {
+        self.allocated_bytes < self.size
+    }
+
+    pub fn is_readable_by_all(&self) -> bool {
+        self.permissions & 0o004 != 0
+    }
+
+    /// Whether nothing was written, and no attribute set, between `earlier` and this.
+    pub fn is_unchanged_since(&self, earlier: &Self) -> bool {
+        (self.stamp, self.mtime, self.size) == (earlier.stamp, earlier.mtime, earlier.size)
+    }
+
+    /// Whether `old` records this kind, size, mtime and stamp. What that proves depends on the file system.
+    pub fn matches(&self, old: &Entry) -> bool {
+        let same_kind = match &old.kind {
+            Kind::File(content) => self.file_type == FileType::RegularFile && content.size() == self.size,
+            Kind::Directory(_) => self.file_type == FileType::Directory,
+            Kind::Symlink(_) => self.file_type == FileType::Symlink,
+            Kind::Special(special) => self.special() == Some(*special),
+        };
+        same_kind && old.stamp == Some(self.stamp) && old.mtime == self.mtime
+    }
+
+    pub fn special(&self) -> Option<Special> {
+        let (major, minor) = (fs::major(self.represented_device), fs::minor(self.represented_device));
+        match self.file_type {
+            FileType::Fifo => Some(Special::Fifo),
+            FileType::Socket => Some(Special::Socket),
+            FileType::CharacterDevice => Some(Special::CharacterDevice { major, minor }),
+            FileType::BlockDevice => Some(Special::BlockDevice { major, minor }),
+            _ => None,
+        }
+    }
+
+    /// `stamped` lets the next backup take `kind` and `xattrs` from this entry while it [`Self::matches`].
+    pub fn entry(&self, name: Vec<u8>, kind: Kind, xattrs: Vec<Xattr>, stamped: bool) -> Entry {
+        let Self { permissions, uid, gid, mtime, device, stamp, .. } = *self;
+        let hard_link = self.has_other_names.then_some(HardLink { device, inode: stamp.inode });
+        Entry { name, kind, permissions, uid, gid, mtime, xattrs, hard_link, stamp: stamped.then_some(stamp) }
+    }
+}
+
+impl From<Stat> for Status {
+    fn from(stat: Stat) -> Self {
+        let file_type = FileType::from_raw_mode(stat.st_mode);
+        // A FUSE server can report any number of nanoseconds.
+        let time =
+            |seconds, nanoseconds: u64| Time { seconds, nanoseconds: nanoseconds.min(999_999_999) as u32 };
+        Self {
+            file_type,
+            size: stat.st_size as u64,
+            device: stat.st_dev,
+            stamp: Stamp { inode: stat.st_ino, ctime: time(stat.st_ctime, stat.st_ctime_nsec as _) },
+            allocated_bytes: (stat.st_blocks as u64).saturating_mul(512),
+            permissions: (stat.st_mode & 0o7777) as u16,
+            uid: stat.st_uid,
+            gid: stat.st_gid,
+            mtime: time(stat.st_mtime, stat.st_mtime_nsec as _),
+            has_other_names: stat.st_nlink > 1 && file_type != FileType::Directory,
+            represented_device: stat.st_rdev,
+        }
+    }
+}
+
+/// Opens for reading, without touching the access time where that is allowed.
+pub fn open(directory: BorrowedFd, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
+    // Only root and a file's owner may ask for that, so one refusal ends the asking.
+    static REFUSED: AtomicBool = AtomicBool::new(false);
+    let open = |flags| retry_on_intr(|| fs::openat(directory, name, flags | OFlags::CLOEXEC, Mode::empty()));
+    if !REFUSED.load(Relaxed) {
+        match open(flags | OFlags::NOATIME) {
+            Err(Errno::PERM) => REFUSED.store(true, Relaxed),
+            opened => return opened,
+        }
+    }
+    open(flags)
+}
+
+pub fn open_file(directory: BorrowedFd, name: &[u8], follow: bool) -> Result<OwnedFd> {
+    let flags = OFlags::NOCTTY | if follow { OFlags::empty() } else { OFlags::NOFOLLOW };
+    // The file may have become a FIFO, which would block for ever. One under a lease is worth the wait.
+    match open(directory, name, flags | OFlags::NONBLOCK) {
+        Err(Errno::WOULDBLOCK) => open(directory, name, flags),
+        opened => opened,
+    }
+}
+
+pub fn link_target(directory: BorrowedFd, name: &[u8]) -> Result<Vec<u8>> {
+    let target = fs::readlinkat(directory, name, Vec::new())?.into_bytes();
+    // Only a damaged file system has an empty one, and it could not be restored.
+    if target.is_empty() { Err(Errno::UCLEAN) } else { Ok(target) }
+}
+
+pub fn xattrs_of(file: BorrowedFd) -> Result<Vec<Xattr>> {
+    xattrs(
+        || fs::flistxattr_query(file),
+        |names| fs::flistxattr(file, spare_capacity(names)),
+        |name, value| fs::fgetxattr(file, name, spare_capacity(value)),
+    )
+}
+
+/// For what can't be opened, such as a symlink. `full_path` serves where `/proc` isn't mounted.
+pub fn xattrs_at(
+    directory: BorrowedFd,
+    name: &[u8],
+    full_path: impl FnOnce() -> Vec<u8>,
+) -> Result<Vec<Xattr>> {
+    let at = |path: &[u8]| {
+        xattrs(
+            || fs::llistxattr_query(path),
+            |names| fs::llistxattr(path, spare_capacity(names)),
+            |name, value| fs::lgetxattr(path, name, spare_capacity(value)),
+        )
+    };
+    match at(&[format!("/proc/self/fd/{}/", directory.as_raw_fd()).as_bytes(), name].concat()) {
+        Err(Errno::NOENT) => at(&full_path()),
+        found => found,
+    }
+}
+
+fn xattrs(
+    list_len: impl Fn() -> Result<usize>,
+    list: impl Fn(&mut Vec<u8>) -> Result<usize>,
+    get: impl Fn(&[u8], &mut Vec<u8>) -> Result<usize>,
+) -> Result<Vec<Xattr>> {
+    match list_len() {
+        Ok(0) | Err(Errno::NOTSUP | Errno::NOSYS) => return Ok(Vec::new()),
+        other => other?,
+    };
+    let (mut names, mut value) = (Vec::with_capacity(XATTR_BYTES), Vec::with_capacity(XATTR_BYTES));
+    let mut total_bytes = list(&mut names)?;
+    let mut found = Vec::new();
+    for name in names.split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
+        value.clear();
+        total_bytes += match get(name, &mut value) {
+            Err(Errno::NODATA) => continue,
+            len => len?,
+        };
+        if total_bytes > DirectoryBuilder::MAX_XATTR_BYTES {
+            return Err(Errno::TOOBIG);
+        }
+        found.push(Xattr { name: name.to_vec(), value: value.clone() });
+    }
+    found.sort();
+    Ok(found)
+}

@@ -1,0 +1,290 @@
+//! Backing up: [`backup`] gives files to the loop in [`passes`], which commits the snapshot.
+//!
+//! The pass is a [`walk`] or a [`stream`]. It takes what is unchanged from the [`parent`] snapshot, whose
+//! trees the [`cache`] keeps at hand, cuts the rest into chunks ([`section`]) or [`patches`], and gives those to the session.
+
+mod cache;
+mod chunker;
+mod destination;
+mod device;
+mod file;
+mod filter;
+mod folder;
+mod inspect;
+mod inventory;
+mod mounts;
+mod outbox;
+mod page_cache;
+mod parent;
+mod pass;
+mod patches;
+mod patterns;
+mod pipe;
+mod privacy;
+mod section;
+mod selection;
+pub mod series;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod trust;
+mod walk;
+
+use std::{
+    io::Read,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    path::{Component, Path, PathBuf},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+pub use cairn_client::passes::Summary;
+use cairn_client::{
+    Cluster, Options,
+    passes::{self, Attempt},
+};
+use cairn_core::{Error, Level, Result, ensure};
+use cairn_env::{Env, OsDisk};
+use cairn_format::{
+    chunk::ChunkRef,
+    keys::{HostKeys, Key},
+    snapshot::{Details, Private, Public},
+};
+use cairn_restore::read::Tree;
+use parking_lot::Mutex;
+
+use self::{
+    cache::FileCache,
+    destination::Remote,
+    mounts::Mounts,
+    pass::Pass,
+    patches::{BaseCache, Days},
+    pipe::Pipes,
+    selection::Selection,
+    trust::Trust,
+    walk::Scope,
+};
+pub use self::{
+    filter::Filter,
+    pass::{Counters, Flaw, Observer},
+    patterns::Patterns,
+};
+use crate::series::{Job, Series};
+
+/// Each walking thread holds about 2 MB of buffers.
+const MOST_THREADS: usize = 16;
+
+/// What to back up.
+pub struct Source {
+    paths: Vec<PathBuf>,
+    kind: SourceKind,
+}
+
+enum SourceKind {
+    Files(Box<Files>),
+    Stream(Mutex<Box<dyn Read + Send>>),
+}
+
+struct Files {
+    selection: Selection,
+    filter: Filter,
+    mounts: Arc<Mounts>,
+}
+
+impl Files {
+    fn scope(&self, own_cache: Option<(u64, u64)>) -> Scope<'_> {
+        Scope { selection: &self.selection, filter: &self.filter, mounts: &self.mounts, own_cache }
+    }
+}
+
+impl Source {
+    pub fn files(paths: &[PathBuf], filter: Filter) -> Result<Self> {
+        Self::files_among(Mounts::read(mounts::PATIENCE), paths, filter)
+    }
+
+    fn files_among(mounts: Mounts, paths: &[PathBuf], filter: Filter) -> Result<Self> {
+        let (selection, paths) = Selection::of(paths, &mounts)?;
+        Ok(Self {
+            kind: SourceKind::Files(Box::new(Files { selection, filter, mounts: mounts.into() })),
+            paths,
+        })
+    }
+
+    /// A file at `path`, counted from `/`, with what `stream` gives. If that fails, no snapshot is saved.
+    pub fn stream(path: &Path, stream: Box<dyn Read + Send>) -> Result<Self> {
+        let absolute: PathBuf = Path::new("/").join(path).components().collect();
+        let is_plain = |part| matches!(part, Component::Normal(_));
+        ensure!(
+            absolute.file_name().is_some() && absolute.components().skip(1).all(is_plain),
+            Invalid,
+            "{path:?} can't name a file in a snapshot; use a name such as dump.sql"
+        );
+        Ok(Self { paths: vec![absolute], kind: SourceKind::Stream(Mutex::new(stream)) })
+    }
+
+    /// Absolute, and sorted.
+    pub fn paths(&self) -> Vec<Vec<u8>> {
+        self.paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect()
+    }
+
+    /// Adds up the files' sizes without reading them. A stream has no size yet.
+    pub fn measure_bytes(&self) -> Option<u64> {
+        let SourceKind::Files(files) = &self.kind else { return None };
+        let counters = Counters::default();
+        let pass = Pass::new(HostKeys { fleet: Key([0; 32]), host: Key([0; 32]) }, 1 << 16, &counters);
+        walk::walk(&pass, &files.scope(None), 2).ok()?;
+        Some(counters.bytes.load(Relaxed))
+    }
+
+    /// Returns if a pass is stuck in a mount that has fallen silent.
+    async fn stall(&self, env: &Env, counters: &Counters) -> Error {
+        match &self.kind {
+            SourceKind::Files(files) if files.mounts.has_servers => files.mounts.stall(env, counters).await,
+            _ => std::future::pending().await,
+        }
+    }
+
+    /// Returns the snapshot's root.
+    fn read(&self, pass: &Pass, cache_folder: Option<&Path>, cores: usize) -> Result<ChunkRef> {
+        match &self.kind {
+            SourceKind::Files(files) => {
+                let own_cache =
+                    cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
+                let most_threads = cores.clamp(2, MOST_THREADS) as u32;
+                walk::walk(pass, &files.scope(own_cache), most_threads)
+            }
+            SourceKind::Stream(stream) => stream::save(pass, &self.paths[0], &mut **stream.lock()),
+        }
+    }
+}
+
+pub struct Request {
+    pub source: Arc<Source>,
+    pub keys: HostKeys,
+    pub job: Job,
+    pub series: Series,
+    pub cache_dir: PathBuf,
+    /// The most that the bases of patches may take there. `None` is a share of the free space.
+    pub base_cache_bytes: Option<u64>,
+    pub checkpoint_interval: Duration,
+    pub limit_bytes_per_second: Option<u64>,
+    /// Reads the source and asks the index, but writes nothing to the cluster.
+    pub dry_run: bool,
+    /// See [`Options::verify_reuse`].
+    pub verify_reuse: bool,
+    /// Reads every file, whatever its timestamps say.
+    pub reread: bool,
+    /// The devices of file systems whose timestamps the user vouches for.
+    pub trusted_devices: Vec<u64>,
+}
+
+/// `interrupt` ends the backup early, with a checkpoint. From then on `observer` must say so too.
+pub async fn backup(
+    cluster: &Cluster,
+    request: &Request,
+    observer: Arc<dyn Observer>,
+    interrupt: impl Future<Output = ()>,
+) -> Result<Summary> {
+    let intent = request.job.intent(&request.keys, &request.series)?;
+    let cache_folder = cache::folder_in(&request.cache_dir);
+    let cache_disk = OsDisk::at(&cache_folder)
+        .inspect_err(|error| tracing::warn!(%error, folder = ?cache_folder, "going on without a cache"))
+        .ok();
+    let options = Options {
+        checkpoint_interval: request.checkpoint_interval,
+        limit_bytes_per_second: request.limit_bytes_per_second,
+        cache: cache_disk.map(|disk| disk as _),
+        dry_run: request.dry_run,
+        verify_reuse: request.verify_reuse,
+        intent,
+        ..Options::new(request.series.source)
+    };
+    let reading =
+        Reading { cluster, request, observer, uptime: Mutex::default(), cache_folder, pipes: Arc::default() };
+    passes::back_up(cluster, request.keys, options, &reading, interrupt).await
+}
+
+/// What stays the same from one pass to the next.
+struct Reading<'a> {
+    cluster: &'a Cluster,
+    request: &'a Request,
+    observer: Arc<dyn Observer>,
+    /// What the last pass learnt of the machine.
+    uptime: Mutex<Vec<u8>>,
+    cache_folder: PathBuf,
+    pipes: Arc<Pipes>,
+}
+
+impl passes::Source for Reading<'_> {
+    fn can_be_read_again(&self) -> bool {
+        !matches!(self.request.source.kind, SourceKind::Stream(_))
+    }
+
+    async fn additions(&self, attempt: &Attempt, details: &Details) -> Result<(Public, Private)> {
+        let Request { keys, ref job, ref series, .. } = *self.request;
+        let mut emptied = Vec::new();
+        if let Some(baseline) = series.baseline() {
+            let (env, reader) = (self.cluster.env.clone(), attempt.reader.clone());
+            emptied =
+                job.find_emptied(baseline, &Tree { env, reader, keys, root: baseline.root() }, details).await;
+        }
+        let (writer, flaws) = (attempt.session.lease().writer(), self.observer.first_flaws());
+        let (public, private) = job.additions(&keys, writer, details, &emptied, &flaws);
+        self.observer.emptied(emptied);
+        Ok((public, Private { uptime: self.uptime.lock().clone(), ..private }))
+    }
+
+    async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {
+        let Request { keys, dry_run, reread, base_cache_bytes, .. } = *self.request;
+        let remote = Arc::new(Remote::new(attempt.clone()));
+        let parent = attempt.parent().filter(|_| !reread);
+        let map = self.cluster.ledger.map().await?;
+        // No other host reads a private chunk, so these needn't wait until every host has been upgraded.
+        let (chunk_bytes, has_private_chunks) = (map.settings.chunk_bytes, map.client_level >= Level::SECOND);
+        let (source, observer, destination) =
+            (self.request.source.clone(), self.observer.clone(), remote.clone());
+        let (folder, source_id, cores) =
+            (self.cache_folder.clone(), self.request.series.source, self.cluster.env.cores());
+        let taken = attempt.session.parent().map_or(0, |parent| parent.snapshot.record.time.0);
+        let earlier =
+            attempt.session.parent().and_then(|parent| parent.snapshot.record.open_all(&keys).ok()?.1);
+        let uptime = earlier.unwrap_or_default().uptime;
+        let trust = Trust::new(self.request.trusted_devices.clone(), &uptime, Duration::from_millis(taken));
+        let pipes = self.pipes.clone();
+        let day = |milliseconds: u64| (milliseconds / 86_400_000) as u32;
+        let days = Days { today: day(self.cluster.env.wall_clock().0), of_parent: day(taken) };
+        let has_patches = map.client_level >= Level::SECOND && base_cache_bytes != Some(0);
+        let pass = move || -> Result<_> {
+            let cache = FileCache::of(&folder, source_id).ok();
+            let bases = BaseCache::new(&folder, base_cache_bytes, dry_run);
+            let mut pass = Pass::new(keys, chunk_bytes, &*observer);
+            (pass.destination, pass.parent, pass.cache) = (Some(&*destination as _), parent, cache.as_ref());
+            (pass.trust, pass.pipes) = (trust, pipes);
+            pass.has_private_chunks = has_private_chunks;
+            (pass.bases, pass.days) = (has_patches.then_some(&bases), days);
+            let root = source.read(&pass, Some(&folder), cores)?;
+            if days.today != days.of_parent || !has_patches {
+                bases.tidy();
+            }
+            if let Some(Err(error)) = cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root)) {
+                tracing::debug!(%error, "the file cache wasn't compacted");
+            }
+            Ok((root, pass.trust.record()))
+        };
+        let (root, uptime) = tokio::select! {
+            read = self.cluster.env.blocking(pass) => read?,
+            error = self.request.source.stall(&self.cluster.env, self.observer.counters()) => return Err(error),
+        };
+        *self.uptime.lock() = uptime;
+        remote.store_last_batch().await?;
+        let Counters { files, bytes, flawed_files, .. } = self.observer.counters();
+        Ok(Details {
+            root,
+            paths: self.request.job.paths.clone(),
+            tags: self.request.job.tags.clone(),
+            files: files.load(Relaxed),
+            bytes: bytes.load(Relaxed),
+            flawed_files: flawed_files.load(Relaxed),
+        })
+    }
+}

@@ -1,0 +1,72 @@
+//! Saves what a pipe that was named on the command line gives, as a file.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    os::fd::{AsFd, BorrowedFd},
+};
+
+use cairn_format::tree::{Content, Extent};
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::{
+    inspect::{self, Status},
+    outbox::Outbox,
+    pass::Pass,
+    stream,
+};
+
+/// How often a wait for the writer looks whether the backup was stopped.
+const PAUSE: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+/// A writer that was started beside the backup has opened the pipe after this many pauses.
+const PAUSES_FOR_A_WRITER: u32 = if cfg!(test) { 1 } else { 50 };
+
+/// The pipes that a backup has begun to read, over all its passes.
+#[derive(Default)]
+pub struct Pipes(Mutex<Vec<(u64, u64)>>);
+
+impl Pipes {
+    pub fn read<'a>(
+        &self,
+        pass: &'a Pass<'a>,
+        outbox: &mut Outbox<'a>,
+        (folder, name, follow): (BorrowedFd, &[u8], bool),
+        old: Option<Extent>,
+    ) -> io::Result<Content> {
+        let file = File::from(inspect::open_file(folder, name, follow)?);
+        let identity = Status::of(file.as_fd())?.identity();
+        let mut begun = self.0.lock();
+        if begun.contains(&identity) {
+            return Err(io::Error::other("a pipe can't be read twice; run the backup again"));
+        }
+        begun.push(identity);
+        drop(begun);
+        stream::read_to_end(pass, outbox, old, &mut Pipe { file, pass }, true)
+    }
+}
+
+struct Pipe<'p> {
+    /// It doesn't block.
+    file: File,
+    pass: &'p Pass<'p>,
+}
+
+impl Read for Pipe<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut pauses = 0;
+        while !self.pass.is_stopped() {
+            // A pipe that no writer has opened yet reads as ended, but `poll` doesn't report it.
+            let is_ready = poll(&mut [PollFd::new(&self.file, PollFlags::IN)], Some(&PAUSE))? > 0;
+            match self.file.read(buffer) {
+                Ok(0) if !is_ready && pauses == PAUSES_FOR_A_WRITER => {
+                    return Err(io::Error::other("no program writes to this pipe"));
+                }
+                Ok(0) if !is_ready => pauses += 1,
+                Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {}
+                read => return read,
+            }
+        }
+        Ok(0)
+    }
+}

@@ -1,0 +1,113 @@
+//! Decides which files stay out of sharing between hosts.
+//!
+//! Any host can name a shared chunk from its content, so it can test guesses at a password in a file that it
+//! otherwise knows. Small files that not everyone on their own host may read therefore get private chunks.
+
+use std::{
+    fs::File,
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::ffi::OsStringExt,
+    },
+    sync::Arc,
+};
+
+use cairn_format::{
+    acl::{self, ACCESS_ACL},
+    chunk::Sharing,
+    tree::{Entry, Extent, Xattr},
+};
+use rustix::{
+    buffer::spare_capacity,
+    fs::OFlags,
+    io::{Errno, Result},
+};
+
+use super::{
+    folder::Folder,
+    inspect::{self, Status},
+    pass::Pass,
+};
+
+/// It covers configuration files, and leaves most bytes shared. See `journal/private-files.md`.
+pub const PRIVATE_BYTES: u64 = 256 << 10;
+
+const READ: u16 = 4;
+const SEARCH: u16 = 1;
+
+impl Pass<'_> {
+    /// `is_public` is asked only if the answer matters.
+    pub fn sharing(&self, size: u64, is_public: impl FnOnce() -> bool) -> Sharing {
+        if self.has_private_chunks && size <= PRIVATE_BYTES && !is_public() {
+            Sharing::Private
+        } else {
+            Sharing::Fleet
+        }
+    }
+
+    /// Whether an unchanged file must be read again, since its chunks are shared and shouldn't be. A folder above it
+    /// has been closed, or a release without private chunks saved it.
+    pub fn is_exposed(&self, folder: &Folder, old: &Entry) -> bool {
+        let is_public = || folder.is_public() && allows_all(READ, old.permissions, acl_in(&old.xattrs));
+        old.kind.extent().is_some_and(|Extent { len, chunk }| {
+            chunk.is_some_and(|chunk| !chunk.is_private()) && self.sharing(len, is_public) == Sharing::Private
+        })
+    }
+}
+
+/// Whether everyone may read a file of `folder`. If we can't tell, they may not.
+pub fn is_public_file(folder: &Folder, file: &File, status: &Status) -> bool {
+    let allows = |acl: Option<&[u8]>| allows_all(READ, status.permissions(), acl);
+    // An ACL with more rules than this fails to be read.
+    let mut acl = Vec::with_capacity(4096);
+    folder.is_public()
+        && allows(None)
+        && match rustix::fs::fgetxattr(file, ACCESS_ACL, spare_capacity(&mut acl)) {
+            Ok(_) => allows(Some(&acl)),
+            Err(errno) => matches!(errno, Errno::NODATA | Errno::NOTSUP | Errno::NOSYS),
+        }
+}
+
+/// Whether everyone may reach what is in a folder. If a symlink may have led there, the folders that really are above
+/// it count too.
+pub fn is_public_folder(
+    above: &Folder,
+    folder: &Arc<Folder>,
+    xattrs: &[Xattr],
+    follows_symlink: bool,
+) -> bool {
+    let climb = || may_pass_down_to(folder.descriptor()?.as_fd(), folder, above);
+    above.is_public()
+        && allows_all(SEARCH, folder.status.permissions(), acl_in(xattrs))
+        && (!follows_symlink || climb() == Ok(true))
+}
+
+/// Climbs from `start`, the descriptor of `folder`, until it meets `public` or `/`.
+fn may_pass_down_to(start: BorrowedFd, folder: &Folder, public: &Folder) -> Result<bool> {
+    let (mut reached, mut identity, mut path) = (None::<OwnedFd>, folder.status.identity(), folder.path());
+    loop {
+        let parent = inspect::open(reached.as_ref().map_or(start, AsFd::as_fd), b"..", OFlags::PATH)?;
+        let status = Status::of(parent.as_fd())?;
+        if [identity, public.status.identity()].contains(&status.identity()) {
+            return Ok(true);
+        }
+        path.push("..");
+        let xattrs = inspect::xattrs_at(parent.as_fd(), b".", || path.clone().into_os_string().into_vec())?;
+        if !allows_all(SEARCH, status.permissions(), acl_in(&xattrs)) {
+            return Ok(false);
+        }
+        (reached, identity) = (Some(parent), status.identity());
+    }
+}
+
+fn acl_in(xattrs: &[Xattr]) -> Option<&[u8]> {
+    xattrs.iter().find(|xattr| xattr.name == ACCESS_ACL.as_bytes()).map(|xattr| &xattr.value[..])
+}
+
+/// The owner doesn't count, as they can give themselves any right.
+fn allows_all(right: u16, permissions: u16, acl: Option<&[u8]>) -> bool {
+    let allows = |rule: &acl::Rule| rule.rights & right != 0 || (rule.class == "user" && rule.id.is_none());
+    permissions & right != 0
+        && (permissions >> 3) & right != 0
+        && acl.is_none_or(|acl| acl::rules(acl).is_some_and(|rules| rules.iter().all(allows)))
+}

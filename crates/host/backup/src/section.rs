@@ -1,0 +1,225 @@
+//! Turns one section of a file or stream into chunks, and the tree that lists them.
+
+use std::{
+    io::{self, Read},
+    mem,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use cairn_client::{Life, Nature, Origin, Reread};
+use cairn_format::{
+    chunk::{Chunk, ChunkRef, Sharing},
+    tree::{Extent, FileBuilder, Region},
+};
+
+use super::{
+    outbox::Outbox,
+    parent::OldContent,
+    pass::Pass,
+    patches::{FilePatches, New, Patcher},
+};
+
+/// Small enough to stay in a core's cache from the read to the hash.
+const READ_BYTES: usize = 256 << 10;
+/// From this size on, a file that goes leaves a gap in its pack that is worth avoiding.
+const LARGE_FILE_BYTES: u64 = 2 << 20;
+
+pub struct Section<'s, 'a> {
+    pub pass: &'a Pass<'a>,
+    pub old: OldContent,
+    /// Without one the chunks are only named, to see whether they are still the same.
+    pub outbox: Option<&'s mut Outbox<'a>>,
+    pub source: Option<Arc<dyn Reread>>,
+    /// In the file, of the next byte.
+    pub offset: u64,
+    /// For sources that can't say where their holes are: a chunk of nothing but zeros is saved as a hole.
+    pub zeros_are_holes: bool,
+    patcher: Option<Patcher<'s, 'a>>,
+    sharing: Sharing,
+    /// Of the chunks and holes so far, however they are stored.
+    digest: blake3::Hasher,
+    nature: Nature,
+    builder: FileBuilder,
+    /// The length of the hole that ends at `offset`. It is listed once it can grow no more.
+    hole: u64,
+}
+
+impl<'s, 'a> Section<'s, 'a> {
+    /// `old` is the whole file in the parent snapshot.
+    pub fn new(
+        pass: &'a Pass<'a>,
+        outbox: Option<&'s mut Outbox<'a>>,
+        old: Option<Extent>,
+        range: &Range<u64>,
+        sharing: Sharing,
+    ) -> Self {
+        Self {
+            pass,
+            old: pass.old_content(old, range),
+            outbox,
+            source: None,
+            offset: range.start,
+            zeros_are_holes: false,
+            patcher: None,
+            sharing,
+            digest: blake3::Hasher::new(),
+            nature: Nature {
+                life: if range.end >= LARGE_FILE_BYTES { Life::WithFile } else { Life::Long },
+                is_change: old.is_some(),
+            },
+            builder: FileBuilder::default(),
+            hole: 0,
+        }
+    }
+
+    /// Lets changed chunks be stored as patches, unless they are only named.
+    pub fn with_patches(self, file: Option<&'s FilePatches>) -> Self {
+        let range = self.offset..self.offset + self.pass.chunker.section_bytes();
+        let patcher = file
+            .filter(|_| self.outbox.is_some())
+            .and_then(|file| Patcher::new(self.pass, file, &self.old, &range));
+        Self { patcher, ..self }
+    }
+
+    /// Two reads of a section agree on this if they found the same bytes.
+    pub fn digest(&self) -> blake3::Hash {
+        self.digest.clone().update(&self.offset.to_le_bytes()).finalize()
+    }
+
+    pub fn add_hole(&mut self, len: u64) {
+        self.hole += len;
+        self.offset += len;
+    }
+
+    /// Adds all that `reader` gives. `buffer` is scratch space, which a thread keeps from file to file.
+    pub fn add_data(&mut self, mut reader: impl Read, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let max_bytes = self.pass.chunker.max_bytes();
+        if buffer.is_empty() {
+            // Zeroed by the kernel, so a small backup touches only the pages that it uses.
+            *buffer = vec![0; max_bytes + READ_BYTES.max(max_bytes)];
+        }
+        let (mut start, mut end, mut ended, mut in_step) = (0, 0, false, true);
+        while !self.pass.is_stopped() {
+            if !ended && end - start < max_bytes {
+                buffer.copy_within(start..end, 0);
+                (start, end) = (0, end - start);
+                let read = fill(&mut reader, &mut buffer[end..])?;
+                self.pass.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
+                end += read;
+                ended = end < buffer.len();
+            }
+            if start == end {
+                break;
+            }
+            let ahead = &buffer[start..end];
+            let longest = &ahead[..ahead.len().min(max_bytes)];
+            if self.zeros_are_holes && is_zero(longest) {
+                self.add_hole(longest.len() as u64);
+                start += longest.len();
+                continue;
+            }
+            let (len, reference) = in_step.then(|| self.old_chunk_at(ahead)).flatten().unwrap_or_else(|| {
+                let len = self.pass.chunker.cut(ahead);
+                (len, self.sharing.name(&self.pass.keys, &ahead[..len]))
+            });
+            in_step = self.add_chunk(New { offset: self.offset, reference, content: &ahead[..len] });
+            start += len;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the parent has the chunk nearby.
+    fn add_chunk(&mut self, new: New) -> bool {
+        self.digest.update(&new.offset.to_le_bytes()).update(&new.reference.id.0);
+        if let Some((old_offset, region)) = self.old.find(&new.reference.id, new.offset) {
+            if let Some(patcher) = &mut self.patcher {
+                patcher.keep(new, old_offset, region);
+            }
+            self.add(region.clone());
+            return true;
+        }
+        let patch = self.outbox.as_mut().and_then(|outbox| {
+            let patch = self.patcher.as_mut().and_then(|patcher| patcher.patch(new, outbox));
+            if patch.is_none() {
+                let origin = self.source.clone().map(|source| Origin { source, offset: new.offset });
+                outbox.push_data(new.reference, new.content, origin, self.nature);
+            }
+            patch
+        });
+        self.add(
+            patch.unwrap_or(Extent { len: new.content.len() as u64, chunk: Some(new.reference) }.into()),
+        );
+        false
+    }
+
+    /// The parent's chunk at this offset, if `ahead` still begins with it. That saves the search for a cut in
+    /// a file that changed in place, and keeps the old end of a log that grew.
+    fn old_chunk_at(&self, ahead: &[u8]) -> Option<(usize, ChunkRef)> {
+        let len = self.old.at(self.offset)?.len as usize;
+        // Keeping short ends would turn a slow log into a long list of tiny chunks.
+        let worthwhile = (self.pass.chunker.mean_bytes() / 4..ahead.len()).contains(&len);
+        let reference = worthwhile.then(|| self.sharing.name(&self.pass.keys, &ahead[..len]))?;
+        self.old.find(&reference.id, self.offset).map(|_| (len, reference))
+    }
+
+    fn end_hole(&mut self, nodes: &mut Vec<Chunk>) {
+        if self.hole > 0 {
+            self.builder.push(&self.pass.keys, Extent { len: mem::take(&mut self.hole), chunk: None }, nodes);
+        }
+    }
+
+    fn add(&mut self, region: Region) {
+        let mut nodes = Vec::new();
+        self.end_hole(&mut nodes);
+        self.offset += region.len;
+        self.builder.push(&self.pass.keys, region, &mut nodes);
+        self.save(nodes);
+    }
+
+    /// `None` if nothing was added.
+    pub fn finish(mut self) -> Option<Extent> {
+        let mut nodes = Vec::new();
+        self.end_hole(&mut nodes);
+        if let Some(patcher) = self.patcher.take() {
+            patcher.finish();
+        }
+        let whole = mem::take(&mut self.builder).finish(&self.pass.keys, &mut nodes);
+        self.save(nodes);
+        whole
+    }
+
+    fn save(&mut self, nodes: Vec<Chunk>) {
+        if let Some(outbox) = &mut self.outbox {
+            outbox.push_nodes(nodes, |id| self.old.reusable.contains(id));
+        }
+    }
+}
+
+/// Joins a file's sections, in order.
+pub fn join(pass: &Pass, outbox: &mut Outbox, sections: impl IntoIterator<Item = Extent>) -> Option<Extent> {
+    let (mut builder, mut nodes) = (FileBuilder::default(), Vec::new());
+    sections.into_iter().for_each(|section| builder.push(&pass.keys, section, &mut nodes));
+    let whole = builder.finish(&pass.keys, &mut nodes);
+    outbox.push_nodes(nodes, |_| false);
+    whole
+}
+
+pub fn is_zero(bytes: &[u8]) -> bool {
+    // Comparing whole blocks lets the compiler use vector instructions.
+    bytes.chunks(256).all(|block| block.iter().fold(0, |bits, byte| bits | byte) == 0)
+}
+
+/// Reads until `buffer` is full or the reader ends.
+pub fn fill(mut reader: impl Read, buffer: &mut [u8]) -> io::Result<usize> {
+    let mut filled = 0;
+    while filled < buffer.len() {
+        match reader.read(&mut buffer[filled..]) {
+            Ok(0) => break,
+            Ok(read) => filled += read,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(filled)
+}

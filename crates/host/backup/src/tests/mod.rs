@@ -1,0 +1,274 @@
+//! Passes over real folders, into a store in memory.
+
+mod changes;
+mod mapping;
+mod mounting;
+mod moving;
+mod patching;
+mod privacy;
+mod renaming;
+mod rig;
+mod selecting;
+mod shapes;
+mod trusting;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    fs,
+    sync::atomic::AtomicU64,
+};
+
+use cairn_client::{Offer, passes::Parent};
+use cairn_core::{ChunkId, Error, ErrorKind, SourceId};
+use cairn_format::{
+    chunk::{Chunk, ChunkKind},
+    tree::{Content, DirectoryNode, Entry, Kind, Region},
+};
+use tempfile::TempDir;
+
+use super::{destination::Destination, *};
+
+const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+/// Which makes a section 512 KiB.
+const CHUNK_BYTES: u32 = 1024;
+
+type Hook = Box<dyn FnMut() + Send>;
+
+#[derive(Default)]
+struct Store {
+    chunks: Mutex<HashMap<ChunkId, Chunk>>,
+    offered: AtomicU64,
+    data_bytes: AtomicU64,
+    offered_data: AtomicU64,
+    fetches: AtomicU64,
+    refusal: Option<Error>,
+}
+
+impl Destination for Store {
+    fn store(&self, offers: Vec<Offer>) -> Result<()> {
+        self.refusal.clone().map_or(Ok(()), Err)?;
+        self.offered.fetch_add(offers.len() as u64, Relaxed);
+        let data = offers.iter().filter(|offer| offer.chunk.reference.kind == ChunkKind::Data);
+        self.offered_data.fetch_add(data.count() as u64, Relaxed);
+        let data = offers.iter().filter(|offer| offer.chunk.children.is_empty());
+        self.data_bytes.fetch_add(data.map(|offer| offer.chunk.content.len() as u64).sum(), Relaxed);
+        self.chunks.lock().extend(offers.into_iter().map(|offer| (offer.chunk.id(), offer.chunk)));
+        Ok(())
+    }
+
+    fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
+        Ok(chunks.iter().map(|chunk| self.chunks.lock().contains_key(&chunk.id)).collect())
+    }
+
+    fn fetch(&self, references: &[ChunkRef]) -> Vec<Chunk> {
+        self.fetches.fetch_add(1, Relaxed);
+        references.iter().filter_map(|reference| self.chunks.lock().get(&reference.id).cloned()).collect()
+    }
+}
+
+#[derive(Default)]
+struct Record {
+    counters: Counters,
+    flaws: Mutex<Vec<String>>,
+    read: Mutex<Vec<String>>,
+    /// Runs after a file's `stat`, and before its first read.
+    on_open: Mutex<Option<Hook>>,
+}
+
+fn file_name(path: &Path) -> String {
+    path.file_name().unwrap().to_string_lossy().into()
+}
+
+impl Observer for Record {
+    fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    fn flaw(&self, path: &Path, flaw: &Flaw) {
+        self.flaws.lock().push(format!("{}: {flaw}", file_name(path)));
+    }
+
+    fn reading(&self, path: &dyn Fn() -> PathBuf) {
+        self.read.lock().push(file_name(&path()));
+        self.on_open.lock().iter_mut().for_each(|hook| hook());
+    }
+}
+
+/// What one pass did.
+struct Outcome {
+    /// Sorted file names.
+    read: Vec<String>,
+    flaws: Vec<String>,
+    offered: u64,
+    fetches: u64,
+    /// The files and bytes that the snapshot's record would claim.
+    totals: (u64, u64),
+}
+
+struct Host {
+    source: TempDir,
+    cache: TempDir,
+    store: Store,
+    parent: Option<Parent>,
+    on_open: Option<Hook>,
+    /// For the next pass, in place of what the last one recorded.
+    trust: Option<Trust>,
+    uptime: Vec<u8>,
+    has_private_chunks: bool,
+    base_cache_bytes: u64,
+    days: Days,
+}
+
+impl Host {
+    fn new() -> Self {
+        let [source, cache] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        Self {
+            source,
+            cache,
+            store: Store::default(),
+            parent: None,
+            on_open: None,
+            trust: None,
+            uptime: Vec::new(),
+            has_private_chunks: true,
+            base_cache_bytes: 1 << 30,
+            days: Days::default(),
+        }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.source.path().join(name)
+    }
+
+    fn write(&self, name: &str, bytes: impl AsRef<[u8]>) {
+        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
+        fs::write(self.path(name), bytes).unwrap();
+    }
+
+    fn back_up(&mut self) -> Outcome {
+        self.back_up_only(&[""], Filter::default())
+    }
+
+    fn back_up_only(&mut self, names: &[&str], filter: Filter) -> Outcome {
+        let paths: Vec<_> = names.iter().map(|name| self.path(name)).collect();
+        self.try_back_up(&Source::files(&paths, filter).unwrap()).unwrap()
+    }
+
+    fn try_back_up(&mut self, source: &Source) -> Result<Outcome> {
+        let record = Record { on_open: Mutex::new(self.on_open.take()), ..Record::default() };
+        let cache = FileCache::of(self.cache.path(), SourceId(1)).ok();
+        let bases = BaseCache::new(self.cache.path(), Some(self.base_cache_bytes), false);
+        let mut pass = Pass::new(KEYS, CHUNK_BYTES, &record);
+        (pass.bases, pass.days) = (Some(&bases), self.days);
+        (pass.destination, pass.parent, pass.cache) = (Some(&self.store as _), self.parent, cache.as_ref());
+        pass.trust =
+            self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime, Duration::ZERO));
+        pass.has_private_chunks = self.has_private_chunks;
+        let root = source.read(&pass, Some(self.cache.path()), 8)?;
+        self.uptime = pass.trust.record();
+        cache.inspect(|cache| cache.tidy(root).unwrap());
+        self.parent = Some(Parent { root, is_whole: true });
+        let mut read = record.read.into_inner();
+        read.sort();
+        let [offered, fetches] =
+            [&self.store.offered, &self.store.fetches].map(|count| count.swap(0, Relaxed));
+        let totals = (record.counters.files.load(Relaxed), record.counters.bytes.load(Relaxed));
+        Ok(Outcome { totals, read, flaws: record.flaws.into_inner(), offered, fetches })
+    }
+
+    fn chunk(&self, reference: ChunkRef) -> Chunk {
+        self.store.chunks.lock()[&reference.id].clone()
+    }
+
+    fn list(&self, node: ChunkRef) -> Vec<Entry> {
+        match DirectoryNode::decode(&self.chunk(node)).unwrap() {
+            DirectoryNode::Entries(entries) => entries,
+            DirectoryNode::Amended(leaf) => leaf.apply(&self.chunk(leaf.base())).unwrap(),
+            DirectoryNode::Branches(branches) => {
+                branches.iter().flat_map(|branch| self.list(branch.node)).collect()
+            }
+        }
+    }
+
+    /// In the newest snapshot.
+    fn entry(&self, path: &Path) -> Entry {
+        let root = self.parent.unwrap().root;
+        let child = |above: Option<Entry>, name: &std::ffi::OsStr| {
+            let entries = self.list(above.map_or(root, |above| above.chunk().unwrap()));
+            Some(entries.into_iter().find(|entry| entry.name == name.as_bytes()).unwrap())
+        };
+        path.iter().skip(1).fold(None, child).unwrap()
+    }
+
+    fn extents(&self, extent: impl Into<Region>) -> Vec<Region> {
+        let extent = extent.into();
+        let Some(node) = extent.node() else { return vec![extent] };
+        extent.parts(&self.chunk(node)).unwrap().into_iter().flat_map(|part| self.extents(part)).collect()
+    }
+
+    fn content(&self, entry: &Entry) -> Vec<u8> {
+        let bytes = |part: Region| match part.chunk {
+            Some(_) => part.bytes(&mut part.chunks().map(|chunk| Ok(self.chunk(chunk)))).unwrap().into(),
+            None => vec![0; part.len as usize],
+        };
+        match &entry.kind {
+            Kind::File(Content::Inline(bytes)) | Kind::Symlink(bytes) => bytes.clone(),
+            Kind::File(Content::Extent(extent)) => {
+                self.extents(*extent).into_iter().flat_map(bytes).collect()
+            }
+            Kind::Directory(_) | Kind::Special(_) => Vec::new(),
+        }
+    }
+
+    /// All that the newest snapshot holds of the source, by relative path.
+    fn saved(&self) -> BTreeMap<PathBuf, Entry> {
+        let mut saved = BTreeMap::new();
+        let mut ahead = vec![(PathBuf::new(), self.entry(self.source.path()).kind)];
+        while let Some((path, kind)) = ahead.pop() {
+            let Kind::Directory(node) = kind else { continue };
+            for entry in self.list(node) {
+                let path = path.join(std::ffi::OsStr::from_bytes(&entry.name));
+                ahead.push((path.clone(), entry.kind.clone()));
+                saved.insert(path, entry);
+            }
+        }
+        saved
+    }
+
+    fn saved_names(&self) -> Vec<String> {
+        self.saved().keys().map(|path| path.to_string_lossy().into()).collect()
+    }
+
+    /// Checks the newest snapshot against the source as it is now.
+    fn assert_saved(&self) {
+        let mut saved = self.saved();
+        let mut ahead = vec![PathBuf::new()];
+        while let Some(folder) = ahead.pop() {
+            for found in fs::read_dir(self.source.path().join(&folder)).unwrap().map(Result::unwrap) {
+                let (path, metadata) = (folder.join(found.file_name()), found.metadata().unwrap());
+                let entry = saved.remove(&path).unwrap_or_else(|| panic!("{path:?} is missing"));
+                assert_eq!(
+                    (
+                        entry.permissions.into(),
+                        entry.uid,
+                        entry.mtime.seconds,
+                        entry.mtime.nanoseconds.into()
+                    ),
+                    (metadata.mode() & 0o7777, metadata.uid(), metadata.mtime(), metadata.mtime_nsec())
+                );
+                assert!(
+                    !metadata.is_file() || self.content(&entry) == fs::read(found.path()).unwrap(),
+                    "{path:?}"
+                );
+                ahead.extend(metadata.is_dir().then_some(path));
+            }
+        }
+        assert_eq!(saved.keys().next(), None);
+    }
+}
+
+fn noise(seed: u64, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
+}

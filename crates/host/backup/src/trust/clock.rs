@@ -1,0 +1,96 @@
+//! Decides whether a ctime can vouch for a file.
+//!
+//! Timestamps move in ticks. If a file is written, read by the backup and written again within one tick, its
+//! ctime stays as the backup recorded it, and the second write would never be saved.
+
+use std::{thread, time::Duration};
+
+use cairn_format::tree::Time;
+use rustix::time::{ClockId, clock_gettime};
+
+const MILLISECOND: i128 = 1_000_000;
+const SECOND: i128 = 1000 * MILLISECOND;
+/// Covers the kernel's longest tick, 10 ms, twice.
+const MOST_WAITS: usize = 25;
+/// Linux writes a page back after about 30 s, and after ten minutes in laptop mode. This also covers a file
+/// server whose clock is behind ours.
+const LONGEST_DIRTY: i128 = 3600 * SECOND;
+/// A disk gives up on a request after 30 s.
+const LONGEST_WRITE: i128 = 30 * SECOND;
+
+pub struct Clock {
+    /// When the pass began, exactly and by the clock that stamps files.
+    start: i128,
+    start_tick: i128,
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self { start: now(ClockId::Realtime), start_tick: now(ClockId::RealtimeCoarse) }
+    }
+
+    #[cfg(test)]
+    pub fn after_a_jump() -> Self {
+        let Self { start, start_tick } = Self::start();
+        Self { start: start + 2 * LONGEST_DIRTY, start_tick: start_tick + 2 * LONGEST_DIRTY }
+    }
+
+    /// Whether every write from now on will give the file another ctime. For a file written just before the
+    /// pass, this waits out the tick.
+    pub fn has_left(&self, ctime: Time) -> bool {
+        let next_stamp = nanoseconds(ctime) + resolution(ctime);
+        if next_stamp <= self.start_tick {
+            return true;
+        }
+        let waits = if next_stamp <= self.start { MOST_WAITS } else { 0 };
+        for _ in 0..waits {
+            if next_stamp <= now(ClockId::RealtimeCoarse) {
+                break;
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+        next_stamp <= now(ClockId::RealtimeCoarse)
+    }
+
+    /// Whether pages that were written at `ctime` are likely not to have been written back yet.
+    pub fn is_recent(&self, ctime: Time) -> bool {
+        nanoseconds(ctime) + LONGEST_DIRTY > self.start
+    }
+
+    /// Whether a write that began at `ctime` may still be on its way to the disk.
+    pub fn is_fresh(&self, ctime: Time) -> bool {
+        nanoseconds(ctime) + LONGEST_WRITE > self.start
+    }
+}
+
+fn nanoseconds(time: Time) -> i128 {
+    i128::from(time.seconds) * SECOND + i128::from(time.nanoseconds)
+}
+
+fn now(clock: ClockId) -> i128 {
+    let time = clock_gettime(clock);
+    i128::from(time.tv_sec) * SECOND + i128::from(time.tv_nsec)
+}
+
+/// The coarsest step that could have produced `time`: FAT counts in two seconds, exFAT in hundredths, and
+/// NTFS in 100 ns.
+fn resolution(time: Time) -> i128 {
+    match i128::from(time.nanoseconds) {
+        0 => 2 * SECOND,
+        fraction => [10 * MILLISECOND, MILLISECOND, 1000, 100]
+            .into_iter()
+            .find(|step| fraction % step == 0)
+            .unwrap_or(1),
+    }
+}
+
+#[test]
+fn a_ctime_vouches_only_once_its_tick_is_over() {
+    let clock = Clock::start();
+    let seconds = (clock.start / SECOND) as i64;
+    assert!(clock.has_left(Time { seconds, nanoseconds: 1 }) || clock.start % SECOND < 2);
+    assert!(clock.has_left(Time { seconds: seconds - 3, nanoseconds: 0 }));
+    assert!(!clock.has_left(Time { seconds: seconds + 600, nanoseconds: 1 }));
+    assert_eq!(resolution(Time { seconds, nanoseconds: 0 }), 2 * SECOND);
+    assert_eq!(resolution(Time { seconds, nanoseconds: 990_000_000 }), 10 * MILLISECOND);
+}

@@ -1,0 +1,197 @@
+//! Puts directories together from entries that are finished in any order, on any thread.
+//!
+//! A directory's names are dealt out in runs. Each entry of a run has a [`Slot`]; when the last is filled, the
+//! run goes to the directory's builder, and the last run in turn fills the directory's own slot. Nothing
+//! recurses, so a tree may be deeper than the stack.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::{Arc, OnceLock},
+};
+
+use cairn_core::ChunkId;
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    keys::HostKeys,
+    tree::{DirectoryBuilder, Entry, Kind, OldLeaf},
+};
+
+use super::{MOST_RUNS_AHEAD, threads::Mutex};
+
+/// How many of the parent's nodes a directory remembers. It covers the leaves around the current run.
+const REUSABLE_NODES: usize = 128;
+
+/// A directory that is being built. `C` is the job that deals out its next run.
+pub struct Assembly<C>(Mutex<State<C>>);
+
+struct State<C> {
+    builder: DirectoryBuilder,
+    reusable: VecDeque<ChunkId>,
+    next_run: u64,
+    early_runs: BTreeMap<u64, Finished>,
+    paused: Option<C>,
+    target: Option<Target<C>>,
+}
+
+/// Where a finished directory goes.
+pub enum Target<C> {
+    /// Its entry lacks only the listing.
+    Entry(Slot<C>, Box<dyn FnOnce(Kind) -> Entry + Send>),
+    Root(Arc<OnceLock<ChunkRef>>),
+}
+
+/// The nodes that were read of the stored directory since the last run.
+#[derive(Default)]
+pub struct LatelyRead {
+    /// Those that need not be stored, should the builder produce them again.
+    pub reusable: Vec<ChunkId>,
+    /// Those that it may amend.
+    pub leaves: Vec<OldLeaf>,
+}
+
+#[derive(Default)]
+struct Finished {
+    entries: Vec<Option<Entry>>,
+    old: LatelyRead,
+    is_last: bool,
+}
+
+struct Run<C> {
+    directory: Arc<Assembly<C>>,
+    number: u64,
+    /// With the number of slots still open.
+    state: Mutex<(Finished, usize)>,
+}
+
+/// The place of one entry. It must be filled, if only with `None`.
+pub struct Slot<C> {
+    run: Arc<Run<C>>,
+    index: usize,
+}
+
+/// A run, in the hands of the thread that was dealt it.
+pub struct OpenRun<C> {
+    run: Arc<Run<C>>,
+    entries: Vec<Option<Entry>>,
+}
+
+/// What finishing an entry may need.
+pub struct Tools<'t, C> {
+    pub keys: &'t HostKeys,
+    pub store: &'t mut dyn FnMut(Vec<Chunk>),
+    pub resume: &'t dyn Fn(C),
+}
+
+impl<C> Assembly<C> {
+    pub fn new(target: Target<C>) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(State {
+            builder: DirectoryBuilder::default(),
+            reusable: VecDeque::new(),
+            next_run: 0,
+            early_runs: BTreeMap::new(),
+            paused: None,
+            target: Some(target),
+        })))
+    }
+
+    pub fn begin_run(
+        self: &Arc<Self>,
+        number: u64,
+        len: usize,
+        old: LatelyRead,
+        is_last: bool,
+    ) -> OpenRun<C> {
+        let state = Mutex::new((Finished { entries: Vec::new(), old, is_last }, 1));
+        OpenRun {
+            run: Arc::new(Run { directory: self.clone(), number, state }),
+            entries: Vec::with_capacity(len),
+        }
+    }
+
+    /// Gives back the job that deals out run `number`, or keeps it until the earlier ones have caught up.
+    pub fn pace(&self, number: u64, job: C) -> Option<C> {
+        let mut state = self.0.lock();
+        if number < state.next_run + MOST_RUNS_AHEAD {
+            return Some(job);
+        }
+        state.paused = Some(job);
+        None
+    }
+
+    /// If this finishes the directory, returns its entry and the slot for that.
+    fn add(&self, number: u64, run: Finished, tools: &mut Tools<C>) -> Option<(Slot<C>, Entry)> {
+        let mut guard = self.0.lock();
+        let state = &mut *guard;
+        let (mut nodes, mut top) = (Vec::new(), None);
+        let mut next = Some(run);
+        if number != state.next_run {
+            state.early_runs.extend(next.map(|run| (number, run)));
+            return None;
+        }
+        while let Some(Finished { entries, old, is_last }) = next {
+            state.reusable.drain(..state.reusable.len().saturating_sub(REUSABLE_NODES));
+            state.reusable.extend(old.reusable);
+            old.leaves.into_iter().for_each(|leaf| state.builder.follow(leaf));
+            let mut built = Vec::new();
+            entries.into_iter().flatten().for_each(|entry| state.builder.push(tools.keys, entry, &mut built));
+            top = is_last.then(|| mem::take(&mut state.builder).finish(tools.keys, &mut built));
+            nodes.extend(
+                built.into_iter().filter(|node| !state.reusable.iter().rev().any(|id| *id == node.id())),
+            );
+            state.next_run += 1;
+            next = state.early_runs.remove(&state.next_run);
+        }
+        let (paused, target) = (state.paused.take(), top.and_then(|_| state.target.take()));
+        drop(guard);
+        paused.map(tools.resume);
+        (tools.store)(nodes);
+        match (target?, top?) {
+            (Target::Entry(slot, entry), top) => Some((slot, entry(Kind::Directory(top)))),
+            (Target::Root(root), top) => {
+                root.get_or_init(|| top);
+                None
+            }
+        }
+    }
+}
+
+impl<C> OpenRun<C> {
+    pub fn push(&mut self, entry: Option<Entry>) {
+        self.entries.push(entry);
+    }
+
+    /// Keeps the next place for an entry that another job will finish.
+    pub fn reserve(&mut self) -> Slot<C> {
+        self.run.state.lock().1 += 1;
+        self.entries.push(None);
+        Slot { run: self.run.clone(), index: self.entries.len() - 1 }
+    }
+
+    /// No slot may be filled before this is called.
+    pub fn close(self, tools: &mut Tools<C>) {
+        self.run.state.lock().0.entries = self.entries;
+        Slot { run: self.run, index: 0 }.fill(None, tools);
+    }
+}
+
+impl<C> Slot<C> {
+    pub fn fill(mut self, mut entry: Option<Entry>, tools: &mut Tools<C>) {
+        loop {
+            let mut state = self.run.state.lock();
+            if entry.is_some() {
+                state.0.entries[self.index] = entry;
+            }
+            state.1 -= 1;
+            if state.1 > 0 {
+                return;
+            }
+            let finished = mem::take(&mut state.0);
+            drop(state);
+            let Some((slot, directory)) = self.run.directory.add(self.run.number, finished, tools) else {
+                return;
+            };
+            (self, entry) = (slot, Some(directory));
+        }
+    }
+}

@@ -1,0 +1,366 @@
+//! Jobs that list a directory, and compare its names with the parent snapshot or with the last look.
+
+use std::{
+    io,
+    os::{fd::AsFd, unix::ffi::OsStringExt},
+    sync::Arc,
+};
+
+use cairn_format::{chunk::ChunkRef, tree::Entry};
+use rustix::{
+    fs::{FileType, OFlags},
+    io::Errno,
+};
+
+use super::{
+    Found, Job, Slot, Worker,
+    again::Verdict,
+    assembly::{Assembly, OpenRun, Target},
+    looks::Look,
+    moment::{Birth, Moment},
+    names::{Hint, Page},
+    old::{OldListing, OldTrees},
+    scope::Standing,
+    sight::{Seen, Sight, Site},
+};
+use crate::{
+    folder::Folder,
+    inspect::{self, Status},
+    patterns::Progress,
+    privacy,
+};
+
+/// The names that one job deals with.
+const RUN_NAMES: usize = 64;
+/// A larger file gets jobs of its own.
+pub const SMALL_FILE_BYTES: u64 = 256 << 10;
+/// The rough cost of a name with a warm page cache, by which the pool grows.
+const NAME_NANOSECONDS: u64 = 1200;
+
+/// The names of a directory that no job has taken yet.
+pub struct Listing<'a> {
+    folder: Arc<Folder>,
+    standing: Standing<'a>,
+    progress: Progress,
+    names: Page,
+    /// If not, `names` is empty, or holds only those on the way to the paths asked for.
+    is_listed: bool,
+    old: OldListing,
+    /// Whether `old` is from the last look. All its names are then dealt out, whether they are listed or not.
+    was_saved: bool,
+    assembly: Arc<Assembly<Box<Listing<'a>>>>,
+    next_run: u64,
+}
+
+pub struct Name {
+    pub name: Vec<u8>,
+    pub hint: Hint,
+    /// What the parent snapshot, or the last look, has under it.
+    pub old: Option<Entry>,
+    /// Failing that, a neighbour there that it may replace.
+    pub similar: Option<Box<Entry>>,
+}
+
+/// A directory that was just opened.
+struct Opened {
+    folder: Arc<Folder>,
+    names: Page,
+    is_listed: bool,
+}
+
+impl Listing<'_> {
+    fn next_name(&mut self, trees: &OldTrees) -> Option<Name> {
+        let is_old_next = self.was_saved
+            && self.old.peek(trees).is_some_and(|old| match self.names.peek() {
+                Some(listed) => old < listed,
+                None => self.names.is_finished(),
+            });
+        if is_old_next {
+            let old = self.old.pop(trees)?;
+            return Some(Name { name: old.name.clone(), hint: Hint::NONE, old: Some(old), similar: None });
+        }
+        let (name, hint) = self.names.pop()?;
+        let old = self.old.take(trees, &name);
+        let similar = if old.is_none() { self.old.similar(&name) } else { None };
+        Some(Name { name, hint, old, similar })
+    }
+
+    /// Also returns whether names are left for another run.
+    fn deal(&mut self, trees: &OldTrees) -> (Vec<Name>, OpenRun<Box<Self>>, bool) {
+        let mut names = Vec::with_capacity(self.names.len().min(RUN_NAMES));
+        names.extend(std::iter::from_fn(|| self.next_name(trees)).take(RUN_NAMES));
+        if names.is_empty() {
+            // The old node for an empty directory is reusable too.
+            self.old.peek(trees);
+        }
+        let has_more = !self.names.is_finished() || self.was_saved && self.old.peek(trees).is_some();
+        let run = self.assembly.begin_run(self.next_run, names.len(), self.old.take_lately_read(), !has_more);
+        self.next_run += 1;
+        (names, run, has_more)
+    }
+}
+
+impl<'a> Worker<'_, 'a> {
+    /// `old` is the root of the parent snapshot, or of the last look.
+    pub fn enter_root(&mut self, old: Option<ChunkRef>, target: Target<Box<Listing<'a>>>) -> io::Result<()> {
+        let seen = Seen { standing: self.scope.root(), status: Status::at(rustix::fs::CWD, b"/", true)? };
+        let opened = self.open_folder(None, b"/", &seen, old.is_some())?;
+        let progress =
+            self.scope.filter.patterns.as_ref().map(|patterns| patterns.start()).unwrap_or_default();
+        self.begin(opened, seen.standing, progress, old, target);
+        Ok(())
+    }
+
+    fn open_folder(
+        &self,
+        above: Option<&Arc<Folder>>,
+        name: &[u8],
+        seen: &Seen,
+        has_old: bool,
+    ) -> io::Result<Opened> {
+        let Seen { standing, status: before } = *seen;
+        // A directory on the way to a path need only be searchable.
+        let access = if standing.is_wanted { OFlags::RDONLY } else { OFlags::PATH };
+        let flags = if standing.follows_symlink { access } else { access | OFlags::NOFOLLOW };
+        let was_saved = has_old && self.moves.look != Look::First;
+        let must_list = !was_saved || self.moves.has_changed(&before);
+        let ctime = before.stamp.ctime;
+        // Within the tick of its last change, another would leave the same ctime.
+        let changes_show = must_list
+            && standing.is_wanted
+            && (self.pass.trust.clock.has_left(ctime) || Moment::now().is_far_before(ctime));
+        let (folder, (names, is_listed)) = Folder::open(above, name, flags, |directory| {
+            Ok(match must_list.then(|| self.scope.chosen_names(directory, standing)) {
+                Some(None) => {
+                    self.read_ahead.before_listing(directory, before.device);
+                    (Page::first(directory)?, true)
+                }
+                Some(Some(chosen)) if !was_saved => (chosen, false),
+                _ => (Page::default(), false),
+            })
+        })?;
+        // Opening an automounter's folder leads to the file system that it then mounts.
+        if folder.status.device == before.device && folder.status.stamp.inode != before.stamp.inode {
+            if let Some(above) = above {
+                self.moves.note_escape(above, name, before.stamp.inode);
+            }
+            if was_saved {
+                return Err(io::ErrorKind::NotFound.into());
+            }
+        }
+        if is_listed {
+            self.moves.note_listed(&folder, changes_show && folder.status.stamp == before.stamp);
+            let asked_for = standing.selection.iter().flat_map(|selection| selection.children.keys());
+            for name in asked_for.filter(|name| self.moves.look == Look::First && names.lacks(name)) {
+                self.flaw(&folder, name, Errno::NOENT.into());
+            }
+        }
+        Ok(Opened { folder, names, is_listed })
+    }
+
+    pub fn enter(&mut self, slot: Slot<'a>, found: Found<'a>, progress: Progress) {
+        let old_top = self.old_listing(&found);
+        let Found { folder: above, name, status, old, standing, .. } = found;
+        let opened =
+            match self.open_folder(Some(&above), &name, &Seen { standing, status }, old_top.is_some()) {
+                Ok(opened) => opened,
+                Err(cause) => {
+                    self.unreadable(&above, &name, standing, &status, cause);
+                    let kept = old.filter(|_| self.moves.look != Look::First);
+                    return self.with_tools(|tools| slot.fill(kept, tools));
+                }
+            };
+        let (folder, status) = (&opened.folder, opened.folder.status);
+        let is_unchanged = |old: &Entry| {
+            let open = folder.descriptor();
+            open.is_ok_and(|open| {
+                self.pass.trust.within(open.as_fd(), &status).is_unchanged(b".", &status, old)
+            })
+        };
+        let (xattrs, stamped) = match old.filter(is_unchanged) {
+            Some(old) => (old.xattrs, true),
+            None => self.read_xattrs(&above, &name, &status, standing.is_wanted, || {
+                let full_path = || folder.path_of(b".").into_os_string().into_vec();
+                match standing.is_wanted {
+                    true => inspect::xattrs_of(folder.descriptor()?.as_fd()),
+                    false => inspect::xattrs_at(folder.descriptor()?.as_fd(), b".", full_path),
+                }
+            }),
+        };
+        folder
+            .public
+            .get_or_init(|| privacy::is_public_folder(&above, folder, &xattrs, standing.follows_symlink));
+        self.note_folder_saved(&above, &name, folder, stamped, old_top.is_none());
+        let target = Target::Entry(slot, Box::new(move |kind| status.entry(name, kind, xattrs, stamped)));
+        self.begin(opened, standing, progress, old_top, target);
+    }
+
+    fn note_folder_saved(
+        &self,
+        above: &Folder,
+        name: &[u8],
+        folder: &Arc<Folder>,
+        stamped: bool,
+        is_new: bool,
+    ) {
+        let (moves, status) = (self.moves, &folder.status);
+        if !stamped {
+            moves.note_unstamped(above, name, status.stamp);
+        }
+        let is_arrival = is_new && moves.look != Look::First;
+        if is_arrival {
+            moves.note_caught(above, status.stamp.inode);
+        }
+        // A new folder may have the inode of one that was removed, and would be taken for it.
+        let is_newborn = || {
+            folder.descriptor().is_ok_and(|own| moves.pass_start.birth_of(own.as_fd(), b".") != Birth::Before)
+        };
+        if moves.may_have_moved(status.stamp.ctime) && !is_newborn() {
+            moves.set_folder_home(above, name, status.identity(), is_arrival);
+        }
+    }
+
+    fn begin(
+        &mut self,
+        Opened { folder, names, is_listed }: Opened,
+        standing: Standing<'a>,
+        progress: Progress,
+        old: Option<ChunkRef>,
+        target: Target<Box<Listing<'a>>>,
+    ) {
+        self.take_run(Box::new(Listing {
+            folder,
+            standing,
+            progress,
+            names,
+            is_listed,
+            old: OldListing::new(old),
+            was_saved: old.is_some() && self.moves.look != Look::First,
+            assembly: Assembly::new(target),
+            next_run: 0,
+        }));
+    }
+
+    pub fn take_run(&mut self, mut listing: Box<Listing<'a>>) {
+        let Listing { standing, is_listed, was_saved, .. } = *listing;
+        let (folder, progress) = (listing.folder.clone(), listing.progress.clone());
+        let descriptor = folder.descriptor().and_then(|open| listing.names.turn(open.as_fd()).map(|()| open));
+        let descriptor = descriptor.map_err(|cause| self.lost_folder(&folder, cause.into())).ok();
+        if descriptor.is_none() {
+            listing.names = Page::default();
+        }
+        if self.pass.is_stopped() || self.old_trees.has_lost_node() {
+            (listing.names, listing.was_saved) = (Page::default(), false);
+        }
+        let (names, mut run, has_more) = listing.deal(self.old_trees);
+        self.hand.expect(names.len() as u64 * NAME_NANOSECONDS);
+        if has_more && let Some(listing) = listing.assembly.clone().pace(listing.next_run, listing) {
+            self.hand.push(Job::Run(listing));
+        }
+        let mut jobs = Vec::new();
+        match &descriptor {
+            Some(descriptor) => {
+                let (folder, progress, directory) = (&folder, &progress, descriptor.as_fd());
+                let site = Site { folder, descriptor, directory, standing, progress, was_saved };
+                jobs = match self.moves.look {
+                    Look::First => self.examine(&site, names, &mut run),
+                    Look::Sweep | Look::Quick => self.examine_again(&site, is_listed, names, &mut run),
+                };
+            }
+            None => names.into_iter().for_each(|name| run.push(name.old)),
+        }
+        self.with_tools(|tools| run.close(tools));
+        jobs.into_iter().rev().for_each(|job| self.hand.push(job));
+    }
+
+    /// Finishes what is quick, and returns jobs for the rest.
+    fn examine(&mut self, site: &Site<'_, 'a>, mut names: Vec<Name>, run: &mut Run<'a>) -> Vec<Job<'a>> {
+        self.pass.doubt_lost_files(names.iter_mut().filter_map(|name| name.old.as_mut()));
+        let (mut jobs, mut unread_files, mut unread_bytes) = (Vec::new(), 0, 0);
+        self.read_ahead.before_examining(site.folder.status.device, names.iter().map(|name| name.hint.inode));
+        let trust = self.pass.trust.within(site.directory, &site.folder.status);
+        for Name { name, hint, old, similar } in names {
+            let seen = match self.see(site, &name, hint) {
+                Sight::Seen(seen) => seen,
+                Sight::LeftOut => continue,
+                Sight::Gone => {
+                    self.moves.note_escape(site.folder, &name, hint.inode);
+                    continue;
+                }
+                Sight::MountPoint(entry) => {
+                    run.push(Some(entry));
+                    continue;
+                }
+            };
+            let status = &seen.status;
+            let is_file = status.file_type == FileType::RegularFile || is_stream(&seen);
+            let is_unchanged = status.file_type != FileType::Directory
+                && !is_stream(&seen)
+                && old.as_ref().is_some_and(|old| {
+                    trust.is_unchanged(&name, status, old) && !self.pass.is_exposed(site.folder, old)
+                });
+            if is_unchanged || (is_file && self.pass.destination.is_none()) {
+                unread_files += u64::from(is_file);
+                unread_bytes += if is_file { status.size } else { 0 };
+                run.push(old.map(|old| status.entry(name, old.kind, old.xattrs, true)));
+            } else {
+                jobs.extend(self.read(site, name, seen, (old, similar), run));
+            }
+        }
+        self.pass.count(unread_files, unread_bytes);
+        jobs
+    }
+
+    fn examine_again(
+        &mut self,
+        site: &Site<'_, 'a>,
+        is_listed: bool,
+        names: Vec<Name>,
+        run: &mut Run<'a>,
+    ) -> Vec<Job<'a>> {
+        let mut jobs = Vec::new();
+        for Name { name, hint, old, .. } in names {
+            // A folder that is new to this look has no names but those just found.
+            match self.judge_again(site, is_listed || !site.was_saved, &name, hint, old) {
+                Verdict::Settled(entry) => run.push(entry),
+                Verdict::Read(seen, old) => jobs.extend(self.read(site, name, seen, (old, None), run)),
+            }
+        }
+        jobs
+    }
+
+    /// Reads it now, or returns the job that will.
+    fn read(
+        &mut self,
+        site: &Site<'_, 'a>,
+        name: Vec<u8>,
+        seen: Seen<'a>,
+        (old, similar): (Option<Entry>, Option<Box<Entry>>),
+        run: &mut Run<'a>,
+    ) -> Option<Job<'a>> {
+        let (is_stream, Seen { standing, status }) = (is_stream(&seen), seen);
+        let found = Found { folder: site.folder.clone(), name, status, old, similar, standing };
+        let entry = match status.file_type {
+            FileType::Directory => {
+                let patterns = self.scope.filter.patterns.as_ref();
+                let progress = patterns.map(|patterns| patterns.enter(site.progress, &found.name));
+                return Some(Job::Directory(run.reserve(), Box::new(found), progress.unwrap_or_default()));
+            }
+            FileType::Fifo if is_stream => return Some(Job::Pipe(run.reserve(), Box::new(found))),
+            FileType::RegularFile if status.size <= SMALL_FILE_BYTES => self.read_small_file(found),
+            kind if kind == FileType::RegularFile || is_stream => {
+                return Some(Job::BigFile(run.reserve(), Box::new(found)));
+            }
+            _ => self.read_other(found, site.directory),
+        };
+        run.push(entry);
+        None
+    }
+}
+
+type Run<'a> = OpenRun<Box<Listing<'a>>>;
+
+/// Whoever names a volume or a pipe means its content.
+fn is_stream(Seen { standing, status }: &Seen) -> bool {
+    standing.is_named() && matches!(status.file_type, FileType::BlockDevice | FileType::Fifo)
+}

@@ -1,0 +1,155 @@
+//! Jobs that read what is new or changed, other than directories.
+
+use std::{
+    io, mem,
+    ops::Range,
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::ffi::OsStringExt,
+    },
+    sync::Arc,
+};
+
+use cairn_format::tree::{Entry, Kind, Stamp};
+use parking_lot::Mutex;
+
+use super::{Found, Job, Slot, Worker};
+use crate::{
+    file::{OpenFile, Part},
+    folder::Folder,
+    inspect::{self, Status},
+};
+
+/// Rough costs with a warm page cache, by which the pool grows.
+const FILE_NANOSECONDS: u64 = 5000;
+const BYTES_PER_NANOSECOND: u64 = 2;
+
+pub struct BigFile<'a> {
+    file: OpenFile,
+    found: Found<'a>,
+    state: Mutex<Sections<'a>>,
+}
+
+struct Sections<'a> {
+    read: Vec<io::Result<Part>>,
+    unread_bytes: u64,
+    slot: Option<Slot<'a>>,
+}
+
+impl<'a> Worker<'_, 'a> {
+    /// A symlink or a special file.
+    pub fn read_other(&self, found: Found, directory: BorrowedFd) -> Option<Entry> {
+        let Found { folder, name, status, standing, .. } = found;
+        let full_path = || folder.path_of(&name).into_os_string().into_vec();
+        let (xattrs, stamped) = self
+            .read_xattrs(&folder, &name, &status, true, || inspect::xattrs_at(directory, &name, full_path));
+        let kind = match status.special() {
+            Some(special) => Ok(Kind::Special(special)),
+            None => inspect::link_target(directory, &name).map(Kind::Symlink),
+        };
+        let kind = kind.map_err(|cause| self.unreadable(&folder, &name, standing, &status, cause)).ok()?;
+        let entry = status.entry(name, kind, xattrs, stamped);
+        self.note_saved(&folder, &status, &entry);
+        Some(entry)
+    }
+
+    /// Notes what a later look needs, to tell whether the file has moved.
+    fn note_saved(&self, folder: &Folder, status: &Status, entry: &Entry) {
+        let Stamp { inode, ctime } = status.stamp;
+        if entry.stamp.is_none() {
+            self.moves.note_unstamped(folder, &entry.name, status.stamp);
+        }
+        if self.moves.may_have_moved(ctime) && status.device == folder.status.device {
+            self.moves.set_file_home(folder, &entry.name, inode);
+        }
+        self.moves.note_caught(folder, inode);
+    }
+
+    fn finish(&mut self, found: &Found, file: &OpenFile, parts: io::Result<Vec<Part>>) -> Option<Entry> {
+        let entry = file.finish(self.pass, &mut self.outbox, &mut self.buffer, parts);
+        match &entry {
+            Some(entry) => self.note_saved(&found.folder, file.status(), entry),
+            None => drop(self.moves.note_flaw(&found.folder, &found.name)),
+        }
+        entry
+    }
+
+    fn open_file(&self, found: &Found) -> Option<OpenFile> {
+        if self.pass.is_stopped() {
+            return None;
+        }
+        let old = self.old_extent(found);
+        let Found { folder, name, status, standing, .. } = found;
+        let file = OpenFile::open(
+            self.pass,
+            folder,
+            name.clone(),
+            (status.file_type, standing.follows_symlink),
+            old,
+        );
+        let file = file.map_err(|cause| self.unreadable(folder, name, *standing, status, cause)).ok()?;
+        if file.status().stamp.inode != status.stamp.inode {
+            self.moves.note_escape(folder, name, status.stamp.inode);
+        }
+        Some(file)
+    }
+
+    fn read_part(&mut self, file: &OpenFile, range: Range<u64>) -> io::Result<Part> {
+        let part = file.read(self.pass, &mut self.outbox, &mut self.buffer, range)?;
+        self.pass.count(0, part.content.size());
+        Ok(part)
+    }
+
+    pub fn read_pipe(&mut self, slot: Slot<'a>, found: Found) {
+        let Found { folder, name, status, old, standing, .. } = found;
+        let old = old.and_then(|old| old.kind.extent());
+        let content = folder.descriptor().map_err(io::Error::from).and_then(|open| {
+            let place = (open.as_fd(), &name[..], standing.follows_symlink);
+            self.pass.pipes.read(self.pass, &mut self.outbox, place, old)
+        });
+        let content = content.map_err(|cause| self.unreadable(&folder, &name, standing, &status, cause)).ok();
+        self.pass.count(content.is_some().into(), 0);
+        let entry = content.map(|content| status.entry(name, Kind::File(content), Vec::new(), false));
+        self.with_tools(|tools| slot.fill(entry, tools));
+    }
+
+    pub fn read_small_file(&mut self, found: Found) -> Option<Entry> {
+        let file = self.open_file(&found)?;
+        self.hand.expect(FILE_NANOSECONDS + file.size() / BYTES_PER_NANOSECOND);
+        let part = self.read_part(&file, 0..file.size());
+        self.finish(&found, &file, part.map(|part| vec![part]))
+    }
+
+    pub fn open_big_file(&mut self, slot: Slot<'a>, found: Found<'a>) {
+        let Some(file) = self.open_file(&found) else {
+            return self.with_tools(|tools| slot.fill(None, tools));
+        };
+        let state = Mutex::new(Sections { read: Vec::new(), unread_bytes: file.size(), slot: Some(slot) });
+        self.read_section(Arc::new(BigFile { file, found, state }), 0);
+    }
+
+    pub fn read_section(&mut self, big: Arc<BigFile<'a>>, offset: u64) {
+        let file = &big.file;
+        let is_futile =
+            self.pass.is_stopped() || big.state.lock().read.last().is_some_and(|part| part.is_err());
+        let range = if is_futile { offset..file.size() } else { file.range_from(self.pass, offset) };
+        let len = range.end - range.start;
+        self.hand.expect(len.min(self.pass.chunker.section_bytes()) / BYTES_PER_NANOSECOND);
+        if range.end < file.size() {
+            self.hand.push(Job::Section(big.clone(), range.end));
+        }
+        let part = (!is_futile).then(|| self.read_part(file, range));
+        let mut state = big.state.lock();
+        state.read.extend(part);
+        state.unread_bytes -= len;
+        if state.unread_bytes > 0 {
+            return;
+        }
+        let (slot, read) = (state.slot.take().expect("one section is the last"), mem::take(&mut state.read));
+        drop(state);
+        let mut parts: io::Result<Vec<Part>> = read.into_iter().collect();
+        parts.iter_mut().for_each(|parts| parts.sort_by_key(|part| part.range.start));
+        let entry = self.finish(&big.found, file, parts);
+        self.with_tools(|tools| slot.fill(entry, tools));
+    }
+}

@@ -1,0 +1,145 @@
+//! Finds what a new name was in the parent snapshot: the same inode elsewhere, or else a neighbour whose name
+//! differs only in its numbers, such as yesterday's dump.
+//!
+//! A file's forerunner only offers its chunks. The file is still read, because a rename moves the ctime and so
+//! hides any write. Renaming a folder touches nothing inside it, so those names are compared by stamp as usual.
+
+use std::{
+    collections::VecDeque,
+    os::fd::{AsFd, BorrowedFd},
+    sync::Arc,
+};
+
+use cairn_format::{
+    chunk::{ChunkKind, ChunkRef},
+    tree::{Entry, Extent, Kind, Time},
+};
+use rustix::{
+    fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx},
+    io::Errno,
+};
+
+use super::{Found, Worker, directory::SMALL_FILE_BYTES, looks::Look};
+use crate::{folder::Folder, inspect::Status, inventory::Namesake, series::without_digits};
+
+/// Enough for one night's dumps, if their names begin with the date.
+const NEIGHBOURS: usize = 32;
+
+/// The last folders and large files that the walk has passed in a stored directory.
+#[derive(Default)]
+pub struct Neighbours(VecDeque<Entry>);
+
+impl Neighbours {
+    pub fn note(&mut self, entry: &Entry) {
+        if may_be_replaced(entry) {
+            self.0.drain(..self.0.len().saturating_sub(NEIGHBOURS - 1));
+            self.0.push_back(entry.clone());
+        }
+    }
+
+    /// `next` is the stored entry that follows `name`.
+    pub fn like(&self, name: &[u8], next: Option<&Entry>) -> Option<Box<Entry>> {
+        let mut entries = self.0.iter().rev().chain(next.filter(|next| may_be_replaced(next)));
+        entries.find(|entry| without_digits(&entry.name).eq(without_digits(name))).cloned().map(Box::new)
+    }
+}
+
+fn may_be_replaced(entry: &Entry) -> bool {
+    let is_large =
+        entry.size() > SMALL_FILE_BYTES && entry.chunk().is_some_and(|top| top.kind == ChunkKind::Tree);
+    is_large || matches!(entry.kind, Kind::Directory(_))
+}
+
+fn listing_of(entry: &Entry) -> Option<ChunkRef> {
+    if let Kind::Directory(listing) = entry.kind { Some(listing) } else { None }
+}
+
+impl Worker<'_, '_> {
+    /// The parent's content that a file most likely resembles.
+    pub fn old_extent(&self, found: &Found) -> Option<Extent> {
+        let size = found.status.size;
+        // A smaller file is one chunk at most, which is found by its id.
+        let may_have_parts = size > self.pass.chunker.mean_bytes() as u64 / 2;
+        let renamed = if may_have_parts { self.renamed(found) } else { Vec::new() };
+        let similar = || found.similar.as_deref().filter(|old| (size / 2..size * 2).contains(&old.size()));
+        let mut entries = renamed.iter().map(|old| &old.entry).chain(&found.old).chain(similar());
+        entries.find_map(|old| old.kind.extent())
+    }
+
+    /// The parent's listing that a folder should be compared with.
+    pub fn old_listing(&self, found: &Found) -> Option<ChunkRef> {
+        let Found { folder: above, status, standing, .. } = found;
+        let by_name = found.old.as_ref().and_then(listing_of);
+        if status.device != above.status.device || !standing.is_wanted {
+            return by_name;
+        }
+        let moved = self.renamed(found).into_iter().find_map(|old| {
+            listing_of(&old.entry).filter(|_| {
+                self.pass.old_path(&old).is_some_and(|path| shares_mount(above, &path) == Some(true))
+            })
+        });
+        moved.or(by_name).or_else(|| {
+            let similar = found.similar.as_deref().filter(|_| self.moves.look == Look::First)?;
+            listing_of(similar).filter(|_| stays_in_mount(above, &similar.name))
+        })
+    }
+
+    /// The parent's entries for this very file or folder, unless it has kept its name.
+    fn renamed(&self, Found { folder, name, status, old, .. }: &Found) -> Vec<Namesake> {
+        let inode = status.stamp.inode;
+        let has_stayed = old.as_ref().is_some_and(|old| old.stamp.is_none_or(|stamp| stamp.inode == inode));
+        if has_stayed || self.moves.look != Look::First {
+            return Vec::new();
+        }
+        let mut namesakes = self.pass.namesakes(inode);
+        if !namesakes.is_empty() {
+            let born = folder.descriptor().ok().and_then(|open| birth_of(open.as_fd(), name));
+            namesakes.retain(|old| is_same_file(&old.entry, status, born));
+        }
+        namesakes
+    }
+}
+
+/// The number of a removed inode is soon used again. A wrong answer costs only time.
+fn is_same_file(old: &Entry, status: &Status, born: Option<Time>) -> bool {
+    old.mtime == status.mtime() || born.zip(old.stamp).is_some_and(|(born, stamp)| born <= stamp.ctime)
+}
+
+/// Whether the path with these names, the last one first, lies in the same mount as `folder`. A stamp doesn't name
+/// its device, and two disks that are filled side by side can give different files equal stamps.
+fn shares_mount(folder: &Arc<Folder>, names: &[Vec<u8>]) -> Option<bool> {
+    let mut path: Vec<&[u8]> = names.iter().rev().map(Vec::as_slice).collect();
+    let mut chain: Vec<&Folder> = folder.chain().collect();
+    chain.reverse();
+    // The first of the chain is `/`, which has no name in the path.
+    let common = chain[1..].iter().zip(&path).take_while(|(folder, name)| folder.name() == **name).count();
+    let is_one_device = chain[common..].iter().all(|each| each.status.device == folder.status.device);
+    let rest = path.split_off(common).join(&b'/');
+    let meeting = folder.ancestor(chain.len() - 1 - common)?;
+    Some(is_one_device && stays_in_mount(meeting, &rest))
+}
+
+/// Whether as much of `path` as still exists lies in the mount of `from`, and on its device, which a Btrfs subvolume
+/// doesn't. No other mount is touched.
+fn stays_in_mount(from: &Arc<Folder>, mut path: &[u8]) -> bool {
+    let (Ok(start), rules) = (from.descriptor(), ResolveFlags::NO_XDEV | ResolveFlags::NO_SYMLINKS) else {
+        return false;
+    };
+    while !path.is_empty() {
+        match openat2(&*start, path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty(), rules)
+        {
+            Ok(end) => return Status::of(end.as_fd()).is_ok_and(|end| end.device == from.status.device),
+            Err(Errno::NOENT | Errno::NOTDIR) => {
+                path = &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)]
+            }
+            Err(_) => return false,
+        }
+    }
+    true
+}
+
+fn birth_of(directory: BorrowedFd, name: &[u8]) -> Option<Time> {
+    let found = statx(directory, name, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BTIME).ok()?;
+    let born = Time { seconds: found.stx_btime.tv_sec, nanoseconds: found.stx_btime.tv_nsec };
+    (found.stx_mask & StatxFlags::BTIME.bits() != 0).then_some(born)
+}

@@ -1,0 +1,71 @@
+//! Compares the times of files with the start of a pass or of a look.
+
+use std::os::fd::BorrowedFd;
+
+use cairn_format::tree::Time;
+use rustix::{
+    fs::{AtFlags, StatxFlags, fstatfs, statx},
+    time::{ClockId, clock_gettime},
+};
+
+const OVERLAY_MAGIC: u32 = 0x794c_7630;
+/// A ctime this far ahead comes from another clock, or from before ours was set back.
+const FUTURE_SECONDS: i64 = 5;
+
+#[derive(Clone, Copy)]
+pub struct Moment {
+    exact: Time,
+    /// By the clock that stamps files, which lags by up to a tick.
+    tick: Time,
+}
+
+impl Moment {
+    pub fn now() -> Self {
+        let [tick, exact] = [ClockId::RealtimeCoarse, ClockId::Realtime]
+            .map(clock_gettime)
+            .map(|now| Time { seconds: now.tv_sec, nanoseconds: now.tv_nsec as u32 });
+        Self { exact, tick }
+    }
+
+    pub fn time(self) -> Time {
+        self.exact
+    }
+
+    /// Whether a change after this moment could have left `ctime`. FAT rounds it down by up to two seconds.
+    pub fn may_precede(self, ctime: Time) -> bool {
+        ctime >= self.tick || ctime.nanoseconds == 0 && ctime.seconds >= self.tick.seconds - 2
+    }
+
+    pub fn is_far_before(self, ctime: Time) -> bool {
+        ctime.seconds > self.exact.seconds + FUTURE_SECONDS
+    }
+
+    /// When `name` was created, compared with this moment.
+    pub fn birth_of(self, directory: BorrowedFd, name: &[u8]) -> Birth {
+        let wanted = StatxFlags::BTIME | StatxFlags::MTIME;
+        let Ok(found) = statx(directory, name, AtFlags::SYMLINK_NOFOLLOW, wanted) else {
+            return Birth::Before;
+        };
+        let [born, written] = [found.stx_btime, found.stx_mtime]
+            .map(|time| Time { seconds: time.tv_sec, nanoseconds: time.tv_nsec });
+        let born = (found.stx_mask & StatxFlags::BTIME.bits() != 0).then_some(born);
+        let is_after = |time| time > self.exact && !Self::now().is_far_before(time);
+        // Renaming a file of an overlay's lower layer copies it, with a new time of birth.
+        let is_overlay = || fstatfs(directory).is_ok_and(|found| found.f_type as u32 == OVERLAY_MAGIC);
+        match born {
+            Some(born) if !is_after(born) => Birth::Before,
+            Some(_) if !is_overlay() => Birth::After,
+            _ if is_after(written) => Birth::Unknown(born.unwrap_or_default()),
+            _ => Birth::Before,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Birth {
+    /// Also if there is no sign of anything else.
+    Before,
+    After,
+    /// It has been written since, and may be new. The time tells it from an earlier file with the same inode.
+    Unknown(Time),
+}

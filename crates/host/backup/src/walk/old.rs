@@ -1,0 +1,184 @@
+//! Reads stored directories beside the walk: the parent snapshot's in the first look, and in each later look
+//! those that the look before it built.
+
+use std::{
+    iter::Peekable,
+    mem,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    vec,
+};
+
+use cairn_core::ChunkId;
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    tree::{Branch, DirectoryNode, Entry, OldLeaf},
+};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::{assembly::LatelyRead, forerunner::Neighbours, moment::Moment};
+use crate::{cache::FileCache, pass::Pass};
+
+/// How much of its new nodes a pass keeps in memory, with a file cache and without one. A megabyte lists some
+/// 7,000 files.
+const KEPT_BYTES: usize = 2 << 20;
+const KEPT_BYTES_WITHOUT_CACHE: usize = 64 << 20;
+/// More than one run of names can span. Only a folder that has lost most of its names passes more.
+const MOST_LEAVES: usize = 64;
+
+/// Where the nodes of stored directories are found.
+pub struct OldTrees<'a> {
+    pass: &'a Pass<'a>,
+    /// The cluster can't give back a new node until its pack is full.
+    new: Mutex<NewNodes>,
+    /// The file cache, loaded again to take in the new nodes that didn't fit in memory.
+    reloaded: Option<FileCache>,
+    is_first_look: bool,
+    has_lost_node: AtomicBool,
+}
+
+#[derive(Default)]
+struct NewNodes {
+    nodes: FxHashMap<ChunkId, Chunk>,
+    bytes: usize,
+    has_overflowed: bool,
+}
+
+impl<'a> OldTrees<'a> {
+    pub fn new(pass: &'a Pass<'a>) -> Self {
+        Self { pass, new: Mutex::default(), reloaded: None, is_first_look: true, has_lost_node: false.into() }
+    }
+
+    pub fn keep(&self, nodes: &[Chunk]) {
+        let room = if self.pass.cache.is_some() { KEPT_BYTES } else { KEPT_BYTES_WITHOUT_CACHE };
+        for node in nodes.iter().filter(|_| self.pass.destination.is_some()) {
+            let mut new = self.new.lock();
+            new.has_overflowed |= new.bytes > room;
+            if !new.has_overflowed && new.nodes.insert(node.id(), node.clone()).is_none() {
+                new.bytes += size_of::<Chunk>() + node.content.len() + size_of_val(&node.children[..]);
+            }
+        }
+    }
+
+    pub fn begin_later_look(&mut self) {
+        self.is_first_look = false;
+        if let Some(cache) = self.pass.cache.filter(|_| self.new.get_mut().has_overflowed) {
+            (self.reloaded, self.new) = (cache.reload().ok(), Mutex::default());
+        }
+    }
+
+    /// Whether this look is worthless, as it couldn't read what the one before had built.
+    pub fn has_lost_node(&self) -> bool {
+        self.has_lost_node.load(Relaxed)
+    }
+
+    fn chunk(&self, reference: ChunkRef) -> Option<Chunk> {
+        let new = || {
+            let in_memory = self.new.lock().nodes.get(&reference.id).cloned();
+            in_memory.or_else(|| self.reloaded.as_ref()?.get(&reference))
+        };
+        match self.is_first_look {
+            true => self.pass.old_node(reference),
+            false if self.has_lost_node() => None,
+            false => new().or_else(|| self.pass.old_node(reference)),
+        }
+    }
+
+    fn node(&self, reference: ChunkRef) -> Option<OldNode> {
+        let node = self.chunk(reference).and_then(|node| {
+            let (entries, base) = match DirectoryNode::decode(&node).ok()? {
+                DirectoryNode::Branches(branches) => return Some(OldNode::Branches(branches)),
+                DirectoryNode::Entries(entries) => (entries, None),
+                DirectoryNode::Amended(leaf) => {
+                    let base = self.chunk(leaf.base())?;
+                    (leaf.apply(&base).ok()?, Some(base))
+                }
+            };
+            let first_name = entries.first().map(|entry| entry.name.clone()).unwrap_or_default();
+            Some(OldNode::Leaf(
+                entries,
+                Box::new(OldLeaf { first_name, node, base, now: Moment::now().time() }),
+            ))
+        });
+        if node.is_none() && !self.is_first_look {
+            self.has_lost_node.store(true, Relaxed);
+        }
+        node
+    }
+
+    /// Amendments came with level 2, as private chunks did. A base refers to chunks that the walk never looks at, so
+    /// a parent that may have lost some gives none (rule 18).
+    fn may_amend(&self) -> bool {
+        self.pass.has_private_chunks && self.pass.parent.is_none_or(|parent| parent.is_whole)
+    }
+}
+
+enum OldNode {
+    Branches(Vec<Branch>),
+    Leaf(Vec<Entry>, Box<OldLeaf>),
+}
+
+/// One stored directory, read once in the order of its names. What can't be read seems absent.
+pub struct OldListing {
+    /// The nodes still to read, the next one last.
+    nodes: Vec<ChunkRef>,
+    leaf: Peekable<vec::IntoIter<Entry>>,
+    lately_read: LatelyRead,
+    passed: Neighbours,
+}
+
+impl OldListing {
+    pub fn new(top: Option<ChunkRef>) -> Self {
+        Self {
+            nodes: top.into_iter().collect(),
+            leaf: Vec::new().into_iter().peekable(),
+            lately_read: LatelyRead::default(),
+            passed: Neighbours::default(),
+        }
+    }
+
+    pub fn peek(&mut self, trees: &OldTrees) -> Option<&[u8]> {
+        while self.leaf.peek().is_none() {
+            let reference = self.nodes.pop()?;
+            match trees.node(reference) {
+                Some(OldNode::Leaf(entries, leaf)) => {
+                    self.leaf = entries.into_iter().peekable();
+                    let leaves = &mut self.lately_read.leaves;
+                    leaves.drain(..leaves.len().saturating_sub(MOST_LEAVES));
+                    leaves.extend(trees.may_amend().then_some(*leaf));
+                }
+                Some(OldNode::Branches(branches)) => {
+                    self.nodes.extend(branches.iter().rev().map(|branch| branch.node))
+                }
+                None => continue,
+            }
+            match trees.is_first_look {
+                true => self.lately_read.reusable.extend(trees.pass.reusable(vec![reference])),
+                false => self.lately_read.reusable.push(reference.id),
+            }
+        }
+        self.leaf.peek().map(|entry| &entry.name[..])
+    }
+
+    pub fn pop(&mut self, trees: &OldTrees) -> Option<Entry> {
+        self.peek(trees)?;
+        self.leaf.next()
+    }
+
+    /// Skips the entries before `name`, and takes its own.
+    pub fn take(&mut self, trees: &OldTrees, name: &[u8]) -> Option<Entry> {
+        while self.peek(trees)? < name {
+            self.passed.note(&self.leaf.next()?);
+        }
+        self.leaf.next_if(|entry| entry.name == name).inspect(|entry| self.passed.note(entry))
+    }
+
+    /// For a name that [`Self::take`] has just missed: a folder or large file nearby whose name is like it.
+    pub fn similar(&mut self, name: &[u8]) -> Option<Box<Entry>> {
+        self.passed.like(name, self.leaf.peek())
+    }
+
+    pub fn take_lately_read(&mut self) -> LatelyRead {
+        mem::take(&mut self.lately_read)
+    }
+}

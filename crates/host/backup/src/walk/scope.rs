@@ -1,0 +1,68 @@
+//! Which names belong in the snapshot.
+
+use std::os::fd::BorrowedFd;
+
+use super::names::Page;
+use crate::{
+    filter::{self, CACHE_TAG_NAME, Filter},
+    mounts::Mounts,
+    selection::Selection,
+};
+
+pub struct Scope<'a> {
+    pub selection: &'a Selection,
+    pub filter: &'a Filter,
+    pub mounts: &'a Mounts,
+    /// The identity of the cache's folder, which changes during every backup and holds keys.
+    pub own_cache: Option<(u64, u64)>,
+}
+
+/// Where a name stands to the paths asked for.
+#[derive(Clone, Copy)]
+pub struct Standing<'a> {
+    /// Set if it is one of them, or on the way to one.
+    pub selection: Option<&'a Selection>,
+    /// Whether it is wanted for itself, with all that is below it.
+    pub is_wanted: bool,
+    pub follows_symlink: bool,
+}
+
+impl<'a> Standing<'a> {
+    pub fn is_named(self) -> bool {
+        self.selection.is_some_and(|selection| selection.named)
+    }
+
+    pub fn child(self, name: &[u8]) -> Self {
+        let selection = self.selection.and_then(|selection| selection.children.get(name));
+        let is_wanted = self.is_wanted || selection.is_none_or(|selection| selection.named);
+        Self { selection, is_wanted, follows_symlink: selection.is_some() && !self.is_wanted }
+    }
+
+    /// What is left of a name that a filter rejects: only the way to named paths.
+    pub fn excluded(self) -> Self {
+        Self { is_wanted: self.is_named(), ..self }
+    }
+}
+
+impl<'a> Scope<'a> {
+    pub(super) fn root(&self) -> Standing<'a> {
+        Standing { selection: Some(self.selection), is_wanted: self.selection.named, follows_symlink: true }
+    }
+
+    /// The only names to look at in a directory that was just opened, or `None` for all that it has.
+    pub(super) fn chosen_names(&self, directory: BorrowedFd, standing: Standing) -> Option<Page> {
+        let is_cache = self.filter.skip_caches
+            && standing.is_wanted
+            && !standing.is_named()
+            && filter::is_tagged_as_cache(directory);
+        if standing.is_wanted && !is_cache {
+            return None;
+        }
+        let on_the_way = standing.selection.iter().flat_map(|selection| selection.children.keys());
+        let mut names: Vec<&[u8]> = on_the_way.map(Vec::as_slice).collect();
+        names.extend(is_cache.then_some(CACHE_TAG_NAME));
+        names.sort();
+        names.dedup();
+        Some(Page::of(names.into_iter()))
+    }
+}

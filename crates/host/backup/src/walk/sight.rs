@@ -1,0 +1,139 @@
+//! The first sight of a name. What is excluded is ruled out before anything is asked about it, so a mount that
+//! is left out is never touched.
+
+use std::{
+    io,
+    os::fd::{BorrowedFd, OwnedFd},
+    sync::Arc,
+};
+
+use cairn_format::tree::{DirectoryBuilder, Entry, Kind, Time};
+use rustix::fs::FileType;
+
+use super::{Worker, names::Hint, scope::Standing};
+use crate::{folder::Folder, inspect::Status, patterns::Progress};
+
+const BTRFS_MAGIC: u32 = 0x9123_683e;
+/// The inode of a subvolume's root, and that of the empty folder which stands for one in a snapshot.
+const SUBVOLUME_INODES: [u64; 2] = [256, 2];
+
+/// The folder whose names are being examined.
+pub struct Site<'s, 'a> {
+    pub folder: &'s Arc<Folder>,
+    pub descriptor: &'s Arc<OwnedFd>,
+    pub directory: BorrowedFd<'s>,
+    pub standing: Standing<'a>,
+    pub progress: &'s Progress,
+    /// Whether an earlier look of this pass saved the folder under this path.
+    pub was_saved: bool,
+}
+
+pub enum Sight<'a> {
+    Seen(Seen<'a>),
+    /// It is excluded, or was reported as unreadable.
+    LeftOut,
+    Gone,
+    /// The empty folder that stands for a mount which isn't entered.
+    MountPoint(Entry),
+}
+
+pub struct Seen<'a> {
+    pub standing: Standing<'a>,
+    pub status: Status,
+}
+
+impl<'a> Worker<'_, 'a> {
+    pub fn see(&mut self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
+        let standing = site.standing.child(name);
+        self.try_to_see(site, name, hint, standing).unwrap_or_else(|cause| {
+            if self.report_unless_gone(site.folder, name, standing, cause) {
+                Sight::LeftOut
+            } else {
+                Sight::Gone
+            }
+        })
+    }
+
+    fn try_to_see(
+        &mut self,
+        site: &Site<'_, 'a>,
+        name: &[u8],
+        hint: Hint,
+        mut standing: Standing<'a>,
+    ) -> io::Result<Sight<'a>> {
+        let (filter, mounts) = (self.scope.filter, self.scope.mounts);
+        let rules =
+            filter.patterns.as_ref().map(|patterns| patterns.rules(site.progress, name)).unwrap_or_default();
+        let is_optional = standing.selection.is_none();
+        let mount = mounts.at(site.directory, name);
+        let is_folder = match hint.file_type {
+            FileType::Unknown => mount.as_ref().map(|_| true),
+            known => Some(known == FileType::Directory),
+        };
+        let is_excluded =
+            is_folder.map_or(rules.exclude(true) && rules.exclude(false), |is| rules.exclude(is));
+        if is_optional && is_excluded {
+            return Ok(Sight::LeftOut);
+        }
+        if let Some(mount) = mount.as_ref().filter(|mount| mount.has_server) {
+            if is_optional && filter.one_file_system && is_folder == Some(true) {
+                return Ok(Sight::MountPoint(self.mount_point(site, name)));
+            }
+            mounts.ensure_answers(site.directory, name, &mount.path)?;
+        } else if standing.follows_symlink
+            && mounts.has_servers
+            && Status::at(site.directory, name, false)?.file_type == FileType::Symlink
+        {
+            mounts.ensure_answers(site.directory, name, &site.folder.path_of(name))?;
+        }
+        let status = match Status::at(site.directory, name, standing.follows_symlink) {
+            Err(_) if is_optional && is_folder.is_none() && rules.exclude(true) => return Ok(Sight::LeftOut),
+            status => status?,
+        };
+        let is_folder = status.file_type == FileType::Directory;
+        if rules.exclude(is_folder) || self.scope.own_cache == Some(status.identity()) {
+            if is_optional {
+                return Ok(Sight::LeftOut);
+            }
+            standing = standing.excluded();
+        }
+        let is_on_other_device = status.device != site.folder.status.device;
+        // The device tells of mounts that the table doesn't: those made since, or all if `/proc` is missing.
+        if filter.one_file_system
+            && is_folder
+            && (mount.is_some() || is_on_other_device && !is_subvolume(site.directory, &status))
+        {
+            standing = standing.excluded();
+        }
+        // An overlay may list other inodes than its files have, so the folder must have changed too.
+        if hint.inode != 0
+            && hint.inode != status.stamp.inode
+            && self.moves.may_have_moved(status.stamp.ctime)
+            && Status::of(site.directory)?.stamp != site.folder.status.stamp
+        {
+            self.moves.note_disturbed(site.folder);
+        }
+        Ok(Sight::Seen(Seen { standing, status }))
+    }
+
+    fn mount_point(&mut self, site: &Site, name: &[u8]) -> Entry {
+        let mut nodes = Vec::new();
+        let kind = Kind::Directory(DirectoryBuilder::default().finish(&self.pass.keys, &mut nodes));
+        self.with_tools(|tools| (tools.store)(nodes));
+        let mut entry = site.folder.status.entry(name.to_vec(), kind, Vec::new(), false);
+        // Failing its own, it gets the owner of the folder above, and nobody else may enter it.
+        entry.permissions = 0o700;
+        if let Some(root) = self.scope.mounts.remembered(site.descriptor, name) {
+            let nanoseconds = root.stx_mtime.tv_nsec.min(999_999_999);
+            entry.mtime = Time { seconds: root.stx_mtime.tv_sec, nanoseconds };
+            (entry.permissions, entry.uid, entry.gid) = (root.stx_mode & 0o7777, root.stx_uid, root.stx_gid);
+        }
+        entry
+    }
+}
+
+/// Each subvolume has a device number of its own, though it is part of its parent's file system.
+fn is_subvolume(above: BorrowedFd, status: &Status) -> bool {
+    SUBVOLUME_INODES.contains(&status.stamp.inode)
+        && rustix::fs::fstatfs(above).is_ok_and(|found| found.f_type as u32 == BTRFS_MAGIC)
+}

@@ -1,0 +1,190 @@
+//! Checking that snapshots are whole and that the index tells the truth.
+//!
+//! ```text
+//! trees   visit each tree chunk once, and note each chunk that it names
+//! packs   sort those chunks' copies and the index's entries by pack, and examine each pack once
+//! damage  read each chunk that has a doubtful copy, and trace the failures up to snapshots and files
+//! ```
+//!
+//! The sets that grow with the store spill to disk. Collection may retire any pack meanwhile, so a finding
+//! counts only if the ledger still lists its pack afterwards, and a chunk is missing only if a read fails.
+
+mod damage;
+mod packs;
+mod records;
+mod trees;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cairn_client::{ChunkReader, Cluster};
+use cairn_core::{Error, ErrorKind, HostId, Level, ObjectId, Result, SnapshotId, ensure};
+use cairn_env::Disk;
+use cairn_format::{chunk::ChunkRef, keys::HostKeys};
+use cairn_ledger::{Command, Hosts, Lease, Role, Snapshot, View, queries::ListHosts};
+use cairn_restore::read::SnapshotPath;
+
+use self::records::Sets;
+
+/// A check reports silent nodes sooner than a restore gives up on them.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// How often a check starts, if it is evicted each time.
+const ATTEMPTS: usize = 3;
+
+pub struct Options<'a> {
+    /// The admin also checks the whole index, and marks bad packs as lost.
+    pub is_admin: bool,
+    /// The share of the packs, from 0 to 1, whose bytes are all read and verified.
+    pub read_share: f64,
+    /// Gives the keys of the host that it is passed the name of.
+    pub keys_of: &'a dyn Fn(&str) -> Result<HostKeys>,
+    /// An empty folder.
+    pub scratch: Arc<dyn Disk>,
+}
+
+#[derive(Default)]
+pub struct Report {
+    pub snapshots: u64,
+    /// The distinct chunks of those snapshots.
+    pub chunks: u64,
+    pub packs: u64,
+    pub bytes_read: u64,
+    /// Readable, but short of shards until repair has run or a node is back.
+    pub degraded_packs: u64,
+    /// The packs that the cluster had marked as lost or rejected before this check, needed or not.
+    pub lost_packs: u64,
+    /// Why the index couldn't be read to its end.
+    pub index_error: Option<Error>,
+    pub bad_packs: Vec<BadPack>,
+    pub damaged_snapshots: Vec<DamagedSnapshot>,
+}
+
+impl Report {
+    pub fn is_clean(&self) -> bool {
+        self.index_error.is_none() && self.bad_packs.is_empty() && self.damaged_snapshots.is_empty()
+    }
+}
+
+pub struct BadPack {
+    pub pack: ObjectId,
+    pub error: Error,
+    /// The hosts that published wrong bytes or wrong entries in it. Only the admin learns their names.
+    pub culprits: Vec<String>,
+    pub is_marked_lost: bool,
+}
+
+pub struct DamagedSnapshot {
+    pub id: SnapshotId,
+    pub host: String,
+    /// The first of the files that lack bytes, and of the folders that lack entries.
+    pub paths: Vec<SnapshotPath>,
+    pub path_count: u64,
+}
+
+/// A snapshot to check.
+struct Subject {
+    snapshot: Snapshot,
+    /// `None` if its record doesn't open.
+    root: Option<ChunkRef>,
+}
+
+/// What the stages of one attempt share.
+struct Check<'a> {
+    cluster: &'a Cluster,
+    options: &'a Options<'a>,
+    view: View,
+    reader: ChunkReader,
+    subjects: Vec<Subject>,
+    keys: Arc<BTreeMap<HostId, HostKeys>>,
+}
+
+/// Checks the snapshots that the credential may see. It blocks on the scratch disk, so give it a thread.
+pub async fn check(cluster: &Cluster, options: Options<'_>) -> Result<Report> {
+    let mut attempts = 0;
+    loop {
+        attempts += 1;
+        let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: None }).await?;
+        let report = attempt(cluster, &options, &lease).await;
+        lease.close().await?;
+        if attempts == ATTEMPTS || !report.as_ref().is_err_and(|error| error.is(ErrorKind::Fenced)) {
+            return report;
+        }
+    }
+}
+
+async fn attempt(cluster: &Cluster, options: &Options<'_>, lease: &Lease) -> Result<Report> {
+    let check = Check::begin(cluster, options, lease).await?;
+    let mut sets = Sets::new(&options.scratch);
+    let mut report = Report { snapshots: check.subjects.len() as u64, ..Report::default() };
+    let mut missing = trees::visit(&check, &mut sets).await?;
+    let mut rejected = packs::Rejected::default();
+    let (mut faults, suspects) = packs::examine(&check, &mut sets, &mut rejected, &mut report).await?;
+    missing.extend(damage::confirm(&check, &mut sets).await?);
+    packs::convict(suspects, &missing, &mut faults);
+    missing.extend(rejected.chunks);
+    report.lost_packs = check.view.packs.lost().len() as u64;
+    report.damaged_snapshots = damage::trace(&check, &mut sets, missing).await?;
+    if faults.is_empty() && report.is_clean() {
+        return Ok(report);
+    }
+
+    // This fails if the lease ran out, and so proves that what was pinned was never collected.
+    let now = lease.pin(false).await?;
+    // Fetched after the bytes were read, so it is at least the level that they were written at.
+    let level = cluster.ledger.refresh_map().await?.client_level;
+    ensure!(
+        level <= Level::NEWEST,
+        Newer,
+        "hosts write format level {level}, so this build can't tell their data from damage; upgrade Cairn"
+    );
+    let hosts = if options.is_admin { cluster.ledger.ask(ListHosts).await? } else { Vec::new() };
+    let name_of = |id| match hosts.iter().find(|host| host.id == id) {
+        Some(host) => Some(host.name.clone()),
+        // Any other id is that of a host that a recovery could not identify.
+        None => (options.is_admin && id == HostId(0)).then(|| Hosts::ADMIN.to_owned()),
+    };
+    for fault in faults.into_iter().filter(|fault| now.packs.is_live(fault.pack)) {
+        let uploader = now.packs.of_writer(fault.pack.writer()).and_then(|packs| packs.host);
+        let mut culprits: Vec<_> =
+            fault.origins.iter().filter_map(|&origin| name_of(uploader.or(origin)?)).collect();
+        culprits.dedup();
+        let is_marked_lost = options.is_admin && !fault.error.is(ErrorKind::Unavailable);
+        let error = fault.error.judged_at(level);
+        report.bad_packs.push(BadPack { pack: fault.pack, error, culprits, is_marked_lost });
+    }
+    let marked = report.bad_packs.iter().filter(|bad| bad.is_marked_lost);
+    let (wrong, gone): (Vec<_>, Vec<_>) = marked.partition(|bad| bad.error.is(ErrorKind::Corrupt));
+    let ids = |packs: Vec<&BadPack>| (!packs.is_empty()).then(|| packs.iter().map(|bad| bad.pack).collect());
+    for command in [ids(wrong).map(Command::Reject), ids(gone).map(Command::MarkLost)].into_iter().flatten() {
+        cluster.ledger.submit(command).await?;
+    }
+    report.bad_packs.extend(rejected.packs.into_iter().map(|pack| BadPack {
+        pack,
+        error: Error::new(
+            ErrorKind::Corrupt,
+            "an earlier check rejected it, though its files may still restore",
+        ),
+        culprits: Vec::new(),
+        is_marked_lost: true,
+    }));
+    Ok(report)
+}
+
+impl<'a> Check<'a> {
+    async fn begin(cluster: &'a Cluster, options: &'a Options<'a>, lease: &Lease) -> Result<Self> {
+        let view = lease.pin(true).await?;
+        let listed = cluster.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+        let (mut subjects, mut keys) = (Vec::new(), BTreeMap::new());
+        for (snapshot, _) in listed.into_iter().filter(|(snapshot, _)| snapshot.committed <= view.position) {
+            let own = (options.keys_of)(&snapshot.record.host)?;
+            keys.insert(snapshot.host, own);
+            subjects.push(Subject {
+                root: snapshot.record.open(&own).ok().map(|details| details.root),
+                snapshot,
+            });
+        }
+        // Hosts share no trees, so this keeps the visits to any one tree chunk close together.
+        subjects.sort_by_key(|subject| subject.snapshot.host);
+        let reader = ChunkReader::with_patience(cluster, view.position, PATIENCE);
+        Ok(Self { cluster, options, view, reader, subjects, keys: Arc::new(keys) })
+    }
+}

@@ -1,0 +1,77 @@
+//! Visits the tree chunks of all snapshots, each once however many snapshots share it.
+
+use std::collections::HashSet;
+
+use cairn_core::{HostId, Result};
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    tree::Amendment,
+};
+use cairn_restore::read::{Listed, Node, read_nodes};
+use futures::{StreamExt, stream::FuturesUnordered};
+
+use super::{
+    Check,
+    records::{Edge, Need, Sets, fingerprint},
+};
+
+const BATCH_NODES: usize = 1024;
+const BATCHES_AT_ONCE: usize = 8;
+/// How many visits are remembered: 35 MB, and enough for a host with ten million files. Forgetting costs time.
+const REMEMBERED_NODES: usize = 1_800_000;
+
+/// Fills `needs` and `edges`. Returns the fingerprints of the tree chunks that can't be read.
+pub async fn visit(check: &Check<'_>, sets: &mut Sets) -> Result<Vec<u64>> {
+    let mut stack = Vec::new();
+    for subject in &check.subjects {
+        if let Some(reference) = subject.root {
+            sets.needs.add(&[Need::new(&reference, subject.snapshot.host)])?;
+            stack.push((subject.snapshot.host, Node::Listing(reference)));
+        }
+    }
+    let (mut visited, mut unreadable, mut reads) = (HashSet::new(), Vec::new(), FuturesUnordered::new());
+    loop {
+        while reads.len() < BATCHES_AT_ONCE && !stack.is_empty() {
+            if visited.len() > REMEMBERED_NODES {
+                visited.clear();
+            }
+            let is_new = |(host, node): &(HostId, Node)| {
+                let reference = node.reference();
+                visited.insert((
+                    fingerprint(&reference),
+                    reference.id.0.last_chunk::<4>().copied().unwrap_or_default(),
+                    *host,
+                ))
+            };
+            let batch: Vec<_> = std::iter::from_fn(|| stack.pop()).filter(is_new).take(BATCH_NODES).collect();
+            let nodes = batch.iter().map(|&(host, node)| (check.keys[&host], node)).collect();
+            let reader = check.reader.clone();
+            reads.push(
+                check
+                    .cluster
+                    .env
+                    .spawn(async move { (read_nodes(&reader, nodes, |_| true, expand).await, batch) }),
+            );
+        }
+        let Some((expanded, batch)) = reads.next().await else { return Ok(unreadable) };
+        for (&(host, node), expanded) in batch.iter().zip(expanded?).rev() {
+            let parent = fingerprint(&node.reference());
+            let Ok(Some((below, children))) = expanded else {
+                unreadable.push(parent);
+                continue;
+            };
+            stack.extend(below.into_iter().map(|node| (host, node)));
+            for child in &children {
+                sets.needs.add(&[Need::new(child, host)])?;
+                sets.edges.add(&[Edge { child: fingerprint(child), parent }])?;
+            }
+        }
+    }
+}
+
+/// The nodes to visit next, and all children. A base is visited like any leaf, as collection keeps all that it lists.
+fn expand(chunk: &Chunk, listed: Listed) -> (Vec<Node>, Vec<ChunkRef>) {
+    let mut below = listed.nodes();
+    below.extend(Amendment::of(chunk).map(|leaf| Node::Listing(leaf.base())));
+    (below, chunk.children.clone())
+}

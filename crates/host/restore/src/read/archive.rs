@@ -1,0 +1,199 @@
+//! A snapshot's files as one stream: a single file's bytes, or a tar archive.
+
+use std::{
+    io::{self, Read, Write},
+    mem,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use cairn_client::Wants;
+use cairn_core::{ChunkId, Context, Result};
+use cairn_env::Task;
+use cairn_format::{
+    chunk::ChunkRef,
+    tree::{Content, Entry, Kind, Region},
+};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use tokio::sync::mpsc;
+
+use super::{Depth, FirstNames, Identity, Scope, SnapshotPath, Step, Tree, Walk, tar};
+
+/// The content that is decoded in one go, and how many such batches are decoded ahead of the output.
+const BATCH_BYTES: u64 = 2 << 20;
+const BATCHES_AHEAD: usize = 8;
+/// Ends a batch of empty files and holes.
+const BATCH_PARTS: usize = 4096;
+
+/// Writes the bytes of `file`, an entry of `folder`. It stops at the first damage.
+pub async fn write_file(tree: &Tree, folder: SnapshotPath, file: Entry, out: &mut impl Write) -> Result<()> {
+    let bare = |_: &SnapshotPath, _: &Entry| Ok(Frame { head: Vec::new(), has_content: true, padding: 0 });
+    pour(tree, Walk::from_entry(tree, folder, file, Depth::Content), Scope::new(&[], &[]), bare, out).await
+}
+
+/// Writes an archive of `path`, with holes as zeros. It stops at the first damage.
+///
+/// It has no members for the folders above `path` or above what was `backed_up`. Unpacked in place, those would
+/// replace symlinks and change the folders that are there.
+pub async fn write_tar(
+    tree: &Tree,
+    backed_up: &[SnapshotPath],
+    path: SnapshotPath,
+    out: &mut impl Write,
+) -> Result<()> {
+    let mut first_names = FirstNames::new();
+    let frame = move |path: &SnapshotPath, entry: &Entry| {
+        let first_name = first_names.earlier(Identity::all_of(entry), || Arc::new(path.clone()));
+        let has_content = first_name.is_none() && matches!(entry.kind, Kind::File(_));
+        let padding = if has_content { entry.size().wrapping_neg() % tar::BLOCK_BYTES } else { 0 };
+        let head = tar::head(path, entry, first_name.as_deref())?.unwrap_or_default();
+        Ok(Frame { head, has_content, padding })
+    };
+    let chosen = [path];
+    let scope = Scope::new(backed_up, &chosen);
+    pour(tree, Walk::selected(tree, &chosen, Depth::Content).await?, scope, frame, out).await?;
+    Ok(write_zeros(2 * tar::BLOCK_BYTES, out)?)
+}
+
+/// What surrounds an entry's content in the stream.
+struct Frame {
+    head: Vec<u8>,
+    has_content: bool,
+    padding: u64,
+}
+
+enum Part {
+    Bytes(Bytes),
+    Zeros(u64),
+    Unread(Region, Arc<SnapshotPath>),
+}
+
+struct Batch(Vec<Part>);
+
+impl Batch {
+    fn references(&self) -> impl Iterator<Item = ChunkRef> {
+        let unread = self
+            .0
+            .iter()
+            .filter_map(|part| if let Part::Unread(piece, _) = part { Some(piece) } else { None });
+        unread.flat_map(Region::chunks)
+    }
+}
+
+impl Wants for Batch {
+    fn chunks(&self) -> Vec<ChunkId> {
+        self.references().map(|chunk| chunk.id).collect()
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let heads = self.0.iter().map(|part| if let Part::Bytes(head) = part { head.len() } else { 0 });
+        self.0.capacity() * size_of::<Part>() + heads.sum::<usize>()
+    }
+}
+
+async fn pour(
+    tree: &Tree,
+    walk: Walk,
+    scope: Scope,
+    frame: impl FnMut(&SnapshotPath, &Entry) -> io::Result<Frame> + Send + 'static,
+    out: &mut impl Write,
+) -> Result<()> {
+    let (send, mut planned) = mpsc::channel(1);
+    let planning = tree.env.spawn(plan_batches(walk, scope, frame, send));
+    let fetched = tree.reader.read_ahead(stream::poll_fn(move |cx| planned.poll_recv(cx)).map(Ok));
+    let (send, mut batches) = mpsc::channel(BATCHES_AHEAD);
+    let starting = tree.env.spawn(start_batches(tree.clone(), fetched, send));
+    while let Some(batch) = batches.recv().await {
+        for part in batch.await? {
+            match part {
+                Part::Bytes(bytes) => out.write_all(&bytes)?,
+                Part::Zeros(len) => write_zeros(len, out)?,
+                Part::Unread(..) => unreachable!("a batch is read before it is written"),
+            }
+        }
+    }
+    starting.await?;
+    planning.await
+}
+
+async fn start_batches(
+    tree: Tree,
+    mut fetched: BoxStream<'static, Result<(Batch, Vec<Result<Bytes>>)>>,
+    batches: mpsc::Sender<Task<Result<Vec<Part>>>>,
+) -> Result<()> {
+    while let Some((batch, stored)) = fetched.try_next().await?
+        && let Ok(room) = batches.reserve().await
+    {
+        let (env, tree) = (tree.env.clone(), tree.clone());
+        room.send(env.blocking(move || decode(&tree, batch, stored)));
+    }
+    Ok(())
+}
+
+async fn plan_batches(
+    mut walk: Walk,
+    mut scope: Scope,
+    mut frame: impl FnMut(&SnapshotPath, &Entry) -> io::Result<Frame>,
+    batches: mpsc::Sender<Batch>,
+) -> Result<()> {
+    let (mut parts, mut bytes) = (Vec::new(), 0);
+    // The file whose pieces are wanted, and the padding that follows the last of them.
+    let (mut file, mut padding) = (None, 0);
+    loop {
+        let step = walk.next().await?;
+        if matches!(step, None | Some(Step::Entry(_))) {
+            parts.push(Part::Zeros(mem::take(&mut padding)));
+        }
+        let is_last = step.is_none();
+        let is_above = match &step {
+            Some(Step::Entry(Entry { name, kind: Kind::Directory(_), .. })) => scope.enter(name),
+            _ => false,
+        };
+        match (step, &file) {
+            _ if is_above => {}
+            (Some(Step::Leave), _) => scope.leave(),
+            (Some(Step::Entry(entry)), _) => {
+                let path = walk.folder().join(&entry.name);
+                let Frame { mut head, has_content, padding: after } = frame(&path, &entry)?;
+                if let (Kind::File(Content::Inline(content)), true) = (&entry.kind, has_content) {
+                    head.extend(content);
+                }
+                bytes += head.len() as u64;
+                parts.push(Part::Bytes(head.into()));
+                (file, padding) = (has_content.then(|| Arc::new(path)), after);
+            }
+            (Some(Step::Piece(Region { len, chunk: None, .. })), Some(_)) => parts.push(Part::Zeros(len)),
+            (Some(Step::Piece(piece)), Some(path)) => {
+                bytes += piece.len;
+                parts.push(Part::Unread(piece, path.clone()));
+            }
+            (Some(Step::LostPiece(_, error)), Some(path)) => return Err(error).context(|| path),
+            (Some(Step::LostEntries(error)), _) => return Err(error).context(|| walk.folder()),
+            _ => {}
+        }
+        if bytes >= BATCH_BYTES || parts.len() >= BATCH_PARTS || is_last {
+            bytes = 0;
+            if batches.send(Batch(mem::take(&mut parts))).await.is_err() || is_last {
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn decode(tree: &Tree, batch: Batch, stored: Vec<Result<Bytes>>) -> Result<Vec<Part>> {
+    let (references, mut parts) = (batch.references().collect::<Vec<_>>(), batch.0);
+    let mut chunks = references.into_iter().zip(stored).map(|(chunk, stored)| tree.open(chunk, &stored?));
+    for part in &mut parts {
+        if let Part::Unread(piece, path) = part {
+            *part = Part::Bytes(piece.bytes(&mut chunks).context(|| path)?);
+        }
+    }
+    Ok(parts)
+}
+
+fn write_zeros(len: u64, out: &mut impl Write) -> io::Result<()> {
+    io::copy(&mut io::repeat(0).take(len), out).map(drop)
+}

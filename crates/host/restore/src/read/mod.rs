@@ -1,0 +1,116 @@
+//! Reading a snapshot's tree. Read [`Tree`] and [`Walk`] first.
+
+mod archive;
+mod compare;
+mod content;
+mod diff;
+mod frontier;
+mod latest;
+mod node;
+mod path;
+mod pin;
+mod scope;
+mod tar;
+mod walk;
+
+use cairn_client::ChunkReader;
+use cairn_core::{Result, ensure, error};
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    keys::HostKeys,
+    tree::{Branch, DirectoryNode, Entry, Kind},
+};
+
+pub use self::{
+    archive::{write_file, write_tar},
+    content::{FirstNames, Identity},
+    diff::{Change, Difference, diff},
+    latest::{Candidate, Latest, Wanted},
+    node::{Listed, Node, read_nodes},
+    path::SnapshotPath,
+    pin::{Choice, Pinned},
+    scope::Scope,
+    walk::{Depth, Step, Walk},
+};
+
+/// One snapshot's files. Cheap to clone.
+#[derive(Clone)]
+pub struct Tree {
+    pub env: cairn_env::Env,
+    pub reader: ChunkReader,
+    pub keys: HostKeys,
+    pub root: ChunkRef,
+}
+
+impl Tree {
+    pub(crate) async fn read(&self, references: &[ChunkRef]) -> Result<Vec<Result<Chunk>>> {
+        self.reader.read(&self.keys, references).await
+    }
+
+    /// Decodes and verifies. In the rare case of a bad copy, this blocks while the reader tries the others.
+    pub(crate) fn open(&self, chunk: ChunkRef, stored: &[u8]) -> Result<Chunk> {
+        Chunk::open(&self.keys, &chunk, stored).or_else(|_| {
+            let (reader, keys) = (self.reader.clone(), self.keys);
+            futures::executor::block_on(self.env.spawn(async move { reader.read_one(&keys, chunk).await }))
+        })
+    }
+
+    /// `None` if the snapshot has no such path. An error means that a folder on the way can't be read.
+    pub async fn kind_at(&self, path: &SnapshotPath) -> Result<Option<Kind>> {
+        let mut kind = Kind::Directory(self.root);
+        for name in path.components() {
+            let Kind::Directory(node) = kind else { return Ok(None) };
+            match find(node, name, |node| self.reader.read_one(&self.keys, node)).await? {
+                Some(entry) => kind = entry.kind,
+                None => return Ok(None),
+            }
+        }
+        Ok(Some(kind))
+    }
+
+    /// The entry of each of the path's components. There is none for `/`.
+    pub async fn resolve(&self, path: &SnapshotPath) -> Result<Vec<Entry>> {
+        let mut entries: Vec<Entry> = Vec::new();
+        let mut reached = SnapshotPath::root();
+        for name in path.components() {
+            let node = match entries.last().map(|entry| &entry.kind) {
+                None => self.root,
+                Some(Kind::Directory(node)) => *node,
+                Some(kind) => {
+                    ensure!(
+                        !matches!(kind, Kind::Symlink(_)),
+                        NotFound,
+                        "{reached} is a symlink in this snapshot; give the path that it points to"
+                    );
+                    return Err(error!(NotFound, "{reached} is not a folder in this snapshot"));
+                }
+            };
+            reached.push(name);
+            let read = |node| self.reader.read_one(&self.keys, node);
+            let found = find(node, name, read).await?;
+            entries.push(
+                found.ok_or_else(|| error!(NotFound, "this snapshot has no {reached}; see `cairn ls`"))?,
+            );
+        }
+        Ok(entries)
+    }
+}
+
+/// Looks for `name` in the folder whose listing is `node`.
+pub(crate) async fn find<F: Future<Output = Result<Chunk>>>(
+    mut node: ChunkRef,
+    name: &[u8],
+    read: impl Fn(ChunkRef) -> F,
+) -> Result<Option<Entry>> {
+    let named = |leaf: Vec<Entry>| leaf.into_iter().find(|entry| entry.name == name);
+    loop {
+        match DirectoryNode::decode(&read(node).await?)? {
+            DirectoryNode::Entries(leaf) => return Ok(named(leaf)),
+            DirectoryNode::Amended(leaf) => return Ok(named(leaf.apply(&read(leaf.base()).await?)?)),
+            DirectoryNode::Branches(branches) => match Branch::holding(&branches, name) {
+                Some(branch) => node = branch.node,
+                None => return Ok(None),
+            },
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Owners, xattrs, modes and times, in the order in which none undoes another.
+
+use std::{
+    io,
+    os::fd::{AsFd, BorrowedFd},
+};
+
+use cairn_format::{
+    acl::ACCESS_ACL,
+    tree::{Entry, Kind},
+};
+use rustix::{
+    fs::{self, AtFlags, CWD, Gid, Mode, Timespec, Timestamps, Uid, XattrFlags},
+    io::Errno,
+    process::{getegid, geteuid},
+};
+
+use super::{folder::Folder, target::path_of};
+
+/// The kernel's limit on the names of one file's xattrs.
+const XATTR_LIST_BYTES: usize = 64 << 10;
+
+/// Something that a restore has made.
+#[derive(Clone, Copy)]
+pub enum Made<'a> {
+    /// A file or folder.
+    Open(BorrowedFd<'a>),
+    /// A symlink or special file, which can't safely be opened. See [`Folder::handle`].
+    Handle(BorrowedFd<'a>),
+}
+
+/// Who is restoring, which decides what can be restored.
+pub struct Restorer {
+    is_root: bool,
+    uid: u32,
+    gid: u32,
+}
+
+impl Restorer {
+    pub fn current() -> Self {
+        Self { is_root: geteuid().is_root(), uid: geteuid().as_raw(), gid: getegid().as_raw() }
+    }
+
+    /// The mode to create a file with. It is the final one only if that shows the file to nobody who shouldn't
+    /// see it while its group and ACL are still to come.
+    pub fn first_mode(&self, entry: &Entry, folder: &Folder) -> Mode {
+        if entry.gid == self.gid && entry.xattrs.is_empty() && !folder.has_default_acl {
+            Mode::from_raw_mode(u32::from(entry.permissions) & 0o777)
+        } else {
+            Mode::RUSR | Mode::WUSR
+        }
+    }
+
+    /// Gives something new in `folder` the attributes of `entry`.
+    pub fn adorn_new(&self, made: Made, entry: &Entry, folder: &Folder) -> io::Result<()> {
+        let may_have_inherited = folder.has_default_acl && !matches!(entry.kind, Kind::Symlink(_));
+        let cleared = if may_have_inherited { made.remove_xattr(ACCESS_ACL.as_bytes()) } else { Ok(()) };
+        explain("remove its inherited ACL", cleared).and(self.adorn(made, entry))
+    }
+
+    /// Gives a full folder the attributes of `entry`, in place of the ACLs and user xattrs that it had or
+    /// inherited. Labels that the system gave it stay, and so does all of a folder that isn't ours to change.
+    pub fn adorn_folder(&self, folder: &Folder, entry: &Entry) -> io::Result<()> {
+        if !self.is_root && fs::fstat(folder)?.st_uid != self.uid {
+            return Ok(());
+        }
+        let made = Made::Open(folder.as_fd());
+        let mut names = Vec::with_capacity(XATTR_LIST_BYTES);
+        let cleared = match fs::flistxattr(folder, rustix::buffer::spare_capacity(&mut names)) {
+            Err(Errno::NOTSUP) => Ok(()),
+            listed => listed.and_then(|_| {
+                let mut stale = names.split(|&byte| byte == 0).filter(|name| needs_no_privilege(name));
+                stale.try_for_each(|name| made.remove_xattr(name))
+            }),
+        };
+        explain("remove its old xattrs", cleared).and(self.adorn(made, entry))
+    }
+
+    /// Carries on past a failure, and returns the first. A change of owner clears capabilities and set-id bits,
+    /// so it comes first; a mode may forbid setting xattrs, so it comes after them.
+    fn adorn(&self, made: Made, entry: &Entry) -> io::Result<()> {
+        let stat = fs::fstat(made.fd())?;
+        let mut permissions = Mode::from_raw_mode(entry.permissions.into());
+        let mut outcome = Ok(());
+        if (stat.st_uid, stat.st_gid) != (entry.uid, entry.gid) {
+            let changed = made.set_owner(self.is_root.then_some(entry.uid), entry.gid);
+            // Under another owner, a set-id program would grant rights that it never had.
+            if !matches!(entry.kind, Kind::Directory(_)) {
+                if stat.st_uid != entry.uid && !(self.is_root && changed.is_ok()) {
+                    permissions -= Mode::SUID;
+                }
+                if stat.st_gid != entry.gid && changed.is_err() {
+                    permissions -= Mode::SGID;
+                }
+            }
+            if self.is_root {
+                outcome = explain("set its owner", changed);
+            }
+        }
+        // An ACL changes the mode too, and may take away our own right to write.
+        let (acl, others): (Vec<_>, Vec<_>) =
+            entry.xattrs.iter().partition(|xattr| xattr.name == ACCESS_ACL.as_bytes());
+        for xattr in others.iter().chain(&acl) {
+            let set = made.set_xattr(&xattr.name, &xattr.value);
+            if self.is_root || needs_no_privilege(&xattr.name) {
+                outcome = outcome.and(explain(&format!("set its xattr {}", xattr.name.escape_ascii()), set));
+            }
+        }
+        let differs = !acl.is_empty() || Mode::from_raw_mode(stat.st_mode) != permissions;
+        if (differs || permissions.intersects(Mode::SUID | Mode::SGID))
+            && !matches!(entry.kind, Kind::Symlink(_))
+        {
+            outcome = outcome.and(explain("set its mode", made.set_mode(permissions)));
+        }
+        let mtime = Timespec { tv_sec: entry.mtime.seconds, tv_nsec: entry.mtime.nanoseconds.into() };
+        let times = Timestamps { last_access: mtime, last_modification: mtime };
+        outcome.and(explain("set its time", made.set_times(&times)))
+    }
+}
+
+fn needs_no_privilege(xattr: &[u8]) -> bool {
+    xattr.starts_with(b"user.") || xattr.starts_with(b"system.posix_acl_")
+}
+
+fn explain(doing: &str, result: rustix::io::Result<()>) -> io::Result<()> {
+    result.map_err(|errno| io::Error::new(errno.kind(), format!("restored, but couldn't {doing}: {errno}")))
+}
+
+impl<'a> Made<'a> {
+    fn fd(self) -> BorrowedFd<'a> {
+        let (Self::Open(fd) | Self::Handle(fd)) = self;
+        fd
+    }
+
+    fn set_owner(self, uid: Option<u32>, gid: u32) -> rustix::io::Result<()> {
+        // The kernel reads this value as "leave it as it is".
+        if uid == Some(u32::MAX) || gid == u32::MAX {
+            return Err(Errno::INVAL);
+        }
+        fs::chownat(self.fd(), "", uid.map(Uid::from_raw), Some(Gid::from_raw(gid)), AtFlags::EMPTY_PATH)
+    }
+
+    fn set_xattr(self, name: &[u8], value: &[u8]) -> rustix::io::Result<()> {
+        match self {
+            Self::Open(fd) => fs::fsetxattr(fd, name, value, XattrFlags::empty()),
+            Self::Handle(fd) => fs::setxattr(path_of(fd), name, value, XattrFlags::empty()),
+        }
+    }
+
+    fn remove_xattr(self, name: &[u8]) -> rustix::io::Result<()> {
+        let removed = match self {
+            Self::Open(fd) => fs::fremovexattr(fd, name),
+            Self::Handle(fd) => fs::removexattr(path_of(fd), name),
+        };
+        if removed == Err(Errno::NODATA) { Ok(()) } else { removed }
+    }
+
+    fn set_mode(self, mode: Mode) -> rustix::io::Result<()> {
+        match self {
+            Self::Open(fd) => fs::fchmod(fd, mode),
+            Self::Handle(fd) => fs::chmod(path_of(fd), mode),
+        }
+    }
+
+    fn set_times(self, times: &Timestamps) -> rustix::io::Result<()> {
+        match self {
+            Self::Open(fd) => fs::futimens(fd, times),
+            Self::Handle(fd) => fs::utimensat(CWD, path_of(fd), times, AtFlags::empty()),
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Changing the names in one folder of the target.
+
+use std::{
+    fs::File,
+    io,
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use cairn_core::escape;
+use cairn_format::acl::DEFAULT_ACL;
+use rustix::{
+    fs::{self, AtFlags, FileType, Mode, OFlags, RenameFlags},
+    io::Errno,
+    process::{Pid, geteuid, test_kill_process},
+};
+
+use super::{
+    detour,
+    durable::FileSystem,
+    names::{self, Claim, Names},
+    place::{Entered, Place},
+    target::{Target, open_path, path_of},
+};
+
+/// The restore's process id and a number follow.
+const DRAFT_PREFIX: &str = ".cairn-draft-";
+/// Leaves room for a suffix within the 255 bytes that a name may have.
+const KEPT_NAME_BYTES: usize = 200;
+const NAME_IS_TAKEN: &str = "the target takes this name for another one, or it was made meanwhile";
+
+/// An open folder that has been entered.
+pub struct Folder {
+    target: Arc<Target>,
+    pub place: Arc<Place>,
+    fd: OwnedFd,
+    /// Whatever is made in such a folder starts with an ACL that the snapshot never had.
+    pub has_default_acl: bool,
+}
+
+impl AsFd for Folder {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.fd.as_fd()
+    }
+}
+
+impl Folder {
+    pub fn new(target: Arc<Target>, place: Arc<Place>, fd: OwnedFd) -> Self {
+        let has_default_acl = fs::fgetxattr(&fd, DEFAULT_ACL, &mut [0u8; 0]).is_ok();
+        Self { target, place, fd, has_default_acl }
+    }
+
+    pub fn entered(&self) -> &Entered {
+        self.place.entered.get().expect("only an entered folder is opened")
+    }
+
+    pub fn enter_root(target: &Arc<Target>, root: &Arc<Place>) -> io::Result<Self> {
+        Self::new(target.clone(), root.clone(), open_path(target.as_fd(), b"")?).survey(false, None)
+    }
+
+    /// Makes or finds a folder in this one. A folder that is there stays. Anything else makes way, unless `child`
+    /// is above what was asked for.
+    pub fn enter(&self, child: &Arc<Place>) -> io::Result<Self> {
+        let name = checked(&child.name)?;
+        let (mut is_new, mut detour) = (true, None);
+        match fs::mkdirat(self, name, Mode::RWXU) {
+            Ok(()) => {}
+            Err(Errno::EXIST) => {
+                let found = self.handle(name)?;
+                let stat = fs::fstat(&found)?;
+                let is_folder = FileType::from_raw_mode(stat.st_mode) == FileType::Directory;
+                self.claim_for_folder(name, is_folder)?;
+                let mode = Mode::from_raw_mode(stat.st_mode);
+                is_new = !is_folder && !child.is_above;
+                if is_new {
+                    fs::unlinkat(self, name, AtFlags::empty())?;
+                    fs::mkdirat(self, name, Mode::RWXU)?;
+                } else if !is_folder {
+                    detour = Some(detour::resolve(self.target.as_fd(), &child.route_from(0).0)?);
+                } else if !child.is_above && !mode.contains(Mode::RWXU) && stat.st_uid == geteuid().as_raw() {
+                    fs::chmod(path_of(found.as_fd()), mode | Mode::RWXU)?;
+                }
+            }
+            Err(errno) => return Err(errno.into()),
+        }
+        self.entered().names.lock().add(name, 0);
+        self.entered().is_changed.fetch_or(is_new, Relaxed);
+        let fd = match &detour {
+            Some(route) => open_path(self.target.as_fd(), route)?,
+            None => open_path(self.as_fd(), name)?,
+        };
+        Self::new(self.target.clone(), child.clone(), fd).survey(is_new, detour)
+    }
+
+    fn claim_for_folder(&self, name: &[u8], is_folder: bool) -> io::Result<()> {
+        let claim = self.entered().names.lock().claim(name);
+        let mut is_ours = claim == Claim::Granted;
+        if claim == Claim::Unlisted && is_folder {
+            // Another program, or a restore of other paths, may have made this very folder since we looked.
+            names::list(self.as_fd(), |listed| is_ours |= listed == name)?;
+        }
+        if is_ours { Ok(()) } else { Err(io::Error::other(NAME_IS_TAKEN)) }
+    }
+
+    /// Notes what the folder holds before the restore adds to it, and removes the drafts of restores that were killed.
+    fn survey(self, is_new: bool, detour: Option<Vec<u8>>) -> io::Result<Self> {
+        let mut names = Names::none();
+        let mut note = |name: &[u8]| {
+            if is_abandoned_draft(name) {
+                let _ = fs::unlinkat(&self, name, AtFlags::empty());
+            }
+            names.add(name, 1);
+        };
+        match if is_new { Ok(()) } else { names::list(self.as_fd(), &mut note) } {
+            Err(Errno::ACCESS | Errno::BADF) => names = Names::unknown(),
+            listed => listed?,
+        }
+        let stat = fs::fstat(&self)?;
+        let above = self.place.parent.as_ref().and_then(|parent| parent.entered.get());
+        let file_system = above
+            .filter(|above| above.identity.0 == stat.st_dev && above.file_system.is_worth_sharing())
+            .map(|above| above.file_system.clone())
+            .unwrap_or_else(|| FileSystem::new(self.as_fd(), self.target.syncs.clone()));
+        let (identity, names) = ((stat.st_dev, stat.st_ino), names.into());
+        let entered = Entered { is_new, identity, detour, file_system, names, is_changed: false.into() };
+        assert!(self.place.entered.set(entered).is_ok(), "a folder is entered once");
+        Ok(self)
+    }
+
+    /// Runs `make` with a name that nothing has.
+    pub fn draft<T>(&self, make: impl FnOnce(&[u8]) -> rustix::io::Result<T>) -> io::Result<(T, DraftName)> {
+        let name = self.target.unique_name(&format!("{DRAFT_PREFIX}{}", std::process::id()));
+        let made = make(&name)?;
+        self.entered().is_changed.store(true, Relaxed);
+        Ok((made, DraftName { target: self.target.clone(), place: self.place.clone(), name }))
+    }
+
+    pub fn create(&self, mode: Mode) -> io::Result<(File, DraftName)> {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        self.draft(|name| fs::openat(self, name, flags, mode).map(File::from))
+    }
+
+    /// A handle on `name` itself, which opens no device and follows no symlink.
+    pub fn handle(&self, name: &[u8]) -> io::Result<OwnedFd> {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        Ok(fs::openat(self, checked(name)?, flags, Mode::empty())?)
+    }
+
+    /// Fails with `EEXIST` if `to` is taken.
+    fn rename_to_free(&self, from: &[u8], to: &[u8]) -> rustix::io::Result<()> {
+        match fs::renameat_with(self, from, self, to, RenameFlags::NOREPLACE) {
+            // NFS and most FUSE file systems lack the flag. The lock keeps our own threads apart.
+            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
+                let _turn = self.entered().names.lock();
+                match fs::statat(self, to, AtFlags::SYMLINK_NOFOLLOW) {
+                    Err(Errno::NOENT) => fs::renameat(self, from, self, to),
+                    found => found.and(Err(Errno::EXIST)),
+                }
+            }
+            renamed => renamed,
+        }
+    }
+
+    /// Replaces a file or an empty folder.
+    fn rename_over(&self, from: &[u8], to: &[u8]) -> io::Result<()> {
+        let rename = || fs::renameat(self, from, self, to);
+        let renamed = match rename() {
+            Err(Errno::ISDIR) => fs::unlinkat(self, to, AtFlags::REMOVEDIR).and_then(|()| rename()),
+            renamed => renamed,
+        };
+        match renamed {
+            Err(Errno::NOTEMPTY) => Err(io::Error::other("a folder that isn't empty is in the way")),
+            renamed => Ok(renamed?),
+        }
+    }
+}
+
+/// The name of something that the restore has made. Unless it is published, it is removed when this is dropped.
+pub struct DraftName {
+    target: Arc<Target>,
+    place: Arc<Place>,
+    /// Empty once it is published.
+    name: Vec<u8>,
+}
+
+impl DraftName {
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.name
+    }
+
+    /// Gives the draft its real name. If that would overwrite another of the restore's files, it fails, and the
+    /// draft is kept beside that one.
+    pub fn publish(mut self, folder: &Folder, name: &[u8]) -> io::Result<()> {
+        match folder.rename_to_free(&self.name, checked(name)?) {
+            Err(Errno::EXIST) => {
+                if folder.entered().names.lock().claim(name) != Claim::Granted {
+                    let kept = self.publish_beside(folder, name, ".twin")?;
+                    return Err(io::Error::other(format!("{NAME_IS_TAKEN}, so it is saved as {kept}")));
+                }
+                folder.rename_over(&self.name, name)?;
+            }
+            renamed => renamed?,
+        }
+        self.name.clear();
+        Ok(())
+    }
+
+    /// Gives the draft a new name that begins like `name`, and returns that.
+    pub fn publish_beside(mut self, folder: &Folder, name: &[u8], suffix: &str) -> io::Result<String> {
+        let mut end = name.len().min(KEPT_NAME_BYTES);
+        // Some targets refuse a name that ends in half a character.
+        while end > 0 && name.get(end).is_some_and(|byte| byte & 0xc0 == 0x80) {
+            end -= 1;
+        }
+        let kept = [&name[..end], &self.target.unique_name(suffix)].concat();
+        folder.rename_to_free(&self.name, checked(&kept)?)?;
+        self.name.clear();
+        Ok(escape(&kept).to_string())
+    }
+}
+
+impl Drop for DraftName {
+    fn drop(&mut self) {
+        if !self.name.is_empty()
+            && let Ok(folder) = self.target.folder(&self.place, None)
+        {
+            // The failure to report is the one that left the draft unfinished.
+            let _ = fs::unlinkat(folder, &self.name[..], AtFlags::empty());
+        }
+    }
+}
+
+/// A restore on another machine may own it all the same. That one then names the file as a failure.
+fn is_abandoned_draft(name: &[u8]) -> bool {
+    let owner = || {
+        let (pid, number) =
+            str::from_utf8(name.strip_prefix(DRAFT_PREFIX.as_bytes())?).ok()?.split_once('-')?;
+        u64::from_str_radix(number, 16).ok().filter(|_| number.len() == 16)?;
+        Pid::from_raw(pid.parse().ok().filter(|&pid| pid > 0)?)
+    };
+    owner().is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+}
+
+/// The tree decoder refuses such names too. Confinement shouldn't rest on a check so far away.
+fn checked(name: &[u8]) -> rustix::io::Result<&[u8]> {
+    if matches!(name, b"" | b"." | b"..") || name.contains(&b'/') { Err(Errno::INVAL) } else { Ok(name) }
+}

@@ -1,0 +1,261 @@
+//! Cuts a walk into batches of work. Nothing here does I/O.
+
+use std::{
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use cairn_client::Wants;
+use cairn_core::{ChunkId, Error};
+use cairn_format::{
+    chunk::ChunkRef,
+    tree::{Entry, Kind, Region},
+};
+use parking_lot::Mutex;
+
+use super::{draft::Draft, place::Place};
+use crate::read::{FirstNames, Identity, Scope, SnapshotPath, Step};
+
+/// A batch ends once it holds this much content. One thread decodes and writes it.
+pub const BATCH_BYTES: u64 = 2 << 20;
+/// Ends a batch of tiny files, which costs a system call's time for each rather than memory.
+const BATCH_STEPS: usize = 512;
+/// A longer file is spread over batches.
+const WHOLE_FILE_BYTES: u64 = 1 << 20;
+
+/// An entry, and the folder that it goes in.
+#[derive(Clone)]
+pub struct Destination {
+    pub folder: Arc<Place>,
+    pub entry: Entry,
+    /// Set for the first name of a file that may have more.
+    pub original: Option<Arc<Original>>,
+}
+
+impl Destination {
+    pub fn path(&self) -> SnapshotPath {
+        self.folder.path().join(&self.entry.name)
+    }
+
+    pub fn note_restored(&self) {
+        if let Some(original) = &self.original {
+            original.is_restored.store(true, Ordering::Relaxed);
+        }
+    }
+
+    pub fn note_damaged(&self) {
+        if let Some(original) = &self.original {
+            original.is_damaged.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Makes this a name that others may be linked to.
+    fn make_original(&mut self) -> Arc<Original> {
+        let (folder, name) = (self.folder.clone(), self.entry.name[..].into());
+        let (is_restored, is_damaged, copy) = Default::default();
+        self.original.insert(Arc::new(Original { folder, name, is_restored, is_damaged, copy })).clone()
+    }
+}
+
+/// The name that a file's other names are linked to.
+pub struct Original {
+    pub folder: Arc<Place>,
+    pub name: Box<[u8]>,
+    /// Until this is set, whatever has that name isn't the snapshot's.
+    pub is_restored: AtomicBool,
+    /// The store lacks some of its bytes, so a copy would too.
+    pub is_damaged: AtomicBool,
+    /// The last name that couldn't be linked to this one.
+    pub copy: Mutex<Option<Arc<Original>>>,
+}
+
+/// A further name of a file. It must wait for all the writes before it.
+pub struct Link {
+    pub destination: Destination,
+    pub original: Arc<Original>,
+}
+
+pub enum Piece {
+    Hole(u64),
+    /// Takes the next of the batch's chunks, as many as it needs.
+    Data(Region),
+    Lost(u64, Error),
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly all are the large one")]
+pub enum Write {
+    /// Anything but a folder or a long file.
+    Whole(Destination, Vec<Piece>),
+    /// One or more pieces of a long file, from an offset on.
+    Part(Arc<Draft>, u64, Vec<Piece>),
+}
+
+/// Work that must wait for all the writes and links before it.
+pub enum Closing {
+    /// Adding to a folder changes its time, and its own mode or default ACL may get in the way.
+    /// The target itself has no entry.
+    Folder(Arc<Place>, Option<Entry>),
+    LostEntries(Arc<Place>, Error),
+}
+
+/// Those above what was asked for come with their entries.
+pub type Folders = Vec<(Arc<Place>, Option<Box<Entry>>)>;
+
+/// Folders are entered in the order of batches, and links and closings follow it too. Writes need no order.
+#[derive(Default)]
+pub struct Batch {
+    pub folders: Folders,
+    pub chunks: Vec<ChunkRef>,
+    pub writes: Vec<Write>,
+    pub links: Vec<Link>,
+    pub closings: Vec<Closing>,
+    content_bytes: u64,
+    entry_bytes: usize,
+    steps: usize,
+}
+
+impl Wants for Batch {
+    fn chunks(&self) -> Vec<ChunkId> {
+        self.chunks.iter().map(|chunk| chunk.id).collect()
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let writes = self.writes.capacity() * size_of::<Write>()
+            + self.closings.capacity() * size_of::<Closing>()
+            + self.links.capacity() * size_of::<Link>();
+        writes + self.entry_bytes + self.chunks.capacity() * (size_of::<ChunkRef>() + size_of::<Piece>())
+    }
+}
+
+/// The file whose pieces are arriving.
+struct Current {
+    /// `None` if the pieces are those of a second name, and needn't be read.
+    write: Option<Write>,
+    offset: u64,
+    size: u64,
+}
+
+pub struct Planner {
+    batch: Batch,
+    scope: Scope,
+    folder: Arc<Place>,
+    open_folders: Vec<Entry>,
+    current: Option<Current>,
+    originals: FirstNames<Arc<Original>>,
+}
+
+impl Planner {
+    pub fn new(root: Arc<Place>, scope: Scope) -> Self {
+        Self {
+            batch: Batch::default(),
+            scope,
+            folder: root,
+            open_folders: Vec::new(),
+            current: None,
+            originals: FirstNames::new(),
+        }
+    }
+
+    /// Takes the next step of a walk from `/`, and returns a batch if that fills it.
+    pub fn push(&mut self, step: Step) -> Option<Batch> {
+        self.batch.steps += 1;
+        match step {
+            Step::Entry(entry) => self.push_entry(entry),
+            Step::Leave => {
+                let parent = self.folder.parent.clone().expect("a walk leaves only what it entered");
+                let left = mem::replace(&mut self.folder, parent);
+                self.scope.leave();
+                self.batch.closings.push(Closing::Folder(left, self.open_folders.pop()));
+            }
+            Step::Piece(hole @ Region { chunk: None, .. }) => {
+                self.push_piece(hole.len, Piece::Hole(hole.len))
+            }
+            Step::Piece(data) => self.push_piece(data.len, Piece::Data(data)),
+            Step::LostPiece(len, error) => self.push_piece(len, Piece::Lost(len, error)),
+            Step::LostEntries(error) => {
+                self.batch.closings.push(Closing::LostEntries(self.folder.clone(), error))
+            }
+        }
+        if self.batch.content_bytes + (self.batch.entry_bytes as u64) < BATCH_BYTES
+            && self.batch.steps < BATCH_STEPS
+        {
+            return None;
+        }
+        match &mut self.current {
+            Some(Current { write: Some(Write::Whole(..)), .. }) => return None,
+            // A part without pieces could arrive after the file is finished, and begin it again.
+            Some(Current { write: Some(Write::Part(draft, start, pieces)), offset, .. })
+                if !pieces.is_empty() =>
+            {
+                let part = Write::Part(draft.clone(), mem::replace(start, *offset), mem::take(pieces));
+                self.batch.writes.push(part);
+            }
+            _ => {}
+        }
+        Some(mem::take(&mut self.batch))
+    }
+
+    pub fn finish(mut self) -> Batch {
+        self.batch.closings.push(Closing::Folder(self.folder, None));
+        self.batch
+    }
+
+    /// Plans a copy in place of a link. Its pieces follow as steps.
+    pub fn push_copy(&mut self, Link { mut destination, original }: Link) {
+        *original.copy.lock() = Some(destination.make_original());
+        self.push_file(destination, None);
+    }
+
+    fn push_entry(&mut self, entry: Entry) {
+        self.batch.entry_bytes += entry.weight();
+        if let Kind::Directory(_) = entry.kind {
+            let is_above = self.scope.enter(&entry.name);
+            self.folder = self.folder.child(&entry.name, is_above);
+            self.batch.folders.push((self.folder.clone(), is_above.then(|| entry.clone().into())));
+            return self.open_folders.push(entry);
+        }
+        let mut destination = Destination { folder: self.folder.clone(), entry, original: None };
+        let original =
+            self.originals.earlier(Identity::all_of(&destination.entry), || destination.make_original());
+        self.push_file(destination, original);
+    }
+
+    fn push_file(&mut self, destination: Destination, original: Option<Arc<Original>>) {
+        let size = destination.entry.kind.extent().map_or(0, |extent| extent.len);
+        let write = match original {
+            Some(original) => {
+                self.batch.links.push(Link { destination, original });
+                None
+            }
+            None if size <= WHOLE_FILE_BYTES => Some(Write::Whole(destination, Vec::new())),
+            None => Some(Write::Part(Arc::new(Draft::new(destination)), 0, Vec::new())),
+        };
+        self.advance(Current { write, offset: 0, size });
+    }
+
+    fn push_piece(&mut self, len: u64, piece: Piece) {
+        let mut current = self.current.take().expect("a walk's pieces follow their file");
+        if let Some(Write::Whole(_, pieces) | Write::Part(_, _, pieces)) = &mut current.write {
+            if let Piece::Data(region) = &piece {
+                self.batch.chunks.extend(region.chunks());
+                self.batch.content_bytes += len;
+            }
+            // Most files have one piece, and a vector would make room for four.
+            pieces.reserve_exact(usize::from(pieces.is_empty()));
+            pieces.push(piece);
+        }
+        current.offset += len;
+        self.advance(current);
+    }
+
+    fn advance(&mut self, current: Current) {
+        if current.offset < current.size {
+            self.current = Some(current);
+        } else {
+            self.batch.writes.extend(current.write);
+        }
+    }
+}

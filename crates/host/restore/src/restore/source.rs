@@ -1,0 +1,55 @@
+//! Where a restore gets content from. Tests that explore the schedules of its threads put in their own.
+
+use bytes::Bytes;
+use cairn_core::Result;
+use cairn_env::Env;
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    tree::Entry,
+};
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+
+use super::plan::Batch;
+use crate::read::{Depth, SnapshotPath, Step, Tree, Walk};
+
+pub type Steps = BoxStream<'static, Result<Step>>;
+
+pub type Batches = BoxStream<'static, Result<Batch>>;
+/// Batches, each with the stored form of its chunks.
+pub type Fetched = BoxStream<'static, Result<(Batch, Vec<Result<Bytes>>)>>;
+
+pub trait Source: Send + Sync + 'static {
+    fn env(&self) -> &Env;
+    /// The file's entry, and its pieces.
+    fn steps_of(&self, file: Entry) -> Steps;
+    /// It keeps the order of the batches.
+    fn fetch(&self, batches: Batches) -> Fetched;
+    /// Decodes and verifies. It runs on the thread that writes, so that content waits compressed and is written from
+    /// the core's cache.
+    fn open(&self, chunk: ChunkRef, stored: &[u8]) -> Result<Chunk>;
+}
+
+pub fn steps(walk: Walk) -> Steps {
+    stream::try_unfold(walk, |mut walk| async { Ok(walk.next().await?.map(|step| (step, walk))) }).boxed()
+}
+
+impl Source for Tree {
+    fn env(&self) -> &Env {
+        &self.env
+    }
+
+    fn steps_of(&self, file: Entry) -> Steps {
+        steps(Walk::from_entry(self, SnapshotPath::root(), file, Depth::Content))
+    }
+
+    fn fetch(&self, batches: Batches) -> Fetched {
+        self.reader.read_ahead(batches)
+    }
+
+    fn open(&self, chunk: ChunkRef, stored: &[u8]) -> Result<Chunk> {
+        Tree::open(self, chunk, stored)
+    }
+}

@@ -1,0 +1,19 @@
+//! The frames inside a TLS connection.
+#![no_main]
+
+#[path = "../../../crates/base/net/src/frame.rs"]
+mod frame;
+
+use cairn_core::{Error, envelope};
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let mut stream = bytes;
+    tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(async {
+        while let Ok(header) = frame::read_header(&mut stream).await
+            && let Ok((_, payload)) = frame::read_body(&mut stream, header, || {}).await
+        {
+            assert_eq!(payload.head.len() + payload.bulk.len(), header.payload_bytes());
+            let _ = envelope::decode::<Error>(&payload.head, "a failure");
+        }
+    });
+});

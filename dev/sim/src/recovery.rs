@@ -1,0 +1,65 @@
+//! `cairn recover`, as an admin's process in the simulated world.
+
+use cairn_client::{ChunkReader, Cluster};
+use cairn_core::{Principal, Result, SnapshotId};
+use cairn_ledger::{Command, Lease, Role, Snapshot};
+use cairn_recovery::{adopt, take_over};
+use cairn_world::Process;
+
+use crate::{TestCluster, host::keys_of};
+
+impl TestCluster {
+    /// Starts a recovery. Its outcome is the damaged snapshots, and it has ended the recovery if there are none.
+    /// To kill it, crash the process and then drop the future.
+    pub fn start_recovery(
+        &self,
+        anew: bool,
+    ) -> (Process, impl Future<Output = Result<Vec<SnapshotId>>> + use<>) {
+        let process = self.world.start(&format!("rescuer.{:x}", self.world.dice().roll()), Principal::Admin);
+        let (env, seeds) = (process.env(), self.seeds());
+        let outcome = async move {
+            let cluster = take_over(&env, seeds, anew, Clone::clone, |_| Ok(())).await?;
+            adopt(&cluster, |_| 0, drop).await?;
+            let mut damaged = Vec::new();
+            for (snapshot, _) in cluster.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await? {
+                if !can_be_read(&cluster, &snapshot).await? {
+                    damaged.push(snapshot.id);
+                }
+            }
+            if damaged.is_empty() {
+                cluster.ledger.submit(Command::EndRecovery).await?;
+            }
+            Ok(damaged)
+        };
+        (process, outcome)
+    }
+
+    pub async fn recover(&self, anew: bool) -> Result<Vec<SnapshotId>> {
+        let (process, outcome) = self.start_recovery(anew);
+        let outcome = outcome.await;
+        process.crash();
+        outcome
+    }
+
+    /// The same cluster with a new connection for the admin. The old one is refused once the ledger is replaced.
+    #[must_use]
+    pub fn reconnected(&self) -> Self {
+        let process = self.world.start(&format!("admin.{:x}", self.world.dice().roll()), Principal::Admin);
+        let mut cluster = self.clone();
+        cluster.admin = Cluster::connect(process.env(), self.seeds());
+        cluster
+    }
+}
+
+/// Stands in for `cairn check`, which needs real files.
+async fn can_be_read(cluster: &Cluster, snapshot: &Snapshot) -> Result<bool> {
+    let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: Some(snapshot.id) }).await?;
+    let (reader, keys) = (ChunkReader::new(cluster, lease.opened().position), keys_of(&snapshot.record.host));
+    let (mut level, mut is_whole) = (vec![snapshot.record.open(&keys)?.root], true);
+    while !level.is_empty() {
+        let chunks = reader.read(&keys, &level).await?;
+        is_whole &= chunks.iter().all(Result::is_ok);
+        level = chunks.into_iter().flatten().flat_map(|chunk| chunk.children).collect();
+    }
+    lease.close().await.map(|()| is_whole)
+}

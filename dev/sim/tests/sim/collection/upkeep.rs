@@ -1,0 +1,186 @@
+//! A cluster that is left to itself, and one that is full.
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::{ErrorKind, Result};
+use cairn_ledger::{Command, Policy, messages::GetStatus, queries::Summary};
+use cairn_sim::{Blueprint, Host, TestCluster, Tree};
+use tokio::time::sleep;
+
+use super::{STEPS, scenario, start_collection};
+
+const DAY_MS: i64 = 86_400_000;
+/// A simulated night lasts this long. The wall clocks then skip to the next.
+const NIGHT: Duration = Duration::from_secs(60);
+
+async fn set_policy(cluster: &TestCluster, policy: Policy) -> Result<()> {
+    cluster
+        .admin
+        .ledger
+        .submit(Command::SetPolicy(Policy { collect_every: Some(NIGHT), ..policy }))
+        .await
+        .map(drop)
+}
+
+fn skip_a_day(cluster: &TestCluster) {
+    cluster
+        .machines()
+        .iter()
+        .for_each(|machine| machine.process.jump_clock(DAY_MS - NIGHT.as_millis() as i64));
+}
+
+async fn stored_bytes(cluster: &TestCluster) -> Result<u64> {
+    Ok(cluster.admin.ledger.ask(GetStatus).await?.reports.values().map(|report| report.used_bytes).sum())
+}
+
+/// What the listed snapshots need, worked out from their sources.
+fn live_bytes<'a>(kept: impl Iterator<Item = (&'a Host, &'a Tree)>) -> u64 {
+    let chunks = kept
+        .flat_map(|(host, tree)| tree.folders(&host.keys))
+        .flat_map(|(folder, files)| files.into_iter().chain([folder]));
+    let distinct: std::collections::BTreeMap<_, _> = chunks.map(|chunk| (chunk.id(), chunk)).collect();
+    let mut stored = Vec::new();
+    distinct.values().for_each(|chunk| chunk.seal_into(&mut stored).unwrap());
+    stored.len() as u64
+}
+
+#[test]
+fn over_sixty_nights_the_store_the_index_and_the_ledger_level_off() {
+    const KEPT: usize = 7;
+    scenario(Blueprint::new(6), async |cluster, first| {
+        let hosts = [first, cluster.enrol("db").await, cluster.enrol("mail").await];
+        let mut trees: Vec<_> =
+            (1..=3).map(|host| Tree::of((0..40).chain(1000 * host..1000 * host + 160))).collect();
+        let (dice, mut history, mut sizes) = (cluster.world.dice(), Vec::new(), Vec::new());
+        set_policy(cluster, Policy { keep_daily: KEPT as u32, ..Policy::default() }).await?;
+        sleep(NIGHT / 2).await;
+        for _ in 0..60 {
+            let dawn = sleep(NIGHT);
+            for (host, tree) in hosts.iter().zip(&mut trees) {
+                for _ in 0..10 {
+                    // A host's own file changes, and stays about as large, so that live data is level too.
+                    let file = &mut tree.0[10 + dice.below(40)][dice.below(4)];
+                    *file += 8000;
+                }
+                history.push((host, tree.clone(), host.back_up(tree).await?));
+            }
+            dawn.await;
+            let live = live_bytes(
+                history.iter().rev().take(KEPT * hosts.len()).map(|(host, tree, _)| (*host, tree)),
+            );
+            let (stored, ledger) = (stored_bytes(cluster).await?, cluster.ledger());
+            sizes.push([stored, Summary::of(&ledger).index_entries, ledger.encode().len() as u64]);
+            println!(
+                "{:?}, {:.3} times live data",
+                sizes[sizes.len() - 1],
+                stored as f64 / 1.5 / live as f64
+            );
+            assert!(stored * 4 / 6 * 100 <= live * 115, "{stored} bytes at 4+2 for {live} live ones");
+            skip_a_day(cluster);
+        }
+        for (what, measure) in ["store", "index", "ledger"].into_iter().zip(0..) {
+            let peak = |nights: &[[u64; 3]]| nights.iter().map(|night| night[measure]).max().unwrap();
+            let (earlier, later) = (peak(&sizes[20..40]), peak(&sizes[40..]));
+            assert!(later * 100 <= earlier * 110, "the {what} grew from {earlier} to {later}");
+        }
+        assert_eq!(cluster.ledger().snapshots().count(), KEPT * hosts.len());
+        for (host, tree, snapshot) in history.iter().rev().take(KEPT * hosts.len()) {
+            host.restore(*snapshot, tree).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn nothing_expires_without_rules_and_a_leaders_wild_clock_pushes_nothing_out() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        set_policy(cluster, Policy::default()).await?;
+        let mut snapshots = Vec::new();
+        for night in 0..10 {
+            skip_a_day(cluster);
+            if night >= 5 {
+                cluster.leader().unwrap().process.jump_clock(40 * DAY_MS);
+            }
+            snapshots.push(host.back_up(&Tree::of([night])).await?);
+            sleep(NIGHT).await;
+        }
+        assert_eq!(cluster.ledger().snapshots().count(), 10);
+        set_policy(cluster, Policy { keep_daily: 3, ..Policy::default() }).await?;
+        sleep(NIGHT * 2).await;
+        let listed: Vec<_> = cluster.ledger().snapshots().iter().map(|snapshot| snapshot.id).collect();
+        assert_eq!(listed, [&snapshots[2..5], &snapshots[7..]].concat());
+        Ok(())
+    });
+}
+
+/// Every pack is half live, so nothing can be freed without copying first.
+#[test]
+fn a_full_cluster_collects_its_way_out() {
+    let configure = Arc::new(|config: &mut cairn_node::Config| config.store.capacity_bytes = Some(12 << 20));
+    scenario(Blueprint { configure, ..Blueprint::new(3) }, async |cluster, host| {
+        let (mut kept, mut expiring) = (Vec::new(), Vec::new());
+        let both = |turn: u64| turn * 16..turn * 16 + 16;
+        let refused = loop {
+            let turn = kept.len() as u64;
+            let half = Tree::of(both(turn).take(8));
+            let pair = async {
+                Ok::<_, cairn_core::Error>((
+                    host.back_up(&Tree::of(both(turn))).await?,
+                    host.back_up(&half).await?,
+                ))
+            };
+            match pair.await {
+                Ok((whole, snapshot)) => {
+                    expiring.push(whole);
+                    kept.push((snapshot, half));
+                }
+                Err(error) => break error,
+            }
+        };
+        assert!(refused.is(ErrorKind::Full), "{refused}");
+        cluster
+            .until("all nodes are full", async || cluster.ledger().map().members().all(|node| node.full))
+            .await;
+        let full_bytes = stored_bytes(cluster).await?;
+        cluster.forget(expiring).await?;
+        cluster.collect().await?;
+        assert!(cluster.world.steps()["collect.retired"] > 2, "the copies can't have fitted all at once");
+        cluster
+            .until("half is free", async || stored_bytes(cluster).await.unwrap() < full_bytes * 53 / 100)
+            .await;
+        cluster
+            .until("no node is full", async || cluster.ledger().map().members().all(|node| !node.full))
+            .await;
+        host.back_up(&Tree::of(100_000..100_016)).await?;
+        for (snapshot, tree) in &kept {
+            host.restore(*snapshot, tree).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_status_shows_a_collection_at_every_step_of_its_round() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let is_collecting = async || {
+            cluster
+                .admin
+                .ledger
+                .ask(cairn_ledger::messages::GetStatus)
+                .await
+                .map(|status| status.summary.collecting)
+        };
+        for (night, step) in (0..).zip(STEPS) {
+            let old = host.back_up(&Tree::of(night * 100..night * 100 + 40)).await?;
+            host.back_up(&Tree::of(night * 100..night * 100 + 10)).await?;
+            cluster.forget(vec![old]).await?;
+            assert!(!is_collecting().await?);
+            let (mut stop, collection) = (cluster.world.stop_at(step), start_collection(cluster));
+            stop.reached().await;
+            assert!(is_collecting().await?, "{step}");
+            drop(stop);
+            collection.await?;
+        }
+        Ok(())
+    });
+}

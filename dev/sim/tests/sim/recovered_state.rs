@@ -1,0 +1,179 @@
+//! What a new ledger keeps of the old one, and what it says while it is being made.
+
+use std::time::Duration;
+
+use cairn_core::{ErrorKind, HostId, NodeId, SnapshotId};
+use cairn_ledger::{Command, Ledger, WriterPacks};
+use cairn_node::LEDGER_FOLDER;
+use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use tokio::time::{sleep, timeout};
+
+use crate::health::unreadable::{backed_up, one_too_many, switch_off};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn listed(cluster: &TestCluster) -> Vec<SnapshotId> {
+    cluster.ledger().snapshots().iter().map(|snapshot| snapshot.id).collect()
+}
+
+/// The host of each live pack.
+fn uploaders(ledger: &Ledger) -> Vec<Option<HostId>> {
+    ledger.packs().iter().map(|(pack, _)| ledger.packs().of_writer(pack.writer()).unwrap().host).collect()
+}
+
+#[test]
+fn a_snapshot_that_was_forgotten_while_a_node_was_away_stays_forgotten() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        let host = cluster.enrol("web").await;
+        let (unwanted, kept) =
+            (host.back_up(&Tree::of(0..8)).await.unwrap(), host.back_up(&Tree::of(8..16)).await.unwrap());
+        let ledger = cluster.ledger();
+        let record = ledger.snapshots().get(unwanted).unwrap().object;
+        let away = ledger.map().group(record.group).unwrap().slots[0].node;
+        cluster.machine(away).process.lose_power();
+        cluster.forget(vec![unwanted]).await.unwrap();
+        cluster.collect().await.unwrap();
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+
+        cluster.restart(away);
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+        assert_eq!(listed(&cluster), [kept]);
+    });
+}
+
+#[test]
+fn packs_keep_their_hosts_and_their_rejection() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        for (name, files) in [("web", 0..8), ("db", 8..16)] {
+            cluster.enrol(name).await.back_up(&Tree::of(files)).await.unwrap();
+        }
+        let (rejected, _) = cluster.ledger().packs().iter().next().unwrap();
+        cluster.admin.ledger.submit(Command::Reject(vec![rejected])).await.unwrap();
+        let before = uploaders(&cluster.ledger());
+        assert!(before.contains(&Some(HostId(1))) && before.contains(&Some(HostId(2))));
+
+        cluster.recover(true).await.unwrap();
+        sleep(SECOND * 30).await;
+        let ledger = cluster.ledger();
+        assert_eq!(uploaders(&ledger), before);
+        assert!(ledger.packs().lost().contains(&rejected) && !ledger.packs().may_be_found(rejected));
+    });
+}
+
+#[test]
+fn without_the_old_ledger_a_pack_is_its_snapshots_hosts_or_nobodys() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let host = cluster.enrol("web").await;
+        host.back_up(&Tree::of(1..4)).await.unwrap();
+        let mut stop = world.stop_at("backup.pack_stored");
+        let _ = host.start_backup(Tree::of(9..12).into());
+        stop.reached().await.crash();
+        for machine in cluster.machines() {
+            machine.process.crash();
+            let paths = machine.drive.files().into_iter().map(|(path, _)| path);
+            paths
+                .filter(|path| path.starts_with(LEDGER_FOLDER))
+                .for_each(|path| machine.drive.lose_file(&path));
+        }
+        cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
+
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        let ledger = cluster.ledger();
+        let mut hosts = uploaders(&ledger);
+        hosts.dedup();
+        assert_eq!(hosts, [ledger.hosts().named("web").map(|host| host.id), Some(WriterPacks::UNKNOWN_HOST)]);
+    });
+}
+
+#[test]
+fn nodes_that_were_given_up_stay_so_through_a_recovery_and_can_still_bring_their_packs_back() {
+    World::run(1, async |world| {
+        let tree = Tree::of(0..20);
+        let (cluster, host) = backed_up(&world, &tree).await;
+        let away = one_too_many(&cluster).await;
+        switch_off(&cluster, &away).await;
+        for command in away.iter().flat_map(|&node| [Command::Drain(node), Command::GiveUp(node)]) {
+            cluster.admin.ledger.submit(command).await.unwrap();
+        }
+        let (old, snapshots) = (cluster.ledger(), listed(&cluster));
+        assert_eq!(cluster.recover(true).await.as_ref(), Ok(&snapshots));
+        sleep(SECOND * 60).await;
+        let new = cluster.ledger();
+        assert!(away.iter().all(|&node| new.map().is_gone(node)));
+        assert_eq!((new.level(), new.map().client_level), (old.level(), old.map().client_level));
+        assert_eq!(new.hosts().jobs(), old.hosts().jobs());
+
+        away.iter().for_each(|&node| cluster.restart(node));
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+        host.restore(snapshots[0], &tree).await.unwrap();
+    });
+}
+
+#[test]
+fn a_collection_that_spans_a_recovery_says_so_at_once() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+        let mut stop = world.stop_at("collect.marked");
+        let recovery = async {
+            stop.reached().await;
+            cluster.recover(true).await.unwrap();
+        };
+        let (collected, ()) = tokio::join!(biased; timeout(SECOND * 20, cluster.collect()), recovery);
+        let error = collected.expect("it ends soon").unwrap_err();
+        assert!(error.is(ErrorKind::Denied) && error.message.contains("`cairn recover`"), "{error}");
+    });
+}
+
+#[test]
+fn a_node_that_has_yet_to_open_its_log_is_waited_for() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        cluster.restart(NodeId(2));
+        let slow = cluster.machine(NodeId(2));
+        slow.process.set_work_delay(SECOND * 5);
+        let seeds = cluster.machines().iter().map(|machine| machine.process.endpoint()).collect();
+        let inquest = cairn_recovery::Inquest::hold(&cluster.admin.env, seeds).await.unwrap();
+        assert_eq!(inquest.endpoints().len(), 3);
+    });
+}
+
+#[test]
+fn a_recovery_that_was_stopped_after_moving_one_node_goes_on_without_anew() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        let snapshot = cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+        let ((process, outcome), mut stop) =
+            (cluster.start_recovery(true), world.stop_at("recovery.planned"));
+        let cut_off = async {
+            stop.reached().await;
+            (1..6).for_each(|node| world.net().cut(process.name(), &format!("node{node}")));
+            drop(stop);
+        };
+        assert!(tokio::join!(biased; outcome, cut_off).0.is_err());
+
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert_eq!(listed(&cluster), [snapshot]);
+    });
+}
+
+#[test]
+fn a_recovery_with_too_few_nodes_to_write_changes_nothing() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+        let old = cluster.ledger().id();
+        [NodeId(2), NodeId(3)].iter().for_each(|&node| cluster.machine(node).process.crash());
+        let error = timeout(SECOND * 5, cluster.recover(true)).await.expect("it ends soon").unwrap_err();
+        assert!(error.message.contains("empty data/"), "{error}");
+        assert_eq!(cluster.ledger().id(), old);
+
+        cluster.machine(NodeId(2)).drive.wipe();
+        cluster.restart(NodeId(2));
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+        assert_eq!(listed(&cluster).len(), 1);
+    });
+}

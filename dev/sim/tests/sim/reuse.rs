@@ -1,0 +1,106 @@
+//! Relying on other hosts' chunks without downloading them, and without trusting those hosts.
+
+use std::time::Duration;
+
+use cairn_client::{Options, Session};
+use cairn_core::{Result, SourceId};
+use cairn_format::chunk::{Chunk, Effort};
+use cairn_sim::{Blueprint, Host, TestCluster, Tree};
+use cairn_world::Link;
+
+use crate::collection::{plant, scenario, sealed};
+
+/// Offers these chunks in a new session. Returns how many it uploaded, and the bytes that crossed its link.
+async fn offer(cluster: &TestCluster, host: &Host, chunks: &[Chunk]) -> Result<(u64, u64)> {
+    let ((process, connection), net) = (host.connect(), cluster.world.net());
+    let options = Options { verify_reuse: true, ..Options::new(SourceId(2)) };
+    let session = Session::open(&connection, host.keys, options).await?;
+    net.set_link(process.name(), Link { bytes_per_second: 125_000_000, delay: Duration::ZERO });
+    session.store(chunks.iter().cloned().map(Into::into).collect()).await?;
+    session.flush().await?;
+    let moved = net.bytes_over_link(process.name()).iter().sum();
+    session.abandon().await?;
+    Ok((session.totals().chunks_new, moved))
+}
+
+fn large_files(host: &Host) -> Vec<Chunk> {
+    (1..=20).map(|file| Tree::file(&host.keys, file * 8)).collect()
+}
+
+fn size(chunks: &[Chunk]) -> u64 {
+    chunks.iter().map(|chunk| chunk.content.len() as u64).sum()
+}
+
+#[test]
+fn shared_content_is_not_downloaded_whatever_its_code_or_compression() {
+    for nodes in [1, 3, 6] {
+        scenario(Blueprint::new(nodes), async |cluster, first| {
+            let text = |number: u64| -> String {
+                (0..5000)
+                    .map(|line| format!("line {} of {}\n", line * line % (977 + number), line % 31))
+                    .collect()
+            };
+            let mut chunks = large_files(&first);
+            chunks.extend((0..6).map(|number| Chunk::data(&first.keys, text(number).into())));
+            let mut stored = Vec::new();
+            for (chunk, effort) in chunks.iter().zip([Effort::Quick, Effort::Thorough].into_iter().cycle()) {
+                let mut bytes = Vec::new();
+                chunk.seal_with(effort, &mut bytes)?;
+                stored.push((chunk.id(), bytes));
+            }
+            plant(cluster, &first, &stored).await?;
+            for name in ["second", "third"] {
+                let (uploaded, moved) = offer(cluster, &cluster.enrol(name).await, &chunks).await?;
+                assert!(uploaded == 0 && moved < size(&chunks) / 200, "{uploaded} chunks, {moved} bytes");
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_forged_byte_is_found_on_either_side_of_any_shards_end() {
+    // Each chunk spans two of the four data shards.
+    for (forged, at) in [(0, 100), (0, 65_000), (1, 100), (1, 65_000), (2, 100), (2, 65_000)] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (forger, files) = (cluster.enrol("forger").await, [8, 16, 32]);
+            let mut stored = files.map(|file| sealed(&forger, file));
+            stored[forged].1[at] ^= 1;
+            plant(cluster, &forger, &stored).await?;
+            let tree = Tree::of(files);
+            let backup = cairn_sim::Backup { verify_reuse: true, ..tree.clone().into() };
+            let snapshot = host.start_backup(backup).1.await.expect("nothing kills it")?;
+            host.restore(snapshot, &tree).await
+        });
+    }
+}
+
+#[test]
+fn a_copy_is_read_if_its_node_is_frozen_or_its_disk_hangs() {
+    for is_frozen in [true, false] {
+        scenario(Blueprint::new(6), async |cluster, first| {
+            let chunks = large_files(&first);
+            offer(cluster, &first, &chunks).await?;
+            let (second, pack) = (
+                cluster.enrol("second").await,
+                crate::collection::places(cluster, chunks[0].id()).await?[0].pack,
+            );
+            let ledger = cluster.ledger();
+            let servers: Vec<_> =
+                ledger.map().index_servers(cairn_core::IdRange::ALL).iter().map(|node| node.id).collect();
+            let leader = cluster.leader().expect("there is a leader").id;
+            let is_plain = |node: &_| *node != leader && !servers.contains(node);
+            let node = ledger.map().group(pack.group).expect("it exists").nodes().take(4).find(is_plain);
+            let process = cluster.machine(node.expect("four nodes hold data")).process;
+            if is_frozen {
+                process.pause()
+            } else {
+                process.set_work_delay(Duration::from_secs(1000))
+            }
+            let began = cluster.world.elapsed();
+            assert_eq!(offer(cluster, &second, &chunks).await?.0, 0);
+            assert!(cluster.world.elapsed() - began < Duration::from_secs(6));
+            Ok(())
+        });
+    }
+}
