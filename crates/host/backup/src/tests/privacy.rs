@@ -124,7 +124,7 @@ fn a_private_and_a_shared_name_of_one_file_are_restored_as_one() {
     assert_eq!(host.private_names(), ["closed/file", "closed/other"]);
 
     let [private, shared] = ["closed/file", "open/file"].map(|name| host.entry(&host.path(name)));
-    let mut first_names = FirstNames::new();
+    let mut first_names = FirstNames::default();
     let mut earlier = |entry: &Entry| first_names.earlier(Identity::all_of(entry), || "first");
     assert_eq!([earlier(&private), earlier(&shared)], [None, Some("first")]);
     assert_eq!(earlier(&Entry { stamp: None, ..shared.clone() }), Some("first"));

@@ -44,7 +44,7 @@ pub async fn write_tar(
     path: SnapshotPath,
     out: &mut impl Write,
 ) -> Result<()> {
-    let mut first_names = FirstNames::new();
+    let mut first_names = FirstNames::default();
     let frame = move |path: &SnapshotPath, entry: &Entry| {
         let first_name = first_names.earlier(Identity::all_of(entry), || Arc::new(path.clone()));
         let has_content = first_name.is_none() && matches!(entry.kind, Kind::File(_));

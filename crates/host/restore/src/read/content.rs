@@ -49,11 +49,13 @@ impl Identity {
 /// What is kept of the first name of each file that has several.
 pub struct FirstNames<T>(HashMap<Identity, T>);
 
-impl<T: Clone> FirstNames<T> {
-    pub fn new() -> Self {
+impl<T> Default for FirstNames<T> {
+    fn default() -> Self {
         Self(HashMap::new())
     }
+}
 
+impl<T: Clone> FirstNames<T> {
     /// The earlier name of the file with these identities. If it has none, `first` describes this one.
     pub fn earlier(&mut self, identities: Vec<Identity>, first: impl FnOnce() -> T) -> Option<T> {
         if identities.is_empty() {

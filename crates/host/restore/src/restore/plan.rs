@@ -155,7 +155,7 @@ impl Planner {
             folder: root,
             open_folders: Vec::new(),
             current: None,
-            originals: FirstNames::new(),
+            originals: FirstNames::default(),
         }
     }
 
