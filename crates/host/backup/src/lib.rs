@@ -6,28 +6,20 @@
 mod cache;
 mod chunker;
 mod destination;
-mod device;
 mod file;
-mod filter;
 mod folder;
-mod inspect;
 mod inventory;
-mod mounts;
 mod outbox;
-mod page_cache;
 mod parent;
 mod pass;
 mod patches;
-mod patterns;
 mod pipe;
 mod privacy;
 mod section;
-mod selection;
 pub mod series;
 mod stream;
 #[cfg(test)]
 mod tests;
-mod trust;
 mod walk;
 
 use std::{
@@ -51,6 +43,7 @@ use cairn_format::{
     snapshot::{Details, Private, Public},
 };
 use cairn_restore::read::Tree;
+use cairn_source::{device, filter, inspect, mounts, page_cache, patterns, selection, trust};
 use parking_lot::Mutex;
 
 use self::{
@@ -139,7 +132,11 @@ impl Source {
     /// Returns if a pass is stuck in a mount that has fallen silent.
     async fn stall(&self, env: &Env, counters: &Counters) -> Error {
         match &self.kind {
-            SourceKind::Files(files) if files.mounts.has_servers => files.mounts.stall(env, counters).await,
+            SourceKind::Files(files) if files.mounts.has_servers => {
+                let progress =
+                    || [&counters.files, &counters.bytes_read].map(|counter| counter.load(Relaxed));
+                files.mounts.stall(env, progress).await
+            }
             _ => std::future::pending().await,
         }
     }

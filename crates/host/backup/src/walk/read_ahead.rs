@@ -46,7 +46,7 @@ impl ReadAhead {
         if !self.is_cold.load(Relaxed)
             && self.folders.fetch_add(1, Relaxed) % FOLDERS_PER_CHECK == FOLDERS_PER_CHECK - 1
         {
-            self.is_cold.fetch_or(sectors_read() >= COLD_SECTORS, Relaxed);
+            self.is_cold.fetch_or(cairn_sys::sectors_read() >= COLD_SECTORS, Relaxed);
         }
         let Some(ext4) = self.ext4(device) else { return };
         for extent in device::extents::<64>(folder, u64::MAX, 0).into_iter().flatten() {
@@ -64,17 +64,6 @@ impl ReadAhead {
         let find =
             || self.devices.lock().entry(device).or_insert_with(|| Ext4::open(device).map(Arc::new)).clone();
         self.is_cold.load(Relaxed).then(find)?
-    }
-}
-
-/// What this process has had the disks read.
-#[allow(unsafe_code)]
-fn sectors_read() -> i64 {
-    // SAFETY: zeros are a valid `rusage`, and the call writes only that.
-    unsafe {
-        let mut usage: libc::rusage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
-        usage.ru_inblock as _
     }
 }
 

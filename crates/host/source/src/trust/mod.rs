@@ -133,7 +133,7 @@ impl Trust {
             false => {
                 (is_vouched_for || kind == FileSystem::Zfs)
                     && !self.clock.is_recent(ctime)
-                    && settle::start_write_back(file)
+                    && cairn_sys::start_write_back(file)
             }
         };
         let is_exact = is_local || kind == FileSystem::Memory;

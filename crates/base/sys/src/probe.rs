@@ -3,8 +3,6 @@
 //! A thread wouldn't do. Once a FUSE server has taken a request, not even SIGKILL ends the wait for its answer,
 //! and a process with such a thread never exits.
 
-#![allow(unsafe_code)]
-
 use std::{
     ffi::CString,
     io,

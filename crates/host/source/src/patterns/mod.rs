@@ -91,11 +91,11 @@ impl Patterns {
     }
 
     /// That of `/`.
-    pub(super) fn start(&self) -> Progress {
+    pub fn start(&self) -> Progress {
         Progress([0].into_iter().chain(self.steps[0].any_depth).collect())
     }
 
-    pub(super) fn rules(&self, folder: &Progress, name: &[u8]) -> Rules {
+    pub fn rules(&self, folder: &Progress, name: &[u8]) -> Rules {
         let mut last = Rules::default();
         self.follow(folder, name, |step| {
             let Rules([file, folder]) = self.steps[step as usize].rules;
@@ -105,7 +105,7 @@ impl Patterns {
     }
 
     /// That of the folder called `name`.
-    pub(super) fn enter(&self, above: &Progress, name: &[u8]) -> Progress {
+    pub fn enter(&self, above: &Progress, name: &[u8]) -> Progress {
         let any_depth = |step: Step| self.steps[step as usize].any_depth;
         let mut reached: Vec<_> =
             above.0.iter().copied().filter(|&step| any_depth(step) == Some(step)).collect();

@@ -17,7 +17,7 @@ pub struct Filter {
     pub one_file_system: bool,
 }
 
-pub(super) fn is_tagged_as_cache(directory: BorrowedFd) -> bool {
+pub fn is_tagged_as_cache(directory: BorrowedFd) -> bool {
     let mut start = [0; CACHE_TAG_SIGNATURE.len()];
     let read = inspect::open_file(directory, CACHE_TAG_NAME, false)
         .and_then(|tag| rustix::io::pread(tag, &mut start, 0));

@@ -4,14 +4,9 @@
 //! writes that have begun must end, and dirty pages must be cleaned, before the file is read. Nothing here takes
 //! a lease, which can fail another program's `open`, or collects a write error that its owner has yet to see.
 
-use std::{
-    fs::File,
-    os::fd::{AsFd, AsRawFd},
-};
+use std::{fs::File, os::fd::AsFd};
 
 use rustix::fs::{AtFlags, SeekFrom, StatxFlags, seek, statx};
-
-use crate::device;
 
 /// Waits for buffered writes that are under way. ext4, Btrfs and F2FS take the file's lock to answer this, and
 /// XFS and ZFS take it for every read. The answer itself doesn't matter.
@@ -24,15 +19,7 @@ pub fn wait_for_writes(file: &File) {
 /// Asking for a file's extents does that also on the file system beneath an overlay, and fails if that is a
 /// tmpfs. `fdatasync` would succeed there without cleaning anything, and on an overlay that is mounted `volatile`.
 pub fn write_back(file: &File) -> bool {
-    device::extents::<0>(file.as_fd(), 1, device::SYNC_FIRST).is_ok()
-}
-
-/// For file systems that can't list extents. It passes over pages that are being written already, so it suits
-/// only files that have long been idle. Waiting as well would collect the file's write errors.
-#[allow(unsafe_code)]
-pub fn start_write_back(file: &File) -> bool {
-    // SAFETY: the descriptor is open, and the other arguments are integers.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) == 0 }
+    cairn_sys::extents::<0>(file.as_fd(), 1, cairn_sys::SYNC_FIRST).is_ok()
 }
 
 /// The local file systems record when a file was made. Images such as EROFS, which also list extents, don't.

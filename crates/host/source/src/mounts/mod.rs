@@ -3,7 +3,6 @@
 //! A system call on a file system whose server is silent blocks for ever, and can't be cancelled. So the first
 //! calls are made by a [`probe`].
 
-mod probe;
 mod watch;
 
 use std::{
@@ -23,6 +22,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use cairn_sys::probe;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};

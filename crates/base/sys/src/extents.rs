@@ -10,15 +10,7 @@ use rustix::{
 /// Has [`extents`] write the file's dirty pages back first.
 pub const SYNC_FIRST: u32 = 1;
 
-/// The kernel's name for a block device, such as `sda1`.
-pub fn name(device: u64) -> Option<String> {
-    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
-    let link = std::fs::read_link(format!("/sys/dev/block/{major}:{minor}")).ok()?;
-    link.file_name()?.to_str().map(String::from)
-}
-
 /// The bytes of its device that hold the first `N` extents of a file's first `length` bytes.
-#[allow(unsafe_code)]
 pub fn extents<const N: usize>(
     file: BorrowedFd,
     length: u64,

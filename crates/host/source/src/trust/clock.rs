@@ -29,7 +29,7 @@ impl Clock {
         Self { start: now(ClockId::Realtime), start_tick: now(ClockId::RealtimeCoarse) }
     }
 
-    #[cfg(test)]
+    /// For tests: every file seems hours old.
     pub fn after_a_jump() -> Self {
         let Self { start, start_tick } = Self::start();
         Self { start: start + 2 * LONGEST_DIRTY, start_tick: start_tick + 2 * LONGEST_DIRTY }

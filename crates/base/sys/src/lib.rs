@@ -1,0 +1,22 @@
+//! Safe forms of the Linux calls that neither the standard library nor `rustix` wraps. New `unsafe` code belongs here.
+
+#![allow(unsafe_code)]
+
+mod extents;
+mod pages;
+pub mod probe;
+
+pub use self::{
+    extents::{SYNC_FIRST, extents},
+    pages::{start_write_back, uncached},
+};
+
+/// What this process has had the disks read.
+pub fn sectors_read() -> i64 {
+    // SAFETY: zeros are a valid `rusage`, and the call writes only that.
+    unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+        usage.ru_inblock as _
+    }
+}

@@ -1,0 +1,37 @@
+//! A file's pages in the page cache.
+
+use std::{fs::File, ops::Range, os::fd::AsRawFd, ptr};
+
+use rustix::{
+    mm::{MapFlags, ProtFlags, mmap, munmap},
+    param::page_size,
+};
+
+/// Whole pages. It is empty if the kernel won't say: for a file that can't be mapped, or that we may not write.
+pub fn uncached(file: &File, range: Range<u64>) -> Vec<Range<u64>> {
+    let page = page_size() as u64;
+    let start = range.start - range.start % page;
+    let len = (range.end - start) as usize;
+    let mut states = vec![1u8; len.div_ceil(page as usize)];
+    // SAFETY: the mapping is new, is never touched, and ends here. `states` has a byte for each of its pages.
+    unsafe {
+        if let Ok(address) = mmap(ptr::null_mut(), len, ProtFlags::empty(), MapFlags::SHARED, file, start) {
+            libc::mincore(address, len, states.as_mut_ptr());
+            let _ = munmap(address, len);
+        }
+    }
+    let mut end = start;
+    let runs = states.chunk_by(|a, b| a & 1 == b & 1).map(|run| {
+        let start = end;
+        end += run.len() as u64 * page;
+        (run[0] & 1 == 0).then_some(start..end)
+    });
+    runs.flatten().collect()
+}
+
+/// For file systems that can't list extents. It passes over pages that are being written already, so it suits
+/// only files that have long been idle. Waiting as well would collect the file's write errors.
+pub fn start_write_back(file: &File) -> bool {
+    // SAFETY: the descriptor is open, and the other arguments are integers.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) == 0 }
+}

@@ -1,0 +1,16 @@
+//! What a host's file systems hold, and how far their word can be taken. This crate knows nothing of the session or
+//! the cluster.
+//!
+//! A [`selection`] of paths and a [`filter`] say what is wanted, [`mounts`] says what is mounted below those paths,
+//! and [`trust`] says whether a file that looks unchanged need be read.
+
+#![forbid(unsafe_code)]
+
+pub mod device;
+pub mod filter;
+pub mod inspect;
+pub mod mounts;
+pub mod page_cache;
+pub mod patterns;
+pub mod selection;
+pub mod trust;
