@@ -11,9 +11,11 @@ pub struct Level(pub u8);
 impl Level {
     /// What the first release wrote.
     pub const FIRST: Self = Self(1);
+    /// What 0.2.0 wrote.
     pub const SECOND: Self = Self(2);
+    pub const THIRD: Self = Self(3);
     /// The highest level that this build supports.
-    pub const NEWEST: Self = Self::SECOND;
+    pub const NEWEST: Self = Self::THIRD;
 }
 
 /// Data that names no level is from the first release.

@@ -15,7 +15,7 @@ use cairn_core::{
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-type PackSet = BTreeSet<ObjectId>;
+pub(super) type PackSet = BTreeSet<ObjectId>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Ledger {
@@ -82,7 +82,7 @@ enum Command {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Principal {
+pub(super) enum Principal {
     Admin,
     Node(NodeId),
     Host { id: HostId, credential: u32 },
@@ -90,26 +90,26 @@ enum Principal {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Role {
+pub(super) enum Role {
     Backup { source: SourceId },
     Reader { snapshot: Option<SnapshotId> },
     Maintenance,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Batch {
+pub(super) struct Batch {
     packs: Vec<ObjectRef>,
     segments: Vec<SegmentRef>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Acknowledgement {
+pub(super) struct Acknowledgement {
     epoch: Epoch,
     pins: PackSet,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Adoption {
+pub(super) struct Adoption {
     batch: Batch,
     snapshots: Vec<(SnapshotRecord, ObjectRef, u64)>,
     first: ObjectId,
@@ -117,14 +117,14 @@ struct Adoption {
 }
 
 #[derive(Serialize, Deserialize)]
-struct ObjectRef {
+pub(super) struct ObjectRef {
     id: ObjectId,
     group: GroupId,
     len: u32,
 }
 
 #[derive(Serialize, Deserialize)]
-struct SegmentRef {
+pub(super) struct SegmentRef {
     object: ObjectRef,
     hash: [u8; 32],
     range: IdRange,
@@ -139,7 +139,7 @@ struct IdRange {
 }
 
 #[derive(Serialize, Deserialize)]
-struct SnapshotRecord {
+pub(super) struct SnapshotRecord {
     writer: WriterId,
     host: String,
     source: SourceId,
@@ -160,7 +160,7 @@ struct ClusterMap {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Settings {
+pub(super) struct Settings {
     code: Code,
     lease: Duration,
     chunk_bytes: u32,
@@ -168,13 +168,13 @@ struct Settings {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Code {
+pub(super) struct Code {
     data: u8,
     parity: u8,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Policy {
+pub(super) struct Policy {
     keep_last: u32,
     keep_daily: u32,
     keep_weekly: u32,
@@ -193,7 +193,7 @@ struct Node {
 }
 
 #[derive(Serialize, Deserialize)]
-struct NodeSpec {
+pub(super) struct NodeSpec {
     name: String,
     address: String,
     domain: String,
@@ -208,7 +208,7 @@ enum NodeState {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Group {
+pub(super) struct Group {
     id: GroupId,
     data_shards: u8,
     slots: Vec<Slot>,
@@ -239,7 +239,7 @@ struct Host {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Writer {
+pub(super) struct Writer {
     id: WriterId,
     owner: Principal,
     role: Role,
@@ -257,7 +257,7 @@ struct Writer {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Packs {
+pub(super) struct Packs {
     live: BTreeMap<WriterId, WriterPacks>,
     condemned: PackSet,
     lost: PackSet,
@@ -273,7 +273,7 @@ struct WriterPacks {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Segments {
+pub(super) struct Segments {
     listed: BTreeMap<ObjectId, Listing>,
     by_position: BTreeSet<(Position, ObjectId)>,
     pinned: BTreeMap<ObjectId, (SegmentRef, Range<Position>)>,
@@ -290,7 +290,7 @@ struct Listing {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Snapshots {
+pub(super) struct Snapshots {
     listed: BTreeMap<SnapshotId, Snapshot>,
     by_source: BTreeMap<(HostId, SourceId, Position), SnapshotId>,
     pinned: BTreeMap<SnapshotId, (Snapshot, Position)>,
@@ -312,7 +312,7 @@ struct Snapshot {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Collection {
+pub(super) struct Collection {
     collector: WriterId,
     epoch: Epoch,
     marked: Option<Marked>,
@@ -325,14 +325,14 @@ struct Marked {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Lineage {
+pub(super) struct Lineage {
     generation: u8,
     predecessors: BTreeSet<LedgerId>,
     witnesses: BTreeSet<NodeId>,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Recovery {
+pub(super) enum Recovery {
     Adopting { next: ObjectId },
     AwaitingCheck,
     Needed,

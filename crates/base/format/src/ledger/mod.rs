@@ -4,6 +4,7 @@
 //! variants: see [`convert`].
 
 pub mod level1;
+pub mod level2;
 
 use cairn_core::{Result, error};
 use serde::{Serialize, de::DeserializeOwned};

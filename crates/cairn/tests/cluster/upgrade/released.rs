@@ -100,7 +100,8 @@ fn a_recovered_cluster_keeps_its_large_shards_and_shows_its_new_level_and_versio
     released.expect_restores(&[])?;
     let admin = released.cluster.admin().clone();
     admin.wait_for_status("both levels to rise", |status| {
-        status["level"] == 2 && status["client_level"] == 2
+        status["level"] == cairn_core::Level::NEWEST.0
+            && status["client_level"] == cairn_core::Level::NEWEST.0
     })?;
     released.expect_lives_on("later")?;
     assert_eq!(admin.json(&["host", "list"])?[0]["version"], env!("CARGO_PKG_VERSION"));

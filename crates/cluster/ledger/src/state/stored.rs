@@ -9,7 +9,8 @@ use cairn_core::{
     envelope::{self, Envelope},
     error,
 };
-use cairn_format::ledger::{convert, level1};
+use cairn_format::ledger::{convert, level1, level2};
+use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Ledger, Proposal};
 
@@ -36,16 +37,19 @@ impl Ledger {
     }
 
     pub fn encode(&self) -> Vec<u8> {
+        const FITS: &str = "a level's commands make only states of that level";
         let format = state_format(self.level());
-        if self.level() > Level::FIRST {
-            return format.encode(self);
+        match self.level() {
+            Level::FIRST => format.encode(&convert::<_, level1::Ledger>(self).expect(FITS)),
+            Level::SECOND => format.encode(&convert::<_, level2::Ledger>(self).expect(FITS)),
+            _ => format.encode(self),
         }
-        format.encode(&convert::<_, level1::Ledger>(self).expect("level-1 commands make only level-1 states"))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         match Self::level_of(bytes) {
             Level::FIRST => convert(&state_format(Level::FIRST).decode::<level1::Ledger>(bytes)?),
+            Level::SECOND => convert(&state_format(Level::SECOND).decode::<level2::Ledger>(bytes)?),
             _ => state_format(Level::NEWEST).decode(bytes),
         }
     }
@@ -60,22 +64,27 @@ impl Proposal {
     /// The lowest level whose log can hold this. It is worked out from the frozen types, so a new command, variant or
     /// field needs no entry in any list.
     pub fn level(&self) -> Level {
-        self.in_level1().map_or(Level::SECOND, |_| Level::FIRST)
+        let older = [Level::FIRST, Level::SECOND];
+        older.into_iter().find(|&level| self.try_encode(level).is_some()).unwrap_or(Level::NEWEST)
     }
 
     /// The entry for the log of a cluster at `level`.
     pub fn encode(&self, level: Level) -> Result<Vec<u8>> {
-        if level > Level::FIRST {
-            return Ok(envelope::encode(&(LEVEL_MARK, level, self)));
-        }
-        let frozen = self.in_level1().ok_or_else(|| {
+        self.try_encode(level).ok_or_else(|| {
             let needed = self.level();
             error!(
                 Invalid,
                 "this needs format level {needed}, and the cluster is at {level}; see `cairn level`"
             )
-        })?;
-        Ok(envelope::encode(&frozen))
+        })
+    }
+
+    fn try_encode(&self, level: Level) -> Option<Vec<u8>> {
+        Some(match level {
+            Level::FIRST => envelope::encode(&self.frozen::<level1::Proposal>()?),
+            Level::SECOND => envelope::encode(&(LEVEL_MARK, level, self.frozen::<level2::Proposal>()?)),
+            _ => envelope::encode(&(LEVEL_MARK, level, self)),
+        })
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
@@ -88,11 +97,14 @@ impl Proposal {
             "{ENTRY} is of format level {level}, but this build supports up to {}; upgrade Cairn",
             Level::NEWEST
         );
-        envelope::decode(body, ENTRY)
+        match Level(*level) {
+            Level::SECOND => convert(&envelope::decode::<level2::Proposal>(body, ENTRY)?),
+            _ => envelope::decode(body, ENTRY),
+        }
     }
 
     /// `None` if the frozen type would lose any of it.
-    fn in_level1(&self) -> Option<level1::Proposal> {
+    fn frozen<Frozen: Serialize + DeserializeOwned>(&self) -> Option<Frozen> {
         let frozen = convert(self).ok()?;
         convert(&frozen).is_ok_and(|back: Self| back == *self).then_some(frozen)
     }

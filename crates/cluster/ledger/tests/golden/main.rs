@@ -1,8 +1,8 @@
 //! Logs that pin the state that each command gives. If one fails, replicas of two builds would disagree.
 //!
-//! A line is `state HEX`, or `COMMAND VERDICT DIGEST HEX` for an entry and the state after it. The first release wrote
-//! `level1.log`, from [`script`]; it must never change. `level2.log` may change until level 2 is released:
-//! `CAIRN_REWRITE_GOLDEN=1 cargo test -p cairn-ledger --test golden` writes it again.
+//! A line is `state HEX`, or `COMMAND VERDICT DIGEST HEX` for an entry and the state after it. The releases wrote
+//! `level1.log` and `level2.log`, which must never change. The newest level's may change until it is released:
+//! `CAIRN_REWRITE_GOLDEN=1 cargo test -p cairn-ledger --test golden` writes it, from [`script`].
 
 mod script;
 
@@ -47,15 +47,23 @@ fn the_first_releases_log_gives_the_states_that_it_gave_then() {
 }
 
 #[test]
-fn the_log_of_level_2_gives_the_states_that_it_gave_when_it_was_written() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/level2.log");
+fn the_second_releases_log_gives_the_states_that_it_gave_then() {
+    assert_eq!(replay(include_str!("level2.log"), Level::SECOND).len(), 46, "level 2 has 46 commands");
+}
+
+#[test]
+fn the_log_of_the_newest_level_gives_the_states_that_it_gave_when_it_was_written() {
+    let path = format!("{}/tests/golden/level{}.log", env!("CARGO_MANIFEST_DIR"), Level::NEWEST);
+    let fresh = write_newest_level();
+    replay(&fresh, Level::NEWEST);
     if std::env::var_os("CAIRN_REWRITE_GOLDEN").is_some() {
-        std::fs::write(path, write_level_2()).unwrap();
+        std::fs::write(&path, fresh).unwrap();
     }
-    let log = std::fs::read_to_string(path).unwrap();
-    let accepted = replay(&log, Level::SECOND);
+    // A level that is still taking shape has no file, since every change would rewrite all of it.
+    let Ok(log) = std::fs::read_to_string(path) else { return };
+    let accepted = replay(&log, Level::NEWEST);
     let missing: Vec<_> = command_names().iter().filter(|name| !accepted.contains(*name)).collect();
-    assert!(missing.is_empty(), "the log lacks {missing:?}; add them to `added_in_level_2`");
+    assert!(missing.is_empty(), "the log lacks {missing:?}; add them to `added_since_level_1`");
 }
 
 /// Serde tells a deserializer the names of an enum's variants.
@@ -91,18 +99,18 @@ fn command_names() -> &'static [&'static str] {
     names
 }
 
-fn write_level_2() -> String {
+fn write_newest_level() -> String {
     let (dice, mut lines) = (Dice::new(1), Vec::new());
     let mut run = |mut ledger: Ledger, count: usize| {
         lines.push(format!("state {}", hex::encode(ledger.encode())));
         for left in (0..count).rev() {
-            let drawn = added_in_level_2(&ledger, &dice).unwrap_or_else(|| script::next(&ledger, &dice));
+            let drawn = added_since_level_1(&ledger, &dice).unwrap_or_else(|| script::next(&ledger, &dice));
             let (by, command) = if left == 0 { (Principal::Admin, Command::Halt) } else { drawn };
             let Ok(decision) = policy::decide(&ledger, &Default::default(), by, &command, 0) else {
                 continue;
             };
             let proposal = Proposal { by, time: Timestamp(ledger.position().0 % 100_000), command, decision };
-            lines.push(apply(&mut ledger, &proposal.encode(Level::SECOND).unwrap()));
+            lines.push(apply(&mut ledger, &proposal.encode(Level::NEWEST).unwrap()));
         }
         ledger
     };
@@ -114,7 +122,7 @@ fn write_level_2() -> String {
     lines.join("\n") + "\n"
 }
 
-fn added_in_level_2(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Command)> {
+fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Command)> {
     let (map, source) = (ledger.map(), SourceId(dice.below(2) as u64));
     let own = dice.pick(ledger.writers())?;
     let command = match dice.below(50) {
@@ -125,7 +133,7 @@ fn added_in_level_2(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Command)
         2 => Command::Release { writer: own.id, map_version: map.version },
         3 => Command::DismissJob { host: own.owner.host(), source },
         4 => Command::GiveUp(dice.pick(map.members().filter(|node| node.state == NodeState::Draining))?.id),
-        5 => Command::RaiseLevel { level: Level::SECOND, client_level: Level::SECOND },
+        5 => Command::RaiseLevel { level: Level::NEWEST, client_level: Level::NEWEST },
         6 => {
             let (group, to) = (dice.pick(&map.groups)?, NodeId(dice.below(map.nodes.len() + 2) as u32));
             let slot = dice.below(group.slots.len() + 1);

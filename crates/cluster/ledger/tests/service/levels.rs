@@ -43,7 +43,7 @@ fn one_nodes_hold_outlasts_restarts_and_keeps_the_way_back_open() {
         env.call(&seeds()[3], &Hold(None)).await.unwrap();
         assert_eq!(level_after_a_while(&cluster).await, Level::FIRST);
         upgrade(&mut cluster, NodeId(1)).await;
-        assert_eq!(level_after_a_while(&cluster).await, Level::SECOND);
+        assert_eq!(level_after_a_while(&cluster).await, Level::NEWEST);
         cluster.assert_replicas_agree().await;
     });
 }
@@ -61,7 +61,7 @@ fn a_node_that_missed_a_forced_rise_exits_until_it_is_upgraded() {
         cluster.node(late).process.crash();
         assert_eq!(level_after_a_while(&cluster).await, Level::FIRST);
         cluster.admin.ask(Raise { clients: false }).await.unwrap();
-        assert_eq!(cluster.status().await.map.level, Level::SECOND);
+        assert_eq!(cluster.status().await.map.level, Level::NEWEST);
 
         for _ in 0..2 {
             cluster.restart(late);
