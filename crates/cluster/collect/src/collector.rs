@@ -11,7 +11,7 @@ use cairn_ledger::{
 };
 use cairn_upkeep::{
     clock::{ReadClock, agreed_time},
-    retention,
+    recoding, retention,
 };
 use futures::{FutureExt, future::Shared};
 use parking_lot::Mutex;
@@ -25,7 +25,6 @@ use crate::{
     assessment,
     collection::{self, Attempt, Ending, Options, Progress, Retired},
     crew::Worker,
-    recoding,
 };
 
 /// How often a caller hears of progress.
@@ -138,8 +137,12 @@ impl Collector {
                 tokio::join!(
                     self.resume(),
                     self.follow_schedule(),
-                    recoding::keep_recoding(&self.replica, &self.cluster.ledger, || self
-                        .collect_unasked(Goal::OwnRound)),
+                    recoding::keep_recoding(
+                        &self.replica,
+                        &self.cluster.ledger,
+                        &self.cluster.objects,
+                        || self.collect_unasked(Goal::OwnRound)
+                    ),
                     assessment::keep_assessing(&self.cluster, &self.replica)
                 )
             };

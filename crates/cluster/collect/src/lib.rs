@@ -7,7 +7,6 @@ mod batches;
 mod collection;
 mod collector;
 mod crew;
-mod recoding;
 
 pub use collection::{Options, Phase, Progress};
 pub use collector::{Collector, collect};

@@ -1,5 +1,6 @@
-//! Keyless jobs that keep the ledger tidy: salvage after crashed backups, and the expiry of snapshots.
+//! Keyless jobs that keep the ledger tidy: salvage after crashed backups, the expiry of snapshots, and changes of the code.
 
 pub mod clock;
+pub mod recoding;
 pub mod retention;
 pub mod salvage;
