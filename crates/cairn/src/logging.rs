@@ -1,6 +1,6 @@
 //! Logs, and a command's one failure message. Both go to standard error.
 
-use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
 
 use cairn_core::Error;
 use tracing::level_filters::LevelFilter;
@@ -25,14 +25,13 @@ enum Format {
     Json,
 }
 
-static FORMAT: OnceLock<Format> = OnceLock::new();
-
 impl Options {
     pub fn start(&self, is_server: bool) {
         let level = self.log_level.unwrap_or(if is_server { LevelFilter::INFO } else { LevelFilter::WARN });
         let logs = tracing_subscriber::fmt().with_max_level(level).log_internal_errors(false);
         let logs = logs.with_ansi(false).with_writer(std::io::stderr);
-        match FORMAT.get_or_init(|| self.log_format) {
+        output::NOTES_ARE_JSON.store(self.log_format == Format::Json, Relaxed);
+        match self.log_format {
             Format::Json => logs.json().flatten_event(true).init(),
             Format::Text if is_server => logs.init(),
             Format::Text => logs.without_time().with_target(false).init(),
@@ -41,7 +40,7 @@ impl Options {
 }
 
 pub fn report_failure(error: &Error) {
-    if FORMAT.get() == Some(&Format::Json) && tracing::enabled!(tracing::Level::ERROR) {
+    if output::NOTES_ARE_JSON.load(Relaxed) && tracing::enabled!(tracing::Level::ERROR) {
         tracing::error!(kind = ?error.kind, "{error}");
     } else {
         output::note(&format!("error: {}", output::escape(&error.message)));

@@ -4,11 +4,13 @@ use std::{
     io::{self, Write},
     os::unix::ffi::OsStrExt,
     path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 pub use cairn_core::escape;
 use cairn_core::{Context, Result};
 use serde::Serialize;
+use serde_json::json;
 
 /// Standard output. When its reader goes away, as `head` does, the process ends without a message.
 pub struct Stdout;
@@ -42,9 +44,18 @@ pub fn print_json(value: &impl Serialize) -> Result<()> {
     print(&serde_json::to_string(value).expect("our results have only string keys"))
 }
 
+/// With logs in JSON, a program parses every line of standard error.
+pub static NOTES_ARE_JSON: AtomicBool = AtomicBool::new(false);
+
 /// Tells the user something on standard error, which may be closed.
 pub fn note(text: &str) {
-    let _ = writeln!(io::stderr(), "{text}");
+    let _ = if NOTES_ARE_JSON.load(Relaxed) {
+        let line =
+            json!({ "timestamp": jiff::Timestamp::now().to_string(), "level": "INFO", "message": text });
+        writeln!(io::stderr(), "{line}")
+    } else {
+        writeln!(io::stderr(), "{text}")
+    };
 }
 
 pub fn path(path: &Path) -> String {

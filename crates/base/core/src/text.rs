@@ -15,6 +15,25 @@ pub fn escape(bytes: impl AsRef<[u8]>) -> String {
     text
 }
 
+/// Any bytes as text that tells them from all others, for JSON. A byte that isn't UTF-8 becomes U+FFFD and two hex
+/// digits, and so does each byte of a U+FFFD that was there.
+pub fn exact_text(bytes: impl AsRef<[u8]>) -> String {
+    let spelt = |bytes: &[u8]| bytes.iter().map(|byte| format!("\u{fffd}{byte:02x}")).collect::<String>();
+    let mut text = String::new();
+    for part in bytes.as_ref().utf8_chunks() {
+        text += &part.valid().replace('\u{fffd}', "\u{fffd}ef\u{fffd}bf\u{fffd}bd");
+        text += &spelt(part.invalid());
+    }
+    text
+}
+
+#[test]
+fn no_two_names_have_the_same_exact_text() {
+    let names: [&[u8]; 4] = [b"caf\xc3\xa9", b"caf\xe8", b"caf\xe9", "caf\u{fffd}e9".as_bytes()];
+    let spelt = ["café", "caf?e8", "caf?e9", "caf?ef?bf?bde9"];
+    assert_eq!(names.map(exact_text), spelt.map(|text| text.replace('?', "\u{fffd}")));
+}
+
 #[test]
 fn escaping_leaves_letters_and_disarms_controls() {
     assert_eq!(escape(b"caf\xc3\xa9 \x1b[2J\n\xff"), r"café \u{1b}[2J\n\xff");

@@ -1,5 +1,7 @@
 //! POSIX ACLs, in the form in which the kernel gives them as xattrs (`linux/posix_acl_xattr.h`).
 
+use crate::tree::Entry;
+
 pub const ACCESS_ACL: &str = "system.posix_acl_access";
 pub const DEFAULT_ACL: &str = "system.posix_acl_default";
 
@@ -29,4 +31,26 @@ pub fn rules(stored: &[u8]) -> Option<Vec<Rule>> {
         Some(Rule { class, id, rights: u16::from_le_bytes([c, d]) })
     };
     rules.iter().map(rule).collect()
+}
+
+/// The entry's mode for a place where its ACL is lost. It gives nobody a right that the ACL withheld.
+///
+/// With an ACL, a mode's group digit is the ACL's mask and not the group's rights. And a user or group that the ACL
+/// names would fall among the group or the others, so those get no more than it had.
+pub fn permissions_without_acl(entry: &Entry) -> u16 {
+    let Some(acl) = entry.xattrs.iter().find(|xattr| xattr.name == ACCESS_ACL.as_bytes()) else {
+        return entry.permissions;
+    };
+    let Some(rules) = rules(&acl.value) else { return entry.permissions & !0o077 };
+    let mask = (entry.permissions >> 3) & 7;
+    let (mut group, mut others) = (mask, entry.permissions & 7);
+    for Rule { class, id, rights } in rules {
+        if matches!((class, id), ("group", None) | ("user", Some(_))) {
+            group &= rights;
+        }
+        if id.is_some() {
+            others &= rights & mask;
+        }
+    }
+    entry.permissions & !0o077 | group << 3 | others
 }

@@ -67,7 +67,7 @@ pub fn value(report: &Report) -> Value {
         json!({
             "id": damaged.id.to_string(),
             "host": damaged.host,
-            "paths": damaged.paths.iter().map(|path| path.to_lossy()).collect::<Vec<_>>(),
+            "paths": damaged.paths.iter().map(|path| path.to_json()).collect::<Vec<_>>(),
             "path_count": damaged.path_count,
         })
     };

@@ -36,7 +36,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     };
     let mut differences = whose.read(context, first, Purpose::Browse(&[]), compare).await?;
     differences.retain(|difference| args.metadata || difference.change != Change::Attributes);
-    let value = |Difference { path, change }: &Difference| json!({ "path": path.to_lossy(), "change": names(*change).1 });
+    let value = |Difference { path, change }: &Difference| json!({ "path": path.to_json(), "change": names(*change).1 });
     let line = |Difference { path, change }: &Difference| format!("{} {path}\n", names(*change).0);
     let values: Vec<_> = if context.json() { differences.iter().map(value).collect() } else { Vec::new() };
     context.print(&values, || differences.iter().map(line).collect())?;

@@ -1,8 +1,9 @@
 use std::io::{self, BufWriter, IsTerminal, Write};
 
-use cairn_core::{Result, ensure, error};
+use cairn_core::{Context as _, Result, ensure, error};
 use cairn_format::tree::{Entry, Kind};
 use cairn_restore::read::{Pinned, SnapshotPath, write_file, write_tar};
+use rustix::io::Errno;
 
 use crate::{
     Exit,
@@ -51,5 +52,10 @@ async fn dump(pinned: &Pinned, path: &SnapshotPath) -> Result<()> {
             return Err(error!(Invalid, "{path} is neither a file nor a folder; see `cairn ls --long`"));
         }
     }
-    Ok(out.flush()?)
+    out.flush()?;
+    match rustix::fs::fsync(io::stdout()) {
+        // A pipe, socket or terminal has nothing to sync.
+        Ok(()) | Err(Errno::INVAL | Errno::NOTSUP) => Ok(()),
+        Err(errno) => Err(io::Error::from(errno)).context(|| "what was written didn't reach the disk"),
+    }
 }

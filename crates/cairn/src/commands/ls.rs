@@ -116,14 +116,14 @@ fn target_of(entry: &Entry) -> Option<&[u8]> {
 
 fn listed(path: &SnapshotPath, entry: &Entry) -> Listed {
     Listed {
-        path: path.to_lossy(),
+        path: path.to_json(),
         r#type: type_of(entry).0,
         size: entry.size(),
         mode: entry.permissions,
         uid: entry.uid,
         gid: entry.gid,
         mtime: mtime_of(entry).to_string(),
-        target: target_of(entry).map(|target| String::from_utf8_lossy(target).into_owned()),
+        target: target_of(entry).map(cairn_core::exact_text),
     }
 }
 

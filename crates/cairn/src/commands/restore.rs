@@ -52,7 +52,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         meter.note(&format!("{path}: {}", output::escape(&error.message)));
         failed += 1;
         if listed.len() < LISTED_PROBLEMS {
-            listed.push(json!({ "path": path.to_lossy(), "error": error.message }));
+            listed.push(json!({ "path": path.to_json(), "error": error.message }));
         }
     };
     let restore_pinned = async |pinned: &Pinned| {

@@ -8,6 +8,7 @@ mod menagerie;
 mod patched;
 mod restoring;
 pub mod rogue;
+mod targets;
 
 use std::path::{Path, PathBuf};
 

@@ -20,7 +20,7 @@ use futures::{
 };
 use tokio::sync::mpsc;
 
-use super::{Depth, FirstNames, Identity, Scope, SnapshotPath, Step, Tree, Walk, tar};
+use super::{Depth, FirstNames, Identity, Role, Scope, SnapshotPath, Step, Tree, Walk, tar};
 
 /// The content that is decoded in one go, and how many such batches are decoded ahead of the output.
 const BATCH_BYTES: u64 = 2 << 20;
@@ -31,10 +31,12 @@ const BATCH_PARTS: usize = 4096;
 /// Writes the bytes of `file`, an entry of `folder`. It stops at the first damage.
 pub async fn write_file(tree: &Tree, folder: SnapshotPath, file: Entry, out: &mut impl Write) -> Result<()> {
     let bare = |_: &SnapshotPath, _: &Entry| Ok(Frame { head: Vec::new(), has_content: true, padding: 0 });
-    pour(tree, Walk::from_entry(tree, folder, file, Depth::Content), Scope::new(&[], &[]), bare, out).await
+    let walk = Walk::from_entry(tree, folder, file, Depth::Content);
+    pour(tree, walk, Scope::new(&[], &[]), bare, &mut Output { out, owed_bytes: 0 }).await
 }
 
-/// Writes an archive of `path`, with holes as zeros. It stops at the first damage.
+/// Writes an archive of `path`, with holes as zeros. It stops at the first damage, and then always in the midst of a
+/// member, so that the reader fails too.
 ///
 /// It has no members for the folders above `path` or above what was `backed_up`. Unpacked in place, those would
 /// replace symlinks and change the folders that are there.
@@ -54,8 +56,42 @@ pub async fn write_tar(
     };
     let chosen = [path];
     let scope = Scope::new(backed_up, &chosen);
-    pour(tree, Walk::selected(tree, &chosen, Depth::Content).await?, scope, frame, out).await?;
-    Ok(write_zeros(2 * tar::BLOCK_BYTES, out)?)
+    let mut output = Output { out, owed_bytes: 0 };
+    let poured = async {
+        pour(tree, Walk::selected(tree, &chosen, Depth::Content).await?, scope, frame, &mut output).await
+    };
+    match poured.await {
+        Ok(()) => Ok(write_zeros(2 * tar::BLOCK_BYTES, output.out)?),
+        Err(error) => {
+            if output.owed_bytes == 0 {
+                // The failure to report is the first.
+                let _ = output.out.write_all(&tar::broken_end());
+            }
+            Err(error)
+        }
+    }
+}
+
+struct Output<'a, W> {
+    out: &'a mut W,
+    /// What the last head announced and hasn't been written.
+    owed_bytes: u64,
+}
+
+impl<W: Write> Output<'_, W> {
+    fn write(&mut self, part: Part) -> io::Result<()> {
+        let written_bytes = match part {
+            Part::Head(head, owed_bytes) => {
+                self.owed_bytes = owed_bytes;
+                return self.out.write_all(&head);
+            }
+            Part::Bytes(bytes) => self.out.write_all(&bytes).map(|()| bytes.len() as u64)?,
+            Part::Zeros(len) => write_zeros(len, self.out).map(|()| len)?,
+            Part::Unread(..) => unreachable!("a batch is read before it is written"),
+        };
+        self.owed_bytes = self.owed_bytes.saturating_sub(written_bytes);
+        Ok(())
+    }
 }
 
 /// What surrounds an entry's content in the stream.
@@ -66,6 +102,8 @@ struct Frame {
 }
 
 enum Part {
+    /// An entry's head with any inline content, and the count of its bytes that follow.
+    Head(Vec<u8>, u64),
     Bytes(Bytes),
     Zeros(u64),
     Unread(Region, Arc<SnapshotPath>),
@@ -89,7 +127,7 @@ impl Wants for Batch {
     }
 
     fn memory_bytes(&self) -> usize {
-        let heads = self.0.iter().map(|part| if let Part::Bytes(head) = part { head.len() } else { 0 });
+        let heads = self.0.iter().map(|part| if let Part::Head(head, _) = part { head.len() } else { 0 });
         self.0.capacity() * size_of::<Part>() + heads.sum::<usize>()
     }
 }
@@ -99,7 +137,7 @@ async fn pour(
     walk: Walk,
     scope: Scope,
     frame: impl FnMut(&SnapshotPath, &Entry) -> io::Result<Frame> + Send + 'static,
-    out: &mut impl Write,
+    output: &mut Output<'_, impl Write>,
 ) -> Result<()> {
     let (send, mut planned) = mpsc::channel(1);
     let planning = tree.env.spawn(plan_batches(walk, scope, frame, send));
@@ -107,13 +145,7 @@ async fn pour(
     let (send, mut batches) = mpsc::channel(BATCHES_AHEAD);
     let starting = tree.env.spawn(start_batches(tree.clone(), fetched, send));
     while let Some(batch) = batches.recv().await {
-        for part in batch.await? {
-            match part {
-                Part::Bytes(bytes) => out.write_all(&bytes)?,
-                Part::Zeros(len) => write_zeros(len, out)?,
-                Part::Unread(..) => unreachable!("a batch is read before it is written"),
-            }
-        }
+        batch.await?.into_iter().try_for_each(|part| output.write(part))?;
     }
     starting.await?;
     planning.await
@@ -149,7 +181,9 @@ async fn plan_batches(
         }
         let is_last = step.is_none();
         let is_above = match &step {
-            Some(Step::Entry(Entry { name, kind: Kind::Directory(_), .. })) => scope.enter(name),
+            Some(Step::Entry(Entry { name, kind: Kind::Directory(_), .. })) => {
+                scope.enter(name) == Role::Above
+            }
             _ => false,
         };
         match (step, &file) {
@@ -162,7 +196,8 @@ async fn plan_batches(
                     head.extend(content);
                 }
                 bytes += head.len() as u64;
-                parts.push(Part::Bytes(head.into()));
+                let content = entry.kind.extent().filter(|_| has_content);
+                parts.push(Part::Head(head, content.map_or(0, |content| content.len).saturating_add(after)));
                 (file, padding) = (has_content.then(|| Arc::new(path)), after);
             }
             (Some(Step::Piece(Region { len, chunk: None, .. })), Some(_)) => parts.push(Part::Zeros(len)),

@@ -29,7 +29,7 @@ pub use self::{
     node::{Listed, Node, read_nodes},
     path::SnapshotPath,
     pin::{Choice, Pinned},
-    scope::Scope,
+    scope::{Role, Scope},
     walk::{Depth, Step, Walk},
 };
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use cairn_core::{Result, ensure, escape};
+use cairn_core::{Result, ensure, escape, exact_text};
 
 /// An absolute path without `.`, `..` or empty components. It displays safely on a terminal.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -52,9 +52,9 @@ impl SnapshotPath {
         other.0.strip_prefix(&self.0[..]).is_some_and(|rest| matches!(rest, [] | [b'/', ..]))
     }
 
-    /// For JSON, which escapes controls itself but has no form for bytes that aren't UTF-8.
-    pub fn to_lossy(&self) -> String {
-        format!("/{}", String::from_utf8_lossy(self.relative()))
+    /// For JSON, which escapes controls itself.
+    pub fn to_json(&self) -> String {
+        format!("/{}", exact_text(self.relative()))
     }
 
     /// Without the leading slash, so empty for `/`.

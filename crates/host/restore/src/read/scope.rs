@@ -4,6 +4,16 @@ use std::collections::BTreeSet;
 
 use super::SnapshotPath;
 
+/// How a folder stands to what was asked for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    /// It only leads there.
+    Above,
+    /// The backup was given its path, and so followed any symlink of that name.
+    Named,
+    Within,
+}
+
 /// Follows a walk from `/`. A folder only leads somewhere if it is above a path that was backed up, or above one that
 /// the user chose, and lies within no other of that kind.
 pub struct Scope {
@@ -28,8 +38,16 @@ impl Scope {
         Self { lists, folder: SnapshotPath::root(), depth: 0 }
     }
 
-    /// Returns whether the folder is above what was asked for.
-    pub fn enter(&mut self, name: &[u8]) -> bool {
+    /// Whether the backup was given the path of this entry of the current folder.
+    pub fn is_named(&mut self, name: &[u8]) -> bool {
+        self.folder.push(name);
+        let is_named = self.lists[0].paths.contains(&self.folder);
+        self.folder.pop();
+        is_named
+    }
+
+    pub fn enter(&mut self, name: &[u8]) -> Role {
+        let is_named = self.is_named(name);
         self.folder.push(name);
         self.depth += 1;
         for list in &mut self.lists {
@@ -39,7 +57,13 @@ impl Scope {
         let leads_on = |list: &List| {
             list.paths.range(&self.folder..).next().is_some_and(|next| self.folder.contains(next))
         };
-        self.lists.iter().any(|list| list.within.is_none() && leads_on(list))
+        if self.lists.iter().any(|list| list.within.is_none() && leads_on(list)) {
+            Role::Above
+        } else if is_named {
+            Role::Named
+        } else {
+            Role::Within
+        }
     }
 
     pub fn leave(&mut self) {

@@ -2,7 +2,10 @@
 
 use std::io;
 
-use cairn_format::tree::{Entry, Kind, Special, Xattr};
+use cairn_format::{
+    acl::permissions_without_acl,
+    tree::{Entry, Kind, Special, Xattr},
+};
 use tar::{EntryType, Header};
 
 use super::SnapshotPath;
@@ -46,7 +49,8 @@ pub fn head(
     };
     header.set_entry_type(kind);
     header.set_size(size);
-    header.set_mode(entry.permissions.into());
+    // A reader that takes the ACL gets the full mode from it.
+    header.set_mode(permissions_without_acl(entry).into());
     header.set_uid(entry.uid.into());
     header.set_gid(entry.gid.into());
     header.set_mtime(entry.mtime.seconds.try_into().unwrap_or(0));
@@ -73,6 +77,11 @@ pub fn head(
     entry.xattrs.iter().for_each(|xattr| add_xattr(&mut records, xattr));
     header.set_cksum();
     Ok(Some([&extension(EntryType::XHeader, &records)[..], &long_names, header.as_bytes()].concat()))
+}
+
+/// Announces a record that never comes. Readers take an archive that stops between two members for whole.
+pub fn broken_end() -> Vec<u8> {
+    extension(EntryType::XHeader, &[0])[..BLOCK_BYTES as usize].to_vec()
 }
 
 /// A member that describes the next one.

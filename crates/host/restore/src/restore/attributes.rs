@@ -6,19 +6,21 @@ use std::{
 };
 
 use cairn_format::{
-    acl::ACCESS_ACL,
+    acl::{ACCESS_ACL, permissions_without_acl},
     tree::{Entry, Kind},
 };
 use rustix::{
-    fs::{self, AtFlags, CWD, Gid, Mode, Timespec, Timestamps, Uid, XattrFlags},
+    fs::{self, AtFlags, CWD, Gid, Mode, Stat, Timespec, Timestamps, Uid, XattrFlags},
     io::Errno,
-    process::{getegid, geteuid},
+    process::geteuid,
 };
 
 use super::{folder::Folder, target::path_of};
 
 /// The kernel's limit on the names of one file's xattrs.
 const XATTR_LIST_BYTES: usize = 64 << 10;
+/// FAT, the coarsest file system, keeps times to two seconds.
+const TIME_ROUNDING_SECONDS: u64 = 2;
 
 /// Something that a restore has made.
 #[derive(Clone, Copy)]
@@ -33,18 +35,18 @@ pub enum Made<'a> {
 pub struct Restorer {
     is_root: bool,
     uid: u32,
-    gid: u32,
 }
 
 impl Restorer {
     pub fn current() -> Self {
-        Self { is_root: geteuid().is_root(), uid: geteuid().as_raw(), gid: getegid().as_raw() }
+        Self { is_root: geteuid().is_root(), uid: geteuid().as_raw() }
     }
 
     /// The mode to create a file with. It is the final one only if that shows the file to nobody who shouldn't
     /// see it while its group and ACL are still to come.
     pub fn first_mode(&self, entry: &Entry, folder: &Folder) -> Mode {
-        if entry.gid == self.gid && entry.xattrs.is_empty() && !folder.has_default_acl {
+        let is_alike_for_all_groups = (entry.permissions >> 3) & 7 == entry.permissions & 7;
+        if is_alike_for_all_groups && entry.xattrs.is_empty() && !folder.has_default_acl {
             Mode::from_raw_mode(u32::from(entry.permissions) & 0o777)
         } else {
             Mode::RUSR | Mode::WUSR
@@ -94,6 +96,10 @@ impl Restorer {
                 }
             }
             if self.is_root {
+                // The rights of the group that it should have aren't meant for the one that it has.
+                if stat.st_gid != entry.gid && changed.is_err() {
+                    permissions -= Mode::from_raw_mode((!permissions.bits() & 7) << 3);
+                }
                 outcome = explain("set its owner", changed);
             }
         }
@@ -102,6 +108,9 @@ impl Restorer {
             entry.xattrs.iter().partition(|xattr| xattr.name == ACCESS_ACL.as_bytes());
         for xattr in others.iter().chain(&acl) {
             let set = made.set_xattr(&xattr.name, &xattr.value);
+            if set.is_err() && xattr.name == ACCESS_ACL.as_bytes() {
+                permissions &= Mode::from_raw_mode(permissions_without_acl(entry).into());
+            }
             if self.is_root || needs_no_privilege(&xattr.name) {
                 outcome = outcome.and(explain(&format!("set its xattr {}", xattr.name.escape_ascii()), set));
             }
@@ -114,8 +123,23 @@ impl Restorer {
         }
         let mtime = Timespec { tv_sec: entry.mtime.seconds, tv_nsec: entry.mtime.nanoseconds.into() };
         let times = Timestamps { last_access: mtime, last_modification: mtime };
-        outcome.and(explain("set its time", made.set_times(&times)))
+        outcome.and(explain("set its time", made.set_times(&times)))?;
+        ensure_kept(&fs::fstat(made.fd())?, entry, permissions)
     }
+}
+
+/// A file system may accept a time or a mode and keep another: the nearest time that fits, or one mode for all.
+fn ensure_kept(kept: &Stat, entry: &Entry, permissions: Mode) -> io::Result<()> {
+    let mode = Mode::from_raw_mode(kept.st_mode);
+    let opened = (mode - permissions) & (Mode::RWXG | Mode::RWXO);
+    let flaw = if !opened.is_empty() && !matches!(entry.kind, Kind::Symlink(_)) {
+        format!("gave it the mode {:o}, which is more open than {:o}", mode.bits(), permissions.bits())
+    } else if kept.st_mtime.abs_diff(entry.mtime.seconds) > TIME_ROUNDING_SECONDS {
+        format!("can't hold its time, and has {} s since 1970 for {}", kept.st_mtime, entry.mtime.seconds)
+    } else {
+        return Ok(());
+    };
+    Err(io::Error::other(format!("restored, but the target {flaw}")))
 }
 
 fn needs_no_privilege(xattr: &[u8]) -> bool {

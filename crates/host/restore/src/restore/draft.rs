@@ -50,8 +50,13 @@ impl Ready {
 }
 
 impl State {
-    fn take_file(&mut self, folder: &Folder) -> io::Result<(File, DraftName)> {
-        self.file.take().map_or_else(|| folder.create(Mode::RUSR | Mode::WUSR), Ok)
+    /// The file gets its length first. XFS allocates ahead of a file that grows, and would so fill its holes.
+    fn take_file(&mut self, folder: &Folder, len: u64) -> io::Result<(File, DraftName)> {
+        if let Some(opened) = self.file.take() {
+            return Ok(opened);
+        }
+        let (file, name) = folder.create(Mode::RUSR | Mode::WUSR)?;
+        file.set_len(len).map(|()| (file, name))
     }
 }
 
@@ -66,7 +71,7 @@ impl Draft {
         let mut state = self.state.lock();
         if state.failure.is_none() {
             let write = |folder| {
-                let opened = state.take_file(folder)?;
+                let opened = state.take_file(folder, self.destination.entry.size())?;
                 Ok(filling.write_to(&state.file.insert(opened).0)?)
             };
             match folder.and_then(write) {
@@ -95,8 +100,7 @@ impl Draft {
             }
             _ => {}
         }
-        let (file, name) = state.take_file(folder)?;
-        file.set_len(entry.size())?;
+        let (file, name) = state.take_file(folder, entry.size())?;
         if let Some((cause, missing_bytes)) = damage {
             let kept = Ready::close(file, name, folder, Ok(()))?.name;
             let name = kept.publish_beside(folder, &entry.name, ".damaged")?;

@@ -118,20 +118,12 @@ impl FileSystem {
     }
 }
 
-/// FUSE and SMB, for example, don't pass a sync of all on to their servers. The numbers are those of
+/// FUSE and SMB, for example, don't pass a sync of all on to their servers, and an overlay doesn't report the write
+/// errors of the file system beneath it. The numbers are those of
 /// `linux/magic.h`, and ZFS's own.
 fn can_sync_all(folder: BorrowedFd) -> bool {
-    // ext2 to ext4, XFS, Btrfs, F2FS, bcachefs, ZFS, overlays, tmpfs and NFS.
-    const KNOWN: [u32; 9] = [
-        0xef53,
-        0x5846_5342,
-        0x9123_683e,
-        0xf2f5_2010,
-        0xca45_1a4e,
-        0x2fc1_2fc1,
-        0x794c_7630,
-        0x0102_1994,
-        0x6969,
-    ];
+    // ext2 to ext4, XFS, Btrfs, F2FS, bcachefs, ZFS, tmpfs and NFS.
+    const KNOWN: [u32; 8] =
+        [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010, 0xca45_1a4e, 0x2fc1_2fc1, 0x0102_1994, 0x6969];
     fs::fstatfs(folder).is_ok_and(|found| KNOWN.contains(&(found.f_type as u32)))
 }

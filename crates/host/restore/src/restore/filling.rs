@@ -16,21 +16,21 @@ pub struct Filling {
     /// Runs of bytes without a gap, each with its offset.
     runs: Vec<(u64, Vec<Bytes>)>,
     pub len: u64,
-    pub ends_in_gap: bool,
     /// Why the first of the missing bytes couldn't be read, and how many are missing.
     pub damage: Option<(Error, u64)>,
 }
 
 impl Filling {
     pub fn gather(start: u64, pieces: Vec<Piece>, chunks: &mut impl Iterator<Item = Result<Chunk>>) -> Self {
-        let mut filling = Self { runs: Vec::new(), len: 0, ends_in_gap: false, damage: None };
+        let mut filling = Self { runs: Vec::new(), len: 0, damage: None };
+        let mut ends_in_gap = false;
         for piece in pieces {
             let (len, bytes) = match piece {
                 Piece::Hole(len) => (len, None),
                 Piece::Lost(len, error) => (len, Some(Err(error))),
                 Piece::Data(region) => (region.len, Some(region.bytes(chunks))),
             };
-            let follows_gap = std::mem::replace(&mut filling.ends_in_gap, !matches!(bytes, Some(Ok(_))));
+            let follows_gap = std::mem::replace(&mut ends_in_gap, !matches!(bytes, Some(Ok(_))));
             match (bytes, filling.runs.last_mut()) {
                 (Some(Ok(bytes)), Some((_, run))) if !follows_gap => run.push(bytes),
                 (Some(Ok(bytes)), _) => filling.runs.push((start + filling.len, vec![bytes])),

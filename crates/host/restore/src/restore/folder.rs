@@ -22,6 +22,7 @@ use super::{
     place::{Entered, Place},
     target::{Target, open_path, path_of},
 };
+use crate::read::Role;
 
 /// The restore's process id and a number follow.
 const DRAFT_PREFIX: &str = ".cairn-draft-";
@@ -58,8 +59,8 @@ impl Folder {
         Self::new(target.clone(), root.clone(), open_path(target.as_fd(), b"")?).survey(false, None)
     }
 
-    /// Makes or finds a folder in this one. A folder that is there stays. Anything else makes way, unless `child`
-    /// is above what was asked for.
+    /// Makes or finds a folder in this one. A folder that is there stays. A symlink is followed above what was
+    /// asked for, and wherever the backup would have followed it. Anything else makes way.
     pub fn enter(&self, child: &Arc<Place>) -> io::Result<Self> {
         let name = checked(&child.name)?;
         let (mut is_new, mut detour) = (true, None);
@@ -71,13 +72,18 @@ impl Folder {
                 let is_folder = FileType::from_raw_mode(stat.st_mode) == FileType::Directory;
                 self.claim_for_folder(name, is_folder)?;
                 let mode = Mode::from_raw_mode(stat.st_mode);
-                is_new = !is_folder && !child.is_above;
+                is_new = match child.role {
+                    Role::Above => false,
+                    Role::Named => !is_folder && FileType::from_raw_mode(stat.st_mode) != FileType::Symlink,
+                    Role::Within => !is_folder,
+                };
                 if is_new {
                     fs::unlinkat(self, name, AtFlags::empty())?;
                     fs::mkdirat(self, name, Mode::RWXU)?;
                 } else if !is_folder {
                     detour = Some(detour::resolve(self.target.as_fd(), &child.route_from(0).0)?);
-                } else if !child.is_above && !mode.contains(Mode::RWXU) && stat.st_uid == geteuid().as_raw() {
+                } else if !child.is_above() && !mode.contains(Mode::RWXU) && stat.st_uid == geteuid().as_raw()
+                {
                     fs::chmod(path_of(found.as_fd()), mode | Mode::RWXU)?;
                 }
             }
@@ -125,6 +131,23 @@ impl Folder {
         let entered = Entered { is_new, identity, detour, file_system, names, is_changed: false.into() };
         assert!(self.place.entered.set(entered).is_ok(), "a folder is entered once");
         Ok(self)
+    }
+
+    /// A backup reads through a symlink, device or pipe that it is given, so its snapshot has a plain file in that
+    /// place. Putting that file there would destroy the name, and leave what it leads to as it is.
+    pub fn ensure_plain(&self, name: &[u8]) -> io::Result<()> {
+        let kind = match fs::statat(self, checked(name)?, AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => return Ok(()),
+            found => match FileType::from_raw_mode(found?.st_mode) {
+                FileType::RegularFile | FileType::Directory => return Ok(()),
+                FileType::Symlink => "symlink",
+                FileType::BlockDevice | FileType::CharacterDevice => "device",
+                _ => "pipe or socket",
+            },
+        };
+        Err(io::Error::other(format!(
+            "not restored: the target has a {kind} here. Write through it with `cairn dump`, or remove it first"
+        )))
     }
 
     /// Runs `make` with a name that nothing has.

@@ -80,7 +80,10 @@ pub async fn restore(
         .context(|| format!("can't restore into {target:?}"))?;
     pool.run(steps, Scope::new(backed_up, chosen), report).await.map_err(|error| match error.kind {
         ErrorKind::Full => {
-            error!(Full, "{target:?} is full ({error}); make room, or choose less with --path")
+            error!(
+                Full,
+                "a disk beneath {target:?} is full ({error}); make room on it, or choose less with --path"
+            )
         }
         _ => error,
     })

@@ -8,15 +8,14 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{durable::FileSystem, names::Names};
-use crate::read::SnapshotPath;
+use crate::read::{Role, SnapshotPath};
 
 /// It holds one name and not a whole path, so that memory grows no faster than a tree's depth.
 pub struct Place {
     pub parent: Option<Arc<Place>>,
     pub name: Box<[u8]>,
     pub depth: usize,
-    /// It only leads to what was asked for. If the target has it already, it stays as it is.
-    pub is_above: bool,
+    pub role: Role,
     /// Set before anything is written there. If it stays unset, the folder was named as a failure, and all that lies
     /// beneath it is passed over.
     pub entered: OnceLock<Entered>,
@@ -37,12 +36,23 @@ pub struct Entered {
 impl Place {
     /// The target itself.
     pub fn root() -> Arc<Self> {
-        Arc::new(Self { parent: None, name: [].into(), depth: 0, is_above: true, entered: OnceLock::new() })
+        Arc::new(Self {
+            parent: None,
+            name: [].into(),
+            depth: 0,
+            role: Role::Above,
+            entered: OnceLock::new(),
+        })
     }
 
-    pub fn child(self: &Arc<Self>, name: &[u8], is_above: bool) -> Arc<Self> {
+    pub fn child(self: &Arc<Self>, name: &[u8], role: Role) -> Arc<Self> {
         let (parent, depth) = (Some(self.clone()), self.depth + 1);
-        Arc::new(Self { parent, name: name.into(), depth, is_above, entered: OnceLock::new() })
+        Arc::new(Self { parent, name: name.into(), depth, role, entered: OnceLock::new() })
+    }
+
+    /// Such a folder stays as it is, if the target has it already.
+    pub fn is_above(&self) -> bool {
+        self.role == Role::Above
     }
 
     pub fn is_entered(&self) -> bool {

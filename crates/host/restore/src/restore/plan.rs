@@ -31,6 +31,8 @@ const WHOLE_FILE_BYTES: u64 = 1 << 20;
 pub struct Destination {
     pub folder: Arc<Place>,
     pub entry: Entry,
+    /// Whether it is a file whose own path the backup was given.
+    pub is_named: bool,
     /// Set for the first name of a file that may have more.
     pub original: Option<Arc<Original>>,
 }
@@ -101,8 +103,7 @@ pub enum Closing {
     LostEntries(Arc<Place>, Error),
 }
 
-/// Those above what was asked for come with their entries.
-pub type Folders = Vec<(Arc<Place>, Option<Box<Entry>>)>;
+pub type Folders = Vec<(Arc<Place>, Entry)>;
 
 /// Folders are entered in the order of batches, and links and closings follow it too. Writes need no order.
 #[derive(Default)]
@@ -212,12 +213,13 @@ impl Planner {
     fn push_entry(&mut self, entry: Entry) {
         self.batch.entry_bytes += entry.weight();
         if let Kind::Directory(_) = entry.kind {
-            let is_above = self.scope.enter(&entry.name);
-            self.folder = self.folder.child(&entry.name, is_above);
-            self.batch.folders.push((self.folder.clone(), is_above.then(|| entry.clone().into())));
+            self.folder = self.folder.child(&entry.name, self.scope.enter(&entry.name));
+            self.batch.entry_bytes += entry.weight();
+            self.batch.folders.push((self.folder.clone(), entry.clone()));
             return self.open_folders.push(entry);
         }
-        let mut destination = Destination { folder: self.folder.clone(), entry, original: None };
+        let is_named = matches!(entry.kind, Kind::File(_)) && self.scope.is_named(&entry.name);
+        let mut destination = Destination { folder: self.folder.clone(), entry, is_named, original: None };
         let original =
             self.originals.earlier(Identity::all_of(&destination.entry), || destination.make_original());
         self.push_file(destination, original);

@@ -124,6 +124,8 @@ pub fn path_of(handle: BorrowedFd) -> String {
 
 #[test]
 fn no_path_leads_out_of_the_target() {
+    use crate::read::Role;
+
     let scene = tempfile::tempdir().unwrap();
     let target = Target::open(&scene.path().join("target"), 0, None).unwrap();
     std::fs::create_dir_all(scene.path().join("outside/below")).unwrap();
@@ -135,9 +137,9 @@ fn no_path_leads_out_of_the_target() {
     let root = Folder::enter_root(&target, &Place::root()).unwrap();
     for name in ["link/new", "../new", "..", ""] {
         assert!(root.create(Mode::RWXU).unwrap().1.publish(&root, name.as_bytes()).is_err(), "{name}");
-        assert!(root.enter(&root.place.child(name.as_bytes(), false)).is_err(), "{name}");
+        assert!(root.enter(&root.place.child(name.as_bytes(), Role::Within)).is_err(), "{name}");
     }
-    root.enter(&root.place.child(b"link", false)).unwrap();
+    root.enter(&root.place.child(b"link", Role::Within)).unwrap();
     assert!(scene.path().join("target/link").symlink_metadata().unwrap().is_dir());
     assert!(open_stepwise(target.as_fd(), b"link", OFlags::RDONLY).is_ok());
 }

@@ -67,15 +67,13 @@ impl<'a> Worker<'a> {
         for (place, entry) in folders {
             let Some(parent) = place.parent.as_ref().filter(|parent| parent.is_entered()) else { continue };
             let entered = self.folder(parent).and_then(|parent| Ok(parent.enter(&place)?));
-            let entered = entered.map(|folder| match entry.filter(|_| folder.entered().is_new) {
-                // A second restore leaves this folder as it finds it, so one that is killed mustn't leave it locked.
-                // Failures are named when the folder is closed.
-                Some(entry) => {
-                    let open_to_us = Entry { permissions: entry.permissions | 0o700, ..*entry };
+            let entered = entered.map(|folder| {
+                // A later restore may leave this folder as it finds it, so one that is stopped mustn't leave it
+                // locked. Failures are named when the folder is closed.
+                if folder.entered().is_new {
+                    let open_to_us = Entry { permissions: entry.permissions | 0o700, ..entry };
                     let _ = self.tools.restorer.adorn_folder(&folder, &open_to_us);
                 }
-                None if place.is_above => {}
-                None => self.last_folder = Some(folder.into()),
             });
             self.note(|| place.path(), entered.context(|| "nothing in this folder is restored"))?;
         }
@@ -106,7 +104,7 @@ impl<'a> Worker<'a> {
     pub fn publish(&mut self, ready: Vec<(Destination, Ready)>) -> Result<()> {
         ready.into_iter().try_for_each(|(destination, Ready { name, adorned, .. })| {
             let published = self.publish_one(&destination, name).and_then(|()| Ok(adorned?));
-            self.note_file(&destination, published)
+            self.note(|| destination.path(), published)
         })
     }
 
@@ -116,7 +114,7 @@ impl<'a> Worker<'a> {
                 None => self.done.unlinked.push(link),
                 Some(draft) => {
                     let linked = draft.and_then(|draft| self.publish_one(&link.destination, draft));
-                    self.note_file(&link.destination, linked)?;
+                    self.note(|| link.destination.path(), linked)?;
                 }
             }
         }
@@ -134,7 +132,7 @@ impl<'a> Worker<'a> {
     fn close_folder(&mut self, place: &Arc<Place>, entry: Option<&Entry>) -> Result<()> {
         let Some(entered) = place.entered.get() else { return Ok(()) };
         *entered.names.lock() = Names::none();
-        let entry = entry.filter(|_| entered.is_new || !place.is_above);
+        let entry = entry.filter(|_| entered.is_new || !place.is_above());
         if entry.is_some() || entered.is_changed.load(Relaxed) {
             let closed = self.folder(place).and_then(|folder| {
                 let adorned = entry.map_or(Ok(()), |entry| self.tools.restorer.adorn_folder(&folder, entry));
@@ -160,25 +158,30 @@ impl<'a> Worker<'a> {
         }
     }
 
+    /// The folder to write a draft in. What can't get its name is refused now, as it may be as large as a disk.
+    fn folder_of(&mut self, destination: &Destination) -> Result<Arc<Folder>> {
+        let folder = self.folder(&destination.folder)?;
+        if destination.is_named {
+            folder.ensure_plain(&destination.entry.name)?;
+        }
+        Ok(folder)
+    }
+
     fn note(&mut self, path: impl FnOnce() -> SnapshotPath, outcome: Result<()>) -> Result<()> {
         match outcome {
             Err(error) if !error.is(ErrorKind::Full) => {
                 self.done.problems.push(Problem { path: path(), error });
                 Ok(())
             }
-            outcome => outcome,
+            // The target may span several disks, and the path tells which is full.
+            outcome => outcome.context(path),
         }
-    }
-
-    fn note_file(&mut self, destination: &Destination, outcome: Result<()>) -> Result<()> {
-        self.tools.progress.files.fetch_add(outcome.is_ok().into(), Relaxed);
-        self.note(|| destination.path(), outcome)
     }
 
     fn note_ready(&mut self, destination: Destination, outcome: Result<Ready>) -> Result<()> {
         match outcome {
             Ok(ready) => self.done.ready.push((destination, ready)),
-            Err(error) => self.note_file(&destination, Err(error))?,
+            Err(error) => self.note(|| destination.path(), Err(error))?,
         }
         Ok(())
     }
@@ -188,16 +191,15 @@ impl<'a> Worker<'a> {
             return Ok(());
         }
         self.tools.progress.bytes.fetch_add(filling.data_bytes(), Relaxed);
-        let folder = self.folder(&draft.destination.folder);
-        let Some(covered) = draft.write(folder.as_deref().map_err(Error::clone), filling)? else {
-            return Ok(());
-        };
+        let folder = self.folder_of(&draft.destination);
+        let written = draft.write(folder.as_deref().map_err(Error::clone), filling);
+        let Some(covered) = written.context(|| draft.destination.path())? else { return Ok(()) };
         let finished = folder.and_then(|folder| draft.finish(covered, &folder, &self.tools.restorer));
         self.note_ready(draft.destination.clone(), finished)
     }
 
     fn write_whole(&mut self, destination: &Destination, filling: &Filling) -> Result<Ready> {
-        let (folder, entry) = (self.folder(&destination.folder)?, &destination.entry);
+        let (folder, entry) = (self.folder_of(destination)?, &destination.entry);
         let Tools { restorer, progress, .. } = self.tools;
         let Kind::File(content) = &entry.kind else {
             let ((), name) = folder.draft(|name| make_node(&folder, name, entry))?;
@@ -215,6 +217,7 @@ impl<'a> Worker<'a> {
     fn publish_one(&mut self, destination: &Destination, draft: DraftName) -> Result<()> {
         draft.publish(&*self.folder(&destination.folder)?, &destination.entry.name)?;
         destination.note_restored();
+        self.tools.progress.files.fetch_add(1, Relaxed);
         Ok(())
     }
 
@@ -224,7 +227,7 @@ impl<'a> Worker<'a> {
             let first = original.folder.path().join(&original.name);
             return Err(error!(Corrupt, "not restored: it is another name of {first}"));
         }
-        let (to, copy) = (self.folder(&destination.folder)?, original.copy.lock().clone());
+        let (to, copy) = (self.folder_of(destination)?, original.copy.lock().clone());
         let is_restored = |name: &&Arc<Original>| name.is_restored.load(Relaxed);
         for earlier in [original].into_iter().chain(&copy).filter(is_restored) {
             let from = self.tools.target.folder(&earlier.folder, Some(&to))?;
@@ -245,8 +248,8 @@ impl<'a> Worker<'a> {
 fn fill(mut file: &File, content: &Content, filling: &Filling) -> io::Result<()> {
     match content {
         Content::Inline(bytes) => io::Write::write_all(&mut file, bytes),
-        Content::Extent(extent) if filling.ends_in_gap => {
-            filling.write_to(file).and(file.set_len(extent.len))
+        Content::Extent(extent) if filling.data_bytes() < extent.len => {
+            file.set_len(extent.len).and_then(|()| filling.write_to(file))
         }
         Content::Extent(_) => filling.write_to(file),
     }

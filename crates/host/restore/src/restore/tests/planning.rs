@@ -48,7 +48,12 @@ fn only_one_write_may_finish_a_draft() {
     let scratch = tempfile::tempdir().unwrap();
     let target = Target::open(scratch.path(), 0, None).unwrap();
     let folder = Folder::enter_root(&target, &Place::root()).unwrap();
-    let draft = Draft::new(Destination { folder: folder.place.clone(), entry: long_file(), original: None });
+    let draft = Draft::new(Destination {
+        folder: folder.place.clone(),
+        entry: long_file(),
+        is_named: false,
+        original: None,
+    });
     let finishes = |offset, pieces| {
         draft.write(Ok(&folder), Filling::gather(offset, pieces, &mut iter::empty())).unwrap().is_some()
     };
