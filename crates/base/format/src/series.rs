@@ -1,12 +1,113 @@
-//! How users name a series of snapshots.
+//! How users name a series of snapshots, and what a snapshot of level 3 records so that expiry can't lose data unseen.
 
-use cairn_core::SourceId;
+use cairn_core::{SnapshotId, SourceId, Timestamp, WriterId};
+use serde::{Deserialize, Serialize};
 
-/// The id tells apart the jobs of one name that cloned machines run.
+/// The id tells apart the series of one name, such as those of cloned machines.
 pub fn is_called(wanted: &str, name: Option<&str>, source: SourceId) -> bool {
     name == Some(wanted) || short_id(source) == wanted
 }
 
 pub fn short_id(source: SourceId) -> String {
     format!("{:08x}", source.0 >> 32)
+}
+
+/// Regular files, and their sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub files: u64,
+    pub bytes: u64,
+}
+
+/// A fall to under one part in this many is a loss. Logs that are rotated and compressed fall less far.
+pub const STEEP_FALL: u64 = 4;
+/// Fewer files than this come and go as a matter of course.
+const FEW_FILES: u64 = 16;
+
+impl Totals {
+    /// Whether these totals are nothing, or far below `earlier`.
+    pub fn has_fallen_from(self, earlier: Self) -> bool {
+        let is_steep = |now: u64, before: u64| now.saturating_mul(STEEP_FALL) < before;
+        is_steep(self.bytes, earlier.bytes)
+            || is_steep(self.files, earlier.files) && (self.files == 0 || earlier.files >= FEW_FILES)
+    }
+}
+
+/// What nodes may read of how a snapshot compares with the one before it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Comparison {
+    /// The writer of the snapshot that it was compared with, or 0 for the first of a series.
+    pub with: WriterId,
+    /// One for each snapshot that a [`Loss`] names.
+    pub holds: Vec<Hold>,
+}
+
+/// Asks expiry to spare an earlier snapshot of the series.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    pub snapshot: SnapshotId,
+    /// When the loss was first seen.
+    pub since: Timestamp,
+}
+
+/// What only the host and the admin may know of what a snapshot has and lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    /// Each named path, and each mount below one.
+    pub parts: Vec<Part>,
+    /// Those of earlier nights too, until they are mended, accepted or out of time.
+    pub losses: Vec<Loss>,
+    /// The first of the files that were unreadable, or changed while they were read.
+    pub flaws: Vec<FlawedFile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub path: Vec<u8>,
+    /// Of everything below it, other parts included. `None` if the tree couldn't be read back.
+    pub totals: Option<Totals>,
+    /// A mount whose coming, going and emptying is no loss.
+    pub is_passing: bool,
+}
+
+/// A part that is missing, or has fallen steeply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub path: Vec<u8>,
+    /// These two leave out the parts below it.
+    pub had: Totals,
+    pub has: Totals,
+    /// The mount point of the file system that it lay on, while that is no longer mounted.
+    pub unmounted: Option<Vec<u8>>,
+    /// The last snapshot that had it.
+    pub hold: Hold,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlawedFile {
+    pub path: Vec<u8>,
+    /// In words.
+    pub problem: String,
+}
+
+impl Loss {
+    /// Stands for the losses that a record has no room to name. Nothing makes up for it.
+    pub const UNNAMED: Totals = Totals { files: u64::MAX, bytes: u64::MAX };
+}
+
+impl std::fmt::Display for Loss {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { had, has, .. } = self;
+        let path = cairn_core::escape(self.unmounted.as_ref().unwrap_or(&self.path));
+        match self.unmounted {
+            Some(_) => write!(f, "{path} is no longer mounted"),
+            None if *had == Self::UNNAMED => f.write_str("more paths have lost data than can be listed"),
+            None if has.bytes == 0 => write!(f, "{path} has lost all its data"),
+            None => write!(
+                f,
+                "{path} has fallen from {} files and {} bytes to {} and {}",
+                had.files, had.bytes, has.files, has.bytes
+            ),
+        }
+    }
 }

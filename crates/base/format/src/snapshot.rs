@@ -6,6 +6,7 @@
 //! ```text
 //! version 1:                                            nonce[12] encrypt(details)               tag
 //! version 2:  MARK[12] version:u8 len:u32 public[len]   nonce[12] encrypt(zstd(details private)) tag
+//! version 3:  the same, with a comparison after `public`, and contents after `private`
 //! ```
 
 use aws_lc_rs::aead::{Aad, MAX_TAG_LEN, NONCE_LEN, Nonce};
@@ -20,14 +21,15 @@ use serde::{Deserialize, Serialize};
 use crate::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
+    series::{Comparison, Contents},
 };
 
 const RECORD: Envelope = Envelope { name: "snapshot record", magic: *b"CRNS", version: 1 };
 /// Stands where version 1 has its nonce, which is a hash and so is never this.
 const MARK: &[u8; NONCE_LEN] = b"cairn record";
-const SEALED_VERSION: u8 = 2;
+const SEALED_VERSION: u8 = 3;
 /// Every node keeps all records in memory. Paths are compressed from version 2, so about 100,000 fit.
-const MAX_SEALED_BYTES: [u64; SEALED_VERSION as usize] = [256 << 10, 2 << 20];
+const MAX_SEALED_BYTES: [u64; 2] = [256 << 10, 2 << 20];
 /// A job's label, or a run's reason, once encrypted.
 pub const MAX_NOTE_BYTES: usize = 512;
 /// Above the 6 MiB that Linux allows a command line, even if all of its paths were relative ones.
@@ -51,11 +53,14 @@ pub struct Details {
 pub struct Public {
     /// Some files were unreadable, or changed while they were read.
     pub is_flawed: bool,
-    /// How many paths had files earlier in the series and have none now, as when a disk isn't mounted.
+    /// How many paths had files earlier in the series and have lost most or all, as when a disk isn't mounted.
     pub emptied_paths: u32,
     /// What it lacks, in words, from [`seal_note`]. The ledger keeps this after the snapshot has expired.
     pub reason: Bytes,
     pub uploaded: Uploaded,
+    /// Makes this a record of level 3.
+    #[serde(skip)]
+    pub comparison: Option<Comparison>,
 }
 
 /// The chunks that a backup stored, in bytes after compression and before parity.
@@ -99,10 +104,13 @@ pub struct Private {
     pub is_stream: bool,
     /// The mount points at, above and below its paths.
     pub mounts: Vec<Vec<u8>>,
-    /// The first of the paths that [`Public::emptied_paths`] counts.
+    /// The first of those paths in [`Public::emptied_paths`] that have no data left, or whose file system is gone.
     pub emptied: Vec<Vec<u8>>,
     /// The boot and the mounts that its stamps were taken under. The next backup reads this.
     pub uptime: Vec<u8>,
+    /// Stored only beside a [`Public::comparison`].
+    #[serde(skip)]
+    pub contents: Contents,
 }
 
 /// Encrypts as much of `text` as fits in a note, which nodes keep for the host and the admin. Equal contexts and texts
@@ -167,7 +175,7 @@ impl SnapshotRecord {
         record.sealing(keys, &[], envelope::encode(details))
     }
 
-    /// Makes this a record of level 2, in place of what it had sealed. Set its other fields first.
+    /// Makes this a record of level 2 or 3, in place of what it had sealed. Set its other fields first.
     pub fn with_additions(
         self,
         keys: &HostKeys,
@@ -175,9 +183,16 @@ impl SnapshotRecord {
         public: &Public,
         private: &Private,
     ) -> Self {
-        let public = envelope::encode(public);
-        let preamble = [&MARK[..], &[SEALED_VERSION], &(public.len() as u32).to_le_bytes(), &public].concat();
-        let secret = zstd::bulk::compress(&envelope::encode(&(details, private)), 3);
+        let (version, public, secret) = match &public.comparison {
+            None => (2, envelope::encode(public), envelope::encode(&(details, private))),
+            Some(comparison) => (
+                3,
+                envelope::encode(&(public, comparison)),
+                envelope::encode(&(details, private, &private.contents)),
+            ),
+        };
+        let preamble = [&MARK[..], &[version], &(public.len() as u32).to_le_bytes(), &public].concat();
+        let secret = zstd::bulk::compress(&secret, 3);
         self.sealing(keys, &preamble, secret.expect("any bytes can be compressed"))
     }
 
@@ -190,7 +205,7 @@ impl SnapshotRecord {
 
     /// Refuses a record whose `sealed` is too long for its version.
     pub fn check_size(version: u8, sealed_bytes: u64) -> Result<()> {
-        let limit = MAX_SEALED_BYTES[usize::from(version >= SEALED_VERSION)];
+        let limit = MAX_SEALED_BYTES[usize::from(version >= 2)];
         ensure!(sealed_bytes <= limit, Invalid, "too many paths or tags; back up a parent folder");
         Ok(())
     }
@@ -202,7 +217,12 @@ impl SnapshotRecord {
 
     /// `None` for a record of level 1. Only [`SnapshotRecord::open`] shows that the host wrote this.
     pub fn public(&self) -> Result<Option<Public>> {
-        self.split()?.0.map(|public| envelope::decode(public, RECORD.name)).transpose()
+        let Some(public) = self.split()?.0 else { return Ok(None) };
+        if self.version() < 3 {
+            return envelope::decode(public, RECORD.name).map(Some);
+        }
+        let (public, comparison) = envelope::decode(public, RECORD.name)?;
+        Ok(Some(Public { comparison: Some(comparison), ..public }))
     }
 
     pub fn open(&self, keys: &HostKeys) -> Result<Details> {
@@ -223,7 +243,12 @@ impl SnapshotRecord {
             .filter(|&len| len <= MAX_EXPANDED_BYTES)
             .and_then(|len| zstd::bulk::decompress(&plain, len as usize).ok())
             .ok_or_else(|| error!(Corrupt, "the record of snapshot {} doesn't decompress", self.id()))?;
-        envelope::decode(&expanded, RECORD.name).map(|(details, private)| (details, Some(private)))
+        if self.version() < 3 {
+            return envelope::decode(&expanded, RECORD.name)
+                .map(|(details, private)| (details, Some(private)));
+        }
+        let (details, private, contents) = envelope::decode(&expanded, RECORD.name)?;
+        Ok((details, Some(Private { contents, ..private })))
     }
 
     pub fn id(&self) -> SnapshotId {
@@ -260,7 +285,7 @@ mod tests {
     use cairn_core::ErrorKind;
 
     use super::*;
-    use crate::chunk::Chunk;
+    use crate::{chunk::Chunk, series::Part};
 
     fn keys(host: &str) -> HostKeys {
         HostKeys::derive(&Key([1; 32]), host)
@@ -304,6 +329,17 @@ mod tests {
         for (at, byte) in record.sealed.iter().enumerate() {
             assert!(with_byte(&record, at, byte ^ 1).open(&keys("a")).is_err(), "byte {at}");
         }
+    }
+
+    #[test]
+    fn a_comparison_makes_a_record_of_level_3_which_also_has_its_contents() {
+        let (record, details) = sample();
+        let public = Public { comparison: Some(Comparison::default()), ..Public::default() };
+        let mut private = Private::default();
+        private.contents.parts.push(Part { path: b"/etc".into(), totals: None, is_passing: false });
+        let record = record.with_additions(&keys("a"), &details, &public, &private);
+        assert_eq!((record.version(), record.public()), (3, Ok(Some(public))));
+        assert_eq!(record.open_all(&keys("a")), Ok((details, Some(private))));
     }
 
     #[test]

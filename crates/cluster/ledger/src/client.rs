@@ -139,7 +139,8 @@ impl LedgerClient {
             let Some(next) = page.next else { break };
             ids = next..=*ids.end();
         }
-        snapshots.sort_by_key(|(snapshot, _)| snapshot.committed);
+        // By when they began: a run that overran commits after a later one, and yet has the older files.
+        snapshots.sort_by_key(|(snapshot, _)| (snapshot.record.writer, snapshot.committed));
         Ok(snapshots)
     }
 

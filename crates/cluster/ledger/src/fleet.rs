@@ -59,12 +59,18 @@ impl Ledger {
     }
 
     fn trouble(&self, host: HostId, source: SourceId, age: Age) -> Trouble {
-        let (job, newest) = (self.hosts().jobs().get(host, source), self.snapshots().newest(host, source));
+        let (job, newest) =
+            (self.hosts().jobs().get(host, source), self.snapshots().last_begun(host, source));
         if job.is_some_and(|job| job.is_dismissed) {
             return Trouble::default();
         }
         let lacks_something = |snapshot: &Snapshot| {
-            !snapshot.public().is_complete() || self.snapshots().wholeness(snapshot) == Wholeness::Damaged
+            let public = snapshot.public();
+            // A loss is over once the snapshot that was held for it has been forgotten.
+            let has_loss = public.comparison.map_or(public.emptied_paths > 0, |comparison| {
+                comparison.holds.iter().any(|hold| self.snapshots().get(hold.snapshot).is_some())
+            });
+            has_loss || public.is_flawed || self.snapshots().wholeness(snapshot) == Wholeness::Damaged
         };
         Trouble {
             failed: job.and_then(Job::failure),
@@ -127,9 +133,10 @@ leader_rpc!(GetSeries, "ledger.series", Members, Vec<Snapshot>);
 
 impl Query for GetSeries {
     fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply> {
-        let series = || ledger.snapshots().series(peer.host(), self.0);
-        let full = series().rfind(|snapshot| snapshot.public().emptied_paths == 0);
-        let mut found: Vec<_> = full.into_iter().chain(series().next_back()).cloned().collect();
+        let mut series: Vec<_> = ledger.snapshots().series(peer.host(), self.0).collect();
+        series.sort_by_key(|snapshot| snapshot.record.writer);
+        let full = series.iter().rfind(|snapshot| snapshot.public().emptied_paths == 0);
+        let mut found: Vec<_> = full.into_iter().chain(series.last()).copied().cloned().collect();
         found.dedup_by_key(|snapshot| snapshot.id);
         Ok(found)
     }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{HostId, Level, Principal, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure};
-use cairn_format::snapshot::MAX_NOTE_BYTES;
+use cairn_format::snapshot::{MAX_NOTE_BYTES, Public};
 use serde::{Deserialize, Serialize};
 
 use super::{Decision, Ledger, Outcome, Role, Snapshot};
@@ -140,8 +140,11 @@ impl Ledger {
     }
 
     pub(super) fn note_snapshot(&mut self, snapshot: &Snapshot, time: Timestamp) {
+        // A node of level 2 can't read a later record, and every node must come to the same state.
+        let is_readable = snapshot.record.version() < 3 || self.level() >= Level::THIRD;
+        let public =
+            if is_readable { snapshot.public() } else { Public { is_flawed: true, ..Public::default() } };
         let Some(job) = self.job_mut(snapshot.host, snapshot.record.source) else { return };
-        let public = snapshot.public();
         let ending = if public.is_complete() { Ending::Complete } else { Ending::Incomplete };
         // The limits have passed a committed record's reason, but not that of one which a recovery found.
         let reason = Some(public.reason).filter(|reason| reason.len() <= MAX_NOTE_BYTES);

@@ -99,6 +99,12 @@ impl Snapshots {
         self.by_source.range(range).map(|(_, id)| &self.listed[id])
     }
 
+    /// The one that began last. A run that overran commits after a later one, and yet has the older files.
+    pub fn last_begun(&self, host: HostId, source: SourceId) -> Option<&Snapshot> {
+        self.series(host, source).max_by_key(|snapshot| snapshot.record.writer)
+    }
+
+    /// The one that was committed last.
     pub fn newest(&self, host: HostId, source: SourceId) -> Option<&Snapshot> {
         self.series(host, source).next_back()
     }

@@ -1,13 +1,14 @@
 //! Expiry of snapshots by policy. Each job's series is judged apart.
 
+mod holds;
 mod rules;
 
-use cairn_core::{Result, SnapshotId, ensure};
+use cairn_core::{Result, SnapshotId, Timestamp, ensure};
 use cairn_format::snapshot::Public;
 use cairn_ledger::{Command, LedgerClient, Policy, Snapshot, Wholeness};
 
 pub use self::rules::Reason;
-use self::rules::{Dated, keep};
+use self::{holds::keep, rules::Dated};
 use crate::clock::agreed_time;
 
 /// Keeps one ledger command small.
@@ -31,21 +32,26 @@ pub async fn judge(ledger: &LedgerClient, policy: &Policy, host: Option<String>)
         Invalid,
         "this policy would keep no snapshot; give a rule such as --keep-daily 7"
     );
-    let mut snapshots = ledger.snapshots(host, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
-    let now = agreed_time(ledger).await?;
+    let snapshots = ledger.snapshots(host, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+    Ok(plan(policy, snapshots, agreed_time(ledger).await?))
+}
+
+/// The same without I/O. `now` is the time that most nodes agree on.
+pub fn plan(policy: &Policy, mut snapshots: Vec<(Snapshot, Wholeness)>, now: Timestamp) -> Vec<Verdict> {
     let history_of = |snapshot: &Snapshot| (snapshot.host, snapshot.record.source);
     // A snapshot's time is that of its writer's opening, so writers' numbers put the times in order.
     snapshots.sort_by_key(|(snapshot, _)| (history_of(snapshot), snapshot.record.writer));
     let mut verdicts = Vec::with_capacity(snapshots.len());
     for history in snapshots.chunk_by(|(a, _), (b, _)| history_of(a) == history_of(b)) {
         let dated = history.iter().map(|(snapshot, wholeness)| {
-            let Public { is_flawed, emptied_paths, .. } = snapshot.public();
+            let Public { is_flawed, emptied_paths, comparison, .. } = snapshot.public();
             // A record of level 1 doesn't say what it lacks, but its size shows.
             let emptied_paths =
                 emptied_paths.max(u32::from(snapshot.record.version() == 1 && snapshot.bytes == 0));
             let (id, time, is_damaged) =
                 (snapshot.id, snapshot.record.time, *wholeness == Wholeness::Damaged);
-            Dated { id, time, is_damaged, is_flawed, emptied_paths, bytes: snapshot.bytes }
+            let (writer, bytes) = (snapshot.record.writer, snapshot.bytes);
+            Dated { id, writer, time, is_damaged, is_flawed, emptied_paths, bytes, comparison }
         });
         let mut kept = keep(policy, &dated.collect::<Vec<_>>(), now);
         // Until a loss is assessed, any of the newer snapshots may turn out to be damaged.
@@ -57,7 +63,7 @@ pub async fn judge(ledger: &LedgerClient, policy: &Policy, host: Option<String>)
             verdicts.push(Verdict { snapshot, wholeness, reasons });
         }
     }
-    Ok(verdicts)
+    verdicts
 }
 
 /// Forgets the snapshots that no rule keeps, and says how many those were.

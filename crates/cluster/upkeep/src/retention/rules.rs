@@ -5,25 +5,29 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
-use cairn_core::{SnapshotId, Timestamp};
+use cairn_core::{SnapshotId, Timestamp, WriterId};
+use cairn_format::series::Comparison;
 use cairn_ledger::Policy;
 use serde::{Deserialize, Serialize};
 
 /// Clocks that differ by less than this are taken to agree.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
-const DAY_MS: u64 = 86_400_000;
+pub const DAY_MS: u64 = 86_400_000;
 
 /// One snapshot of a series.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Dated {
     pub id: SnapshotId,
+    pub writer: WriterId,
     pub time: Timestamp,
     pub is_damaged: bool,
     /// Some files were unreadable, or changed while they were read.
     pub is_flawed: bool,
-    /// How many of its paths have lost all their files.
+    /// How many of its paths have lost most or all of their files.
     pub emptied_paths: u32,
     pub bytes: u64,
+    /// `None` below level 3.
+    pub comparison: Option<Comparison>,
 }
 
 impl Dated {
@@ -48,6 +52,8 @@ pub enum Reason {
     Loss,
     /// Every later snapshot is incomplete, and lacks much that this one has.
     Fullest,
+    /// It is the last that had something which the series has since lost.
+    Held,
 }
 
 impl Reason {
@@ -55,7 +61,7 @@ impl Reason {
     fn period(self, snapshot: &Dated) -> u64 {
         let day = snapshot.time.0 / DAY_MS;
         match self {
-            Self::Last | Self::Loss | Self::Fullest => snapshot.id.0,
+            Self::Last | Self::Loss | Self::Fullest | Self::Held => snapshot.id.0,
             Self::Daily => day,
             // Day 0 was a Thursday.
             Self::Weekly => (day + 3) / 7,
@@ -79,11 +85,12 @@ impl fmt::Display for Reason {
             Self::Monthly => "monthly",
             Self::Loss => "a loss is being assessed",
             Self::Fullest => "the later ones lack more",
+            Self::Held => "it has data that the later ones have lost",
         })
     }
 }
 
-/// The snapshots to keep, out of one series' `history`, oldest first. `now` is the time that most
+/// The snapshots to keep, out of one series' `history`, oldest first, holds apart. `now` is the time that most
 /// nodes agree on.
 ///
 /// A snapshot that is damaged, dated by a wrong clock, emptied or flawed must not take a better one's place, and yet
@@ -97,8 +104,8 @@ pub fn keep(policy: &Policy, history: &[Dated], now: Timestamp) -> BTreeMap<Snap
         (Reason::Monthly, policy.keep_monthly),
     ];
     let good = trustworthy(history, now);
-    let full: Vec<_> = good.iter().filter(|snapshot| snapshot.emptied_paths == 0).copied().collect();
-    let complete: Vec<_> = full.iter().filter(|snapshot| !snapshot.is_flawed).copied().collect();
+    let full: Vec<_> = good.iter().filter(|snapshot| snapshot.emptied_paths == 0).cloned().collect();
+    let complete: Vec<_> = full.iter().filter(|snapshot| !snapshot.is_flawed).cloned().collect();
     for (reason, count) in rules {
         for snapshots in [history, &good, &full, &complete] {
             let periods = snapshots.chunk_by(|a, b| reason.period(a) == reason.period(b));
@@ -110,7 +117,8 @@ pub fn keep(policy: &Policy, history: &[Dated], now: Timestamp) -> BTreeMap<Snap
             }
         }
     }
-    for snapshot in fullest(&good) {
+    // From level 3 a snapshot is held by name instead.
+    for snapshot in fullest(&good).into_iter().filter(|snapshot| snapshot.comparison.is_none()) {
         kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Fullest]);
     }
     kept
@@ -119,11 +127,11 @@ pub fn keep(policy: &Policy, history: &[Dated], now: Timestamp) -> BTreeMap<Snap
 /// The snapshots that no later one replaces. A job that is always a little incomplete has no complete snapshot to fall
 /// back on, and this keeps the one from before it lost more. Each has fewer emptied paths than those after it, or is
 /// twice as large, so there are few.
-fn fullest(history: &[Dated]) -> Vec<Dated> {
-    let mut found: Vec<Dated> = Vec::new();
+fn fullest(history: &[Dated]) -> Vec<&Dated> {
+    let mut found: Vec<&Dated> = Vec::new();
     for snapshot in history.iter().rev() {
         if !found.iter().any(|later| later.replaces(snapshot)) {
-            found.push(*snapshot);
+            found.push(snapshot);
         }
         if !snapshot.is_incomplete() {
             break;
@@ -133,7 +141,7 @@ fn fullest(history: &[Dated]) -> Vec<Dated> {
 }
 
 /// Leaves out the snapshots that are damaged, dated in the future, or dated before their predecessors.
-fn trustworthy(history: &[Dated], now: Timestamp) -> Vec<Dated> {
+pub fn trustworthy(history: &[Dated], now: Timestamp) -> Vec<Dated> {
     let mut latest = Timestamp(0);
     let is_good = |snapshot: &&Dated| {
         let is_plausible =
@@ -143,7 +151,7 @@ fn trustworthy(history: &[Dated], now: Timestamp) -> Vec<Dated> {
         }
         is_plausible && !snapshot.is_damaged
     };
-    history.iter().filter(is_good).copied().collect()
+    history.iter().filter(is_good).cloned().collect()
 }
 
 #[cfg(test)]
@@ -165,7 +173,7 @@ mod tests {
 
     fn night(id: u64, day: u64) -> Dated {
         let time = Timestamp(day * DAY_MS + 7_200_000);
-        Dated { id: SnapshotId(id), time, is_damaged: false, is_flawed: false, emptied_paths: 0, bytes: 1000 }
+        Dated { id: SnapshotId(id), time, bytes: 1000, ..Dated::default() }
     }
 
     fn nights(count: u64) -> Vec<Dated> {
@@ -219,7 +227,7 @@ mod tests {
             let before = keep(&POLICY, &history, now);
             for (id, (from_end, emptied_paths, bytes)) in (1000..).zip(intruders) {
                 let (at, is_flawed) = (history.len() + 1 - from_end, emptied_paths == 0);
-                history.insert(at, Dated { id: SnapshotId(id), is_flawed, emptied_paths, bytes, ..history[at - 1] });
+                history.insert(at, Dated { id: SnapshotId(id), is_flawed, emptied_paths, bytes, ..history[at - 1].clone() });
             }
             let after = keep(&POLICY, &history, now);
             assert!(before.keys().all(|id| after.contains_key(id)));
@@ -234,7 +242,7 @@ mod tests {
             let before = keep(&POLICY, &history, now);
             for (id, (from_end, day, is_damaged)) in (1000..).zip(intruders) {
                 let at = history.len() + 1 - from_end;
-                let intruder = if is_damaged { Dated { id: SnapshotId(id), is_damaged, ..history[at - 1] } } else { night(id, day) };
+                let intruder = if is_damaged { Dated { id: SnapshotId(id), is_damaged, ..history[at - 1].clone() } } else { night(id, day) };
                 history.insert(at, intruder);
             }
             let after = keep(&POLICY, &history, now);

@@ -39,7 +39,7 @@ impl Job {
                 seal_note(keys, writer.0, &reasons.join("; "))
             },
             // The session fills this in.
-            uploaded: Default::default(),
+            ..Public::default()
         };
         let emptied = first_that_fit(emptied.iter().map(|emptied| emptied.path.clone()), EMPTIED_BYTES);
         (public, Private { mounts: self.mounts(), emptied, ..self.private(keys) })

@@ -1,0 +1,103 @@
+//! Spares the last snapshot that had what a series has since lost. No I/O.
+//!
+//! Nodes have no keys, so the host compares each snapshot with the one before it, and names in the clear the snapshots
+//! to hold. A hold ends when a later snapshot no longer asks for it, or when its time is over.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cairn_core::{SnapshotId, Timestamp};
+use cairn_format::series::STEEP_FALL;
+use cairn_ledger::Policy;
+
+use super::rules::{self, DAY_MS, Dated, Reason, trustworthy};
+
+/// Leaves time to notice a loss under a policy that has only a short period, or none.
+const LEAST_DAYS: u64 = 30;
+
+/// The policy's longest period.
+fn hold_time(policy: &Policy) -> Duration {
+    let periods = [(policy.keep_daily, 1), (policy.keep_weekly, 7), (policy.keep_monthly, 31)];
+    let days = periods.map(|(count, days)| u64::from(count) * days).into_iter().fold(LEAST_DAYS, u64::max);
+    Duration::from_millis(days.saturating_mul(DAY_MS))
+}
+
+/// The snapshots to keep, out of one series' `history`, oldest first.
+pub fn keep(policy: &Policy, history: &[Dated], now: Timestamp) -> BTreeMap<SnapshotId, Vec<Reason>> {
+    // Time passes only as good snapshots arrive, so a host that stops backing up loses nothing.
+    let reached = trustworthy(history, now).last().map_or(Timestamp(0), |newest| newest.time);
+    let is_recent = |time: Timestamp| reached.since(time) <= hold_time(policy);
+    let places: BTreeMap<_, _> = history.iter().enumerate().map(|(at, snapshot)| (snapshot.id, at)).collect();
+    let holds_of = |snapshot: &Dated| -> Vec<usize> {
+        let holds = snapshot.comparison.iter().flat_map(|comparison| &comparison.holds);
+        let listed = holds.filter_map(|hold| Some((*places.get(&hold.snapshot)?, hold.since)));
+        listed.filter(|&(at, since)| is_recent(since.max(history[at].time))).map(|(at, _)| at).collect()
+    };
+
+    // Once a loss is over, the snapshots that followed it are as good as any.
+    let mut judged = history.to_vec();
+    for snapshot in judged.iter_mut().filter(|snapshot| snapshot.comparison.is_some()) {
+        snapshot.emptied_paths = holds_of(snapshot).len() as u32;
+    }
+    let mut kept = rules::keep(policy, &judged, now);
+
+    // A damaged snapshot may say that a loss is mended, and yet not have the files.
+    let compared = history.iter().rev().filter(|snapshot| snapshot.comparison.is_some());
+    let damaged = compared.clone().take_while(|snapshot| snapshot.is_damaged).count();
+    let mut held: Vec<usize> = compared.take(damaged + 1).flat_map(holds_of).collect();
+    // Of two runs that overlap, the second never saw the first, so only their sizes tell of a loss. Both stay, since
+    // the second is the evidence.
+    for (at, [first, second]) in history.array_windows().enumerate() {
+        let is_unseen = second.comparison.as_ref().is_some_and(|comparison| comparison.with < first.writer);
+        if is_unseen && second.bytes.saturating_mul(STEEP_FALL) < first.bytes && is_recent(second.time) {
+            held.extend([at, at + 1]);
+        }
+    }
+    for at in held {
+        let whole = history[..=at].iter().rfind(|snapshot| !snapshot.is_damaged);
+        for snapshot in whole.into_iter().chain([&history[at]]) {
+            let reasons = kept.entry(snapshot.id).or_default();
+            reasons.extend((!reasons.contains(&Reason::Held)).then_some(Reason::Held));
+        }
+    }
+    kept
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_core::WriterId;
+    use cairn_format::series::{Comparison, Hold};
+
+    use super::*;
+
+    /// Night `number` was compared with night `with`, and holds these nights.
+    fn night(number: u64, with: u64, held: &[u64]) -> Dated {
+        let hold = |&held: &u64| Hold { snapshot: SnapshotId(held), since: Timestamp((held + 1) * DAY_MS) };
+        let comparison = Some(Comparison { with: WriterId(with), holds: held.iter().map(hold).collect() });
+        let (id, writer, time) = (SnapshotId(number), WriterId(number), Timestamp(number * DAY_MS));
+        Dated { id, writer, time, bytes: 1000, comparison, ..Dated::default() }
+    }
+
+    fn kept(history: &[Dated]) -> Vec<u64> {
+        let policy = Policy { keep_last: 1, ..Policy::default() };
+        keep(&policy, history, Timestamp(100 * DAY_MS)).keys().map(|id| id.0).collect()
+    }
+
+    #[test]
+    fn neither_damage_nor_a_wrong_clock_ends_a_hold() {
+        let start = [night(1, 0, &[]), night(2, 1, &[1]), night(3, 2, &[1]), night(4, 3, &[1, 3])];
+        let with = |last: Dated| kept(&[&start[..], &[last]].concat());
+        assert_eq!(with(night(5, 4, &[])), [5]);
+        assert_eq!(with(night(50, 4, &[1, 3])), [50]);
+        assert_eq!(with(night(500, 4, &[1, 3])), [1, 3, 4, 500]);
+        assert_eq!(with(Dated { is_damaged: true, ..night(5, 4, &[]) }), [1, 3, 4, 5]);
+        let mut history = start.clone();
+        history[2].is_damaged = true;
+        assert_eq!(kept(&history), [1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn a_run_that_overran_stays_if_the_next_is_far_smaller() {
+        let history = |with| [night(1, 0, &[]), night(2, 1, &[]), Dated { bytes: 9, ..night(3, with, &[]) }];
+        assert_eq!((kept(&history(1)), kept(&history(2))), (vec![2, 3], vec![3]));
+    }
+}
