@@ -21,7 +21,11 @@ impl Redundancy<'_> {
         // A node has one shard of an object at most, so one of its disks costs no more than all of it.
         let losses =
             |Margin { nodes, domains }| json!({ "disks": nodes, "nodes": nodes, "domains": domains });
-        let writer = |writer: &Awaited| json!({ "host": writer.host, "began": units::rfc3339(writer.began), "holds_up": holds_up(writer) });
+        let writer = |writer: &Awaited| {
+            let (node, to) = writer.node.clone().unzip();
+            let (began, holds_up) = (units::rfc3339(writer.began), holds_up(writer));
+            json!({ "host": writer.host, "node": node, "to": to, "began": began, "holds_up": holds_up })
+        };
         value["bears"] = json!(status.margin().filter(|_| status.summary.lost_packs == 0).map(losses));
         value["ledger_bears"] = json!(status.ledger_margin());
         value["layout_bears_domain"] = json!(Domains::of(&status.map).can_bear_a_loss());
@@ -54,9 +58,10 @@ impl Redundancy<'_> {
             lines.push(("Gone", format!("{names}; starting one again may bring back lost packs")));
         }
         for writer in self.awaited.iter().take(WRITERS_SHOWN) {
-            let whose = match &writer.host {
-                Some(host) => format!("the backup of {}", output::escape(host)),
-                None => "a job of the cluster".into(),
+            let whose = match (&writer.host, &writer.node) {
+                (_, Some((node, to))) => output::escape(format!("node {node} to {to}")).to_string(),
+                (Some(host), None) => format!("the backup of {}", output::escape(host)),
+                (None, None) => "a job of the cluster".into(),
             };
             let (began, what) = (units::local_time(writer.began), holds_up(writer).join(", "));
             lines.push(("Waiting for", format!("{whose}, begun {began}: {what}")));

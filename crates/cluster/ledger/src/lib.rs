@@ -15,6 +15,7 @@ pub mod queries;
 mod replica;
 pub mod service;
 mod state;
+pub mod waits;
 
 pub use client::LedgerClient;
 pub use lease::{Lease, unexpected};

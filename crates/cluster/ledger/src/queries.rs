@@ -162,6 +162,7 @@ impl Query for HoldsUpMoves {
 }
 
 /// The writers that moves or a collection wait for, and the dead backups that await salvage, oldest first.
+/// The leader adds the nodes that its jobs wait for.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListAwaited;
 leader_rpc!(ListAwaited, "ledger.awaited", Trusted, Vec<Awaited>);
@@ -174,6 +175,9 @@ pub struct Awaited {
     pub awaits_salvage: bool,
     pub holds_up_moves: bool,
     pub holds_up_collection: bool,
+    /// Set if this is a node and not a writer: its name, and what it has yet to do.
+    #[serde(default)]
+    pub node: Option<(String, String)>,
 }
 
 impl Query for ListAwaited {
@@ -186,6 +190,7 @@ impl Query for ListAwaited {
             awaits_salvage: writer.closed.is_some(),
             holds_up_moves: ledger.map().waits_for(writer),
             holds_up_collection: undrained.binary_search(&writer.id).is_ok(),
+            node: None,
         });
         Ok(all.filter(|w| w.awaits_salvage || w.holds_up_moves || w.holds_up_collection).collect())
     }

@@ -2,11 +2,20 @@
 
 use std::sync::Arc;
 
-use cairn_core::{NodeId, Position, Result};
+use cairn_core::{Error, NodeId, Position, Result, error};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use tokio::sync::watch;
+use tokio::{sync::watch, time::timeout};
 
-use crate::{Ledger, digests::Digests, messages::NodeReport};
+use crate::{
+    Ledger, NodeState,
+    digests::Digests,
+    messages::NodeReport,
+    waits::{Purpose, Waits},
+};
+
+/// A node has failed once it has been down for this share of a lease. A shorter absence may be a mere stall, and
+/// the work that waits for it may have taken hours.
+const FAILURE_DIVISOR: u32 = 4;
 
 /// The ledger as far as this node has applied it. It holds only committed steps, but may lag.
 #[derive(Clone)]
@@ -21,6 +30,7 @@ struct Shared {
     digests: Digests,
     /// Each round of collection that this node is running holds a clone.
     rounds: Arc<()>,
+    waits: Waits,
 }
 
 impl Replica {
@@ -34,6 +44,7 @@ impl Replica {
             report: Mutex::default(),
             digests: Digests::default(),
             rounds: Arc::default(),
+            waits: Waits::default(),
         }))
     }
 
@@ -57,6 +68,53 @@ impl Replica {
 
     pub async fn reach(&self, position: Position) {
         self.until(|ledger| ledger.position() >= position).await;
+    }
+
+    /// The one way for a job to wait for a node. It fails as `Unavailable` when that node fails or leaves, and
+    /// `cairn status` names it meanwhile. A call alone isn't enough: the network waits for as long as the peer
+    /// answers, and so it does with a hung disk, or after its removal.
+    pub async fn wait_on<T>(
+        &self,
+        node: NodeId,
+        purpose: Purpose,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let _waiting = self.waits().begin(node, purpose);
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            error = self.until_failed(node) => Err(error),
+        }
+    }
+
+    /// Waits until the node has left the cluster or stays down, and says which.
+    pub async fn until_failed(&self, node: NodeId) -> Error {
+        let has_left = |ledger: &Ledger| {
+            ledger
+                .map()
+                .node(node)
+                .is_some_and(|node| matches!(node.state, NodeState::Removed | NodeState::Gone))
+        };
+        let is_up = |ledger: &Ledger| ledger.map().node(node).is_some_and(|node| node.up);
+        loop {
+            self.until(|ledger| has_left(ledger) || !is_up(ledger)).await;
+            let patience = self.read().settings().lease / FAILURE_DIVISOR;
+            if timeout(patience, self.until(|ledger| has_left(ledger) || is_up(ledger))).await.is_err() {
+                return error!(Unavailable, "node {} is down", self.name_of(node));
+            }
+            if has_left(&self.read()) {
+                return error!(Unavailable, "node {} has left the cluster", self.name_of(node));
+            }
+        }
+    }
+
+    pub fn waits(&self) -> &Waits {
+        &self.0.waits
+    }
+
+    /// The node's name, or its number if this replica has yet to hear of it.
+    pub fn name_of(&self, node: NodeId) -> String {
+        self.read().map().node(node).map_or_else(|| node.to_string(), |node| node.spec.name.clone())
     }
 
     /// Waits until most voters have confirmed the state that this replica has now, or a later one. It fails if they

@@ -148,7 +148,7 @@ pub struct ListWritten {
 }
 rpc!(ListWritten, "store.list_written", Trusted, Vec<ShardHeader>);
 
-/// Answered once the node has removed what was garbage at this position.
+/// Answered once the node has removed what was garbage at this position, or has tried and failed.
 #[derive(Serialize, Deserialize)]
 pub struct AwaitSweep(pub Position);
 rpc!(AwaitSweep, "store.await_sweep", Trusted, ());

@@ -51,7 +51,7 @@ impl Casualty {
     pub async fn assert_salvaged(&self, cluster: &TestCluster) -> Vec<ObjectRef> {
         cluster.until("the writer is settled", async || cluster.ledger().is_settled(self.writer)).await;
         let (admin, position) = (&cluster.admin, cluster.ledger().position());
-        admin.objects.wait_swept(position).await.unwrap();
+        admin.objects.wait_swept(position, cluster.leader().unwrap().replica().unwrap()).await;
         let mut homes = Vec::new();
         for (_, chunk, bytes) in &self.packs {
             let places = admin.index.locate(position, &[*chunk]).await.unwrap().remove(0);

@@ -140,7 +140,7 @@ impl Round<'_> {
         self.notes.retired.add(batch.iter().filter(|victim| retired.contains(&victim.pack.id)));
         self.has_unsaved_work = true;
         self.cluster.env.step("collect.retired").await;
-        self.cluster.objects.wait_swept(self.cluster.ledger.position()).await?;
+        self.cluster.objects.wait_swept(self.cluster.ledger.position(), self.replica).await;
         if self.notes.victims.is_empty() {
             return Ok(Stage::Done);
         }

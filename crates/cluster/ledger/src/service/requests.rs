@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, Position, Principal, Result, ensure, error};
+use cairn_core::{ErrorKind, Position, Principal, Result, Timestamp, ensure, error};
 use cairn_env::Router;
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
@@ -16,9 +16,10 @@ use crate::{
         Supersede, ToLeader, WhoLeads,
     },
     queries::{
-        GetLosses, GetMap, GetPosition, GetRecovery, HoldsUpMoves, ListAwaited, ListHosts, ListSnapshots,
-        Query, Summary, WhichOffered,
+        Awaited, GetLosses, GetMap, GetPosition, GetRecovery, HoldsUpMoves, ListAwaited, ListHosts,
+        ListSnapshots, Query, Summary, WhichOffered,
     },
+    waits::Purpose,
 };
 
 /// How long a request waits at a node that knows no leader, or is about to lead. Most elections end sooner.
@@ -61,7 +62,7 @@ impl LedgerService {
         self.on_leader(router, Self::query::<WhichOffered>);
         self.on_leader(router, Self::query::<GetLosses>);
         self.on_leader(router, Self::query::<HoldsUpMoves>);
-        self.on_leader(router, Self::query::<ListAwaited>);
+        self.on_leader(router, Self::list_awaited);
     }
 
     /// Serves `R` while this node leads, and otherwise redirects.
@@ -161,6 +162,19 @@ impl LedgerService {
     async fn query<Q: Query>(self: Arc<Self>, peer: Principal, query: Q) -> Result<Q::Reply> {
         self.raft.confirm().await?;
         query.answer(&self.replica.read(), peer)
+    }
+
+    async fn list_awaited(self: Arc<Self>, peer: Principal, query: ListAwaited) -> Result<Vec<Awaited>> {
+        let (writers, now) = (self.clone().query(peer, query).await?, self.env.wall_clock());
+        let nodes = self.replica.waits().named().into_iter().map(|wait| Awaited {
+            host: None,
+            began: Timestamp(now.0.saturating_sub(wait.began.elapsed().as_millis() as u64)),
+            awaits_salvage: matches!(wait.purpose, Purpose::Salvage(_)),
+            holds_up_moves: false,
+            holds_up_collection: matches!(wait.purpose, Purpose::Collection(_)),
+            node: Some((self.replica.name_of(wait.node), wait.purpose.text().into())),
+        });
+        Ok(nodes.chain(writers).collect())
     }
 
     /// It needs no quorum: a deposed leader can only renew a lease that no longer counts.

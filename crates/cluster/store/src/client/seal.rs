@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{NodeId, ObjectId, Position, Result, WriterId};
-use cairn_ledger::{ClusterMap, Group, Node, Writer};
+use cairn_ledger::{ClusterMap, Group, Node, Replica, Writer, waits::Purpose};
 use futures::future::join_all;
 
 use super::{Objects, objects::endpoint};
@@ -22,13 +22,15 @@ pub struct Listing {
 
 impl Objects {
     /// Seals a closed writer on every node of its groups, and gives the listings of those that answered.
-    pub async fn seal(&self, writer: &Writer) -> Result<BTreeMap<NodeId, Listing>> {
+    pub async fn seal(&self, writer: &Writer, replica: &Replica) -> Result<BTreeMap<NodeId, Listing>> {
         let closed = writer.closed.expect("only a closed writer is sealed");
         let map = &self.ledger.refresh_map().await?;
         let nodes: BTreeSet<NodeId> =
             writer.groups.iter().flat_map(Group::nodes).filter(|&node| !map.is_gone(node)).collect();
         let listings = nodes.into_iter().map(|node| async move {
-            self.seal_on(map, node, writer, closed).await.map(|listing| (node, listing))
+            let (purpose, sealing) =
+                (Purpose::Salvage("list a dead backup's packs"), self.seal_on(map, node, writer, closed));
+            replica.wait_on(node, purpose, sealing).await.map(|listing| (node, listing))
         });
         Ok(join_all(listings).await.into_iter().flatten().collect())
     }

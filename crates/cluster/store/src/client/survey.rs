@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::{Code, ErrorKind, GroupId, NodeId, ObjectId, ObjectRef, Position, Result, ensure};
-use cairn_ledger::{ClusterMap, Group};
+use cairn_core::{Code, Error, ErrorKind, GroupId, NodeId, ObjectId, ObjectRef, Position, Result, ensure};
+use cairn_ledger::{ClusterMap, Group, Replica, waits::Purpose};
 use futures::future::join_all;
 
 use super::{Objects, objects::endpoint};
@@ -87,13 +87,16 @@ impl Objects {
         Ok(counts)
     }
 
-    /// Waits until each node that is up has removed what was garbage at `position`. Silent nodes will do so
-    /// when they return.
-    pub async fn wait_swept(&self, position: Position) -> Result<()> {
-        let map = self.ledger.map().await?;
-        let nodes = map.members().filter(|node| node.up);
-        join_all(nodes.map(async |node| self.env.call(&node.endpoint(), &AwaitSweep(position)).await)).await;
-        Ok(())
+    /// Waits until each node that is up has removed what was garbage at `position`. Returns those that have failed
+    /// to, and why. They go on trying, as silent nodes do when they return.
+    pub async fn wait_swept(&self, position: Position, replica: &Replica) -> Vec<(NodeId, Error)> {
+        let nodes: Vec<_> = replica.read().map().members().filter(|node| node.up).cloned().collect();
+        let sweeps = nodes.into_iter().map(async |node| {
+            let sweep = async { self.env.call(&node.endpoint(), &AwaitSweep(position)).await };
+            let swept = replica.wait_on(node.id, Purpose::Collection("remove retired packs"), sweep).await;
+            Some((node.id, swept.err()?))
+        });
+        join_all(sweeps).await.into_iter().flatten().collect()
     }
 
     async fn ask_holders(

@@ -11,8 +11,8 @@ use std::{
 };
 
 use cairn_core::{
-    GroupId, LedgerId, NodeId, ObjectId, ObjectKind, Position, Principal, Result, WriterId,
-    envelope::Envelope,
+    Error, GroupId, LedgerId, NodeId, ObjectId, ObjectKind, Position, Principal, Result, WriterId,
+    envelope::Envelope, error,
 };
 use cairn_ledger::{Command, Ledger, LedgerClient};
 use parking_lot::Mutex;
@@ -40,8 +40,8 @@ pub struct Sweeper {
     unsettled: Mutex<BTreeSet<WriterId>>,
     /// The segments and snapshot records here. They are few beside the packs.
     listings: Mutex<BTreeSet<(ObjectKind, ObjectId)>>,
-    /// What was garbage at this position is gone.
-    swept: watch::Sender<Position>,
+    /// The position at which the last sweep began, and how it ended. If well, what was garbage then is gone.
+    swept: watch::Sender<(Position, Option<Error>)>,
     /// Ends the pause between two sweeps.
     is_awaited: Notify,
 }
@@ -76,35 +76,39 @@ impl Store {
             match self.trusts_ledger().await {
                 Ok(is_trusted) => break is_trusted,
                 Err(error) => {
-                    tracing::warn!(%error, "can't tell whether the ledger has gone back, so nothing is swept yet")
+                    tracing::warn!(%error, "can't tell whether the ledger has gone back, so nothing is swept yet");
+                    self.sweeper.swept.send_replace((Position(u64::MAX), Some(error)));
                 }
             }
-            // A collection mustn't wait for this node meanwhile.
-            self.sweeper.swept.send_replace(Position(u64::MAX));
             sleep(PAUSE * 300).await;
         };
         if !is_trusted {
-            tracing::error!(
+            let error = error!(
+                Invalid,
                 "the ledger is older than shards on this disk, so this node will remove nothing; run `cairn recover`"
             );
-            self.sweeper.swept.send_replace(Position(u64::MAX));
+            tracing::error!("{error}");
+            self.sweeper.swept.send_replace((Position(u64::MAX), Some(error)));
             return;
         }
         let mut seen = None;
         loop {
+            let began = self.replica.read().position();
             match self.sweep_once(seen.take()).await {
                 Ok(now) => {
-                    self.sweeper.swept.send_replace(now.position);
+                    self.sweeper.swept.send_replace((now.position, None));
                     let _ = timeout(PAUSE, self.sweeper.is_awaited.notified()).await;
                     self.replica.until(|ledger| ledger.position() > now.position).await;
                     seen = Some(now);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "can't sweep");
+                    // A collection mustn't wait for a node that can't delete.
+                    self.sweeper.swept.send_replace((began, Some(error.clone())));
                     sleep(PAUSE * 10).await;
                     while self.replica.differs() {
-                        // A collection mustn't wait for a node that won't delete.
-                        self.sweeper.swept.send_replace(self.replica.read().position());
+                        let position = self.replica.read().position();
+                        self.sweeper.swept.send_replace((position, Some(error.clone())));
                         sleep(PAUSE * 10).await;
                     }
                 }
@@ -119,10 +123,11 @@ impl Store {
     ) -> Result<()> {
         self.admit(peer)?;
         let mut swept = self.sweeper.swept.subscribe();
-        while *swept.borrow_and_update() < position {
+        while swept.borrow_and_update().0 < position {
             self.sweeper.is_awaited.notify_one();
             swept.changed().await.expect("the store holds the sender");
         }
+        swept.borrow().1.clone().map_or(Ok(()), Err)?;
         // A backup that follows a collection mustn't be refused on old news.
         if !self.disks.report() {
             let has_room =

@@ -1,14 +1,16 @@
 use cairn_core::{NodeId, ObjectRef};
 use cairn_ledger::{Command, Outcome};
-use cairn_store::Options;
+use cairn_store::{Options, messages::AwaitSweep};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, LARGE, MEDIUM, SECOND, on_cluster};
 
 /// How many shards of each object are left once the nodes have swept.
 async fn shards_left(cluster: &Cluster, objects: &[ObjectRef]) -> Vec<usize> {
-    let position = cluster.status().await.summary.position;
-    cluster.objects().wait_swept(position).await.unwrap();
+    let status = cluster.status().await;
+    for node in status.map.members().filter(|node| node.up) {
+        let _ = cluster.admin.env().call(&node.endpoint(), &AwaitSweep(status.summary.position)).await;
+    }
     cluster.objects().count_shards(objects, true).await.unwrap().iter().map(|count| count.sound).collect()
 }
 

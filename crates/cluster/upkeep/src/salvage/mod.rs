@@ -114,7 +114,7 @@ impl Salvager {
             current.filter(|group| !writer.groups.contains(group)).cloned().collect()
         };
         writer.groups.extend(moved);
-        let mut listings = self.objects.seal(&writer).await?;
+        let mut listings = self.objects.seal(&writer, &self.replica).await?;
         let ledger = self.replica.read();
         // A dead node that the admin has drained will never answer, and its drain waits for this writer.
         for node in ledger.map().nodes.iter().filter(|node| node.state != NodeState::Active && !node.up) {

@@ -248,7 +248,8 @@ fn a_node_that_has_lost_a_disk_is_no_witness() {
         cluster.admin.ledger.submit(Command::Close(casualty.writer)).await.unwrap();
         stop.reached().await;
         let writer = cluster.ledger().writer(casualty.writer).unwrap().clone();
-        let listings = cluster.admin.objects.seal(&writer).await.unwrap();
+        let listings =
+            cluster.admin.objects.seal(&writer, cluster.leader().unwrap().replica().unwrap()).await.unwrap();
         assert_eq!(listings.len(), 6);
         assert!(listings.iter().all(|(&node, listing)| listing.is_witness == (node != NODE)));
     });
