@@ -5,6 +5,7 @@ mod mapping;
 mod mounting;
 mod moving;
 mod patching;
+mod pinned;
 mod privacy;
 mod renaming;
 mod rig;

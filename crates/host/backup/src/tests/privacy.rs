@@ -10,17 +10,17 @@ use crate::privacy::PRIVATE_BYTES;
 
 impl Host {
     /// A host whose source everyone may reach, whatever the umask.
-    fn open_to_all() -> Self {
+    pub fn open_to_all() -> Self {
         let host = Self { source: tempfile::tempdir_in("/var/tmp").unwrap(), ..Self::new() };
         host.set_mode("", 0o755);
         host
     }
 
-    fn set_mode(&self, name: &str, mode: u32) {
+    pub fn set_mode(&self, name: &str, mode: u32) {
         fs::set_permissions(self.path(name), PermissionsExt::from_mode(mode)).unwrap();
     }
 
-    fn write_public(&self, name: &str, len: u64) {
+    pub fn write_public(&self, name: &str, len: u64) {
         self.write(name, noise(len, len as usize));
         self.set_mode(name, 0o644);
         Path::new(name).ancestors().skip(1).for_each(|folder| self.set_mode(folder.to_str().unwrap(), 0o755));
