@@ -19,7 +19,7 @@ use rustix::{
     io::{Errno, Result},
 };
 
-use super::inspect::{self, Status};
+use cairn_source::inspect::{self, Status};
 
 /// Directories nearer to `/` than this keep their descriptors until they are finished.
 const SHALLOW_DEPTH: usize = 16;

@@ -1,23 +1,17 @@
 //! Backing up: [`backup`] gives files to the loop in [`passes`], which commits the snapshot.
 //!
-//! The pass is a [`walk`] or a [`stream`]. It takes what is unchanged from the [`parent`] snapshot, whose
-//! trees the [`cache`] keeps at hand, cuts the rest into chunks ([`section`]) or [`patches`], and gives those to the session.
+//! A pass has [`stages`]. The [`walk`] finds what has changed since the parent snapshot, and builds the new tree. It
+//! asks [`read`] for each changed file, which gives the bytes to [`cut`], which gives chunks to the [`store`]. Each
+//! knows only those after it in this list, and all tell the [`report`] how they fare.
 
-mod cache;
-mod chunker;
-mod destination;
-mod file;
+mod access;
+mod cut;
 mod folder;
-mod inventory;
-mod outbox;
-mod parent;
-mod pass;
-mod patches;
-mod pipe;
-mod privacy;
-mod section;
+mod read;
+mod report;
 pub mod series;
-mod stream;
+mod stages;
+mod store;
 #[cfg(test)]
 mod tests;
 mod walk;
@@ -43,24 +37,24 @@ use cairn_format::{
     snapshot::{Details, Private, Public},
 };
 use cairn_restore::read::Tree;
-use cairn_source::{device, filter, inspect, mounts, page_cache, patterns, selection, trust};
-use parking_lot::Mutex;
-
-use self::{
-    cache::FileCache,
-    destination::Remote,
-    mounts::Mounts,
-    pass::Pass,
-    patches::{BaseCache, Days},
-    pipe::Pipes,
+pub use cairn_source::{filter::Filter, patterns::Patterns};
+use cairn_source::{
+    mounts::{self, Mounts},
     selection::Selection,
     trust::Trust,
-    walk::Scope,
 };
-pub use self::{
-    filter::Filter,
-    pass::{Counters, Flaw, Observer},
-    patterns::Patterns,
+use parking_lot::Mutex;
+
+pub use self::report::{Counters, Flaw, Observer};
+use self::{
+    cut::{BaseCache, Days},
+    read::Pipes,
+    stages::{Setup, Stages},
+    store::{
+        Remote,
+        cache::{self, FileCache},
+    },
+    walk::Scope,
 };
 use crate::series::{Job, Series};
 
@@ -124,8 +118,8 @@ impl Source {
     pub fn measure_bytes(&self) -> Option<u64> {
         let SourceKind::Files(files) = &self.kind else { return None };
         let counters = Counters::default();
-        let pass = Pass::new(HostKeys { fleet: Key([0; 32]), host: Key([0; 32]) }, 1 << 16, &counters);
-        walk::walk(&pass, &files.scope(None), 2).ok()?;
+        let setup = Setup::new(HostKeys { fleet: Key([0; 32]), host: Key([0; 32]) }, 1 << 16, &counters);
+        setup.run(|stages| walk::walk(stages, &files.scope(None), 2)).ok()?;
         Some(counters.bytes.load(Relaxed))
     }
 
@@ -142,15 +136,15 @@ impl Source {
     }
 
     /// Returns the snapshot's root.
-    fn read(&self, pass: &Pass, cache_folder: Option<&Path>, cores: usize) -> Result<ChunkRef> {
+    fn read(&self, stages: &Stages, cache_folder: Option<&Path>, cores: usize) -> Result<ChunkRef> {
         match &self.kind {
             SourceKind::Files(files) => {
                 let own_cache =
                     cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
                 let most_threads = cores.clamp(2, MOST_THREADS) as u32;
-                walk::walk(pass, &files.scope(own_cache), most_threads)
+                walk::walk(stages, &files.scope(own_cache), most_threads)
             }
-            SourceKind::Stream(stream) => stream::save(pass, &self.paths[0], &mut **stream.lock()),
+            SourceKind::Stream(stream) => walk::save_stream(stages, &self.paths[0], &mut **stream.lock()),
         }
     }
 }
@@ -236,8 +230,7 @@ impl passes::Source for Reading<'_> {
         let remote = Arc::new(Remote::new(attempt.clone()));
         let parent = attempt.parent().filter(|_| !reread);
         let map = self.cluster.ledger.map().await?;
-        // No other host reads a private chunk, so these needn't wait until every host has been upgraded.
-        let (chunk_bytes, has_private_chunks) = (map.settings.chunk_bytes, map.client_level >= Level::SECOND);
+        let (chunk_bytes, level) = (map.settings.chunk_bytes, map.client_level);
         let (source, observer, destination) =
             (self.request.source.clone(), self.observer.clone(), remote.clone());
         let (folder, source_id, cores) =
@@ -254,19 +247,20 @@ impl passes::Source for Reading<'_> {
         let pass = move || -> Result<_> {
             let cache = FileCache::of(&folder, source_id).ok();
             let bases = BaseCache::new(&folder, base_cache_bytes, dry_run);
-            let mut pass = Pass::new(keys, chunk_bytes, &*observer);
-            (pass.destination, pass.parent, pass.cache) = (Some(&*destination as _), parent, cache.as_ref());
-            (pass.trust, pass.pipes) = (trust, pipes);
-            pass.has_private_chunks = has_private_chunks;
-            (pass.bases, pass.days) = (has_patches.then_some(&bases), days);
-            let root = source.read(&pass, Some(&folder), cores)?;
+            let mut setup = Setup::new(keys, chunk_bytes, &*observer);
+            (setup.destination, setup.parent, setup.cache) =
+                (Some(&*destination as _), parent, cache.as_ref());
+            (setup.trust, setup.pipes) = (trust, pipes);
+            setup.level = level;
+            (setup.bases, setup.days) = (has_patches.then_some(&bases), days);
+            let root = setup.run(|stages| source.read(stages, Some(&folder), cores))?;
             if days.today != days.of_parent || !has_patches {
                 bases.tidy();
             }
             if let Some(Err(error)) = cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root)) {
                 tracing::debug!(%error, "the file cache wasn't compacted");
             }
-            Ok((root, pass.trust.record()))
+            Ok((root, setup.trust.record()))
         };
         let (root, uptime) = tokio::select! {
             read = self.cluster.env.blocking(pass) => read?,

@@ -16,7 +16,7 @@ use rustix::{
 };
 
 use super::*;
-use crate::{inspect::Status, trust::Clock};
+use cairn_source::{inspect::Status, trust::Clock};
 
 /// The first page of a file. Its descriptor is closed.
 struct Page(*mut u8);

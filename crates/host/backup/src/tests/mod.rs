@@ -27,7 +27,7 @@ use cairn_format::{
 };
 use tempfile::TempDir;
 
-use super::{destination::Destination, *};
+use super::{store::Destination, *};
 
 const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
 /// Which makes a section 512 KiB.
@@ -115,7 +115,7 @@ struct Host {
     /// For the next pass, in place of what the last one recorded.
     trust: Option<Trust>,
     uptime: Vec<u8>,
-    has_private_chunks: bool,
+    level: Level,
     base_cache_bytes: u64,
     days: Days,
 }
@@ -131,7 +131,7 @@ impl Host {
             on_open: None,
             trust: None,
             uptime: Vec::new(),
-            has_private_chunks: true,
+            level: Level::NEWEST,
             base_cache_bytes: 1 << 30,
             days: Days::default(),
         }
@@ -159,14 +159,15 @@ impl Host {
         let record = Record { on_open: Mutex::new(self.on_open.take()), ..Record::default() };
         let cache = FileCache::of(self.cache.path(), SourceId(1)).ok();
         let bases = BaseCache::new(self.cache.path(), Some(self.base_cache_bytes), false);
-        let mut pass = Pass::new(KEYS, CHUNK_BYTES, &record);
-        (pass.bases, pass.days) = (Some(&bases), self.days);
-        (pass.destination, pass.parent, pass.cache) = (Some(&self.store as _), self.parent, cache.as_ref());
-        pass.trust =
+        let mut setup = Setup::new(KEYS, CHUNK_BYTES, &record);
+        (setup.bases, setup.days) = (Some(&bases), self.days);
+        (setup.destination, setup.parent, setup.cache) =
+            (Some(&self.store as _), self.parent, cache.as_ref());
+        setup.trust =
             self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime, Duration::ZERO));
-        pass.has_private_chunks = self.has_private_chunks;
-        let root = source.read(&pass, Some(self.cache.path()), 8)?;
-        self.uptime = pass.trust.record();
+        setup.level = self.level;
+        let root = setup.run(|stages| source.read(stages, Some(self.cache.path()), 8))?;
+        self.uptime = setup.trust.record();
         cache.inspect(|cache| cache.tidy(root).unwrap());
         self.parent = Some(Parent { root, is_whole: true });
         let mut read = record.read.into_inner();

@@ -6,7 +6,7 @@ use cairn_restore::read::{FirstNames, Identity};
 use rustix::fs::{XattrFlags, setxattr};
 
 use super::*;
-use crate::privacy::PRIVATE_BYTES;
+use crate::cut::sharing::PRIVATE_BYTES;
 
 impl Host {
     /// A host whose source everyone may reach, whatever the umask.
@@ -76,11 +76,11 @@ fn a_file_becomes_private_when_a_folder_above_it_is_closed_or_the_level_rises() 
     ["home/one-chunk", "other/public", "secret"].iter().for_each(|name| host.write_public(name, 300));
     host.write_public("home/inner/many-chunks", 50_000);
     host.set_mode("secret", 0o600);
-    host.has_private_chunks = false;
+    host.level = Level::FIRST;
     host.back_up();
     assert_eq!(host.private_names(), [""; 0]);
 
-    host.has_private_chunks = true;
+    host.level = Level::SECOND;
     assert_eq!(host.back_up().read, ["secret"]);
     host.set_mode("home", 0o700);
     assert_eq!(host.back_up().read, ["many-chunks", "one-chunk"]);

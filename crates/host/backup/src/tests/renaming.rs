@@ -136,7 +136,8 @@ fn leaves_are_amended_only_at_level_two_and_beside_a_whole_parent() {
     for (night, (is_level_two, is_whole)) in
         [(false, true), (true, true), (true, false)].into_iter().enumerate()
     {
-        (host.has_private_chunks, host.parent.as_mut().unwrap().is_whole) = (is_level_two, is_whole);
+        host.level = if is_level_two { Level::SECOND } else { Level::FIRST };
+        host.parent.as_mut().unwrap().is_whole = is_whole;
         rename(&host, &format!("a/{night}/file-{night}"), &format!("a/{night}/file-{night}:2,S"));
         back_up(&mut host);
         assert_eq!(has_amendments(&host), is_level_two && is_whole);

@@ -10,6 +10,7 @@ use std::{
 use rustix::fs::{Advice, CWD, FallocateFlags, Mode, fadvise, fallocate, mkfifoat};
 
 use super::{rig::Rig, *};
+use cairn_source::{inspect, page_cache, trust};
 
 #[test]
 fn a_new_image_with_the_old_timestamps_is_read() {

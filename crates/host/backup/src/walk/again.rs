@@ -7,14 +7,15 @@ use cairn_format::tree::{Entry, Kind};
 use rustix::fs::FileType;
 
 use super::{
-    Worker,
-    directory::SMALL_FILE_BYTES,
+    job::SMALL_FILE_BYTES,
     moment::Birth,
     names::Hint,
     old::OldListing,
     sight::{Seen, Sight, Site},
+    worker::Worker,
 };
-use crate::{folder::Folder, inspect::Status};
+use crate::folder::Folder;
+use cairn_source::inspect::Status;
 
 /// From this look on, large files that were created during the backup are left to the next one. They could
 /// arrive faster than they are read.
@@ -164,7 +165,7 @@ impl<'a> Worker<'_, 'a> {
 
     /// Takes an entry, and all below it, out of the snapshot's totals.
     fn give_up(&self, folder: &Folder, old: Entry, is_saved_elsewhere: bool) {
-        let (name, counters) = (old.name.clone(), self.pass.observer.counters());
+        let (name, counters) = (old.name.clone(), self.stages.report.observer.counters());
         // What a folder held when it was saved may have left it before it was saved again.
         let mut is_setback = !is_saved_elsewhere && !is_folder(&old);
         let (mut listings, mut next) = (Vec::new(), Some(old));

@@ -17,7 +17,7 @@ use cairn_format::{
     tree::{DirectoryBuilder, Entry, Kind, OldLeaf},
 };
 
-use super::{MOST_RUNS_AHEAD, threads::Mutex};
+use super::threads::{MOST_RUNS_AHEAD, Mutex};
 
 /// How many of the parent's nodes a directory remembers. It covers the leaves around the current run.
 const REUSABLE_NODES: usize = 128;

@@ -13,91 +13,32 @@ use rustix::{
 };
 
 use super::{
-    Found, Job, Slot, Worker,
     again::Verdict,
     assembly::{Assembly, OpenRun, Target},
+    job::{Found, Job, SMALL_FILE_BYTES, Slot},
+    listing::{Listing, Name},
     looks::Look,
     moment::{Birth, Moment},
-    names::{Hint, Page},
-    old::{OldListing, OldTrees},
+    names::Page,
+    old::OldListing,
     scope::Standing,
     sight::{Seen, Sight, Site},
+    worker::Worker,
 };
-use crate::{
-    folder::Folder,
+use crate::{access, folder::Folder};
+use cairn_source::{
     inspect::{self, Status},
     patterns::Progress,
-    privacy,
 };
 
-/// The names that one job deals with.
-const RUN_NAMES: usize = 64;
-/// A larger file gets jobs of its own.
-pub const SMALL_FILE_BYTES: u64 = 256 << 10;
 /// The rough cost of a name with a warm page cache, by which the pool grows.
 const NAME_NANOSECONDS: u64 = 1200;
-
-/// The names of a directory that no job has taken yet.
-pub struct Listing<'a> {
-    folder: Arc<Folder>,
-    standing: Standing<'a>,
-    progress: Progress,
-    names: Page,
-    /// If not, `names` is empty, or holds only those on the way to the paths asked for.
-    is_listed: bool,
-    old: OldListing,
-    /// Whether `old` is from the last look. All its names are then dealt out, whether they are listed or not.
-    was_saved: bool,
-    assembly: Arc<Assembly<Box<Listing<'a>>>>,
-    next_run: u64,
-}
-
-pub struct Name {
-    pub name: Vec<u8>,
-    pub hint: Hint,
-    /// What the parent snapshot, or the last look, has under it.
-    pub old: Option<Entry>,
-    /// Failing that, a neighbour there that it may replace.
-    pub similar: Option<Box<Entry>>,
-}
 
 /// A directory that was just opened.
 struct Opened {
     folder: Arc<Folder>,
     names: Page,
     is_listed: bool,
-}
-
-impl Listing<'_> {
-    fn next_name(&mut self, trees: &OldTrees) -> Option<Name> {
-        let is_old_next = self.was_saved
-            && self.old.peek(trees).is_some_and(|old| match self.names.peek() {
-                Some(listed) => old < listed,
-                None => self.names.is_finished(),
-            });
-        if is_old_next {
-            let old = self.old.pop(trees)?;
-            return Some(Name { name: old.name.clone(), hint: Hint::NONE, old: Some(old), similar: None });
-        }
-        let (name, hint) = self.names.pop()?;
-        let old = self.old.take(trees, &name);
-        let similar = if old.is_none() { self.old.similar(&name) } else { None };
-        Some(Name { name, hint, old, similar })
-    }
-
-    /// Also returns whether names are left for another run.
-    fn deal(&mut self, trees: &OldTrees) -> (Vec<Name>, OpenRun<Box<Self>>, bool) {
-        let mut names = Vec::with_capacity(self.names.len().min(RUN_NAMES));
-        names.extend(std::iter::from_fn(|| self.next_name(trees)).take(RUN_NAMES));
-        if names.is_empty() {
-            // The old node for an empty directory is reusable too.
-            self.old.peek(trees);
-        }
-        let has_more = !self.names.is_finished() || self.was_saved && self.old.peek(trees).is_some();
-        let run = self.assembly.begin_run(self.next_run, names.len(), self.old.take_lately_read(), !has_more);
-        self.next_run += 1;
-        (names, run, has_more)
-    }
 }
 
 impl<'a> Worker<'_, 'a> {
@@ -128,7 +69,7 @@ impl<'a> Worker<'_, 'a> {
         // Within the tick of its last change, another would leave the same ctime.
         let changes_show = must_list
             && standing.is_wanted
-            && (self.pass.trust.clock.has_left(ctime) || Moment::now().is_far_before(ctime));
+            && (self.stages.trust.clock.has_left(ctime) || Moment::now().is_far_before(ctime));
         let (folder, (names, is_listed)) = Folder::open(above, name, flags, |directory| {
             Ok(match must_list.then(|| self.scope.chosen_names(directory, standing)) {
                 Some(None) => {
@@ -174,7 +115,7 @@ impl<'a> Worker<'_, 'a> {
         let is_unchanged = |old: &Entry| {
             let open = folder.descriptor();
             open.is_ok_and(|open| {
-                self.pass.trust.within(open.as_fd(), &status).is_unchanged(b".", &status, old)
+                self.stages.trust.within(open.as_fd(), &status).is_unchanged(b".", &status, old)
             })
         };
         let (xattrs, stamped) = match old.filter(is_unchanged) {
@@ -189,7 +130,7 @@ impl<'a> Worker<'_, 'a> {
         };
         folder
             .public
-            .get_or_init(|| privacy::is_public_folder(&above, folder, &xattrs, standing.follows_symlink));
+            .get_or_init(|| access::is_public_folder(&above, folder, &xattrs, standing.follows_symlink));
         self.note_folder_saved(&above, &name, folder, stamped, old_top.is_none());
         let target = Target::Entry(slot, Box::new(move |kind| status.entry(name, kind, xattrs, stamped)));
         self.begin(opened, standing, progress, old_top, target);
@@ -249,7 +190,7 @@ impl<'a> Worker<'_, 'a> {
         if descriptor.is_none() {
             listing.names = Page::default();
         }
-        if self.pass.is_stopped() || self.old_trees.has_lost_node() {
+        if self.stages.report.is_stopped() || self.old_trees.has_lost_node() {
             (listing.names, listing.was_saved) = (Page::default(), false);
         }
         let (names, mut run, has_more) = listing.deal(self.old_trees);
@@ -275,10 +216,14 @@ impl<'a> Worker<'_, 'a> {
 
     /// Finishes what is quick, and returns jobs for the rest.
     fn examine(&mut self, site: &Site<'_, 'a>, mut names: Vec<Name>, run: &mut Run<'a>) -> Vec<Job<'a>> {
-        self.pass.doubt_lost_files(names.iter_mut().filter_map(|name| name.old.as_mut()));
+        names
+            .iter_mut()
+            .filter_map(|name| name.old.as_mut())
+            .for_each(|old| self.stages.cutter.doubt_old_patches(old));
+        self.stages.parent.doubt_lost_files(names.iter_mut().filter_map(|name| name.old.as_mut()));
         let (mut jobs, mut unread_files, mut unread_bytes) = (Vec::new(), 0, 0);
         self.read_ahead.before_examining(site.folder.status.device, names.iter().map(|name| name.hint.inode));
-        let trust = self.pass.trust.within(site.directory, &site.folder.status);
+        let trust = self.stages.trust.within(site.directory, &site.folder.status);
         for Name { name, hint, old, similar } in names {
             let seen = match self.see(site, &name, hint) {
                 Sight::Seen(seen) => seen,
@@ -297,9 +242,10 @@ impl<'a> Worker<'_, 'a> {
             let is_unchanged = status.file_type != FileType::Directory
                 && !is_stream(&seen)
                 && old.as_ref().is_some_and(|old| {
-                    trust.is_unchanged(&name, status, old) && !self.pass.is_exposed(site.folder, old)
+                    trust.is_unchanged(&name, status, old)
+                        && !self.stages.cutter.is_exposed(old, || access::is_public_entry(site.folder, old))
                 });
-            if is_unchanged || (is_file && self.pass.destination.is_none()) {
+            if is_unchanged || (is_file && self.stages.only_counts()) {
                 unread_files += u64::from(is_file);
                 unread_bytes += if is_file { status.size } else { 0 };
                 run.push(old.map(|old| status.entry(name, old.kind, old.xattrs, true)));
@@ -307,7 +253,7 @@ impl<'a> Worker<'_, 'a> {
                 jobs.extend(self.read(site, name, seen, (old, similar), run));
             }
         }
-        self.pass.count(unread_files, unread_bytes);
+        self.stages.report.count(unread_files, unread_bytes);
         jobs
     }
 

@@ -3,37 +3,30 @@
 use std::{
     io, mem,
     ops::Range,
-    os::{
-        fd::{AsFd, BorrowedFd},
-        unix::ffi::OsStringExt,
-    },
+    os::{fd::BorrowedFd, unix::ffi::OsStringExt},
     sync::Arc,
 };
 
-use cairn_format::tree::{Entry, Kind, Stamp};
+use cairn_format::tree::{Entry, Extent, Kind, Stamp};
 use parking_lot::Mutex;
 
-use super::{Found, Job, Slot, Worker};
-use crate::{
-    file::{OpenFile, Part},
-    folder::Folder,
-    inspect::{self, Status},
+use super::{
+    job::{BigFile, Found, Job, Sections, Slot},
+    worker::Worker,
 };
+use crate::{
+    folder::Folder,
+    read::{OpenFile, Part, Wanted},
+};
+use cairn_source::inspect::{self, Status};
 
 /// Rough costs with a warm page cache, by which the pool grows.
 const FILE_NANOSECONDS: u64 = 5000;
 const BYTES_PER_NANOSECOND: u64 = 2;
 
-pub struct BigFile<'a> {
-    file: OpenFile,
-    found: Found<'a>,
-    state: Mutex<Sections<'a>>,
-}
-
-struct Sections<'a> {
-    read: Vec<io::Result<Part>>,
-    unread_bytes: u64,
-    slot: Option<Slot<'a>>,
+fn wanted(Found { folder, name, status, standing, .. }: &Found, old: Option<Extent>) -> Wanted {
+    let (file_type, follows_symlink) = (status.file_type, standing.follows_symlink);
+    Wanted { folder: folder.clone(), name: name.clone(), file_type, follows_symlink, old }
 }
 
 impl<'a> Worker<'_, 'a> {
@@ -65,8 +58,8 @@ impl<'a> Worker<'_, 'a> {
         self.moves.note_caught(folder, inode);
     }
 
-    fn finish(&mut self, found: &Found, file: &OpenFile, parts: io::Result<Vec<Part>>) -> Option<Entry> {
-        let entry = file.finish(self.pass, &mut self.outbox, &mut self.buffer, parts);
+    fn finish(&mut self, found: &Found, file: &OpenFile<'a>, parts: io::Result<Vec<Part>>) -> Option<Entry> {
+        let entry = file.finish(&mut self.outbox, &mut self.buffer, parts);
         match &entry {
             Some(entry) => self.note_saved(&found.folder, file.status(), entry),
             None => drop(self.moves.note_flaw(&found.folder, &found.name)),
@@ -74,19 +67,12 @@ impl<'a> Worker<'_, 'a> {
         entry
     }
 
-    fn open_file(&self, found: &Found) -> Option<OpenFile> {
-        if self.pass.is_stopped() {
+    fn open_file(&self, found: &Found) -> Option<OpenFile<'a>> {
+        if self.stages.report.is_stopped() {
             return None;
         }
-        let old = self.old_extent(found);
         let Found { folder, name, status, standing, .. } = found;
-        let file = OpenFile::open(
-            self.pass,
-            folder,
-            name.clone(),
-            (status.file_type, standing.follows_symlink),
-            old,
-        );
+        let file = OpenFile::open(self.stages.reader, wanted(found, self.old_extent(found)));
         let file = file.map_err(|cause| self.unreadable(folder, name, *standing, status, cause)).ok()?;
         if file.status().stamp.inode != status.stamp.inode {
             self.moves.note_escape(folder, name, status.stamp.inode);
@@ -94,21 +80,18 @@ impl<'a> Worker<'_, 'a> {
         Some(file)
     }
 
-    fn read_part(&mut self, file: &OpenFile, range: Range<u64>) -> io::Result<Part> {
-        let part = file.read(self.pass, &mut self.outbox, &mut self.buffer, range)?;
-        self.pass.count(0, part.content.size());
+    fn read_part(&mut self, file: &OpenFile<'a>, range: Range<u64>) -> io::Result<Part> {
+        let part = file.read(&mut self.outbox, &mut self.buffer, range)?;
+        self.stages.report.count(0, part.content.size());
         Ok(part)
     }
 
     pub fn read_pipe(&mut self, slot: Slot<'a>, found: Found) {
-        let Found { folder, name, status, old, standing, .. } = found;
-        let old = old.and_then(|old| old.kind.extent());
-        let content = folder.descriptor().map_err(io::Error::from).and_then(|open| {
-            let place = (open.as_fd(), &name[..], standing.follows_symlink);
-            self.pass.pipes.read(self.pass, &mut self.outbox, place, old)
-        });
+        let wanted = wanted(&found, found.old.as_ref().and_then(|old| old.kind.extent()));
+        let content = self.stages.pipes.read(self.stages.reader, &mut self.outbox, wanted);
+        let Found { folder, name, status, standing, .. } = found;
         let content = content.map_err(|cause| self.unreadable(&folder, &name, standing, &status, cause)).ok();
-        self.pass.count(content.is_some().into(), 0);
+        self.stages.report.count(content.is_some().into(), 0);
         let entry = content.map(|content| status.entry(name, Kind::File(content), Vec::new(), false));
         self.with_tools(|tools| slot.fill(entry, tools));
     }
@@ -131,10 +114,10 @@ impl<'a> Worker<'_, 'a> {
     pub fn read_section(&mut self, big: Arc<BigFile<'a>>, offset: u64) {
         let file = &big.file;
         let is_futile =
-            self.pass.is_stopped() || big.state.lock().read.last().is_some_and(|part| part.is_err());
-        let range = if is_futile { offset..file.size() } else { file.range_from(self.pass, offset) };
+            self.stages.report.is_stopped() || big.state.lock().read.last().is_some_and(|part| part.is_err());
+        let range = if is_futile { offset..file.size() } else { file.range_from(offset) };
         let len = range.end - range.start;
-        self.hand.expect(len.min(self.pass.chunker.section_bytes()) / BYTES_PER_NANOSECOND);
+        self.hand.expect(len.min(self.stages.cutter.chunker.section_bytes()) / BYTES_PER_NANOSECOND);
         if range.end < file.size() {
             self.hand.push(Job::Section(big.clone(), range.end));
         }

@@ -5,13 +5,12 @@
 //! hides any write. Renaming a folder touches nothing inside it, so those names are compared by stamp as usual.
 
 use std::{
-    collections::VecDeque,
     os::fd::{AsFd, BorrowedFd},
     sync::Arc,
 };
 
 use cairn_format::{
-    chunk::{ChunkKind, ChunkRef},
+    chunk::ChunkRef,
     tree::{Entry, Extent, Kind, Time},
 };
 use rustix::{
@@ -19,36 +18,9 @@ use rustix::{
     io::Errno,
 };
 
-use super::{Found, Worker, directory::SMALL_FILE_BYTES, looks::Look};
-use crate::{folder::Folder, inspect::Status, inventory::Namesake, series::without_digits};
-
-/// Enough for one night's dumps, if their names begin with the date.
-const NEIGHBOURS: usize = 32;
-
-/// The last folders and large files that the walk has passed in a stored directory.
-#[derive(Default)]
-pub struct Neighbours(VecDeque<Entry>);
-
-impl Neighbours {
-    pub fn note(&mut self, entry: &Entry) {
-        if may_be_replaced(entry) {
-            self.0.drain(..self.0.len().saturating_sub(NEIGHBOURS - 1));
-            self.0.push_back(entry.clone());
-        }
-    }
-
-    /// `next` is the stored entry that follows `name`.
-    pub fn like(&self, name: &[u8], next: Option<&Entry>) -> Option<Box<Entry>> {
-        let mut entries = self.0.iter().rev().chain(next.filter(|next| may_be_replaced(next)));
-        entries.find(|entry| without_digits(&entry.name).eq(without_digits(name))).cloned().map(Box::new)
-    }
-}
-
-fn may_be_replaced(entry: &Entry) -> bool {
-    let is_large =
-        entry.size() > SMALL_FILE_BYTES && entry.chunk().is_some_and(|top| top.kind == ChunkKind::Tree);
-    is_large || matches!(entry.kind, Kind::Directory(_))
-}
+use super::{job::Found, looks::Look, worker::Worker};
+use crate::{folder::Folder, store::Namesake};
+use cairn_source::inspect::Status;
 
 fn listing_of(entry: &Entry) -> Option<ChunkRef> {
     if let Kind::Directory(listing) = entry.kind { Some(listing) } else { None }
@@ -59,7 +31,7 @@ impl Worker<'_, '_> {
     pub fn old_extent(&self, found: &Found) -> Option<Extent> {
         let size = found.status.size;
         // A smaller file is one chunk at most, which is found by its id.
-        let may_have_parts = size > self.pass.chunker.mean_bytes() as u64 / 2;
+        let may_have_parts = size > self.stages.cutter.chunker.mean_bytes() as u64 / 2;
         let renamed = if may_have_parts { self.renamed(found) } else { Vec::new() };
         let similar = || found.similar.as_deref().filter(|old| (size / 2..size * 2).contains(&old.size()));
         let mut entries = renamed.iter().map(|old| &old.entry).chain(&found.old).chain(similar());
@@ -75,7 +47,10 @@ impl Worker<'_, '_> {
         }
         let moved = self.renamed(found).into_iter().find_map(|old| {
             listing_of(&old.entry).filter(|_| {
-                self.pass.old_path(&old).is_some_and(|path| shares_mount(above, &path) == Some(true))
+                self.stages
+                    .inventory
+                    .old_path(&old)
+                    .is_some_and(|path| shares_mount(above, &path) == Some(true))
             })
         });
         moved.or(by_name).or_else(|| {
@@ -91,7 +66,7 @@ impl Worker<'_, '_> {
         if has_stayed || self.moves.look != Look::First {
             return Vec::new();
         }
-        let mut namesakes = self.pass.namesakes(inode);
+        let mut namesakes = self.stages.inventory.namesakes(inode);
         if !namesakes.is_empty() {
             let born = folder.descriptor().ok().and_then(|open| birth_of(open.as_fd(), name));
             namesakes.retain(|old| is_same_file(&old.entry, status, born));

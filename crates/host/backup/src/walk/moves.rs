@@ -18,7 +18,8 @@ use super::{
     looks::{Look, Outcome},
     moment::Moment,
 };
-use crate::{folder::Folder, inspect::Status};
+use crate::folder::Folder;
+use cairn_source::inspect::Status;
 
 /// At most some 6 MB for each table. It just fills a hash table of a power of two.
 const MOST_ROWS: usize = 114_000;

@@ -8,7 +8,7 @@ use std::{
     vec,
 };
 
-use cairn_core::ChunkId;
+use cairn_core::{ChunkId, Level};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     tree::{Branch, DirectoryNode, Entry, OldLeaf},
@@ -16,8 +16,8 @@ use cairn_format::{
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{assembly::LatelyRead, forerunner::Neighbours, moment::Moment};
-use crate::{cache::FileCache, pass::Pass};
+use super::{assembly::LatelyRead, moment::Moment, neighbours::Neighbours};
+use crate::{stages::Stages, store::cache::FileCache};
 
 /// How much of its new nodes a pass keeps in memory, with a file cache and without one. A megabyte lists some
 /// 7,000 files.
@@ -28,7 +28,7 @@ const MOST_LEAVES: usize = 64;
 
 /// Where the nodes of stored directories are found.
 pub struct OldTrees<'a> {
-    pass: &'a Pass<'a>,
+    stages: &'a Stages<'a>,
     /// The cluster can't give back a new node until its pack is full.
     new: Mutex<NewNodes>,
     /// The file cache, loaded again to take in the new nodes that didn't fit in memory.
@@ -45,13 +45,19 @@ struct NewNodes {
 }
 
 impl<'a> OldTrees<'a> {
-    pub fn new(pass: &'a Pass<'a>) -> Self {
-        Self { pass, new: Mutex::default(), reloaded: None, is_first_look: true, has_lost_node: false.into() }
+    pub fn new(stages: &'a Stages<'a>) -> Self {
+        Self {
+            stages,
+            new: Mutex::default(),
+            reloaded: None,
+            is_first_look: true,
+            has_lost_node: false.into(),
+        }
     }
 
     pub fn keep(&self, nodes: &[Chunk]) {
-        let room = if self.pass.cache.is_some() { KEPT_BYTES } else { KEPT_BYTES_WITHOUT_CACHE };
-        for node in nodes.iter().filter(|_| self.pass.destination.is_some()) {
+        let room = if self.stages.parent.cache.is_some() { KEPT_BYTES } else { KEPT_BYTES_WITHOUT_CACHE };
+        for node in nodes.iter().filter(|_| !self.stages.only_counts()) {
             let mut new = self.new.lock();
             new.has_overflowed |= new.bytes > room;
             if !new.has_overflowed && new.nodes.insert(node.id(), node.clone()).is_none() {
@@ -62,7 +68,7 @@ impl<'a> OldTrees<'a> {
 
     pub fn begin_later_look(&mut self) {
         self.is_first_look = false;
-        if let Some(cache) = self.pass.cache.filter(|_| self.new.get_mut().has_overflowed) {
+        if let Some(cache) = self.stages.parent.cache.filter(|_| self.new.get_mut().has_overflowed) {
             (self.reloaded, self.new) = (cache.reload().ok(), Mutex::default());
         }
     }
@@ -78,9 +84,9 @@ impl<'a> OldTrees<'a> {
             in_memory.or_else(|| self.reloaded.as_ref()?.get(&reference))
         };
         match self.is_first_look {
-            true => self.pass.old_node(reference),
+            true => self.stages.parent.old_node(reference),
             false if self.has_lost_node() => None,
-            false => new().or_else(|| self.pass.old_node(reference)),
+            false => new().or_else(|| self.stages.parent.old_node(reference)),
         }
     }
 
@@ -109,7 +115,7 @@ impl<'a> OldTrees<'a> {
     /// Amendments came with level 2, as private chunks did. A base refers to chunks that the walk never looks at, so
     /// a parent that may have lost some gives none (rule 18).
     fn may_amend(&self) -> bool {
-        self.pass.has_private_chunks && self.pass.parent.is_none_or(|parent| parent.is_whole)
+        self.stages.level >= Level::SECOND && self.stages.parent.parent.is_none_or(|parent| parent.is_whole)
     }
 }
 
@@ -153,7 +159,7 @@ impl OldListing {
                 None => continue,
             }
             match trees.is_first_look {
-                true => self.lately_read.reusable.extend(trees.pass.reusable(vec![reference])),
+                true => self.lately_read.reusable.extend(trees.stages.parent.reusable(vec![reference])),
                 false => self.lately_read.reusable.push(reference.id),
             }
         }

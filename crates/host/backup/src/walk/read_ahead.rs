@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::{Advice, fadvise};
 
-use crate::{device, page_cache};
+use cairn_source::{device, page_cache};
 
 /// Disks that limit their operations count a request of this size as one, and the kernel reads as many inodes ahead.
 const WINDOW_BYTES: u64 = 128 << 10;

@@ -31,6 +31,9 @@ mod threads {
         thread::{Scope, scope},
     };
 
+    /// Few enough for a directory's runs to be paused.
+    pub const MOST_RUNS_AHEAD: u64 = 2;
+
     pub struct Mutex<T>(shuttle::sync::Mutex<T>);
 
     impl<T> Mutex<T> {
@@ -54,8 +57,6 @@ mod threads {
 }
 
 const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
-/// Few enough for a directory's runs to be paused.
-const MOST_RUNS_AHEAD: u64 = 2;
 /// How many runs a directory has at each depth. A run has a quick name, a slow one and a directory.
 const RUNS: [u64; 3] = [4, 1, 0];
 

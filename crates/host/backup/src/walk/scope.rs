@@ -3,7 +3,7 @@
 use std::os::fd::BorrowedFd;
 
 use super::names::Page;
-use crate::{
+use cairn_source::{
     filter::{self, CACHE_TAG_NAME, Filter},
     mounts::Mounts,
     selection::Selection,

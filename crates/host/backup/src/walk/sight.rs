@@ -10,8 +10,9 @@ use std::{
 use cairn_format::tree::{DirectoryBuilder, Entry, Kind, Time};
 use rustix::fs::FileType;
 
-use super::{Worker, names::Hint, scope::Standing};
-use crate::{folder::Folder, inspect::Status, patterns::Progress};
+use super::{names::Hint, scope::Standing, worker::Worker};
+use crate::folder::Folder;
+use cairn_source::{inspect::Status, patterns::Progress};
 
 const BTRFS_MAGIC: u32 = 0x9123_683e;
 /// The inode of a subvolume's root, and that of the empty folder which stands for one in a snapshot.
@@ -118,7 +119,7 @@ impl<'a> Worker<'_, 'a> {
 
     fn mount_point(&mut self, site: &Site, name: &[u8]) -> Entry {
         let mut nodes = Vec::new();
-        let kind = Kind::Directory(DirectoryBuilder::default().finish(&self.pass.keys, &mut nodes));
+        let kind = Kind::Directory(DirectoryBuilder::default().finish(&self.stages.keys, &mut nodes));
         self.with_tools(|tools| (tools.store)(nodes));
         let mut entry = site.folder.status.entry(name.to_vec(), kind, Vec::new(), false);
         // Failing its own, it gets the owner of the folder above, and nobody else may enter it.

@@ -1,7 +1,4 @@
-//! Decides which files stay out of sharing between hosts.
-//!
-//! Any host can name a shared chunk from its content, so it can test guesses at a password in a file that it
-//! otherwise knows. Small files that not everyone on their own host may read therefore get private chunks.
+//! Finds out whether every user of this host may read a file.
 
 use std::{
     fs::File,
@@ -14,8 +11,7 @@ use std::{
 
 use cairn_format::{
     acl::{self, ACCESS_ACL},
-    chunk::Sharing,
-    tree::{Entry, Extent, Xattr},
+    tree::{Entry, Xattr},
 };
 use rustix::{
     buffer::spare_capacity,
@@ -23,36 +19,15 @@ use rustix::{
     io::{Errno, Result},
 };
 
-use super::{
-    folder::Folder,
-    inspect::{self, Status},
-    pass::Pass,
-};
-
-/// It covers configuration files, and leaves most bytes shared. See `journal/private-files.md`.
-pub const PRIVATE_BYTES: u64 = 256 << 10;
+use crate::folder::Folder;
+use cairn_source::inspect::{self, Status};
 
 const READ: u16 = 4;
 const SEARCH: u16 = 1;
 
-impl Pass<'_> {
-    /// `is_public` is asked only if the answer matters.
-    pub fn sharing(&self, size: u64, is_public: impl FnOnce() -> bool) -> Sharing {
-        if self.has_private_chunks && size <= PRIVATE_BYTES && !is_public() {
-            Sharing::Private
-        } else {
-            Sharing::Fleet
-        }
-    }
-
-    /// Whether an unchanged file must be read again, since its chunks are shared and shouldn't be. A folder above it
-    /// has been closed, or a release without private chunks saved it.
-    pub fn is_exposed(&self, folder: &Folder, old: &Entry) -> bool {
-        let is_public = || folder.is_public() && allows_all(READ, old.permissions, acl_in(&old.xattrs));
-        old.kind.extent().is_some_and(|Extent { len, chunk }| {
-            chunk.is_some_and(|chunk| !chunk.is_private()) && self.sharing(len, is_public) == Sharing::Private
-        })
-    }
+/// Whether everyone may read a file of `folder` that is unchanged since `old` was saved.
+pub fn is_public_entry(folder: &Folder, old: &Entry) -> bool {
+    folder.is_public() && allows_all(READ, old.permissions, acl_in(&old.xattrs))
 }
 
 /// Whether everyone may read a file of `folder`. If we can't tell, they may not.

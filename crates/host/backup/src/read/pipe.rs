@@ -3,19 +3,16 @@
 use std::{
     fs::File,
     io::{self, Read},
-    os::fd::{AsFd, BorrowedFd},
+    os::fd::AsFd,
 };
 
-use cairn_format::tree::{Content, Extent};
+use cairn_format::tree::Content;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::{
-    inspect::{self, Status},
-    outbox::Outbox,
-    pass::Pass,
-    stream,
-};
+use super::reader::{Reader, Wanted};
+use crate::{cut, report::Report, store::Outbox};
+use cairn_source::inspect::{self, Status};
 
 /// How often a wait for the writer looks whether the backup was stopped.
 const PAUSE: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
@@ -29,12 +26,12 @@ pub struct Pipes(Mutex<Vec<(u64, u64)>>);
 impl Pipes {
     pub fn read<'a>(
         &self,
-        pass: &'a Pass<'a>,
+        reader: &'a Reader<'a>,
         outbox: &mut Outbox<'a>,
-        (folder, name, follow): (BorrowedFd, &[u8], bool),
-        old: Option<Extent>,
+        wanted: Wanted,
     ) -> io::Result<Content> {
-        let file = File::from(inspect::open_file(folder, name, follow)?);
+        let Wanted { folder, name, follows_symlink, old, .. } = wanted;
+        let file = File::from(inspect::open_file(folder.descriptor()?.as_fd(), &name, follows_symlink)?);
         let identity = Status::of(file.as_fd())?.identity();
         let mut begun = self.0.lock();
         if begun.contains(&identity) {
@@ -42,20 +39,20 @@ impl Pipes {
         }
         begun.push(identity);
         drop(begun);
-        stream::read_to_end(pass, outbox, old, &mut Pipe { file, pass }, true)
+        cut::read_to_end(reader.cutter, outbox, old, &mut Pipe { file, report: reader.report }, true)
     }
 }
 
 struct Pipe<'p> {
     /// It doesn't block.
     file: File,
-    pass: &'p Pass<'p>,
+    report: &'p Report<'p>,
 }
 
 impl Read for Pipe<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut pauses = 0;
-        while !self.pass.is_stopped() {
+        while !self.report.is_stopped() {
             // A pipe that no writer has opened yet reads as ended, but `poll` doesn't report it.
             let is_ready = poll(&mut [PollFd::new(&self.file, PollFlags::IN)], Some(&PAUSE))? > 0;
             match self.file.read(buffer) {

@@ -1,10 +1,9 @@
 //! Stores the changed chunks of large files as patches. `journal/patches.md` has the reasons and the figures.
 //!
 //! The [`Patcher`] of each section follows its place in the file's last version, with the help of [`landmarks`]. It
-//! takes the chunks there from the [`cache`], never from the nodes, looks for [`matching`] bytes, and asks the [`rules`]
+//! takes the chunks there from the [`BaseCache`], never from the nodes, looks for [`matching`] bytes, and asks the [`rules`]
 //! whether a patch is worthwhile.
 
-mod cache;
 mod landmarks;
 mod matching;
 mod patcher;
@@ -26,22 +25,12 @@ use cairn_format::{
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
-pub use self::{
-    cache::BaseCache,
-    patcher::{New, Patcher},
-    rules::Days,
+use self::landmarks::Landmarks;
+pub use self::patcher::{New, Patcher};
+use super::{
+    base_cache::{BaseCache, Need},
+    cutter::Cutter,
 };
-use self::{cache::Need, landmarks::Landmarks};
-use super::pass::Pass;
-
-/// A file of fewer mean chunks isn't patched: what it could save doesn't repay the longer restore.
-const LEAST_CHUNKS: u64 = 8;
-
-impl Pass<'_> {
-    pub fn may_have_patches(&self, file: &Extent) -> bool {
-        file.node().is_some() && file.len >= LEAST_CHUNKS * self.chunker.mean_bytes() as u64
-    }
-}
 
 /// What the sections of one changed file share.
 pub struct FilePatches {
@@ -70,9 +59,9 @@ struct Found {
 
 impl FilePatches {
     /// `None` if the file gets no patches. A private one never does, so no private chunk is patched or cached.
-    pub fn new(pass: &Pass, old: Option<Extent>, sharing: Sharing) -> Option<Self> {
-        let is_allowed = pass.bases.is_some() && sharing == Sharing::Fleet;
-        let old = old.filter(|old| is_allowed && pass.may_have_patches(old))?;
+    pub fn new(cutter: &Cutter, old: Option<Extent>, sharing: Sharing) -> Option<Self> {
+        let is_allowed = cutter.bases.is_some() && sharing == Sharing::Fleet;
+        let old = old.filter(|old| is_allowed && cutter.may_have_patches(old))?;
         let (shift, old_landmarks, is_rewritten, is_related, found) = Default::default();
         Some(Self { old, shift, old_landmarks, is_rewritten, is_related, found })
     }
@@ -86,8 +75,8 @@ impl FilePatches {
     }
 
     /// Leaves the cache ready for the file's next version.
-    pub fn finish(&self, pass: &Pass, content: &Content) {
-        let Some(cache) = pass.bases.filter(|_| !pass.is_stopped()) else { return };
+    pub fn finish(&self, cutter: &Cutter, content: &Content) {
+        let Some(cache) = cutter.bases.filter(|_| !cutter.report.is_stopped()) else { return };
         let Found { mut landmarks, doubtful, referred_to_at_ends, has_jumped } =
             mem::take(&mut *self.found.lock());
         if !has_jumped {

@@ -1,30 +1,19 @@
-//! What the threads of one pass over the source share.
+//! Where every stage of a pass reports its progress and its trouble.
 //!
-//! Trouble with the source is a [`Flaw`], and the pass goes on. Trouble with the store goes to [`Pass::fail`]
+//! Trouble with the source is a [`Flaw`], and the pass goes on. Trouble with the store goes to [`Report::fail`]
 //! and ends it. The two never share a type, so one can't be taken for the other.
 
 use std::{
     fmt, io,
     path::{Path, PathBuf},
     sync::{
-        Arc, OnceLock,
+        OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
-use cairn_client::passes::{Parent, interrupted};
-use cairn_core::{Error, Result, Spares};
-use cairn_format::keys::HostKeys;
-
-use super::{
-    cache::FileCache,
-    chunker::Chunker,
-    destination::Destination,
-    inventory::Inventory,
-    patches::{BaseCache, Days},
-    pipe::Pipes,
-    trust::Trust,
-};
+use cairn_client::passes::interrupted;
+use cairn_core::{Error, Result};
 
 /// Why a file is missing from a snapshot, or can't be relied on.
 #[derive(Debug)]
@@ -92,48 +81,17 @@ impl Observer for Counters {
     }
 }
 
-pub struct Pass<'a> {
-    pub keys: HostKeys,
-    pub chunker: Chunker,
-    /// Whether the cluster's level allows them.
-    pub has_private_chunks: bool,
-    pub trust: Trust,
-    pub pipes: Arc<Pipes>,
-    /// Without one, the pass only counts files and bytes.
-    pub destination: Option<&'a dyn Destination>,
-    pub parent: Option<Parent>,
-    pub cache: Option<&'a FileCache>,
-    /// Of the parent. It is taken when it is first needed.
-    pub inventory: OnceLock<Option<Inventory>>,
-    /// Without it no patches are made.
-    pub bases: Option<&'a BaseCache>,
-    pub days: Days,
+pub struct Report<'a> {
     pub observer: &'a dyn Observer,
-    /// For batches of chunks.
-    pub spares: Spares,
     failure: OnceLock<Error>,
 }
 
-impl<'a> Pass<'a> {
-    pub fn new(keys: HostKeys, chunk_bytes: u32, observer: &'a dyn Observer) -> Self {
+impl<'a> Report<'a> {
+    /// Starts the observer's counters again.
+    pub fn new(observer: &'a dyn Observer) -> Self {
         let Counters { files, bytes, flawed_files, .. } = observer.counters();
         [files, bytes, flawed_files].iter().for_each(|counter| counter.store(0, Relaxed));
-        Self {
-            keys,
-            chunker: Chunker::new(&keys, chunk_bytes),
-            has_private_chunks: true,
-            trust: Trust::default(),
-            pipes: Arc::default(),
-            destination: None,
-            parent: None,
-            cache: None,
-            inventory: OnceLock::new(),
-            bases: None,
-            days: Days::default(),
-            observer,
-            spares: Spares::default(),
-            failure: OnceLock::new(),
-        }
+        Self { observer, failure: OnceLock::new() }
     }
 
     pub fn count(&self, files: u64, bytes: u64) {
@@ -153,7 +111,7 @@ impl<'a> Pass<'a> {
         self.failure.get_or_init(|| error);
     }
 
-    /// Once this is true, work may be skipped: [`Pass::verdict`] discards the result.
+    /// Once this is true, work may be skipped: [`Report::verdict`] discards the result.
     pub fn is_stopped(&self) -> bool {
         self.failure.get().is_some() || self.observer.is_interrupted()
     }

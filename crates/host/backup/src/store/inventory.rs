@@ -3,6 +3,8 @@
 //! The first question makes a table of the parent's nodes in the file cache. Each record is half a hash and the
 //! number of a node, so it only says where to look. Every answer is then read from that node (rule 7).
 
+use std::sync::OnceLock;
+
 use cairn_core::{ChunkId, Result};
 use cairn_env::sorter::{Record, Sorter};
 use cairn_format::{
@@ -12,14 +14,20 @@ use cairn_format::{
 use rustc_hash::FxHashSet;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{cache::FileCache, pass::Pass};
+use super::{cache::FileCache, parent::ParentSnapshot};
 
 /// Room for a million chunks. The records of a larger parent go to a scratch file beside the cache.
 const TABLE_BYTES: usize = if cfg!(test) { 8 << 10 } else { 8 << 20 };
 /// A chunk or an inode can be listed any number of times, and a question must stay cheap.
 const MOST_CANDIDATES: usize = 64;
 
-pub struct Inventory {
+pub struct Inventory<'a> {
+    parent: &'a ParentSnapshot<'a>,
+    /// They are made when they are first needed.
+    tables: OnceLock<Option<Tables>>,
+}
+
+struct Tables {
     table: Sorter<u64>,
     visits: Sorter<Visit>,
 }
@@ -67,17 +75,17 @@ fn entries_with_trees(cache: &FileCache, node: &Chunk) -> Option<Vec<Entry>> {
     Some(entries)
 }
 
-impl Inventory {
+impl Tables {
     /// Nodes that can't be read are left out, with all below them.
-    fn take(pass: &Pass, cache: &FileCache, root: ChunkRef) -> Result<Self> {
+    fn take(parent: &ParentSnapshot, cache: &FileCache, root: ChunkRef) -> Result<Self> {
         let (mut table, mut visits) =
             (cache.scratch("table", TABLE_BYTES), cache.scratch("nodes", TABLE_BYTES / 4));
         let mut numbers = 0..u32::MAX;
         let (mut ahead, mut hashes, mut may_fetch) = (vec![(root, 0)], Vec::new(), true);
-        while let Some((reference, above)) = ahead.pop().filter(|_| !pass.is_stopped()) {
+        while let Some((reference, above)) = ahead.pop().filter(|_| !parent.report.is_stopped()) {
             let node = cache.get(&reference).or_else(|| {
                 // One fetch brings all that is below. If the cluster or the cache fails at it, more would only wait.
-                let node = may_fetch.then(|| pass.old_node(reference))?;
+                let node = may_fetch.then(|| parent.old_node(reference))?;
                 may_fetch = node.is_some() && cache.lists(&reference.id);
                 node
             });
@@ -117,25 +125,29 @@ impl Inventory {
     }
 }
 
-impl Pass<'_> {
-    fn inventory(&self) -> Option<(&Inventory, &FileCache)> {
-        let (cache, parent) = (self.cache?, self.parent?);
-        let take = || {
-            let taken = Inventory::take(self, cache, parent.root);
-            taken.inspect_err(|error| tracing::debug!(%error, "moved files will be looked up")).ok()
-        };
-        Some((self.inventory.get_or_init(take).as_ref()?, cache))
+impl<'a> Inventory<'a> {
+    pub fn of(parent: &'a ParentSnapshot<'a>) -> Self {
+        Self { parent, tables: OnceLock::new() }
     }
 
-    /// Whether the parent has this chunk anywhere. It may have lost it since: see [`Pass::reusable`].
-    pub fn parent_lists(&self, chunk: &ChunkRef) -> bool {
+    fn tables(&self) -> Option<(&Tables, &FileCache)> {
+        let (cache, parent) = (self.parent.cache?, self.parent.parent?);
+        let take = || {
+            let taken = Tables::take(self.parent, cache, parent.root);
+            taken.inspect_err(|error| tracing::debug!(%error, "moved files will be looked up")).ok()
+        };
+        Some((self.tables.get_or_init(take).as_ref()?, cache))
+    }
+
+    /// Whether the parent has this chunk anywhere. It may have lost it since: see [`ParentSnapshot::reusable`].
+    fn parent_lists(&self, chunk: &ChunkRef) -> bool {
         // A tree counts only if it could be read. This also spares a backup without new data the inventory.
-        if chunk.kind == ChunkKind::Tree && !self.cache.is_some_and(|cache| cache.lists(&chunk.id)) {
+        if chunk.kind == ChunkKind::Tree && !self.parent.cache.is_some_and(|cache| cache.lists(&chunk.id)) {
             return false;
         }
-        let Some((inventory, cache)) = self.inventory() else { return false };
+        let Some((tables, cache)) = self.tables() else { return false };
         let mut nodes =
-            inventory.candidates(hash_of_id(&chunk.id)).filter_map(|number| inventory.node(cache, number));
+            tables.candidates(hash_of_id(&chunk.id)).filter_map(|number| tables.node(cache, number));
         nodes.any(|node| match chunk.kind {
             ChunkKind::Data => node.children.contains(chunk),
             ChunkKind::Tree => node.id() == chunk.id,
@@ -144,15 +156,15 @@ impl Pass<'_> {
 
     /// Those of `chunks` that the new snapshot may refer to without asking the index or reading the store.
     pub fn inherited(&self, chunks: impl Iterator<Item = ChunkRef>) -> FxHashSet<ChunkId> {
-        self.reusable(chunks.filter(|chunk| self.parent_lists(chunk)).collect()).collect()
+        self.parent.reusable(chunks.filter(|chunk| self.parent_lists(chunk)).collect()).collect()
     }
 
     /// The parent's folders and files of several chunks that had this inode number, on any file system.
     pub fn namesakes(&self, inode: u64) -> Vec<Namesake> {
-        let Some((inventory, cache)) = self.inventory() else { return Vec::new() };
+        let Some((tables, cache)) = self.tables() else { return Vec::new() };
         let mut found = Vec::new();
-        for node in inventory.candidates(hash_of_inode(inode)) {
-            let mut entries = inventory
+        for node in tables.candidates(hash_of_inode(inode)) {
+            let mut entries = tables
                 .node(cache, node)
                 .and_then(|node| entries_with_trees(cache, &node))
                 .into_iter()
@@ -165,12 +177,12 @@ impl Pass<'_> {
 
     /// The names on its path in the parent, from its own up.
     pub fn old_path(&self, namesake: &Namesake) -> Option<Vec<Vec<u8>>> {
-        let (inventory, cache) = self.inventory()?;
+        let (tables, cache) = self.tables()?;
         let mut names = vec![namesake.entry.name.clone()];
-        let mut below = inventory.visit(namesake.node)?;
+        let mut below = tables.visit(namesake.node)?;
         while below.number != 0 {
             let is_it = |chunk: ChunkRef| chunk.id.prefix() == below.prefix;
-            let above = inventory.visit(below.above)?;
+            let above = tables.visit(below.above)?;
             let entries = entries_with_trees(cache, &cache.get_without_key(above.prefix)?)?;
             // Only a step from an entry to its folder adds a name.
             names

@@ -4,18 +4,41 @@ use std::mem;
 
 use bytes::Bytes;
 use cairn_client::{Nature, Offer, Origin};
-use cairn_core::{ChunkId, Result};
+use cairn_core::{ChunkId, Result, Spares};
 use cairn_format::chunk::{Chunk, ChunkRef};
 
-use super::{cache::Block, destination::Destination, pass::Pass};
+use super::{
+    cache::{Block, FileCache},
+    destination::Destination,
+    inventory::Inventory,
+};
+use crate::report::Report;
 
 /// A batch is one lookup, and then one piece of work for a core.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_CHUNKS: usize = 2048;
 
+/// What the outboxes of one pass share.
+pub struct Outboxes<'a> {
+    /// Without one, every chunk is dropped.
+    pub destination: Option<&'a dyn Destination>,
+    pub cache: Option<&'a FileCache>,
+    pub inventory: &'a Inventory<'a>,
+    pub report: &'a Report<'a>,
+    pub max_chunk_bytes: usize,
+    pub spares: Spares,
+}
+
+impl Outboxes<'_> {
+    pub fn open(&self) -> Outbox<'_> {
+        let (offers, content, lengths, block) = Default::default();
+        Outbox { shared: self, offers, offered_bytes: 0, content, lengths, block }
+    }
+}
+
 /// What is left goes out when this is dropped.
 pub struct Outbox<'a> {
-    pass: &'a Pass<'a>,
+    shared: &'a Outboxes<'a>,
     offers: Vec<Offer>,
     offered_bytes: usize,
     /// The content of the data chunks in `offers`, with the number and length of each.
@@ -25,20 +48,9 @@ pub struct Outbox<'a> {
 }
 
 impl<'a> Outbox<'a> {
-    pub fn new(pass: &'a Pass<'a>) -> Self {
-        Self {
-            pass,
-            offers: Vec::new(),
-            offered_bytes: 0,
-            content: Vec::new(),
-            lengths: Vec::new(),
-            block: Block::default(),
-        }
-    }
-
     pub fn push_data(&mut self, reference: ChunkRef, content: &[u8], origin: Option<Origin>, nature: Nature) {
         if self.content.capacity() == 0 {
-            self.content = self.pass.spares.take(BATCH_BYTES + self.pass.chunker.max_bytes() / 2);
+            self.content = self.shared.spares.take(BATCH_BYTES + self.shared.max_chunk_bytes / 2);
         }
         self.content.extend_from_slice(content);
         self.lengths.push((self.offers.len(), content.len()));
@@ -57,7 +69,7 @@ impl<'a> Outbox<'a> {
     /// Stores and caches the tree chunks that the parent doesn't have already.
     pub fn push_nodes(&mut self, nodes: Vec<Chunk>, is_reusable: impl Fn(&ChunkId) -> bool) {
         for node in nodes.into_iter().filter(|node| !is_reusable(&node.id())) {
-            if let Some(cache) = self.pass.cache {
+            if let Some(cache) = self.shared.cache {
                 self.block.push(&node);
                 if self.block.is_full() {
                     cache.append(&mut self.block);
@@ -70,18 +82,18 @@ impl<'a> Outbox<'a> {
 
     fn send(&mut self, store: fn(&(dyn Destination + 'a), Vec<Offer>) -> Result<()>) {
         let mut offers = mem::take(&mut self.offers);
-        let mut content = self.pass.spares.lend(mem::take(&mut self.content));
+        let mut content = self.shared.spares.lend(mem::take(&mut self.content));
         for (number, len) in self.lengths.drain(..) {
             offers[number].chunk.content = content.split_to(len);
         }
         self.offered_bytes = 0;
-        let inherited = self.pass.inherited(offers.iter().map(|offer| offer.chunk.reference));
+        let inherited = self.shared.inventory.inherited(offers.iter().map(|offer| offer.chunk.reference));
         offers.retain(|offer| !inherited.contains(&offer.chunk.id()));
         if let Some(destination) =
-            self.pass.destination.filter(|_| !offers.is_empty() && !self.pass.is_stopped())
+            self.shared.destination.filter(|_| !offers.is_empty() && !self.shared.report.is_stopped())
             && let Err(error) = store(destination, offers)
         {
-            self.pass.fail(error);
+            self.shared.report.fail(error);
         }
     }
 }
@@ -89,6 +101,6 @@ impl<'a> Outbox<'a> {
 impl Drop for Outbox<'_> {
     fn drop(&mut self) {
         self.send(Destination::store_last);
-        self.pass.cache.inspect(|cache| cache.append(&mut self.block));
+        self.shared.cache.inspect(|cache| cache.append(&mut self.block));
     }
 }

@@ -14,25 +14,23 @@ use std::{
 
 use bytes::Bytes;
 use cairn_client::Reread;
-use cairn_format::{
-    chunk::Sharing,
-    tree::{Content, Entry, Extent, Kind},
-};
+use cairn_format::tree::{Content, Entry, Extent, Kind};
 use rustix::{
     fs::{FileType, SeekFrom, seek},
     io::Errno,
 };
 
-use super::{
+use super::reader::{Reader, Wanted};
+use crate::{
+    access,
+    cut::{self, FileCut},
     folder::Folder,
+    report::Flaw,
+    store::Outbox,
+};
+use cairn_source::{
     inspect::{self, Status},
-    outbox::Outbox,
     page_cache::Visit,
-    pass::{Flaw, Pass},
-    patches::FilePatches,
-    privacy,
-    section::{self, Section},
-    stream,
     trust::Assurance,
 };
 
@@ -42,7 +40,8 @@ const INLINE_BYTES: u64 = 256;
 const PATH_MAX: usize = 4096;
 
 /// A regular file, or a block device.
-pub struct OpenFile {
+pub struct OpenFile<'a> {
+    reader: &'a Reader<'a>,
     file: File,
     name: Vec<u8>,
     folder: Arc<Folder>,
@@ -51,9 +50,8 @@ pub struct OpenFile {
     /// Only this many bytes are saved, however the file grows.
     size: u64,
     assurance: Assurance,
-    sharing: Sharing,
     old: Option<Extent>,
-    patches: Option<FilePatches>,
+    cut: FileCut<'a>,
 }
 
 /// A range of a file, and what was read there.
@@ -67,27 +65,21 @@ pub struct Part {
     holes: Vec<Range<u64>>,
 }
 
-impl OpenFile {
-    /// `file_type` is what the name was found to be.
-    pub fn open(
-        pass: &Pass,
-        folder: &Arc<Folder>,
-        name: Vec<u8>,
-        (file_type, follow): (FileType, bool),
-        old: Option<Extent>,
-    ) -> io::Result<Self> {
-        let file = inspect::open_file(folder.descriptor()?.as_fd(), &name, follow)?;
+impl<'a> OpenFile<'a> {
+    pub fn open(reader: &'a Reader<'a>, wanted: Wanted) -> io::Result<Self> {
+        let Wanted { folder, name, file_type, follows_symlink, old } = wanted;
+        let file = inspect::open_file(folder.descriptor()?.as_fd(), &name, follows_symlink)?;
         let status = Status::of(file.as_fd())?;
         if status.file_type != file_type {
             return Err(io::Error::other("it was replaced by another kind of file"));
         }
-        pass.observer.reading(&|| folder.path_of(&name));
+        reader.report.observer.reading(&|| folder.path_of(&name));
         let file = File::from(file);
         let (size, assurance) = match file_type {
             FileType::BlockDevice => {
                 (seek(&file, SeekFrom::End(0))?, Assurance { size: true, ..Assurance::default() })
             }
-            _ => (status.size, pass.trust.settle(&file, &status)),
+            _ => (status.size, reader.trust.settle(&file, &status)),
         };
         if assurance.is_generated && !status.is_readable_by_all() {
             // Reading `/proc/kmsg` takes its messages from the log's owner, and `/proc/kcore` is terabytes long.
@@ -95,10 +87,11 @@ impl OpenFile {
         }
         let size = if assurance.is_generated { 0 } else { size };
         // An inline file has no chunk, so nothing need be asked about it.
-        let sharing =
-            pass.sharing(size, || size <= INLINE_BYTES || privacy::is_public_file(folder, &file, &status));
-        let patches = FilePatches::new(pass, old, sharing);
-        Ok(Self { file, name, folder: folder.clone(), status, size, assurance, sharing, old, patches })
+        let sharing = reader
+            .cutter
+            .sharing(size, || size <= INLINE_BYTES || access::is_public_file(&folder, &file, &status));
+        let cut = FileCut::new(reader.cutter, old, sharing);
+        Ok(Self { reader, file, name, folder, status, size, assurance, old, cut })
     }
 
     pub fn status(&self) -> &Status {
@@ -110,8 +103,8 @@ impl OpenFile {
     }
 
     /// The section that begins at `start`, or a run of sections that are one hole.
-    pub fn range_from(&self, pass: &Pass, start: u64) -> Range<u64> {
-        let section_bytes = pass.chunker.section_bytes();
+    pub fn range_from(&self, start: u64) -> Range<u64> {
+        let section_bytes = self.reader.cutter.chunker.section_bytes();
         let data = self.next_data(start..self.size).start;
         start..(data - data % section_bytes).max(start + section_bytes).min(self.size)
     }
@@ -140,22 +133,15 @@ impl OpenFile {
         holes
     }
 
-    pub fn read<'a>(
-        &self,
-        pass: &'a Pass<'a>,
-        outbox: &mut Outbox<'a>,
-        buffer: &mut Vec<u8>,
-        range: Range<u64>,
-    ) -> io::Result<Part> {
+    pub fn read(&self, outbox: &mut Outbox<'a>, buffer: &mut Vec<u8>, range: Range<u64>) -> io::Result<Part> {
         let holes = if self.size <= INLINE_BYTES { Vec::new() } else { self.holes_in(&range) };
-        let (content, digest) = self.read_around(pass, Some(outbox), buffer, &range, &holes)?;
+        let (content, digest) = self.read_around(Some(outbox), buffer, &range, &holes)?;
         Ok(Part { range, content, digest, holes })
     }
 
     /// Without an outbox nothing is stored.
-    fn read_around<'a>(
+    fn read_around(
         &self,
-        pass: &'a Pass<'a>,
         outbox: Option<&mut Outbox<'a>>,
         buffer: &mut Vec<u8>,
         range: &Range<u64>,
@@ -164,14 +150,13 @@ impl OpenFile {
         let _visit = (!range.is_empty()).then(|| Visit::new(&self.file, range));
         if self.size <= INLINE_BYTES {
             let mut bytes = vec![0; self.size as usize];
-            let read = section::fill(Span(&self.file, range.clone()), &mut bytes)?;
-            pass.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
+            let read = cut::fill(Span(&self.file, range.clone()), &mut bytes)?;
+            self.reader.report.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
             bytes.truncate(read);
             let digest = blake3::hash(&bytes);
             return Ok((Content::Inline(bytes), digest));
         }
-        let mut section =
-            Section::new(pass, outbox, self.old, range, self.sharing).with_patches(self.patches.as_ref());
+        let mut section = self.cut.section(outbox, range);
         let can_reopen = self.folder.path_bytes + self.name.len() < PATH_MAX;
         section.source = can_reopen.then(|| Arc::new(FilePath(self.folder.path_of(&self.name))) as _);
         section.zeros_are_holes = !self.assurance.holes && self.status.allocated_bytes < self.size;
@@ -187,16 +172,15 @@ impl OpenFile {
     }
 
     /// `parts` cover the file, in order. `None` if it was unreadable.
-    pub fn finish<'a>(
+    pub fn finish(
         &self,
-        pass: &'a Pass<'a>,
         outbox: &mut Outbox<'a>,
         buffer: &mut Vec<u8>,
         parts: io::Result<Vec<Part>>,
     ) -> Option<Entry> {
-        let flaw = |flaw| pass.flaw(&self.folder.path_of(&self.name), flaw);
+        let flaw = |flaw| self.reader.report.flaw(&self.folder.path_of(&self.name), flaw);
         let xattrs = inspect::xattrs_of(self.file.as_fd());
-        let judged = parts.and_then(|parts| self.judge(pass, outbox, buffer, &parts));
+        let judged = parts.and_then(|parts| self.judge(outbox, buffer, &parts));
         let (content, verdict) = judged.map_err(|cause| flaw(cause.into())).ok()?;
         let stamped = verdict == Verdict::Untouched && content.size() == self.size && xattrs.is_ok();
         match (verdict, &xattrs) {
@@ -204,13 +188,12 @@ impl OpenFile {
             (_, &Err(cause)) => flaw(Flaw::XattrsUnreadable(cause.into())),
             _ => {}
         }
-        pass.count(1, 0);
+        self.reader.report.count(1, 0);
         Some(self.status.entry(self.name.clone(), Kind::File(content), xattrs.unwrap_or_default(), stamped))
     }
 
-    fn judge<'a>(
+    fn judge(
         &self,
-        pass: &'a Pass<'a>,
         outbox: &mut Outbox<'a>,
         buffer: &mut Vec<u8>,
         parts: &[Part],
@@ -220,15 +203,19 @@ impl OpenFile {
         let after = Status::of(self.file.as_fd())?;
         if has_more && after.size == self.status.size {
             // It didn't grow, so its size is made up, and so is its content at each read.
-            let content =
-                stream::read_to_end(pass, outbox, self.old, &mut Span(&self.file, 0..u64::MAX), false);
+            let content = cut::read_to_end(
+                self.reader.cutter,
+                outbox,
+                self.old,
+                &mut Span(&self.file, 0..u64::MAX),
+                false,
+            );
             return Ok((content?, Verdict::Consistent));
         }
         let content = match parts {
-            [whole] => whole.content.clone(),
-            _ => section::join(pass, outbox, parts.iter().filter_map(|part| part.content.extent())).into(),
+            [whole] if self.size <= INLINE_BYTES => whole.content.clone(),
+            _ => self.cut.finish(outbox, parts.iter().filter_map(|part| part.content.extent())),
         };
-        self.patches.as_ref().inspect(|patches| patches.finish(pass, &content));
         if after.is_unchanged_since(&self.status) {
             if self.assurance.writes_show {
                 return Ok((content, Verdict::Untouched));
@@ -240,26 +227,26 @@ impl OpenFile {
         }
         // If a second read finds the same bytes, the file held them all at once, between the two reads.
         for part in parts {
-            if after.size < self.status.size || !self.still_holds(pass, buffer, part)? {
+            if after.size < self.status.size || !self.still_holds(buffer, part)? {
                 return Ok((content, Verdict::Torn));
             }
         }
         Ok((content, Verdict::Consistent))
     }
 
-    fn still_holds<'a>(&self, pass: &'a Pass<'a>, buffer: &mut Vec<u8>, part: &Part) -> io::Result<bool> {
+    fn still_holds(&self, buffer: &mut Vec<u8>, part: &Part) -> io::Result<bool> {
         let mut block = [0; 16 << 10];
         for hole in &part.holes {
             let mut data = self.next_data(hole.clone());
             while !data.is_empty() {
-                let read = section::fill(Span(&self.file, data.clone()), &mut block)?;
-                if read == 0 || !section::is_zero(&block[..read]) {
+                let read = cut::fill(Span(&self.file, data.clone()), &mut block)?;
+                if read == 0 || !cut::is_zero(&block[..read]) {
                     return Ok(false);
                 }
                 data = self.next_data(data.start + read as u64..hole.end);
             }
         }
-        Ok(self.read_around(pass, None, buffer, &part.range, &part.holes)?.1 == part.digest)
+        Ok(self.read_around(None, buffer, &part.range, &part.holes)?.1 == part.digest)
     }
 }
 

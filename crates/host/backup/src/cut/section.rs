@@ -14,11 +14,11 @@ use cairn_format::{
 };
 
 use super::{
-    outbox::Outbox,
-    parent::OldContent,
-    pass::Pass,
+    cutter::Cutter,
+    old_content::OldContent,
     patches::{FilePatches, New, Patcher},
 };
+use crate::store::Outbox;
 
 /// Small enough to stay in a core's cache from the read to the hash.
 const READ_BYTES: usize = 256 << 10;
@@ -26,10 +26,10 @@ const READ_BYTES: usize = 256 << 10;
 const LARGE_FILE_BYTES: u64 = 2 << 20;
 
 pub struct Section<'s, 'a> {
-    pub pass: &'a Pass<'a>,
-    pub old: OldContent,
+    cutter: &'a Cutter<'a>,
+    old: OldContent,
     /// Without one the chunks are only named, to see whether they are still the same.
-    pub outbox: Option<&'s mut Outbox<'a>>,
+    outbox: Option<&'s mut Outbox<'a>>,
     pub source: Option<Arc<dyn Reread>>,
     /// In the file, of the next byte.
     pub offset: u64,
@@ -47,21 +47,28 @@ pub struct Section<'s, 'a> {
 
 impl<'s, 'a> Section<'s, 'a> {
     /// `old` is the whole file in the parent snapshot.
-    pub fn new(
-        pass: &'a Pass<'a>,
+    pub(super) fn new(
+        cutter: &'a Cutter<'a>,
         outbox: Option<&'s mut Outbox<'a>>,
         old: Option<Extent>,
         range: &Range<u64>,
         sharing: Sharing,
+        patches: Option<&'s FilePatches>,
     ) -> Self {
+        let old_content = cutter.old_content(old, range);
+        let longest = range.start..range.start + cutter.chunker.section_bytes();
+        // Chunks that are only named need no patches.
+        let patcher = patches
+            .filter(|_| outbox.is_some())
+            .and_then(|file| Patcher::new(cutter, file, &old_content, &longest));
         Self {
-            pass,
-            old: pass.old_content(old, range),
+            cutter,
+            old: old_content,
             outbox,
             source: None,
             offset: range.start,
             zeros_are_holes: false,
-            patcher: None,
+            patcher,
             sharing,
             digest: blake3::Hasher::new(),
             nature: Nature {
@@ -71,15 +78,6 @@ impl<'s, 'a> Section<'s, 'a> {
             builder: FileBuilder::default(),
             hole: 0,
         }
-    }
-
-    /// Lets changed chunks be stored as patches, unless they are only named.
-    pub fn with_patches(self, file: Option<&'s FilePatches>) -> Self {
-        let range = self.offset..self.offset + self.pass.chunker.section_bytes();
-        let patcher = file
-            .filter(|_| self.outbox.is_some())
-            .and_then(|file| Patcher::new(self.pass, file, &self.old, &range));
-        Self { patcher, ..self }
     }
 
     /// Two reads of a section agree on this if they found the same bytes.
@@ -94,18 +92,18 @@ impl<'s, 'a> Section<'s, 'a> {
 
     /// Adds all that `reader` gives. `buffer` is scratch space, which a thread keeps from file to file.
     pub fn add_data(&mut self, mut reader: impl Read, buffer: &mut Vec<u8>) -> io::Result<()> {
-        let max_bytes = self.pass.chunker.max_bytes();
+        let max_bytes = self.cutter.chunker.max_bytes();
         if buffer.is_empty() {
             // Zeroed by the kernel, so a small backup touches only the pages that it uses.
             *buffer = vec![0; max_bytes + READ_BYTES.max(max_bytes)];
         }
         let (mut start, mut end, mut ended, mut in_step) = (0, 0, false, true);
-        while !self.pass.is_stopped() {
+        while !self.cutter.report.is_stopped() {
             if !ended && end - start < max_bytes {
                 buffer.copy_within(start..end, 0);
                 (start, end) = (0, end - start);
                 let read = fill(&mut reader, &mut buffer[end..])?;
-                self.pass.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
+                self.cutter.report.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
                 end += read;
                 ended = end < buffer.len();
             }
@@ -120,8 +118,8 @@ impl<'s, 'a> Section<'s, 'a> {
                 continue;
             }
             let (len, reference) = in_step.then(|| self.old_chunk_at(ahead)).flatten().unwrap_or_else(|| {
-                let len = self.pass.chunker.cut(ahead);
-                (len, self.sharing.name(&self.pass.keys, &ahead[..len]))
+                let len = self.cutter.chunker.cut(ahead);
+                (len, self.sharing.name(&self.cutter.keys, &ahead[..len]))
             });
             in_step = self.add_chunk(New { offset: self.offset, reference, content: &ahead[..len] });
             start += len;
@@ -158,14 +156,18 @@ impl<'s, 'a> Section<'s, 'a> {
     fn old_chunk_at(&self, ahead: &[u8]) -> Option<(usize, ChunkRef)> {
         let len = self.old.at(self.offset)?.len as usize;
         // Keeping short ends would turn a slow log into a long list of tiny chunks.
-        let worthwhile = (self.pass.chunker.mean_bytes() / 4..ahead.len()).contains(&len);
-        let reference = worthwhile.then(|| self.sharing.name(&self.pass.keys, &ahead[..len]))?;
+        let worthwhile = (self.cutter.chunker.mean_bytes() / 4..ahead.len()).contains(&len);
+        let reference = worthwhile.then(|| self.sharing.name(&self.cutter.keys, &ahead[..len]))?;
         self.old.find(&reference.id, self.offset).map(|_| (len, reference))
     }
 
     fn end_hole(&mut self, nodes: &mut Vec<Chunk>) {
         if self.hole > 0 {
-            self.builder.push(&self.pass.keys, Extent { len: mem::take(&mut self.hole), chunk: None }, nodes);
+            self.builder.push(
+                &self.cutter.keys,
+                Extent { len: mem::take(&mut self.hole), chunk: None },
+                nodes,
+            );
         }
     }
 
@@ -173,7 +175,7 @@ impl<'s, 'a> Section<'s, 'a> {
         let mut nodes = Vec::new();
         self.end_hole(&mut nodes);
         self.offset += region.len;
-        self.builder.push(&self.pass.keys, region, &mut nodes);
+        self.builder.push(&self.cutter.keys, region, &mut nodes);
         self.save(nodes);
     }
 
@@ -184,7 +186,7 @@ impl<'s, 'a> Section<'s, 'a> {
         if let Some(patcher) = self.patcher.take() {
             patcher.finish();
         }
-        let whole = mem::take(&mut self.builder).finish(&self.pass.keys, &mut nodes);
+        let whole = mem::take(&mut self.builder).finish(&self.cutter.keys, &mut nodes);
         self.save(nodes);
         whole
     }
@@ -194,15 +196,6 @@ impl<'s, 'a> Section<'s, 'a> {
             outbox.push_nodes(nodes, |id| self.old.reusable.contains(id));
         }
     }
-}
-
-/// Joins a file's sections, in order.
-pub fn join(pass: &Pass, outbox: &mut Outbox, sections: impl IntoIterator<Item = Extent>) -> Option<Extent> {
-    let (mut builder, mut nodes) = (FileBuilder::default(), Vec::new());
-    sections.into_iter().for_each(|section| builder.push(&pass.keys, section, &mut nodes));
-    let whole = builder.finish(&pass.keys, &mut nodes);
-    outbox.push_nodes(nodes, |_| false);
-    whole
 }
 
 pub fn is_zero(bytes: &[u8]) -> bool {

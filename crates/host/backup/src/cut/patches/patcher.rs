@@ -18,13 +18,18 @@ use cairn_format::{
 use rustc_hash::FxHashSet;
 
 use super::{
-    BaseCache, FilePatches,
-    cache::Need,
-    landmarks,
+    FilePatches, landmarks,
     matching::{self, Base},
     rules,
 };
-use crate::{outbox::Outbox, parent::OldContent, pass::Pass};
+use crate::{
+    cut::{
+        base_cache::{BaseCache, Need},
+        cutter::Cutter,
+        old_content::OldContent,
+    },
+    store::Outbox,
+};
 
 /// Cuts move, so a chunk may span several old ones.
 const MOST_BASES: usize = 3;
@@ -50,7 +55,7 @@ pub struct New<'c> {
 }
 
 pub struct Patcher<'s, 'a> {
-    pass: &'a Pass<'a>,
+    cutter: &'a Cutter<'a>,
     cache: &'a BaseCache,
     file: &'s FilePatches,
     /// Whether all its changed chunks are stored whole tonight.
@@ -87,7 +92,7 @@ struct Attempt {
 impl<'s, 'a> Patcher<'s, 'a> {
     /// `old` is what the parent has in and around the section's `range`.
     pub fn new(
-        pass: &'a Pass<'a>,
+        cutter: &'a Cutter<'a>,
         file: &'s FilePatches,
         old: &OldContent,
         range: &Range<u64>,
@@ -95,8 +100,8 @@ impl<'s, 'a> Patcher<'s, 'a> {
         let is_renewal = rules::is_renewal_due(old.overlapping(range).map(|(_, region)| region));
         let shift = file.shift.load(Relaxed);
         Some(Self {
-            pass,
-            cache: pass.bases?,
+            cutter,
+            cache: cutter.bases?,
             file,
             is_renewal,
             shift,
@@ -140,7 +145,8 @@ impl<'s, 'a> Patcher<'s, 'a> {
         self.note_likeness(new, attempt.matched_bytes >= new.content.len() / 2);
         let region = attempt.same.clone().or_else(|| self.encode(new, &attempt, outbox));
         // The last chunk of a log changes whenever the log grows.
-        if self.old_range(new, self.shift).start + (self.pass.chunker.max_bytes() as u64) < self.file.old.len
+        if self.old_range(new, self.shift).start + (self.cutter.chunker.max_bytes() as u64)
+            < self.file.old.len
         {
             self.file.is_rewritten.store(true, Relaxed);
         }
@@ -178,7 +184,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
 
     fn note_likeness(&mut self, new: New, was_found: bool) {
         // The longest chunks are runs of equal bytes, which any two files may have.
-        if self.file.is_related.load(Relaxed) || new.content.len() == self.pass.chunker.max_bytes() {
+        if self.file.is_related.load(Relaxed) || new.content.len() == self.cutter.chunker.max_bytes() {
             return;
         }
         self.lengths.drain(..self.lengths.len().saturating_sub(rules::TELLING_CHUNKS - 1));
@@ -194,7 +200,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
 
     fn note_landmark(&mut self, new: New) -> Option<u32> {
         let mark =
-            landmarks::mark_of(new.content, self.file.old.len / self.pass.chunker.mean_bytes() as u64)?;
+            landmarks::mark_of(new.content, self.file.old.len / self.cutter.chunker.mean_bytes() as u64)?;
         self.landmarks.push((mark, new.offset + new.content.len() as u64));
         Some(mark)
     }
@@ -207,7 +213,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
     }
 
     fn is_near(&self, shift: i64) -> bool {
-        shift.abs_diff(self.shift) <= self.pass.chunker.max_bytes() as u64
+        shift.abs_diff(self.shift) <= self.cutter.chunker.max_bytes() as u64
     }
 
     fn old_range(&self, new: New, shift: i64) -> Range<u64> {
@@ -240,14 +246,14 @@ impl<'s, 'a> Patcher<'s, 'a> {
 
     /// How far beyond a chunk's expected place its bases are looked for.
     fn slack_bytes(&self) -> u64 {
-        self.pass.chunker.mean_bytes() as u64 / 4
+        self.cutter.chunker.mean_bytes() as u64 / 4
     }
 
     fn attempt(&mut self, new: New, shift: i64, outbox: &mut Outbox) -> Attempt {
         let range = self.old_range(new, shift);
         if range.start < self.window.0.start || range.end > self.window.0.end {
-            let wanted = range.start..range.end + self.pass.chunker.section_bytes() / 4;
-            self.window = (wanted.clone(), self.pass.old_content(Some(self.file.old), &wanted));
+            let wanted = range.start..range.end + self.cutter.chunker.section_bytes() / 4;
+            self.window = (wanted.clone(), self.cutter.old_content(Some(self.file.old), &wanted));
         }
         if let Some((_, same)) = self.window.1.find(&new.reference.id, range.start) {
             return Attempt {
@@ -270,7 +276,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
         };
         let patches = || nearby.iter().filter(gives_a_base).filter_map(|region| region.patch.as_deref());
         // A base stays as old as it is, whichever region takes it over.
-        let first_day = patches().map(|patch| patch.history.first_day).fold(self.pass.days.today, u32::min);
+        let first_day = patches().map(|patch| patch.history.first_day).fold(self.cutter.days.today, u32::min);
         let costs =
             nearby.first().and_then(|region| Some(region.patch.as_ref()?.history)).unwrap_or_default();
         let matched_bytes = matches.iter().map(|found| found.range.len()).sum();
@@ -299,7 +305,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
             return Some(base.clone());
         }
         let open = |stored: &[u8]| {
-            Some(Base::new(Chunk::open(&self.pass.keys, &reference, stored).ok()?, stored.len()))
+            Some(Base::new(Chunk::open(&self.cutter.keys, &reference, stored).ok()?, stored.len()))
         };
         let base = Rc::new(self.cache.get(&reference.id, open)?);
         if !self.window.1.reusable.contains(&reference.id) {
@@ -325,7 +331,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
             bases.iter().map(|base| (base.chunk.reference, base.chunk.content.len())).collect();
         let script = Some(encode_patch((&new.reference, new.content), &named, matches))
             .filter(|script| script.len() < len)?;
-        let chunk = Chunk::data(&self.pass.keys, script);
+        let chunk = Chunk::data(&self.cutter.keys, script);
         let whole_bytes = main.stored_bytes * len / main.chunk.content.len();
         let history = rules::after_patch(*history, sealed(&chunk)?.len(), whole_bytes)?;
         let patch = Patch {
@@ -335,7 +341,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
         };
         // A wrong patch would go unnoticed until a restore, so each is tried first.
         let contents: Vec<_> = bases.iter().map(|base| base.chunk.content.clone()).collect();
-        if self.pass.days.has_expired(&patch)
+        if self.cutter.days.has_expired(&patch)
             || apply_patch(&chunk.content, &contents, len as u64)? != new.content
         {
             return None;

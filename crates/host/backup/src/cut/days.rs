@@ -1,0 +1,28 @@
+//! How long a snapshot may refer to the bases of a patch. Nothing here does I/O.
+
+use cairn_format::tree::Patch;
+
+/// Deleted bytes live on in a base, so a region is stored whole after this many days of patches.
+const MOST_DAYS: u32 = 53;
+/// How often the tree of a file that no longer changes is searched for such regions.
+const SEARCH_DAYS: u64 = 7;
+
+/// Days since 1970.
+#[derive(Clone, Copy, Default)]
+pub struct Days {
+    pub today: u32,
+    pub of_parent: u32,
+}
+
+impl Days {
+    /// A day far ahead comes from a clock that was wrong, and mustn't keep the base alive.
+    pub fn has_expired(self, patch: &Patch) -> bool {
+        self.today.abs_diff(patch.history.first_day) >= MOST_DAYS
+    }
+
+    /// Whether it is the turn of the unchanged file with this inode.
+    pub fn is_search_due(self, inode: u64) -> bool {
+        let week = |day: u32| (u64::from(day) + inode % SEARCH_DAYS) / SEARCH_DAYS;
+        week(self.today) != week(self.of_parent)
+    }
+}

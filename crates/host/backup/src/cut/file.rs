@@ -1,0 +1,40 @@
+//! What the sections of one file or stream share while they are cut.
+
+use std::ops::Range;
+
+use cairn_format::{
+    chunk::Sharing,
+    tree::{Content, Extent, FileBuilder},
+};
+
+use super::{cutter::Cutter, patches::FilePatches, section::Section};
+use crate::store::Outbox;
+
+pub struct FileCut<'a> {
+    cutter: &'a Cutter<'a>,
+    old: Option<Extent>,
+    sharing: Sharing,
+    patches: Option<FilePatches>,
+}
+
+impl<'a> FileCut<'a> {
+    /// `old` is what the file most likely resembles in the parent snapshot.
+    pub fn new(cutter: &'a Cutter<'a>, old: Option<Extent>, sharing: Sharing) -> Self {
+        Self { cutter, old, sharing, patches: FilePatches::new(cutter, old, sharing) }
+    }
+
+    /// Without an outbox the chunks are only named, and nothing is stored.
+    pub fn section<'s>(&'s self, outbox: Option<&'s mut Outbox<'a>>, range: &Range<u64>) -> Section<'s, 'a> {
+        Section::new(self.cutter, outbox, self.old, range, self.sharing, self.patches.as_ref())
+    }
+
+    /// Joins the file's sections, which must come in order.
+    pub fn finish(&self, outbox: &mut Outbox, sections: impl IntoIterator<Item = Extent>) -> Content {
+        let (mut builder, mut nodes) = (FileBuilder::default(), Vec::new());
+        sections.into_iter().for_each(|section| builder.push(&self.cutter.keys, section, &mut nodes));
+        let content = builder.finish(&self.cutter.keys, &mut nodes).into();
+        outbox.push_nodes(nodes, |_| false);
+        self.patches.as_ref().inspect(|patches| patches.finish(self.cutter, &content));
+        content
+    }
+}

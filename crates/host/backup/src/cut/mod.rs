@@ -1,0 +1,26 @@
+//! The Cut stage: turns a file's bytes into an extent, and gives the new chunks to an outbox.
+//!
+//! It knows the bytes, the file's last version and who may read the file. It knows nothing of paths or file systems.
+//! A [`FileCut`] gives a [`section`] for each range, which any thread may fill. The [`chunker`] says where chunks end,
+//! [`sharing`] says how they are named, and changed ones may become [`patches`].
+
+mod base_cache;
+mod chunker;
+mod cutter;
+mod days;
+mod file;
+mod old_content;
+mod patches;
+mod section;
+pub mod sharing;
+mod stream;
+
+pub use self::{
+    base_cache::BaseCache,
+    chunker::Chunker,
+    cutter::Cutter,
+    days::Days,
+    file::FileCut,
+    section::{fill, is_zero},
+    stream::read_to_end,
+};

@@ -1,0 +1,75 @@
+//! Wires up the stages of one pass. Each knows only those that were made before it.
+
+use std::sync::Arc;
+
+use cairn_client::passes::Parent;
+use cairn_core::{Level, Spares};
+use cairn_format::keys::HostKeys;
+
+use crate::{
+    cut::{BaseCache, Chunker, Cutter, Days},
+    read::{Pipes, Reader},
+    report::{Observer, Report},
+    store::{Destination, Inventory, Outboxes, ParentSnapshot, cache::FileCache},
+};
+use cairn_source::trust::Trust;
+
+/// What a pass starts from.
+pub struct Setup<'a> {
+    pub keys: HostKeys,
+    pub chunk_bytes: u32,
+    /// The format level that hosts may write.
+    pub level: Level,
+    pub trust: Trust,
+    pub pipes: Arc<Pipes>,
+    /// Without one, the pass only counts files and bytes.
+    pub destination: Option<&'a dyn Destination>,
+    pub parent: Option<Parent>,
+    pub cache: Option<&'a FileCache>,
+    /// Without it no patches are made.
+    pub bases: Option<&'a BaseCache>,
+    pub days: Days,
+    pub observer: &'a dyn Observer,
+}
+
+/// What the walk works with.
+pub struct Stages<'a> {
+    pub keys: HostKeys,
+    pub level: Level,
+    pub trust: &'a Trust,
+    pub report: &'a Report<'a>,
+    pub parent: &'a ParentSnapshot<'a>,
+    pub inventory: &'a Inventory<'a>,
+    pub outboxes: &'a Outboxes<'a>,
+    pub cutter: &'a Cutter<'a>,
+    pub reader: &'a Reader<'a>,
+    pub pipes: &'a Pipes,
+}
+
+impl Stages<'_> {
+    /// Whether the pass only counts files and bytes.
+    pub fn only_counts(&self) -> bool {
+        self.outboxes.destination.is_none()
+    }
+}
+
+impl<'a> Setup<'a> {
+    pub fn new(keys: HostKeys, chunk_bytes: u32, observer: &'a dyn Observer) -> Self {
+        let (trust, pipes, destination, parent, cache, bases, days) = Default::default();
+        let level = Level::NEWEST;
+        Self { keys, chunk_bytes, level, trust, pipes, destination, parent, cache, bases, days, observer }
+    }
+
+    pub fn run<T>(&self, pass: impl for<'s> FnOnce(&'s Stages<'s>) -> T) -> T {
+        let Self { keys, level, ref trust, ref pipes, destination, cache, bases, days, .. } = *self;
+        let report = &Report::new(self.observer);
+        let parent = &ParentSnapshot { parent: self.parent, destination, cache, report };
+        let inventory = &Inventory::of(parent);
+        let chunker = Chunker::new(&keys, self.chunk_bytes);
+        let (max_chunk_bytes, spares) = (chunker.max_bytes(), Spares::default());
+        let outboxes = &Outboxes { destination, cache, inventory, report, max_chunk_bytes, spares };
+        let cutter = &Cutter { keys, chunker, level, bases, days, parent, report };
+        let reader = &Reader { trust, cutter, report };
+        pass(&Stages { keys, level, trust, report, parent, inventory, outboxes, cutter, reader, pipes })
+    }
+}

@@ -1,0 +1,52 @@
+//! The work that waits in the pool.
+
+use std::{io, sync::Arc};
+
+use cairn_format::tree::Entry;
+use parking_lot::Mutex;
+
+use super::{assembly, listing::Listing, scope::Standing};
+use crate::{
+    folder::Folder,
+    read::{OpenFile, Part},
+};
+use cairn_source::{inspect::Status, patterns::Progress};
+
+/// A larger file gets jobs of its own.
+pub const SMALL_FILE_BYTES: u64 = 256 << 10;
+
+pub type Slot<'a> = assembly::Slot<Box<Listing<'a>>>;
+
+pub enum Job<'a> {
+    Root,
+    /// Takes the next run of a directory's names.
+    Run(Box<Listing<'a>>),
+    Directory(Slot<'a>, Box<Found<'a>>, Progress),
+    BigFile(Slot<'a>, Box<Found<'a>>),
+    Pipe(Slot<'a>, Box<Found<'a>>),
+    /// Reads the section at this offset.
+    Section(Arc<BigFile<'a>>, u64),
+}
+
+/// A name that takes more than a `stat`.
+pub struct Found<'a> {
+    pub folder: Arc<Folder>,
+    pub name: Vec<u8>,
+    pub status: Status,
+    pub old: Option<Entry>,
+    /// See [`super::listing::Name::similar`].
+    pub similar: Option<Box<Entry>>,
+    pub standing: Standing<'a>,
+}
+
+pub struct BigFile<'a> {
+    pub file: OpenFile<'a>,
+    pub found: Found<'a>,
+    pub state: Mutex<Sections<'a>>,
+}
+
+pub struct Sections<'a> {
+    pub read: Vec<io::Result<Part>>,
+    pub unread_bytes: u64,
+    pub slot: Option<Slot<'a>>,
+}

@@ -1,0 +1,105 @@
+//! What each thread of the walk holds, and how it reports trouble.
+
+use std::io;
+
+use cairn_format::{chunk::Chunk, tree::Xattr};
+use rustix::io::Errno;
+
+use super::{
+    assembly::Tools,
+    job::Job,
+    listing::Listing,
+    looks::Look,
+    moves::Moves,
+    old::OldTrees,
+    pool::Hand,
+    read_ahead::ReadAhead,
+    scope::{Scope, Standing},
+};
+use crate::{folder::Folder, report::Flaw, stages::Stages, store::Outbox};
+use cairn_source::inspect::Status;
+
+pub struct Worker<'w, 'a> {
+    pub stages: &'a Stages<'a>,
+    pub scope: &'a Scope<'a>,
+    pub moves: &'w Moves,
+    pub read_ahead: &'w ReadAhead,
+    pub old_trees: &'w OldTrees<'a>,
+    pub hand: &'w Hand<'w, Job<'a>>,
+    pub outbox: Outbox<'a>,
+    pub buffer: Vec<u8>,
+}
+
+impl<'a> Worker<'_, 'a> {
+    pub fn with_tools(&mut self, act: impl FnOnce(&mut Tools<Box<Listing<'a>>>)) {
+        let resume = |listing| self.hand.push(Job::Run(listing));
+        let mut store = |nodes: Vec<Chunk>| {
+            self.old_trees.keep(&nodes);
+            self.outbox.push_nodes(nodes, |_| false);
+        };
+        act(&mut Tools { keys: &self.stages.keys, store: &mut store, resume: &resume });
+    }
+
+    /// Reports each name once, however many looks meet it.
+    pub fn flaw(&self, folder: &Folder, name: &[u8], flaw: Flaw) {
+        if self.moves.note_flaw(folder, name) {
+            self.stages.report.flaw(&folder.path_of(name), flaw);
+        }
+    }
+
+    /// A name that is gone is no flaw, unless it was asked for and never seen. Returns whether it is one.
+    pub fn report_unless_gone(
+        &self,
+        folder: &Folder,
+        name: &[u8],
+        standing: Standing,
+        cause: io::Error,
+    ) -> bool {
+        let is_missed = standing.selection.is_some() && self.moves.look == Look::First;
+        let is_flaw = cause.kind() != io::ErrorKind::NotFound || is_missed;
+        if is_flaw {
+            self.flaw(folder, name, Flaw::Unreadable(cause));
+        }
+        is_flaw
+    }
+
+    /// For a name that was found with this status, and then couldn't be read.
+    pub fn unreadable(
+        &self,
+        folder: &Folder,
+        name: &[u8],
+        standing: Standing,
+        status: &Status,
+        cause: impl Into<io::Error>,
+    ) {
+        if !self.report_unless_gone(folder, name, standing, cause.into()) {
+            self.moves.note_escape(folder, name, status.stamp.inode);
+        }
+    }
+
+    /// For a folder that can't be read on, in the middle of its names.
+    pub fn lost_folder(&self, folder: &Folder, cause: io::Error) {
+        match folder.chain().nth(1) {
+            Some(above) => self.flaw(above, folder.name(), cause.into()),
+            None => self.stages.report.flaw(&folder.path(), cause.into()),
+        }
+    }
+
+    /// Also returns whether the next backup may take them from this entry.
+    pub fn read_xattrs(
+        &self,
+        folder: &Folder,
+        name: &[u8],
+        status: &Status,
+        are_wanted: bool,
+        read: impl FnOnce() -> rustix::io::Result<Vec<Xattr>>,
+    ) -> (Vec<Xattr>, bool) {
+        let writes_show = self.stages.trust.clock.has_left(status.stamp.ctime);
+        read().map(|xattrs| (xattrs, writes_show)).unwrap_or_else(|cause| {
+            if are_wanted && cause != Errno::NOENT {
+                self.flaw(folder, name, Flaw::XattrsUnreadable(cause.into()));
+            }
+            (Vec::new(), false)
+        })
+    }
+}
