@@ -18,6 +18,7 @@ use crate::{
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 const EIO: i32 = 5;
+const EMFILE: i32 = 24;
 
 type Names = BTreeMap<String, Arc<Mutex<Inode>>>;
 
@@ -84,6 +85,13 @@ struct State {
     arm: Arm,
     is_dead: bool,
     is_out_of_inodes: bool,
+    is_out_of_descriptors: bool,
+    /// Reads of the files whose names end in one of these fail.
+    unreadable: &'static [&'static str],
+    hangs_until: Option<Instant>,
+    holes_are_useless: bool,
+    /// How often another disk, or none, has been mounted in its place.
+    remounts: u64,
     /// While the drive isn't mounted: its own folders. `folders` is then what lies beneath its mount point.
     hidden: Option<BTreeMap<String, Folder>>,
 }
@@ -98,6 +106,12 @@ impl State {
     fn used_bytes(&self) -> u64 {
         let inodes = self.folders.values().flat_map(|folder| folder.cached.values());
         inodes.map(|inode| inode.lock().cached.used_bytes()).sum()
+    }
+
+    fn begin_read(&mut self, name: &str) -> io::Result<()> {
+        let fails = self.failing_reads > 0 || self.unreadable.iter().any(|end| name.ends_with(end));
+        self.failing_reads = self.failing_reads.saturating_sub(1);
+        if fails { Err(io::Error::from_raw_os_error(EIO)) } else { Ok(()) }
     }
 
     fn folder(&mut self, path: &str) -> &mut Folder {
@@ -182,6 +196,7 @@ impl Drive {
     pub fn swap_for(&self, image: &Image) {
         let mut state = self.state.lock();
         (state.is_dead, state.hidden) = (false, None);
+        state.remounts += 1;
         state.folders.clear();
         for (path, files) in &image.0 {
             let folder = state.folder(path);
@@ -190,6 +205,18 @@ impl Drive {
             }
             folder.cached = folder.durable.clone();
         }
+    }
+
+    /// Puts a file back as it is in `image`, under running processes, and says whether that changed its size.
+    pub fn put_back(&self, path: &str, image: &Image) -> bool {
+        let (folder, name) = split(path);
+        let Some(content) = image.0.get(folder).and_then(|files| files.get(name)) else { return false };
+        let (inode, mut state) = (Arc::new(Mutex::new(Inode::holding(content.clone()))), self.state.lock());
+        let folder = state.folder(folder);
+        let differs = folder.find(name).map_or(true, |now| now.lock().cached.len != content.len);
+        folder.durable.insert(name.to_owned(), inode.clone());
+        folder.relink(Relink { remove: None, add: Some((name.to_owned(), inode)) });
+        differs
     }
 
     pub fn wipe(&self) {
@@ -216,7 +243,18 @@ impl Drive {
     }
 
     pub(crate) fn free_at(&self) -> Option<Instant> {
-        self.state.lock().arm.free_at
+        let state = self.state.lock();
+        state.arm.free_at.max(state.hangs_until)
+    }
+
+    /// Until then, a process that has mounted it begins no blocking work.
+    pub fn hang_until(&self, end: Instant) {
+        self.state.lock().hangs_until = Some(end);
+    }
+
+    /// It tells processes that holes free no space, as on Btrfs.
+    pub fn make_holes_useless(&self) {
+        self.state.lock().holes_are_useless = true;
     }
 
     /// What its work since the last call would have cost a spinning disk.
@@ -246,6 +284,16 @@ impl Drive {
         self.state.lock().failing_reads = count;
     }
 
+    /// Makes reads of the files whose names have one of these endings fail with `EIO`, until it is called with none.
+    pub fn set_unreadable(&self, endings: &'static [&'static str]) {
+        self.state.lock().unreadable = endings;
+    }
+
+    /// While this is set, no file on it can be opened, through no fault of its own.
+    pub fn set_out_of_descriptors(&self, is_out: bool) {
+        self.state.lock().is_out_of_descriptors = is_out;
+    }
+
     /// Makes every call fail with `EIO`, until [`Drive::revive`].
     pub fn die(&self) {
         self.state.lock().is_dead = true;
@@ -258,6 +306,7 @@ impl Drive {
     /// While it isn't mounted, processes see an empty folder of another file system.
     pub fn set_mounted(&self, is_mounted: bool) {
         let state = &mut *self.state.lock();
+        state.remounts += u64::from(is_mounted != state.hidden.is_none());
         let own = state.hidden.take().unwrap_or_else(|| std::mem::take(&mut state.folders));
         (state.folders, state.hidden) = if is_mounted { (own, None) } else { (BTreeMap::new(), Some(own)) };
     }
@@ -272,6 +321,7 @@ impl Drive {
         self.set_mounted(true);
         let mut state = self.state.lock();
         (state.is_dead, state.is_out_of_inodes, state.failing_folder_syncs) = (false, false, 0);
+        (state.is_out_of_descriptors, state.unreadable, state.hangs_until) = (false, &[], None);
         (state.capacity_bytes, state.failing_syncs, state.failing_reads, state.tripwire) = (None, 0, 0, None);
     }
 
@@ -290,7 +340,7 @@ impl Drive {
 
     /// Makes a file vanish, as a repair of the file system might.
     pub fn lose_file(&self, path: &str) {
-        let (folder, name) = path.split_at(path.rfind('/').map_or(0, |slash| slash + 1));
+        let (folder, name) = split(path);
         let mut state = self.state.lock();
         let folder = state.folder(folder);
         folder.durable.remove(name);
@@ -315,6 +365,11 @@ impl Drive {
     }
 }
 
+/// A file's folder and its name.
+fn split(path: &str) -> (&str, &str) {
+    path.split_at(path.rfind('/').map_or(0, |slash| slash + 1))
+}
+
 #[derive(Clone)]
 struct Handle {
     drive: Drive,
@@ -329,6 +384,11 @@ impl Handle {
             true if state.is_dead => Err(io::Error::from_raw_os_error(EIO)),
             true => Ok(state),
         }
+    }
+
+    fn opening(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.reading()?;
+        if state.is_out_of_descriptors { Err(io::Error::from_raw_os_error(EMFILE)) } else { Ok(state) }
     }
 
     fn changing(&self) -> io::Result<MutexGuard<'_, State>> {
@@ -352,11 +412,12 @@ struct OpenFolder {
 
 impl Disk for OpenFolder {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let inode = self.handle.reading()?.folder(&self.path).find(name)?;
-        Ok(Arc::new(OpenFile { handle: self.handle.clone(), inode }))
+        let inode = self.handle.opening()?.folder(&self.path).find(name)?;
+        Ok(Arc::new(OpenFile { handle: self.handle.clone(), inode, path: format!("{}{name}", self.path) }))
     }
 
     fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        drop(self.handle.opening()?);
         self.open(name).or_else(|_| {
             let add = Some((name.to_owned(), Arc::default()));
             let mut state = self.handle.changing()?;
@@ -386,7 +447,7 @@ impl Disk for OpenFolder {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.handle.reading()?.folder(&self.path).cached.keys().cloned().collect())
+        Ok(self.handle.opening()?.folder(&self.path).cached.keys().cloned().collect())
     }
 
     fn sync_dir(&self) -> io::Result<()> {
@@ -421,8 +482,25 @@ impl Disk for OpenFolder {
         Ok(if is_mounted { format!("/{:x}", self.handle.drive.seed) } else { "/".into() })
     }
 
+    fn file_system(&self) -> io::Result<u64> {
+        Ok(if self.handle.reading()?.hidden.is_none() { self.handle.drive.seed } else { 0 })
+    }
+
+    fn mount_id(&self) -> io::Result<u64> {
+        Ok(self.handle.reading()?.remounts)
+    }
+
+    fn holes_free_space(&self) -> io::Result<bool> {
+        Ok(!self.handle.reading()?.holes_are_useless)
+    }
+
+    fn size_of(&self, name: &str) -> io::Result<u64> {
+        Ok(self.handle.reading()?.folder(&self.path).find(name)?.lock().cached.len)
+    }
+
     fn read_uncached(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let inode = self.handle.reading()?.folder(&self.path).find(name)?;
+        let inode = self.handle.opening()?.folder(&self.path).find(name)?;
+        self.handle.reading()?.begin_read(name)?;
         self.handle.reading()?.arm.read(Arc::as_ptr(&inode).addr(), offset, buffer.len());
         let medium = &inode.lock().durable;
         if medium.len.saturating_sub(offset) < buffer.len() as u64 {
@@ -436,6 +514,7 @@ impl Disk for OpenFolder {
 struct OpenFile {
     handle: Handle,
     inode: Arc<Mutex<Inode>>,
+    path: String,
 }
 
 impl OpenFile {
@@ -458,10 +537,7 @@ impl File for OpenFile {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         let mut state = self.handle.reading()?;
-        if state.failing_reads > 0 {
-            state.failing_reads -= 1;
-            return Err(io::Error::from_raw_os_error(EIO));
-        }
+        state.begin_read(&self.path)?;
         state.arm.read(Arc::as_ptr(&self.inode).addr(), offset, buffer.len());
         drop(state);
         self.inode.lock().cached.read(buffer, offset);
@@ -480,6 +556,16 @@ impl File for OpenFile {
     fn used_bytes(&self) -> io::Result<u64> {
         let _state = self.handle.reading()?;
         Ok(self.inode.lock().cached.used_bytes())
+    }
+
+    fn is_named(&self) -> io::Result<bool> {
+        let (folder, name) = split(&self.path);
+        Ok(self
+            .handle
+            .reading()?
+            .folder(folder)
+            .find(name)
+            .is_ok_and(|named| Arc::ptr_eq(&named, &self.inode)))
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {

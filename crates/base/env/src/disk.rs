@@ -15,6 +15,11 @@ pub struct Space {
     pub free_files: Option<u64>,
 }
 
+/// Whether the process or the system has run out of descriptors or memory. That says nothing about the disk.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+}
+
 pub trait Disk: Send + Sync {
     /// Opens a file for reading and writing, or only for reading if the file system has become read-only.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
@@ -30,6 +35,15 @@ pub trait Disk: Send + Sync {
     fn space(&self) -> io::Result<Space>;
     /// Where the file system that holds this folder is mounted.
     fn mount_point(&self) -> io::Result<String>;
+    /// The same for all folders that share their free space, wherever they are mounted.
+    fn file_system(&self) -> io::Result<u64>;
+    /// Changes when this folder comes to lie on another mount, even one of the same disk. Linux before 6.8 may give
+    /// the next mount the same number.
+    fn mount_id(&self) -> io::Result<u64>;
+    /// False if [`File::punch_hole`] may succeed and free nothing.
+    fn holes_free_space(&self) -> io::Result<bool>;
+    /// A file's size. It needs no descriptor.
+    fn size_of(&self, name: &str) -> io::Result<u64>;
     /// Like [`File::read_at`], but from the medium itself, so that a good copy in the page cache hides no damage.
     fn read_uncached(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()>;
 
@@ -72,6 +86,9 @@ pub trait File: Send + Sync {
     /// The room that the file takes on the disk. Holes take none.
     fn used_bytes(&self) -> io::Result<u64>;
     fn size(&self) -> io::Result<u64>;
+    /// Whether the name that it was opened by still leads to it. A file that was deleted, or whose disk was unmounted
+    /// lazily, goes on taking writes and syncs.
+    fn is_named(&self) -> io::Result<bool>;
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Frees a stretch of the file, which then reads as zeros. The size stays.
     fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()>;

@@ -12,7 +12,7 @@ mod runtime;
 pub mod sorter;
 pub mod wire;
 
-pub use disk::{Disk, File, Space};
+pub use disk::{Disk, File, Space, is_shortage};
 pub use os::{OsDisk, OsRuntime};
 pub use outage::Outage;
 pub use rpc::{Access, Endpoint, Handler, Network, Payload, Router, Rpc};

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use cairn_core::Timestamp;
 use futures::future::BoxFuture;
-use rustix::fs::{Advice, FallocateFlags, SeekFrom};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, SeekFrom, StatxFlags};
 
 use crate::{Disk, File, Runtime, Space, direct};
 
@@ -93,6 +93,12 @@ impl OsDisk {
     /// Names a folder without touching it. It may be missing, hung or not mounted yet.
     pub fn named(path: impl Into<PathBuf>) -> Arc<Self> {
         Arc::new(Self(path.into()))
+    }
+
+    /// The kernel's number for the mount, if it gives one.
+    fn mount_number(&self, kinds: StatxFlags) -> Option<u64> {
+        let stat = rustix::fs::statx(CWD, &self.0, AtFlags::empty(), kinds).ok()?;
+        (stat.stx_mask & kinds.bits() != 0).then_some(stat.stx_mnt_id)
     }
 
     fn file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
@@ -185,14 +191,46 @@ impl Disk for OsDisk {
         Ok(path.ancestors().take_while(is_on_device).last().unwrap_or(&path).to_string_lossy().into_owned())
     }
 
+    fn file_system(&self) -> io::Result<u64> {
+        // Each subvolume of Btrfs has a device number of its own. The table of mounts has the one that they share.
+        let shared = || {
+            let number = self.mount_number(StatxFlags::MNT_ID)?;
+            let mounts = fs::read("/proc/self/mountinfo").ok()?;
+            let mounts = String::from_utf8_lossy(&mounts);
+            let line = mounts.lines().find_map(|line| line.strip_prefix(&format!("{number} ")))?;
+            let (major, minor) = line.split(' ').nth(1)?.split_once(':')?;
+            Some(rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?))
+        };
+        let device = self.0.metadata()?.dev();
+        Ok(shared().unwrap_or(device))
+    }
+
+    fn mount_id(&self) -> io::Result<u64> {
+        const NEVER_REUSED: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+        let device = self.0.metadata()?.dev();
+        Ok(device.rotate_left(32) ^ self.mount_number(NEVER_REUSED | StatxFlags::MNT_ID).unwrap_or(0))
+    }
+
+    fn holes_free_space(&self) -> io::Result<bool> {
+        /// It keeps all of an extent, up to 128 MiB, for as long as one block of it is in use.
+        const BTRFS: u32 = 0x9123_683e;
+        Ok(rustix::fs::statfs(&self.0)?.f_type as u32 != BTRFS)
+    }
+
+    fn size_of(&self, name: &str) -> io::Result<u64> {
+        Ok(self.0.join(name).metadata()?.len())
+    }
+
     fn read_uncached(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        match direct::read(&self.0.join(name), offset..offset + buffer.len() as u64) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                // The whole file, since the kernel keeps any page that is only partly in the range.
-                let file = fs::File::open(self.0.join(name))?;
-                let _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
-                file.read_exact_at(buffer, offset)
-            }
+        /// The kernel keeps a folio that lies only partly in the range, and none is larger than this.
+        const FOLIO_BYTES: u64 = 2 << 20;
+        let (path, end) = (self.0.join(name), offset + buffer.len() as u64);
+        // A file system may accept `O_DIRECT` and use the cache all the same, as ext4 does with `data=journal`.
+        let (file, start) = (fs::File::open(&path)?, offset - offset % FOLIO_BYTES);
+        let len = NonZero::new(end.next_multiple_of(FOLIO_BYTES) - start);
+        rustix::fs::fadvise(&file, start, len, Advice::DontNeed)?;
+        match direct::read(&path, offset..end) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => file.read_exact_at(buffer, offset),
             read => read.map(|bytes| buffer.copy_from_slice(&bytes)),
         }
     }
@@ -234,6 +272,14 @@ impl File for OsFile {
         Ok(self.file.metadata()?.len())
     }
 
+    fn is_named(&self) -> io::Result<bool> {
+        let open = self.file.metadata()?;
+        match self.path.metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            named => named.map(|named| (named.dev(), named.ino()) == (open.dev(), open.ino())),
+        }
+    }
+
     fn set_size(&self, size: u64) -> io::Result<()> {
         naming(&self.path, self.file.set_len(size))
     }
@@ -269,6 +315,30 @@ fn an_uncached_read_takes_any_range_and_fails_past_the_end() -> io::Result<()> {
     }
     let past_the_end = disk.read_uncached("file", &mut [0; 2], 9999).map_err(|error| error.kind());
     assert_eq!(past_the_end, Err(io::ErrorKind::UnexpectedEof));
+    Ok(())
+}
+
+#[test]
+fn a_file_knows_when_its_name_is_gone_or_leads_elsewhere() -> io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let disk = OsDisk::named(folder.path());
+    let file = disk.open_or_create("file")?;
+    assert!(file.is_named()?);
+    disk.replace("file", b"other")?;
+    assert!(!file.is_named()?);
+    let file = disk.open("file")?;
+    disk.remove("file")?;
+    assert!(!file.is_named()?);
+    Ok(())
+}
+
+#[test]
+fn folders_on_one_file_system_know_it() -> io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let (disk, other) = (OsDisk::named(folder.path()), OsDisk::named("/proc"));
+    let inner = disk.folder("inner")?;
+    assert_eq!((disk.file_system()?, disk.mount_id()?), (inner.file_system()?, inner.mount_id()?));
+    assert!(disk.file_system()? != other.file_system()? && disk.mount_id()? != other.mount_id()?);
     Ok(())
 }
 

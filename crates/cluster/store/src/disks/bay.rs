@@ -175,7 +175,7 @@ impl Bay {
                 )));
             }
             if idle_looks == LOOKS_PER_WRITE / 2 {
-                disk.shelf.settle();
+                disk.shelf.rest();
             }
             let must_write =
                 idle_looks >= LOOKS_PER_WRITE || failures > 0 || disk.is_suspect.swap(false, Relaxed);

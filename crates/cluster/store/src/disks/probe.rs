@@ -25,6 +25,11 @@ pub fn probe(folder: &dyn Disk, loaded: Option<Arc<LoadedDisk>>, must_write: boo
     if loaded.as_ref().is_some_and(|disk| disk.id != found) {
         return Err(Fault::Gone);
     }
+    if let Some(disk) = &loaded
+        && let Err(error) = disk.shelf.call_roll()
+    {
+        return Err(if disk.shelf.outdated().is_some() { Fault::Gone } else { Fault::Failing(error) });
+    }
     let check = || {
         let space = folder.space()?;
         loaded.inspect(|disk| disk.note_space(space));

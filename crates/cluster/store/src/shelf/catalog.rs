@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::RangeBounds,
+    ops::{Range, RangeBounds},
 };
 
 use cairn_core::{Code, GroupId, LedgerId, ObjectId, ObjectKind, ObjectRef};
@@ -70,6 +70,8 @@ struct Volume {
     spans: BTreeSet<u64>,
     /// The start found records here and couldn't sync them. A table would vouch for them, so it gets none.
     is_unsynced: bool,
+    /// What the start couldn't read, in order. It may hold shards, so it is never freed, and no table covers it.
+    unread: Vec<Range<u64>>,
 }
 
 impl Volume {
@@ -236,6 +238,7 @@ impl Catalog {
             has_large: false,
             spans: BTreeSet::new(),
             is_unsynced: false,
+            unread: Vec::new(),
         });
         self.change(key, |volume| volume.len = len);
     }
@@ -249,6 +252,23 @@ impl Catalog {
     pub fn accept_slack(&mut self, name: VolumeName, table: &Table) {
         let slack_bytes = table.covered - table.gap_bytes() - table.live_bytes();
         self.change(self.volume_keys[&name], |volume| volume.slack_bytes = slack_bytes);
+    }
+
+    /// The garbage that the volume has now can't be freed, so it no longer counts.
+    pub fn accept_garbage(&mut self, name: VolumeName) {
+        self.change(self.volume_keys[&name], |volume| {
+            volume.slack_bytes = volume.used_bytes() - volume.live_bytes
+        });
+    }
+
+    /// Call it once the volume's shards are listed.
+    pub fn note_unread(&mut self, name: VolumeName, unread: Vec<Range<u64>>) {
+        self.change(self.volume_keys[&name], |volume| volume.unread = unread);
+        self.accept_garbage(name);
+    }
+
+    pub fn unread(&self, name: VolumeName) -> Vec<Range<u64>> {
+        self.volumes[&self.volume_keys[&name]].unread.clone()
     }
 
     /// Forgets a volume that holds no shard.
@@ -300,6 +320,10 @@ impl Catalog {
             .collect();
         records.sort_unstable_by_key(|record| record.offset);
         Table { covered: volume.len, records }
+    }
+
+    pub fn volumes_with_garbage(&self) -> Vec<VolumeName> {
+        self.volumes.values().filter(|volume| volume.garbage_bytes() > 0).map(|volume| volume.name).collect()
     }
 
     /// The volume that frees the most for each byte copied, if there is enough garbage to bother.

@@ -22,7 +22,7 @@ impl Files {
     /// The shards in one folder, and whether their names are known to be durable.
     pub fn load(&self, number: usize) -> Result<(Vec<ShardHeader>, io::Result<()>)> {
         let (folder, mut headers) = (&self.0[number], Vec::new());
-        let names = folder.list()?;
+        let names = folder.list().map_err(super::from_io)?;
         for name in &names {
             if name.ends_with(".new") {
                 // A disk that takes no writes can still be read.

@@ -4,6 +4,7 @@ mod catalog;
 mod entries;
 mod files;
 mod log;
+mod owner;
 mod reading;
 mod volume;
 
@@ -14,18 +15,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Context, Error, ErrorKind, Level, ObjectId, Result, error};
+use cairn_core::{Error, ErrorKind, Level, ObjectId, Result, error};
 use cairn_env::{Disk, Env};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 
 use self::{
     catalog::{Catalog, Home},
     files::{FOLDERS, Files},
-    log::{Append, BATCH_BYTES, Log, count_within},
+    log::Log,
+    owner::Queue,
     reading::Source,
-    volume::is_large,
 };
 use crate::{Ranges, ShardHeader};
 
@@ -34,15 +34,12 @@ const FOLDERS_AT_ONCE: usize = 4;
 /// Beyond this many rotten shards, ever fewer are logged. A dead disk has millions.
 const ROTTEN_LOGGED: usize = 100;
 
-type Waiter = (Append, oneshot::Sender<Result<()>>);
-
 pub struct Shelf {
     env: Env,
     catalog: Arc<Mutex<Catalog>>,
     files: Arc<Files>,
     log: Log,
-    /// The appends that wait for the next sync. `None` while nobody is syncing.
-    waiting: Mutex<Option<Vec<Waiter>>>,
+    queue: Mutex<Queue>,
     load_failure: OnceLock<Error>,
 }
 
@@ -51,11 +48,14 @@ impl Shelf {
         let catalog = Arc::<Mutex<Catalog>>::default();
         let (log_env, log_catalog) = (env.clone(), catalog.clone());
         let open = move || {
-            Result::<_>::Ok((Arc::new(Files::open(&*disk)?), Log::open(log_env, &*disk, log_catalog)?))
+            Result::<_>::Ok((
+                Arc::new(Files::open(&*disk).map_err(from_io)?),
+                Log::open(log_env, &*disk, log_catalog)?,
+            ))
         };
         let (files, log) = env.blocking(open).await?;
-        let (waiting, load_failure) = Default::default();
-        let shelf = Arc::new(Self { env: env.clone(), catalog, files, log, waiting, load_failure });
+        let (queue, load_failure) = Default::default();
+        let shelf = Arc::new(Self { env: env.clone(), catalog, files, log, queue, load_failure });
         let load = |number| shelf.blocking(move |shelf| shelf.load_files(number));
         let mut loads = stream::iter(0..FOLDERS).map(load).buffered(FOLDERS_AT_ONCE);
         while let Some(loaded) = loads.next().await {
@@ -70,7 +70,7 @@ impl Shelf {
         if let Err(error) =
             headers.into_iter().map(|header| self.list_file(header)).fold(synced, io::Result::and)
         {
-            self.load_failure.get_or_init(|| error.into());
+            self.load_failure.get_or_init(|| from_io(error));
         }
         Ok(())
     }
@@ -116,49 +116,6 @@ impl Shelf {
     /// Until it is told otherwise, a shelf writes only what level 1 allows.
     pub fn note_level(&self, level: Level) {
         self.log.note_level(level);
-    }
-
-    /// Stores a shard in place of any other of its object. It is durable by the time it is listed as sound.
-    pub async fn put(self: &Arc<Self>, header: ShardHeader, body: Bytes) -> Result<()> {
-        assert_eq!(body.len(), header.body_len(), "the caller has verified {header}");
-        let (reply, synced) = oneshot::channel();
-        let is_first = {
-            let mut waiting = self.waiting.lock();
-            let is_first = waiting.is_none();
-            waiting.get_or_insert_default().push((Append { header, body, from: None }, reply));
-            is_first
-        };
-        if is_first {
-            self.blocking(Self::commit_waiting).detach();
-        }
-        let stored = synced.await.unwrap_or_else(|_| Err(error!(Unavailable, "the node is stopping")));
-        stored.context(|| format!("storing {header}"))
-    }
-
-    /// Group commit: whatever arrives during one sync shares the next.
-    fn commit_waiting(self: &Arc<Self>) {
-        while let Some(batch) = self.next_batch() {
-            let (appends, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-            let result = self.log.append(&appends).and_then(|appended| {
-                if appended.needs_table {
-                    // If this fails, the next sweep tries again and reports it.
-                    self.blocking(|shelf| drop(shelf.log.tidy())).detach();
-                }
-                self.files.remove(&appended.spare_files)
-            });
-            let result = result.map_err(Error::from);
-            replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
-        }
-    }
-
-    /// Small shards go first, since a backup's last steps wait for them one after another.
-    fn next_batch(&self) -> Option<Vec<Waiter>> {
-        let mut waiting = self.waiting.lock();
-        waiting.take_if(|waiting| waiting.is_empty());
-        let waiting = waiting.as_mut()?;
-        waiting.sort_by_key(|(append, _)| is_large(&append.header));
-        let count = count_within(waiting.iter().map(|(append, _)| &append.header), BATCH_BYTES);
-        Some(waiting.drain(..count).collect())
     }
 
     fn list_file(&self, header: ShardHeader) -> io::Result<()> {
@@ -213,7 +170,7 @@ impl Shelf {
                 && (rotten <= ROTTEN_LOGGED || rotten.is_power_of_two())
             {
                 tracing::warn!(%error, rotten, "found a rotten shard");
-                self.settle();
+                self.rest();
             }
             return payload;
         }
@@ -230,23 +187,32 @@ impl Shelf {
             shelf.files.remove(&in_files)?;
             shelf.log.tidy()
         };
-        Ok(self.blocking(remove).await?)
+        self.blocking(remove).await.map_err(from_io)
     }
 
-    /// Has the newest shards put in a table, in the background. A scan takes a shard with one rotten block for a torn
-    /// write, and drops its sound blocks too. So call this when the disk is idle.
-    pub fn settle(self: &Arc<Self>) {
-        self.blocking(|shelf| drop(shelf.log.settle().then(|| shelf.log.tidy()))).detach();
+    /// Checks that the volumes are there as they were left, some at each call. It blocks.
+    pub fn call_roll(&self) -> Result<()> {
+        self.log.call_roll().map_err(from_io)
+    }
+
+    /// Why the disk must be loaded again, if it must. The shelf then stores and frees nothing.
+    pub fn outdated(&self) -> Option<&str> {
+        self.log.outdated()
+    }
+
+    /// How many stretches couldn't be read when it was loaded. They may hold shards that it doesn't list.
+    pub fn unread_count(&self) -> usize {
+        self.log.unread_count()
+    }
+
+    /// Tries one of those again. If it can be read now, the shelf is [outdated](Self::outdated).
+    pub async fn retry_unread(self: &Arc<Self>) {
+        self.blocking(|shelf| shelf.log.retry_unread()).await;
     }
 
     /// Whether [`Self::remove`] has work to do even without shards to remove.
     pub fn is_untidy(&self) -> bool {
         self.catalog.lock().is_untidy()
-    }
-
-    /// Closes the files that are open between calls, so that the disk can be unmounted.
-    pub fn close(self: &Arc<Self>) {
-        self.blocking(|shelf| shelf.log.close()).detach();
     }
 
     fn blocking<T: Send + 'static>(
@@ -263,6 +229,11 @@ fn is_damage(error: &io::Error) -> bool {
     // EIO, the block layer's ENODATA and EILSEQ, and what ext4 and XFS give for bad metadata: EBADMSG and EUCLEAN.
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
         || matches!(error.raw_os_error(), Some(5 | 61 | 84 | 74 | 117))
+}
+
+/// A shortage of descriptors or memory is `Unavailable`, so that it isn't held against the disk.
+pub(crate) fn from_io(error: io::Error) -> Error {
+    if cairn_env::is_shortage(&error) { error!(Unavailable, "{error}") } else { error.into() }
 }
 
 /// `None` for bytes that don't decode. What a later build wrote is not damage, and stays an error.

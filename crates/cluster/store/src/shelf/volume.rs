@@ -148,6 +148,26 @@ impl Table {
             .filter(|gap| !gap.is_empty())
     }
 
+    /// The table of the volume's first `len` bytes. No record may lie across that point.
+    pub fn up_to(&self, len: u64) -> Self {
+        let records = self.records.iter().copied().take_while(|record| record.offset < len).collect();
+        Self { covered: self.covered.min(len), records }
+    }
+
+    /// The gaps, less the blocks that `spared` touches. That is in order.
+    pub fn gaps_around(&self, spared: &[Range<u64>]) -> Vec<Range<u64>> {
+        let mut gaps = Vec::new();
+        for Range { mut start, end } in self.gaps() {
+            for stretch in spared.iter().filter(|stretch| stretch.start < end) {
+                gaps.push(start..stretch.start - stretch.start % BLOCK_BYTES);
+                start = start.max(stretch.end.next_multiple_of(BLOCK_BYTES));
+            }
+            gaps.push(start..end);
+        }
+        gaps.retain(|gap| !gap.is_empty());
+        gaps
+    }
+
     pub fn gap_bytes(&self) -> u64 {
         self.gaps().map(|gap| gap.end - gap.start).sum()
     }

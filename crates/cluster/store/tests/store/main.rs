@@ -1,5 +1,6 @@
 //! The store in the simulator, under crashes, power cuts and faulty disks.
 
+mod changing;
 mod cluster;
 mod links;
 mod newer;

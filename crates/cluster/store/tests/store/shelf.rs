@@ -157,6 +157,11 @@ fn promises_outlast_a_failed_sync_at_any_point() {
 }
 
 #[test]
+fn promises_outlast_a_sync_that_lacks_space_at_any_point() {
+    at_every_change(|_, drive| drive.fail_syncs_for_space(1));
+}
+
+#[test]
 fn promises_outlast_failed_syncs_of_folders_at_any_point() {
     at_every_change(|_, drive| drive.fail_folder_syncs(1));
     at_every_change(|_, drive| drive.fail_folder_syncs(3));
@@ -283,20 +288,21 @@ fn space_comes_back_on_a_nearly_full_disk_while_reads_go_on() {
 }
 
 #[test]
-fn compaction_loses_nothing_to_one_failed_read_and_gets_past_a_lasting_failure() {
-    for failures in [1, usize::MAX] {
+fn compaction_loses_nothing_to_failed_reads_and_gets_past_them() {
+    for failures in [1, 2, usize::MAX] {
         World::run(0, async |world| {
             let drive = world.drive();
             let (_process, shelf) = open(&world, &drive).await;
             join_all([5000, 50_000].map(|len| put(&shelf, len))).await;
             drive.fail_reads(failures);
-            let _ = remove(&shelf, &[50_000]).await;
+            remove(&shelf, &[50_000]).await.unwrap();
             remove(&shelf, &[]).await.unwrap();
             drive.mend();
             assert!(!shelf.is_untidy());
-            assert_eq!(shelf.unsound(), [header(5000)]);
-            let read = shelf.read(vec![(header(5000), 0..5000)]).await.remove(0);
-            assert_eq!(read.is_ok_and(|bytes| bytes == content(5000)), failures == 1);
+            assert_eq!((shelf.unsound(), sound_shards(&shelf).await), (vec![header(5000)], vec![5000]));
+            put(&shelf, 5000).await.unwrap();
+            remove(&shelf, &[]).await.unwrap();
+            assert!(shelf.unsound().is_empty() && drive.used_bytes() < 10_000);
         });
     }
 }

@@ -6,31 +6,37 @@ use cairn_core::{Context, Result};
 use cairn_env::{Disk, Env, File};
 use parking_lot::Mutex;
 
-use super::{BATCH_BYTES, Log};
+use super::{BATCH_BYTES, Log, Roll};
 use crate::{
     ShardHeader,
     shelf::{
         catalog::{Catalog, Home, MAX_VOLUME_BYTES},
-        is_damage, unless_damaged,
+        from_io, is_damage, unless_damaged,
         volume::{PREFIX_BYTES, Record, Table, VolumeName, record_bytes},
     },
 };
 
 /// How much of a volume a scan holds at once, unless a shard is larger.
 const WINDOW_BYTES: u64 = 8 << 20;
+/// A read that fails costs the scan this much.
+const STRETCH_BYTES: usize = 256 << 10;
 
 impl Log {
     /// Loads the volumes into the catalog. None of them is appended to again, since its tail may be torn.
     pub fn open(env: Env, disk: &dyn Disk, catalog: Arc<Mutex<Catalog>>) -> Result<Self> {
+        let folder = disk.folder("volumes").map_err(from_io)?;
         let log = Self {
             env,
-            folder: disk.folder("volumes")?,
+            roll: Roll::new(folder.clone())?,
+            holes_free_space: folder.holes_free_space()?,
+            failed_reads: Mutex::default(),
+            folder,
             catalog,
             head: Mutex::default(),
             tidying: Mutex::new(()),
             allows_long_volumes: false.into(),
         };
-        let files = log.folder.list()?;
+        let files = log.folder.list().map_err(from_io)?;
         let volumes: Vec<_> = files.iter().filter_map(|file| VolumeName::parse(file)).collect();
         for &name in &volumes {
             log.load(name).context(|| format!("volumes/{}", name.file()))?;
@@ -48,22 +54,36 @@ impl Log {
     }
 
     fn load(&self, name: VolumeName) -> Result<()> {
-        let measure =
-            |file: Arc<dyn File>| Ok((file.size()?.min(MAX_VOLUME_BYTES), file.used_bytes()?, file));
-        let (len, used_bytes, file) = match self.folder.open(&name.file()).and_then(measure) {
+        let measure = |file: Arc<dyn File>| Ok((file.size()?, file.used_bytes()?, file));
+        let (size, used_bytes, file) = match self.folder.open(&name.file()).and_then(measure) {
             Ok(measured) => measured,
             Err(error) if is_damage(&error) => {
                 tracing::warn!(%error, volume = name.file(), "can't open a volume, so its shards will be rebuilt");
+                self.failed_reads.lock().push_back((name, 0..0));
                 return Ok(());
             }
-            Err(error) => return Err(error.into()),
+            Err(error) => return Err(from_io(error)),
         };
-        let table = self.folder.read(&name.table_file()).ok().flatten();
+        self.roll.enter(name, size);
+        let len = size.min(MAX_VOLUME_BYTES);
+        let table = match self.folder.read(&name.table_file()) {
+            Err(error) if is_damage(&error) => None,
+            table => table.map_err(from_io)?,
+        };
         let table = table.map_or(Ok(None), |bytes| unless_damaged(Table::decode(&bytes)))?;
         let mut table = table.filter(|table| table.covered <= len).unwrap_or_default();
-        let (has_tail, mut unsynced) = (table.covered < len, Vec::new());
+        let (has_tail, mut unsynced, mut unread) = (table.covered < len, Vec::new(), Vec::new());
         if has_tail {
-            let mut found = scan(&*file, name, table.covered..len)?;
+            let (mut found, failed) = scan(&*file, name, table.covered..len)?;
+            // A shard that begins or ends in a stretch that failed wasn't found, so all up to its neighbours is kept.
+            for between in stretches_between(&found, table.covered..len) {
+                let overlaps =
+                    |failed: &&Range<u64>| failed.start < between.end && between.start < failed.end;
+                if let Some(failed) = failed.iter().find(overlaps) {
+                    self.failed_reads.lock().push_back((name, failed.clone()));
+                    unread.push(between);
+                }
+            }
             // Each batch was synced before the next was written, so only the last is in doubt.
             let doubtful_from = found.last().map_or(0, |last| last.end().saturating_sub(BATCH_BYTES));
             let last = found.split_off(found.partition_point(|record| record.end() <= doubtful_from));
@@ -78,17 +98,35 @@ impl Log {
         let mut catalog = self.catalog.lock();
         catalog.extend_volume(name, len);
         // Holes that a crash undid, or that a copy of the disk filled, count as garbage again.
-        catalog.note_holes(name, len.saturating_sub(used_bytes));
+        catalog.note_holes(name, if self.holes_free_space { len.saturating_sub(used_bytes) } else { 0 });
         for &Record { header, offset } in &table.records {
             catalog.insert(header, Home::Volume { name, offset });
         }
         for Record { header, offset } in unsynced {
             catalog.insert_unsynced(header, Home::Volume { name, offset });
         }
-        if has_tail || table.records.is_empty() {
+        if !unread.is_empty() {
+            tracing::warn!(volume = name.file(), "can't read all of a volume; it is kept, and tried again");
+            catalog.note_unread(name, unread);
+        } else if has_tail || table.records.is_empty() {
             catalog.outdate_table(name);
         }
         Ok(())
+    }
+
+    /// How many stretches the start couldn't read. They may hold shards that aren't listed.
+    pub fn unread_count(&self) -> usize {
+        self.failed_reads.lock().len()
+    }
+
+    /// Tries the next of those again. If it can be read now, the disk is to be loaded again.
+    pub fn retry_unread(&self) {
+        let Some((name, stretch)) = self.failed_reads.lock().front().cloned() else { return };
+        let mut buffer = vec![0; (stretch.end - stretch.start) as usize];
+        if self.folder.open(&name.file()).and_then(|file| file.read_at(&mut buffer, stretch.start)).is_ok() {
+            self.roll.outdate(format!("volumes/{} can be read again", name.file()));
+        }
+        self.failed_reads.lock().rotate_left(1);
     }
 
     /// Whether a volume has this shard. Being listed isn't enough: compaction punches out what it has moved, and repair
@@ -101,17 +139,29 @@ impl Log {
     }
 }
 
-/// The whole records in `tail`, which reaches to the end of the volume.
-fn scan(file: &dyn File, name: VolumeName, tail: Range<u64>) -> Result<Vec<Record>> {
-    let (mut records, mut next) = (Vec::new(), Some(tail.start..tail.start));
+/// The whole records in `tail`, which reaches to the end of the volume, and the stretches that couldn't be read.
+fn scan(file: &dyn File, name: VolumeName, tail: Range<u64>) -> Result<(Vec<Record>, Vec<Range<u64>>)> {
+    let (mut records, mut failed, mut next) = (Vec::new(), Vec::new(), Some(tail.start..tail.start));
     while let Some(Range { start, end }) = next {
         let mut window = vec![0; (end.max(start + WINDOW_BYTES).min(tail.end) - start) as usize];
-        read_around_damage(file, &mut window, start)?;
+        // Zeros are left for what the medium doesn't give, so that one bad sector doesn't stop the node.
+        for (stretch, offset) in window.chunks_mut(STRETCH_BYTES).zip((start..).step_by(STRETCH_BYTES)) {
+            match file.read_at(stretch, offset) {
+                Err(error) if is_damage(&error) => failed.push(offset..offset + stretch.len() as u64),
+                read => read.map_err(from_io)?,
+            }
+        }
         let found;
         (found, next) = name.scan(&window, start, tail.end)?;
         records.extend(found);
     }
-    Ok(records)
+    Ok((records, failed))
+}
+
+fn stretches_between(records: &[Record], within: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let starts = [within.start].into_iter().chain(records.iter().map(Record::end));
+    let ends = records.iter().map(|record| record.offset).chain([within.end]);
+    starts.zip(ends).map(|(start, end)| start..end).filter(|stretch| !stretch.is_empty())
 }
 
 /// Only durable shards may be listed, and the last process may have died before its sync, or just after one that
@@ -126,13 +176,4 @@ fn make_durable(file: &dyn File, records: &[Record]) -> io::Result<()> {
         file.write_at(&bytes, *offset)?;
     }
     file.sync()
-}
-
-/// Leaves zeros for the stretches that the medium has lost, so that one bad sector doesn't stop the node.
-fn read_around_damage(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-    const STRETCH_BYTES: usize = 256 << 10;
-    for (stretch, offset) in buffer.chunks_mut(STRETCH_BYTES).zip((offset..).step_by(STRETCH_BYTES)) {
-        file.read_at(stretch, offset).or_else(|error| if is_damage(&error) { Ok(()) } else { Err(error) })?;
-    }
-    Ok(())
 }

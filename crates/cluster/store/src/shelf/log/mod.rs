@@ -1,10 +1,13 @@
 //! A disk's one stream of writes: shards are appended to the open volume, many to a sync. Every call blocks.
 
 mod load;
+mod roll;
 mod tidy;
 
 use std::{
+    collections::VecDeque,
     io,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -16,6 +19,7 @@ use cairn_core::Level;
 use cairn_env::{Disk, Env, File};
 use parking_lot::Mutex;
 
+use self::roll::Roll;
 use super::{
     catalog::{Catalog, Home},
     reading::Body,
@@ -50,6 +54,11 @@ pub struct Log {
     env: Env,
     folder: Arc<dyn Disk>,
     catalog: Arc<Mutex<Catalog>>,
+    roll: Roll,
+    /// Without that, space comes back only by compaction.
+    holes_free_space: bool,
+    /// Where the reads of the start failed, in the order in which they are to be tried again.
+    failed_reads: Mutex<VecDeque<(VolumeName, Range<u64>)>>,
     /// Taken before `catalog`, and held across a sync.
     head: Mutex<Head>,
     /// Held by whoever compacts, punches holes or writes tables.
@@ -66,7 +75,8 @@ struct Head {
 
 struct Open {
     name: VolumeName,
-    file: Arc<dyn File>,
+    /// `None` while the disk is idle.
+    file: Option<Arc<dyn File>>,
     /// Where the records end.
     len: u64,
     /// Where the zeros after them end.
@@ -105,34 +115,81 @@ impl Log {
             Some(open) => open,
             None => self.create(&mut head.last_number)?,
         };
-        let (name, start) = (open.name, open.len);
+        let start = open.len;
         let end = start + batch.iter().map(|append| record_bytes(&append.header)).sum::<u64>();
-        let written = write(&open, batch).map(|()| self.lay_runway(&mut open, end));
-        if let Err(error) = written.and_then(|()| open.file.sync()) {
-            // After a failed sync the bytes can still be read, but will never reach the disk. They are cut off
-            // so that a restart doesn't list them.
-            let _ = open.file.set_size(start);
-            self.catalog.lock().outdate_table(name);
-            return Err(error);
-        }
+        let file = match self.write_durably(&mut open, batch, end) {
+            Ok(file) => file,
+            Err(error) => {
+                self.finish(open);
+                return Err(error);
+            }
+        };
         let spare_files = self.list(&mut open, batch, end);
-        let stays_open = self.has_room(&mut open);
+        let stays_open = self.has_room(&mut open, &*file);
         let needs_table = !stays_open || start / TABLE_EVERY_BYTES < end / TABLE_EVERY_BYTES;
         if needs_table {
-            self.catalog.lock().outdate_table(name);
+            self.catalog.lock().outdate_table(open.name);
         }
-        head.open = stays_open.then_some(open);
+        if stays_open {
+            head.open = Some(open);
+        } else {
+            self.finish(open);
+        }
         Ok(Appended { spare_files, needs_table })
+    }
+
+    /// Writes, syncs, and then checks that a restart would find what was written.
+    fn write_durably(&self, open: &mut Open, batch: &[Append], end: u64) -> io::Result<Arc<dyn File>> {
+        let file = match &open.file {
+            Some(file) => file.clone(),
+            None => self.reopen(open)?,
+        };
+        // The file is open by now, so if this is the right disk, and the last check passes, it lies on the right disk.
+        self.roll.check_disk()?;
+        // Writing past the end of a file that was cut short would hide that.
+        if file.size()? < open.len {
+            self.roll.check_open(open.name, &*file, open.len)?;
+        }
+        write(open, &*file, batch)?;
+        self.lay_runway(open, &*file, end);
+        file.sync()?;
+        self.roll.check_open(open.name, &*file, end)?;
+        Ok(file)
+    }
+
+    fn reopen(&self, open: &mut Open) -> io::Result<Arc<dyn File>> {
+        let file = self.folder.open(&open.name.file());
+        self.roll.check_volume(open.name)?;
+        let file = open.file.insert(file?).clone();
+        self.roll.strike(open.name);
+        Ok(file)
+    }
+
+    /// Closes the volume's file, and cuts off what follows its records. After a failed sync that can still be read, but
+    /// will never reach the disk, so a restart mustn't list it.
+    fn put_down(&self, open: &mut Open) {
+        let Some(file) = open.file.take() else { return };
+        if self.roll.outdated().is_none() && file.size().map_or(true, |size| size > open.len) {
+            let _ = file.set_size(open.len);
+        }
+        open.size = open.len;
+        self.roll.enter(open.name, file.size().map_or(open.len, |size| size.max(open.len)));
+    }
+
+    /// The volume takes no more shards.
+    fn finish(&self, mut open: Open) {
+        self.put_down(&mut open);
+        self.catalog.lock().outdate_table(open.name);
     }
 
     /// A sync that lengthens a file also commits the file system's journal, which triples its cost. So a small batch
     /// that has to do that writes zeros ahead, and the next ones only overwrite them.
-    fn lay_runway(&self, open: &mut Open, end: u64) {
+    fn lay_runway(&self, open: &mut Open, file: &dyn File, end: u64) {
         let (least, most) = RUNWAY_BYTES;
         let bytes = most.min(self.catalog.lock().used_bytes() / RUNWAY_DIVISOR);
         let is_worthwhile = end > open.size && bytes >= least && end - open.len < bytes / 2;
         // A full disk does without.
-        if is_worthwhile && open.file.write_at(&vec![0; bytes as usize], end).is_ok() {
+        if is_worthwhile && file.write_at(&vec![0; bytes as usize], end).is_ok() {
             open.size = end + bytes;
         }
     }
@@ -160,7 +217,7 @@ impl Log {
         spare_files
     }
 
-    fn has_room(&self, open: &mut Open) -> bool {
+    fn has_room(&self, open: &mut Open, file: &dyn File) -> bool {
         let is_within = |(bytes, records)| open.len < bytes && open.records < records;
         if is_within(SHORT_VOLUME) {
             return true;
@@ -169,33 +226,48 @@ impl Log {
         open.is_long = open.is_long
             || (self.allows_long_volumes.load(Relaxed)
                 && self.catalog.lock().has_large(open.name)
-                && open.file.punch_hole(open.len.max(open.size), 1).is_ok());
+                && self.holes_free_space
+                && file.punch_hole(open.len.max(open.size), 1).is_ok());
         open.is_long && is_within(LONG_VOLUME)
     }
 
-    /// Outdates the open volume's table if it lacks large shards, and says whether it did.
-    pub fn settle(&self) -> bool {
-        let mut head = self.head.lock();
-        let Some(open) = head.open.as_mut().filter(|open| open.is_unsettled) else { return false };
-        open.is_unsettled = false;
-        self.catalog.lock().outdate_table(open.name);
-        true
-    }
-
-    /// Lets go of the open volume, so that a failed disk can be unmounted. It does nothing while a write hangs.
-    pub fn close(&self) {
-        if let Some(open) = self.head.try_lock().and_then(|mut head| head.open.take()) {
+    /// Closes the open volume's file until the next append, so that the disk can be unmounted. Says whether that volume
+    /// needs a table. It does nothing during a write.
+    pub fn rest(&self) -> bool {
+        let Some(mut head) = self.head.try_lock() else { return false };
+        let Some(open) = &mut head.open else { return false };
+        self.put_down(open);
+        let needs_table = std::mem::take(&mut open.is_unsettled);
+        if needs_table {
             self.catalog.lock().outdate_table(open.name);
         }
+        needs_table
+    }
+
+    /// Checks that the disk is as the catalog has it. A call looks at only some of the volumes.
+    pub fn call_roll(&self) -> io::Result<()> {
+        // A write that is under way makes this check itself.
+        if let Some(head) = self.head.try_lock()
+            && let Some(Open { name, file: Some(file), len, .. }) = &head.open
+        {
+            self.roll.check_open(*name, &**file, *len)?;
+        }
+        self.roll.call()
+    }
+
+    /// Why the disk must be loaded again, if it must.
+    pub fn outdated(&self) -> Option<&str> {
+        self.roll.outdated()
     }
 
     fn create(&self, last_number: &mut u32) -> io::Result<Open> {
+        self.roll.check_disk()?;
         *last_number = last_number.saturating_add(1);
         let name = VolumeName { number: *last_number, mark: self.env.random() };
         let file = self.folder.open_or_create(&name.file())?;
         self.catalog.lock().extend_volume(name, 0);
         self.folder.sync_dir().inspect_err(|_| self.catalog.lock().outdate_table(name))?;
-        Ok(Open { name, file, len: 0, size: 0, records: 0, is_long: false, is_unsettled: false })
+        Ok(Open { name, file: Some(file), len: 0, size: 0, records: 0, is_long: false, is_unsettled: false })
     }
 
     pub fn body(&self, name: VolumeName, record_offset: u64) -> Body<'_> {
@@ -203,11 +275,11 @@ impl Log {
     }
 }
 
-fn write(open: &Open, batch: &[Append]) -> io::Result<()> {
+fn write(open: &Open, file: &dyn File, batch: &[Append]) -> io::Result<()> {
     let (mut buffer, mut offset) = (Vec::new(), open.len);
     let mut write = |bytes: &[u8]| {
         offset += bytes.len() as u64;
-        open.file.write_at(bytes, offset - bytes.len() as u64)
+        file.write_at(bytes, offset - bytes.len() as u64)
     };
     for Append { header, body, .. } in batch {
         buffer.extend(open.name.record_prefix(header));

@@ -1,7 +1,7 @@
 //! Giving back the space of removed shards, and keeping the tables up to date. Every call blocks.
 //!
 //! In a volume with large shards, holes are punched where removed shards lay. Small shards share their blocks, so they
-//! are compacted: the wanted ones are copied to the open volume.
+//! are compacted: the wanted ones are copied to the open volume. What can't be read is never freed, since the error may pass.
 
 use std::io;
 
@@ -24,10 +24,24 @@ impl Log {
         let _tidying = self.tidying.lock();
         // Holes come first, since they may leave too little garbage to copy anything.
         let punched = self.update_tables(|name| self.catalog.lock().has_large(name));
+        let mut compacted = self.compact_all();
+        if compacted.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+            // There is no room to copy to, unless holes among small shards make some.
+            let untidy = self.catalog.lock().volumes_with_garbage();
+            for name in untidy {
+                let table = self.catalog.lock().table(name);
+                let _ = self.roll.check_volume(name).and_then(|()| self.write_table_and_punch(name, &table));
+            }
+            compacted = self.compact_all();
+        }
+        punched.and(compacted).and(self.update_tables(|_| true))
+    }
+
+    fn compact_all(&self) -> io::Result<()> {
         while let Some(name) = { self.catalog.lock().next_to_compact() } {
             self.compact(name)?;
         }
-        punched.and(self.update_tables(|_| true))
+        Ok(())
     }
 
     /// One volume that can't be tidied holds up no other.
@@ -43,12 +57,16 @@ impl Log {
     }
 
     fn update_table(&self, name: VolumeName) -> io::Result<()> {
+        self.roll.check_volume(name)?;
+        if !self.catalog.lock().unread(name).is_empty() {
+            return self.trim(name);
+        }
         let table = self.catalog.lock().table(name);
         if table.records.is_empty() || self.catalog.lock().is_unsynced(name) {
             return self.empty_out(name);
         }
         if !self.catalog.lock().has_large(name) {
-            return self.folder.replace(&name.table_file(), &table.encode());
+            return self.write_table(name, &table);
         }
         self.write_table_and_punch(name, &table)?;
         let is_remnant =
@@ -61,10 +79,28 @@ impl Log {
     fn write_table_and_punch(&self, name: VolumeName, table: &Table) -> io::Result<bool> {
         let is_written = self.write_or_remove_table(name, table)?;
         let can_punch = self.punch(name, table)?;
-        if !is_written {
-            self.folder.replace(&name.table_file(), &table.encode())?;
+        if !is_written && !self.catalog.lock().is_unsynced(name) {
+            self.write_table(name, table)?;
         }
         Ok(can_punch)
+    }
+
+    /// It ends where the volume couldn't be read, so that the next start looks there again.
+    fn write_table(&self, name: VolumeName, table: &Table) -> io::Result<()> {
+        let read_len = self.catalog.lock().unread(name).first().map_or(u64::MAX, |unread| unread.start);
+        self.folder.replace(&name.table_file(), &table.up_to(read_len).encode())
+    }
+
+    /// Frees what holes can of a volume that has to stay, because part of it can't be read.
+    fn trim(&self, name: VolumeName) -> io::Result<()> {
+        self.catalog.lock().begin_table(name);
+        let table = self.catalog.lock().table(name);
+        if !self.catalog.lock().is_unsynced(name) {
+            self.write_table_and_punch(name, &table)
+                .inspect_err(|_| self.catalog.lock().outdate_table(name))?;
+        }
+        self.catalog.lock().accept_garbage(name);
+        Ok(())
     }
 
     /// Comes before any hole. After a crash, a removed shard that a table still listed would pass for sound, and
@@ -75,11 +111,7 @@ impl Log {
             result => result.map(|()| true),
         };
         let may_vouch = !self.catalog.lock().is_unsynced(name);
-        let write = || {
-            Ok::<_, io::Error>(
-                may_vouch && unless_full(self.folder.replace(&name.table_file(), &table.encode()))?,
-            )
-        };
+        let write = || Ok::<_, io::Error>(may_vouch && unless_full(self.write_table(name, table))?);
         if write()? {
             return Ok(true);
         }
@@ -96,12 +128,16 @@ impl Log {
     }
 
     fn punch(&self, name: VolumeName, table: &Table) -> io::Result<bool> {
+        if !self.holes_free_space {
+            return Ok(false);
+        }
+        let gaps = table.gaps_around(&self.catalog.lock().unread(name));
         let punch = || {
             let file = self.folder.open(&name.file())?;
-            table.gaps().try_for_each(|gap| file.punch_hole(gap.start, gap.end - gap.start))
+            gaps.iter().try_for_each(|gap| file.punch_hole(gap.start, gap.end - gap.start))
         };
         match punch() {
-            Ok(()) => self.catalog.lock().note_holes(name, table.gap_bytes()),
+            Ok(()) => self.catalog.lock().note_holes(name, gaps.iter().map(|gap| gap.end - gap.start).sum()),
             Err(error) if error.kind() == io::ErrorKind::Unsupported || is_damage(&error) => {
                 return Ok(false);
             }
@@ -113,13 +149,17 @@ impl Log {
     /// Frees all that it can of a volume's garbage. Large shards stay where they are, if holes can be punched around them.
     fn compact(&self, name: VolumeName) -> io::Result<()> {
         self.close_if_open(name);
+        self.roll.check_volume(name)?;
+        if !self.catalog.lock().unread(name).is_empty() {
+            return self.trim(name);
+        }
         let records = self.catalog.lock().table(name).records;
         let (large, small): (Vec<_>, Vec<_>) =
             records.into_iter().partition(|record| is_large(&record.header));
         if large.is_empty() || self.catalog.lock().is_unsynced(name) {
             return self.empty_out(name);
         }
-        steps(&small).try_for_each(|step| self.copy(name, step))?;
+        steps(&small).try_for_each(|step| self.copy(name, step).map(drop))?;
         let table = self.catalog.lock().table(name);
         if !self.write_table_and_punch(name, &table)? {
             return self.empty_out(name);
@@ -135,14 +175,19 @@ impl Log {
         if !table.records.is_empty() {
             self.write_or_remove_table(name, &table)?;
         }
-        let file = self.folder.open(&name.file());
+        let (file, mut is_all_moved) = (self.folder.open(&name.file()), true);
         for step in steps(&table.records) {
             // Hands back what has been moved, so that compaction works on a full disk. Not every file system can.
-            if let Ok(file) = &file {
+            if is_all_moved && let Ok(file) = &file {
                 let _ = file.punch_hole(0, step[0].offset);
             }
-            self.copy(name, step)?;
+            is_all_moved &= self.copy(name, step)?;
         }
+        if !is_all_moved {
+            return self.trim(name);
+        }
+        self.roll.check_volume(name)?;
+        self.roll.strike(name);
         remove_if_there(&*self.folder, &name.file())?;
         self.catalog.lock().drop_volume(name);
         // The volume goes first. Without its table, it would bring removed shards back.
@@ -151,30 +196,29 @@ impl Log {
     }
 
     fn close_if_open(&self, name: VolumeName) {
-        self.head.lock().open.take_if(|open| open.name == name);
+        let mut head = self.head.lock();
+        if let Some(mut open) = head.open.take_if(|open| open.name == name) {
+            self.put_down(&mut open);
+        }
     }
 
-    /// A shard that can't be read is marked rotten. The medium's error may pass, so the first one fails the compaction
-    /// and the original stays. After that the shard moves as it is, and fails its checksums until it is mended.
-    fn copy(&self, name: VolumeName, records: &[Record]) -> io::Result<()> {
-        let (mut batch, mut passing) = (Vec::new(), Ok(()));
+    /// Says whether it could read them all. One that it can't is marked rotten, and stays until it is mended or removed.
+    fn copy(&self, name: VolumeName, records: &[Record]) -> io::Result<bool> {
+        let mut batch = Vec::new();
         for &Record { header, offset } in records {
             let (mut body, home) = (vec![0; header.body_len()], Home::Volume { name, offset });
-            if let Err(error) = self.body(name, offset).read_unchecked(&mut body) {
-                if !is_damage(&error) {
-                    return Err(error);
+            match self.body(name, offset).read_unchecked(&mut body) {
+                Ok(()) => batch.push(Append { header, body: body.into(), from: Some(home) }),
+                Err(error) if is_damage(&error) => {
+                    let (mut catalog, id) = (self.catalog.lock(), header.object.id);
+                    if catalog.get(id) == Some((header, home)) {
+                        catalog.note_rotten(id);
+                    }
                 }
-                let (mut catalog, id) = (self.catalog.lock(), header.object.id);
-                let is_news = catalog.get(id) == Some((header, home)) && catalog.note_rotten(id).is_some();
-                if is_news && !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-                {
-                    passing = Err(error);
-                }
+                Err(error) => return Err(error),
             }
-            batch.push(Append { header, body: body.into(), from: Some(home) });
         }
-        passing?;
-        self.append(&batch).map(drop)
+        self.append(&batch).map(|_| batch.len() == records.len())
     }
 }
 
