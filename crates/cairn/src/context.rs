@@ -7,7 +7,7 @@ use cairn_core::{Result, error};
 use cairn_ledger::LedgerClient;
 use serde::Serialize;
 
-use crate::{credential::Credential, known_nodes::KnownNodes, output};
+use crate::{credential::Credential, known_nodes::KnownNodes, output, seen_ledger::SeenLedger};
 
 /// Where the credential is looked for when none is named.
 const SYSTEM_CREDENTIAL: &str = "/etc/cairn/credential.toml";
@@ -30,7 +30,7 @@ pub struct Options {
 pub struct Context {
     options: Options,
     credential: OnceLock<Result<Credential>>,
-    connected: OnceLock<(LedgerClient, KnownNodes)>,
+    connected: OnceLock<(LedgerClient, KnownNodes, SeenLedger)>,
 }
 
 impl Context {
@@ -74,21 +74,24 @@ impl Context {
 
     /// For commands that need only the ledger.
     pub fn ledger(&self) -> Result<LedgerClient> {
-        if let Some((ledger, _)) = self.connected.get() {
+        if let Some((ledger, ..)) = self.connected.get() {
             return Ok(ledger.clone());
         }
         let credential = self.credential()?;
         let known = KnownNodes(self.cache_dir().join(format!("nodes-{}", credential.fingerprint())));
         let ledger = LedgerClient::new(credential.env()?, known.before(credential.seeds()));
-        Ok(self.connected.get_or_init(|| (ledger, known)).0.clone())
+        let seen = SeenLedger(self.cache_dir().join(format!("ledger-{}", credential.fingerprint())));
+        ledger.recall(seen.read());
+        Ok(self.connected.get_or_init(|| (ledger, known, seen)).0.clone())
     }
 
     /// Keeps what the command has learnt of the cluster, for the next one.
     pub fn finish(&self) {
-        if let Some((ledger, known)) = self.connected.get()
+        if let Some((ledger, known, seen)) = self.connected.get()
             && let Some(map) = ledger.known_map()
         {
             known.save(&map, ledger.known_leader());
+            seen.save(ledger.seen());
         }
     }
 }

@@ -13,6 +13,7 @@ mod outlook;
 mod output;
 mod progress;
 mod redundancy;
+mod seen_ledger;
 mod settings_file;
 mod snapshot_choice;
 mod units;

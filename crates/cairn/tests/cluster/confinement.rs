@@ -159,7 +159,12 @@ async fn a_host_can_neither_see_anothers_snapshots_nor_act_as_its_writer() -> Re
         code: Code { data: 1, parity: 0 },
         slot: 0,
     };
-    assert_eq!(refusal(ours.env().call(&node, &Put { header, staged: 0, trees_from: None }).await), DENIED);
+    assert_eq!(
+        refusal(
+            ours.env().call(&node, &Put { header, staged: 0, trees_from: None, staged_digest: None }).await
+        ),
+        DENIED
+    );
     cluster.admin().expect_restores(&snapshot, &source)
 }
 

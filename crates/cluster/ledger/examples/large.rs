@@ -12,8 +12,8 @@ use cairn_ledger::{
 /// All that the leader does for one command, but for the log and the network.
 fn commit(ledger: &mut Ledger, command: Command) -> Applied {
     let decision = policy::decide(ledger, &Default::default(), Principal::Admin, &command, 0).unwrap();
-    let entry =
-        Proposal { by: Principal::Admin, time: Timestamp(0), command, decision }.encode(ledger.level());
+    let entry = Proposal { decision, ..Proposal::new(Principal::Admin, Timestamp(0), command) }
+        .encode(ledger.level());
     ledger
         .apply_briefly(Position(ledger.position().0 + 1), Proposal::decode(&entry.unwrap()).unwrap())
         .unwrap()

@@ -2,15 +2,15 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use cairn_core::{Build, ErrorKind, Position, Result, SnapshotId, ensure, error};
-use cairn_env::{Endpoint, Env, wire};
+use cairn_core::{Build, ErrorKind, Position, Result, SnapshotId, error};
+use cairn_env::{Endpoint, Env};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    ClusterMap, Command, Outcome, Snapshot, Wholeness,
-    messages::{GetPart, LeaderRpc, Routed, Submit, ToLeader, WhoLeads},
+    ClusterMap, Command, Link, Outcome, Seen, Snapshot, Wholeness,
+    messages::{LeaderRpc, Routed, Submit, ToLeader, WhoLeads},
     queries::{GetMap, ListSnapshots},
 };
 
@@ -35,6 +35,8 @@ struct Known {
     leader: Option<Endpoint>,
     map: Option<Arc<ClusterMap>>,
     position: Position,
+    /// By earlier processes.
+    seen_before: Seen,
     has_answered: bool,
     turn: usize,
 }
@@ -54,8 +56,15 @@ impl LedgerClient {
     /// Makes no call yet. There must be at least one seed.
     pub fn new(env: Env, seeds: Vec<Endpoint>) -> Self {
         assert!(!seeds.is_empty(), "a client needs the address of a node");
-        let known =
-            Known { seeds, leader: None, map: None, position: Position(0), has_answered: false, turn: 0 };
+        let known = Known {
+            seeds,
+            leader: None,
+            map: None,
+            position: Position(0),
+            seen_before: Seen::default(),
+            has_answered: false,
+            turn: 0,
+        };
         Self { env, known: Arc::new(Mutex::new(known)) }
     }
 
@@ -69,8 +78,12 @@ impl LedgerClient {
 
     /// Commits a command. After `Unavailable` it may or may not have been committed.
     pub async fn submit(&self, command: Command) -> Result<Outcome> {
+        self.submit_linked(command, None).await
+    }
+
+    pub(crate) async fn submit_linked(&self, command: Command, link: Option<Link>) -> Result<Outcome> {
         let map_version = self.known_map().map_or(0, |map| map.version);
-        let submitted = self.ask(Submit { command, map_version, build: Build::this() }).await?;
+        let submitted = self.ask(Submit { command, map_version, build: Build::this(), link }).await?;
         if let Some(map) = submitted.map {
             self.learn_map(map);
         }
@@ -86,6 +99,18 @@ impl LedgerClient {
     pub fn learn_position(&self, position: Position) {
         let mut known = self.known.lock();
         known.position = known.position.max(position);
+    }
+
+    /// A host's requests are refused by a ledger that is behind this.
+    pub fn seen(&self) -> Seen {
+        let known = self.known.lock();
+        let now = known.map.as_ref().map(|map| Seen::new(map.ledger, known.position, map.version));
+        known.seen_before.clone().and(now.unwrap_or_default())
+    }
+
+    /// Takes up what an earlier process had [`seen`](Self::seen).
+    pub fn recall(&self, seen: Seen) {
+        self.known.lock().seen_before = seen;
     }
 
     /// The newest map seen, fetched if there is none.
@@ -146,7 +171,7 @@ impl LedgerClient {
 
     /// Sends a request to the leader, again and again until one serves or refuses it.
     pub async fn ask<R: LeaderRpc>(&self, request: R) -> Result<R::Reply> {
-        let request = ToLeader { ledger: self.known_map().map(|map| map.ledger), request };
+        let request = ToLeader { ledger: self.known_map().map(|map| map.ledger), request, seen: self.seen() };
         let (mut waited, mut failures, mut was_redirected) = (Duration::ZERO, 0, false);
         loop {
             let began = Instant::now();
@@ -204,15 +229,7 @@ impl LedgerClient {
                 let leader = self.env.call(target, &WhoLeads).await.unwrap_or_default();
                 Ok(Routed::Redirect(leader.filter(|leader| leader.address != target.address)))
             }
-            Routed::Long { ticket, len } => {
-                let mut bytes = Vec::new();
-                while (bytes.len() as u64) < len {
-                    let part = self.env.call(target, &GetPart { ticket, offset: bytes.len() as u64 }).await?;
-                    ensure!(!part.is_empty(), Unavailable, "the leader's reply is cut short");
-                    bytes.extend_from_slice(&part);
-                }
-                wire::decode(&bytes, R::METHOD).map(Routed::Served)
-            }
+            long @ Routed::Long { .. } => long.fetch(&self.env, target, R::METHOD).await.map(Routed::Served),
             reply => Ok(reply),
         }
     }

@@ -16,7 +16,8 @@ use tokio::{
 };
 
 use crate::{
-    Command, Grant, Group, Intent, LedgerClient, Opened, Outcome, Role, Settings, View, messages::Heartbeat,
+    Command, Grant, Group, History, Intent, LedgerClient, Link, Opened, Outcome, Role, Settings, View,
+    messages::Heartbeat,
 };
 
 impl Settings {
@@ -36,6 +37,7 @@ struct Shared {
     /// The newest epoch heard of, or why the writer is no longer open.
     news: watch::Receiver<Result<Epoch>>,
     ended: AtomicBool,
+    history: tokio::sync::Mutex<History>,
     _heartbeats: Task<()>,
 }
 
@@ -71,6 +73,7 @@ impl Lease {
             opened: *opened,
             news,
             ended: false.into(),
+            history: Default::default(),
             _heartbeats: heartbeats,
         };
         Ok(Self(Arc::new(shared)))
@@ -103,6 +106,16 @@ impl Lease {
     /// Waits to hear that the writer is closed.
     pub async fn lost(&self) -> Error {
         self.epoch_after(Epoch(u64::MAX)).await.expect_err("no epoch follows the last")
+    }
+
+    /// Commits a command that must follow from all those that came this way before (rule 26). If it is cancelled or
+    /// fails as `Unavailable`, later ones may be fenced.
+    pub async fn commit(&self, command: Command) -> Result<()> {
+        let mut history = self.0.history.lock().await;
+        let link = Link::new(self.writer(), *history, &command);
+        self.ledger().submit_linked(command, Some(link)).await?;
+        *history = link.after;
+        Ok(())
     }
 
     /// Groups that leave out the nodes in `avoid`.

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{Build, Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Result, WriterId, ensure};
-use cairn_env::{Access, Endpoint, Rpc, rpc};
+use cairn_core::{
+    Build, Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Result, WriterId, ensure, error,
+};
+use cairn_env::{Access, Endpoint, Env, Rpc, rpc, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    ClusterMap, Command, Ledger, Outcome,
+    ClusterMap, Command, Ledger, Link, Outcome, Seen,
     policy::{domains::Domains, usage::Usage},
     queries::Summary,
 };
@@ -36,9 +38,15 @@ pub struct ToLeader<R> {
     /// The ledger that the caller has been talking to. Any other refuses the request.
     pub ledger: Option<LedgerId>,
     pub request: R,
+    #[serde(default)]
+    pub seen: Seen,
 }
 
 impl<R> ToLeader<R> {
+    pub fn new(ledger: Option<LedgerId>, request: R) -> Self {
+        Self { ledger, request, seen: Seen::default() }
+    }
+
     /// Call it on the leader. Trying again would not help the caller, whose writers and tickets went with its ledger.
     pub fn check_ledger(&self, ours: LedgerId) -> Result<()> {
         let theirs = self.ledger.unwrap_or(ours);
@@ -61,6 +69,24 @@ pub enum Routed<T> {
         ticket: u64,
         len: u64,
     },
+}
+
+impl<T: DeserializeOwned> Routed<T> {
+    /// The whole reply that `node` gave to a request of this method.
+    pub async fn fetch(self, env: &Env, node: &Endpoint, method: &str) -> Result<T> {
+        let (ticket, len) = match self {
+            Self::Served(reply) => return Ok(reply),
+            Self::Redirect(_) => return Err(error!(Unavailable, "{} doesn't lead", node.address)),
+            Self::Long { ticket, len } => (ticket, len),
+        };
+        let mut bytes = Vec::new();
+        while (bytes.len() as u64) < len {
+            let part = env.call(node, &GetPart { ticket, offset: bytes.len() as u64 }).await?;
+            ensure!(!part.is_empty(), Unavailable, "the reply of {} is cut short", node.address);
+            bytes.extend_from_slice(&part);
+        }
+        wire::decode(&bytes, method)
+    }
 }
 
 /// The part of a long reply that begins at `offset`.
@@ -114,6 +140,8 @@ pub struct Submit {
     /// The version of the caller's map, or zero.
     pub map_version: u64,
     pub build: Build,
+    #[serde(default)]
+    pub link: Option<Link>,
 }
 leader_rpc!(Submit, "ledger.submit", Members, Submitted);
 

@@ -83,7 +83,6 @@ impl Node {
         let ledger = LedgerClient::new(env.clone(), config.ledger.seeds.clone());
         let mut early_routes = Router::default();
         Invitations::serve(&mut early_routes);
-        let witness = Witness::serve(config.spec.clone(), replica.clone(), &mut early_routes);
         let folder = folder(&env, &disk, LEDGER_FOLDER).await?;
         let ledger_service = LedgerService::start(
             env.clone(),
@@ -93,6 +92,8 @@ impl Node {
             &mut early_routes,
         )
         .await?;
+        let witness =
+            Witness::serve(config.spec.clone(), replica.clone(), ledger_service.clone(), &mut early_routes);
         let other_routes = OnceLock::new();
         Ok(Arc::new(Self {
             env,

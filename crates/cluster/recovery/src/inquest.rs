@@ -11,10 +11,12 @@ use cairn_core::{
     Code, ErrorKind, GroupId, LedgerId, NodeId, ObjectId, Principal, Result, SnapshotId, WriterId, ensure,
     error,
 };
-use cairn_env::{Endpoint, Env, Router, rpc};
+use cairn_env::{Endpoint, Env, Router, Rpc, rpc};
 use cairn_ledger::{
-    Inventory, Ledger, NodeSpec, Packs, Remnant, Replica,
+    Inventory, Jobs, Ledger, NodeSpec, Packs, Remnant, Replica,
+    messages::Routed,
     queries::{ListSnapshots, SnapshotPage},
+    service::LedgerService,
 };
 use cairn_store::{Disks, ShardHeader};
 use futures::future::join_all;
@@ -45,9 +47,10 @@ rpc!(ListShards, "recovery.list_shards", Admin, Vec<ShardHeader>);
 struct RecallSnapshots(LedgerId, SnapshotId);
 rpc!(RecallSnapshots, "recovery.recall_snapshots", Admin, SnapshotPage);
 
+/// The rest of the [`Inventory`].
 #[derive(Serialize, Deserialize)]
-struct RecallPacks(LedgerId);
-rpc!(RecallPacks, "recovery.recall_packs", Admin, Packs);
+struct RecallPacksAndJobs(LedgerId);
+rpc!(RecallPacksAndJobs, "recovery.recall_packs_and_jobs", Admin, Routed<(Packs, Jobs)>);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Testimony {
@@ -82,13 +85,19 @@ pub(super) struct Tally {
 pub struct Witness {
     spec: NodeSpec,
     replica: Replica,
+    service: Arc<LedgerService>,
     disks: OnceLock<Arc<Disks>>,
 }
 
 impl Witness {
     /// Serve it from the node's start, so that a node that loads for long isn't taken for gone.
-    pub fn serve(spec: NodeSpec, replica: Replica, router: &mut Router) -> Arc<Self> {
-        let witness = Arc::new(Self { spec, replica, disks: OnceLock::new() });
+    pub fn serve(
+        spec: NodeSpec,
+        replica: Replica,
+        service: Arc<LedgerService>,
+        router: &mut Router,
+    ) -> Arc<Self> {
+        let witness = Arc::new(Self { spec, replica, service, disks: OnceLock::new() });
         router.on(&witness, Self::examine);
         router.on(&witness, async |witness: Arc<Self>, _, ListShards { first, count }| {
             let loading = || error!(Unavailable, "node {} is loading its disk", witness.spec.name);
@@ -98,8 +107,10 @@ impl Witness {
             let all = ListSnapshots { host: None, ids: first..=SnapshotId(u64::MAX) };
             witness.recall(id, |ledger| all.page_of(ledger, peer))?
         });
-        router.on(&witness, async |witness: Arc<Self>, _, RecallPacks(id)| {
-            witness.recall(id, Ledger::pack_provenance)
+        router.on(&witness, async |witness: Arc<Self>, peer, RecallPacksAndJobs(id)| {
+            let rest =
+                witness.recall(id, |ledger| (ledger.pack_provenance(), ledger.hosts().jobs().clone()))?;
+            Ok(witness.service.whole_or_in_parts(peer, rest))
         });
         witness
     }
@@ -207,7 +218,9 @@ async fn fetch_inventory(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -
     // A ledger that still works may have committed more since. Those may name hosts and groups that the remnant
     // lacks, and their records are found on the disks.
     snapshots.retain(|snapshot| snapshot.committed <= newest.position);
-    Ok(Inventory { snapshots, packs: env.call(&node, &RecallPacks(newest.map.ledger)).await? })
+    let rest = env.call(&node, &RecallPacksAndJobs(newest.map.ledger)).await?;
+    let (packs, jobs) = rest.fetch(env, &node, RecallPacksAndJobs::METHOD).await?;
+    Ok(Inventory { snapshots, packs, jobs })
 }
 
 /// Returns what the nodes say, and those that are loading.

@@ -20,6 +20,9 @@ pub struct Put {
     /// Where in the object its tree chunks begin. It is advice: the node may keep a copy of them on its SSD.
     #[serde(default)]
     pub trees_from: Option<u32>,
+    /// Of the staged bytes. Sound parts of another shard of the same name may have come in between (rule 26).
+    #[serde(default)]
+    pub staged_digest: Option<Digest>,
 }
 rpc!(Put, "store.put", Members, Stored);
 

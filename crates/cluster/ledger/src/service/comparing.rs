@@ -82,7 +82,7 @@ impl LedgerService {
     /// Moves `from` on if this replica didn't pass through the leader's last mark.
     async fn compare_own(&self, leader: &Option<Endpoint>, from: &mut Position) -> Result<()> {
         let no_leader = || error!(Unavailable, "the ledger has no leader");
-        let request = ToLeader { ledger: Some(self.replica.read().id()), request: Compare(*from) };
+        let request = ToLeader::new(Some(self.replica.read().id()), Compare(*from));
         let answer = self.env.call(leader.as_ref().ok_or_else(no_leader)?, &request).await?;
         let Routed::Served(Agreed { position, digest }) = answer else { return Err(no_leader()) };
         let own = self.digest_at(position).await.inspect_err(|_| *from = Position(position.0 + 1))?;

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::LedgerService;
 use crate::{
-    Command,
+    Command, Seen,
     messages::{Routed, Submit, Submitted, ToLeader},
 };
 
@@ -44,6 +44,16 @@ impl LedgerService {
         Ok(())
     }
 
+    /// On the leader. A host's word can't halt the ledger, since any host could then stop all the others.
+    pub(super) async fn refuse_if_behind(&self, seen: &Seen) -> Result<()> {
+        if seen.check(&self.replica.read()).is_err() {
+            // The host may have heard from a later leader.
+            self.raft.confirm().await?;
+            return seen.check(&self.replica.read());
+        }
+        Ok(())
+    }
+
     async fn halt(&self, proof: &str) {
         log_halt(proof);
         while !self.try_to_halt().await {
@@ -59,10 +69,15 @@ impl LedgerService {
             }
             Some(leader) => {
                 let ledger = Some(self.replica.read().id());
-                let request = ToLeader {
+                let request = ToLeader::new(
                     ledger,
-                    request: Submit { command: Command::Halt, map_version: u64::MAX, build: Build::this() },
-                };
+                    Submit {
+                        command: Command::Halt,
+                        map_version: u64::MAX,
+                        build: Build::this(),
+                        link: None,
+                    },
+                );
                 let answer = self.env.call(&leader, &request).await;
                 matches!(answer, Ok(Routed::Served(Submitted { outcome: Ok(_), .. })))
             }

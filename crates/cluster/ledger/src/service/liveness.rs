@@ -1,12 +1,18 @@
-//! What a leader has heard from writers and nodes. None of it is in the log, and a new leader starts afresh.
+//! What a leader has heard from writers and nodes. None of it is in the log.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use cairn_core::{NodeId, WriterId};
 
-use crate::{Ledger, messages::NodeReport};
+use crate::{Ledger, Settings, messages::NodeReport};
 
-/// Its clock runs only while the leader is fit to listen, so the leader's own trouble expires nobody.
+/// After the leader was out of touch or has changed, every writer has this many heartbeats' time to be heard.
+const HEARTBEATS_OF_GRACE: u32 = 3;
+
+/// The writers that have missed heartbeats, each with what is left of its lease.
+pub type Overdue = Vec<(WriterId, Duration)>;
+
+/// Its clock stands still while the leader stalls, so a stall neither expires a lease nor lengthens it.
 #[derive(Default)]
 pub struct Liveness {
     now: Duration,
@@ -29,13 +35,28 @@ struct Heard {
 }
 
 impl Liveness {
+    /// Takes over from an earlier leader. Otherwise no lease would run out while leaders keep changing.
+    pub fn after(overdue: &Overdue, settings: &Settings) -> Self {
+        let mut liveness = Self::default();
+        overdue.iter().for_each(|&(writer, left)| liveness.renew(writer, left.min(settings.lease)));
+        liveness.forgive(settings);
+        liveness
+    }
+
+    pub fn overdue(&self, settings: &Settings) -> Overdue {
+        let left =
+            self.deadlines.iter().map(|(&writer, deadline)| (writer, deadline.at.saturating_sub(self.now)));
+        left.filter(|&(_, left)| left + settings.heartbeat_interval() * 2 < settings.lease).collect()
+    }
+
     pub fn advance(&mut self, by: Duration) {
         self.now += by;
     }
 
-    /// Gives every writer a new lease, and every node a new chance to report.
-    pub fn forgive(&mut self) {
-        self.deadlines.clear();
+    /// Gives every writer and every node a new chance to be heard.
+    pub fn forgive(&mut self, settings: &Settings) {
+        let least = self.now + settings.heartbeat_interval() * HEARTBEATS_OF_GRACE;
+        self.deadlines.values_mut().for_each(|deadline| deadline.at = deadline.at.max(least));
         self.amnesty = self.now;
     }
 

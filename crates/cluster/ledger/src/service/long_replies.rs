@@ -1,4 +1,4 @@
-//! Replies that are too long for one message. The leader keeps the bytes, and the caller fetches them in parts.
+//! Replies that are too long for one message. The node keeps the bytes, and the caller fetches them in parts.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -51,8 +51,7 @@ impl LongReplies {
     pub fn part(&mut self, caller: Principal, GetPart { ticket, offset }: GetPart) -> Result<Bytes> {
         let at = self.kept.iter().position(|kept| kept.ticket == ticket && kept.caller == caller);
         let kept = at.and_then(|at| self.kept.remove(at));
-        let kept =
-            kept.ok_or_else(|| error!(Unavailable, "the leader no longer has the rest of its reply"))?;
+        let kept = kept.ok_or_else(|| error!(Unavailable, "the node no longer has the rest of its reply"))?;
         let start = kept.bytes.len().min(usize::try_from(offset).unwrap_or(usize::MAX));
         let end = kept.bytes.len().min(start + self.part_bytes);
         let part = kept.bytes.slice(start..end);

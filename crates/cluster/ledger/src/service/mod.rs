@@ -8,6 +8,7 @@ mod levels;
 mod liveness;
 mod long_replies;
 mod machine;
+mod overdue;
 mod proposing;
 mod requests;
 mod succession;
@@ -97,6 +98,8 @@ pub struct LedgerService {
     raft: Arc<Raft<Replica>>,
     replica: Replica,
     liveness: Mutex<Liveness>,
+    /// As the last leader saw it.
+    overdue: Mutex<liveness::Overdue>,
     /// The leader renews it a few times a second.
     usage: Mutex<Arc<Usage>>,
     under_way: proposing::UnderWay,
@@ -142,6 +145,7 @@ impl LedgerService {
             raft,
             replica,
             liveness,
+            overdue: Mutex::default(),
             usage: Mutex::default(),
             under_way: Default::default(),
             voters_down_since,
@@ -210,7 +214,7 @@ impl LedgerService {
             let reporting = async {
                 if let Some(leader) = &status.leader {
                     // A report that is lost is made good by the next.
-                    let request = ToLeader { ledger, request: Report(report) };
+                    let request = ToLeader::new(ledger, Report(report));
                     let _ = timeout(REPORT_INTERVAL * 2, self.env.call(leader, &request)).await;
                 }
             };

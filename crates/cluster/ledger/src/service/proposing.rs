@@ -8,7 +8,7 @@ use std::{
 use cairn_core::{ErrorKind, Level, Principal, Result, error};
 
 use super::LedgerService;
-use crate::{Applied, Command, Decision, Outcome, Proposal, policy};
+use crate::{Applied, Command, Decision, Link, Outcome, Proposal, policy};
 
 /// With many writers at work, a few milliseconds more for each commit cost less than the processor time of many
 /// small batches. The spacing of batches grows from nothing to 10 ms between these two numbers of writers.
@@ -38,6 +38,15 @@ impl Drop for Opening<'_> {
 impl LedgerService {
     /// The inner result is the ledger's verdict.
     pub(super) async fn propose(&self, by: Principal, command: Command) -> Result<Result<Outcome>> {
+        self.propose_linked(by, command, None).await
+    }
+
+    pub(super) async fn propose_linked(
+        &self,
+        by: Principal,
+        command: Command,
+        link: Option<Link>,
+    ) -> Result<Result<Outcome>> {
         let _turn = match command {
             Command::AddNode(_) | Command::Drain(_) | Command::SplitRanges { .. } => {
                 Some(self.under_way.choosing_servers.lock().await)
@@ -49,7 +58,8 @@ impl LedgerService {
             .then(|| (count.fetch_add(1, Ordering::Relaxed), Opening(count)));
         let ahead = opening.as_ref().map_or(0, |(ahead, _)| *ahead);
 
-        let mut proposal = Proposal::new(by, self.env.wall_clock(), command);
+        let link = link.filter(|_| self.replica.read().level() >= Level::THIRD);
+        let mut proposal = Proposal { link, ..Proposal::new(by, self.env.wall_clock(), command) };
         for _ in 0..MAX_DECISIONS {
             let mut entry = self.prepare(&mut proposal, ahead);
             if entry.is_err() {

@@ -38,6 +38,7 @@ impl LedgerService {
         });
         router.on(self, Self::succeed);
         router.on(self, Self::greet);
+        router.on(self, Self::note_overdue);
         self.on_leader(router, Self::query::<GetRecovery>);
         router.on(self, Self::get_levels);
         router.on(self, Self::hold);
@@ -86,6 +87,10 @@ impl LedgerService {
                 call.check_ledger(ours.id())?;
                 ours.admit(peer)?;
             }
+            // The admin must be able to look at such a ledger, and to recover it.
+            if matches!(peer, Principal::Host { .. }) {
+                service.refuse_if_behind(&call.seen).await?;
+            }
             match serve(service.clone(), peer, call.request).await {
                 Err(error) if error.is(ErrorKind::Unavailable) && !service.is_leading().await => {
                     service.redirect()
@@ -95,7 +100,8 @@ impl LedgerService {
         });
     }
 
-    fn whole_or_in_parts<T: serde::Serialize>(&self, peer: Principal, reply: T) -> Routed<T> {
+    /// Any service of the node may answer in this way. The caller then uses [`Routed::fetch`].
+    pub fn whole_or_in_parts<T: serde::Serialize>(&self, peer: Principal, reply: T) -> Routed<T> {
         match LongReplies::encode_if_long(&reply, self.settings.part_bytes) {
             Some(bytes) => self.long_replies.lock().keep(self.env.random(), peer, bytes),
             None => Routed::Served(reply),
@@ -149,7 +155,7 @@ impl LedgerService {
         }
         self.note_build(peer, request.build).await?;
         let is_second_mark = matches!(request.command, crate::Command::Mark { .. });
-        let outcome = self.propose(peer, request.command).await?;
+        let outcome = self.propose_linked(peer, request.command, request.link).await?;
         if is_second_mark && outcome.is_ok() {
             // Every node deletes what this replica's view leaves out.
             self.replica.confirm().await?;

@@ -8,12 +8,12 @@ use cairn_raft::Members;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{LedgerService, voters};
+use super::{LedgerService, liveness::Liveness, voters};
 use crate::{ClusterMap, Command, level::Patience, messages::WhoLeads, policy};
 
 const ROUND: Duration = Duration::from_millis(50);
-/// A leader that was held up for this long may have missed heartbeats that were sent in time.
-const STALL: Duration = Duration::from_millis(500);
+/// A leader that hears from no quorum for this long may have missed heartbeats that were sent in time.
+const QUORUM_PATIENCE: Duration = Duration::from_millis(500);
 /// A node that is silent for this long is called. It is down if that fails, or takes as long again.
 pub(super) const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(650);
 /// A node that answers calls but doesn't report, because it can't catch up, is down after this.
@@ -44,13 +44,15 @@ impl LedgerService {
     pub(super) async fn keep_supervising(self: Arc<Self>) {
         loop {
             let term = self.status().leading;
-            *self.liveness.lock() = Default::default();
+            let liveness = Liveness::after(&self.overdue.lock(), self.replica.read().settings());
+            *self.liveness.lock() = liveness;
             self.replica.set_leader(term.is_some());
             tokio::select! {
                 biased;
                 _ = self.raft.status().until(|status| status.leading != term) => {}
                 () = self.supervise(), if term.is_some() => {}
                 () = self.keep_balancing(), if term.is_some() => {}
+                () = self.keep_sharing_overdue(), if term.is_some() => {}
             }
         }
     }
@@ -60,7 +62,6 @@ impl LedgerService {
         let mut busy = BTreeSet::new();
         let mut chores: FuturesUnordered<BoxFuture<Subject>> = FuturesUnordered::new();
         for round in 0u64.. {
-            let began = Instant::now();
             let mut pause = std::pin::pin!(sleep(ROUND));
             loop {
                 tokio::select! {
@@ -71,9 +72,6 @@ impl LedgerService {
             }
             // A round counts for the same however late it ends, so overload lengthens every lease.
             self.liveness.lock().advance(ROUND);
-            if began.elapsed() > STALL {
-                self.liveness.lock().forgive();
-            }
             let is_seating = round % ROUNDS_PER_SEATING == 0;
             if is_seating {
                 self.seat_voters();
@@ -158,9 +156,10 @@ impl LedgerService {
 
     /// Whether a quorum answers promptly. If not, the silence was most likely this leader's own isolation.
     async fn is_in_touch(&self) -> bool {
-        let is_in_touch = matches!(timeout(STALL, self.raft.ping_quorum()).await, Ok(Ok(())));
+        let is_in_touch = matches!(timeout(QUORUM_PATIENCE, self.raft.ping_quorum()).await, Ok(Ok(())));
         if !is_in_touch {
-            self.liveness.lock().forgive();
+            let ledger = self.replica.read();
+            self.liveness.lock().forgive(ledger.settings());
         }
         is_in_touch
     }

@@ -21,6 +21,13 @@ struct Marked {
     last_loss: Epoch,
 }
 
+impl Collection {
+    /// Whether it is too late to pin this victim.
+    pub(super) fn will_retire(&self, victim: &ObjectId) -> bool {
+        self.marked.as_ref().is_some_and(|marked| !marked.spared.contains(victim))
+    }
+}
+
 impl Ledger {
     pub fn collection(&self) -> Option<&Collection> {
         self.collection.as_ref()

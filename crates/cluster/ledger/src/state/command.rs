@@ -12,7 +12,7 @@ use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Adoption, Decision, Group, Intent, NodeSpec, PackSet, Packs, Policy, Settings, SlotMove, Snapshot,
+    Adoption, Decision, Group, Intent, Link, NodeSpec, PackSet, Packs, Policy, Settings, SlotMove, Snapshot,
     Wholeness,
 };
 
@@ -26,11 +26,14 @@ pub struct Proposal {
     /// What the leader's policy chose. A command that needs a decision and has none gets that of level 1.
     #[serde(default)]
     pub decision: Option<Decision>,
+    /// From level 3, for what a backup commits.
+    #[serde(default)]
+    pub link: Option<Link>,
 }
 
 impl Proposal {
     pub fn new(by: Principal, time: Timestamp, command: Command) -> Self {
-        Self { by, time, command, decision: None }
+        Self { by, time, command, decision: None, link: None }
     }
 }
 

@@ -28,7 +28,6 @@ pub struct Hosts {
     /// A lost ledger may have issued any id or credential number up to this one.
     floor: u32,
     by_name: BTreeMap<String, HostId>,
-    /// Here, so that a recovery keeps them with the hosts.
     #[serde(default)]
     pub(super) jobs: Jobs,
 }
@@ -55,6 +54,15 @@ impl Hosts {
 
     pub fn jobs(&self) -> &Jobs {
         &self.jobs
+    }
+
+    pub(super) fn without_jobs(&self) -> Self {
+        Self {
+            hosts: self.hosts.clone(),
+            floor: self.floor,
+            by_name: self.by_name.clone(),
+            jobs: Jobs::default(),
+        }
     }
 
     pub(super) fn note_build(&mut self, id: HostId, build: Build) {

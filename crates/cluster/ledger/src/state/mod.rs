@@ -8,6 +8,7 @@ mod decision;
 mod groups;
 mod growth;
 mod halt;
+mod history;
 mod hosts;
 mod jobs;
 mod level1_policy;
@@ -17,6 +18,7 @@ mod packs;
 mod placement;
 mod ranges;
 mod recovery;
+mod seen;
 mod segments;
 mod settings;
 mod snapshots;
@@ -40,11 +42,13 @@ pub use self::{
     decision::{Decision, Layout, SlotMove},
     growth::Growth,
     halt::Milestone,
+    history::{History, Link, gone_back},
     hosts::{Host, Hosts},
     jobs::{Ending, Intent, Job, Jobs, Run},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     packs::{PackSet, Packs, WriterPacks},
     recovery::{Adoption, Inventory, Lineage, Recovery, Remnant},
+    seen::Seen,
     segments::{Listing, Segments},
     settings::{Policy, Settings},
     snapshots::{Snapshot, Snapshots, Wholeness},
@@ -93,8 +97,7 @@ impl Ledger {
     fn step(&mut self, position: Position, proposal: Proposal) -> Result<Outcome> {
         assert!(position > self.position, "the ledger went back from {} to {position}", self.position);
         self.position = position;
-        let Proposal { by, time, command, decision } = proposal;
-        let decision = decision.as_ref();
+        let Proposal { by, time, command, decision, link } = proposal;
         self.admit(by)?;
         command.check_access(by)?;
         self.check_halt_allows(by, &command)?;
@@ -106,6 +109,22 @@ impl Ledger {
         if self.level() >= Level::SECOND {
             self.check_limits(by, &command)?;
         }
+        if link.map_or(Ok(false), |link| self.is_repeat(by, link))? {
+            return Ok(Outcome::Done);
+        }
+        let outcome = self.carry_out(by, time, command, decision.as_ref())?;
+        link.into_iter().for_each(|link| self.extend_history(link));
+        Ok(outcome)
+    }
+
+    fn carry_out(
+        &mut self,
+        by: Principal,
+        time: Timestamp,
+        command: Command,
+        decision: Option<&Decision>,
+    ) -> Result<Outcome> {
+        let position = self.position;
         match command {
             Command::Init { id, settings, nodes } => self.map.init(id, settings, nodes, position)?,
             Command::SetPolicy(policy) => self.map.change_settings(|settings| settings.policy = policy),

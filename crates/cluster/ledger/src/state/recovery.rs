@@ -13,7 +13,7 @@ use cairn_core::{
 use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, ClusterMap, Hosts, Ledger, Packs, Snapshot, Tombstones, WriterPacks};
+use super::{Batch, ClusterMap, Hosts, Jobs, Ledger, Packs, Snapshot, Tombstones, WriterPacks};
 
 const WRITER_BITS: u32 = 32;
 const POSITION_BITS: u32 = 40;
@@ -54,6 +54,7 @@ impl Lineage {
 pub struct Remnant {
     pub position: Position,
     pub map: ClusterMap,
+    /// Without their jobs.
     pub hosts: Hosts,
     pub predecessors: BTreeSet<LedgerId>,
     pub tombstones: Tombstones,
@@ -67,6 +68,7 @@ pub struct Inventory {
     pub snapshots: Vec<Snapshot>,
     /// See [`Ledger::pack_provenance`].
     pub packs: Packs,
+    pub jobs: Jobs,
 }
 
 impl Remnant {
@@ -117,7 +119,7 @@ impl Ledger {
         Remnant {
             position: *position,
             map: map.clone(),
-            hosts: hosts.clone(),
+            hosts: hosts.without_jobs(),
             predecessors: lineage.predecessors.clone(),
             tombstones,
         }
@@ -133,7 +135,11 @@ impl Ledger {
     }
 
     pub fn inventory(&self) -> Inventory {
-        Inventory { snapshots: self.snapshots.iter().cloned().collect(), packs: self.pack_provenance() }
+        Inventory {
+            snapshots: self.snapshots.iter().cloned().collect(),
+            packs: self.pack_provenance(),
+            jobs: self.hosts.jobs.clone(),
+        }
     }
 
     pub(super) fn note_forgotten(&mut self, id: SnapshotId) {
@@ -152,6 +158,7 @@ impl Ledger {
         let generation = u8::try_from(of_writers.max(position.0 >> POSITION_BITS) + 1).map_err(|_| {
             error!(Invalid, "a cluster can be recovered only 127 times; restore into a new one")
         })?;
+        hosts.jobs = inventory.jobs.clone();
         hosts.skip_to(u32::from(generation) << HOST_BITS);
         let first = u64::from(generation) << WRITER_BITS;
         let position = Position(u64::from(generation) << POSITION_BITS);

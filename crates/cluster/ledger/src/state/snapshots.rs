@@ -197,8 +197,7 @@ impl Ledger {
             return Ok(());
         }
         let (record, id) = (&snapshot.record, snapshot.record.writer);
-        let writer = self.open_writer(by, id)?;
-        writer.check(&batch)?;
+        let writer = self.check_commit(by, id, &batch)?;
         writer.check_object(&snapshot.object)?;
         ensure!(
             writer.role == Role::Backup { source: record.source }

@@ -1,6 +1,7 @@
 //! The rules that the state machine enforces by itself. The model check in `cairn-sim` explores their
 //! interleavings.
 
+mod history;
 mod jobs;
 
 use cairn_core::{
@@ -38,6 +39,15 @@ impl Bench {
 
     /// Also checks that a refusal changes nothing, and that the state survives encoding.
     fn run(&mut self, by: Principal, command: Command) -> Result<Outcome, ErrorKind> {
+        self.run_linked(by, command, None)
+    }
+
+    fn run_linked(
+        &mut self,
+        by: Principal,
+        command: Command,
+        link: Option<Link>,
+    ) -> Result<Outcome, ErrorKind> {
         let position = Position(self.0.position.0 + 1);
         let untouched = Ledger { position, ..self.0.clone() };
         let decision = match self.0.level() {
@@ -45,7 +55,7 @@ impl Bench {
             _ => crate::policy::decide(&self.0, &Default::default(), by, &command, 0)
                 .map_err(|error| error.kind)?,
         };
-        let proposal = Proposal { by, time: Timestamp(position.0), command, decision };
+        let proposal = Proposal { by, time: Timestamp(position.0), command, decision, link };
         for level in [proposal.level(), Level::NEWEST] {
             assert_eq!(Proposal::decode(&proposal.encode(level).unwrap()).unwrap(), proposal);
         }

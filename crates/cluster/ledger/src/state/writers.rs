@@ -8,8 +8,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Acknowledgement, Batch, Decision, Grant, Group, Ledger, Opened, Outcome, PackSet, Parent, Recovery, Role,
-    View,
+    Acknowledgement, Batch, Decision, Grant, Group, History, Ledger, Opened, Outcome, PackSet, Parent,
+    Recovery, Role, View,
 };
 
 /// Keeps one faulty host from filling the ledger with writers.
@@ -42,6 +42,8 @@ pub struct Writer {
     /// The sequence numbers of its committed segments. A late repeat mustn't list one again after it was
     /// swapped out.
     committed: RoaringBitmap,
+    #[serde(default)]
+    pub history: Option<History>,
 }
 
 impl Writer {
@@ -202,6 +204,7 @@ impl Ledger {
             snapshots_pinned: Vec::new(),
             nonce,
             committed: RoaringBitmap::new(),
+            history: None,
         };
         self.writers.insert(id, writer);
         Ok(id)
@@ -276,9 +279,12 @@ impl Ledger {
         batch: Batch,
         acknowledge: Option<Acknowledgement>,
     ) -> Result<()> {
-        self.open_writer(by, id)?.check(&batch)?;
+        self.check_commit(by, id, &batch)?;
         if let Some(Acknowledgement { epoch, mut pins }) = acknowledge {
             ensure!(epoch <= self.epoch, Invalid, "epoch {epoch} hasn't begun");
+            if self.level() >= Level::THIRD {
+                self.check_pins_hold(id, &pins)?;
+            }
             pins.retain(|&pack| self.packs.is_live(pack));
             let writer = self.writer_mut(id);
             writer.epoch = writer.epoch.max(epoch);
@@ -286,6 +292,16 @@ impl Ledger {
         }
         self.commit(id, batch);
         Ok(())
+    }
+
+    /// The writer, if `by` may commit this batch for it.
+    pub(super) fn check_commit(&self, by: Principal, id: WriterId, batch: &Batch) -> Result<&Writer> {
+        let writer = self.open_writer(by, id)?;
+        writer.check(batch)?;
+        if self.level() >= Level::THIRD {
+            self.check_batch_is_whole(id, batch)?;
+        }
+        Ok(writer)
     }
 
     /// Commits a batch that has been checked. Its segments are those of writer `id`.
@@ -362,6 +378,9 @@ impl Ledger {
         helper.check_segments(&batch)?;
         for pack in &batch.packs {
             closed.check_object(pack).or_else(|_| helper.check_object(pack))?;
+        }
+        if self.level() >= Level::THIRD {
+            self.check_batch_is_whole(salvager, &batch)?;
         }
         self.commit(salvager, batch);
         self.packs.note_salvage(id, time);

@@ -9,7 +9,7 @@ mod script;
 use std::collections::BTreeSet;
 
 use cairn_core::{Build, LedgerId, Level, NodeId, Position, Principal, SourceId, Timestamp};
-use cairn_ledger::{Command, Intent, Ledger, NodeState, Proposal, SlotMove, policy};
+use cairn_ledger::{Command, Intent, Ledger, Link, NodeState, Proposal, SlotMove, policy};
 use cairn_world::Dice;
 use serde::{Deserialize, Deserializer, de};
 
@@ -109,7 +109,19 @@ fn write_newest_level() -> String {
             let Ok(decision) = policy::decide(&ledger, &Default::default(), by, &command, 0) else {
                 continue;
             };
-            let proposal = Proposal { by, time: Timestamp(ledger.position().0 % 100_000), command, decision };
+            let link = match command {
+                Command::Checkpoint { writer, .. } => {
+                    let recorded = ledger.writer(writer).and_then(|writer| writer.history);
+                    Some(Link::new(
+                        writer,
+                        recorded.filter(|_| dice.chance(0.9)).unwrap_or_default(),
+                        &command,
+                    ))
+                }
+                _ => None,
+            };
+            let proposal =
+                Proposal { by, time: Timestamp(ledger.position().0 % 100_000), command, decision, link };
             lines.push(apply(&mut ledger, &proposal.encode(Level::NEWEST).unwrap()));
         }
         ledger

@@ -83,3 +83,25 @@ fn a_job_that_is_cancelled_at_any_moment_leaves_no_writer_open() {
         }
     });
 }
+
+#[test]
+fn a_crashed_writer_is_evicted_though_leaders_keep_stalling() {
+    // The longer stalls change the leader.
+    for stall in [SECOND * 6 / 10, SECOND * 3] {
+        for_each_seed(5, async |world| {
+            let cluster = Cluster::found(world, 3).await;
+            let ((crashed, _lease), _alive) =
+                (open_backup(&cluster, "a").await, open_backup(&cluster, "b").await);
+            crashed.crash();
+            for _ in 0..8 {
+                let leader = cluster.node(cluster.status().await.leader).process.clone();
+                sleep(LEASE * 17 / 20).await;
+                leader.pause();
+                sleep(stall).await;
+                leader.resume();
+            }
+            let summary = cluster.status().await.summary;
+            assert_eq!((summary.awaiting_salvage, summary.open_backups), (1, 1), "{stall:?}");
+        });
+    }
+}

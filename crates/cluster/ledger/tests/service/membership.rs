@@ -162,7 +162,7 @@ fn nodes_and_clients_of_another_ledger_are_refused() {
         let status = cluster.until("it was down", |status| !status.map.node(stray).unwrap().up).await;
         assert!(*cluster.node(stray).replica.read() == other);
 
-        let request = ToLeader { ledger: Some(other.id()), request: GetStatus };
+        let request = ToLeader::new(Some(other.id()), GetStatus);
         let leader = cluster.node(status.leader).process.endpoint();
         assert!(
             cluster.admin.env().call(&leader, &request).await.is_err_and(|error| error.is(ErrorKind::Denied))
@@ -209,7 +209,7 @@ fn a_majority_that_was_only_cut_off_stops_serving_once_it_meets_its_successor() 
             sleep(SECOND * 5).await;
             let mut ledgers = Vec::new();
             for node in &cluster.nodes {
-                let request = ToLeader { ledger: None, request: GetStatus };
+                let request = ToLeader::new(None, GetStatus);
                 if let Ok(Routed::Served(status)) = env.call(&node.process.endpoint(), &request).await {
                     ledgers.push(status.map.ledger);
                 }

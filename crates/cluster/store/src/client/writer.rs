@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     MAX_OBJECT_BYTES, ShardHeader,
-    messages::{Held, Put, Stage, Survey},
+    messages::{Digest, Held, Put, Stage, Survey},
     pace::Pace,
     shard,
 };
@@ -248,10 +248,10 @@ impl Shared {
                     (ShardHeader { slot, ..header }, bodies[usize::from(slot)].slice(offset..end));
                 let to = endpoint(map, node)?;
                 if end == len {
-                    let (stored, _) = self
-                        .env
-                        .call_bulk(&to, &Put { header, staged: offset as u32, trees_from }, bulk)
-                        .await?;
+                    let staged_digest =
+                        (offset > 0).then(|| Digest::of(&bodies[usize::from(slot)][..offset]));
+                    let put = Put { header, staged: offset as u32, trees_from, staged_digest };
+                    let (stored, _) = self.env.call_bulk(&to, &put, bulk).await?;
                     needs_confirming.fetch_or(stored.needs_confirming, Relaxed);
                 } else {
                     self.env.call_bulk(&to, &Stage { header, offset: offset as u32 }, bulk).await?;

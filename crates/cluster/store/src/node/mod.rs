@@ -7,6 +7,7 @@ mod put;
 mod queues;
 mod read;
 mod repair;
+mod repeats;
 mod staging;
 mod sweep;
 
@@ -71,6 +72,7 @@ pub struct Store {
     sweeper: Sweeper,
     /// The last writer whose shards another node has listed here.
     last_listed_writer: Mutex<WriterId>,
+    arrivals: repeats::Arrivals,
 }
 
 impl Store {
@@ -94,6 +96,7 @@ impl Store {
             queues: Queues::default(),
             sweeper: Sweeper::default(),
             last_listed_writer: Mutex::default(),
+            arrivals: Default::default(),
             env,
             replica,
             ledger,

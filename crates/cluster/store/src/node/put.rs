@@ -21,27 +21,22 @@ impl Store {
         request: Put,
         mut body: Bytes,
     ) -> Result<(Stored, Bytes)> {
-        let Put { header, staged, trees_from } = request;
+        let Put { header, staged, trees_from, .. } = request;
         let id = header.object.id;
         let role = self.authorise(peer, &header).await?;
         ensure!(staged as usize + body.len() == header.body_len(), Invalid, "{header} has the wrong length");
-        let held = self.disks.find(id);
-        // Objects are immutable, so a repeat changes nothing. Repair may have come first, in a wider group.
-        ensure!(
-            held.is_none_or(|held| ShardHeader { code: header.code, ..held.header } == header),
-            Denied,
-            "object {id} is stored already, as something else"
-        );
-        if held.is_none_or(|held| held.rotten) {
+        let arrival = self.arrivals.enter(id).await;
+        if !self.holds_already(&request, &body, purpose(role)).await? {
             let berth = self.disks.place(&header, role == Role::Maintenance)?;
             let ticket = self.queues.join(&berth.disk, id);
             let turn = berth.disk.wait_for_turn(purpose(role), header.body_len()).await?;
             if staged > 0 {
                 body = self.staging.complete(id, staged, body).await?;
                 self.staging.discard(|other| other == id).await;
+                ensure!(request.has_staged(&body), Corrupt, "the first parts of {header} aren't those sent");
             }
             header.verify(&body)?;
-            self.keep(berth, turn, header, body.clone()).await?;
+            self.keep_holding(arrival, berth, turn, header, body.clone()).await?;
             ticket.note_stored();
             self.copies.note_stored(header, body, trees_from).await;
         }
@@ -115,11 +110,23 @@ impl Store {
         header: ShardHeader,
         body: Bytes,
     ) -> Result<()> {
+        self.keep_holding((), berth, turn, header, body).await
+    }
+
+    /// Drops `guard` only once the write has ended.
+    async fn keep_holding(
+        self: &Arc<Self>,
+        guard: impl Send + 'static,
+        berth: Berth,
+        turn: Turn,
+        header: ShardHeader,
+        body: Bytes,
+    ) -> Result<()> {
         // The caller may hang up, but the sweeper must still hear of the shard.
         let ((reply, kept), store) = (oneshot::channel(), self.clone());
         let keep = async move {
             let stored = berth.disk.put(turn, header, body).await;
-            drop(berth);
+            drop((berth, guard));
             store.digests.forget(header.object.id);
             if stored.is_ok() {
                 store.env.step("store.shard_synced").await;

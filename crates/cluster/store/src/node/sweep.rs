@@ -58,9 +58,14 @@ fn is_unwanted(ledger: &Ledger, node: NodeId, header: &ShardHeader) -> bool {
     let id = header.object.id;
     let has_moved =
         || ledger.map().group(header.object.group).is_some_and(|group| group.slot_of(node).is_none());
+    // A host that went back in time may have given the name of a committed pack to another (rule 26).
+    let is_namesake = || {
+        header.kind == ObjectKind::Pack
+            && ledger.packs().group_of(id).is_some_and(|group| group != header.object.group)
+    };
     ledger.has_say_over(header.ledger, id.writer())
         && ledger.is_settled(id.writer())
-        && (ledger.is_garbage(header.kind, id) || has_moved())
+        && (ledger.is_garbage(header.kind, id) || has_moved() || is_namesake())
 }
 
 async fn halt(ledger: LedgerClient) {

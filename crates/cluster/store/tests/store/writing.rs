@@ -145,7 +145,7 @@ fn a_node_takes_only_sound_new_shards_from_the_writers_owner_for_its_own_slot() 
         let header =
             ShardHeader { ledger: map.ledger, object, kind: ObjectKind::Pack, code: group.code(), slot: 0 };
         let put = async |from: &Client, header: ShardHeader, body: Bytes| {
-            let request = Put { header, staged: 0, trees_from: None };
+            let request = Put { header, staged: 0, trees_from: None, staged_digest: None };
             from.process.env().call_bulk(&node, &request, body).await.map(drop).map_err(|error| error.kind)
         };
         let body = header.frame(&content(100));
@@ -162,7 +162,12 @@ fn a_node_takes_only_sound_new_shards_from_the_writers_owner_for_its_own_slot() 
         assert_eq!(put(&owner, header, body).await, Ok(()));
 
         let again = ShardHeader { object: stored, ..header };
-        assert_eq!(put(&owner, again, again.frame(&[0; 100])).await, Ok(()));
+        assert_eq!(put(&owner, again, again.frame(&content(100))).await, Ok(()));
+        assert_eq!(put(&owner, again, again.frame(&[0; 100])).await, Err(ErrorKind::Fenced));
+        let rival = ShardHeader { object: ObjectRef { id: ObjectId(stored.id.0 + 2), ..stored }, ..header };
+        let race = [1, 2].map(|byte| put(&owner, rival, rival.frame(&[byte; 100])));
+        let outcomes = futures::future::join_all(race).await;
+        assert!(outcomes.contains(&Ok(())) && outcomes.contains(&Err(ErrorKind::Fenced)), "{outcomes:?}");
         let first_copy = Read(vec![Piece { object: stored, slot: 0, ranges: (0..100).into() }]);
         assert_eq!(
             cluster.admin.env().call_bulk(&node, &first_copy, Bytes::new()).await.unwrap().1,

@@ -120,7 +120,7 @@ impl Salvager {
         for node in ledger.map().nodes.iter().filter(|node| node.state != NodeState::Active && !node.up) {
             listings.entry(node.id).or_insert(Listing { shards: BTreeMap::new(), is_witness: false });
         }
-        let plan = judge(&writer.groups, &listings, |pack| ledger.packs().is_live(pack));
+        let plan = judge(&writer.groups, &listings, |pack| ledger.packs().group_of(pack));
         let mut plan =
             plan.ok_or_else(|| error!(Unavailable, "nodes that are down may hold some of its packs"))?;
         // Otherwise each backup that fails for want of space would eat into collection's reserve.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{NodeId, ObjectId, ObjectKind, ObjectRef};
+use cairn_core::{GroupId, NodeId, ObjectId, ObjectKind, ObjectRef};
 use cairn_ledger::Group;
 use cairn_store::Listing;
 
@@ -24,7 +24,7 @@ pub struct Plan {
 pub fn judge(
     groups: &[Group],
     listings: &BTreeMap<NodeId, Listing>,
-    is_live: impl Fn(ObjectId) -> bool,
+    live_group: impl Fn(ObjectId) -> Option<GroupId>,
 ) -> Option<Plan> {
     let silent = |group: &Group| group.nodes().filter(|node| !listings.contains_key(node)).count();
     let witnesses = |group: &Group| -> Vec<&Listing> {
@@ -36,7 +36,9 @@ pub fn judge(
     }
     let shards = listings.values().flat_map(|listing| listing.shards.values());
     let packs: BTreeSet<ObjectRef> = shards
-        .filter(|shard| shard.kind == ObjectKind::Pack && !is_live(shard.object.id))
+        .filter(|shard| {
+            shard.kind == ObjectKind::Pack && live_group(shard.object.id) != Some(shard.object.group)
+        })
         .map(|shard| shard.object)
         .collect();
     let mut plan = Plan::default();
@@ -55,8 +57,11 @@ pub fn judge(
         let may_have_acknowledged =
             |group: &&Group| witnesses(group).iter().all(|witness| witness.shards.contains_key(&pack.id));
         let hoped_for = versions().filter(may_have_acknowledged).map(silent).max();
+        // A host that went back in time may have given two packs one name, which only one can keep (rule 26).
+        let is_name_free =
+            live_group(pack.id).is_none() && plan.adopt.last().is_none_or(|last| last.id != pack.id);
         match hoped_for {
-            _ if versions().any(|group| filled_slots(group).len() == group.slots.len()) => {
+            _ if is_name_free && versions().any(|group| filled_slots(group).len() == group.slots.len()) => {
                 plan.adopt.push(pack)
             }
             Some(_) if found >= needed => plan.copy.push(pack),
@@ -70,7 +75,7 @@ pub fn judge(
 
 #[cfg(test)]
 mod tests {
-    use cairn_core::{GroupId, LedgerId};
+    use cairn_core::LedgerId;
     use cairn_ledger::Slot;
     use cairn_store::ShardHeader;
 
@@ -95,7 +100,7 @@ mod tests {
             (NodeId(slot.into()), Listing { shards, is_witness: letter.is_uppercase() })
         };
         let listings = (0..).zip(nodes.chars()).filter(|(_, letter)| *letter != '-').map(listing).collect();
-        judge(std::slice::from_ref(&group), &listings, |_| false)
+        judge(std::slice::from_ref(&group), &listings, |_| None)
     }
 
     #[test]

@@ -91,9 +91,8 @@ impl Shared {
         let published = async {
             let (batch, entries) = self.write_delta().await?;
             if !batch.packs.is_empty() {
-                self.cluster
-                    .ledger
-                    .submit(Command::Checkpoint { writer: self.lease.writer(), batch, acknowledge: None })
+                self.lease
+                    .commit(Command::Checkpoint { writer: self.lease.writer(), batch, acknowledge: None })
                     .await?;
                 self.cluster.env.step("backup.checkpointed").await;
             }
@@ -129,10 +128,7 @@ impl Shared {
             let epoch = self.lease.epoch_after(current).await?;
             let acknowledge = Some(self.reuse.lock().move_to(epoch));
             let writer = self.lease.writer();
-            self.cluster
-                .ledger
-                .submit(Command::Checkpoint { writer, batch: Batch::default(), acknowledge })
-                .await?;
+            self.lease.commit(Command::Checkpoint { writer, batch: Batch::default(), acknowledge }).await?;
         }
     }
 
@@ -168,16 +164,15 @@ impl Shared {
             // evicted one.
             let (batch, snapshot) = (batch.clone(), snapshot.clone());
             match self
-                .cluster
-                .ledger
-                .submit(Command::Finish { batch, snapshot, record, checked_loss, bytes: details.bytes })
+                .lease
+                .commit(Command::Finish { batch, snapshot, record, checked_loss, bytes: details.bytes })
                 .await
             {
                 Err(error) if error.is(ErrorKind::Stale) => {
                     checked_loss = self.check_losses_after(checked_loss).await?
                 }
                 Err(error) => return Err(error),
-                Ok(_) => break,
+                Ok(()) => break,
             };
         }
         self.lease.note_ended();

@@ -34,7 +34,7 @@ impl Shared {
         let _turn = self.checkpoints.turn.lock().await;
         self.publish().await?;
         while let Some(map_version) = ledger.ask(HoldsUpMoves(writer)).await? {
-            match ledger.submit(Command::Release { writer, map_version }).await {
+            match self.lease.commit(Command::Release { writer, map_version }).await {
                 Err(error) if !error.is(ErrorKind::Stale) => return Err(error),
                 _ => self.cluster.env.step("backup.released").await,
             }

@@ -47,7 +47,12 @@ fn a_failure_outlives_another_jobs_success_and_a_recovery_until_it_is_dismissed(
         bench.run(ALICE, failure(2, Some(writer), "why".into())).unwrap();
     }
     bench.back_up(ALICE);
-    let successor = Ledger::succeeding(bench.0.remnant(), &Default::default(), bench.0.last_writer).unwrap();
+    let successor = Ledger::succeeding(
+        bench.0.remnant(),
+        &Inventory { jobs: bench.0.inventory().jobs, ..Default::default() },
+        bench.0.last_writer,
+    )
+    .unwrap();
     for ledger in [&bench.0, &successor] {
         let runs = &ledger.hosts.jobs.get(HostId(1), SourceId(2)).unwrap().runs;
         assert!(trouble(ledger).failed.is_some() && runs.len() == 1 && runs[0].reason == "why");
