@@ -1,7 +1,7 @@
-//! A backup, and the salvage of one that was evicted (rules 4-10).
+//! A backup, and the salvage of one that was evicted (rules 4-10 and 26).
 
 use cairn_core::{Epoch, ObjectKind, SourceId};
-use cairn_ledger::{Acknowledgement, Command, Role, Wholeness};
+use cairn_ledger::{Acknowledgement, Command, History, Link, Role, Wholeness};
 
 use crate::{
     Fence, Rule,
@@ -26,6 +26,8 @@ pub struct Backup {
     reused: Slots,
     /// Its pack, while that is stored but not committed.
     unsent: Slots,
+    has_uploaded: bool,
+    history: History,
     /// What salvage found after sealing.
     scanned: Option<Slots>,
 }
@@ -55,11 +57,14 @@ pub enum Step {
     MoveToEpoch,
     Checkpoint,
     Finish,
+    /// The host's memory is saved, as in a snapshot of a virtual machine.
+    TakeImage,
+    GoBack,
     SealAndScan,
     Settle,
 }
 
-pub fn steps(state: &State, index: usize, add: &mut impl FnMut(Step)) {
+pub fn steps(state: &State, fence: &Fence, index: usize, add: &mut impl FnMut(Step)) {
     let (backup, life) = (state.backups[index], state.life(BACKUP + index));
     match life {
         Life::Unborn => {
@@ -79,12 +84,17 @@ pub fn steps(state: &State, index: usize, add: &mut impl FnMut(Step)) {
             if backup.epoch < state.summary().epoch {
                 add(Step::MoveToEpoch);
             }
+            match state.images[index] {
+                Some(_) => add(Step::GoBack),
+                None if state.rewinds < fence.size.rewinds => add(Step::TakeImage),
+                None => {}
+            }
         }
         Life::Closed => add(if backup.scanned.is_none() { Step::SealAndScan } else { Step::Settle }),
         Life::Settled => {}
     }
     // It doesn't know that it was evicted, so it goes on trying.
-    if life != Life::Settled && state.holds[first_slot(BACKUP + index)] == 0 {
+    if life != Life::Settled && !backup.has_uploaded {
         subsets(backup.missing.into()).for_each(|chunks| add(Step::Upload { chunks: chunks as Chunks }));
     }
     if backup.is_under_way() {
@@ -133,7 +143,13 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
             if backup.scanned.is_some() && fence.keeps(Rule::Seal) {
                 return None;
             }
-            backup.unsent = state.write(first_slot(actor), chunks);
+            let slot = first_slot(actor);
+            match state.holds[slot] {
+                0 => _ = state.write(slot, chunks),
+                held if held != chunks && fence.keeps(Rule::CompareRepeatedShards) => return None,
+                _ => {}
+            }
+            (backup.unsent, backup.has_uploaded) = (1 << slot, true);
             state.promised |= backup.unsent;
             backup.missing &= !chunks;
         }
@@ -144,26 +160,31 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
             }
         }
         Step::Checkpoint => {
-            let book = state.book.change();
+            let book = &state.book;
             let pins =
                 book.ids(ObjectKind::Pack, if fence.keeps(Rule::PinReused) { backup.reused } else { 0 });
             let acknowledge = Some(Acknowledgement { epoch: Epoch(backup.epoch.into()), pins });
             let batch = book.batch(backup.unsent, backup.unsent);
-            book.submit(Command::Checkpoint { writer: book.writer(actor), batch, acknowledge })?;
+            let checkpoint = Command::Checkpoint { writer: book.writer(actor), batch, acknowledge };
+            backup.history = commit(state, fence, index, checkpoint)?;
             (backup.unsent, backup.reused) = (0, 0);
         }
         Step::Finish => {
-            state.book.change().finish(
-                actor,
-                backup.source,
-                backup.root,
-                backup.unsent,
-                backup.checked_loss,
-            )?;
+            let finish =
+                state.book.finish(actor, backup.source, backup.root, backup.unsent, backup.checked_loss);
+            commit(state, fence, index, finish)?;
             backup = Backup::default();
         }
+        Step::TakeImage => (state.images[index], state.rewinds) = (Some(backup), state.rewinds + 1),
+        Step::GoBack => {
+            backup = state.images[index].take()?;
+            // A host that never hears of its pack is owed nothing for it.
+            state.promised &= !(Slots::from(!backup.has_uploaded) << first_slot(actor));
+        }
         Step::SealAndScan => {
-            backup.scanned = Some(if fence.keeps(Rule::Salvage) { backup.unsent } else { 0 })
+            let slot = first_slot(actor);
+            let uncommitted = Slots::from(state.holds[slot] != 0) << slot & !state.ever_indexed;
+            backup.scanned = Some(if fence.keeps(Rule::Salvage) { uncommitted } else { 0 })
         }
         Step::Settle => {
             let (found, slot) = (backup.scanned?, first_slot(SALVAGER + index));
@@ -180,6 +201,15 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
     Some(())
 }
 
+/// Returns the backup's history after the command. Where no host goes back, that would only tell equal states apart.
+fn commit(state: &mut State, fence: &Fence, index: usize, command: Command) -> Option<History> {
+    let is_linked = fence.size.rewinds > 0 && fence.keeps(Rule::LinkCommits);
+    let link = is_linked
+        .then(|| Link::new(state.book.writer(BACKUP + index), state.backups[index].history, &command));
+    state.book.change().submit_linked(command, link)?;
+    Some(link.map(|link| link.after).unwrap_or_default())
+}
+
 /// Lets the backup hear of whatever is offered now, and drops what can no longer matter.
 pub fn observe(state: &mut State, index: usize) {
     let listing = state.summary().listing;
@@ -188,6 +218,7 @@ pub fn observe(state: &mut State, index: usize) {
     backup.heard |= offered;
     if life != Life::Open {
         (backup.reused, backup.epoch) = (0, 0);
+        state.images[index] = None;
     }
     if life != Life::Open || backup.missing == 0 {
         (backup.heard, backup.inherited) = (0, 0);

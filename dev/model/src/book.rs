@@ -9,8 +9,8 @@ use cairn_core::{
 };
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{
-    Batch, Command, Hosts, Ledger, NodeSpec, Opened, Outcome, PackSet, Proposal, Role, Settings, View,
-    Wholeness,
+    Batch, Command, History, Hosts, Ledger, Link, NodeSpec, Opened, Outcome, PackSet, Proposal, Role,
+    Settings, View, Wholeness,
 };
 
 use crate::chunks::{Chunks, Slots, members};
@@ -54,6 +54,7 @@ pub struct WriterSummary {
     pub epoch: u8,
     pins: Slots,
     parent: Option<u8>,
+    history: Option<History>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -128,7 +129,11 @@ impl Book {
 
     /// `None` if the ledger refuses.
     pub fn submit(&mut self, command: Command) -> Option<Outcome> {
-        let proposal = Proposal::new(Principal::Admin, Timestamp(0), command);
+        self.submit_linked(command, None)
+    }
+
+    pub fn submit_linked(&mut self, command: Command, link: Option<Link>) -> Option<Outcome> {
+        let proposal = Proposal { link, ..Proposal::new(Principal::Admin, Timestamp(0), command) };
         let outcome = self.ledger.apply(Position(self.ledger.position().0 + 1), proposal).ok()?;
         if let Outcome::Opened(_) = outcome {
             return Some(outcome);
@@ -182,14 +187,7 @@ impl Book {
         }
     }
 
-    pub fn finish(
-        &mut self,
-        actor: usize,
-        source: u8,
-        root: Chunks,
-        unsent: Slots,
-        loss: u8,
-    ) -> Option<Outcome> {
+    pub fn finish(&self, actor: usize, source: u8, root: Chunks, unsent: Slots, loss: u8) -> Command {
         let snapshot = SnapshotRecord {
             writer: self.writer(actor),
             host: Hosts::ADMIN.into(),
@@ -200,7 +198,7 @@ impl Book {
         };
         let (batch, record) =
             (self.batch(unsent, unsent), self.object(ObjectKind::SnapshotRecord, first_slot(actor)));
-        self.submit(Command::Finish { batch, snapshot, record, checked_loss: Epoch(loss.into()), bytes: 0 })
+        Command::Finish { batch, snapshot, record, checked_loss: Epoch(loss.into()), bytes: 0 }
     }
 
     pub fn snapshot(&self, actor: usize) -> SnapshotId {
@@ -255,6 +253,7 @@ impl Book {
                     epoch: writer.epoch.0 as u8,
                     pins: pack_slots(&writer.pins),
                     parent: parent.map(|parent| self.actor(parent.record.writer) as u8),
+                    history: writer.history,
                 }
             }
         }

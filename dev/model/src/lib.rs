@@ -37,6 +37,9 @@ pub struct Size {
     /// The second collection goes on from a bookmark of the first, instead of marking afresh
     #[arg(long)]
     pub resumes: bool,
+    /// Times that a host may go back to any earlier state of its open backup
+    #[arg(long, default_value_t = 0)]
+    pub rewinds: u8,
     /// Leave out evictions, which makes room for a second backup
     #[arg(long)]
     pub no_evictions: bool,
@@ -84,6 +87,10 @@ pub enum Rule {
     IgnoreLostCopies,
     /// 18: skip a subtree only through a parent that is known to be whole
     DistrustDamagedParent,
+    /// 26: a node compares a repeated shard with the one that it holds
+    CompareRepeatedShards,
+    /// 26: a backup's commits say what they follow from
+    LinkCommits,
 }
 
 #[derive(Clone, Copy)]

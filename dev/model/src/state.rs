@@ -61,7 +61,10 @@ pub struct State {
     pub retired_needed_chunk: bool,
     pub repeats: u8,
     losses: u8,
+    pub rewinds: u8,
     pub backups: [Backup; 2],
+    /// An earlier state of each backup, to which its host may go back.
+    pub images: [Option<Backup>; 2],
     pub collectors: [Collector; 2],
     pub consolidators: [Consolidator; 2],
 }
@@ -89,6 +92,8 @@ impl State {
             retired_needed_chunk: false,
             repeats: 0,
             losses: 0,
+            rewinds: 0,
+            images: [None; _],
             backups: Default::default(),
             collectors: Default::default(),
             consolidators: Default::default(),
@@ -96,7 +101,7 @@ impl State {
         let packs = state.write(0, DATA) | state.write(1, SUBTREE | TOP);
         let book = state.book.change();
         book.open(FOUNDER, Role::Backup { source: SourceId(0) }).expect("the first writer opens");
-        book.finish(FOUNDER, 0, SUBTREE, packs, 0).expect("the first backup commits");
+        book.submit(book.finish(FOUNDER, 0, SUBTREE, packs, 0)).expect("the first backup commits");
         state.ever_indexed = packs;
         state
     }
@@ -141,7 +146,7 @@ impl State {
             (0..usize::from(count)).filter(move |&index| index == 0 || self.life(first) != Life::Unborn)
         };
         for index in started(BACKUP, size.backups) {
-            backup::steps(self, index, &mut |step| actions.push(Action::Backup(index, step)));
+            backup::steps(self, fence, index, &mut |step| actions.push(Action::Backup(index, step)));
         }
         for index in started(COLLECTOR, size.collections) {
             collector::steps(self, fence, index, &mut |step| actions.push(Action::Collector(index, step)));

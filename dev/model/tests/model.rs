@@ -10,6 +10,7 @@ const NOTHING: Size = Size {
     consolidations: 0,
     losses: 0,
     repeats: 0,
+    rewinds: 0,
     resumes: false,
     no_evictions: false,
 };
@@ -18,12 +19,18 @@ const RIVAL_COLLECTORS: Size = Size { collections: 2, repeats: 1, ..NOTHING };
 const MAINTENANCE_AND_LOSS: Size = Size { collections: 1, consolidations: 2, losses: 1, ..NOTHING };
 const RESUMPTION_AND_LOSS: Size = Size { collections: 2, resumes: true, losses: 1, ..NOTHING };
 const BACKUP_AND_LOSS: Size = Size { backups: 1, losses: 1, ..NOTHING };
+const HOST_GOES_BACK: Size = Size { rewinds: 1, no_evictions: true, ..BACKUP_AND_COLLECTION };
 
 #[test]
 fn no_history_breaks_a_promise() {
-    for size in
-        [BACKUP_AND_COLLECTION, RIVAL_COLLECTORS, MAINTENANCE_AND_LOSS, RESUMPTION_AND_LOSS, BACKUP_AND_LOSS]
-    {
+    for size in [
+        BACKUP_AND_COLLECTION,
+        RIVAL_COLLECTORS,
+        MAINTENANCE_AND_LOSS,
+        RESUMPTION_AND_LOSS,
+        BACKUP_AND_LOSS,
+        HOST_GOES_BACK,
+    ] {
         let verdict = check(size, None, THREADS);
         assert_eq!(verdict.violation, None, "{size:?}");
         assert_eq!(verdict.collects, size.backups > 0 && size.collections > 0, "{size:?}");
@@ -42,6 +49,7 @@ fn every_rule_is_needed() {
             | Rule::SwapExactInputs => MAINTENANCE_AND_LOSS,
             Rule::InheritSurvivors | Rule::InheritUnrescuedMarks => RESUMPTION_AND_LOSS,
             Rule::DistrustDamagedParent => BACKUP_AND_LOSS,
+            Rule::CompareRepeatedShards | Rule::LinkCommits => HOST_GOES_BACK,
             _ => BACKUP_AND_COLLECTION,
         };
         assert!(check(size, Some(rule), THREADS).violation.is_some(), "{rule:?} wasn't missed");

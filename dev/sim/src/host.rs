@@ -20,7 +20,7 @@ use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::{TestCluster, Tree, tree::parent_of};
+use crate::{TestCluster, Tree, Twins, tree::parent_of};
 
 const ADMIN_KEY: Key = Key([7; 32]);
 
@@ -128,7 +128,38 @@ impl Host {
         &self,
         backup: Backup,
     ) -> (Process, impl Future<Output = Option<Result<SnapshotId>>> + use<>) {
-        let (host, (process, connection)) = (self.clone(), self.connect());
+        let (process, connection) = self.connect();
+        (process.clone(), self.back_up_in(&process, connection, backup))
+    }
+
+    /// Starts the first backup, on a machine that may go back to an image of itself. The outcome is that of the image,
+    /// which finds the source to be as in the second backup.
+    pub fn start_imaged_backup(
+        &self,
+        backups: [Backup; 2],
+    ) -> (Twins, impl Future<Output = Option<Result<SnapshotId>>> + use<>) {
+        let processes = [self.connect().0, self.connect().0];
+        let (twins, envs) = Twins::new(processes, self.cluster.world.dice().roll());
+        // The original's disk is given up with its memory, and so is what it was told is stored.
+        let hosts = [self.drive.copy(), self.drive.clone()].map(|drive| Self {
+            drive,
+            record: Arc::default(),
+            ..self.clone()
+        });
+        let [_, outcome] = [0, 1].map(|side| {
+            let connection = Cluster::connect(envs[side].clone(), self.cluster.seeds());
+            hosts[side].back_up_in(&twins.processes[side], connection, backups[side].clone())
+        });
+        (twins, outcome)
+    }
+
+    fn back_up_in(
+        &self,
+        process: &Process,
+        connection: Cluster,
+        backup: Backup,
+    ) -> impl Future<Output = Option<Result<SnapshotId>>> + use<> {
+        let host = self.clone();
         let has_jobs = self.cluster.ledger().map().client_level >= Level::SECOND;
         let options = Options {
             checkpoint_interval: backup.checkpoint_interval,
@@ -138,12 +169,11 @@ impl Host {
             cache: Some(process.mount(&self.drive)),
             ..Options::new(self.keys.source(&paths()))
         };
-        let outcome = process.run_to_exit(async move {
+        process.run_to_exit(async move {
             let source = Reading { host: &host, connection: &connection, backup };
             let summary = passes::back_up(&connection, host.keys, options, &source, pending()).await?;
             Ok(summary.snapshot.expect("this is no dry run"))
-        });
-        (process, outcome)
+        })
     }
 
     pub async fn back_up(&self, tree: &Tree) -> Result<SnapshotId> {

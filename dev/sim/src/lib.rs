@@ -5,6 +5,7 @@
 
 mod cluster;
 mod host;
+mod image;
 mod recovery;
 mod simulation;
 mod tree;
@@ -12,5 +13,6 @@ mod tree;
 pub use cairn_world::World;
 pub use cluster::{Blueprint, Machine, TestCluster};
 pub use host::{Backup, Host};
+pub use image::Twins;
 pub use simulation::{Tally, simulate};
 pub use tree::Tree;

@@ -6,6 +6,7 @@ mod census;
 mod destruction;
 mod disaster;
 mod faults;
+mod going_back;
 mod good_news;
 mod recovery;
 mod watch;
@@ -227,7 +228,9 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
         let scenario = Scenario::draw(world.dice());
         tracing::info!("{scenario:?}");
         let cluster = TestCluster::start(&world, scenario.blueprint()).await;
-        let names: Vec<_> = (1..=scenario.hosts).map(|number| format!("host{number}")).collect();
+        // Every third storm has one host more, which keeps going back in time.
+        let host_count = scenario.hosts + usize::from(scenario.fault_gap.is_some() && seed.is_multiple_of(3));
+        let names: Vec<_> = (1..=host_count).map(|number| format!("host{number}")).collect();
         let hosts = join_all(names.iter().map(|name| cluster.enrol(name))).await;
         if let Some(keep_last) = scenario.keep_last {
             let (collect_every, grace) = (Some(Duration::from_secs(7)), Some(Duration::ZERO));

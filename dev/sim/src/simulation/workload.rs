@@ -8,7 +8,7 @@ use cairn_world::Process;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Finale, Run};
+use super::{Finale, Run, going_back::keep_going_back};
 use crate::{Backup, Tree, cluster::PATIENCE};
 
 /// Few enough that hosts keep meeting each other's files, and files that were just collected.
@@ -28,7 +28,10 @@ pub struct Saved {
 }
 
 pub async fn work(run: &Run) {
-    let hosts = join_all((0..run.hosts.len()).map(|host| keep_backing_up(run, host, || run.is_stormy())));
+    let hosts = join_all((0..run.hosts.len()).map(async |host| match host < run.scenario.hosts {
+        true => keep_backing_up(run, host, || run.is_stormy()).await,
+        false => keep_going_back(run, host).await,
+    }));
     let all = async { tokio::join!(biased; hosts, keep_reading(run), keep_collecting(run)) };
     timeout_at(run.storm_ends + PATIENCE, all).await.expect("every client finishes once the faults end");
 }
@@ -46,7 +49,7 @@ impl Run {
     }
 
     /// Exposes a client to the storm until it ends.
-    async fn expose<T>(&self, (process, outcome): (Process, impl Future<Output = T>)) -> T {
+    pub(super) async fn expose<T>(&self, (process, outcome): (Process, impl Future<Output = T>)) -> T {
         self.clients.lock().push(process.clone());
         let outcome = outcome.await;
         self.clients.lock().retain(|other| other.name() != process.name());
