@@ -5,3 +5,4 @@ pub mod fleet;
 pub mod harness;
 pub mod manifest;
 pub mod parallel;
+pub mod spindle;

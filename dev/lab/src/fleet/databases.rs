@@ -55,7 +55,7 @@ pub fn dump_path(root: &Path, night: u64) -> Result<PathBuf> {
 }
 
 /// New rows are updated far more often than old ones.
-fn skewed(rng: &mut Rng, count: usize) -> usize {
+pub fn skewed(rng: &mut Rng, count: usize) -> usize {
     count - 1 - (rng.f64().powi(3) * count as f64) as usize
 }
 

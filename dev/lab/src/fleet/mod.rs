@@ -2,6 +2,7 @@
 
 mod content;
 mod databases;
+mod hosting;
 mod mail;
 mod servers;
 
@@ -17,6 +18,7 @@ use fastrand::Rng;
 
 pub use self::{
     content::{Content, noise, zipf},
+    hosting::{Hosting, Large},
     servers::{Role, Server, servers},
 };
 

@@ -7,6 +7,7 @@ mod faults;
 mod index;
 mod ingest;
 mod ledger;
+mod night;
 mod prune;
 mod reads;
 mod repair;
@@ -36,6 +37,8 @@ enum Command {
     Window(window::Args),
     /// Time the window, restores and collection of an aged fleet on cold, slow disks. It needs root
     Cold(cold::Args),
+    /// Time one aged server's cold night on a modelled spinning disk, with peers and floors. It needs root
+    Night(night::Args),
     /// Time an unchanged backup of a cold source at 1,000 operations a second. It needs root
     ColdWalk(cold::walk::Args),
     /// Measure the memory and the cold start of a node with full, slow disks. It needs root
@@ -84,6 +87,7 @@ fn main() -> Result<()> {
     match Arguments::parse().command {
         Command::Window(args) => window::run(&args),
         Command::Cold(args) => cold::run(&args),
+        Command::Night(args) => night::run(&args),
         Command::ColdWalk(args) => cold::walk::run(&args),
         Command::ColdStart(args) => cold::start::run(&args),
         Command::ColdRepair(args) => cold::repair::run(&args),

@@ -48,9 +48,13 @@ impl Tool for Bupstash {
         bail!("bupstash has no index to fill")
     }
 
+    fn caches(&self) -> PathBuf {
+        self.folder.join("logs")
+    }
+
     fn backup(&self, source: Source, night: u64) -> Result<Backup> {
         let mut put = self.command(&["put", "--quiet", "--send-log"]);
-        put.arg(self.folder.join("logs").join(source.host));
+        put.arg(self.caches().join(source.host));
         let process = Process::run(
             put.arg(format!("host={}", source.host)).arg(format!("night={night}")).arg(source.path),
         )?

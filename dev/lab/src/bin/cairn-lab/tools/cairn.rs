@@ -17,20 +17,21 @@ use super::{Backup, Reading, Source, Tool};
 pub struct Cairn {
     admin: Client,
     cluster: Option<LocalCluster>,
+    trusts_timestamps: bool,
 }
 
 impl Cairn {
     pub fn local(cluster: LocalCluster) -> Self {
-        Self { admin: cluster.admin().clone(), cluster: Some(cluster) }
+        Self { admin: cluster.admin().clone(), cluster: Some(cluster), trusts_timestamps: false }
     }
 
     pub fn remote(binary: &Path, config: &Path, folder: &Path) -> Self {
-        Self { admin: Client::new(binary, config, folder), cluster: None }
+        Self { admin: Client::new(binary, config, folder), cluster: None, trusts_timestamps: false }
     }
 
     fn host(&self, name: &str) -> Client {
         let config = self.admin.scratch.join(format!("credentials/{name}.toml"));
-        Client { config, cache: self.admin.scratch.join("caches").join(name), ..self.admin.clone() }
+        Client { config, cache: self.caches().join(name), ..self.admin.clone() }
     }
 }
 
@@ -72,8 +73,18 @@ impl Tool for Cairn {
         prefill(&self.admin, chunks)
     }
 
+    fn caches(&self) -> PathBuf {
+        self.admin.scratch.join("caches")
+    }
+
+    fn trust_timestamps(&mut self, trusts: bool) {
+        self.trusts_timestamps = trusts;
+    }
+
     fn backup(&self, source: Source, _: u64) -> Result<Backup> {
-        let process = self.host(source.host).start_backup(source.path, &[])?.wait()?.ok()?;
+        let trust = ["--trust-timestamps", source.path.to_str().context("the source's path isn't UTF-8")?];
+        let options = if self.trusts_timestamps { &trust[..] } else { &[] };
+        let process = self.host(source.host).start_backup(source.path, options)?.wait()?.ok()?;
         let snapshot =
             process.json()?["snapshot"].as_str().context("the backup named no snapshot")?.to_owned();
         Ok(Backup { snapshot, process })

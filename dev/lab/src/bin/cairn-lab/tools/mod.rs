@@ -78,6 +78,12 @@ pub trait Tool: Send + Sync {
         Ok(())
     }
 
+    /// The folder that holds the hosts' caches. It is missing or empty until the first backup.
+    fn caches(&self) -> PathBuf;
+
+    /// Whether later backups are told that the source's timestamps hold. The peers always assume so.
+    fn trust_timestamps(&mut self, _trusts: bool) {}
+
     fn backup(&self, source: Source, night: u64) -> Result<Backup>;
 
     /// Restores below `folder` with an empty cache, and returns where the source's files are.

@@ -72,7 +72,7 @@ impl Restic {
     }
 
     fn cache(&self, host: &str) -> PathBuf {
-        self.folder.join("caches").join(if self.shares_cache.load(Relaxed) { "shared" } else { host })
+        self.caches().join(if self.shares_cache.load(Relaxed) { "shared" } else { host })
     }
 }
 
@@ -111,6 +111,10 @@ impl Tool for Restic {
         ]))?
         .ok()
         .map(drop)
+    }
+
+    fn caches(&self) -> PathBuf {
+        self.folder.join("caches")
     }
 
     fn backup(&self, source: Source, _: u64) -> Result<Backup> {
