@@ -6,6 +6,7 @@ mod commands;
 mod context;
 mod credential;
 mod fleet;
+mod forecast;
 mod known_nodes;
 mod logging;
 mod node;

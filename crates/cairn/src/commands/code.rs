@@ -1,10 +1,15 @@
 //! `cairn code`
 
 use cairn_core::{Code, Result};
-use cairn_ledger::Command;
+use cairn_ledger::{Command, policy::forecast::Forecast};
 use serde_json::json;
 
-use crate::{Exit, context::Context};
+use super::status;
+use crate::{
+    Exit,
+    context::Context,
+    forecast::{self, Consent},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,18 +26,31 @@ enum Action {
         /// Data shards and parity shards, such as 8+3. Any M nodes may then be lost
         #[arg(value_name = "K+M")]
         code: Code,
+        #[command(flatten)]
+        consent: Consent,
     },
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let ledger = context.ledger()?;
-    if let Some(Action::Set { code }) = args.action {
-        ledger.submit(Command::SetCode(code)).await?;
+    let mut plan = None;
+    if let Some(Action::Set { code, consent }) = args.action {
+        context.credential()?.admin()?;
+        let status = status::fetch(&ledger).await?;
+        let forecast = plan.insert(Forecast::of_code(&status.map, &status.usage(), code)?);
+        consent.obtain(forecast)?;
+        if !consent.dry_run {
+            ledger.submit(Command::SetCode(code)).await?;
+        }
     }
     let map = ledger.refresh_map().await?;
     let (code, is_recoding) = (map.settings.code, map.is_recoding);
     let note = if is_recoding { "; old data is following, see `cairn status`" } else { "" };
-    let value = json!({ "code": code.to_string(), "recoding": is_recoding });
-    context.print(&value, || format!("The code is {code}{note}\n"))?;
+    let mut value = json!({ "code": code.to_string(), "recoding": is_recoding });
+    if let Some(plan) = &plan {
+        value["plan"] = forecast::value(plan);
+    }
+    let plan = plan.as_ref().map(forecast::text).unwrap_or_default();
+    context.print(&value, || format!("{plan}The code is {code}{note}\n"))?;
     Ok(Exit::Complete)
 }

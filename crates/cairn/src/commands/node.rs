@@ -8,7 +8,9 @@ use std::{
 
 use cairn_core::{Context as _, Level, NodeId, Principal, Result, ensure, error};
 use cairn_env::{Env, OsRuntime};
-use cairn_ledger::{Command, LedgerClient, NodeSpec, Outcome, messages::WhoLeads};
+use cairn_ledger::{
+    Command, LedgerClient, NodeSpec, NodeState, Outcome, messages::WhoLeads, policy::forecast::Forecast,
+};
 use cairn_net::TcpNetwork;
 use cairn_node::invitations::{Invite, LONGEST_VALIDITY, Redeem};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -20,6 +22,7 @@ use crate::{
     Exit,
     context::Context,
     credential::random_secret,
+    forecast::{self, Consent},
     node::{
         process,
         settings::{self, NodeSettings, Placement, SETTINGS_FILE},
@@ -70,7 +73,14 @@ enum Action {
     /// List the nodes
     List,
     /// Move a node's shards to the others, and then remove it for good (admin only). One that is down is taken to be gone
-    Drain { name: String },
+    Drain {
+        name: String,
+        /// Stop its drain, and keep the node
+        #[arg(long, conflicts_with_all = ["dry_run", "yes"])]
+        cancel: bool,
+        #[command(flatten)]
+        consent: Consent,
+    },
 }
 
 impl Args {
@@ -103,7 +113,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             let nodes = NodeRow::all(&status);
             context.print(&nodes, || NodeRow::table(&nodes))?;
         }
-        Some(Action::Drain { name }) => drain(context, &name).await?,
+        Some(Action::Drain { name, cancel: true, .. }) => cancel_drain(context, &name).await?,
+        Some(Action::Drain { name, consent, .. }) => drain(context, &name, &consent).await?,
     }
     Ok(Exit::Complete)
 }
@@ -179,21 +190,53 @@ async fn is_down(ledger: &LedgerClient, id: NodeId) -> Result<bool> {
     Ok(false)
 }
 
-async fn drain(context: &Context, name: &str) -> Result<()> {
+async fn named(context: &Context, name: &str) -> Result<(LedgerClient, NodeId)> {
     context.credential()?.admin()?;
     let ledger = context.ledger()?;
     let node = ledger.map().await?.named(name).map(|node| node.id);
     let node = node.ok_or_else(|| error!(NotFound, "no node is called {name:?}; see `cairn node list`"))?;
+    Ok((ledger, node))
+}
+
+async fn drain(context: &Context, name: &str, consent: &Consent) -> Result<()> {
+    let (ledger, node) = named(context, name).await?;
+    let is_down = is_down(&ledger, node).await?;
+    let status = status::fetch(&ledger).await?;
+    let plan = Forecast::of_drain(&status.map, &status.usage(), node)?;
+    // What a dead node added to the redundancy has gone with it, and its drain can only bring some back.
+    if !is_down {
+        consent.obtain(&plan)?;
+    }
+    let (plan, text) = (forecast::value(&plan), forecast::text(&plan));
+    if consent.dry_run {
+        let fate = if is_down { "is down, and would be taken to be gone" } else { "can be drained" };
+        let value = json!({ "draining": null, "gone": is_down, "plan": plan });
+        return context.print(&value, || format!("{text}{name} {fate}; nothing has changed"));
+    }
     ledger.submit(Command::Drain(node)).await?;
-    if ledger.map().await?.level >= Level::SECOND && is_down(&ledger, node).await? {
+    if is_down && ledger.map().await?.level >= Level::SECOND {
         ledger.submit(Command::GiveUp(node)).await?;
     }
     let is_gone = ledger.map().await?.is_gone(node);
-    context.print(&json!({ "draining": name, "gone": is_gone }), || match is_gone {
+    context.print(&json!({ "draining": name, "gone": is_gone, "plan": plan }), || match is_gone {
         true => format!(
-            "{name} is down, so it is taken to be gone, and its shards are rebuilt from the other nodes; keep its \
-             disks until `cairn status` says healthy"
+            "{text}{name} is down, so it is taken to be gone, and its shards are rebuilt from the other nodes; keep \
+             its disks until `cairn status` says healthy"
         ),
-        false => format!("draining {name}; it can be switched off once `cairn node list` no longer shows it"),
+        false => {
+            format!("{text}draining {name}; it can be switched off once `cairn node list` no longer shows it")
+        }
+    })
+}
+
+async fn cancel_drain(context: &Context, name: &str) -> Result<()> {
+    let (ledger, node) = named(context, name).await?;
+    let is_leaving = ledger.map().await?.node(node).is_some_and(|node| node.state != NodeState::Active);
+    if is_leaving {
+        ledger.submit(Command::CancelDrain(node)).await?;
+    }
+    context.print(&json!({ "staying": name, "cancelled": is_leaving }), || match is_leaving {
+        true => format!("{name} stays, and takes its share of the data again"),
+        false => format!("{name} isn't being drained"),
     })
 }

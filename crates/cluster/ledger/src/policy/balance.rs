@@ -53,6 +53,11 @@ impl<'a> Plan<'a> {
         fills().fold(0.0, f64::max) - fills().fold(1.0, f64::min) > TOLERANCE
     }
 
+    /// For a forecast. Submitted at once, they could overfill a node on the way.
+    pub fn into_moves(self) -> Vec<SlotMove> {
+        self.moves
+    }
+
     /// What each node is yet to be given.
     pub fn bytes_by_taker(&self) -> BTreeMap<NodeId, u64> {
         let mut bytes = BTreeMap::new();
@@ -63,15 +68,18 @@ impl<'a> Plan<'a> {
     }
 
     /// The moves to begin now: one for each group at most, and none to a node that is still being filled.
+    ///
+    /// A group with a move under way is left alone, unless that move may be waiting for this one's room.
     pub fn next_batch(&self) -> Vec<SlotMove> {
         let (mut groups, mut busy) = (BTreeSet::new(), BTreeSet::new());
+        let mut loads = Loads::of(self.map, self.usage);
         for group in &self.map.groups {
             for slot in group.slots.iter().filter(|slot| slot.filling.is_some()) {
-                groups.insert(group.id);
+                groups.extend((loads.fill(slot.node) <= 1.0).then_some(group.id));
                 busy.insert(slot.node);
             }
         }
-        let (mut loads, mut incoming) = (Loads::of(self.map, self.usage), BTreeMap::<NodeId, u64>::new());
+        let mut incoming = BTreeMap::<NodeId, u64>::new();
         let is_due = |step: &SlotMove| {
             let (size, taken) = (self.usage.slot_bytes(step.group), incoming.entry(step.to).or_default());
             // A move may count on earlier ones that aren't in this batch, so it is judged again.

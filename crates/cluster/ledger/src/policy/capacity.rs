@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::Code;
+use cairn_core::{Code, NodeId};
 
 use super::{
     domains::Domains,
@@ -42,14 +42,8 @@ pub struct Shortfall {
 impl Capacity {
     /// `None` while an active node's size is unknown. `growth` is in bytes a day.
     pub fn of(map: &ClusterMap, usage: &Usage, growth: Option<u64>) -> Option<Self> {
-        let (domains, mut sizes) = (Domains::of(map), BTreeMap::<&str, Vec<u64>>::new());
-        for node in map.members().filter(|node| map.is_active(node.id)) {
-            let domain = if domains.can_bear_a_loss() { node.spec.rack() } else { &node.spec.name };
-            sizes.entry(domain).or_default().push(usage.node(node.id)?.usable_bytes);
-        }
-        let mut sizes: Vec<Vec<u64>> = sizes.into_values().collect();
-        let (code, loads) = (map.settings.code, Loads::of(map, usage));
-        let stored_bytes: u64 = map.nodes.iter().map(|node| loads.bytes(node.id)).sum();
+        let mut sizes = sizes_by_domain(map, |id| Some(usage.node(id)?.usable_bytes))?;
+        let (code, stored_bytes) = (map.settings.code, Loads::of(map, usage).total_bytes());
         let (total_bytes, growth) = (most_bytes(code, &sizes), growth.filter(|&bytes| bytes > 0));
         let days_left = growth.map(|bytes| total_bytes.saturating_sub(stored_bytes) / bytes);
 
@@ -67,6 +61,26 @@ impl Capacity {
         });
         Some(Self { total_bytes, stored_bytes, days_left, shortfall })
     }
+}
+
+/// What the active nodes can hold at the map's code. One that hasn't said its size is taken to be like the smallest
+/// that has. `None` if none has.
+pub fn total_bytes(map: &ClusterMap, usage: &Usage) -> Option<u64> {
+    let size = |id| Some(usage.node(id)?.usable_bytes);
+    let smallest = map.active().filter_map(|node| size(node.id)).min();
+    Some(most_bytes(map.settings.code, &sizes_by_domain(map, |id| size(id).or(smallest))?))
+}
+
+/// Each node stands alone if the racks are too few to matter.
+fn sizes_by_domain(map: &ClusterMap, size: impl Fn(NodeId) -> Option<u64>) -> Option<Vec<Vec<u64>>> {
+    let (by_rack, mut sizes) = (Domains::of(map).can_bear_a_loss(), BTreeMap::<&str, Vec<u64>>::new());
+    for node in map.active() {
+        sizes
+            .entry(if by_rack { node.spec.rack() } else { &node.spec.name })
+            .or_default()
+            .push(size(node.id)?);
+    }
+    Some(sizes.into_values().collect())
 }
 
 /// Taken together, the groups are like one whose slots may be split. A node holds one slot's worth at most, and a

@@ -1,6 +1,7 @@
 //! Which nodes make up a new group.
 
-use cairn_core::{GroupId, NodeId, Result, ensure, error};
+use cairn_core::{Code, GroupId, NodeId, Result, ensure};
+use cairn_format::pack;
 
 use super::{
     domains::crowding,
@@ -10,6 +11,9 @@ use crate::{ClusterMap, Group, Layout, Node, NodeState};
 
 /// How many groups a large upload may choose from. Each costs it connections, and salvage more nodes to hear from.
 const SPREAD_GROUPS: usize = 8;
+/// While room is being made, a backup waits rather than write packs that take this share more than its code would.
+/// They would use up the new room, and may leave none for the rest of the backup.
+const TOLERATED_EXTRA_SPACE: f64 = 0.1;
 
 /// What a writer would be given if all nodes were of one size. That tells which code can be written now.
 pub fn grant(map: &ClusterMap, turn: u64, avoid: &[NodeId], use_reserve: bool) -> Result<Vec<Layout>> {
@@ -30,24 +34,34 @@ impl Placer<'_> {
     pub fn grant(&self, turn: u64) -> Result<Vec<Layout>> {
         let wide = self.wide(turn)?;
         let copies = wide.iter().copied().take(self.parity() + 1).collect();
-        Ok(vec![self.layout(wide), self.layout(copies)])
+        Ok(vec![self.layout(wide, &[]), self.layout(copies, &[])])
     }
 
-    /// The wide group of `turn`, and those that follow it round the cluster.
-    pub fn spread(&self, turn: u64) -> Result<Vec<Layout>> {
+    /// The wide group of `turn`, and those that follow it round the cluster. The writer has been given `own` already.
+    pub fn spread(&self, turn: u64, own: &[Group]) -> Result<Vec<Layout>> {
         let starts = (0..self.map.members().count().max(1)).step_by(self.map.settings.code.width());
         let turn = |(lap, skipped): (usize, usize)| turn + (lap * self.map.nodes.len() + skipped) as u64;
-        starts.take(SPREAD_GROUPS).enumerate().map(|start| Ok(self.layout(self.wide(turn(start))?))).collect()
+        starts
+            .take(SPREAD_GROUPS)
+            .enumerate()
+            .map(|start| Ok(self.layout(self.wide(turn(start))?, own)))
+            .collect()
     }
 
     fn parity(&self) -> usize {
         self.map.settings.code.parity.into()
     }
 
-    fn layout(&self, nodes: Vec<NodeId>) -> Layout {
-        // A narrower code gives up data shards first, so it bears as many failures for as long as it can.
-        let data_shards = nodes.len().saturating_sub(self.parity()).max(1) as u8;
-        let is_open = |group: &&Group| group.is_on(data_shards, &nodes) && self.usage.is_open(group);
+    fn layout(&self, nodes: Vec<NodeId>, own: &[Group]) -> Layout {
+        let data_shards = data_shards(self.map.settings.code, nodes.len()) as u8;
+        // A writer that asks again is in the middle of a large upload, and the nodes' reports lag behind it.
+        let coming_bytes = |group: &Group| match own.iter().any(|own| own.id == group.id) {
+            true => (pack::TARGET_BYTES / usize::from(data_shards)) as u64,
+            false => 0,
+        };
+        let is_open = |group: &&Group| {
+            group.is_on(data_shards, &nodes) && self.usage.is_open(group, coming_bytes(group))
+        };
         let next = GroupId(self.map.groups.len() as u32);
         let first = self.map.groups.iter().find(is_open).map_or(next, |group| group.id);
         Layout { data_shards, nodes, first }
@@ -77,18 +91,30 @@ impl Placer<'_> {
             let best = apart.or_else(|| (0..queue.len()).min_by_key(crowding));
             nodes.extend(best.map(|at| queue.remove(at).id));
         }
-        let full = !use_reserve && map.members().any(|node| node.up && node.full);
+        let is_full = |node: &&Node| !use_reserve && node.up && node.full;
+        self.check_width(nodes.len(), map.active().filter(is_full).count())?;
+        Ok(nodes)
+    }
+
+    /// Whether to write to only `width` nodes, when `full` more would take part if they had room.
+    fn check_width(&self, width: usize, full: usize) -> Result<()> {
+        let code = self.map.settings.code;
+        let with_room = (width + full).min(code.width());
         ensure!(
-            nodes.len() > self.parity() || !full || !self.usage.is_making_room,
+            !(self.usage.is_making_room && is_too_narrow(code, width, with_room)),
             Stale,
             "the store is full until more shards have moved; see `cairn status`"
         );
+        // Nodes that are down come back, and the group is then widened. Full ones just stay full.
+        let lacks_parity = width < with_room && width <= self.parity();
+        ensure!(!lacks_parity, Full, "the store is full; add a node, or forget snapshots and run `cairn gc`");
         let needed = if self.parity() == 0 { 1 } else { 2 };
-        if nodes.len() < needed {
-            ensure!(!full, Full, "the store is full; add a node, or forget snapshots and run `cairn gc`");
-            return Err(error!(Unavailable, "fewer than {needed} nodes can take writes; see `cairn status`"));
-        }
-        Ok(nodes)
+        ensure!(
+            width >= needed,
+            Unavailable,
+            "fewer than {needed} nodes can take writes; see `cairn status`"
+        );
+        Ok(())
     }
 
     /// A node sits out some laps of the turns, the more the less it weighs. It then goes to the back of the queue.
@@ -98,6 +124,18 @@ impl Placer<'_> {
         let (ticket, weight) = ((lap + u64::from(node.0)) * 3 % FULL_WEIGHT, self.usage.weight(node));
         if ticket < weight { 0 } else { ticket * FULL_WEIGHT / weight }
     }
+}
+
+/// A narrower code gives up data shards first, so it bears as many failures for as long as it can.
+fn data_shards(code: Code, width: usize) -> usize {
+    width.saturating_sub(code.parity.into()).max(1)
+}
+
+/// Whether a backup that has `width` nodes to write to had better wait for room on `with_room`.
+fn is_too_narrow(code: Code, width: usize, with_room: usize) -> bool {
+    let cost = |width: usize| width as f64 / data_shards(code, width) as f64;
+    width < with_room
+        && (width <= code.parity.into() || cost(width) > cost(with_room) * (1.0 + TOLERATED_EXTRA_SPACE))
 }
 
 /// The nodes that are active and up, beginning with the one whose turn it is.

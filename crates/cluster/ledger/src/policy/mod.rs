@@ -4,19 +4,17 @@
 pub mod balance;
 pub mod capacity;
 pub mod domains;
+pub mod forecast;
 pub mod groups;
 pub mod slots;
 #[cfg(test)]
 mod tests;
 pub mod usage;
 
-use cairn_core::{NodeId, Principal, Result, ensure};
+use cairn_core::{NodeId, Principal, Result};
 
-use self::{
-    groups::Placer,
-    usage::{Loads, Usage},
-};
-use crate::{ClusterMap, Command, Decision, Ledger, NodeState, Role};
+use self::{forecast::Forecast, groups::Placer, usage::Usage};
+use crate::{ClusterMap, Command, Decision, Ledger, NodeState, Role, Writer};
 
 /// The decision that `command` needs, if any. An error refuses the command.
 ///
@@ -43,8 +41,9 @@ pub fn decide(
             decision.groups = Placer { map, usage, avoid, use_reserve }.grant(writer.0)?;
         }
         Command::Spread { writer, avoid } => {
-            let use_reserve = ledger.writer_to_place(by, *writer)?.role == Role::Maintenance;
-            decision.groups = Placer { map, usage, avoid, use_reserve }.spread(writer.0)?;
+            let Writer { role, groups, .. } = ledger.writer_to_place(by, *writer)?;
+            let use_reserve = *role == Role::Maintenance;
+            decision.groups = Placer { map, usage, avoid, use_reserve }.spread(writer.0, groups)?;
         }
         Command::AddNode(spec) => {
             let mut map = map.clone();
@@ -60,16 +59,13 @@ pub fn decide(
         }
         Command::Drain(node) => decision = drain(map.clone(), usage, *node)?,
         Command::Evacuate(node) => decision.moves = slots::evacuate(map, usage, *node, false),
-        Command::SetCode(code) => {
-            let (width, active) =
-                (code.width(), map.nodes.iter().filter(|node| map.is_active(node.id)).count());
-            ensure!(
-                width <= active,
-                Invalid,
-                "code {code} is {width} nodes wide, and the cluster has {active}; add nodes first"
-            );
-            return Ok(None);
+        Command::CancelDrain(node) => {
+            let mut map = map.clone();
+            map.stay(*node)?;
+            decision.moves = slots::take_back(&map, *node);
+            decision.index_servers = Some(index_servers(map));
         }
+        Command::SetCode(code) => return Forecast::of_code(map, usage, *code).map(|_| None),
         Command::SplitRanges { bits } => {
             let mut map = map.clone();
             map.halve_ranges_to(*bits)?;
@@ -82,45 +78,12 @@ pub fn decide(
 
 fn drain(mut map: ClusterMap, usage: &Usage, id: NodeId) -> Result<Decision> {
     let has_run = map.node(id).is_some_and(|node| node.state != NodeState::Invited);
-    map.begin_leaving(id)?;
     if !has_run {
-        return Ok(Decision::default());
+        return map.begin_leaving(id).map(|()| Decision::default());
     }
-    let moves = slots::evacuate(&map, usage, id, true);
-    let widest =
-        map.groups.iter().filter(|group| group.slot_of(id).is_some()).map(|group| group.slots.len()).max();
-    let held = map.groups.iter().filter(|group| group.nodes().any(|node| node == id)).count();
-    let remaining = map.members().filter(|node| node.state == NodeState::Active).count();
-    ensure!(
-        remaining < map.settings.code.width() || remaining >= widest.unwrap_or(0),
-        Invalid,
-        "some data is still under a code that is wider than the other nodes are many; wait until `cairn status` \
-         shows none under an earlier code"
-    );
-    ensure!(
-        remaining >= map.settings.code.width() && moves.len() == held,
-        Invalid,
-        "no other node is up and free to take the shards of node {id} under code {}; add a node first",
-        map.settings.code
-    );
-    check_room_without(&map, usage, id)?;
+    let Forecast { moves, .. } = Forecast::of_drain(&map, usage, id)?;
+    map.begin_leaving(id)?;
     Ok(Decision { moves, index_servers: Some(index_servers(map)), ..Decision::default() })
-}
-
-/// A node that is down is let go regardless, since whatever can be rebuilt is a gain.
-fn check_room_without(map: &ClusterMap, usage: &Usage, id: NodeId) -> Result<()> {
-    let (loads, others) = (Loads::of(map, usage), || map.members().filter(|node| map.is_active(node.id)));
-    let usable: Option<u64> = others().map(|node| Some(usage.node(node.id)?.usable_bytes)).sum();
-    let needed = others().map(|node| loads.bytes(node.id)).sum::<u64>() + loads.bytes(id);
-    let lacking =
-        usable.filter(|_| usage.node(id).is_some()).map_or(0, |usable| needed.saturating_sub(usable));
-    ensure!(
-        lacking == 0 || loads.bytes(id) == 0,
-        Full,
-        "the other nodes lack {} MiB for the shards of node {id}; add a node or disks first",
-        lacking.div_ceil(1 << 20)
-    );
-    Ok(())
 }
 
 /// Level 1's choice still serves. To change it, write another here and leave that one alone.

@@ -46,6 +46,46 @@ pub fn evacuate(map: &ClusterMap, usage: &Usage, node: NodeId, may_fill: bool) -
     map.groups.iter().filter_map(replace).collect()
 }
 
+/// Moves back the slots that a node whose drain is cancelled has yet to hand over. It still has their shards.
+pub fn take_back(map: &ClusterMap, node: NodeId) -> Vec<SlotMove> {
+    let is_up = map.node(node).is_some_and(|node| node.up);
+    let back = |group: &Group| {
+        let slot = group.slots.iter().position(|slot| slot.previous.contains(&node))?;
+        Some(SlotMove { group: group.id, slot: slot as u8, from: Some(group.slots[slot].node), to: node })
+    };
+    map.groups.iter().filter(|_| is_up).filter_map(back).collect()
+}
+
+/// Gives other targets to the moves that can't finish, because their node can't hold all that it has been given.
+///
+/// The balancing of fills doesn't see to this. It waits for groups to be at rest, and these may lack redundancy
+/// meanwhile. Each new target has room, so no slot is passed round for ever.
+pub fn retarget(map: &ClusterMap, usage: &Usage) -> Vec<SlotMove> {
+    let (mut moves, mut loads) = (Vec::new(), None);
+    for group in &map.groups {
+        let mut nodes: Vec<NodeId> = group.nodes().collect();
+        for (at, slot) in group.slots.iter().enumerate().filter(|(_, slot)| slot.filling.is_some()) {
+            let loads = loads.get_or_insert_with(|| Loads::of(map, usage));
+            if loads.fill(slot.node) <= 1.0 || usage.slot_bytes(group.id) == 0 {
+                continue;
+            }
+            let staying: Vec<NodeId> = nodes.iter().copied().filter(|&node| node != slot.node).collect();
+            let has_room = |id: &NodeId| usage.node(*id).is_some() && loads.fits(*id, group.id);
+            // A node that the slot was leaving still has its shards.
+            let is_fit = |id: &NodeId| map.is_active(*id) && map.node(*id).is_some_and(|node| node.up);
+            let earlier = slot.previous.iter().copied().filter(is_fit).find(has_room);
+            if let Some(to) = earlier.or_else(|| recruit(map, loads, group, &staying, false).filter(has_room))
+            {
+                let step = SlotMove { group: group.id, slot: at as u8, from: Some(slot.node), to };
+                loads.note(step);
+                moves.push(step);
+                nodes[at] = to;
+            }
+        }
+    }
+    moves
+}
+
 /// Gives the cluster's parity to groups that were made with too few nodes, or under an earlier code. Groups with too
 /// few data shards only cost space, until collection rewrites their packs.
 pub fn widen(map: &ClusterMap, usage: &Usage, may_widen: impl Fn(&Group) -> bool) -> Vec<SlotMove> {
@@ -74,6 +114,9 @@ pub fn widen(map: &ClusterMap, usage: &Usage, may_widen: impl Fn(&Group) -> bool
 pub fn upkeep(ledger: &Ledger, usage: &Usage, disturb_writers: bool) -> Vec<SlotMove> {
     let granted = std::cell::LazyCell::<BTreeSet<GroupId>, _>::new(|| ledger.granted_groups().collect());
     let may_move = |group: &Group| disturb_writers || !granted.contains(&group.id);
-    let moves = widen(ledger.map(), usage, may_move);
+    let mut moves = retarget(ledger.map(), usage);
+    if moves.is_empty() {
+        moves = widen(ledger.map(), usage, may_move);
+    }
     if moves.is_empty() { Domains::of(ledger.map()).plan(usage, may_move) } else { moves }
 }

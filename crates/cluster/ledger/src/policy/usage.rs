@@ -66,10 +66,10 @@ impl Usage {
         self.slot_bytes.get(group.0 as usize).copied().unwrap_or(0)
     }
 
-    /// Whether the group is small enough to be given to another writer.
-    pub fn is_open(&self, group: &Group) -> bool {
+    /// Whether the group is small enough to be given to a writer, which will add `bytes` or more to each slot.
+    pub fn is_open(&self, group: &Group, bytes: u64) -> bool {
         let sizes = group.nodes().filter_map(|node| self.node(node)).map(|node| node.usable_bytes);
-        sizes.min().is_none_or(|smallest| self.slot_bytes(group.id) <= smallest / GROUPS_PER_NODE)
+        sizes.min().is_none_or(|smallest| self.slot_bytes(group.id) + bytes <= smallest / GROUPS_PER_NODE)
     }
 
     /// In how many of [`FULL_WEIGHT`] turns the node should take part.
@@ -123,6 +123,10 @@ impl<'a> Loads<'a> {
 
     pub fn bytes(&self, node: NodeId) -> u64 {
         self.held[node.0 as usize].0
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.held.iter().map(|(bytes, _)| bytes).sum()
     }
 
     /// The share of the node that `bytes` take. It is nothing for a node of unknown size.

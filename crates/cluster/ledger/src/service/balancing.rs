@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_core::{Level, Principal};
+use cairn_core::{Level, NodeId, Principal};
 use tokio::time::{Instant, sleep};
 
 use super::{LedgerService, requests::REPORT_LIFE};
@@ -21,22 +21,31 @@ const REST_PER_PLAN: u32 = 10;
 const BETWEEN_MOVES: Duration = Duration::from_secs(10);
 /// An empty group may be just what the next writer needs, so most are left for this long.
 const TIDY_EVERY: Duration = Duration::from_secs(3600);
-/// Those of an earlier, wider code are of no more use, and may stand in the way of a drain.
-const TIDY_TOO_WIDE_EVERY: Duration = Duration::from_secs(5);
+/// Those that don't fit the code are of no more use. They may stand in the way of a drain, or lower what `status` says
+/// that the data bears.
+const TIDY_MISFITS_EVERY: Duration = Duration::from_secs(2);
+/// Backups wait for moves that get anywhere, however slowly. After this long without a byte, they are refused.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(300);
 
 impl LedgerService {
     /// Runs while this node leads.
     pub(super) async fn keep_balancing(&self) {
-        let (mut tidied, mut tidied_too_wide) = (Instant::now(), Instant::now());
+        let (mut tidied, mut tidied_misfits) = (Instant::now(), Instant::now());
         // The last leader may have been between two moves, and this one plans none until the nodes have reported.
         let mut making_room_until = Instant::now() + REPORT_LIFE * 2;
+        let (mut last_room, mut last_progress) = (Vec::new(), Instant::now());
         loop {
             let began = Instant::now();
             let ledger = self.replica.read().clone();
-            if is_moving_to_room(ledger.map()) {
+            let mut usage = self.usage_now(&ledger);
+            let room = room_being_filled(ledger.map(), &usage);
+            if room != last_room {
+                last_progress = began;
+            }
+            if !room.is_empty() && began - last_progress < LONGEST_STANDSTILL {
                 making_room_until = making_room_until.max(began + BETWEEN_MOVES);
             }
-            let mut usage = self.usage_now(&ledger);
+            last_room = room;
             usage.is_making_room = began < making_room_until;
             let usage = Arc::new(usage);
             *self.usage.lock() = usage.clone();
@@ -46,8 +55,9 @@ impl LedgerService {
                 if is_tidying {
                     commands.extend(self.sample_growth(&ledger, &usage));
                 }
-                if is_tidying || restart_if_over(&mut tidied_too_wide, TIDY_TOO_WIDE_EVERY) {
+                if is_tidying || restart_if_over(&mut tidied_misfits, TIDY_MISFITS_EVERY) {
                     commands.extend(dissolve(&ledger, is_tidying));
+                    commands.extend(narrow(&ledger));
                 }
                 if Plan::may_have_moves(ledger.map(), &usage) {
                     commands.extend(self.env.blocking(move || even_out(&ledger, &usage)).await);
@@ -78,13 +88,17 @@ impl LedgerService {
         // Every group has some node that reports its size, unless more are silent than its parity.
         let silent = map.members().filter(|node| usage.node(node.id).is_none()).count();
         (silent <= map.settings.code.parity.into() && ledger.growth().is_due(self.env.wall_clock()))
-            .then(|| Command::NoteStored(map.nodes.iter().map(|node| loads.bytes(node.id)).sum()))
+            .then(|| Command::NoteStored(loads.total_bytes()))
     }
 }
 
-fn is_moving_to_room(map: &ClusterMap) -> bool {
-    let mut slots = map.groups.iter().flat_map(|group| &group.slots).filter(|slot| slot.filling.is_some());
-    slots.any(|slot| !slot.previous.is_empty() && map.node(slot.node).is_some_and(Node::takes_writes))
+/// The nodes with room that are taking slots over from others, each with its free bytes.
+fn room_being_filled(map: &ClusterMap, usage: &Usage) -> Vec<(NodeId, Option<u64>)> {
+    let slots = map.groups.iter().flat_map(|group| &group.slots);
+    let moving = slots.filter(|slot| slot.filling.is_some() && !slot.previous.is_empty());
+    let takers: BTreeSet<NodeId> = moving.map(|slot| slot.node).collect();
+    let roomy = takers.into_iter().filter(|&id| map.node(id).is_some_and(Node::takes_writes));
+    roomy.map(|id| (id, usage.node(id).map(|node| node.free_bytes))).collect()
 }
 
 fn restart_if_over(timer: &mut Instant, period: Duration) -> bool {
@@ -104,9 +118,16 @@ fn even_out(ledger: &Ledger, usage: &Usage) -> Option<Command> {
 
 fn dissolve(ledger: &Ledger, is_any_due: bool) -> Option<Command> {
     let code = ledger.settings().code;
-    let is_due = |group: &&Group| is_any_due || group.is_too_wide(code);
+    let is_due = |group: &&Group| is_any_due || group.is_too_wide(code) || group.code().parity < code.parity;
     let mut due: Vec<_> = ledger.map().standing_groups().filter(is_due).map(|group| group.id).collect();
     let empty = (!due.is_empty()).then(|| ledger.empty_groups())?;
     due.retain(|group| empty.contains(group));
     (!due.is_empty()).then_some(Command::Dissolve(due))
+}
+
+fn narrow(ledger: &Ledger) -> Option<Command> {
+    let is_due = ledger.level() >= Level::THIRD
+        && ledger.map().standing_groups().any(|group| group.is_too_wide(ledger.settings().code));
+    let groups = Vec::from_iter(is_due.then(|| ledger.groups_to_narrow())?);
+    (!groups.is_empty()).then_some(Command::Narrow(groups))
 }

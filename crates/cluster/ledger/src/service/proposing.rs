@@ -48,9 +48,10 @@ impl LedgerService {
         link: Option<Link>,
     ) -> Result<Result<Outcome>> {
         let _turn = match command {
-            Command::AddNode(_) | Command::Drain(_) | Command::SplitRanges { .. } => {
-                Some(self.under_way.choosing_servers.lock().await)
-            }
+            Command::AddNode(_)
+            | Command::Drain(_)
+            | Command::CancelDrain(_)
+            | Command::SplitRanges { .. } => Some(self.under_way.choosing_servers.lock().await),
             _ => None,
         };
         let count = &self.under_way.opening;

@@ -211,6 +211,10 @@ pub enum Command {
     Dissolve(Vec<GroupId>),
     /// Records how many bytes all groups hold, parity included. It does nothing within a day of the last.
     NoteStored(u64),
+    /// Makes a draining node active again.
+    CancelDrain(NodeId),
+    /// Drops the copies that these groups have beyond the code's. One that holds more than records is passed over.
+    Narrow(Vec<GroupId>),
 }
 
 impl Command {

@@ -14,9 +14,9 @@ use super::{ClusterMap, Group, Ledger, NodeSpec, NodeState, Slot};
 pub struct Decision {
     /// For `Open` and `Grant`, the wide group and then the group of copies. For `Spread`, the wide groups.
     pub groups: Vec<Layout>,
-    /// For `AddNode`, `SetNodeHealth`, `Drain` and `Evacuate`.
+    /// For `AddNode`, `SetNodeHealth`, `Drain`, `CancelDrain` and `Evacuate`.
     pub moves: Vec<SlotMove>,
-    /// For `AddNode`, `Drain` and `SplitRanges`: the index servers of every range, if they change.
+    /// For `AddNode`, `Drain`, `CancelDrain` and `SplitRanges`: the index servers of every range, if they change.
     pub index_servers: Option<Vec<Vec<NodeId>>>,
 }
 
@@ -167,6 +167,10 @@ impl Ledger {
                 && map.range_servers.iter().all(|servers| !servers.contains(&id))
         };
         self.change_map(decision, |map| map.begin_leaving(id), has_let_go)
+    }
+
+    pub(super) fn cancel_drain(&mut self, id: NodeId, decision: Option<&Decision>) -> Result<()> {
+        self.change_map(decision.unwrap_or(&Decision::default()), |map| map.stay(id), |_| true)
     }
 
     pub(super) fn evacuate(&mut self, id: NodeId, decision: Option<&Decision>) -> Result<()> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cairn_core::{Code, GroupId, Result};
 
-use super::{Ledger, Settings};
+use super::{Group, Ledger, Settings};
 
 impl Ledger {
     /// The groups that unsettled writers may have written to, with repeats.
@@ -29,6 +29,33 @@ impl Ledger {
         let empty = self.empty_groups();
         for group in groups.iter().filter(|group| empty.contains(group)) {
             self.map.groups[group.0 as usize].slots.clear();
+            self.map.version += 1;
+        }
+    }
+
+    /// The groups of copies that are too wide for the code, and that hold nothing but snapshots' records. Nothing
+    /// rewrites a record, since a recovery goes by its name. It reads the whole list of packs.
+    pub fn groups_to_narrow(&self) -> BTreeSet<GroupId> {
+        let is_due = |group: &&Group| {
+            group.data_shards == 1
+                && group.is_too_wide(self.map.settings.code)
+                && group.slots.iter().all(|slot| slot.filling.is_none())
+                && self.recovery.is_none()
+        };
+        let mut due: BTreeSet<GroupId> =
+            self.map.standing_groups().filter(is_due).map(|group| group.id).collect();
+        let segments = self.segments.kept().map(|segment| segment.object.group);
+        for used in self.packs.groups().chain(segments).chain(self.granted_groups()) {
+            due.remove(&used);
+        }
+        due
+    }
+
+    /// The copies that stay needn't be counted first, since repair rebuilds a record from the ledger's own.
+    pub(super) fn narrow(&mut self, groups: &[GroupId]) {
+        let (due, copies) = (self.groups_to_narrow(), usize::from(self.map.settings.code.parity) + 1);
+        for group in groups.iter().filter(|group| due.contains(group)) {
+            self.map.groups[group.0 as usize].slots.truncate(copies);
             self.map.version += 1;
         }
     }

@@ -151,6 +151,11 @@ impl ClusterMap {
         self.nodes.iter().filter(|node| matches!(node.state, NodeState::Active | NodeState::Draining))
     }
 
+    /// The members that aren't leaving, whether they are up or not.
+    pub fn active(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.state == NodeState::Active)
+    }
+
     /// The nodes that have been given up, but not yet removed.
     pub fn gone(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| node.state == NodeState::Gone)
@@ -236,6 +241,25 @@ impl ClusterMap {
             NodeState::Active => NodeState::Draining,
             state => state,
         };
+        Ok(())
+    }
+
+    /// Undoes [`Self::begin_leaving`].
+    pub(crate) fn stay(&mut self, id: NodeId) -> Result<()> {
+        let node = self.node_mut(id)?;
+        let name = &node.spec.name;
+        match node.state {
+            NodeState::Active | NodeState::Draining => node.state = NodeState::Active,
+            NodeState::Gone => {
+                return Err(error!(
+                    Invalid,
+                    "{name} is taken to be gone; start it, and then cancel its drain"
+                ));
+            }
+            NodeState::Invited | NodeState::Removed => {
+                return Err(error!(Invalid, "{name} isn't a member; see `cairn node invite`"));
+            }
+        }
         Ok(())
     }
 

@@ -132,6 +132,8 @@ impl Ledger {
             Command::InviteNode(node) => return self.map.invite_node(node).map(Outcome::Node),
             Command::SetNodeHealth { node, up, full } => self.set_health(node, up, full, decision)?,
             Command::Drain(node) => self.drain(node, decision)?,
+            Command::CancelDrain(node) => self.cancel_drain(node, decision)?,
+            Command::Narrow(groups) => self.narrow(&groups),
             Command::Remove(node) => self.remove_drained(node)?,
             Command::GiveUp(node) => self.map.give_up(node)?,
             Command::Release { writer, map_version } => self.release_groups(by, writer, map_version)?,

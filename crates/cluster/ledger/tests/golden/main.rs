@@ -167,6 +167,8 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
         14 => Command::Dissolve(vec![dice.pick(&map.groups)?.id]),
         16 => Command::Recoded(map.settings.code),
         15 => Command::NoteStored(dice.roll()),
+        30 => Command::CancelDrain(dice.pick(map.members())?.id),
+        31 => Command::Narrow(vec![dice.pick(&map.groups)?.id]),
         _ => return None,
     };
     Some((if command.access().admits(own.owner) { own.owner } else { Principal::Admin }, command))

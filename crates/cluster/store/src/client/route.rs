@@ -1,10 +1,10 @@
 //! Which groups a writer uses, and which nodes it stays away from.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{Error, ErrorKind, NodeId, Result, error};
 use cairn_ledger::{ClusterMap, Grant, Group, Lease, Node};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::spread::{Spread, Upload};
 
@@ -17,14 +17,25 @@ const SPREAD_AGAIN_OBJECTS: u64 = 100;
 const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
 /// A writer asks for groups anew after this many wide objects, or this share of all that it has written if that is
 /// more. Its groups may have grown too large to move, and even a backup of many terabytes asks only a few hundred times.
+/// If it has just been given new ones, they may fill quickly, and only the share counts.
 const RENEW_AFTER_OBJECTS: u64 = 8;
 const RENEW_DIVISOR: u64 = 32;
+/// Within this time of a node's saying that it is full, the ledger has heard so too.
+const FULL_NOTICE: Duration = Duration::from_secs(2);
+const FULL_POLL: Duration = Duration::from_millis(100);
+
+struct Shun {
+    since: Instant,
+    cause: Error,
+    /// The ledger has shown the node as full since.
+    was_marked_full: bool,
+}
 
 pub struct Route {
     grant: Option<Grant>,
     /// The nodes that `grant` was asked to leave out, and the version of the map then.
     basis: (Vec<NodeId>, u64),
-    shunned: BTreeMap<NodeId, (Instant, Error)>,
+    shunned: BTreeMap<NodeId, Shun>,
     /// It goes with `grant`.
     spread: Option<Spread>,
     objects_until_spread: u64,
@@ -45,36 +56,69 @@ impl Route {
     }
 
     pub fn shun(&mut self, node: NodeId, cause: Error) {
-        self.shunned.insert(node, (Instant::now(), cause));
+        self.shunned.insert(node, Shun { since: Instant::now(), cause, was_marked_full: false });
     }
 
     /// The group for the next large object. Tell the [`Upload`] when that is stored.
     pub async fn wide(&mut self, lease: &Lease) -> Result<(Group, Option<Upload>)> {
         let own = self.grant(lease).await?.wide;
-        let map = lease.ledger().map().await?;
         self.wide_objects += 1;
-        let (members, width) = (map.members().count(), map.settings.code.width());
-        if members > width || (members == width && self.wide_objects > RENEW_AFTER_OBJECTS) {
-            if self.objects_until_spread > 0 {
-                self.objects_until_spread -= 1;
-            } else if let Ok(Ok(groups)) = timeout(SPREAD_PATIENCE, lease.spread(self.basis.0.clone())).await
-            {
-                self.spread = Some(Spread::new(groups, self.spread.take()));
-                self.objects_until_spread = RENEW_AFTER_OBJECTS.max(self.wide_objects / RENEW_DIVISOR);
-            } else {
-                self.objects_until_spread = SPREAD_AGAIN_OBJECTS;
-            }
+        if self.objects_until_spread > 0 {
+            self.objects_until_spread -= 1;
+        } else {
+            self.renew(lease).await;
         }
         let map = lease.ledger().map().await?;
-        let chosen = self.spread.as_ref().and_then(|spread| spread.choose(|group| is_ideal(group, &map)));
+        let is_usable = |group: &Group| group.code() == own.code() && is_well(group, &map);
+        let chosen = self.spread.as_ref().and_then(|spread| spread.choose(is_usable));
         Ok(chosen.map_or((own, None), |(group, upload)| (group, Some(upload))))
     }
 
-    /// The groups to write to now. It asks the ledger only if something has changed that may give better ones.
-    pub async fn grant(&mut self, lease: &Lease) -> Result<Grant> {
-        self.shunned.retain(|_, (since, _)| since.elapsed() < SHUNNED_FOR);
-        let avoid: Vec<NodeId> = self.shunned.keys().copied().collect();
+    async fn renew(&mut self, lease: &Lease) {
+        let known_groups = lease.ledger().known_map().map_or(0, |map| map.groups.len());
+        let Ok(Ok(groups)) = timeout(SPREAD_PATIENCE, lease.spread(self.basis.0.clone())).await else {
+            self.objects_until_spread = SPREAD_AGAIN_OBJECTS;
+            return;
+        };
+        let are_new = groups.iter().all(|group| group.id.0 as usize >= known_groups);
+        self.spread = Some(Spread::new(groups, self.spread.take()));
+        self.objects_until_spread =
+            (self.wide_objects / RENEW_DIVISOR).max(if are_new { 0 } else { RENEW_AFTER_OBJECTS });
+    }
+
+    /// Gives nodes another chance when their time is up, or when they have room again. Returns the map.
+    ///
+    /// Only the leader knows whether room is being made, and a backup should wait for it. So a writer that can't go
+    /// round a full node lets the ledger hear of that node before it asks.
+    async fn review_shunned(&mut self, lease: &Lease) -> Result<Arc<ClusterMap>> {
         let mut map = lease.ledger().map().await?;
+        loop {
+            self.shunned.retain(|&node, shun| {
+                let is_full = map.node(node).is_some_and(|node| node.full);
+                shun.was_marked_full |= is_full && shun.cause.is(ErrorKind::Full);
+                shun.since.elapsed() < SHUNNED_FOR && (is_full || !shun.was_marked_full)
+            });
+            let is_news = |shun: &Shun| {
+                shun.cause.is(ErrorKind::Full) && !shun.was_marked_full && shun.since.elapsed() < FULL_NOTICE
+            };
+            let is_left = |node: &&Node| node.takes_writes() && !self.shunned.contains_key(&node.id);
+            // Going round one node costs a few packs little, and is quicker than asking.
+            let (code, left) = (map.settings.code, map.nodes.iter().filter(is_left).count());
+            let can_go_round = left + 1 >= code.width() && left > code.parity.into();
+            if can_go_round || !self.shunned.values().any(is_news) {
+                return Ok(map);
+            }
+            sleep(FULL_POLL).await;
+            map = lease.ledger().refresh_map().await?;
+        }
+    }
+
+    /// The groups to write to now. It asks the ledger only if something has changed that may give better ones.
+    ///
+    /// It fails as `Stale` while the store is full and shards are moving to nodes with room.
+    pub async fn grant(&mut self, lease: &Lease) -> Result<Grant> {
+        let mut map = self.review_shunned(lease).await?;
+        let avoid: Vec<NodeId> = self.shunned.keys().copied().collect();
         let is_current = |grant: &Grant| {
             self.basis.0 == avoid
                 && (self.basis.1 == map.version || is_ideal(&grant.wide, &map))
@@ -87,7 +131,7 @@ impl Route {
                 let granted = lease.grant(avoid.clone()).await;
                 map = lease.ledger().map().await?;
                 self.basis = (avoid, map.version);
-                if self.spread.take().is_some() {
+                if self.spread.take().is_some() || self.wide_objects > SPREAD_AFTER_OBJECTS {
                     self.objects_until_spread = 0;
                 }
                 granted.map_err(|error| self.explain(error))?
@@ -105,18 +149,15 @@ impl Route {
     }
 
     fn has_met_full_node(&self) -> bool {
-        self.shunned.values().any(|(_, cause)| cause.is(ErrorKind::Full))
+        self.shunned.values().any(|shun| shun.cause.is(ErrorKind::Full))
     }
 
     /// Adds what the nodes said to a refused grant, and gives them all another chance.
     fn explain(&mut self, mut refusal: Error) -> Error {
-        if refusal.is(ErrorKind::Stale) {
-            // The store is full, but shards are moving to nodes with room, so it is worth trying again.
-            refusal.kind = ErrorKind::Unavailable;
-        } else if refusal.is(ErrorKind::Unavailable) && self.has_met_full_node() {
+        if refusal.is(ErrorKind::Unavailable) && self.has_met_full_node() {
             refusal = full();
         }
-        for (node, (_, cause)) in std::mem::take(&mut self.shunned) {
+        for (node, Shun { cause, .. }) in std::mem::take(&mut self.shunned) {
             if refusal.is(ErrorKind::Unavailable) {
                 refusal.message += &format!(" (node {node}: {cause})");
             }
@@ -127,8 +168,13 @@ impl Route {
 
 /// Whether no change of the map could improve on this wide group.
 fn is_ideal(granted: &Group, map: &ClusterMap) -> bool {
-    let is_well = |node| map.node(node).is_some_and(|node| node.up && !node.full);
-    granted.code() == map.settings.code && granted.nodes().all(is_well) && !map.has_moved_since(granted)
+    granted.code() == map.settings.code && is_well(granted, map)
+}
+
+/// Whether all its nodes still have their slots, and can take shards.
+fn is_well(granted: &Group, map: &ClusterMap) -> bool {
+    granted.nodes().all(|node| map.node(node).is_some_and(|node| node.up && !node.full))
+        && !map.has_moved_since(granted)
 }
 
 fn full() -> Error {

@@ -44,6 +44,8 @@ const PATIENCE: Duration = Duration::from_secs(300);
 const HOPEFUL_ATTEMPTS: u32 = 6;
 /// Some ten seconds after the first, when an election or a restart would be over.
 const WARNING_ATTEMPT: u32 = 14;
+/// How often a writer that waits for room asks again.
+const ROOM_POLL: Duration = Duration::from_millis(500);
 /// A limited upload sends this much time's worth at once.
 const PACED_STEP: Duration = Duration::from_millis(100);
 /// Smaller steps would be mostly overhead.
@@ -140,6 +142,15 @@ impl ObjectWriter {
             this.lease.epoch()?;
             let error = match this.attempt((kind, trees_from), len, &mut start, &mut rest, attempt).await {
                 Err(error) if error.is(ErrorKind::Unavailable) => error,
+                // Making room may take hours. The leader ends this wait if the moves stop getting anywhere.
+                Err(error) if error.is(ErrorKind::Stale) => {
+                    first_failure = None;
+                    if !this.has_warned.swap(true, Relaxed) {
+                        tracing::warn!(%error, "waiting for room");
+                    }
+                    sleep(ROOM_POLL).await;
+                    continue;
+                }
                 outcome => return outcome,
             };
             attempt += 1;
@@ -159,7 +170,7 @@ impl ObjectWriter {
 }
 
 impl Shared {
-    /// Fails as `Unavailable` if another attempt may succeed.
+    /// Fails as `Unavailable` if another attempt may succeed, and as `Stale` while room is being made.
     async fn attempt(
         &self,
         (kind, trees_from): (ObjectKind, Option<u32>),

@@ -1,0 +1,81 @@
+//! Showing the plan of a drain or a change of the code, and asking before it gives up redundancy.
+
+use std::io::{self, IsTerminal, Write};
+
+use cairn_core::{Result, ensure};
+use cairn_ledger::{Margin, policy::forecast::Forecast};
+use serde_json::{Value, json};
+
+use crate::{output, units};
+
+/// What the default codes bear. A script may step down to this with a warning, and needs `--yes` to go below it.
+const USUAL_MARGIN: Margin = Margin { nodes: 2, domains: 1 };
+
+#[derive(clap::Args)]
+pub struct Consent {
+    /// Show the plan, and change nothing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Agree to less redundancy than there is now
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Consent {
+    /// Fails unless the change may go ahead. A dry run is never asked.
+    pub fn obtain(&self, forecast: &Forecast) -> Result<()> {
+        if self.dry_run || self.yes || !forecast.gives_up_redundancy() {
+            return Ok(());
+        }
+        let (now, after) = (forecast.bears, forecast.will_bear);
+        let loss =
+            format!("the data would survive the loss of only {}, and now of {}", losses(after), losses(now));
+        let is_agreed = if io::stdin().is_terminal() && io::stderr().is_terminal() {
+            write!(io::stderr(), "{loss}. Go ahead? [y/N] ")?;
+            let mut answer = String::new();
+            io::stdin().read_line(&mut answer)?;
+            matches!(answer.trim().to_lowercase().as_str(), "y" | "yes")
+        } else {
+            let is_usual = after.nodes >= now.nodes.min(USUAL_MARGIN.nodes)
+                && after.domains >= now.domains.min(USUAL_MARGIN.domains);
+            if is_usual {
+                output::note(&format!("warning: {loss}"));
+            }
+            is_usual
+        };
+        ensure!(is_agreed, Invalid, "{loss}; nothing has changed; to agree to that, add --yes");
+        Ok(())
+    }
+}
+
+pub fn value(forecast: &Forecast) -> Value {
+    json!({
+        "written_bytes": forecast.written_bytes,
+        "percent_full": forecast.fill.map(|fill| (fill * 100.0).round() as u64),
+        "lacking_bytes": forecast.lacking_bytes,
+        "bears": forecast.bears,
+        "will_bear": forecast.will_bear,
+        "gives_up_redundancy": forecast.gives_up_redundancy(),
+    })
+}
+
+/// Whole lines.
+pub fn text(forecast: &Forecast) -> String {
+    let fill = forecast.fill.map(|fill| format!(", and leaves the cluster {:.0}% full", fill * 100.0));
+    let mut text =
+        format!("Plan: writes {}{}\n", units::bytes(forecast.written_bytes), fill.unwrap_or_default());
+    text += &format!("Afterwards the data survives the loss of {}", losses(forecast.will_bear));
+    if forecast.gives_up_redundancy() {
+        text += &format!(", which is less than the {} of now", losses(forecast.bears));
+    }
+    if forecast.lacking_bytes > 0 {
+        let lacking = units::bytes(forecast.lacking_bytes);
+        text += &format!("\nThat takes a new node or disks first, since the others lack {lacking}");
+    }
+    text + "\n"
+}
+
+fn losses(Margin { nodes, domains }: Margin) -> String {
+    let plural = |count| if count == 1 { "" } else { "s" };
+    format!("{nodes} node{} or {domains} domain{}", plural(nodes), plural(domains))
+}
