@@ -155,3 +155,18 @@ fn the_code_is_changed_under_load_and_status_counts_room_at_the_new_one() -> Res
         admin.wait_for_status("old data has been rewritten", |status| !status["last_collected"].is_null())
     })
 }
+
+#[test]
+fn a_change_shows_its_plan_and_gives_up_redundancy_only_when_told_to() -> Result<()> {
+    let cluster = crate::start(ClusterSpec { code: Some("1+2".into()), ..ClusterSpec::nodes(4) })?;
+    let (admin, name) = (cluster.admin(), cluster.node_name(3));
+    let planned = admin.json(&["code", "set", "1+0", "--dry-run"])?;
+    assert!(planned["code"] == "1+2" && planned["plan"]["will_bear"]["nodes"] == 0, "{planned}");
+    let unasked = admin.run(&["code", "set", "1+0"])?;
+    assert!(unasked.stderr.contains("add --yes") && unasked.ok().is_err());
+    assert_eq!(admin.json(&["node", "drain", name, "--dry-run"])?["plan"]["gives_up_redundancy"], false);
+    assert_eq!(admin.json(&["node", "drain", name, "--cancel"])?["cancelled"], false);
+    assert_eq!(admin.json(&["code"])?["code"], "1+2");
+    assert_eq!(admin.json(&["code", "set", "1+0", "--yes"])?["code"], "1+0");
+    Ok(())
+}

@@ -188,6 +188,49 @@ fn a_full_node_is_drained_if_the_others_have_room_between_them() {
 }
 
 #[test]
+fn a_forecast_says_what_a_change_does_to_the_redundancy() {
+    let mut model = Model::new("4+2", (0..7).map(|number| (format!("rack{}", number % 3), 20 * TB)));
+    model.write(0.2, TB / 10);
+    let usage = model.report();
+    let bears = |forecast: Result<Forecast>| {
+        let forecast = forecast.unwrap();
+        (forecast.will_bear.nodes, forecast.will_bear.domains, forecast.gives_up_redundancy())
+    };
+    // Only the first rack has a node to spare.
+    assert_eq!(bears(Forecast::of_drain(&model.map, &usage, NodeId(1))), (2, 1, false));
+    assert_eq!(bears(Forecast::of_drain(&model.map, &usage, NodeId(2))), (2, 0, true));
+    let code = |code: &str| bears(Forecast::of_code(&model.map, &usage, code.parse().unwrap()));
+    assert_eq!([code("1+0"), code("5+2"), code("3+3")], [(0, 0, true), (2, 0, true), (3, 1, false)]);
+}
+
+#[test]
+fn a_code_must_fit_also_while_old_groups_have_its_parity_but_the_way_back_is_open() {
+    let mut model = Model::apart("1+1", vec![20 * TB; 8]);
+    model.write(0.8, TB / 10);
+    let usage = model.report();
+    let fits = |map: &ClusterMap, code: &str| Forecast::of_code(map, &usage, code.parse().unwrap()).is_ok();
+    // 6+2 would take less in the end, but first every pack gets a third copy.
+    assert!(fits(&model.map, "6+1") && !fits(&model.map, "6+2") && !fits(&model.map, "1+2"));
+    (model.map.settings.code, model.map.is_recoding) = ("1+2".parse().unwrap(), true);
+    assert!(fits(&model.map, "1+1"));
+}
+
+#[test]
+fn a_backup_is_given_no_group_that_full_nodes_leave_short() {
+    let mut model = Model::apart("4+2", vec![20 * TB; 6]);
+    let mut width = |full: usize, is_making_room| {
+        model.map.nodes.iter_mut().enumerate().for_each(|(at, node)| node.full = at < full);
+        let mut usage = Usage::default();
+        usage.is_making_room = is_making_room;
+        let granted = Placer { map: &model.map, usage: &usage, avoid: &[], use_reserve: false }.grant(0);
+        granted.map(|layouts| layouts[0].nodes.len()).map_err(|error| error.kind)
+    };
+    use cairn_core::ErrorKind::{Full, Stale};
+    assert_eq!([0, 1, 3, 4].map(|full| width(full, false)), [Ok(6), Ok(5), Ok(3), Err(Full)]);
+    assert_eq!([0, 1, 3, 4].map(|full| width(full, true)), [Ok(6), Err(Stale), Err(Stale), Err(Stale)]);
+}
+
+#[test]
 fn servers_count_where_racks_are_too_few() {
     let nodes = (0..9).map(|number| (format!("rack1/server{}", number / 3), 20 * TB));
     let mut model = Model::new("4+2", nodes);
@@ -210,7 +253,7 @@ fn the_warning_comes_early_and_names_enough_nodes() {
     assert_eq!((days_left, shortfall.unwrap().nodes), (Some(49), 14));
 }
 
-/// Run it with `--nocapture` to see the time.
+/// Each has 36 disks of 20 TB. Run it with `--nocapture` to see the times.
 #[test]
 fn a_thousand_nodes_are_planned_for() {
     let mut model = Model::new("8+3", (0..900).map(|number| (format!("rack{}", number % 25), 720 * TB)));
@@ -225,6 +268,13 @@ fn a_thousand_nodes_are_planned_for() {
     println!("{} moves begin, planned in {:?}", plan.next_batch().len(), began.elapsed());
     let takers = plan.bytes_by_taker();
     assert!(takers.len() == 100 && takers.values().all(|&bytes| bytes > 570 * TB));
+
+    let began = std::time::Instant::now();
+    let drain = Forecast::of_drain(&model.map, &usage, NodeId(1)).unwrap();
+    let code = Forecast::of_code(&model.map, &usage, "10+3".parse().unwrap()).unwrap();
+    println!("a drain and a change of the code, planned in {:?}", began.elapsed());
+    assert_eq!(drain.written_bytes, model.used()[0]);
+    assert!(code.fill < drain.fill);
 }
 
 proptest! {
