@@ -1,11 +1,12 @@
 //! `cairn gc`
 
 use std::{
+    collections::BTreeSet,
     io::IsTerminal,
     time::{Duration, Instant},
 };
 
-use cairn_collect::{Options, Phase, Progress};
+use cairn_collect::{Options, Phase, Progress, Update};
 use cairn_core::Result;
 use serde_json::json;
 
@@ -31,10 +32,14 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     context.credential()?.admin()?;
     let shows_progress = args.progress || std::io::stderr().is_terminal();
     let mut shown = (Phase::Waiting, Instant::now());
-    let show = |progress: &Progress| {
+    let mut told = BTreeSet::new();
+    let show = |Update { progress, waits, notices }: &Update| {
+        for notice in notices.iter().filter(|notice| told.insert(notice.to_string())) {
+            output::note(&output::escape(notice).to_string());
+        }
         if shows_progress && (progress.phase != shown.0 || shown.1.elapsed() >= REMINDER_INTERVAL) {
             shown = (progress.phase, Instant::now());
-            output::note(&describe(progress));
+            output::note(&describe(progress, waits));
         }
     };
     let options = Options { grace: args.grace, dry_run: args.dry_run };
@@ -56,11 +61,16 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     Ok(Exit::Complete)
 }
 
-fn describe(progress: &Progress) -> String {
+fn describe(progress: &Progress, waits: &[String]) -> String {
     let Progress { phase, trees_marked, packs_chosen, packs_retired, .. } = progress;
     let copied = units::bytes(progress.bytes_copied);
+    let waits = match waits {
+        [] => String::new(),
+        [only] => format!("; waiting for {}", output::escape(only)),
+        [first, others @ ..] => format!("; waiting for {}, and {} more", output::escape(first), others.len()),
+    };
     format!(
-        "{phase}: {trees_marked} trees marked, {copied} copied, {packs_retired} of {packs_chosen} packs retired"
+        "{phase}: {trees_marked} trees marked, {copied} copied, {packs_retired} of {packs_chosen} packs retired{waits}"
     )
 }
 

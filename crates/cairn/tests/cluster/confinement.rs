@@ -86,7 +86,7 @@ async fn a_host_can_neither_forget_nor_collect_nor_act_as_the_admin_or_a_node() 
     let network = TcpNetwork::new(&caller.identity)?;
     for method in [
         "collect.run",
-        "collect.enlist",
+        "collection.enlist",
         "index.consolidate",
         "ledger.hosts",
         "ledger.report",

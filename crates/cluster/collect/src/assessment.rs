@@ -1,13 +1,16 @@
 //! Which snapshots a loss has hit (rule 18). Until that is published, every host checks all its references.
 
+mod blame;
+
 use std::time::Duration;
 
 use cairn_client::Cluster;
 use cairn_core::{Result, SnapshotId};
 use cairn_ledger::{Command, Lease, Ledger, Replica, Role, View};
+use cairn_mark::{Coordinator, Enlistment};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::crew::Crew;
+pub(crate) use self::blame::{Assessment, steps};
 
 /// Looking again for healing takes a whole mark, so it gets at most this share of the time.
 const REST_FACTOR: u32 = 20;
@@ -30,6 +33,7 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica) {
         })
     };
     let (mut assessed_with, mut rested) = (None, Instant::now());
+    let mut enlistment = Enlistment::default();
     loop {
         let may_have_healed = async {
             loop {
@@ -46,8 +50,11 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica) {
             () = may_have_healed => {}
         }
         let (began, means) = (Instant::now(), means_of_healing(&replica.read()));
-        match assess(cluster).await {
-            Ok(()) => (assessed_with, rested) = (means, Instant::now() + began.elapsed() * REST_FACTOR),
+        match assess(cluster, replica, &mut enlistment).await {
+            Ok(()) => {
+                (assessed_with, rested) = (means, Instant::now() + began.elapsed() * REST_FACTOR);
+                enlistment = Enlistment::default();
+            }
             Err(error) => {
                 tracing::warn!(%error, "can't work out which snapshots a loss has hit; trying again");
                 sleep(SHORTEST_REST).await;
@@ -57,10 +64,10 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica) {
     }
 }
 
-async fn assess(cluster: &Cluster) -> Result<()> {
-    let (lease, view, mut crew) = trace(cluster).await?;
-    crew.find_missing(&view).await?;
-    let damaged = crew.blame(&view).await?;
+async fn assess(cluster: &Cluster, replica: &Replica, enlistment: &mut Enlistment) -> Result<()> {
+    let (lease, view, mut coordinator) = trace(cluster, replica, enlistment).await?;
+    blame::find_missing(&mut coordinator, &view).await?;
+    let damaged = blame::blame(&mut coordinator, &view).await?;
     if !damaged.is_empty() {
         tracing::error!(snapshots = damaged.len(), "snapshots lack chunks; `cairn check` names them");
     }
@@ -70,9 +77,13 @@ async fn assess(cluster: &Cluster) -> Result<()> {
 }
 
 /// Names the snapshots that have an unreadable tree, if there are any.
-pub(crate) async fn name_broken(cluster: &Cluster, replica: &Replica) -> Result<Option<String>> {
-    let (lease, view, mut crew) = trace(cluster).await?;
-    let broken = crew.blame(&view).await?;
+pub(crate) async fn name_broken(
+    cluster: &Cluster,
+    replica: &Replica,
+    enlistment: &mut Enlistment,
+) -> Result<Option<String>> {
+    let (lease, view, mut coordinator) = trace(cluster, replica, enlistment).await?;
+    let broken = blame::blame(&mut coordinator, &view).await?;
     replica.reach(view.position).await;
     let name = |&id: &SnapshotId| match replica.read().snapshots().get_kept(id) {
         Some(snapshot) => format!("snapshot {id} of host {}", snapshot.record.host),
@@ -87,10 +98,14 @@ pub(crate) async fn name_broken(cluster: &Cluster, replica: &Replica) -> Result<
 }
 
 /// Marks from every snapshot, pinned so that no collection pulls a tree away, and remembers the references.
-async fn trace(cluster: &Cluster) -> Result<(Lease, View, Crew)> {
+async fn trace(
+    cluster: &Cluster,
+    replica: &Replica,
+    enlistment: &mut Enlistment,
+) -> Result<(Lease, View, Coordinator<Assessment>)> {
     let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
     let view = lease.pin(true).await?;
-    let mut crew = Crew::enlist(cluster, lease.writer(), &view, true).await?;
-    crew.mark(&view).await?;
-    Ok((lease, view, crew))
+    let mut coordinator = enlistment.begin(cluster, replica, lease.writer(), &view).await?;
+    coordinator.mark(&view).await?;
+    Ok((lease, view, coordinator))
 }

@@ -3,28 +3,29 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use cairn_client::Cluster;
-use cairn_core::{ErrorKind, Principal, Result, error};
+use cairn_core::{ErrorKind, NodeId, Principal, Result, error};
 use cairn_env::{Disk, Router, Task};
 use cairn_ledger::{
-    Command, Ledger, LedgerClient, Replica, leader_rpc,
+    Command, Ledger, Replica,
     messages::{Routed, ToLeader},
+    waits::Purpose,
 };
+use cairn_mark::Worker;
 use cairn_upkeep::{
     clock::{ReadClock, agreed_time},
     recoding, retention,
 };
 use futures::{FutureExt, future::Shared};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 
 use crate::{
-    assessment,
-    collection::{self, Attempt, Ending, Options, Progress, Retired},
-    crew::Worker,
+    assessment::{self, Assessment},
+    caller::{Collect, Report},
+    collection::{self, Attempt, Collection, Ending, Notices, Options, Progress},
 };
 
 /// How often a caller hears of progress.
@@ -41,50 +42,6 @@ const BOOKMARK_DELAY: Duration = Duration::from_secs(1);
 /// The longest that the schedule trusts the wall clock not to have been corrected.
 const LONGEST_NAP: Duration = Duration::from_secs(600);
 
-/// Starts a collection, or asks after the one that has this ticket.
-#[derive(Clone, Serialize, Deserialize)]
-struct Collect {
-    ticket: u64,
-    options: Options,
-}
-leader_rpc!(Collect, "collect.run", Trusted, Report);
-
-#[derive(Serialize, Deserialize)]
-struct Report {
-    /// Differs when another leader has begun the job anew.
-    job: u64,
-    progress: Progress,
-    outcome: Option<Result<()>>,
-    /// Known once the caller's own round has ended.
-    retired: Retired,
-}
-
-/// Runs a collection in the cluster and waits for it, through changes of leader.
-pub async fn collect(
-    ledger: &LedgerClient,
-    options: Options,
-    mut show: impl FnMut(&Progress),
-) -> Result<Progress> {
-    // The wait may outlast every node that the credential names.
-    ledger.map().await?;
-    let request = Collect { ticket: ledger.env().random(), options };
-    let (mut job, mut earlier, mut total) = (None, Progress::default(), Progress::default());
-    loop {
-        let report = ledger.ask(request.clone()).await?;
-        if job.replace(report.job) != Some(report.job) && !options.dry_run {
-            earlier = total;
-        }
-        total = report.progress.after(&earlier);
-        show(&total);
-        if let Some(outcome) = report.outcome {
-            // A leader may have died between retiring packs and saying so.
-            total.packs_retired = total.packs_retired.max(report.retired.packs);
-            total.bytes_freed = total.bytes_freed.max(report.retired.bytes);
-            return outcome.map(|()| total);
-        }
-    }
-}
-
 /// Every job first finishes a round that was interrupted.
 #[derive(Clone, Copy, PartialEq)]
 enum Goal {
@@ -99,13 +56,14 @@ struct Job {
     ticket: u64,
     id: u64,
     progress: watch::Receiver<Progress>,
+    notices: Notices,
     outcome: Shared<Task<Result<()>>>,
 }
 
 pub struct Collector {
     cluster: Cluster,
     replica: Replica,
-    worker: Arc<Worker>,
+    worker: Arc<Worker<Collection>>,
     jobs: Mutex<VecDeque<Job>>,
     /// Overlapping rounds are safe, but would make each other start over.
     turn: tokio::sync::Mutex<()>,
@@ -119,8 +77,16 @@ impl Collector {
         scratch: Arc<dyn Disk>,
         router: &mut Router,
     ) -> Result<Arc<Self>> {
-        let worker = Worker::start(cluster.clone(), replica.clone(), scratch, router).await?;
-        collection::serve(&worker, router);
+        Worker::<Assessment>::start(
+            cluster.clone(),
+            replica.clone(),
+            scratch.clone(),
+            assessment::steps(),
+            router,
+        )
+        .await?;
+        let worker =
+            Worker::start(cluster.clone(), replica.clone(), scratch, collection::steps(), router).await?;
         let collector =
             Arc::new(Self { cluster, replica, worker, jobs: Mutex::default(), turn: Default::default() });
         router.on(&collector, Self::serve);
@@ -163,7 +129,17 @@ impl Collector {
         let job = self.job(call.request, Goal::OwnRound);
         let outcome = timeout(REPORT_INTERVAL, job.outcome).await.ok();
         let retired = self.ending_of(job.ticket).map(|ending| ending.retired).unwrap_or_default();
-        Ok(Routed::Served(Report { job: job.id, progress: *job.progress.borrow(), outcome, retired }))
+        let (mut waits, mut notices) = (Vec::new(), Vec::from_iter(job.notices.lock().values().cloned()));
+        for wait in self.replica.waits().named() {
+            let Purpose::Collection(to) = wait.purpose else { continue };
+            let name = self.replica.name_of(wait.node);
+            if self.replica.read().map().node(wait.node).is_some_and(|node| !node.up) {
+                notices.push(format!("waiting for node {name}, which is down, to {to}"));
+            }
+            waits.push(format!("node {name} to {to}"));
+        }
+        let progress = *job.progress.borrow();
+        Ok(Routed::Served(Report { job: job.id, progress, outcome, retired, waits, notices }))
     }
 
     fn ending_of(&self, ticket: u64) -> Option<Ending> {
@@ -180,8 +156,10 @@ impl Collector {
             jobs.pop_front();
         }
         let (env, (tell, progress)) = (&self.cluster.env, watch::channel(Progress::default()));
-        let outcome = env.spawn(self.clone().run(Collect { ticket, options }, goal, tell)).shared();
-        let job = Job { ticket, id: env.random(), progress, outcome };
+        let notices = Notices::default();
+        let outcome =
+            env.spawn(self.clone().run(Collect { ticket, options }, goal, tell, notices.clone())).shared();
+        let job = Job { ticket, id: env.random(), progress, notices, outcome };
         jobs.push_back(job.clone());
         job
     }
@@ -191,18 +169,27 @@ impl Collector {
         request: Collect,
         goal: Goal,
         progress: watch::Sender<Progress>,
+        notices: Notices,
     ) -> Result<()> {
         let _collecting = (!request.options.dry_run).then(|| self.replica.note_collecting());
         let _turn = self.turn.lock().await;
         let (Collect { ticket, options }, mut failures) = (request, 0);
-        let mut attempt =
-            Attempt { ticket, options, is_retry: false, is_cramped: false, has_advanced: false };
+        let mut attempt = Attempt {
+            ticket,
+            options,
+            is_retry: false,
+            is_cramped: false,
+            has_advanced: false,
+            enlistment: Default::default(),
+            notices,
+        };
         loop {
             // Another leader or job may have finished this job's round, and a second would take as long again.
             if let Some(ending) = self.ending_of(ticket) {
                 progress.send_modify(|progress| *progress = ending.progress.after(progress));
                 return Ok(());
             }
+            let nodes_up = nodes_up(&self.replica.read());
             match collection::collect(&self.cluster, &self.replica, &mut attempt, &progress).await {
                 Ok(begun_by) if begun_by != ticket && goal == Goal::OwnRound => failures = 0,
                 Ok(_) => {
@@ -210,7 +197,7 @@ impl Collector {
                     tracing::info!(%epoch, packs_retired, bytes_freed, bytes_copied, options.dry_run, "collected");
                     return Ok(());
                 }
-                Err(error) if error.is(ErrorKind::Unavailable) && self.stays_out_of_reach().await => {
+                Err(error) if error.is(ErrorKind::Unavailable) && self.lacks_nodes(&nodes_up).await => {
                     tracing::error!(%error, "collection failed");
                     return Err(error!(
                         Unavailable,
@@ -238,10 +225,14 @@ impl Collector {
         }
     }
 
-    /// Whether some data is on nodes that are down, and still is after time enough for a restart.
-    async fn stays_out_of_reach(&self) -> bool {
+    /// Whether an attempt that began with `were_up` failed for lack of the others, and they stay away for time enough
+    /// for a restart. The map alone can't tell: it counts a moving slot as away when either of its nodes is, though
+    /// every shard may be readable. So an attempt that a node's failure interrupted proves nothing.
+    async fn lacks_nodes(&self, were_up: &[NodeId]) -> bool {
         let patience = self.replica.read().settings().lease;
-        timeout(patience, self.replica.until(|ledger| !ledger.has_data_out_of_reach())).await.is_err()
+        let is_worth_a_retry =
+            |ledger: &Ledger| !ledger.has_data_out_of_reach() || nodes_up(ledger) != were_up;
+        timeout(patience, self.replica.until(is_worth_a_retry)).await.is_err()
     }
 
     /// A failure has been logged, and there is nobody else to tell.
@@ -308,4 +299,8 @@ impl Collector {
             self.collect_unasked(Goal::OwnRound).await;
         }
     }
+}
+
+fn nodes_up(ledger: &Ledger) -> Vec<NodeId> {
+    ledger.map().members().filter(|node| node.up).map(|node| node.id).collect()
 }

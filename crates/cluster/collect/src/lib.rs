@@ -3,10 +3,10 @@
 //! Each node runs a [`Collector`]. [`collect`] asks the cluster for a round.
 
 mod assessment;
-mod batches;
+mod caller;
 mod collection;
 mod collector;
-mod crew;
 
+pub use caller::{Update, collect};
 pub use collection::{Options, Phase, Progress};
-pub use collector::{Collector, collect};
+pub use collector::Collector;

@@ -1,4 +1,4 @@
-//! One attempt at a round, and its bookmarks.
+//! One attempt at a round, from stage to stage.
 //!
 //! An attempt that fails leaves its last bookmark, and the next goes on from there, on whichever node leads by then.
 //! It inherits only what no fault can make untrue: the children of trees, the entries of segments, and which bytes
@@ -13,19 +13,13 @@ use cairn_ledger::{Lease, Replica, Role};
 use cairn_upkeep::clock::agreed_time;
 use tokio::{sync::watch, time::Instant};
 
-use super::{Ending, Options, Progress, fading, notes::Notes, round::Round, schedule, survey::Nominate};
-use crate::crew::{Crew, ENDLESS};
-
-/// What a job hands from one attempt to the next.
-pub struct Attempt {
-    pub ticket: u64,
-    pub options: Options,
-    pub is_retry: bool,
-    /// Whether an earlier attempt ran out of space.
-    pub is_cramped: bool,
-    /// Set by an attempt that leaves a newer bookmark than it found.
-    pub has_advanced: bool,
-}
+use super::{
+    bookmarks, fading,
+    notes::{Notes, Stage},
+    progress::{Ending, Options, Progress},
+    round::{Attempt, Round},
+    survey::Nominate,
+};
 
 /// Finishes the round that was interrupted, or else runs a new one. Returns the ticket of the job that began it.
 pub async fn collect(
@@ -64,13 +58,22 @@ async fn run(
     let nominate = Nominate { collector: lease.writer(), unsettled, now, grace, target };
 
     let view = Arc::new(lease.pin(false).await?);
-    let (crew, was_interrupted) = if dry_run {
-        (Crew::enlist(cluster, lease.writer(), &view, false).await?, false)
+    let (coordinator, was_interrupted) = if dry_run {
+        (attempt.enlistment.begin(cluster, replica, lease.writer(), &view).await?, false)
     } else {
-        Crew::muster(cluster, lease.writer(), &view).await?
+        attempt
+            .enlistment
+            .resume(cluster, replica, lease.writer(), &view, || agreed_time(&cluster.ledger))
+            .await?
     };
+    for (&node, why) in &attempt.enlistment.left_out {
+        attempt
+            .notices
+            .lock()
+            .insert(node, format!("node {} is left out of the round, since {why}", replica.name_of(node)));
+    }
     let calm_since = (was_interrupted || attempt.is_retry).then(Instant::now);
-    let first_stint = schedule::stint(calm_since.map(|_| Duration::ZERO), Duration::ZERO);
+    let first_budget = bookmarks::budget(calm_since.map(|_| Duration::ZERO), Duration::ZERO);
     let mut round = Round {
         cluster,
         replica,
@@ -78,11 +81,11 @@ async fn run(
         lease,
         notes: Notes::new(attempt.ticket, nominate),
         attempt,
-        crew,
+        coordinator,
         view,
         fence: None,
         calm_since,
-        next_bookmark: (!dry_run).then(|| Instant::now() + first_stint),
+        next_bookmark: (!dry_run).then(|| Instant::now() + first_budget),
         has_unsaved_work: false,
         is_spoilt: false,
     };
@@ -94,49 +97,56 @@ async fn run(
     if !is_interrupted && !dry_run {
         round.attempt.has_advanced = false;
         let Notes { ticket, retired, .. } = round.notes;
-        let ending = Ending { ticket, progress: progress.borrow().without_deeds(0), retired };
-        round.crew.discard_bookmarks(outcome.is_ok().then_some(ending)).await;
+        let ending = Ending { ticket, progress: progress.borrow().without_totals(0), retired };
+        round.coordinator.discard_bookmarks(outcome.is_ok().then_some(ending)).await;
     }
     outcome.map(|()| round.notes.ticket)
 }
 
 impl Round<'_> {
-    pub async fn begin_or_resume(&mut self) -> Result<()> {
+    async fn run(&mut self) -> Result<()> {
+        self.begin_or_resume().await?;
+        self.progress.send_modify(|progress| progress.epoch = self.view.epoch);
+        self.set_pace().await?;
+        loop {
+            self.notes.stage = match self.notes.stage.clone() {
+                Stage::MarkNewest => self.mark_newest().await?,
+                Stage::Mark => self.mark_first().await?,
+                Stage::Tally(stretches) => self.tally(stretches).await?,
+                Stage::TakeBatch => self.take_batch().await?,
+                Stage::Plan(scope, stretches) => self.plan(scope, stretches).await?,
+                Stage::Carry(scope) => self.carry(scope).await?,
+                // The ledger retires all that is condemned, so a victim that has left the batch means a new fence.
+                Stage::Fence => {
+                    match self.fence.take().filter(|fence| fence.is_around(&self.notes.batch.ids())) {
+                        Some(fence) => self.retire(fence).await?,
+                        None => self.raise_fence().await?,
+                    }
+                }
+                Stage::Done => return Ok(()),
+            };
+            // With the fence up and the rescue done, a bookmark would only put off what it is meant to bring about.
+            if !matches!((&self.notes.stage, &self.fence), (Stage::Done, _) | (Stage::Fence, Some(_))) {
+                self.bookmark_if_due().await?;
+            }
+        }
+    }
+
+    async fn begin_or_resume(&mut self) -> Result<()> {
         // Later attempts leave newer roots to the fence, or the first mark would chase the backups for ever.
-        let Some(notes) = self.crew.load().await? else {
+        let Some(notes) = self.coordinator.load().await? else {
             self.replica.reach(self.view.position).await;
             let (snapshots, view) = (self.replica.read().snapshots().clone(), self.view.clone());
             let newest = self.cluster.env.compute(move || fading::newest_roots(&snapshots, &view)).await;
-            return self.crew.add_roots(&newest).await;
+            return self.coordinator.add_roots(&newest).await;
         };
         self.notes = notes;
         self.notes.drop_retired(&self.replica.read());
         let victims_left = self.notes.victims.len() + self.notes.batch.victims.len();
-        let saved = self.notes.progress.without_deeds(victims_left);
+        let saved = self.notes.progress.without_totals(victims_left);
         self.progress.send_modify(|progress| *progress = saved.after(progress));
         tracing::info!(phase = %saved.phase, "collection goes on from its last bookmark");
         self.cluster.env.step("collect.resumed").await;
         Ok(())
-    }
-
-    /// Call it only between steps that have succeeded, and with all that they reported in the notes.
-    pub async fn bookmark_if_due(&mut self) -> Result<()> {
-        if !self.has_unsaved_work || !self.stint().is_zero() {
-            return Ok(());
-        }
-        let (began, now) = (Instant::now(), agreed_time(&self.cluster.ledger).await?);
-        self.notes.progress = *self.progress.borrow();
-        if self.crew.save(&self.notes, now).await? {
-            (self.attempt.has_advanced, self.has_unsaved_work) = (true, false);
-            tracing::debug!(phase = %self.notes.progress.phase, time = ?began.elapsed(), "took a bookmark");
-            self.cluster.env.step("collect.bookmarked").await;
-        }
-        let calm = self.calm_since.map(|since| since.elapsed());
-        self.next_bookmark = Some(Instant::now() + schedule::stint(calm, began.elapsed()));
-        Ok(())
-    }
-
-    pub fn stint(&self) -> Duration {
-        self.next_bookmark.map_or(ENDLESS, |due| due.saturating_duration_since(Instant::now()))
     }
 }

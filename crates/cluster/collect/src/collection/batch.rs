@@ -4,20 +4,20 @@ use std::sync::Arc;
 
 use cairn_core::{ObjectId, Result};
 use cairn_ledger::{View, messages::GetStatus};
+use cairn_mark::{GiveWay, Join, Stretch};
 
 use super::{
-    Phase,
     carry::Carry,
     fence::Fence,
     notes::{Batch, Stage},
     plan::{BeginBatch, Plan, Scope},
+    progress::{Phase, Retired},
     room,
-    round::{Round, note_retired},
+    round::Round,
     victims::{self, Candidate, Condition},
 };
-use crate::crew::{GiveWay, Join, Stretch};
 
-/// A member gets at least this much to empty, since each ends with a pack that isn't full.
+/// A worker gets at least this much to empty, since each ends with a pack that isn't full.
 const MIN_PORTION_BYTES: u64 = 64 << 20;
 
 impl Round<'_> {
@@ -29,7 +29,7 @@ impl Round<'_> {
         victims::spare_unless_wider(&mut self.notes.victims, room::data_shards(&status));
         let victims = victims::next_batch(&mut self.notes.victims, room_bytes);
         self.notes.batch = Batch { victims, ..Batch::default() };
-        self.crew.perform(&BeginBatch).await?;
+        self.coordinator.perform(&BeginBatch).await?;
         Ok(self.begin_plan(Scope::AllMarks))
     }
 
@@ -43,7 +43,7 @@ impl Round<'_> {
             return Stage::Carry(scope);
         }
         batch.joining = self.view.segments.iter().map(|segment| segment.object.id).collect();
-        Stage::Plan(scope, self.crew.stretches())
+        Stage::Plan(scope, self.coordinator.stretches())
     }
 
     /// The join can't see the chunks of a pack that the index has omitted. Only one that was chosen as a needless
@@ -69,13 +69,15 @@ impl Round<'_> {
         self.enter(scope.phase());
         // An earlier attempt may have begun this plan, with another view.
         self.spare_omitted();
-        let (mut view, stint, batch) = (View::clone(&self.view), self.stint(), &mut self.notes.batch);
+        let (mut view, budget, batch) = (View::clone(&self.view), self.budget(), &mut self.notes.batch);
         let listed = view.segments.iter().map(|segment| segment.object.id);
         batch.joining = listed.filter(|segment| batch.joining.contains(segment)).collect();
         view.segments.retain(|segment| !batch.joined.contains(&segment.object.id));
-        let (join, victims) =
-            (Join { view: Arc::new(view), stretches, stint }, share_out(&batch.victims, self.crew.size()));
-        let rest = self.crew.perform(&Plan { join, victims, scope }).await?.concat();
+        let (join, victims) = (
+            Join { view: Arc::new(view), stretches, budget },
+            share_out(&batch.victims, self.coordinator.roster().size()),
+        );
+        let rest = self.coordinator.perform(&Plan { join, victims, scope }).await?.concat();
         self.has_unsaved_work = true;
         if !rest.is_empty() {
             return Ok(Stage::Plan(scope, rest));
@@ -87,7 +89,7 @@ impl Round<'_> {
     pub async fn carry(&mut self, scope: Scope) -> Result<Stage> {
         self.enter(scope.phase());
         let mut has_more = false;
-        for carried in self.crew.perform(&Carry(self.view.position, self.stint())).await? {
+        for carried in self.coordinator.perform(&Carry(self.view.position, self.budget())).await? {
             self.has_unsaved_work |= !(carried.relied_on.is_empty() && carried.stuck.is_empty());
             self.notes.batch.relied_on.extend(carried.relied_on);
             self.spare(|victim| carried.stuck.contains(&victim.pack.id));
@@ -110,7 +112,7 @@ impl Round<'_> {
         self.enter(Phase::Draining);
         // A fence has to fit between two faults, and its work is only what backups have added meanwhile.
         if self.calm_since.is_some() {
-            self.crew.perform(&GiveWay(false)).await?;
+            self.coordinator.perform(&GiveWay(false)).await?;
         }
         let fence = Fence::condemn(self.lease, self.replica, self.notes.batch.ids()).await?;
         env.step("collect.condemned").await;
@@ -122,7 +124,7 @@ impl Round<'_> {
         env.step("collect.drained").await;
         self.view = Arc::new(fence.mark().await?);
         fence.check(&self.view, &self.notes.batch.relied_on).inspect_err(|_| self.is_spoilt = true)?;
-        self.crew.add_roots(&self.view.roots).await?;
+        self.coordinator.add_roots(&self.view.roots).await?;
         self.mark().await?;
         env.step("collect.marked_again").await;
         self.fence = Some(fence);
@@ -132,15 +134,23 @@ impl Round<'_> {
     /// Rule 15.
     pub async fn retire(&mut self, fence: Fence<'_>) -> Result<Stage> {
         let (retired, batch) = (fence.retire().await?, std::mem::take(&mut self.notes.batch).victims);
+        let retired = Retired::of(batch.iter().filter(|victim| retired.contains(&victim.pack.id)));
         self.progress.send_modify(|progress| {
-            note_retired(progress, batch.iter().filter(|victim| retired.contains(&victim.pack.id)));
-            progress.packs_pinned += (batch.len() - retired.len()) as u64;
+            progress.add_retired(retired);
+            progress.packs_pinned += batch.len() as u64 - retired.packs;
             progress.phase = Phase::Sweeping;
         });
-        self.notes.retired.add(batch.iter().filter(|victim| retired.contains(&victim.pack.id)));
+        self.notes.retired += retired;
         self.has_unsaved_work = true;
         self.cluster.env.step("collect.retired").await;
-        self.cluster.objects.wait_swept(self.cluster.ledger.position(), self.replica).await;
+        for (node, error) in
+            self.cluster.objects.wait_swept(self.cluster.ledger.position(), self.replica).await
+        {
+            let notice =
+                format!("node {} has yet to remove the retired packs: {error}", self.replica.name_of(node));
+            tracing::warn!("{notice}");
+            self.attempt.notices.lock().insert(node, notice);
+        }
         if self.notes.victims.is_empty() {
             return Ok(Stage::Done);
         }
@@ -150,16 +160,16 @@ impl Round<'_> {
     }
 }
 
-/// Gives each member a stretch of the batch, so that neighbours stay neighbours.
-fn share_out(batch: &[Candidate], members: usize) -> Vec<(ObjectId, usize)> {
+/// Gives each worker a stretch of the batch, so that neighbours stay neighbours.
+fn share_out(batch: &[Candidate], workers: usize) -> Vec<(ObjectId, usize)> {
     // A pack without live bytes may yet hold duplicates to compare.
     let work_bytes = |victim: &Candidate| victim.live_bytes + u64::from(victim.pack.len) / 16;
     let portion_bytes =
-        (batch.iter().map(work_bytes).sum::<u64>() / members as u64 + 1).max(MIN_PORTION_BYTES);
+        (batch.iter().map(work_bytes).sum::<u64>() / workers as u64 + 1).max(MIN_PORTION_BYTES);
     let shared_out = batch.iter().scan(0, |before_bytes, victim| {
-        let member = (*before_bytes / portion_bytes) as usize;
+        let worker = (*before_bytes / portion_bytes) as usize;
         *before_bytes += work_bytes(victim);
-        Some((victim.pack.id, member))
+        Some((victim.pack.id, worker))
     });
     shared_out.collect()
 }

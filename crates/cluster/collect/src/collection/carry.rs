@@ -15,12 +15,12 @@ use cairn_format::{
     pack::{Pack, PackBuilder, TARGET_BYTES, decode_header},
 };
 use cairn_ledger::{Batch, Command, Lease, PackSet, Role};
+use cairn_mark::{Budget, Share, Step, Wave};
 use cairn_store::ObjectWriter;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{Move, copies::Fate};
-use crate::crew::{Share, Step, Stint, Wave};
+use super::{copies::Fate, job::Collection, moves::Move};
 
 /// How many batches of about a pack's worth are being read at once.
 const READ_AHEAD: usize = 3;
@@ -42,26 +42,26 @@ pub struct Carried {
     pub relied_on: PackSet,
     /// Victims that hold a marked chunk that can't be read.
     pub stuck: PackSet,
-    /// Whether the stint ended before the moves did.
+    /// Whether the budget ended before the moves did.
     pub has_more: bool,
 }
 
-impl Step for Carry {
-    const METHOD: &'static str = "collect.carry";
+impl Step<Collection> for Carry {
+    const NAME: &'static str = "copy live chunks";
     type Report = Carried;
 
-    async fn run(self, share: Arc<Share>) -> Result<Carried> {
+    async fn run(self, share: Arc<Share<Collection>>) -> Result<Carried> {
         // The replica says which host wrote each victim.
         share.replica.reach(self.0).await;
         let reader = ChunkReader::new(&share.cluster, self.0);
         let mut carrier = Carrier::new(share.clone());
-        let mut wave = Wave::take(&share, |share| &share.moves).await;
-        let (stint, mut undone) = (Stint::new(self.1), Vec::new());
+        let mut wave = Wave::take(&share, |share| &share.job.moves).await?;
+        let (budget, mut undone) = (Budget::new(self.1), Vec::new());
         while undone.is_empty()
-            && let Some(moves) = wave.next_page(&share.cluster.env).await?
+            && let Some(moves) = wave.next_page().await?
         {
             let mut batches = cut(moves).into_iter();
-            let reads = stint.ration(&mut batches).map(|batch| {
+            let reads = budget.ration(&mut batches).map(|batch| {
                 let (share, reader) = (share.clone(), reader.clone());
                 share
                     .cluster
@@ -78,7 +78,7 @@ impl Step for Carry {
             drop(reads);
             undone.extend(batches.flatten());
         }
-        carrier.report.has_more = wave.put_back(&share, undone).await?;
+        carrier.report.has_more = wave.put_back(undone).await?;
         carrier.finish().await
     }
 }
@@ -114,7 +114,7 @@ struct Fetched {
     is_fading: bool,
 }
 
-async fn fetch(share: &Share, reader: &ChunkReader, moves: Vec<Move>) -> Vec<Fetched> {
+async fn fetch(share: &Share<Collection>, reader: &ChunkReader, moves: Vec<Move>) -> Vec<Fetched> {
     // A lost pack isn't read even if it could be: it may have been marked lost because its bytes are forged.
     let sources = |step: &Move| match step.fate() {
         Fate::Keep => (Some(step.entry().place), None),
@@ -165,7 +165,7 @@ fn likely_header(pack: ObjectRef) -> Place {
 
 /// Which host first uploaded the chunk at each offset of a pack that a node wrote, so that a forgery can be traced
 /// after it has moved.
-async fn origins(share: &Share, pack: ObjectRef, tail: Option<Bytes>) -> BTreeMap<u32, HostId> {
+async fn origins(share: &Share<Collection>, pack: ObjectRef, tail: Option<Bytes>) -> BTreeMap<u32, HostId> {
     let header = match tail.and_then(|tail| decode_header(pack, &tail).ok()) {
         Some(header) => header,
         None => share.cluster.objects.read_pack_header(pack).await.unwrap_or_default(),
@@ -174,7 +174,7 @@ async fn origins(share: &Share, pack: ObjectRef, tail: Option<Bytes>) -> BTreeMa
 }
 
 struct Carrier {
-    share: Arc<Share>,
+    share: Arc<Share<Collection>>,
     /// Opened for the first pack. Most rescues have none.
     writer: Option<ObjectWriter>,
     data: PackBuilder,
@@ -189,7 +189,7 @@ struct Carrier {
 }
 
 impl Carrier {
-    fn new(share: Arc<Share>) -> Self {
+    fn new(share: Arc<Share<Collection>>) -> Self {
         let (data, fading, trees, writes, uncommitted, entries, report) = Default::default();
         Self { share, writer: None, data, fading, trees, writes, uncommitted, entries, report }
     }

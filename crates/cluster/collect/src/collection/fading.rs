@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use cairn_core::{ChunkId, Result, SnapshotId};
 use cairn_ledger::{Snapshots, View};
+use cairn_mark::{PAGE_RECORDS, Share, Step};
 use serde::{Deserialize, Serialize};
 
-use crate::crew::{PAGE_RECORDS, Share, Step};
+use super::job::Collection;
 
 pub fn newest_roots(snapshots: &Snapshots, view: &View) -> Vec<(SnapshotId, ChunkId)> {
     let is_newest = |id| {
@@ -25,11 +26,11 @@ pub fn newest_roots(snapshots: &Snapshots, view: &View) -> Vec<(SnapshotId, Chun
 #[derive(Serialize, Deserialize)]
 pub struct NoteCurrent;
 
-impl Step for NoteCurrent {
-    const METHOD: &'static str = "collect.note_current";
+impl Step<Collection> for NoteCurrent {
+    const NAME: &'static str = "note what is current";
     type Report = ();
 
-    async fn run(self, share: Arc<Share>) -> Result<()> {
+    async fn run(self, share: Arc<Share<Collection>>) -> Result<()> {
         share.compute(Share::absorb_new_marks).await
     }
 }
@@ -38,12 +39,12 @@ impl Step for NoteCurrent {
 #[derive(Serialize, Deserialize)]
 pub struct NoteFading;
 
-impl Step for NoteFading {
-    const METHOD: &'static str = "collect.note_fading";
+impl Step<Collection> for NoteFading {
+    const NAME: &'static str = "note what is fading";
     type Report = ();
 
-    async fn run(self, share: Arc<Share>) -> Result<()> {
-        let note = |share: &Share| {
+    async fn run(self, share: Arc<Share<Collection>>) -> Result<()> {
+        let note = |share: &Share<Collection>| {
             share.new_marks.write().sort();
             let mut next_key = Some(0);
             while let Some(key) = next_key {
@@ -51,9 +52,9 @@ impl Step for NoteFading {
                 (page, next_key) = share.new_marks.read().page(key, PAGE_RECORDS)?;
                 let current = share.marks.read().find(&page)?;
                 page.retain(|mark| current.binary_search(mark).is_err());
-                share.fading.write().add(&page)?;
+                share.job.fading.write().add(&page)?;
             }
-            share.fading.write().sort();
+            share.job.fading.write().sort();
             Ok(())
         };
         share.compute(note).await

@@ -1,40 +1,44 @@
-//! Collection (rules 11-16), as `docs/collection.md` describes it. Read [`round`] first.
+//! Collection (rules 11-16), as `docs/collection.md` describes it. Read [`round`] first, and then [`attempt`].
+//!
+//! The coordinator's stages are in [`choose`] and [`batch`], and the workers' steps in [`fading`], [`survey`], [`plan`]
+//! and [`carry`].
 
 mod attempt;
 mod batch;
+mod bookmarks;
 mod carry;
+mod choose;
 mod copies;
 mod fading;
 mod fence;
+mod job;
+mod moves;
 mod notes;
 mod plan;
 mod progress;
 mod room;
 mod round;
-mod schedule;
 mod survey;
+mod usage;
 mod victims;
 
-use std::sync::Arc;
-
-use cairn_env::Router;
+use cairn_mark::Steps;
 
 pub use self::progress::{Options, Phase, Progress};
 pub(crate) use self::{
-    attempt::{Attempt, collect},
-    plan::Move,
-    survey::Usage,
+    attempt::collect,
+    job::Collection,
+    progress::{Ending, Retired},
+    round::{Attempt, Notices},
 };
-use crate::crew::Worker;
 
-/// Has a node perform the steps that collection adds to marking.
-pub(crate) fn serve(worker: &Arc<Worker>, router: &mut Router) {
-    worker.serve::<fading::NoteCurrent>(router);
-    worker.serve::<fading::NoteFading>(router);
-    worker.serve::<survey::Tally>(router);
-    worker.serve::<survey::Nominate>(router);
-    worker.serve::<plan::BeginBatch>(router);
-    worker.serve::<plan::Plan>(router);
-    worker.serve::<carry::Carry>(router);
+pub(crate) fn steps() -> Steps<Collection> {
+    Steps::default()
+        .with::<fading::NoteCurrent>()
+        .with::<fading::NoteFading>()
+        .with::<survey::Tally>()
+        .with::<survey::Nominate>()
+        .with::<plan::BeginBatch>()
+        .with::<plan::Plan>()
+        .with::<carry::Carry>()
 }
-pub(crate) use self::progress::{Ending, Retired};

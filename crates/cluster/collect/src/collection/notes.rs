@@ -1,13 +1,18 @@
-//! All that a coordinator knows of its round. It goes into each bookmark, beside the members' shares.
+//! All that a coordinator knows of its round. It goes into each bookmark, beside the workers' shares.
 
 use std::collections::BTreeSet;
 
 use cairn_core::{Epoch, ObjectId};
 use cairn_ledger::{Ledger, PackSet};
+use cairn_mark::Stretch;
 use serde::{Deserialize, Serialize};
 
-use super::{Progress, Retired, plan::Scope, survey::Nominate, victims::Candidate};
-use crate::crew::Stretch;
+use super::{
+    plan::Scope,
+    progress::{Progress, Retired},
+    survey::Nominate,
+    victims::Candidate,
+};
 
 #[derive(Serialize, Deserialize)]
 pub struct Notes {
@@ -27,6 +32,7 @@ pub struct Notes {
 /// What comes next. A stage that joins lists the ids that it has yet to cover.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Stage {
+    MarkNewest,
     Mark,
     Tally(Vec<Stretch>),
     TakeBatch,
@@ -35,8 +41,6 @@ pub enum Stage {
     /// Condemn, drain and mark again; or retire, if this attempt has done that for just these victims.
     Fence,
     Done,
-    /// The first of all. It is listed last because bookmarks hold these by number.
-    MarkNewest,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -74,7 +78,8 @@ impl Notes {
 
     /// The bookmark may be older than its batch's retirement.
     pub fn drop_retired(&mut self, ledger: &Ledger) {
-        self.retired.add(self.batch.victims.iter().filter(|victim| !ledger.packs().is_live(victim.pack.id)));
+        self.retired +=
+            Retired::of(self.batch.victims.iter().filter(|victim| !ledger.packs().is_live(victim.pack.id)));
         for victims in [&mut self.victims, &mut self.batch.victims] {
             victims.retain(|victim| ledger.packs().is_live(victim.pack.id));
         }

@@ -1,5 +1,5 @@
-//! Which chunks must leave the victims. Members join their marks against the index, and send each move to the
-//! member that empties that victim.
+//! Which chunks must leave the victims. Workers join their marks against the index, and send each move to the
+//! worker that empties that victim.
 //!
 //! A batch's first plan reads the whole index, and keeps the entries of the victims' unmarked chunks. Segments never
 //! change, so a later plan finds all that the index says of the victims in those entries and the segments that are
@@ -7,71 +7,17 @@
 
 use std::sync::Arc;
 
-use cairn_core::{ChunkId, Entry, ObjectId, Result};
-use cairn_env::sorter::Record;
+use cairn_core::{Entry, ObjectId, Result};
+use cairn_mark::{FlatEntry, Join, Parcel, Share, Slice, Step, Stretch};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{
-    Phase,
-    copies::{Fate, Standing, fates},
+    copies::{Standing, fates},
+    job::Collection,
+    moves::Move,
+    progress::Phase,
 };
-use crate::crew::{FlatEntry, FlatPlace, Join, Parcel, Share, Slice, Step, Stretch};
-
-/// One marked copy in a victim, and its fate. Moves sort into the order in which they are carried out.
-#[derive(
-    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, FromBytes, IntoBytes, Immutable,
-)]
-#[repr(C)]
-pub struct Move {
-    /// The victim's rank in its batch, and then the offset in it.
-    order: u64,
-    chunk: [u8; 32],
-    from: FlatPlace,
-    /// Its lowest two bits; and [`FADING`].
-    fate: u64,
-    other: FlatPlace,
-}
-
-const FADING: u64 = 4;
-
-impl Record for Move {
-    fn key(&self) -> u64 {
-        self.order
-    }
-}
-
-impl Move {
-    fn new(rank: u32, entry: &Entry, fate: Fate, is_fading: bool) -> Self {
-        let (fate, other) = match fate {
-            Fate::Keep => (0, entry.place),
-            Fate::DuplicateOf(other) => (1, other),
-            Fate::ReplacedBy(other) => (2, other),
-            Fate::Irreplaceable => (3, entry.place),
-        };
-        let fate = if is_fading { fate | FADING } else { fate };
-        let order = u64::from(rank) << 32 | u64::from(entry.place.offset);
-        Self { order, chunk: entry.chunk.0, from: entry.place.into(), fate, other: other.into() }
-    }
-
-    pub fn entry(&self) -> Entry {
-        Entry { chunk: ChunkId(self.chunk), place: self.from.into() }
-    }
-
-    pub fn is_fading(&self) -> bool {
-        self.fate & FADING != 0
-    }
-
-    pub fn fate(&self) -> Fate {
-        match self.fate & !FADING {
-            0 => Fate::Keep,
-            1 => Fate::DuplicateOf(self.other.into()),
-            2 => Fate::ReplacedBy(self.other.into()),
-            _ => Fate::Irreplaceable,
-        }
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
@@ -90,13 +36,13 @@ impl Scope {
 #[derive(Serialize, Deserialize)]
 pub struct BeginBatch;
 
-impl Step for BeginBatch {
-    const METHOD: &'static str = "collect.begin_batch";
+impl Step<Collection> for BeginBatch {
+    const NAME: &'static str = "begin a batch";
     type Report = ();
 
-    async fn run(self, share: Arc<Share>) -> Result<()> {
-        let begin = |share: &Share| {
-            share.doomed.lock().take();
+    async fn run(self, share: Arc<Share<Collection>>) -> Result<()> {
+        let begin = |share: &Share<Collection>| {
+            share.job.doomed.lock().take();
             share.absorb_new_marks()
         };
         share.compute(begin).await
@@ -107,22 +53,26 @@ impl Step for BeginBatch {
 pub struct Plan {
     /// Its view lists only the segments that no earlier plan of this batch has read.
     pub join: Join,
-    /// In the order to copy them in, each with the member that empties it.
+    /// In the order to copy them in, each with the worker that empties it.
     pub victims: Vec<(ObjectId, usize)>,
     pub scope: Scope,
 }
 
-impl Step for Plan {
-    const METHOD: &'static str = "collect.plan";
+impl Step<Collection> for Plan {
+    const NAME: &'static str = "plan the copies";
     type Report = Vec<Stretch>;
 
-    async fn run(self, share: Arc<Share>) -> Result<Vec<Stretch>> {
+    async fn run(self, share: Arc<Share<Collection>>) -> Result<Vec<Stretch>> {
         let Self { join, victims, scope } = self;
-        share.compute(|share| share.new_marks.write().sort()).await;
+        let sort = |share: &Share<Collection>| {
+            share.new_marks.write().sort();
+            Ok(())
+        };
+        share.compute(sort).await?;
         let victims: FxHashMap<_, _> =
-            (0..).zip(victims).map(|(rank, (pack, member))| (pack, (rank, member))).collect();
+            (0..).zip(victims).map(|(rank, (pack, worker))| (pack, (rank, worker))).collect();
         let view = join.view.clone();
-        let plan = move |share: &Share, mut slice: Slice, parcels: &mut [Parcel]| {
+        let plan = move |share: &Share<Collection>, mut slice: Slice, parcels: &mut [Parcel<Collection>]| {
             let mut marks = slice.marks_in(&share.marks.read())?;
             if scope == Scope::NewMarks {
                 let old = std::mem::replace(&mut marks, slice.marks_in(&share.new_marks.read())?);
@@ -137,7 +87,7 @@ impl Step for Plan {
                 _ if victims.contains_key(&pack) => Standing::Victim,
                 _ => Standing::Offered,
             };
-            let (mut doomed, fading) = (Vec::new(), slice.marks_in(&share.fading.read())?);
+            let (mut doomed, fading) = (Vec::new(), slice.marks_in(&share.job.fading.read())?);
             for (copies, is_marked) in slice.chunks(&marks) {
                 if !copies.iter().any(|copy| victims.contains_key(&copy.place.pack.id)) {
                     continue;
@@ -148,12 +98,12 @@ impl Step for Plan {
                 }
                 let is_fading = fading.binary_search(&copies[0].chunk.prefix()).is_ok();
                 for (entry, fate) in fates(copies, standing) {
-                    if let Some(&(rank, member)) = victims.get(&entry.place.pack.id) {
-                        parcels[member].moves.push(Move::new(rank, entry, fate, is_fading));
+                    if let Some(&(rank, worker)) = victims.get(&entry.place.pack.id) {
+                        parcels[worker].job.moves.push(Move::new(rank, entry, fate, is_fading));
                     }
                 }
             }
-            share.doomed.lock().add(&doomed)
+            share.job.doomed.lock().add(&doomed)
         };
         let rest = join.for_each_slice(&share, plan).await?;
         // Until then, the new marks must stay apart from those that have been dealt with.
@@ -164,8 +114,8 @@ impl Step for Plan {
     }
 }
 
-fn find_doomed(share: &Share, marks: &[u64]) -> Result<impl Iterator<Item = Entry> + use<>> {
-    let mut doomed = share.doomed.lock();
+fn find_doomed(share: &Share<Collection>, marks: &[u64]) -> Result<impl Iterator<Item = Entry> + use<>> {
+    let mut doomed = share.job.doomed.lock();
     doomed.sort();
     Ok(doomed.find(marks)?.into_iter().map(Entry::from))
 }

@@ -1,6 +1,6 @@
 //! What is asked of a collection, and what it reports.
 
-use std::{fmt, time::Duration};
+use std::{fmt, ops::AddAssign, time::Duration};
 
 use cairn_core::Epoch;
 use serde::{Deserialize, Serialize};
@@ -80,8 +80,13 @@ impl Progress {
         self
     }
 
+    pub(super) fn add_retired(&mut self, retired: Retired) {
+        self.packs_retired += retired.packs;
+        self.bytes_freed += retired.bytes;
+    }
+
     /// Leaves out what [`Progress::after`] adds, so that a round that resumes doesn't count it twice.
-    pub(crate) fn without_deeds(self, victims_left: usize) -> Self {
+    pub(crate) fn without_totals(self, victims_left: usize) -> Self {
         let packs_chosen = victims_left as u64;
         Self { packs_chosen, packs_retired: 0, bytes_freed: 0, bytes_copied: 0, backups_evicted: 0, ..self }
     }
@@ -95,11 +100,17 @@ pub struct Retired {
 }
 
 impl Retired {
-    pub(super) fn add<'a>(&mut self, victims: impl Iterator<Item = &'a Candidate>) {
-        for victim in victims {
-            self.packs += 1;
-            self.bytes += u64::from(victim.pack.len);
-        }
+    pub(super) fn of<'a>(victims: impl Iterator<Item = &'a Candidate>) -> Self {
+        victims.fold(Self::default(), |sum, victim| Self {
+            packs: sum.packs + 1,
+            bytes: sum.bytes + u64::from(victim.pack.len),
+        })
+    }
+}
+
+impl AddAssign for Retired {
+    fn add_assign(&mut self, more: Self) {
+        (self.packs, self.bytes) = (self.packs + more.packs, self.bytes + more.bytes);
     }
 }
 

@@ -5,26 +5,40 @@
 //! does no harm that a root of the first mark is forgotten meanwhile, and a later mark needs to walk only new
 //! trees and to rescue only new marks.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_client::Cluster;
-use cairn_core::{Error, Result, error};
-use cairn_ledger::{Lease, PackSet, Replica, View, messages::GetStatus};
+use cairn_core::{Error, NodeId, Result, error};
+use cairn_ledger::{Lease, Replica, View, messages::GetStatus};
+use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay, is_nearly_full};
+use cairn_upkeep::clock::agreed_time;
+use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 use super::{
-    Attempt, Phase, Progress,
-    fading::{NoteCurrent, NoteFading},
+    bookmarks,
     fence::Fence,
-    notes::{Notes, Stage},
-    room,
-    survey::Tally,
-    victims::{self, Candidate},
+    job::Collection,
+    notes::Notes,
+    progress::{Options, Phase, Progress},
 };
-use crate::{
-    assessment,
-    crew::{Crew, GiveWay, Join, Stretch, is_nearly_full},
-};
+use crate::assessment;
+
+/// The latest trouble that a job has had with each node, for its caller to hear of.
+pub type Notices = Arc<Mutex<BTreeMap<NodeId, String>>>;
+
+/// What a job hands from one attempt to the next.
+pub struct Attempt {
+    pub ticket: u64,
+    pub options: Options,
+    pub is_retry: bool,
+    /// Whether an earlier attempt ran out of space.
+    pub is_cramped: bool,
+    /// Set by an attempt that leaves a newer bookmark than it found.
+    pub has_advanced: bool,
+    pub enlistment: Enlistment,
+    pub notices: Notices,
+}
 
 pub struct Round<'a> {
     pub cluster: &'a Cluster,
@@ -32,7 +46,7 @@ pub struct Round<'a> {
     pub progress: &'a watch::Sender<Progress>,
     pub lease: &'a Lease,
     pub attempt: &'a mut Attempt,
-    pub crew: Crew,
+    pub coordinator: Coordinator<Collection>,
     /// Pinned by `lease`, and never older than the roots that have been marked.
     pub view: Arc<View>,
     pub notes: Notes,
@@ -48,34 +62,6 @@ pub struct Round<'a> {
 }
 
 impl Round<'_> {
-    pub async fn run(&mut self) -> Result<()> {
-        self.begin_or_resume().await?;
-        self.progress.send_modify(|progress| progress.epoch = self.view.epoch);
-        self.set_pace().await?;
-        loop {
-            self.notes.stage = match self.notes.stage.clone() {
-                Stage::MarkNewest => self.mark_newest().await?,
-                Stage::Mark => self.mark_first().await?,
-                Stage::Tally(stretches) => self.tally(stretches).await?,
-                Stage::TakeBatch => self.take_batch().await?,
-                Stage::Plan(scope, stretches) => self.plan(scope, stretches).await?,
-                Stage::Carry(scope) => self.carry(scope).await?,
-                // The ledger retires all that is condemned, so a victim that has left the batch means a new fence.
-                Stage::Fence => {
-                    match self.fence.take().filter(|fence| fence.is_around(&self.notes.batch.ids())) {
-                        Some(fence) => self.retire(fence).await?,
-                        None => self.raise_fence().await?,
-                    }
-                }
-                Stage::Done => return Ok(()),
-            };
-            // With the fence up and the rescue done, a bookmark would only put off what it is meant to bring about.
-            if !matches!((&self.notes.stage, &self.fence), (Stage::Done, _) | (Stage::Fence, Some(_))) {
-                self.bookmark_if_due().await?;
-            }
-        }
-    }
-
     pub fn enter(&self, phase: Phase) {
         self.progress.send_modify(|progress| progress.phase = phase);
     }
@@ -83,29 +69,13 @@ impl Round<'_> {
     pub async fn set_pace(&mut self) -> Result<()> {
         let reports = self.cluster.ledger.ask(GetStatus).await?.reports;
         let has_time = !self.attempt.is_cramped && !reports.values().any(is_nearly_full);
-        self.crew.perform(&GiveWay(has_time)).await.map(drop)
-    }
-
-    async fn mark_newest(&mut self) -> Result<Stage> {
-        self.enter(Phase::Marking);
-        self.mark().await?;
-        self.crew.perform(&NoteCurrent).await?;
-        self.crew.add_roots(&self.view.roots).await?;
-        Ok(Stage::Mark)
-    }
-
-    async fn mark_first(&mut self) -> Result<Stage> {
-        self.enter(Phase::Marking);
-        self.mark().await?;
-        self.crew.perform(&NoteFading).await?;
-        self.cluster.env.step("collect.marked").await;
-        Ok(Stage::Tally(self.crew.stretches()))
+        self.coordinator.perform(&GiveWay(has_time)).await.map(drop)
     }
 
     /// Walks until no tree is left, of the roots that this attempt or an earlier one has added.
     pub async fn mark(&mut self) -> Result<()> {
         loop {
-            let wave = self.crew.walk(self.view.position, self.stint()).await?;
+            let wave = self.coordinator.walk(self.view.position, self.budget()).await?;
             self.progress.send_modify(|progress| {
                 progress.trees_marked += wave.trees;
                 progress.references_marked += wave.references;
@@ -124,8 +94,8 @@ impl Round<'_> {
         }
     }
 
-    async fn explain(&self, cause: Error) -> Result<Error> {
-        Ok(match assessment::name_broken(self.cluster, self.replica).await? {
+    async fn explain(&mut self, cause: Error) -> Result<Error> {
+        Ok(match assessment::name_broken(self.cluster, self.replica, &mut self.attempt.enlistment).await? {
             Some(names) => error!(
                 Invalid,
                 "collection stopped, since a tree can't be read ({cause}). It belongs to {names}. Back that data \
@@ -135,53 +105,24 @@ impl Round<'_> {
         })
     }
 
-    async fn tally(&mut self, stretches: Vec<Stretch>) -> Result<Stage> {
-        self.enter(Phase::Choosing);
-        let join = Join { view: self.view.clone(), stretches, stint: self.stint() };
-        let rest = self.crew.perform(&Tally(join)).await?.concat();
-        self.has_unsaved_work = true;
-        if !rest.is_empty() {
-            return Ok(Stage::Tally(rest));
+    /// Call it only between steps that have succeeded, and with all that they reported in the notes.
+    pub async fn bookmark_if_due(&mut self) -> Result<()> {
+        if !self.has_unsaved_work || !self.budget().is_zero() {
+            return Ok(());
         }
-        self.notes.victims = self.choose().await?;
-        if !self.attempt.options.dry_run {
-            return Ok(Stage::TakeBatch);
+        let (began, now) = (Instant::now(), agreed_time(&self.cluster.ledger).await?);
+        self.notes.progress = *self.progress.borrow();
+        if self.coordinator.save(&self.notes, now).await? {
+            (self.attempt.has_advanced, self.has_unsaved_work) = (true, false);
+            tracing::debug!(phase = %self.notes.progress.phase, time = ?began.elapsed(), "took a bookmark");
+            self.cluster.env.step("collect.bookmarked").await;
         }
-        self.progress.send_modify(|progress| {
-            note_retired(progress, self.notes.victims.iter());
-            progress.bytes_copied += self.notes.victims.iter().map(|victim| victim.live_bytes).sum::<u64>();
-        });
-        Ok(Stage::Done)
+        let calm = self.calm_since.map(|since| since.elapsed());
+        self.next_bookmark = Some(Instant::now() + bookmarks::budget(calm, began.elapsed()));
+        Ok(())
     }
 
-    async fn choose(&mut self) -> Result<Vec<Candidate>> {
-        let nominate = &self.notes.nominate;
-        let nominees = self.crew.perform(nominate).await?;
-        let bytes_live = nominees.iter().map(|part| part.live_bytes).sum();
-        let target = nominate.target;
-        let mut victims = self.cluster.env.compute(move || victims::choose(nominees, target)).await;
-        victims::spare_unless_wider(
-            &mut victims,
-            room::data_shards(&self.cluster.ledger.ask(GetStatus).await?),
-        );
-        let chosen: PackSet = victims.iter().map(|victim| victim.pack.id).collect();
-        let losses = {
-            let ledger = self.replica.read();
-            self.notes.chosen_after_loss = ledger.snapshots().last_loss();
-            nominate.needless_losses(&ledger)
-        };
-        victims.splice(..0, losses.into_iter().filter(|loss| !chosen.contains(&loss.pack.id)));
-        self.progress.send_modify(|progress| {
-            (progress.bytes_live, progress.packs_chosen) =
-                (bytes_live, progress.packs_retired + victims.len() as u64);
-        });
-        Ok(victims)
-    }
-}
-
-pub fn note_retired<'a>(progress: &mut Progress, victims: impl Iterator<Item = &'a Candidate>) {
-    for victim in victims {
-        progress.packs_retired += 1;
-        progress.bytes_freed += u64::from(victim.pack.len);
+    pub fn budget(&self) -> Duration {
+        self.next_bookmark.map_or(ENDLESS, |due| due.saturating_duration_since(Instant::now()))
     }
 }

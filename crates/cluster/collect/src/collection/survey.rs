@@ -1,57 +1,37 @@
-//! How much of each pack is live. Members join their marks against the index, and send what they find to the
-//! member that tallies each pack, so that none needs a table of all packs.
+//! How much of each pack is live. Workers join their marks against the index, and send what they find to the
+//! worker that tallies each pack, so that none needs a table of all packs.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{Code, HostId, ObjectRef, Result, Timestamp, WriterId};
 use cairn_ledger::Ledger;
+use cairn_mark::{Join, Parcel, Share, Slice, Step, Stretch};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
     copies::{Fate, Standing, fates},
+    job::Collection,
+    usage::Usage,
     victims::{Candidate, Condition, Nominees},
 };
-use crate::crew::{Join, Parcel, Share, Slice, Step, Stretch};
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Usage {
-    pub pack: ObjectRef,
-    /// Of all its chunks.
-    listed_bytes: u64,
-    /// Of the marked chunks for which it holds the copy to keep.
-    kept_bytes: u64,
-}
-
-impl Usage {
-    pub fn add(&mut self, other: &Self) {
-        self.listed_bytes += other.listed_bytes;
-        self.kept_bytes += other.kept_bytes;
-    }
-
-    /// Gives the live chunks their share of the pack's header.
-    fn live_bytes(&self) -> u64 {
-        let len = u128::from(self.pack.len);
-        (len * u128::from(self.kept_bytes)).div_ceil(self.listed_bytes.max(1).into()) as u64
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 pub struct Tally(pub Join);
 
-impl Step for Tally {
-    const METHOD: &'static str = "collect.tally";
+impl Step<Collection> for Tally {
+    const NAME: &'static str = "tally its packs";
     type Report = Vec<Stretch>;
 
-    async fn run(self, share: Arc<Share>) -> Result<Vec<Stretch>> {
-        share.memory.note_mark_ended();
+    async fn run(self, share: Arc<Share<Collection>>) -> Result<Vec<Stretch>> {
+        share.note_mark_ended();
         share.compute(Share::absorb_new_marks).await?;
         let view = self.0.view.clone();
-        let tally = move |share: &Share, slice: Slice, parcels: &mut [Parcel]| {
+        let tally = move |share: &Share<Collection>, slice: Slice, parcels: &mut [Parcel<Collection>]| {
             let mut packs = FxHashMap::default();
             for entry in &slice.entries {
                 let pack = entry.place.pack;
-                let usage = packs.entry(pack.id).or_insert(Usage { pack, listed_bytes: 0, kept_bytes: 0 });
+                let usage = packs.entry(pack.id).or_insert(Usage::new(pack));
                 usage.listed_bytes += u64::from(entry.place.len);
             }
             let standing =
@@ -66,7 +46,7 @@ impl Step for Tally {
                 }
             }
             for (pack, usage) in packs {
-                parcels[share.roster().keeper(pack)].usage.push(usage);
+                parcels[share.roster().keeper(pack)].job.usage.push(usage);
             }
             Ok(())
         };
@@ -74,7 +54,7 @@ impl Step for Tally {
     }
 }
 
-/// Asks each member for the packs that it finds most worth retiring.
+/// Asks each worker for the packs that it finds most worth retiring.
 #[derive(Serialize, Deserialize)]
 pub struct Nominate {
     /// The writers before this one, but for `unsettled`, were settled before the first mark.
@@ -96,7 +76,7 @@ impl Nominate {
         }
         let candidate = |&id| {
             let pack = ObjectRef { id, group: packs.group_of(id)?, len: 0 };
-            let lost = self.candidate(ledger, &Usage { pack, listed_bytes: 0, kept_bytes: 0 })?;
+            let lost = self.candidate(ledger, &Usage::new(pack))?;
             Some(Candidate { condition: Condition::Needless, ..lost })
         };
         packs.lost().iter().filter_map(candidate).collect()
@@ -125,21 +105,21 @@ impl Nominate {
     }
 }
 
-impl Step for Nominate {
-    const METHOD: &'static str = "collect.nominate";
+impl Step<Collection> for Nominate {
+    const NAME: &'static str = "nominate packs";
     type Report = Nominees;
 
-    async fn run(self, share: Arc<Share>) -> Result<Nominees> {
+    async fn run(self, share: Arc<Share<Collection>>) -> Result<Nominees> {
         share.replica.until(|ledger| ledger.has_issued(self.collector)).await;
-        let nominate = move |share: &Share| {
-            let usage = std::mem::take(&mut *share.usage.lock());
+        let nominate = move |share: &Share<Collection>| {
+            let usage = std::mem::take(&mut *share.job.usage.lock()).0;
             let live_bytes = usage.values().map(Usage::live_bytes).sum();
             // The tally of a pack that the index has omitted is too low.
             let tallied =
                 usage.values().filter(|usage| !share.replica.read().packs().is_omitted(usage.pack.id));
             let candidates = tallied.filter_map(|usage| self.candidate(&share.replica.read(), usage));
-            Nominees::new(candidates.collect(), live_bytes, self.target)
+            Ok(Nominees::new(candidates.collect(), live_bytes, self.target))
         };
-        Ok(share.compute(nominate).await)
+        share.compute(nominate).await
     }
 }

@@ -11,7 +11,7 @@ const MOST_WASTE_PERCENT: u64 = 7;
 /// Packs whose only waste is that they are stored as copies are merged along with other work. On their own, it
 /// takes this many to be worth an epoch.
 const MIN_SMALL_PACKS: usize = 32;
-/// The most packs that one member nominates: 4 TB a round, in a report of about 10 MB.
+/// The most packs that one worker nominates: 4 TB a round, in a report of about 10 MB.
 const MAX_NOMINEES: usize = 500_000;
 /// Keeps a batch's messages and ledger commands to a few megabytes.
 const MAX_BATCH_PACKS: usize = 200_000;

@@ -10,6 +10,7 @@ mod races;
 mod resumption;
 mod ssd;
 mod upkeep;
+mod waits;
 
 use std::time::Duration;
 
@@ -43,6 +44,13 @@ pub fn scenario(blueprint: Blueprint, test: impl AsyncFnOnce(&TestCluster, Host)
         let cluster = TestCluster::start(&world, blueprint).await;
         test(&cluster, cluster.enrol("web").await).await.unwrap();
     });
+}
+
+/// Backs up files 0 to 199, and leaves the first half of them live.
+async fn leave_garbage(cluster: &TestCluster, host: &Host) -> Result<(SnapshotId, Tree)> {
+    let (old, tree) = (host.back_up(&Tree::of(0..200)).await?, Tree::of(0..100));
+    let new = host.back_up(&tree).await?;
+    cluster.forget(vec![old]).await.map(|()| (new, tree))
 }
 
 fn start_collection(cluster: &TestCluster) -> Task<Result<Progress>> {

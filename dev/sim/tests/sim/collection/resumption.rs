@@ -8,7 +8,7 @@ use cairn_sim::{Backup, Blueprint, Host, Machine, TestCluster, Tree};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{MEMBER, STEPS, places_of_file, scenario, start_collection, start_shaken};
+use super::{MEMBER, STEPS, leave_garbage, places_of_file, scenario, start_collection, start_shaken};
 
 const FAULT_GAP: Duration = Duration::from_secs(5);
 const DOWNTIME: Duration = Duration::from_secs(1);
@@ -101,13 +101,6 @@ fn garbage_is_freed_though_nodes_die_far_more_often_than_a_round_takes() {
         }
         Ok(())
     });
-}
-
-/// Backs up files 0 to 199, and leaves the first half of them live.
-async fn leave_garbage(cluster: &TestCluster, host: &Host) -> Result<(SnapshotId, Tree)> {
-    let (old, tree) = (host.back_up(&Tree::of(0..200)).await?, Tree::of(0..100));
-    let new = host.back_up(&tree).await?;
-    cluster.forget(vec![old]).await.map(|()| (new, tree))
 }
 
 fn count(cluster: &TestCluster, step: &str) -> usize {

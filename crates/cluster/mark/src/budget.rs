@@ -1,4 +1,4 @@
-//! Long steps stop part way, so that the crew can take a bookmark, and are then performed again.
+//! Long steps stop part way, so that the coordinator can take a bookmark, and are then performed again.
 
 use std::{
     iter,
@@ -12,19 +12,19 @@ use tokio::time::Instant;
 /// For a run that takes no bookmarks.
 pub const ENDLESS: Duration = Duration::MAX;
 
-/// One member's time for one step.
-pub struct Stint {
+/// One worker's time for one step.
+pub struct Budget {
     began: Instant,
     length: Duration,
     has_worked: AtomicBool,
 }
 
-impl Stint {
+impl Budget {
     pub fn new(length: Duration) -> Self {
         Self { began: Instant::now(), length, has_worked: false.into() }
     }
 
-    /// Whether to begin another piece of work. The first is always allowed, so every stint gets somewhere.
+    /// Whether to begin another piece of work. The first is always allowed, so every step gets somewhere.
     pub fn allows_more(&self) -> bool {
         !self.has_worked.swap(true, Relaxed) || self.began.elapsed() < self.length
     }

@@ -1,27 +1,20 @@
-//! Giving way to backups. While many run, a member does one piece of work at a time and rests after each.
+//! Giving way to backups. While many run, a worker does one piece of work at a time and rests after each.
 //!
 //! A rest is a multiple of how long the piece took, waits included. So it lengthens by itself when cores, disks
 //! or the network are contended, and a round still ends on a cluster that is never quiet.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
-use cairn_core::Result;
 use cairn_ledger::{Ledger, Replica, messages::NodeReport};
-use serde::{Deserialize, Serialize};
 use tokio::{
     sync::Mutex,
     time::{Instant, timeout, timeout_at},
 };
 
-use super::{Share, Step};
-
-/// Beside backups, a member works a tenth of the time.
+/// Beside backups, a worker works a tenth of the time.
 const REST_FACTOR: u32 = 9;
 /// A piece that took longer than a ninth of this was waiting for a silent node, and burdened nobody.
 const LONGEST_REST: Duration = Duration::from_secs(30);
@@ -35,21 +28,6 @@ pub fn is_nearly_full(report: &NodeReport) -> bool {
         || report.free_bytes < report.used_bytes.saturating_add(report.free_bytes) / NEARLY_FULL_DIVISOR
 }
 
-/// Says whether to give way from now on. A crew starts at full speed.
-#[derive(Serialize, Deserialize)]
-pub struct GiveWay(pub bool);
-
-impl Step for GiveWay {
-    const METHOD: &'static str = "collect.give_way";
-    type Report = ();
-
-    async fn run(self, share: Arc<Share>) -> Result<()> {
-        let tolerated = if self.0 { share.roster().members.len() } else { usize::MAX };
-        share.pace.tolerated_backups.store(tolerated, Relaxed);
-        Ok(())
-    }
-}
-
 pub struct Pace {
     replica: Replica,
     /// With more open backups than this, the cluster is busy.
@@ -59,11 +37,15 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(replica: Replica) -> Self {
+    pub(crate) fn new(replica: Replica) -> Self {
         Self { replica, tolerated_backups: usize::MAX.into(), rest_until: Instant::now().into() }
     }
 
-    /// Does one piece of work in its turn. The piece mustn't wait for another, here or on another member.
+    pub(crate) fn tolerate(&self, backups: usize) {
+        self.tolerated_backups.store(backups, Relaxed);
+    }
+
+    /// Does one piece of work in its turn. The piece mustn't wait for another, here or on another worker.
     pub async fn run<T>(&self, piece: impl Future<Output = T>) -> T {
         let mut rest_until = self.rest_until.lock().await;
         if Instant::now() < *rest_until && timeout_at(*rest_until, self.lull()).await.is_ok() {

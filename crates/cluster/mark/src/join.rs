@@ -1,4 +1,4 @@
-//! The join of a member's sorted marks against the union of the segments.
+//! The join of a worker's sorted marks against the union of the segments.
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -10,7 +10,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Parcel, Share, Stint};
+use crate::{
+    budget::Budget,
+    coordinator::Coordinator,
+    job::{Job, Parcel},
+    share::Share,
+};
 
 /// Where a join stops part way, it reads this small a share of the range a second time.
 const OVERLAP_BITS: u8 = 10;
@@ -25,6 +30,13 @@ pub struct Stretch {
 impl From<IdRange> for Stretch {
     fn from(range: IdRange) -> Self {
         Self { range, first: *range.prefixes().start() }
+    }
+}
+
+impl<J: Job> Coordinator<J> {
+    /// The whole id space, cut so that each stretch has one owner.
+    pub fn stretches(&self) -> Vec<Stretch> {
+        IdRange::ALL.split(self.roster.range_bits).map(Stretch::from).collect()
     }
 }
 
@@ -48,12 +60,12 @@ impl Stretch {
 /// What to join, and for how long.
 #[derive(Serialize, Deserialize)]
 pub struct Join {
-    /// A member gets it without its roots, which it has no use for.
+    /// A worker gets it without its roots, which it has no use for.
     #[serde(serialize_with = "without_roots")]
     pub view: Arc<View>,
-    /// Those of all members.
+    /// Those of all workers.
     pub stretches: Vec<Stretch>,
-    pub stint: Duration,
+    pub budget: Duration,
 }
 
 fn without_roots<S: serde::Serializer>(view: &Arc<View>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -84,21 +96,21 @@ impl Slice {
 }
 
 impl Join {
-    /// Calls `visit` on slices of the member's stretches, and delivers the parcels that it fills. Returns what the
-    /// slices haven't covered by the end of the stint.
-    pub async fn for_each_slice<V>(mut self, share: &Arc<Share>, visit: V) -> Result<Vec<Stretch>>
+    /// Calls `visit` on slices of the worker's stretches, and delivers the parcels that it fills. Returns what the
+    /// slices haven't covered by the end of the budget.
+    pub async fn for_each_slice<J: Job, V>(mut self, share: &Arc<Share<J>>, visit: V) -> Result<Vec<Stretch>>
     where
-        V: Fn(&Share, Slice, &mut [Parcel]) -> Result<()> + Send + Sync + 'static,
+        V: Fn(&Share<J>, Slice, &mut [Parcel<J>]) -> Result<()> + Send + Sync + 'static,
     {
-        let (visit, stint, roster) = (Arc::new(visit), Arc::new(Stint::new(self.stint)), share.roster());
+        let (visit, budget, roster) = (Arc::new(visit), Arc::new(Budget::new(self.budget)), share.roster());
         self.stretches
-            .retain(|stretch| roster.members[roster.owner(stretch.first)].node == share.replica.node());
+            .retain(|stretch| roster.workers[roster.owner(stretch.first)].node == share.replica.node());
         let joins = self.stretches.into_iter().map(|stretch| {
             share.cluster.env.spawn(join(
                 share.clone(),
                 self.view.clone(),
                 stretch,
-                stint.clone(),
+                budget.clone(),
                 visit.clone(),
             ))
         });
@@ -106,19 +118,19 @@ impl Join {
     }
 }
 
-async fn join<V>(
-    share: Arc<Share>,
+async fn join<J: Job, V>(
+    share: Arc<Share<J>>,
     view: Arc<View>,
     Stretch { range, mut first }: Stretch,
-    stint: Arc<Stint>,
+    budget: Arc<Budget>,
     visit: Arc<V>,
 ) -> Result<Vec<Stretch>>
 where
-    V: Fn(&Share, Slice, &mut [Parcel]) -> Result<()> + Send + Sync + 'static,
+    V: Fn(&Share<J>, Slice, &mut [Parcel<J>]) -> Result<()> + Send + Sync + 'static,
 {
     let mut union = Union::new(&share.cluster.ledger, &share.cluster.objects, &view.segments, range);
     let end = *range.prefixes().end();
-    while stint.allows_more() {
+    while budget.allows_more() {
         let piece = async {
             let (mut entries, last) = loop {
                 let entries = union.next().await.context(|| "can't read the index")?.unwrap_or_default();

@@ -1,4 +1,4 @@
-//! The fixed-size records that a member sorts and spills.
+//! The fixed-size records that a worker sorts and spills.
 
 use cairn_core::{ChunkId, Entry, GroupId, ObjectId, ObjectRef, Place};
 use cairn_env::sorter::Record;
@@ -7,9 +7,6 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// The bytes of a [`ChunkId`].
 pub type TreeId = [u8; 32];
-
-/// The prefixes of a chunk and of a tree that refers to it.
-pub type Reference = [u64; 2];
 
 /// A [`Place`], which sorts by pack and then by offset.
 #[derive(

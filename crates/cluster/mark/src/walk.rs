@@ -1,6 +1,6 @@
-//! The walk down from the roots, a level of the trees at a time. The member that owns a tree's id
+//! The walk down from the roots, a level of the trees at a time. The worker that owns a tree's id
 //! sees to it that the tree is visited once, however many snapshots share it. The keeper of its pack reads it,
-//! so that neighbouring trees cost one read and not one for each member.
+//! so that neighbouring trees cost one read and not one for each worker.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,13 +14,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{
-    Crew, ENDLESS, Parcel, Share, Step, Stint,
+use crate::{
+    batches,
+    budget::{Budget, ENDLESS},
+    calls,
+    coordinator::Coordinator,
+    job::{Job, Parcel},
     memory::Children,
     records::{Located, TreeId},
-    share::{PAGE_RECORDS, Wave},
+    sets::PAGE_RECORDS,
+    share::{Share, Step, Wave},
 };
-use crate::batches;
 
 /// Bounds the tree chunks in RAM at once, and so a parcel, which is smaller.
 const BATCH_BYTES: u64 = 4 << 20;
@@ -56,7 +60,7 @@ impl Walked {
     }
 }
 
-impl Crew {
+impl<J: Job> Coordinator<J> {
     /// Marks all that the view's roots reach, and goes on past trees that can't be read.
     pub async fn mark(&mut self, view: &View) -> Result<()> {
         self.add_roots(&view.roots).await?;
@@ -67,21 +71,21 @@ impl Crew {
     /// Trees that have been visited already cost nothing.
     pub async fn add_roots(&self, roots: &[(SnapshotId, ChunkId)]) -> Result<()> {
         for roots in roots.chunks(PAGE_RECORDS) {
-            let mut parcels = self.roster.parcels();
+            let mut parcels = Parcel::<J>::for_each(&self.roster);
             for (_, root) in roots {
-                parcels[self.roster.owner(root.prefix())].trees.push(root.0);
+                parcels[self.roster.owner(root.prefix())].marking.trees.push(root.0);
             }
-            self.roster.deliver(&self.env, parcels).await?;
+            calls::deliver(&self.env, &self.replica, &self.roster, parcels).await?;
         }
         Ok(())
     }
 
-    /// One wave, or as much of it as fits in the stint.
-    pub async fn walk(&mut self, position: Position, stint: Duration) -> Result<Walked> {
+    /// One wave, or as much of it as fits in the budget.
+    pub async fn walk(&mut self, position: Position, budget: Duration) -> Result<Walked> {
         let (began, mut wave) = (Instant::now(), Walked::default());
-        self.perform(&Locate(position, stint)).await?.into_iter().for_each(|report| wave.add(report));
-        let stint = stint.saturating_sub(began.elapsed());
-        self.perform(&Walk(position, stint)).await?.into_iter().for_each(|report| wave.add(report));
+        self.perform(&Locate(position, budget)).await?.into_iter().for_each(|report| wave.add(report));
+        let budget = budget.saturating_sub(began.elapsed());
+        self.perform(&Walk(position, budget)).await?.into_iter().for_each(|report| wave.add(report));
         if wave.has_more {
             self.env.step("collect.marking").await;
         }
@@ -89,27 +93,27 @@ impl Crew {
     }
 }
 
-impl Step for Locate {
-    const METHOD: &'static str = "collect.locate";
+impl<J: Job> Step<J> for Locate {
+    const NAME: &'static str = "find trees";
     type Report = Walked;
 
-    async fn run(self, share: Arc<Share>) -> Result<Walked> {
-        let (stint, mut walked) = (Stint::new(self.1), Walked::default());
-        let mut wave = Wave::take(&share, |share| &share.trees.arrived).await;
-        while stint.allows_more()
-            && let Some(page) = wave.next_page(&share.cluster.env).await?
+    async fn run(self, share: Arc<Share<J>>) -> Result<Walked> {
+        let (budget, mut walked) = (Budget::new(self.1), Walked::default());
+        let mut wave = Wave::take(&share, |share| &share.trees.arrived).await?;
+        while budget.allows_more()
+            && let Some(page) = wave.next_page().await?
         {
             let trees = share.pace.run(share.compute(|share| share.trees.unseen(page))).await?;
             let lots =
                 trees.chunks(LOT_TREES).map(|lot| share.pace.run(locate(&share, self.0, lot.to_vec())));
             walked.add(in_lanes(&share, Vec::from_iter(lots).into_iter()).await?);
         }
-        walked.has_more |= wave.put_back(&share, Vec::new()).await?;
+        walked.has_more |= wave.put_back(Vec::new()).await?;
         Ok(walked)
     }
 }
 
-async fn locate(share: &Arc<Share>, position: Position, lot: Vec<TreeId>) -> Result<Walked> {
+async fn locate<J: Job>(share: &Arc<Share<J>>, position: Position, lot: Vec<TreeId>) -> Result<Walked> {
     let recalling = share.route(|share, parcels| {
         let (mut trees, mut walked) = (lot, Walked::default());
         share.new_marks.write().add(&trees.iter().map(Record::key).collect::<Vec<_>>())?;
@@ -130,38 +134,38 @@ async fn locate(share: &Arc<Share>, position: Position, lot: Vec<TreeId>) -> Res
                 Some(&place) => (share.roster().keeper(place.pack.id), place.into()),
                 None => (share.roster().owner(tree.prefix()), Default::default()),
             };
-            parcels[keeper].located.push(Located { place, tree: tree.0 });
+            parcels[keeper].marking.located.push(Located { place, tree: tree.0 });
         }
         Ok(walked)
     });
     routing.await
 }
 
-impl Step for Walk {
-    const METHOD: &'static str = "collect.walk";
+impl<J: Job> Step<J> for Walk {
+    const NAME: &'static str = "read trees";
     type Report = Walked;
 
-    async fn run(self, share: Arc<Share>) -> Result<Walked> {
+    async fn run(self, share: Arc<Share<J>>) -> Result<Walked> {
         let cluster = Cluster { objects: share.cluster.objects.for_trees(), ..share.cluster.clone() };
         let (reader, mut walked) = (ChunkReader::new(&cluster, self.0), Walked::default());
-        let (stint, mut undone) = (Stint::new(self.1), Vec::new());
-        let mut wave = Wave::take(&share, |share| &share.located).await;
+        let (budget, mut undone) = (Budget::new(self.1), Vec::new());
+        let mut wave = Wave::take(&share, |share| &share.located).await?;
         while undone.is_empty()
-            && let Some(page) = wave.next_page(&share.cluster.env).await?
+            && let Some(page) = wave.next_page().await?
         {
             let mut batches = batches::cut(page, BATCH_BYTES, |located| located.place.into()).into_iter();
             let visits =
-                stint.ration(&mut batches).map(|batch| share.pace.run(visit(&share, &reader, batch)));
+                budget.ration(&mut batches).map(|batch| share.pace.run(visit(&share, &reader, batch)));
             walked.add(in_lanes(&share, visits).await?);
             undone.extend(batches.flatten());
         }
-        walked.has_more |= wave.put_back(&share, undone).await?;
+        walked.has_more |= wave.put_back(undone).await?;
         Ok(walked)
     }
 }
 
-async fn in_lanes(
-    share: &Share,
+async fn in_lanes<J: Job>(
+    share: &Share<J>,
     pieces: impl Iterator<Item: Future<Output = Result<Walked>>>,
 ) -> Result<Walked> {
     let (mut reports, mut walked) = (stream::iter(pieces).buffer_unordered(share.lanes()), Walked::default());
@@ -171,7 +175,7 @@ async fn in_lanes(
     Ok(walked)
 }
 
-async fn visit(share: &Arc<Share>, reader: &ChunkReader, batch: Vec<Located>) -> Result<Walked> {
+async fn visit<J: Job>(share: &Arc<Share<J>>, reader: &ChunkReader, batch: Vec<Located>) -> Result<Walked> {
     let batch = batch.into_iter().map(|Located { place, tree }| (place.into(), ChunkId(tree))).collect();
     let trees = read(share, reader, batch).await?;
     let routing = share.route(|share, parcels| {
@@ -180,12 +184,12 @@ async fn visit(share: &Arc<Share>, reader: &ChunkReader, batch: Vec<Located>) ->
             let owner = share.roster().owner(tree.prefix());
             match listed.map(Children::of) {
                 Ok(children) => {
-                    children.write(tree.0, &mut parcels[owner].lines);
+                    children.write(tree.0, &mut parcels[owner].marking.lines);
                     walked.add(route(share, &tree.0, &children, parcels));
                 }
                 Err(error) if error.is(ErrorKind::Unavailable) => return Err(error),
                 Err(error) => {
-                    parcels[owner].hits.push(tree.prefix());
+                    J::note_unreadable(tree.prefix(), &mut parcels[owner].job);
                     walked.add(Walked { trees: 1, unreadable: Some(error), ..Walked::default() });
                 }
             }
@@ -196,20 +200,16 @@ async fn visit(share: &Arc<Share>, reader: &ChunkReader, batch: Vec<Located>) ->
 }
 
 /// Addresses a tree's children to their owners.
-fn route(
-    share: &Share,
+fn route<J: Job>(
+    share: &Share<J>,
     tree: &TreeId,
     Children { marks, trees }: &Children,
-    parcels: &mut [Parcel],
+    parcels: &mut [Parcel<J>],
 ) -> Walked {
     let roster = share.roster();
-    marks.iter().for_each(|&mark| parcels[roster.owner(mark)].marks.push(mark));
-    trees.iter().for_each(|child| parcels[roster.owner(child.key())].trees.push(*child));
-    if share.trace {
-        for child in marks.iter().copied().chain(trees.iter().map(Record::key)) {
-            parcels[roster.owner(child)].references.push([child, tree.key()]);
-        }
-    }
+    marks.iter().for_each(|&mark| parcels[roster.owner(mark)].marking.marks.push(mark));
+    trees.iter().for_each(|child| parcels[roster.owner(child.key())].marking.trees.push(*child));
+    J::note_visit(tree.key(), marks.iter().copied().chain(trees.iter().map(Record::key)), roster, parcels);
     Walked {
         trees: 1,
         references: (marks.len() + trees.len()) as u64,
@@ -221,8 +221,8 @@ fn route(
 type Listed = Result<Vec<(ChunkKind, ChunkId)>>;
 
 /// Reads each tree at the place given, and leaves it to the reader to try the other copies of any that fail.
-async fn read(
-    share: &Share,
+async fn read<J: Job>(
+    share: &Share<J>,
     reader: &ChunkReader,
     mut batch: Vec<(Place, ChunkId)>,
 ) -> Result<Vec<(ChunkId, Listed)>> {

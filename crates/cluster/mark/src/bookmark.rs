@@ -11,17 +11,11 @@ use cairn_core::{
     envelope::{self, Envelope},
     error,
 };
-use cairn_env::{
-    Disk, File,
-    sorter::{Record, Sorter},
-};
+use cairn_env::{Disk, File};
 use serde::{Deserialize, Serialize};
-use zerocopy::IntoBytes;
-
-use super::share::PAGE_RECORDS;
 
 /// Raise the version whenever a set, a record or the coordinator's notes change. The round then starts over.
-const FRAME: Envelope = Envelope { name: "bookmark", magic: *b"CBMK", version: 5 };
+const FRAME: Envelope = Envelope { name: "bookmark", magic: *b"CBMK", version: 6 };
 const PREFIX: &str = "bookmark-";
 /// An empty file that is there from the start of a round to its end.
 const UNFINISHED: &str = "bookmark-unfinished";
@@ -34,7 +28,7 @@ pub struct BookmarkId {
 }
 
 impl BookmarkId {
-    fn file_name(self) -> String {
+    pub(crate) fn file_name(self) -> String {
         format!("{PREFIX}{}-{}", self.run.0, self.step)
     }
 
@@ -49,14 +43,14 @@ impl BookmarkId {
     }
 }
 
-/// The same on every member.
+/// The same on every worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Label {
     pub id: BookmarkId,
     pub ledger: LedgerId,
-    pub members: Vec<NodeId>,
+    pub workers: Vec<NodeId>,
     pub range_bits: u8,
-    /// How long the round has worked, and when this was taken. They only decide how long to wait for a member.
+    /// How long the round has worked, and when this was taken. They only decide how long to wait for a worker.
     pub worked: Duration,
     pub taken: Timestamp,
 }
@@ -164,76 +158,5 @@ impl Frames {
         let bytes = body.strip_prefix(&self.id.stamp(self.offset));
         self.offset = start + len;
         Ok(bytes.ok_or_else(|| error!(Corrupt, "a bookmark has a frame out of place"))?.to_vec())
-    }
-}
-
-/// A set, whatever its records.
-pub trait Saved {
-    fn save(&mut self, frames: &mut Frames) -> Result<()>;
-    fn load(&mut self, frames: &mut Frames) -> Result<()>;
-}
-
-impl<T: Record> Saved for Sorter<T> {
-    fn save(&mut self, frames: &mut Frames) -> Result<()> {
-        self.sort();
-        let mut next_key = Some(0);
-        while let Some(key) = next_key {
-            let page;
-            (page, next_key) = self.page(key, PAGE_RECORDS)?;
-            if !page.is_empty() {
-                frames.write(page.as_bytes())?;
-            }
-        }
-        frames.write(&[])
-    }
-
-    fn load(&mut self, frames: &mut Frames) -> Result<()> {
-        loop {
-            let bytes = frames.read()?;
-            if bytes.is_empty() {
-                self.sort();
-                return Ok(());
-            }
-            let page = bytes.chunks(size_of::<T>()).map(|record| T::read_from_bytes(record).ok());
-            let page: Option<Vec<T>> = page.collect();
-            self.add(&page.ok_or_else(|| error!(Corrupt, "a bookmark holds part of a record"))?)?;
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use cairn_env::OsDisk;
-    use proptest::{collection::btree_set, prelude::*, sample::Index};
-
-    use super::*;
-
-    proptest! {
-        #![proptest_config(ProptestConfig::with_cases(64))]
-        #[test]
-        fn a_set_comes_back_whole_or_not_at_all(marks in btree_set(any::<u64>(), 0..500), at: Index, flip in 1u8..) {
-            let folder = tempfile::tempdir().unwrap();
-            let (disk, marks): (Arc<dyn Disk>, _) = (OsDisk::at(folder.path()).unwrap(), Vec::from_iter(marks));
-            let (id, time) = (BookmarkId { run: WriterId(7), step: 3 }, Timestamp(0));
-            let label = Label { id, ledger: LedgerId(1), members: vec![], range_bits: 0, worked: Duration::ZERO, taken: time };
-            let mut set = Sorter::new(disk.clone(), "saved".into(), 800);
-            set.add(&marks).unwrap();
-            Bookmarks(disk.clone()).write(&label, |frames| set.save(frames)).unwrap();
-
-            let bookmarks = Bookmarks::open(disk.clone()).unwrap();
-            assert_eq!((disk.list().unwrap(), bookmarks.kept().labels), (vec![id.file_name()], vec![label]));
-            let load = |id: BookmarkId, bytes: &[u8]| {
-                disk.replace(&id.file_name(), bytes).unwrap();
-                let mut set = Sorter::<u64>::new(disk.clone(), "loaded".into(), 800);
-                set.load(&mut bookmarks.read(id)?.1)?;
-                set.between(0, u64::MAX)
-            };
-            let mut bytes = disk.read(&id.file_name()).unwrap().unwrap();
-            let at = at.index(bytes.len());
-            assert_eq!(load(id, &bytes).unwrap(), marks);
-            assert!(load(id, &bytes[..at]).is_err() && load(BookmarkId { step: 4, ..id }, &bytes).is_err());
-            bytes[at] ^= flip;
-            assert!(load(id, &bytes).is_err());
-        }
     }
 }

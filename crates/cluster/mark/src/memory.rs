@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
-use super::records::TreeId;
+use crate::records::TreeId;
 
 /// Makes a line 128 bytes, which holds a small folder.
 const LINE_WORDS: usize = 11;
@@ -118,7 +118,7 @@ impl Memory {
     }
 
     /// What the next round may recall. Half a mark's lists don't replace those of a whole one.
-    pub fn bequeath(&self) -> Option<Arc<Sorter<Line>>> {
+    pub fn keep_for_next_run(&self) -> Option<Arc<Sorter<Line>>> {
         let is_better = self.earlier.is_none() || self.is_complete.load(Relaxed);
         self.next.lock().take().filter(|_| is_better).map(|mut next| Arc::new(next.take()))
     }
@@ -151,10 +151,10 @@ mod tests {
 
             let first = Memory::new(None, set("first"));
             first.note(&lines);
-            let second = Memory::new(first.bequeath(), set("second"));
+            let second = Memory::new(first.keep_for_next_run(), set("second"));
             assert_eq!(second.recall(&asked), lists);
             second.note_mark_ended();
-            assert_eq!(Memory::new(second.bequeath(), set("third")).recall(&asked), lists);
+            assert_eq!(Memory::new(second.keep_for_next_run(), set("third")).recall(&asked), lists);
         }
     }
 }

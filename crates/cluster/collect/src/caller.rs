@@ -1,0 +1,64 @@
+//! Asking the cluster for a collection.
+
+use cairn_core::Result;
+use cairn_ledger::{LedgerClient, leader_rpc};
+use serde::{Deserialize, Serialize};
+
+use crate::collection::{Options, Progress, Retired};
+
+/// Starts a collection, or asks after the one that has this ticket.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Collect {
+    pub ticket: u64,
+    pub options: Options,
+}
+leader_rpc!(Collect, "collect.run", Trusted, Report);
+
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    /// Differs when another leader has begun the job anew.
+    pub job: u64,
+    pub progress: Progress,
+    pub outcome: Option<Result<()>>,
+    /// Known once the caller's own round has ended.
+    pub retired: Retired,
+    #[serde(default)]
+    pub waits: Vec<String>,
+    #[serde(default)]
+    pub notices: Vec<String>,
+}
+
+/// How a collection stands.
+pub struct Update {
+    pub progress: Progress,
+    /// The nodes that it has awaited for some seconds, each as "node n5 to read trees".
+    pub waits: Vec<String>,
+    /// Whole sentences about the nodes that it goes on without, or awaits though they are down.
+    pub notices: Vec<String>,
+}
+
+/// Runs a collection in the cluster and waits for it, through changes of leader.
+pub async fn collect(
+    ledger: &LedgerClient,
+    options: Options,
+    mut show: impl FnMut(&Update),
+) -> Result<Progress> {
+    // The wait may outlast every node that the credential names.
+    ledger.map().await?;
+    let request = Collect { ticket: ledger.env().random(), options };
+    let (mut job, mut earlier, mut total) = (None, Progress::default(), Progress::default());
+    loop {
+        let report = ledger.ask(request.clone()).await?;
+        if job.replace(report.job) != Some(report.job) && !options.dry_run {
+            earlier = total;
+        }
+        total = report.progress.after(&earlier);
+        show(&Update { progress: total, waits: report.waits, notices: report.notices });
+        if let Some(outcome) = report.outcome {
+            // A leader may have died between retiring packs and saying so.
+            total.packs_retired = total.packs_retired.max(report.retired.packs);
+            total.bytes_freed = total.bytes_freed.max(report.retired.bytes);
+            return outcome.map(|()| total);
+        }
+    }
+}

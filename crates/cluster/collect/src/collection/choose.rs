@@ -1,0 +1,76 @@
+//! The stages that mark for the first time, and choose a round's victims (rule 11).
+
+use cairn_core::Result;
+use cairn_ledger::{PackSet, messages::GetStatus};
+use cairn_mark::{Join, Stretch};
+
+use super::{
+    fading::{NoteCurrent, NoteFading},
+    notes::Stage,
+    progress::{Phase, Retired},
+    room,
+    round::Round,
+    survey::Tally,
+    victims::{self, Candidate},
+};
+
+impl Round<'_> {
+    pub async fn mark_newest(&mut self) -> Result<Stage> {
+        self.enter(Phase::Marking);
+        self.mark().await?;
+        self.coordinator.perform(&NoteCurrent).await?;
+        self.coordinator.add_roots(&self.view.roots).await?;
+        Ok(Stage::Mark)
+    }
+
+    pub async fn mark_first(&mut self) -> Result<Stage> {
+        self.enter(Phase::Marking);
+        self.mark().await?;
+        self.coordinator.perform(&NoteFading).await?;
+        self.cluster.env.step("collect.marked").await;
+        Ok(Stage::Tally(self.coordinator.stretches()))
+    }
+
+    pub async fn tally(&mut self, stretches: Vec<Stretch>) -> Result<Stage> {
+        self.enter(Phase::Choosing);
+        let join = Join { view: self.view.clone(), stretches, budget: self.budget() };
+        let rest = self.coordinator.perform(&Tally(join)).await?.concat();
+        self.has_unsaved_work = true;
+        if !rest.is_empty() {
+            return Ok(Stage::Tally(rest));
+        }
+        self.notes.victims = self.choose().await?;
+        if !self.attempt.options.dry_run {
+            return Ok(Stage::TakeBatch);
+        }
+        self.progress.send_modify(|progress| {
+            progress.add_retired(Retired::of(self.notes.victims.iter()));
+            progress.bytes_copied += self.notes.victims.iter().map(|victim| victim.live_bytes).sum::<u64>();
+        });
+        Ok(Stage::Done)
+    }
+
+    async fn choose(&mut self) -> Result<Vec<Candidate>> {
+        let nominate = &self.notes.nominate;
+        let nominees = self.coordinator.perform(nominate).await?;
+        let bytes_live = nominees.iter().map(|part| part.live_bytes).sum();
+        let target = nominate.target;
+        let mut victims = self.cluster.env.compute(move || victims::choose(nominees, target)).await;
+        victims::spare_unless_wider(
+            &mut victims,
+            room::data_shards(&self.cluster.ledger.ask(GetStatus).await?),
+        );
+        let chosen: PackSet = victims.iter().map(|victim| victim.pack.id).collect();
+        let losses = {
+            let ledger = self.replica.read();
+            self.notes.chosen_after_loss = ledger.snapshots().last_loss();
+            nominate.needless_losses(&ledger)
+        };
+        victims.splice(..0, losses.into_iter().filter(|loss| !chosen.contains(&loss.pack.id)));
+        self.progress.send_modify(|progress| {
+            (progress.bytes_live, progress.packs_chosen) =
+                (bytes_live, progress.packs_retired + victims.len() as u64);
+        });
+        Ok(victims)
+    }
+}

@@ -1,0 +1,57 @@
+//! What a worker keeps for a round of collection, beside its marks.
+
+use cairn_core::Result;
+use cairn_env::sorter::Sorter;
+use cairn_mark::{FlatEntry, Job, Methods, Saved, Scratch, methods};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    moves::Move,
+    usage::{Usage, Usages},
+};
+
+pub struct Collection {
+    /// Those of the first marks that no newest snapshot needs.
+    pub fading: RwLock<Sorter<u64>>,
+    /// For the packs that this worker is keeper of.
+    pub usage: Mutex<Usages>,
+    /// For the victims that this worker empties.
+    pub moves: Mutex<Sorter<Move>>,
+    /// The copies of the unmarked chunks that lie in victims, in case a later mark reaches them.
+    pub doomed: Mutex<Sorter<FlatEntry>>,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Records {
+    pub usage: Vec<Usage>,
+    pub moves: Vec<Move>,
+}
+
+impl Job for Collection {
+    const METHODS: Methods = methods!("collection");
+    const RECALLS_TREES: bool = true;
+    type Records = Records;
+
+    fn new(scratch: &Scratch) -> Self {
+        Self {
+            fading: scratch.set("fading").into(),
+            usage: Mutex::default(),
+            moves: scratch.set("moves").into(),
+            doomed: scratch.set("doomed").into(),
+        }
+    }
+
+    fn take_in(&self, records: Records) -> Result<()> {
+        self.usage.lock().add(records.usage);
+        self.moves.lock().add(&records.moves)
+    }
+
+    /// The pattern names every field, so that a new set can't be left out of bookmarks.
+    fn for_each_set(&self, mut act: impl FnMut(&mut dyn Saved) -> Result<()>) -> Result<()> {
+        let Self { usage, moves, doomed, fading: _ } = self;
+        act(&mut *usage.lock())?;
+        act(&mut *moves.lock())?;
+        act(&mut *doomed.lock())
+    }
+}

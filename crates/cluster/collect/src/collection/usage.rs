@@ -1,0 +1,54 @@
+//! How much of each pack is needed.
+
+use cairn_core::{ObjectId, ObjectRef, Result, envelope};
+use cairn_mark::{Frames, Saved};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub pack: ObjectRef,
+    /// Of all its chunks.
+    pub listed_bytes: u64,
+    /// Of the marked chunks for which it holds the copy to keep.
+    pub kept_bytes: u64,
+    /// Whether it holds a chunk that isn't marked. A second copy of a marked one is only waste.
+    pub has_garbage: bool,
+}
+
+impl Usage {
+    pub fn new(pack: ObjectRef) -> Self {
+        Self { pack, listed_bytes: 0, kept_bytes: 0, has_garbage: false }
+    }
+
+    /// Gives the live chunks their share of the pack's header.
+    pub fn live_bytes(&self) -> u64 {
+        let len = u128::from(self.pack.len);
+        (len * u128::from(self.kept_bytes)).div_ceil(self.listed_bytes.max(1).into()) as u64
+    }
+}
+
+#[derive(Default)]
+pub struct Usages(pub FxHashMap<ObjectId, Usage>);
+
+impl Usages {
+    pub fn add(&mut self, parts: Vec<Usage>) {
+        for part in parts {
+            let sum = self.0.entry(part.pack.id).or_insert(Usage::new(part.pack));
+            sum.listed_bytes += part.listed_bytes;
+            sum.kept_bytes += part.kept_bytes;
+            sum.has_garbage |= part.has_garbage;
+        }
+    }
+}
+
+impl Saved for Usages {
+    fn save(&mut self, frames: &mut Frames) -> Result<()> {
+        frames.write(&envelope::encode(&Vec::from_iter(self.0.values())))
+    }
+
+    fn load(&mut self, frames: &mut Frames) -> Result<()> {
+        self.add(envelope::decode(&frames.read()?, "a bookmark's tally")?);
+        Ok(())
+    }
+}

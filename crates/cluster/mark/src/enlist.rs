@@ -1,0 +1,170 @@
+//! Finding the workers for a run.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use cairn_client::Cluster;
+use cairn_core::{NodeId, Result, Timestamp, WriterId};
+use cairn_env::Rpc;
+use cairn_ledger::{Node, NodeState, Replica, View, waits::Purpose};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::{
+    bookmark::Kept,
+    calls::call,
+    choice::{Applicant, Resumption, Unfit, judge, leave_out},
+    coordinator::Coordinator,
+    job::Job,
+    messages::{Enlist, For, Probe},
+    resume::Tidy,
+    roster::{Peer, Roster},
+};
+
+/// How often to look for a worker that a bookmark needs.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What the attempts at one job have learnt of the nodes. Keep it until the job ends.
+#[derive(Default)]
+pub struct Enlistment {
+    /// A node whose disk has failed this run or a later one is left out.
+    first_run: Option<WriterId>,
+    /// The nodes that the last run left out for a fault, and why.
+    pub left_out: BTreeMap<NodeId, String>,
+}
+
+/// The nodes that may work, always in the same order, so that a worker owns the trees that it remembers.
+struct Fit {
+    peers: Vec<Peer>,
+    kept: BTreeMap<NodeId, Kept>,
+    /// Those of them that are being drained. Their removal would cost a run its marks.
+    leaving: Vec<NodeId>,
+}
+
+impl Fit {
+    fn new_roster(&self, view: &View) -> Result<Roster> {
+        let stays =
+            |peer: &&Peer| !self.leaving.contains(&peer.node) || self.leaving.len() == self.peers.len();
+        Roster::new(self.peers.iter().filter(stays).cloned().collect(), view)
+    }
+}
+
+impl Enlistment {
+    /// Begins a run that takes no bookmarks. `run` is a writer of the caller's.
+    pub async fn begin<J: Job>(
+        &mut self,
+        cluster: &Cluster,
+        replica: &Replica,
+        run: WriterId,
+        view: &View,
+    ) -> Result<Coordinator<J>> {
+        let roster = self.find_fit::<J>(cluster, replica, run).await?.new_roster(view)?;
+        Coordinator::form(cluster.env.clone(), replica.clone(), run, roster, None).await
+    }
+
+    /// Begins a run with the workers of the newest bookmark, if there is one. It also says whether an earlier run was
+    /// interrupted. `clock` tells the time that bookmarks are dated by.
+    pub async fn resume<J: Job, F: Future<Output = Result<Timestamp>>>(
+        &mut self,
+        cluster: &Cluster,
+        replica: &Replica,
+        run: WriterId,
+        view: &View,
+        clock: impl Fn() -> F,
+    ) -> Result<(Coordinator<J>, bool)> {
+        let mut awaited = None;
+        loop {
+            let fit = self.find_fit::<J>(cluster, replica, run).await?;
+            // A node that was down when the last run ended never saw it end.
+            let was_interrupted =
+                fit.kept.values().filter(|kept| kept.was_interrupted).count() * 2 > fit.kept.len();
+            let (now, map) = (clock().await?, cluster.ledger.map().await?);
+            let nodes: Vec<_> = map.members().map(|node| node.id).collect();
+            let (roster, label) = match judge(&fit.kept, map.ledger, &nodes, now) {
+                Resumption::Resume(label) => {
+                    let peer = |node| fit.peers.iter().find(|peer| peer.node == node).cloned();
+                    let workers: Option<_> = label.workers.iter().copied().map(peer).collect();
+                    let workers = workers.expect("every worker has answered");
+                    (Roster { workers, range_bits: label.range_bits }, Some(label))
+                }
+                Resumption::StartOver => (fit.new_roster(view)?, None),
+                Resumption::Wait(node) => {
+                    if awaited.as_ref().is_none_or(|(other, _)| *other != node) {
+                        tracing::info!(%node, "collection waits for a node that holds some of its marks");
+                        let purpose = Purpose::Collection("come back with its marks");
+                        awaited = Some((node, replica.waits().begin(node, purpose)));
+                    }
+                    sleep(POLL_INTERVAL).await;
+                    continue;
+                }
+            };
+            drop(awaited);
+            let mut coordinator =
+                Coordinator::form(cluster.env.clone(), replica.clone(), run, roster, label).await?;
+            coordinator.perform(&Tidy::begin(label.map(|label| label.id))).await?;
+            return Ok((coordinator, was_interrupted || label.is_some()));
+        }
+    }
+
+    async fn find_fit<J: Job>(&mut self, cluster: &Cluster, replica: &Replica, run: WriterId) -> Result<Fit> {
+        let (first_run, map) = (*self.first_run.get_or_insert(run), cluster.ledger.refresh_map().await?);
+        let up: Vec<&Node> = map.members().filter(|node| node.up).collect();
+        let enlisted =
+            ask_all(cluster, replica, &up, "begin marking", For::<J, _>::from(Enlist { run })).await;
+        let answered: Vec<&Node> = up.into_iter().filter(|node| enlisted.contains_key(&node.id)).collect();
+        let probe =
+            For::<J, _>::from(Probe(answered.iter().map(|node| (node.id, node.endpoint())).collect()));
+        let probed = ask_all(cluster, replica, &answered, "reach the other nodes", probe).await;
+        let applicant = |(node, unreachable): (NodeId, Vec<NodeId>)| {
+            let failure = enlisted[&node].disk_failure.clone().filter(|(run, _)| *run >= first_run);
+            (node, Applicant { unreachable, disk_failure: failure.map(|(_, how)| how) })
+        };
+        let applicants: BTreeMap<_, _> = probed.into_iter().map(applicant).collect();
+        let describe = |(node, unfit): (NodeId, Unfit)| match unfit {
+            Unfit::CutOffFrom(other) => {
+                (node, format!("the path between it and {} is broken", replica.name_of(other)))
+            }
+            Unfit::Disk(how) => (node, format!("its disk can't hold marks: {how}")),
+        };
+        let left_out: BTreeMap<_, _> = leave_out(&applicants).into_iter().map(describe).collect();
+        for (&node, why) in left_out.iter().filter(|(node, _)| !self.left_out.contains_key(node)) {
+            tracing::warn!(node = replica.name_of(node), "marking goes on without a node, since {why}");
+        }
+        self.left_out = left_out;
+        let fit = || {
+            answered
+                .iter()
+                .filter(|node| applicants.contains_key(&node.id) && !self.left_out.contains_key(&node.id))
+        };
+        Ok(Fit {
+            peers: fit()
+                .map(|node| Peer {
+                    node: node.id,
+                    endpoint: node.endpoint(),
+                    share: enlisted[&node.id].share,
+                })
+                .collect(),
+            kept: fit().map(|node| (node.id, enlisted[&node.id].kept.clone())).collect(),
+            leaving: fit().filter(|node| node.state != NodeState::Active).map(|node| node.id).collect(),
+        })
+    }
+}
+
+/// The replies of those that answer. A node of another build doesn't know the request.
+async fn ask_all<R: Rpc>(
+    cluster: &Cluster,
+    replica: &Replica,
+    nodes: &[&Node],
+    purpose: &'static str,
+    request: R,
+) -> BTreeMap<NodeId, R::Reply> {
+    let (request, mut asking) = (&request, Vec::new());
+    for node in nodes {
+        let (id, endpoint) = (node.id, node.endpoint());
+        asking.push(async move {
+            let calling = call(&cluster.env, &endpoint, request, Bytes::new());
+            Some((id, replica.wait_on(id, Purpose::Collection(purpose), calling).await.ok()?.0))
+        });
+    }
+    join_all(asking).await.into_iter().flatten().collect()
+}
