@@ -7,4 +7,5 @@ pub mod ledger;
 pub mod pack;
 pub mod series;
 pub mod snapshot;
+pub mod surroundings;
 pub mod tree;

@@ -2,11 +2,13 @@
 
 #![allow(unsafe_code)]
 
+mod descriptors;
 mod extents;
 mod pages;
 pub mod probe;
 
 pub use self::{
+    descriptors::inherited,
     extents::{SYNC_FIRST, extents},
     pages::{start_write_back, uncached},
 };

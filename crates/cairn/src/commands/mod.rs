@@ -18,6 +18,7 @@ mod level;
 mod ls;
 mod mount;
 mod node;
+mod note_mounts;
 mod policy;
 mod recover;
 mod restore;
@@ -79,6 +80,9 @@ pub enum Command {
     Demo(demo::Args),
     /// Print a completion script for a shell
     Completions(completions::Args),
+    /// Keep evidence of a clean restart, for cairn-mounts.service
+    #[command(subcommand, hide = true)]
+    NoteMounts(note_mounts::Args),
 }
 
 impl Command {
@@ -109,6 +113,7 @@ impl Command {
             Self::Dev(args) => dev::run(args).await,
             Self::Demo(args) => demo::run(args, context).await,
             Self::Completions(args) => completions::run(args),
+            Self::NoteMounts(args) => note_mounts::run(args),
         }
     }
 

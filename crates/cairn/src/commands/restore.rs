@@ -6,7 +6,7 @@ use std::{
 
 use cairn_core::Result;
 use cairn_restore::{
-    read::{Pinned, SnapshotPath},
+    read::{Pinned, SnapshotPath, View},
     restore::{Problem, Progress, Request, restore},
 };
 use serde_json::json;
@@ -59,11 +59,18 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         let watched = progress.clone();
         let done = move || (format!("{} files", watched.files.load(Relaxed)), watched.bytes.load(Relaxed));
         let _shown = meter.show(&pinned.tree.env, done);
-        if args.path.is_empty() {
+        let views = &pinned.spare_views(&args.path).await;
+        for View { path, origin } in views {
+            meter.note(&format!(
+                "{path} is left empty: {origin} was mounted there, and is restored under that name"
+            ));
+        }
+        if args.path.is_empty() && views.is_empty() {
             meter.set_total(pinned.details.bytes);
         }
         let backed_up = &pinned.paths();
-        let request = Request { backed_up, chosen: &args.path, target: &args.target, syncs: !args.no_sync };
+        let request =
+            Request { backed_up, chosen: &args.path, views, target: &args.target, syncs: !args.no_sync };
         let stop = stop_signal()?;
         let wind_down = async {
             stop.await;

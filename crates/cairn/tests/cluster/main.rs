@@ -17,6 +17,7 @@ mod reading;
 mod readme;
 mod recovery;
 mod series;
+mod sources;
 mod storage;
 mod upgrade;
 

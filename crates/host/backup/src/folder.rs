@@ -13,6 +13,7 @@ use std::{
     sync::{Arc, OnceLock, Weak},
 };
 
+use cairn_source::trust::Ground;
 use parking_lot::Mutex;
 use rustix::{
     fs::OFlags,
@@ -36,6 +37,8 @@ pub struct Folder {
     pub status: Status,
     /// Whether everyone on this host may reach what is in it. It is set once its ACL has been read.
     pub public: OnceLock<bool>,
+    /// It is set as soon as the folder is open.
+    pub ground: OnceLock<Ground>,
     descriptor: Mutex<Option<Arc<OwnedFd>>>,
     /// The open deep folders of this walk, the oldest first.
     deep: Arc<Mutex<VecDeque<Weak<Folder>>>>,
@@ -64,6 +67,7 @@ impl Folder {
             flags,
             status: Status::of(descriptor.as_fd())?,
             public: OnceLock::new(),
+            ground: OnceLock::new(),
             descriptor: Mutex::default(),
             deep: parent.map(|parent| parent.deep.clone()).unwrap_or_default(),
         });
@@ -114,6 +118,10 @@ impl Folder {
 
     pub fn is_public(&self) -> bool {
         self.parent.is_none() || self.public.get() == Some(&true)
+    }
+
+    pub fn ground(&self) -> Ground {
+        self.ground.get().copied().unwrap_or_default()
     }
 
     pub fn name(&self) -> &[u8] {

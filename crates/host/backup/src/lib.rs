@@ -35,17 +35,18 @@ use cairn_format::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
     snapshot::{Details, Private, Public},
+    surroundings::{Surroundings, View},
 };
 use cairn_restore::read::Tree;
 pub use cairn_source::{filter::Filter, patterns::Patterns};
 use cairn_source::{
-    mounts::{self, Mounts},
+    mounts::{self, Mounts, Role},
     selection::Selection,
     trust::Trust,
 };
 use parking_lot::Mutex;
 
-pub use self::report::{Counters, Flaw, Observer};
+pub use self::report::{Counters, Flaw, LeftOut, Observer};
 use self::{
     cut::{BaseCache, Days},
     read::Pipes,
@@ -60,6 +61,8 @@ use crate::series::{Job, Series};
 
 /// Each walking thread holds about 2 MB of buffers.
 const MOST_THREADS: usize = 16;
+/// Every node keeps a snapshot's record in memory. Any further views are restored as copies.
+const MOST_VIEWS_BYTES: usize = 512 << 10;
 
 /// What to back up.
 pub struct Source {
@@ -112,6 +115,39 @@ impl Source {
     /// Absolute, and sorted.
     pub fn paths(&self) -> Vec<Vec<u8>> {
         self.paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect()
+    }
+
+    /// The mount points at, above and below the paths, each with whether its coming and going is no loss.
+    pub fn mounts(&self) -> Vec<(Vec<u8>, bool)> {
+        let roles = self.roles().into_iter();
+        roles.map(|(point, role)| (point.as_os_str().as_bytes().to_vec(), role != Role::Data)).collect()
+    }
+
+    fn roles(&self) -> Vec<(PathBuf, Role)> {
+        let SourceKind::Files(files) = &self.kind else { return Vec::new() };
+        files.mounts.roles(&self.paths)
+    }
+
+    fn views(&self) -> Vec<View> {
+        let views = self.roles().into_iter().filter_map(|(point, role)| {
+            let Role::View(origin) = role else { return None };
+            let [path, origin] = [point, origin].map(|path| path.as_os_str().as_bytes().to_vec());
+            Some(View { path, origin })
+        });
+        let mut bytes = 0;
+        let fits = |view: &View| {
+            bytes += view.path.len() + view.origin.len();
+            bytes <= MOST_VIEWS_BYTES
+        };
+        views.take_while(fits).collect()
+    }
+
+    /// The device of the file system that holds `path`. It fails rather than wait long for a server.
+    pub fn device_of(&self, path: &Path) -> std::io::Result<u64> {
+        match &self.kind {
+            SourceKind::Files(files) => files.mounts.device_of(path),
+            SourceKind::Stream(_) => Ok(0),
+        }
     }
 
     /// Adds up the files' sizes without reading them. A stream has no size yet.
@@ -239,7 +275,7 @@ impl passes::Source for Reading<'_> {
         let earlier =
             attempt.session.parent().and_then(|parent| parent.snapshot.record.open_all(&keys).ok()?.1);
         let uptime = earlier.unwrap_or_default().uptime;
-        let trust = Trust::new(self.request.trusted_devices.clone(), &uptime, Duration::from_millis(taken));
+        let trust = Trust::new(self.request.trusted_devices.clone(), &uptime);
         let pipes = self.pipes.clone();
         let day = |milliseconds: u64| (milliseconds / 86_400_000) as u32;
         let days = Days { today: day(self.cluster.env.wall_clock().0), of_parent: day(taken) };
@@ -260,7 +296,7 @@ impl passes::Source for Reading<'_> {
             if let Some(Err(error)) = cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root)) {
                 tracing::debug!(%error, "the file cache wasn't compacted");
             }
-            Ok((root, setup.trust.record()))
+            Ok((root, Surroundings { views: source.views(), ..setup.trust.record() }.encode()))
         };
         let (root, uptime) = tokio::select! {
             read = self.cluster.env.blocking(pass) => read?,

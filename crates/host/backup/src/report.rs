@@ -45,11 +45,31 @@ impl fmt::Display for Flaw {
     }
 }
 
+/// Why a folder is saved without its content, by rule.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LeftOut {
+    Tagged,
+    Mounted,
+    Own,
+}
+
+impl fmt::Display for LeftOut {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Tagged => "it holds a CACHEDIR.TAG",
+            Self::Mounted => "the backup keeps out of what is mounted there",
+            Self::Own => "it holds a cache of Cairn's, or a node's shards",
+        })
+    }
+}
+
 /// Follows a backup, from any of its threads.
 pub trait Observer: Send + Sync + 'static {
     fn counters(&self) -> &Counters;
     /// A pass that is made again may repeat itself.
     fn flaw(&self, _path: &Path, _flaw: &Flaw) {}
+    /// A folder's content is left out from this snapshot on. That is no flaw.
+    fn left_out(&self, _path: &Path, _reason: LeftOut) {}
     /// A new or changed file is about to be read. Its path is built only on demand, as it may be very long.
     fn reading(&self, _path: &dyn Fn() -> PathBuf) {}
     /// A few of the flaws so far, in words, for the job's record.

@@ -52,6 +52,10 @@ impl Status {
         self.permissions
     }
 
+    pub fn uid(&self) -> u32 {
+        self.uid
+    }
+
     pub fn identity(&self) -> (u64, u64) {
         (self.device, self.stamp.inode)
     }
@@ -120,6 +124,21 @@ impl From<Stat> for Status {
             represented_device: stat.st_rdev,
         }
     }
+}
+
+/// The device and inode that a path leads to, without asking any server.
+pub fn remembered_identity(path: &std::path::Path) -> Option<(u64, u64)> {
+    let found = fs::statx(fs::CWD, path, AtFlags::STATX_DONT_SYNC, fs::StatxFlags::INO).ok()?;
+    Some((fs::makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino))
+}
+
+/// A socket that this process was started with, as `/dev/stdin` may name one. It can't be opened by any path.
+pub fn inherited_socket(status: &Status) -> Option<OwnedFd> {
+    let links = (status.file_type == FileType::Socket).then(|| std::fs::read_dir("/proc/self/fd"))?.ok()?;
+    links
+        .flatten()
+        .filter(|link| remembered_identity(&link.path()) == Some(status.identity()))
+        .find_map(|link| cairn_sys::inherited(link.file_name().to_str()?.parse().ok()?))
 }
 
 /// Opens for reading, without touching the access time where that is allowed.

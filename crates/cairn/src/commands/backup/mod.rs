@@ -7,7 +7,6 @@ mod watcher;
 
 use std::{
     ffi::OsString,
-    os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -65,8 +64,8 @@ pub struct Args {
     #[arg(long, short)]
     force: bool,
     /// Skip files whose timestamps are unchanged on the file system that holds PATH, such as an NFS mount
-    #[arg(long, value_name = "PATH", value_parser = parse_device, conflicts_with = "force")]
-    trust_timestamps: Vec<u64>,
+    #[arg(long, value_name = "PATH", conflicts_with = "force")]
+    trust_timestamps: Vec<PathBuf>,
     /// Rely on what other hosts stored without checking it first
     #[arg(long)]
     no_verify_reuse: bool,
@@ -101,10 +100,6 @@ fn parse_tag(text: &str) -> Result<String, String> {
         .ok_or_else(|| format!("a tag has 1 to {MAX_TAG_BYTES} bytes of printable text"))
 }
 
-fn parse_device(path: &str) -> std::io::Result<u64> {
-    std::fs::metadata(path).map(|found| found.dev())
-}
-
 fn parse_interval(text: &str) -> Result<Duration, String> {
     Some(units::parse_duration(text)?)
         .filter(|interval| !interval.is_zero() && *interval <= Options::MAX_CHECKPOINT_INTERVAL)
@@ -132,6 +127,7 @@ struct Report {
     retries: u64,
     flawed_files: u64,
     flaws: Vec<NamedFlaw>,
+    left_out: Vec<String>,
     emptied: Vec<String>,
 }
 
@@ -160,6 +156,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             job.machine,
         ));
     }
+    let trusted_devices = trusted_devices(&source, &args.trust_timestamps);
     let request = Request {
         keys,
         source,
@@ -171,7 +168,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         limit_bytes_per_second: args.limit_upload,
         dry_run: args.dry_run,
         reread: args.force,
-        trusted_devices: args.trust_timestamps,
+        trusted_devices,
         verify_reuse: !args.no_verify_reuse,
     };
     let watcher = Arc::new(Watcher::new(args.verbose, args.quiet));
@@ -214,6 +211,20 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     Ok(Exit::Incomplete)
 }
 
+/// A share that is gone or hung mustn't keep the host's other files from being saved.
+fn trusted_devices(source: &Source, paths: &[PathBuf]) -> Vec<u64> {
+    let device = |path: &PathBuf| {
+        let warn = |cause: &_| {
+            output::note(&format!(
+                "warning: --trust-timestamps {} is passed over: {cause}",
+                output::path(path)
+            ))
+        };
+        source.device_of(path).inspect_err(warn).ok()
+    };
+    paths.iter().filter_map(device).collect()
+}
+
 fn source(args: &Args) -> Result<Source> {
     if args.stdin_from_command {
         let name = args.stdin_filename.clone().unwrap_or_else(|| "stdin".into());
@@ -250,6 +261,7 @@ impl Report {
             retries: totals.retries,
             flawed_files: flawed_files.load(Relaxed),
             flaws: watcher.take_flaws(),
+            left_out: watcher.take_left_out(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Tells the user how a backup is going.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_backup::{Counters, Flaw, Observer, Source, series::Emptied};
+use cairn_backup::{Counters, Flaw, LeftOut, Observer, Source, series::Emptied};
 use cairn_env::{Env, Task};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -37,6 +37,7 @@ pub struct Watcher {
     interrupted: AtomicBool,
     verbose: bool,
     meter: Meter,
+    left_out: Mutex<BTreeSet<String>>,
     flaws: Mutex<BTreeMap<String, String>>,
     emptied: Mutex<Vec<Emptied>>,
 }
@@ -57,6 +58,10 @@ impl Watcher {
 
     pub fn take_emptied(&self) -> Vec<Emptied> {
         std::mem::take(&mut *self.emptied.lock())
+    }
+
+    pub fn take_left_out(&self) -> Vec<String> {
+        std::mem::take(&mut *self.left_out.lock()).into_iter().collect()
     }
 
     /// Shows progress until the result is dropped.
@@ -88,6 +93,14 @@ impl Observer for Watcher {
         let mut flaws = self.flaws.lock();
         if flaws.len() < MAX_LISTED_FLAWS {
             flaws.insert(path, flaw.to_string());
+        }
+    }
+
+    fn left_out(&self, path: &Path, reason: LeftOut) {
+        self.meter.note(&format!("warning: {} is left out from now on: {reason}", output::path(path)));
+        let mut left_out = self.left_out.lock();
+        if left_out.len() < MAX_LISTED_FLAWS {
+            left_out.insert(cairn_core::exact_text(path.as_os_str().as_encoded_bytes()).to_string());
         }
     }
 

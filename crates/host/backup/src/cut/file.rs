@@ -23,8 +23,7 @@ impl<'a> FileCut<'a> {
         Self { cutter, old, sharing, patches: FilePatches::new(cutter, old, sharing) }
     }
 
-    /// Without an outbox the chunks are only named, and nothing is stored.
-    pub fn section<'s>(&'s self, outbox: Option<&'s mut Outbox<'a>>, range: &Range<u64>) -> Section<'s, 'a> {
+    pub fn section<'s>(&'s self, outbox: &'s mut Outbox<'a>, range: &Range<u64>) -> Section<'s, 'a> {
         Section::new(self.cutter, outbox, self.old, range, self.sharing, self.patches.as_ref())
     }
 

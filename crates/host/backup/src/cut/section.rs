@@ -28,8 +28,7 @@ const LARGE_FILE_BYTES: u64 = 2 << 20;
 pub struct Section<'s, 'a> {
     cutter: &'a Cutter<'a>,
     old: OldContent,
-    /// Without one the chunks are only named, to see whether they are still the same.
-    outbox: Option<&'s mut Outbox<'a>>,
+    outbox: &'s mut Outbox<'a>,
     pub source: Option<Arc<dyn Reread>>,
     /// In the file, of the next byte.
     pub offset: u64,
@@ -37,8 +36,6 @@ pub struct Section<'s, 'a> {
     pub zeros_are_holes: bool,
     patcher: Option<Patcher<'s, 'a>>,
     sharing: Sharing,
-    /// Of the chunks and holes so far, however they are stored.
-    digest: blake3::Hasher,
     nature: Nature,
     builder: FileBuilder,
     /// The length of the hole that ends at `offset`. It is listed once it can grow no more.
@@ -49,7 +46,7 @@ impl<'s, 'a> Section<'s, 'a> {
     /// `old` is the whole file in the parent snapshot.
     pub(super) fn new(
         cutter: &'a Cutter<'a>,
-        outbox: Option<&'s mut Outbox<'a>>,
+        outbox: &'s mut Outbox<'a>,
         old: Option<Extent>,
         range: &Range<u64>,
         sharing: Sharing,
@@ -57,10 +54,7 @@ impl<'s, 'a> Section<'s, 'a> {
     ) -> Self {
         let old_content = cutter.old_content(old, range);
         let longest = range.start..range.start + cutter.chunker.section_bytes();
-        // Chunks that are only named need no patches.
-        let patcher = patches
-            .filter(|_| outbox.is_some())
-            .and_then(|file| Patcher::new(cutter, file, &old_content, &longest));
+        let patcher = patches.and_then(|file| Patcher::new(cutter, file, &old_content, &longest));
         Self {
             cutter,
             old: old_content,
@@ -70,7 +64,6 @@ impl<'s, 'a> Section<'s, 'a> {
             zeros_are_holes: false,
             patcher,
             sharing,
-            digest: blake3::Hasher::new(),
             nature: Nature {
                 life: if range.end >= LARGE_FILE_BYTES { Life::WithFile } else { Life::Long },
                 is_change: old.is_some(),
@@ -78,11 +71,6 @@ impl<'s, 'a> Section<'s, 'a> {
             builder: FileBuilder::default(),
             hole: 0,
         }
-    }
-
-    /// Two reads of a section agree on this if they found the same bytes.
-    pub fn digest(&self) -> blake3::Hash {
-        self.digest.clone().update(&self.offset.to_le_bytes()).finalize()
     }
 
     pub fn add_hole(&mut self, len: u64) {
@@ -129,7 +117,6 @@ impl<'s, 'a> Section<'s, 'a> {
 
     /// Returns whether the parent has the chunk nearby.
     fn add_chunk(&mut self, new: New) -> bool {
-        self.digest.update(&new.offset.to_le_bytes()).update(&new.reference.id.0);
         if let Some((old_offset, region)) = self.old.find(&new.reference.id, new.offset) {
             if let Some(patcher) = &mut self.patcher {
                 patcher.keep(new, old_offset, region);
@@ -137,14 +124,11 @@ impl<'s, 'a> Section<'s, 'a> {
             self.add(region.clone());
             return true;
         }
-        let patch = self.outbox.as_mut().and_then(|outbox| {
-            let patch = self.patcher.as_mut().and_then(|patcher| patcher.patch(new, outbox));
-            if patch.is_none() {
-                let origin = self.source.clone().map(|source| Origin { source, offset: new.offset });
-                outbox.push_data(new.reference, new.content, origin, self.nature);
-            }
-            patch
-        });
+        let patch = self.patcher.as_mut().and_then(|patcher| patcher.patch(new, self.outbox));
+        if patch.is_none() {
+            let origin = self.source.clone().map(|source| Origin { source, offset: new.offset });
+            self.outbox.push_data(new.reference, new.content, origin, self.nature);
+        }
         self.add(
             patch.unwrap_or(Extent { len: new.content.len() as u64, chunk: Some(new.reference) }.into()),
         );
@@ -192,9 +176,7 @@ impl<'s, 'a> Section<'s, 'a> {
     }
 
     fn save(&mut self, nodes: Vec<Chunk>) {
-        if let Some(outbox) = &mut self.outbox {
-            outbox.push_nodes(nodes, |id| self.old.reusable.contains(id));
-        }
+        self.outbox.push_nodes(nodes, |id| self.old.reusable.contains(id));
     }
 }
 

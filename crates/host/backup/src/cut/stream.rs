@@ -24,7 +24,7 @@ pub fn read_to_end<'a>(
     let (mut sections, mut buffer) = (Vec::new(), Vec::new());
     let file = FileCut::new(cutter, old, sharing);
     for offset in (0..).step_by(section_bytes as usize) {
-        let mut section = file.section(Some(outbox), &(offset..offset + section_bytes));
+        let mut section = file.section(outbox, &(offset..offset + section_bytes));
         section.zeros_are_holes = zeros_are_holes;
         section.add_data(stream.take(section_bytes), &mut buffer)?;
         let len = section.offset - offset;

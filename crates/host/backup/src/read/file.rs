@@ -1,13 +1,9 @@
 //! Reads a new or changed file, and finds out whether it held still meanwhile.
 
 use std::{
-    fs::File,
     io::{self, Read},
     ops::Range,
-    os::{
-        fd::AsFd,
-        unix::{ffi::OsStrExt, fs::FileExt},
-    },
+    os::{fd::AsFd, unix::ffi::OsStrExt},
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -15,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use cairn_client::Reread;
 use cairn_format::tree::{Content, Entry, Extent, Kind};
+use crc_fast::{CrcAlgorithm, Digest};
 use rustix::{
     fs::{FileType, SeekFrom, seek},
     io::Errno,
@@ -30,19 +27,21 @@ use crate::{
 };
 use cairn_source::{
     inspect::{self, Status},
-    page_cache::Visit,
+    page_cache::{Medium, Visit},
     trust::Assurance,
 };
 
 /// Files up to this size go inside their directory's node. See `journal/tiny-files.md`.
 const INLINE_BYTES: u64 = 256;
+/// How much a second read takes at a time.
+const REREAD_BYTES: u64 = 256 << 10;
 /// The kernel's limit on a path, with its NUL.
 const PATH_MAX: usize = 4096;
 
 /// A regular file, or a block device.
 pub struct OpenFile<'a> {
     reader: &'a Reader<'a>,
-    file: File,
+    file: Medium,
     name: Vec<u8>,
     folder: Arc<Folder>,
     /// From before the first read.
@@ -58,10 +57,10 @@ pub struct OpenFile<'a> {
 pub struct Part {
     pub range: Range<u64>,
     pub content: Content,
-    /// Equal for equal bytes, which `content` isn't, since a second read makes no patches.
-    digest: blake3::Hash,
+    /// Of the bytes around the holes. How those are cut depends on what the cluster holds just then.
+    checksum: u64,
     /// What the file system said were holes. Space that is allocated but unwritten counts as a hole only until
-    /// it is cached, so a second read that asked again would cut the same bytes differently.
+    /// it is cached, so a second read that asked again would sum other bytes.
     holes: Vec<Range<u64>>,
 }
 
@@ -74,10 +73,10 @@ impl<'a> OpenFile<'a> {
             return Err(io::Error::other("it was replaced by another kind of file"));
         }
         reader.report.observer.reading(&|| folder.path_of(&name));
-        let file = File::from(file);
+        let file = Medium::new(file.into(), &status)?;
         let (size, assurance) = match file_type {
             FileType::BlockDevice => {
-                (seek(&file, SeekFrom::End(0))?, Assurance { size: true, ..Assurance::default() })
+                (seek(&*file, SeekFrom::End(0))?, Assurance { size: true, ..Assurance::default() })
             }
             _ => (status.size, reader.trust.settle(&file, &status)),
         };
@@ -114,13 +113,14 @@ impl<'a> OpenFile<'a> {
         if !self.assurance.holes || !self.status.may_have_holes() {
             return range;
         }
-        let start = match seek(&self.file, SeekFrom::Data(range.start)) {
+        let start = match seek(&*self.file, SeekFrom::Data(range.start)) {
             Ok(start) if start < range.end => start.max(range.start),
             Ok(_) | Err(Errno::NXIO) => return range.end..range.end,
             Err(_) => return range,
         };
         start
-            ..seek(&self.file, SeekFrom::Hole(start)).map_or(range.end, |end| end.clamp(start + 1, range.end))
+            ..seek(&*self.file, SeekFrom::Hole(start))
+                .map_or(range.end, |end| end.clamp(start + 1, range.end))
     }
 
     fn holes_in(&self, range: &Range<u64>) -> Vec<Range<u64>> {
@@ -135,52 +135,46 @@ impl<'a> OpenFile<'a> {
 
     pub fn read(&self, outbox: &mut Outbox<'a>, buffer: &mut Vec<u8>, range: Range<u64>) -> io::Result<Part> {
         let holes = if self.size <= INLINE_BYTES { Vec::new() } else { self.holes_in(&range) };
-        let (content, digest) = self.read_around(Some(outbox), buffer, &range, &holes)?;
-        Ok(Part { range, content, digest, holes })
+        let mut sum = Digest::new(CrcAlgorithm::Crc64Nvme);
+        let content = self.read_around(outbox, buffer, &range, &holes, &mut sum)?;
+        Ok(Part { range, content, checksum: sum.finalize(), holes })
     }
 
-    /// Without an outbox nothing is stored.
     fn read_around(
         &self,
-        outbox: Option<&mut Outbox<'a>>,
+        outbox: &mut Outbox<'a>,
         buffer: &mut Vec<u8>,
         range: &Range<u64>,
         holes: &[Range<u64>],
-    ) -> io::Result<(Content, blake3::Hash)> {
+        sum: &mut Digest,
+    ) -> io::Result<Content> {
         let _visit = (!range.is_empty()).then(|| Visit::new(&self.file, range));
         if self.size <= INLINE_BYTES {
             let mut bytes = vec![0; self.size as usize];
-            let read = cut::fill(Span(&self.file, range.clone()), &mut bytes)?;
+            let read = cut::fill(Summed(Span(&self.file, range.clone()), sum), &mut bytes)?;
             self.reader.report.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
             bytes.truncate(read);
-            let digest = blake3::hash(&bytes);
-            return Ok((Content::Inline(bytes), digest));
+            return Ok(Content::Inline(bytes));
         }
         let mut section = self.cut.section(outbox, range);
         let can_reopen = self.folder.path_bytes + self.name.len() < PATH_MAX;
         section.source = can_reopen.then(|| Arc::new(FilePath(self.folder.path_of(&self.name))) as _);
         section.zeros_are_holes = !self.assurance.holes && self.status.allocated_bytes < self.size;
         for hole in holes.iter().chain([&(range.end..range.end)]) {
-            section.add_data(Span(&self.file, section.offset..hole.start), buffer)?;
+            section.add_data(Summed(Span(&self.file, section.offset..hole.start), sum), buffer)?;
             if section.offset < hole.start {
                 break;
             }
             section.add_hole(hole.end - hole.start);
         }
-        let digest = section.digest();
-        Ok((section.finish().into(), digest))
+        Ok(section.finish().into())
     }
 
     /// `parts` cover the file, in order. `None` if it was unreadable.
-    pub fn finish(
-        &self,
-        outbox: &mut Outbox<'a>,
-        buffer: &mut Vec<u8>,
-        parts: io::Result<Vec<Part>>,
-    ) -> Option<Entry> {
+    pub fn finish(&self, outbox: &mut Outbox<'a>, parts: io::Result<Vec<Part>>) -> Option<Entry> {
         let flaw = |flaw| self.reader.report.flaw(&self.folder.path_of(&self.name), flaw);
         let xattrs = inspect::xattrs_of(self.file.as_fd());
-        let judged = parts.and_then(|parts| self.judge(outbox, buffer, &parts));
+        let judged = parts.and_then(|parts| self.judge(outbox, &parts));
         let (content, verdict) = judged.map_err(|cause| flaw(cause.into())).ok()?;
         let stamped = verdict == Verdict::Untouched && content.size() == self.size && xattrs.is_ok();
         match (verdict, &xattrs) {
@@ -192,12 +186,7 @@ impl<'a> OpenFile<'a> {
         Some(self.status.entry(self.name.clone(), Kind::File(content), xattrs.unwrap_or_default(), stamped))
     }
 
-    fn judge(
-        &self,
-        outbox: &mut Outbox<'a>,
-        buffer: &mut Vec<u8>,
-        parts: &[Part],
-    ) -> io::Result<(Content, Verdict)> {
+    fn judge(&self, outbox: &mut Outbox<'a>, parts: &[Part]) -> io::Result<(Content, Verdict)> {
         let has_more = self.assurance.is_generated
             || (!self.assurance.size && self.file.read_at(&mut [0], self.size).is_ok_and(|read| read > 0));
         let after = Status::of(self.file.as_fd())?;
@@ -227,16 +216,18 @@ impl<'a> OpenFile<'a> {
         }
         // If a second read finds the same bytes, the file held them all at once, between the two reads.
         for part in parts {
-            if after.size < self.status.size || !self.still_holds(buffer, part)? {
+            if after.size < self.status.size || !self.still_holds(part)? {
                 return Ok((content, Verdict::Torn));
             }
         }
         Ok((content, Verdict::Consistent))
     }
 
-    fn still_holds(&self, buffer: &mut Vec<u8>, part: &Part) -> io::Result<bool> {
-        let mut block = [0; 16 << 10];
-        for hole in &part.holes {
+    fn still_holds(&self, part: &Part) -> io::Result<bool> {
+        let Part { range, holes, .. } = part;
+        let _visit = (!range.is_empty()).then(|| Visit::new(&self.file, range));
+        let mut block = vec![0; (range.end - range.start).min(REREAD_BYTES) as usize];
+        for hole in holes {
             let mut data = self.next_data(hole.clone());
             while !data.is_empty() {
                 let read = cut::fill(Span(&self.file, data.clone()), &mut block)?;
@@ -246,7 +237,17 @@ impl<'a> OpenFile<'a> {
                 data = self.next_data(data.start + read as u64..hole.end);
             }
         }
-        Ok(self.read_around(None, buffer, &part.range, &part.holes)?.1 == part.digest)
+        let (mut sum, mut offset) = (Digest::new(CrcAlgorithm::Crc64Nvme), range.start);
+        for hole in holes.iter().chain([&(range.end..range.end)]) {
+            let mut data = Summed(Span(&self.file, offset..hole.start), &mut sum);
+            while !self.reader.report.is_stopped()
+                && let read @ 1.. = cut::fill(&mut data, &mut block)?
+            {
+                self.reader.report.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
+            }
+            offset = hole.end;
+        }
+        Ok(sum.finalize() == part.checksum)
     }
 }
 
@@ -259,7 +260,7 @@ enum Verdict {
 }
 
 /// Reads a range without moving the file's position, which threads share.
-struct Span<'f>(&'f File, Range<u64>);
+struct Span<'f>(&'f Medium, Range<u64>);
 
 impl Read for Span<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -271,13 +272,23 @@ impl Read for Span<'_> {
     }
 }
 
+/// Adds all that is read to a checksum.
+struct Summed<'s>(Span<'s>, &'s mut Digest);
+
+impl Read for Summed<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).inspect(|&read| self.1.update(&buffer[..read]))
+    }
+}
+
 /// It may lead elsewhere by the time it is read again. The session checks the bytes.
 struct FilePath(PathBuf);
 
 impl Reread for FilePath {
     fn reread(&self, offset: u64, len: usize) -> Option<Bytes> {
-        let file = File::from(inspect::open_file(rustix::fs::CWD, self.0.as_os_str().as_bytes(), true).ok()?);
-        let mut bytes = vec![0; len];
-        file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes.into())
+        let file = inspect::open_file(rustix::fs::CWD, self.0.as_os_str().as_bytes(), true).ok()?;
+        let status = Status::of(file.as_fd()).ok()?;
+        let (file, mut bytes) = (Medium::new(file.into(), &status).ok()?, vec![0; len]);
+        Span(&file, offset..offset + len as u64).read_exact(&mut bytes).ok().map(|()| bytes.into())
     }
 }

@@ -1,4 +1,4 @@
-//! Saves what a pipe that was named on the command line gives, as a file.
+//! Saves what a pipe or socket that was named on the command line gives, as a file.
 
 use std::{
     fs::File,
@@ -31,7 +31,12 @@ impl Pipes {
         wanted: Wanted,
     ) -> io::Result<Content> {
         let Wanted { folder, name, follows_symlink, old, .. } = wanted;
-        let file = File::from(inspect::open_file(folder.descriptor()?.as_fd(), &name, follows_symlink)?);
+        let directory = folder.descriptor()?;
+        let socket = inspect::inherited_socket(&Status::at(directory.as_fd(), &name, follows_symlink)?);
+        let is_socket = socket.is_some();
+        let file = File::from(
+            socket.map_or_else(|| inspect::open_file(directory.as_fd(), &name, follows_symlink), Ok)?,
+        );
         let identity = Status::of(file.as_fd())?.identity();
         let mut begun = self.0.lock();
         if begun.contains(&identity) {
@@ -39,13 +44,20 @@ impl Pipes {
         }
         begun.push(identity);
         drop(begun);
-        cut::read_to_end(reader.cutter, outbox, old, &mut Pipe { file, report: reader.report }, true)
+        cut::read_to_end(
+            reader.cutter,
+            outbox,
+            old,
+            &mut Pipe { file, is_socket, report: reader.report },
+            true,
+        )
     }
 }
 
 struct Pipe<'p> {
-    /// It doesn't block.
     file: File,
+    /// A socket is shared with whoever started us, so unlike a pipe it can't be made not to block.
+    is_socket: bool,
     report: &'p Report<'p>,
 }
 
@@ -55,6 +67,9 @@ impl Read for Pipe<'_> {
         while !self.report.is_stopped() {
             // A pipe that no writer has opened yet reads as ended, but `poll` doesn't report it.
             let is_ready = poll(&mut [PollFd::new(&self.file, PollFlags::IN)], Some(&PAUSE))? > 0;
+            if self.is_socket && !is_ready {
+                continue;
+            }
             match self.file.read(buffer) {
                 Ok(0) if !is_ready && pauses == PAUSES_FOR_A_WRITER => {
                     return Err(io::Error::other("no program writes to this pipe"));

@@ -29,14 +29,13 @@ use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::Key,
 };
+use cairn_source::filter::CACHE_FOLDER_NAME;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
 const INDEX: Envelope = Envelope { name: "file cache index", magic: *b"CRNF", version: 1 };
 const RECORD: Envelope = Envelope { name: "file cache record", magic: *b"CRNR", version: 1 };
 const NAME_PREFIX: &str = "trees-";
-/// It is left out of every snapshot, so it has a name that no folder of the user's would.
-const FOLDER_NAME: &str = "cairn-backup-cache";
 const ABANDONED_AFTER: Duration = Duration::from_secs(60 * 24 * 3600);
 const CHILD_BYTES: usize = 65;
 const LISTED_BYTES: usize = 12;
@@ -101,7 +100,7 @@ impl Block {
 
 /// The folder for all that backups cache, inside the one that the user chose.
 pub fn folder_in(cache_dir: &Path) -> PathBuf {
-    let (folder, former) = (cache_dir.join(FOLDER_NAME), cache_dir.join("backup"));
+    let (folder, former) = (cache_dir.join(CACHE_FOLDER_NAME), cache_dir.join("backup"));
     // Version 0.1 used that name. Left there, its keys would be backed up.
     if !folder.exists() && holds_only_a_cache(&former).is_ok_and(|holds| holds) {
         fs::rename(former, &folder).ok();

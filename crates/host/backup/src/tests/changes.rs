@@ -210,6 +210,8 @@ fn a_cold_ext4_is_read_in_far_fewer_requests_than_it_has_folders() {
     let requests = |rig: &super::rig::Rig| -> u64 {
         rig.run("awk '{ print $1 }' /sys/block/$(basename $(findmnt -no SOURCE $M))/stat").parse().unwrap()
     };
+    let device = fs::metadata(rig.host.path("")).unwrap().dev();
+    rig.host.trust = Some(Trust::new(vec![device], &rig.host.uptime));
     let before = requests(&rig);
     rig.host.back_up();
     let made = requests(&rig) - before;

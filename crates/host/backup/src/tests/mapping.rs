@@ -72,7 +72,7 @@ fn a_dirty_page_that_seems_old_after_a_clock_jump_hides_no_write() {
     page.change();
     let status = Status::of(file.as_fd()).unwrap();
     // This waits out the tick.
-    Clock::start().has_left(status.stamp.ctime);
+    Clock::default().has_left(status.stamp.ctime);
     let mut trust = Trust::default();
     trust.clock = Clock::after_a_jump();
     let is_vouched_for = trust.settle(&file, &status).writes_show;

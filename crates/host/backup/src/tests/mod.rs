@@ -12,6 +12,7 @@ mod rig;
 mod selecting;
 mod shapes;
 mod trusting;
+mod volumes;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -71,6 +72,7 @@ impl Destination for Store {
 struct Record {
     counters: Counters,
     flaws: Mutex<Vec<String>>,
+    left_out: Mutex<Vec<String>>,
     read: Mutex<Vec<String>>,
     /// Runs after a file's `stat`, and before its first read.
     on_open: Mutex<Option<Hook>>,
@@ -89,6 +91,10 @@ impl Observer for Record {
         self.flaws.lock().push(format!("{}: {flaw}", file_name(path)));
     }
 
+    fn left_out(&self, path: &Path, _: LeftOut) {
+        self.left_out.lock().push(file_name(path));
+    }
+
     fn reading(&self, path: &dyn Fn() -> PathBuf) {
         self.read.lock().push(file_name(&path()));
         self.on_open.lock().iter_mut().for_each(|hook| hook());
@@ -100,6 +106,7 @@ struct Outcome {
     /// Sorted file names.
     read: Vec<String>,
     flaws: Vec<String>,
+    left_out: Vec<String>,
     offered: u64,
     fetches: u64,
     /// The files and bytes that the snapshot's record would claim.
@@ -163,11 +170,10 @@ impl Host {
         (setup.bases, setup.days) = (Some(&bases), self.days);
         (setup.destination, setup.parent, setup.cache) =
             (Some(&self.store as _), self.parent, cache.as_ref());
-        setup.trust =
-            self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime, Duration::ZERO));
+        setup.trust = self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime));
         setup.level = self.level;
         let root = setup.run(|stages| source.read(stages, Some(self.cache.path()), 8))?;
-        self.uptime = setup.trust.record();
+        self.uptime = setup.trust.record().encode();
         cache.inspect(|cache| cache.tidy(root).unwrap());
         self.parent = Some(Parent { root, is_whole: true });
         let mut read = record.read.into_inner();
@@ -175,7 +181,14 @@ impl Host {
         let [offered, fetches] =
             [&self.store.offered, &self.store.fetches].map(|count| count.swap(0, Relaxed));
         let totals = (record.counters.files.load(Relaxed), record.counters.bytes.load(Relaxed));
-        Ok(Outcome { totals, read, flaws: record.flaws.into_inner(), offered, fetches })
+        Ok(Outcome {
+            totals,
+            read,
+            flaws: record.flaws.into_inner(),
+            left_out: record.left_out.into_inner(),
+            offered,
+            fetches,
+        })
     }
 
     fn chunk(&self, reference: ChunkRef) -> Chunk {

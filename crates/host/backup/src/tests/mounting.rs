@@ -120,3 +120,28 @@ fn a_mount_that_falls_silent_after_it_was_entered_is_found_and_then_named() {
     let flaws = host.try_back_up(&source).unwrap().flaws;
     assert!(flaws.len() == 1 && flaws[0].contains("doesn't answer"), "{flaws:?}");
 }
+
+#[test]
+fn the_kernels_mounts_are_left_out_unless_named_and_what_they_hide_is_named_once() {
+    let Some(mut rig) = Rig::with("mount") else { return };
+    rig.run("mount -t tmpfs x $M; mkdir $M/proc $M/site; touch $M/site/page");
+    rig.host.back_up();
+    rig.run("mount -t proc x $M/proc; mount -t sysfs x $M/site");
+    let outcome = rig.host.back_up();
+    assert!(outcome.flaws.is_empty() && outcome.left_out == ["site"]);
+    assert_eq!(rig.host.saved_names(), ["proc", "site"]);
+    assert!(rig.host.back_up().left_out.is_empty());
+    rig.host.back_up_only(&["", "proc/version"], Filter::default());
+    assert_eq!(rig.host.saved_names(), ["proc", "proc/version", "site"]);
+}
+
+#[test]
+fn asking_for_the_device_of_a_silent_or_dead_mount_fails_in_time() {
+    let host = Host::new();
+    let Some(mut share) = Share::in_source_of(&host) else { return };
+    for _ in ["silent", "dead"] {
+        let mounts = Mounts::read(Duration::from_millis(500));
+        assert!(mounts.device_of(&host.path("share/inner")).is_err());
+        share.kill();
+    }
+}

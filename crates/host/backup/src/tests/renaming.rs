@@ -113,7 +113,7 @@ fn a_folder_is_never_taken_for_its_twin_on_another_disk() {
         "truncate -s 8M 1.img; mkfs.ext4 -q -b 1024 -I 256 1.img; mount -o loop 1.img $M; mkdir $M/x; \
          yes | head -c 900 > $M/x/file; unmount; cp 1.img 2.img; \
          printf twin | dd of=2.img bs=1024 conv=notrunc seek=$(debugfs -R 'bmap x/file 0' 2.img); \
-         mount -t tmpfs none $M; mkdir $M/1 $M/2; mount -o loop 1.img $M/1; mount -o loop 2.img $M/2",
+         mount -t tmpfs none $M; mkdir $M/1 $M/2; mount -o loop 1.img $M/1; mount -o loop 2.img $M/2; warm",
     );
     let host = &mut rig.host;
     host.back_up_only(&["1", "2/lost+found"], Filter::default());

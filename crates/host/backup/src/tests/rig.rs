@@ -29,10 +29,12 @@ impl Rig {
     }
 
     /// `$M` is the mount point. `unmount` waits for it, since a process that another test is just starting has
-    /// a copy of every open descriptor.
+    /// a copy of every open descriptor. `warm` caches its files, since in a container a new file that isn't cached gets
+    /// no stamp.
     pub fn run(&self, script: &str) -> String {
         let unmount = "unmount() { timeout 60 sh -c \"until umount $M; do sleep 0.1; done\"; }";
-        let script = format!("M='{}'; {unmount}; {script}", self.host.source.path().display());
+        let warm = "warm() { find $M -type f -exec cat {} + >/dev/null; }";
+        let script = format!("M='{}'; {unmount}; {warm}; {script}", self.host.source.path().display());
         shell(self.work.path(), &script).unwrap_or_else(|| panic!("{script} failed"))
     }
 }

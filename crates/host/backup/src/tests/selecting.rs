@@ -113,3 +113,15 @@ fn a_hundred_thousand_paths_are_taken() {
     paths.push(host.path("there"));
     assert_eq!(Source::files(&paths, Filter::default()).unwrap().paths.len(), paths.len());
 }
+
+#[test]
+fn a_tagged_folder_is_named_on_the_night_that_it_drops_out() {
+    let mut host = host_with(&["site/page"]);
+    let skipping = || Filter { skip_caches: true, ..Filter::default() };
+    assert!(host.back_up_only(&[""], skipping()).left_out.is_empty());
+    for folder in ["site", "new"] {
+        host.write(&format!("{folder}/CACHEDIR.TAG"), "Signature: 8a477f597d28d172789f06886806bc55\n");
+        assert_eq!(host.back_up_only(&[""], skipping()).left_out, [folder]);
+    }
+    assert!(host.back_up_only(&[""], skipping()).left_out.is_empty());
+}

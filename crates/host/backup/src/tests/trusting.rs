@@ -51,7 +51,7 @@ fn an_overwrite_whose_ctime_a_crash_lost_is_saved() {
     rig.run("sync -f $M");
     rig.host.back_up();
     let ctime = rig.run("stat -c %z $M/file");
-    rig.run("xfs_io -x -c 'pwrite 0 100' -c fdatasync -c shutdown $M/file; unmount; mount image $M");
+    rig.run("xfs_io -x -c 'pwrite 0 100' -c fdatasync -c shutdown $M/file; unmount; mount image $M; warm");
     assert_eq!(rig.run("stat -c %z $M/file"), ctime);
     assert_eq!(rig.host.back_up().read, ["file"]);
     rig.host.assert_saved();
@@ -63,11 +63,11 @@ fn a_restart_has_every_file_read_once_unless_the_user_vouches() {
     let mut host = Host::new();
     host.write("file", [1; 5000]);
     host.back_up();
-    host.trust = Some(Trust::new(Vec::new(), b"another boot", Duration::ZERO));
+    host.trust = Some(Trust::new(Vec::new(), b"another boot"));
     assert_eq!(host.back_up().read, ["file"]);
     assert!(host.back_up().read.is_empty());
     let device = fs::metadata(host.path("file")).unwrap().dev();
-    host.trust = Some(Trust::new(vec![device], b"another boot", Duration::ZERO));
+    host.trust = Some(Trust::new(vec![device], b"another boot"));
     assert!(host.back_up().read.is_empty());
 }
 

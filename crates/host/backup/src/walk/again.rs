@@ -52,7 +52,7 @@ impl<'a> Worker<'_, 'a> {
                     self.moves.note_escape(folder, name, hint.inode);
                     Verdict::Settled(None)
                 }
-                Some(Sight::LeftOut) | None => Verdict::Settled(None),
+                Some(Sight::LeftOut | Sight::Own) | None => Verdict::Settled(None),
             };
         };
         let old_inode =
@@ -72,7 +72,7 @@ impl<'a> Worker<'_, 'a> {
                 return Verdict::Settled(self.judge_departure(folder, old, old_inode));
             }
             Sight::Gone => return self.keep_for_now(site, old),
-            Sight::LeftOut | Sight::MountPoint(_) => return Verdict::Settled(Some(old)),
+            Sight::LeftOut | Sight::Own | Sight::MountPoint(_) => return Verdict::Settled(Some(old)),
         };
         match self.is_the_same(&old, old_inode, &seen.status) {
             true if way.is_some_and(|must| must || self.moves.has_changed(&seen.status)) => {

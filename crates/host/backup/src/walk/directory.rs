@@ -15,6 +15,7 @@ use rustix::{
 use super::{
     again::Verdict,
     assembly::{Assembly, OpenRun, Target},
+    forerunner::listing_of,
     job::{Found, Job, SMALL_FILE_BYTES, Slot},
     listing::{Listing, Name},
     looks::Look,
@@ -25,8 +26,9 @@ use super::{
     sight::{Seen, Sight, Site},
     worker::Worker,
 };
-use crate::{access, folder::Folder};
+use crate::{access, folder::Folder, report::LeftOut};
 use cairn_source::{
+    filter::CACHE_TAG_NAME,
     inspect::{self, Status},
     patterns::Progress,
 };
@@ -80,6 +82,9 @@ impl<'a> Worker<'_, 'a> {
                 _ => (Page::default(), false),
             })
         })?;
+        let below = above.map(|above| above.ground()).unwrap_or_default();
+        let ground = self.stages.trust.folder(&below, name, folder.descriptor()?.as_fd(), &folder.status);
+        folder.ground.get_or_init(|| ground);
         // Opening an automounter's folder leads to the file system that it then mounts.
         if folder.status.device == before.device && folder.status.stamp.inode != before.stamp.inode {
             if let Some(above) = above {
@@ -112,12 +117,11 @@ impl<'a> Worker<'_, 'a> {
                 }
             };
         let (folder, status) = (&opened.folder, opened.folder.status);
-        let is_unchanged = |old: &Entry| {
-            let open = folder.descriptor();
-            open.is_ok_and(|open| {
-                self.stages.trust.within(open.as_fd(), &status).is_unchanged(b".", &status, old)
-            })
-        };
+        if !opened.is_listed && standing.selection.is_none() {
+            let reason = if standing.is_wanted { LeftOut::Tagged } else { LeftOut::Mounted };
+            self.note_left_out(&above, &name, old_top, reason);
+        }
+        let is_unchanged = |old: &Entry| self.stages.trust.is_unchanged(&folder.ground(), &status, old);
         let (xattrs, stamped) = match old.filter(is_unchanged) {
             Some(old) => (old.xattrs, true),
             None => self.read_xattrs(&above, &name, &status, standing.is_wanted, || {
@@ -134,6 +138,17 @@ impl<'a> Worker<'_, 'a> {
         self.note_folder_saved(&above, &name, folder, stamped, old_top.is_none());
         let target = Target::Entry(slot, Box::new(move |kind| status.entry(name, kind, xattrs, stamped)));
         self.begin(opened, standing, progress, old_top, target);
+    }
+
+    /// Names a folder on the night when its content drops out. `old` is its listing in the parent snapshot.
+    fn note_left_out(&self, above: &Folder, name: &[u8], old: Option<ChunkRef>, reason: LeftOut) {
+        let mut listing = OldListing::new(old);
+        let mut saved = std::iter::from_fn(|| listing.pop(self.old_trees));
+        let is_new_cache = old.is_none() && reason == LeftOut::Tagged;
+        if self.moves.look == Look::First && (is_new_cache || saved.any(|entry| entry.name != CACHE_TAG_NAME))
+        {
+            self.stages.report.observer.left_out(&above.path_of(name), reason);
+        }
     }
 
     fn note_folder_saved(
@@ -223,7 +238,7 @@ impl<'a> Worker<'_, 'a> {
         self.stages.parent.doubt_lost_files(names.iter_mut().filter_map(|name| name.old.as_mut()));
         let (mut jobs, mut unread_files, mut unread_bytes) = (Vec::new(), 0, 0);
         self.read_ahead.before_examining(site.folder.status.device, names.iter().map(|name| name.hint.inode));
-        let trust = self.stages.trust.within(site.directory, &site.folder.status);
+        let (trust, above) = (self.stages.trust, site.folder.ground());
         for Name { name, hint, old, similar } in names {
             let seen = match self.see(site, &name, hint) {
                 Sight::Seen(seen) => seen,
@@ -232,19 +247,30 @@ impl<'a> Worker<'_, 'a> {
                     self.moves.note_escape(site.folder, &name, hint.inode);
                     continue;
                 }
+                Sight::Own => {
+                    self.note_left_out(site.folder, &name, old.as_ref().and_then(listing_of), LeftOut::Own);
+                    continue;
+                }
                 Sight::MountPoint(entry) => {
+                    self.note_left_out(
+                        site.folder,
+                        &name,
+                        old.as_ref().and_then(listing_of),
+                        LeftOut::Mounted,
+                    );
                     run.push(Some(entry));
                     continue;
                 }
             };
             let status = &seen.status;
             let is_file = status.file_type == FileType::RegularFile || is_stream(&seen);
-            let is_unchanged = status.file_type != FileType::Directory
-                && !is_stream(&seen)
-                && old.as_ref().is_some_and(|old| {
-                    trust.is_unchanged(&name, status, old)
-                        && !self.stages.cutter.is_exposed(old, || access::is_public_entry(site.folder, old))
-                });
+            // A new file's volume must be recorded too.
+            let ground = (status.file_type != FileType::Directory && !is_stream(&seen))
+                .then(|| trust.file(&above, &name, site.directory, status));
+            let is_unchanged = old.as_ref().zip(ground).is_some_and(|(old, ground)| {
+                trust.is_unchanged(&ground, status, old)
+                    && !self.stages.cutter.is_exposed(old, || access::is_public_entry(site.folder, old))
+            });
             if is_unchanged || (is_file && self.stages.only_counts()) {
                 unread_files += u64::from(is_file);
                 unread_bytes += if is_file { status.size } else { 0 };
@@ -292,7 +318,9 @@ impl<'a> Worker<'_, 'a> {
                 let progress = patterns.map(|patterns| patterns.enter(site.progress, &found.name));
                 return Some(Job::Directory(run.reserve(), Box::new(found), progress.unwrap_or_default()));
             }
-            FileType::Fifo if is_stream => return Some(Job::Pipe(run.reserve(), Box::new(found))),
+            FileType::Fifo | FileType::Socket if is_stream => {
+                return Some(Job::Pipe(run.reserve(), Box::new(found)));
+            }
             FileType::RegularFile if status.size <= SMALL_FILE_BYTES => self.read_small_file(found),
             kind if kind == FileType::RegularFile || is_stream => {
                 return Some(Job::BigFile(run.reserve(), Box::new(found)));
@@ -308,5 +336,7 @@ type Run<'a> = OpenRun<Box<Listing<'a>>>;
 
 /// Whoever names a volume or a pipe means its content.
 fn is_stream(Seen { standing, status }: &Seen) -> bool {
-    standing.is_named() && matches!(status.file_type, FileType::BlockDevice | FileType::Fifo)
+    standing.is_named()
+        && (matches!(status.file_type, FileType::BlockDevice | FileType::Fifo)
+            || inspect::inherited_socket(status).is_some())
 }

@@ -59,7 +59,7 @@ impl<'a> Worker<'_, 'a> {
     }
 
     fn finish(&mut self, found: &Found, file: &OpenFile<'a>, parts: io::Result<Vec<Part>>) -> Option<Entry> {
-        let entry = file.finish(&mut self.outbox, &mut self.buffer, parts);
+        let entry = file.finish(&mut self.outbox, parts);
         match &entry {
             Some(entry) => self.note_saved(&found.folder, file.status(), entry),
             None => drop(self.moves.note_flaw(&found.folder, &found.name)),

@@ -22,7 +22,7 @@ use super::{job::Found, looks::Look, worker::Worker};
 use crate::{folder::Folder, store::Namesake};
 use cairn_source::inspect::Status;
 
-fn listing_of(entry: &Entry) -> Option<ChunkRef> {
+pub fn listing_of(entry: &Entry) -> Option<ChunkRef> {
     if let Kind::Directory(listing) = entry.kind { Some(listing) } else { None }
 }
 

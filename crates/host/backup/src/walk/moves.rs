@@ -1,6 +1,6 @@
 //! What the looks of one pass remember about folders that change and files that move.
 //!
-//! It holds nothing about a tree that is still. Each table has a limit, beyond which looks cost more or a moved
+//! It holds nothing about a local tree that is still. Each table has a limit, beyond which looks cost more or a moved
 //! file is saved under both its names.
 
 use std::{
@@ -12,7 +12,7 @@ use std::{
 
 use cairn_format::tree::{Stamp, Time};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     looks::{Look, Outcome},
@@ -23,6 +23,8 @@ use cairn_source::inspect::Status;
 
 /// At most some 6 MB for each table. It just fills a hash table of a power of two.
 const MOST_ROWS: usize = 114_000;
+/// Some 18 MB. Any further folders of file servers are judged by this machine's clock.
+const MOST_SERVED_FOLDERS: usize = 1_800_000;
 /// How many paths are kept to be named.
 const MOST_PATHS: usize = 1000;
 /// A short-lived file can slip away a few times, since each new one may get the same inode.
@@ -48,7 +50,10 @@ pub struct Moves {
 struct State {
     /// The folders that changed during the pass, each with its stamp if it held still while it was last read.
     changed: Table<Identity, Option<Stamp>>,
-    /// Those folders and the ones above them, each with whether one of them lies below it.
+    /// The devices whose clocks can't be compared with ours, and a hash of each of their folders as it was listed.
+    servers: FxHashSet<u64>,
+    served: FxHashSet<u64>,
+    /// The changed folders and the ones above them, each with whether one of them lies below it.
     ways: Table<Place, bool>,
     /// The inodes of the entries that were saved without a stamp.
     unstamped: Table<Place, u64>,
@@ -142,10 +147,32 @@ impl Moves {
         self.hasher.hash_one((folder.status.identity(), name))
     }
 
+    fn version(&self, status: &Status) -> u64 {
+        let Time { seconds, nanoseconds } = status.stamp.ctime;
+        self.hasher.hash_one((status.identity(), seconds, nanoseconds))
+    }
+
+    /// A server's ctime doesn't tell whether a change came before this look or in it. So only a later look that finds
+    /// every such folder as it was listed proves that nothing is missing. Returns whether that is how it is judged.
+    fn note_served(&self, folder: &Folder) -> bool {
+        let mut state = self.state.lock();
+        let has_room = state.served.len() < MOST_SERVED_FOLDERS;
+        if has_room {
+            state.servers.insert(folder.status.device);
+            state.served.insert(self.version(&folder.status));
+            state.outcome.was_disturbed = true;
+        }
+        has_room
+    }
+
     /// Whether the folder may hold other names than the last look saved.
     pub fn has_changed(&self, status: &Status) -> bool {
-        match self.state.lock().changed.rows.get(&status.identity()) {
+        let state = self.state.lock();
+        match state.changed.rows.get(&status.identity()) {
             Some(stamp) => *stamp != Some(status.stamp),
+            None if state.servers.contains(&status.device) && state.served.len() < MOST_SERVED_FOLDERS => {
+                !state.served.contains(&self.version(status))
+            }
             None => self.pass_start.may_precede(status.stamp.ctime),
         }
     }
@@ -153,7 +180,11 @@ impl Moves {
     /// `held_still` says that the listing is sure to be whole, and that any later change will move the ctime.
     pub fn note_listed(&self, folder: &Folder, held_still: bool) {
         let Stamp { ctime, .. } = folder.status.stamp;
-        if self.pass_start.may_precede(ctime) || !held_still {
+        if folder.ground().has_foreign_clock() && self.note_served(folder) {
+            if self.look != Look::First || !held_still {
+                self.note_change(folder, held_still.then_some(folder.status.stamp), true);
+            }
+        } else if self.pass_start.may_precede(ctime) || !held_still {
             let is_disturbing = !held_still || self.look_start.may_precede(ctime);
             self.note_change(folder, held_still.then_some(folder.status.stamp), is_disturbing);
         } else if self.look != Look::First
@@ -305,4 +336,29 @@ impl Moves {
             row.map(|row| row.insert_entry(None));
         }
     }
+}
+
+#[test]
+fn a_servers_folder_is_compared_with_itself_and_not_with_our_clock() {
+    use std::{os::unix::ffi::OsStrExt, thread::sleep, time::Duration};
+
+    let share = tempfile::tempdir().unwrap();
+    // A folder without a ground counts as a server's.
+    let open = || {
+        Folder::open(None, share.path().as_os_str().as_bytes(), rustix::fs::OFlags::RDONLY, |_| Ok(()))
+            .unwrap()
+            .0
+    };
+    let before = open();
+    sleep(Duration::from_millis(30));
+    std::fs::write(share.path().join("mail"), "").unwrap();
+    sleep(Duration::from_millis(30));
+    // By our clock, both states now date from before the pass.
+    let (after, mut moves) = (open(), Moves::new());
+    moves.note_listed(&before, true);
+    assert!(moves.outcome().was_disturbed);
+    moves.begin(Look::Sweep);
+    assert!(!moves.has_changed(&before.status) && moves.has_changed(&after.status));
+    moves.note_listed(&after, true);
+    assert!(moves.outcome().was_disturbed && !moves.has_changed(&after.status));
 }

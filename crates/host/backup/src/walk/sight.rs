@@ -12,7 +12,7 @@ use rustix::fs::FileType;
 
 use super::{names::Hint, scope::Standing, worker::Worker};
 use crate::folder::Folder;
-use cairn_source::{inspect::Status, patterns::Progress};
+use cairn_source::{filter::is_cairns_own, inspect::Status, patterns::Progress};
 
 const BTRFS_MAGIC: u32 = 0x9123_683e;
 /// The inode of a subvolume's root, and that of the empty folder which stands for one in a snapshot.
@@ -33,6 +33,8 @@ pub enum Sight<'a> {
     Seen(Seen<'a>),
     /// It is excluded, or was reported as unreadable.
     LeftOut,
+    /// It is a cache of Cairn's, or holds a node's shards.
+    Own,
     Gone,
     /// The empty folder that stands for a mount which isn't entered.
     MountPoint(Entry),
@@ -76,6 +78,11 @@ impl<'a> Worker<'_, 'a> {
         if is_optional && is_excluded {
             return Ok(Sight::LeftOut);
         }
+        let is_kept_out = mount.as_ref().is_some_and(|mount| mount.is_left_out);
+        if is_optional && is_kept_out {
+            let entry = (is_folder == Some(true)).then(|| self.mount_point(site, name));
+            return Ok(entry.map_or(Sight::LeftOut, Sight::MountPoint));
+        }
         if let Some(mount) = mount.as_ref().filter(|mount| mount.has_server) {
             if is_optional && filter.one_file_system && is_folder == Some(true) {
                 return Ok(Sight::MountPoint(self.mount_point(site, name)));
@@ -92,9 +99,11 @@ impl<'a> Worker<'_, 'a> {
             status => status?,
         };
         let is_folder = status.file_type == FileType::Directory;
-        if rules.exclude(is_folder) || self.scope.own_cache == Some(status.identity()) {
+        let is_own = self.scope.own_cache == Some(status.identity())
+            || is_cairns_own(site.directory, name, status.file_type);
+        if rules.exclude(is_folder) || is_own || is_kept_out {
             if is_optional {
-                return Ok(Sight::LeftOut);
+                return Ok(if is_own { Sight::Own } else { Sight::LeftOut });
             }
             standing = standing.excluded();
         }

@@ -11,6 +11,7 @@ mod path;
 mod pin;
 mod scope;
 mod tar;
+mod views;
 mod walk;
 
 use cairn_client::ChunkReader;
@@ -30,6 +31,7 @@ pub use self::{
     path::SnapshotPath,
     pin::{Choice, Pinned},
     scope::{Role, Scope},
+    views::View,
     walk::{Depth, Step, Walk},
 };
 

@@ -1,8 +1,11 @@
 //! A walk in the order of names that reads ahead.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use cairn_core::{Error, Result};
@@ -51,6 +54,8 @@ pub struct Walk {
     folder: SnapshotPath,
     /// The folder that the last step was the entry of.
     entering: Option<Vec<u8>>,
+    /// The folders that seem empty.
+    hollow: HashSet<SnapshotPath>,
     _reading: Task<()>,
 }
 
@@ -103,17 +108,38 @@ impl Walk {
     fn start(tree: &Tree, folder: SnapshotPath, frontier: Frontier) -> Self {
         let (send, lots) = mpsc::channel(LOTS_AHEAD);
         let reading = tree.env.spawn(read_ahead(tree.clone(), frontier, send));
-        Self { lots, steps: Vec::new().into_iter(), folder, entering: None, _reading: reading }
+        Self {
+            lots,
+            steps: Vec::new().into_iter(),
+            folder,
+            entering: None,
+            hollow: HashSet::new(),
+            _reading: reading,
+        }
+    }
+
+    /// Has these folders seem empty.
+    pub fn without_contents_of(self, folders: impl Iterator<Item = SnapshotPath>) -> Self {
+        Self { hollow: folders.collect(), ..self }
     }
 
     /// Fails only if the cluster can't be asked. Damage is a step.
     pub async fn next(&mut self) -> Result<Option<Step>> {
+        // How many folders deep the walk is in one that is to seem empty.
+        let mut hidden = 0;
         if let Some(name) = self.entering.take() {
             self.folder.push(&name);
+            hidden = usize::from(self.hollow.contains(&self.folder));
         }
         loop {
             let step = self.steps.next();
             match &step {
+                Some(step) if hidden > usize::from(matches!(step, Step::Leave)) => {
+                    hidden +=
+                        usize::from(matches!(step, Step::Entry(Entry { kind: Kind::Directory(_), .. })));
+                    hidden -= usize::from(matches!(step, Step::Leave));
+                    continue;
+                }
                 Some(Step::Entry(Entry { name, kind: Kind::Directory(_), .. })) => {
                     self.entering = Some(name.clone())
                 }

@@ -32,13 +32,15 @@ use std::{
 use cairn_core::{Context, Error, ErrorKind, Result, ensure, error};
 
 use self::{durable::Kernel, pool::Pool, target::Target};
-use crate::read::{Depth, Scope, SnapshotPath, Tree, Walk};
+use crate::read::{Depth, Scope, SnapshotPath, Tree, View, Walk};
 
 pub struct Request<'a> {
     /// The paths that the backup was given.
     pub backed_up: &'a [SnapshotPath],
     /// None means the whole snapshot.
     pub chosen: &'a [SnapshotPath],
+    /// Mount points that are made, and left empty.
+    pub views: &'a [View],
     pub target: &'a Path,
     /// Without syncs, a power cut may leave short files under their real names.
     pub syncs: bool,
@@ -70,11 +72,12 @@ pub struct Problem {
 /// It carries on past whatever it passes to `report`, so it has succeeded only if that was never called.
 pub async fn restore(
     tree: &Tree,
-    Request { backed_up, chosen, target, syncs }: Request<'_>,
+    Request { backed_up, chosen, views, target, syncs }: Request<'_>,
     progress: Arc<Progress>,
     report: impl FnMut(Problem),
 ) -> Result<()> {
-    let steps = source::steps(Walk::selected(tree, chosen, Depth::Content).await?);
+    let walk = Walk::selected(tree, chosen, Depth::Content).await?;
+    let steps = source::steps(walk.without_contents_of(views.iter().map(|view| view.path.clone())));
     let pool = Target::open(target, tree.env.random(), syncs.then(|| Arc::new(Kernel) as _))
         .and_then(|opened| Pool::new(tree.clone(), opened, progress))
         .context(|| format!("can't restore into {target:?}"))?;

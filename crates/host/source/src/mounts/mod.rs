@@ -1,8 +1,9 @@
-//! Finds mount points without touching them, and makes sure that one answers before the walk enters it.
+//! Finds mount points without touching them, says what [`Role`] each has, and makes sure that one answers before the walk enters it.
 //!
 //! A system call on a file system whose server is silent blocks for ever, and can't be cancelled. So the first
 //! calls are made by a [`probe`].
 
+mod table;
 mod watch;
 
 use std::{
@@ -10,7 +11,7 @@ use std::{
     fs, io,
     os::{
         fd::{AsRawFd, BorrowedFd, OwnedFd},
-        unix::ffi::OsStrExt,
+        unix::{ffi::OsStrExt, fs::MetadataExt},
     },
     path::{Path, PathBuf},
     sync::{
@@ -27,24 +28,20 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
 
+pub use self::table::{Role, Table};
+
 /// Enough for a server's disks to spin up, or for an automounter to do its work.
 pub const PATIENCE: Duration = Duration::from_secs(15);
 /// A mount that has answered before gets this many times as long, since the pass must start again without it.
 const PATIENCE_ONCE_ENTERED: u32 = 4;
-/// File systems that wait for no server. Any other is asked first.
-#[rustfmt::skip]
-const LOCAL_TYPES: &[&str] = &[
-    "bcachefs", "binfmt_misc", "bpf", "btrfs", "cgroup", "cgroup2", "configfs", "debugfs", "devpts", "devtmpfs",
-    "efivarfs", "erofs", "exfat", "ext2", "ext3", "ext4", "f2fs", "fusectl", "hugetlbfs", "mqueue", "nsfs",
-    "overlay", "proc", "pstore", "ramfs", "securityfs", "selinuxfs", "squashfs", "sysfs", "tmpfs", "tracefs",
-    "vfat", "xfs", "zfs",
-];
 
-/// The mount table as it was when the backup began. It is empty where `/proc` isn't mounted.
+/// The mount table as it was when the backup began.
 pub struct Mounts {
     /// The last name of each mount point. It rules out nearly every name at no cost.
     names: FxHashSet<Vec<u8>>,
-    points: FxHashMap<PathBuf, Point>,
+    table: Table,
+    /// The mount points that have a server.
+    served: FxHashSet<PathBuf>,
     /// Whether any of them has a server.
     pub has_servers: bool,
     pub patience: Duration,
@@ -55,46 +52,41 @@ pub struct Mounts {
     fallen: AtomicU32,
 }
 
-/// All the mounts at one path.
-#[derive(Default)]
-struct Point {
-    /// The ids of the mounts that they lie on.
-    parents: Vec<u64>,
-    has_server: bool,
-}
-
 pub struct Mount {
     pub path: PathBuf,
     pub has_server: bool,
+    /// Whether a backup keeps out of it unless it is named.
+    pub is_left_out: bool,
 }
 
 impl Mounts {
     pub fn read(patience: Duration) -> Self {
-        Self::parse(&fs::read("/proc/thread-self/mountinfo").unwrap_or_default(), patience)
+        let table = Table::read();
+        let points = || table.rows().iter();
+        let names = points().filter_map(|row| Some(row.point.file_name()?.as_bytes().to_vec())).collect();
+        let served: FxHashSet<_> =
+            points().filter(|row| row.has_server()).map(|row| row.point.clone()).collect();
+        let (entered, silent, fallen) = Default::default();
+        Self { names, table, has_servers: !served.is_empty(), served, patience, entered, silent, fallen }
     }
 
-    /// The format is that of proc_pid_mountinfo(5).
-    fn parse(table: &[u8], patience: Duration) -> Self {
-        let (names, points, entered, silent, fallen) = Default::default();
-        let mut mounts = Self { names, points, has_servers: false, patience, entered, silent, fallen };
-        for line in table.split(|&byte| byte == b'\n') {
-            let mut fields = line.split(|&byte| byte == b' ');
-            let (Some(parent), Some(path)) = (fields.nth(1).and_then(number), fields.nth(2)) else {
-                continue;
-            };
-            let kind = fields.skip_while(|field| field != b"-").nth(1).unwrap_or_default();
-            let path = PathBuf::from(OsStr::from_bytes(&unescape(path)));
-            mounts.names.extend(path.file_name().map(|name| name.as_bytes().to_vec()));
-            let point = mounts.points.entry(path).or_default();
-            point.parents.push(parent);
-            point.has_server |= !LOCAL_TYPES.iter().any(|local| local.as_bytes() == kind);
-            mounts.has_servers |= point.has_server;
-        }
-        mounts
+    /// The mounts at, above and below the `named` paths, in order.
+    pub fn roles(&self, named: &[PathBuf]) -> Vec<(PathBuf, Role)> {
+        self.table.roles(named)
     }
 
     pub fn is_on_a_server(&self, path: &Path) -> bool {
-        path.ancestors().any(|above| self.points.get(above).is_some_and(|point| point.has_server))
+        path.ancestors().any(|above| self.served.contains(above))
+    }
+
+    /// The device of the file system that holds `path`. A silent one is waited for only once in a backup.
+    pub fn device_of(&self, path: &Path) -> io::Result<u64> {
+        let path = std::path::absolute(path)?;
+        if self.has_servers {
+            let point = path.ancestors().find(|above| self.served.contains(*above)).unwrap_or(&path);
+            self.ensure_answers(CWD, path.as_os_str().as_bytes(), point)?;
+        }
+        Ok(fs::metadata(path)?.dev())
     }
 
     /// What is mounted on `name`.
@@ -105,11 +97,12 @@ impl Mounts {
         let descriptor = directory.as_raw_fd();
         let path =
             fs::read_link(format!("/proc/thread-self/fd/{descriptor}")).ok()?.join(OsStr::from_bytes(name));
-        let point = self.points.get(&path)?;
         // The table also lists mounts that a later one, further up, has hidden.
         let about = fs::read_to_string(format!("/proc/thread-self/fdinfo/{descriptor}")).ok()?;
-        let id = about.lines().find_map(|line| number(line.strip_prefix("mnt_id:")?.trim().as_bytes()))?;
-        point.parents.contains(&id).then_some(Mount { path, has_server: point.has_server })
+        let id =
+            about.lines().find_map(|line| table::number(line.strip_prefix("mnt_id:")?.trim().as_bytes()))?;
+        let is_left_out = matches!(self.table.on(id, &path)?.role(), Role::Kernel | Role::Cairn);
+        Some(Mount { has_server: self.served.contains(&path), is_left_out, path })
     }
 
     /// Fails if the file system that `name` leads to doesn't answer. An answer that is an error will do.
@@ -171,31 +164,4 @@ fn silence() -> io::Error {
 
 fn c_string(path: &Path) -> Option<CString> {
     CString::new(path.as_os_str().as_bytes()).ok()
-}
-
-fn number(text: &[u8]) -> Option<u64> {
-    str::from_utf8(text).ok()?.parse().ok()
-}
-
-/// The kernel writes a space, a tab, a newline and a backslash in octal, as in `\040`.
-fn unescape(mut text: &[u8]) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    while let [first, rest @ ..] = text {
-        let octal = rest.get(..3).filter(|_| *first == b'\\');
-        let escaped = octal.and_then(|digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok());
-        bytes.push(escaped.unwrap_or(*first));
-        text = &rest[if escaped.is_some() { 3 } else { 0 }..];
-    }
-    bytes
-}
-
-#[test]
-fn the_table_is_read_with_its_escapes_and_optional_fields() {
-    let table = b"21 1 8:1 / / rw - ext4 /dev/sda1 rw\n\
-        30 21 0:40 / /mnt/a\\040b\\134 rw shared:5 master:1 - autofs systemd-1 rw\n\
-        31 30 8:2 /sub /mnt/a\\040b\\134 rw - xfs /dev/sdb rw\nnonsense\n";
-    let mounts = Mounts::parse(table, PATIENCE);
-    let point = &mounts.points[Path::new("/mnt/a b\\")];
-    assert!(point.has_server && point.parents == [21, 30] && mounts.names.contains(&b"a b\\"[..]));
-    assert!(!mounts.points[Path::new("/")].has_server && mounts.points.len() == 2);
 }

@@ -24,14 +24,16 @@ pub struct Clock {
     start_tick: i128,
 }
 
-impl Clock {
-    pub fn start() -> Self {
+impl Default for Clock {
+    fn default() -> Self {
         Self { start: now(ClockId::Realtime), start_tick: now(ClockId::RealtimeCoarse) }
     }
+}
 
+impl Clock {
     /// For tests: every file seems hours old.
     pub fn after_a_jump() -> Self {
-        let Self { start, start_tick } = Self::start();
+        let Self { start, start_tick } = Self::default();
         Self { start: start + 2 * LONGEST_DIRTY, start_tick: start_tick + 2 * LONGEST_DIRTY }
     }
 
@@ -52,14 +54,24 @@ impl Clock {
         next_stamp <= now(ClockId::RealtimeCoarse)
     }
 
+    pub fn is_after(&self, ctime: Time) -> bool {
+        nanoseconds(ctime) < self.start_tick
+    }
+
     /// Whether pages that were written at `ctime` are likely not to have been written back yet.
     pub fn is_recent(&self, ctime: Time) -> bool {
         nanoseconds(ctime) + LONGEST_DIRTY > self.start
     }
 
-    /// Whether a write that began at `ctime` may still be on its way to the disk.
+    /// Whether a write that began at `ctime` may still be on its way to a healthy disk.
     pub fn is_fresh(&self, ctime: Time) -> bool {
         nanoseconds(ctime) + LONGEST_WRITE > self.start
+    }
+
+    /// Whether `ctime` dates from before this clock was set back. A later write would have to hit its very
+    /// nanosecond to stay hidden.
+    pub fn is_far_behind(&self, ctime: Time) -> bool {
+        resolution(ctime) < MILLISECOND && nanoseconds(ctime) > now(ClockId::Realtime) + LONGEST_WRITE
     }
 }
 
@@ -86,7 +98,7 @@ fn resolution(time: Time) -> i128 {
 
 #[test]
 fn a_ctime_vouches_only_once_its_tick_is_over() {
-    let clock = Clock::start();
+    let clock = Clock::default();
     let seconds = (clock.start / SECOND) as i64;
     assert!(clock.has_left(Time { seconds, nanoseconds: 1 }) || clock.start % SECOND < 2);
     assert!(clock.has_left(Time { seconds: seconds - 3, nanoseconds: 0 }));

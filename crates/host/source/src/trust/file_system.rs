@@ -2,11 +2,11 @@
 
 use std::os::fd::BorrowedFd;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum FileSystem {
     /// Only this kernel writes to it. It may overwrite a file's bytes before it saves the new ctime, and it
-    /// has a folder for each mount under `/sys/fs/NAME` if there is a name here.
-    Local(Option<&'static str>),
+    /// has a folder for each mount under `/sys/fs/NAME`.
+    Local(&'static str),
     /// It commits bytes and timestamps together, but has missed the data of fresh files when asked for holes.
     Zfs,
     /// Each file lies on some other file system, which has to be judged through that file.
@@ -16,6 +16,7 @@ pub enum FileSystem {
     /// The kernel makes its files up as they are read, so their sizes and timestamps mean nothing.
     Generated,
     /// Timestamps come from a server, a program or whoever built the image.
+    #[default]
     Unknown,
 }
 
@@ -23,11 +24,10 @@ impl FileSystem {
     /// The numbers are those of `linux/magic.h`, and ZFS's own.
     pub fn of(file: BorrowedFd) -> Self {
         match rustix::fs::fstatfs(file).map(|found| found.f_type as u32) {
-            Ok(0xef53) => Self::Local(Some("ext4")),
-            Ok(0x5846_5342) => Self::Local(Some("xfs")),
-            Ok(0xf2f5_2010) => Self::Local(Some("f2fs")),
-            // Btrfs.
-            Ok(0x9123_683e) => Self::Local(None),
+            Ok(0xef53) => Self::Local("ext4"),
+            Ok(0x5846_5342) => Self::Local("xfs"),
+            Ok(0xf2f5_2010) => Self::Local("f2fs"),
+            Ok(0x9123_683e) => Self::Local("btrfs"),
             Ok(0x2fc1_2fc1) => Self::Zfs,
             Ok(0x794c_7630) => Self::Overlay,
             // tmpfs, ramfs and hugetlbfs.

@@ -1,34 +1,35 @@
 //! Decides how far a file system's word can be taken: that a file is unchanged, how long it is, and where its
 //! holes are. Only what is known to be sound is believed. The rest is found out by reading.
+//!
+//! A stamp counts only on the same [`volume`], in the same mount or after a clean [`restart`], and for a backup with
+//! the same privileges.
 
 mod clock;
 mod file_system;
+pub mod restart;
 mod settle;
-mod uptime;
+mod volume;
 
 use std::{
-    fs::File,
+    collections::BTreeMap,
+    fs::{self, File},
     os::fd::{AsFd, BorrowedFd},
-    time::Duration,
 };
 
-use cairn_format::tree::Entry;
-use parking_lot::RwLock;
+use cairn_format::{
+    surroundings::{Surroundings, Volume},
+    tree::Entry,
+};
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use rustix::fs::OFlags;
+use rustix::{fs::OFlags, thread::CapabilitySet};
 
-pub use self::clock::Clock;
-use self::{
-    file_system::FileSystem,
-    uptime::{Earlier, Mount, Uptime},
-};
-use super::{
-    inspect::{self, Status},
-    page_cache,
-};
+pub use self::{clock::Clock, file_system::FileSystem};
+use self::{restart::Lives, settle::DirectWriters};
+use super::inspect::{self, Status};
 
-/// Direct writes come in multiples of this.
-const SECTOR_BYTES: u64 = 512;
+/// Every node keeps a snapshot's record in memory. Files on any further volumes are read each time.
+const MOST_VOLUMES: usize = 2000;
 
 /// What can be relied on while one open file is read.
 #[derive(Clone, Copy, Default)]
@@ -43,76 +44,94 @@ pub struct Assurance {
     pub is_generated: bool,
 }
 
+/// Which volume a path lies on now, and which it lay on in the parent snapshot.
+#[derive(Clone, Copy, Default)]
+pub struct Ground {
+    path_hash: u64,
+    device: u64,
+    known: Known,
+    then: Volume,
+}
+
 /// What a pass knows of one device.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Known {
     kind: FileSystem,
     /// The user has vouched for its timestamps.
     is_vouched_for: bool,
-    /// An entry of the parent snapshot is still right if its stamp is the same.
-    stamps_hold: bool,
-    /// It has stayed mounted since the parent snapshot, so no other image has taken its place.
-    is_same_mount: bool,
-    mount: Option<u64>,
+    volume: Volume,
 }
 
+#[derive(Default)]
 pub struct Trust {
     pub clock: Clock,
-    uptime: Uptime,
-    earlier: Earlier,
+    pub lives: Lives,
+    privileges: u64,
+    parent: Option<Surroundings>,
     vouched_for: Vec<u64>,
     devices: RwLock<FxHashMap<u64, Known>>,
-}
-
-impl Default for Trust {
-    fn default() -> Self {
-        let (clock, earlier) = (Clock::start(), Earlier::WithinUptime);
-        Self {
-            clock,
-            uptime: Uptime::default(),
-            earlier,
-            vouched_for: Vec::new(),
-            devices: RwLock::default(),
-        }
-    }
+    volumes: Mutex<BTreeMap<u64, Volume>>,
+    direct_writers: DirectWriters,
 }
 
 impl Trust {
-    /// `vouched_for` lists the devices whose timestamps the user trusts. The rest describes the parent snapshot:
-    /// what [`Self::record`] gave for it, and its time.
-    pub fn new(vouched_for: Vec<u64>, recorded: &[u8], taken: Duration) -> Self {
-        let uptime = Uptime::now();
-        let earlier = Earlier::of(recorded, taken, &uptime);
-        Self { uptime, earlier, vouched_for, ..Self::default() }
+    /// `vouched_for` lists the devices whose timestamps the user trusts. `recorded` is the parent's surroundings.
+    pub fn new(vouched_for: Vec<u64>, recorded: &[u8]) -> Self {
+        let (lives, parent) = (Lives::read(restart::LIVES.as_ref()), Surroundings::decode(recorded));
+        Self { lives, privileges: privileges(), parent, vouched_for, ..Self::default() }
     }
 
     /// What the snapshot must keep, so that the next backup can tell whether its stamps still hold.
-    pub fn record(&self) -> Vec<u8> {
-        self.uptime.with_mounts(self.devices.read().values().filter_map(|known| known.mount).collect())
+    pub fn record(&self) -> Surroundings {
+        Surroundings { privileges: self.privileges, volumes: self.volumes.lock().clone(), views: Vec::new() }
     }
 
     fn learn(&self, device: u64, file: BorrowedFd) -> Known {
         if let Some(&known) = self.devices.read().get(&device) {
             return known;
         }
-        let kind = FileSystem::of(file);
+        let (kind, volume) = (FileSystem::of(file), volume::of(file, &self.lives).unwrap_or_default());
         let is_vouched_for = self.vouched_for.contains(&device) && kind != FileSystem::Generated;
-        let mount = if let FileSystem::Local(Some(name)) = kind { Mount::of(name, device) } else { None };
-        let stamps_hold = is_vouched_for
-            || match kind {
-                FileSystem::Local(_) | FileSystem::Overlay => self.earlier.rules_out_a_crash(mount.as_ref()),
-                FileSystem::Zfs => true,
-                FileSystem::Memory | FileSystem::Generated | FileSystem::Unknown => false,
-            };
-        let mount = mount.map(|mount| mount.number);
-        let is_same_mount = mount.is_some_and(|mount| self.earlier.met(mount));
-        let known = Known { kind, is_vouched_for, stamps_hold, is_same_mount, mount };
-        *self.devices.write().entry(device).or_insert(known)
+        *self.devices.write().entry(device).or_insert(Known { kind, is_vouched_for, volume })
     }
 
-    /// For comparing the names in a folder, and the folder itself, with the parent snapshot.
-    pub fn within<'t>(&'t self, folder: BorrowedFd<'t>, status: &Status) -> Within<'t> {
-        Within { trust: self, folder, device: status.device, known: self.learn(status.device, folder) }
+    /// For an open folder, which is called `name` in the one above. Above `/` lies the default ground.
+    pub fn folder(&self, above: &Ground, name: &[u8], folder: BorrowedFd, status: &Status) -> Ground {
+        self.step(above, name, status.device, self.learn(status.device, folder))
+    }
+
+    /// For any other name. It can be a mount point, and an overlay gives files other devices than their folders.
+    pub fn file(&self, above: &Ground, name: &[u8], folder: BorrowedFd, status: &Status) -> Ground {
+        let device = status.device;
+        let known = (device == above.device).then_some(above.known);
+        let known = known.or_else(|| self.devices.read().get(&device).copied()).or_else(|| {
+            let file = inspect::open(folder, name, OFlags::PATH).ok()?;
+            (Status::of(file.as_fd()).ok()?.device == device).then(|| self.learn(device, file.as_fd()))
+        });
+        self.step(above, name, device, known.unwrap_or_default())
+    }
+
+    fn step(&self, above: &Ground, name: &[u8], device: u64, known: Known) -> Ground {
+        // This is FNV-1a. Snapshots keep its results, so it must not change.
+        let mix = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
+        let path_hash = name.iter().chain(b"/").fold(above.path_hash, mix);
+        if known.volume != above.known.volume && self.volumes.lock().len() < MOST_VOLUMES {
+            self.volumes.lock().insert(path_hash, known.volume);
+        }
+        let then = self.parent.as_ref().and_then(|parent| parent.volumes.get(&path_hash));
+        Ground { path_hash, device, known, then: *then.unwrap_or(&above.then) }
+    }
+
+    /// Whether the content and xattrs that `old` records are still those of the name with this ground and status.
+    pub fn is_unchanged(&self, ground: &Ground, status: &Status, old: &Entry) -> bool {
+        let Ground { known: Known { is_vouched_for, volume: now, .. }, then, .. } = *ground;
+        // Tools that build file system images write whole seconds, often the same for every build, while the kernel
+        // does so once in a billion times. An image can't be swapped while it is mounted.
+        let is_same =
+            now.mount == then.mount || (now.life == then.life && status.stamp.ctime.nanoseconds != 0);
+        status.matches(old)
+            && self.parent.as_ref().is_none_or(|parent| parent.privileges == self.privileges)
+            && (is_vouched_for || (is_same && now != Volume::default()))
     }
 
     /// Ask before the first read of a regular file. `status` is the file's.
@@ -120,15 +139,12 @@ impl Trust {
         let Known { kind, is_vouched_for, .. } = self.learn(status.device, file.as_fd());
         let ctime = status.stamp.ctime;
         let tick_is_over = kind != FileSystem::Generated && self.clock.has_left(ctime);
-        let is_local = match kind {
-            FileSystem::Local(_) | FileSystem::Overlay => {
-                settle::wait_for_writes(file);
-                settle::write_back(file) && (kind != FileSystem::Overlay || settle::has_birth_time(file))
-            }
-            _ => false,
-        };
+        let is_local = matches!(kind, FileSystem::Local(_) | FileSystem::Overlay)
+            && settle::write_back(file)
+            && (kind != FileSystem::Overlay || settle::has_birth_time(file));
         let writes_show = match is_local {
-            true => !self.may_be_written_directly(file, status),
+            true if self.clock.is_far_behind(ctime) => true,
+            true => tick_is_over && !self.direct_writers.may_be_writing(file, status, &self.clock),
             // Only seeming old proves nothing, since clocks jump.
             false => {
                 (is_vouched_for || kind == FileSystem::Zfs)
@@ -138,55 +154,25 @@ impl Trust {
         };
         let is_exact = is_local || kind == FileSystem::Memory;
         Assurance {
-            writes_show: tick_is_over && writes_show,
+            writes_show,
             holes: is_exact,
             size: is_exact,
             is_generated: kind == FileSystem::Generated,
         }
     }
+}
 
-    /// A write with `O_DIRECT` holds no lock while it is on its way to the disk, but it has thrown its pages out
-    /// of the cache first. A file that was just written in the usual way still has them all.
-    fn may_be_written_directly(&self, file: &File, status: &Status) -> bool {
-        status.size.is_multiple_of(SECTOR_BYTES)
-            && self.clock.is_fresh(status.stamp.ctime)
-            && page_cache::cached_bytes(file, status.size)
-                < status.size.min(status.allocated_bytes / 512 * 511)
+impl Ground {
+    /// Whether its timestamps may come from another machine's clock.
+    pub fn has_foreign_clock(&self) -> bool {
+        self.known.kind == FileSystem::Unknown
     }
 }
 
-/// Tools that build file system images write whole seconds, often the same for every build, while the kernel
-/// does so once in a billion times.
-fn is_the_kernels(status: &Status) -> bool {
-    status.stamp.ctime.nanoseconds != 0
-}
-
-pub struct Within<'t> {
-    trust: &'t Trust,
-    folder: BorrowedFd<'t>,
-    device: u64,
-    known: Known,
-}
-
-impl Within<'_> {
-    /// Whether the content and xattrs that `old` records are still those of `name`, whose status this is.
-    pub fn is_unchanged(&self, name: &[u8], status: &Status, old: &Entry) -> bool {
-        status.matches(old)
-            && self.known_of(name, status).is_some_and(|known| {
-                known.is_vouched_for || (known.stamps_hold && (known.is_same_mount || is_the_kernels(status)))
-            })
-    }
-
-    /// A file can be a mount point, and an overlay gives files other devices than their folders.
-    fn known_of(&self, name: &[u8], status: &Status) -> Option<Known> {
-        if status.device == self.device {
-            return Some(self.known);
-        }
-        let known = self.trust.devices.read().get(&status.device).copied();
-        known.or_else(|| {
-            let file = inspect::open(self.folder, name, OFlags::PATH | OFlags::NOFOLLOW).ok()?;
-            let is_the_same = Status::of(file.as_fd()).ok()?.device == status.device;
-            is_the_same.then(|| self.trust.learn(status.device, file.as_fd()))
-        })
-    }
+/// Without `CAP_SYS_ADMIN`, `trusted.*` xattrs are silently hidden. A user namespace changes the ids in ACLs.
+fn privileges() -> u64 {
+    let sets = rustix::thread::capabilities(None).ok();
+    let is_admin = sets.map(|sets| sets.effective.contains(CapabilitySet::SYS_ADMIN));
+    let maps = ["/proc/self/uid_map", "/proc/self/gid_map"].map(|map| fs::read(map).ok());
+    volume::hash((rustix::process::geteuid().as_raw(), is_admin, maps))
 }

@@ -4,26 +4,85 @@
 //! writes that have begun must end, and dirty pages must be cleaned, before the file is read. Nothing here takes
 //! a lease, which can fail another program's `open`, or collects a write error that its owner has yet to see.
 
-use std::{fs::File, os::fd::AsFd};
+use std::{
+    fs::{self, DirEntry, File},
+    os::{fd::AsFd, unix::fs::MetadataExt},
+    path::Path,
+    sync::OnceLock,
+};
 
-use rustix::fs::{AtFlags, SeekFrom, StatxFlags, seek, statx};
+use rustix::{
+    fs::{OFlags, SeekFrom, seek},
+    process::geteuid,
+};
 
-/// Waits for buffered writes that are under way. ext4, Btrfs and F2FS take the file's lock to answer this, and
-/// XFS and ZFS take it for every read. The answer itself doesn't matter.
-pub fn wait_for_writes(file: &File) {
-    let _ = seek(file, SeekFrom::Data(0));
-}
+use super::Clock;
+use crate::{
+    inspect::{self, Status},
+    page_cache,
+};
 
-/// Cleans the file's pages, and says whether it could.
+/// Direct writes come in multiples of this.
+const SECTOR_BYTES: u64 = 512;
+/// `PROC_PID_INIT_INO`: from this namespace every process can be seen.
+const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
+
+/// Waits for buffered writes that are under way, cleans the file's pages, and says whether it could.
 ///
 /// Asking for a file's extents does that also on the file system beneath an overlay, and fails if that is a
 /// tmpfs. `fdatasync` would succeed there without cleaning anything, and on an overlay that is mounted `volatile`.
 pub fn write_back(file: &File) -> bool {
+    // ext4, Btrfs and F2FS take the file's lock to answer this, and XFS takes it for every read.
+    let _ = seek(file, SeekFrom::Data(0));
     cairn_sys::extents::<0>(file.as_fd(), 1, cairn_sys::SYNC_FIRST).is_ok()
 }
 
 /// The local file systems record when a file was made. Images such as EROFS, which also list extents, don't.
 pub fn has_birth_time(file: &File) -> bool {
-    statx(file, c"", AtFlags::EMPTY_PATH, StatxFlags::BTIME)
-        .is_ok_and(|found| StatxFlags::from_bits_retain(found.stx_mask).contains(StatxFlags::BTIME))
+    file.metadata().is_ok_and(|found| found.created().is_ok())
+}
+
+/// A write with `O_DIRECT` can't be waited for, and may be queued for long. It has thrown its pages out of the cache
+/// first, though, and its writer has the file open. This holds such open files, once it has had to look, and when.
+#[derive(Default)]
+pub struct DirectWriters(OnceLock<(Clock, Option<Identities>)>);
+
+type Identities = Vec<(u64, u64)>;
+
+impl DirectWriters {
+    pub fn may_be_writing(&self, file: &File, status: &Status, clock: &Clock) -> bool {
+        let Status { size, allocated_bytes, stamp, .. } = *status;
+        let is_cached = || page_cache::cached_bytes(file, size) >= size.min(allocated_bytes / 512 * 511);
+        if size < SECTOR_BYTES || !clock.is_recent(stamp.ctime) || is_cached() {
+            return false;
+        }
+        // The kernel itself writes to disk images, for a loop device, and no process shows that.
+        (size.is_multiple_of(SECTOR_BYTES) && clock.is_fresh(stamp.ctime)) || {
+            let (looked, open) = self.0.get_or_init(|| (Clock::default(), open_directly()));
+            !looked.is_after(stamp.ctime)
+                || open.as_ref().is_none_or(|open| open.contains(&status.identity()))
+        }
+    }
+}
+
+/// The device and inode of each file that is open for direct writes. Only root, outside a container, can tell.
+fn open_directly() -> Option<Identities> {
+    if !geteuid().is_root() || fs::metadata("/proc/self/ns/pid").ok()?.ino() != FIRST_PID_NAMESPACE {
+        return None;
+    }
+    let identity = |process: &Path, link: DirEntry| {
+        // The link's mode tells whether the file is open for writing.
+        link.metadata().ok().filter(|link| link.mode() & 0o200 != 0)?;
+        let about = fs::read_to_string(process.join("fdinfo").join(link.file_name())).ok()?;
+        let flags =
+            u32::from_str_radix(about.lines().find_map(|line| line.strip_prefix("flags:"))?.trim(), 8)
+                .ok()?;
+        (flags & OFlags::DIRECT.bits() != 0).then(|| inspect::remembered_identity(&link.path()))?
+    };
+    let mut open = Vec::new();
+    for process in fs::read_dir("/proc").ok()?.flatten().map(|process| process.path()) {
+        let links = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+        open.extend(links.filter_map(|link| identity(&process, link)));
+    }
+    Some(open)
 }

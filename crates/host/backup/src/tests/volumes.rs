@@ -1,0 +1,142 @@
+//! A stamp counts only on the same volume, in the same mount or after a clean restart, with the same privileges.
+
+use std::thread;
+
+use cairn_source::{
+    mounts::Table,
+    trust::restart::{Lives, note_boot, note_shutdown},
+};
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+
+use super::{rig::Rig, *};
+
+const FILE_SYSTEMS: [&str; 3] = ["ext4", "xfs", "btrfs"];
+
+fn rig_on(kind: &str) -> Option<Rig> {
+    let rig = Rig::with(&format!("mkfs.{kind} losetup"))?;
+    rig.run(&format!("truncate -s 300M image; mkfs.{kind} -q image; mount image $M"));
+    rig.host.write("file", [1; 5000]);
+    Some(rig)
+}
+
+#[test]
+fn each_new_mount_has_every_file_read_once() {
+    for mut rig in FILE_SYSTEMS.into_iter().filter_map(rig_on) {
+        for _ in 0..2 {
+            assert_eq!(rig.host.back_up().read, ["file"]);
+            assert!(rig.host.back_up().read.is_empty());
+            rig.run("unmount; mount image $M; warm");
+        }
+    }
+}
+
+#[test]
+fn only_an_unbroken_run_of_clean_restarts_spares_the_reading() {
+    for mut rig in FILE_SYSTEMS.into_iter().filter_map(rig_on) {
+        let device = rig.run("unmount; losetup --find --show image");
+        rig.run(&format!("mount {device} $M; warm"));
+        let [note, lives] = ["note", "lives"].map(|name| rig.work.path().join(name));
+        // Only this test's own file system is opened and synced.
+        let table = |rig: &Rig| Table::parse(rig.run("grep \" $M \" /proc/self/mountinfo").as_bytes());
+        let mut reads_after = |restarts: &[bool]| {
+            for &is_clean in restarts {
+                if is_clean {
+                    note_shutdown(&table(&rig), &note, &lives).unwrap();
+                }
+                rig.run(&format!("unmount; rm -f lives; mount {device} $M; warm"));
+                note_boot(&table(&rig), &note, &lives).unwrap();
+            }
+            let mut trust = Trust::new(Vec::new(), &rig.host.uptime);
+            trust.lives = Lives::read(&lives);
+            rig.host.trust = Some(trust);
+            rig.host.back_up().read.len()
+        };
+        let histories: [&[bool]; 7] =
+            [&[], &[true], &[true, true], &[false], &[true], &[true, false, true], &[]];
+        let reads = histories.map(&mut reads_after);
+        rig.run(&format!("losetup --detach {device}"));
+        assert_eq!(reads, [1, 0, 0, 1, 0, 1, 0]);
+    }
+}
+
+#[test]
+fn clones_that_swap_places_are_read() {
+    let Some(mut rig) = rig_on("btrfs") else { return };
+    rig.run("cd $M; rm file; btrfs subvolume create a; seq 999 >a/file; btrfs subvolume snapshot a b; warm");
+    rig.host.back_up();
+    assert!(rig.host.back_up().read.is_empty());
+    rig.run("cd $M; mv a c; mv b a; mv c b");
+    assert_eq!(rig.host.back_up().read, ["file", "file"]);
+    rig.run("cd $M; ln -s a/file link");
+    rig.host.back_up_only(&["link"], Filter::default());
+    assert!(rig.host.back_up_only(&["link"], Filter::default()).read.is_empty());
+    rig.run("cd $M; ln -sf b/file link");
+    assert_eq!(rig.host.back_up_only(&["link"], Filter::default()).read, ["link"]);
+}
+
+#[test]
+fn an_overlay_is_read_again_when_a_layer_was_mounted_anew() {
+    let Some(mut rig) = Rig::with("mkfs.ext4") else { return };
+    let overlay = "mount -t overlay -o lowerdir=$PWD/lower/a:$PWD/lower/b x $M";
+    rig.run(&format!("mkfs.ext4 image 16M; mkdir lower; mount image lower; mkdir lower/a lower/b; seq 999 >lower/a/file; {overlay}"));
+    rig.host.back_up();
+    rig.run(&format!("unmount; {overlay}"));
+    assert!(rig.host.back_up().read.is_empty());
+    rig.run(&format!("unmount; M=lower unmount; mount image lower; {overlay}"));
+    assert_eq!(rig.host.back_up().read, ["file"]);
+}
+
+#[test]
+fn attributes_that_were_hidden_from_the_last_backup_are_saved() {
+    let Some(mut rig) = rig_on("ext4") else { return };
+    let path = rig.host.path("file");
+    rustix::fs::setxattr(&path, "trusted.id", b"1", rustix::fs::XattrFlags::empty()).unwrap();
+    let without_privilege = || {
+        let mut sets = capabilities(None).unwrap();
+        sets.effective.remove(CapabilitySet::SYS_ADMIN);
+        set_capabilities(None, sets).unwrap();
+        rig.host.back_up();
+    };
+    thread::scope(|scope| drop(scope.spawn(without_privilege)));
+    assert!(rig.host.entry(&path).xattrs.is_empty());
+    rig.host.back_up();
+    assert_eq!(rig.host.entry(&path).xattrs.len(), 1);
+}
+
+#[test]
+fn a_file_from_the_future_is_read_once() {
+    let Some(mut rig) = rig_on("ext4") else { return };
+    rig.run("unmount; debugfs -w -R 'sif file ctime 20370101' image; debugfs -w -R 'sif file ctime_extra 493827156' image; mount image $M");
+    assert_eq!(rig.host.back_up().read, ["file"]);
+    assert!(rig.host.back_up().read.is_empty());
+}
+
+#[test]
+fn a_file_that_is_open_for_direct_writes_gets_no_stamp_after_one() {
+    use std::os::unix::fs::{FileExt, OpenOptionsExt};
+
+    let Some(mut rig) = rig_on("ext4") else { return };
+    let file =
+        fs::File::options().write(true).custom_flags(libc::O_DIRECT).open(rig.host.path("file")).unwrap();
+    let room = vec![2; 8192];
+    file.write_all_at(&room[room.as_ptr().addr().wrapping_neg() % 4096..][..4096], 0).unwrap();
+    rig.host.back_up();
+    assert_eq!(rig.host.entry(&rig.host.path("file")).stamp, None);
+}
+
+#[test]
+fn a_device_is_read_past_its_page_cache() {
+    let Some(mut rig) = Rig::with("losetup") else { return };
+    let image = rig.work.path().join("image");
+    fs::write(&image, noise(1, 1_000_448)).unwrap();
+    let device = PathBuf::from(rig.run("losetup --find --show image"));
+    // The cache lasts while the device is open.
+    let _open = fs::File::open(&device).unwrap();
+    fs::read(&device).unwrap();
+    fs::write(&image, noise(2, 1_000_448)).unwrap();
+    let outcome =
+        rig.host.try_back_up(&Source::files(std::slice::from_ref(&device), Filter::default()).unwrap());
+    rig.run(&format!("losetup --detach {}", device.display()));
+    assert!(outcome.unwrap().flaws.is_empty());
+    assert!(rig.host.content(&rig.host.entry(&device)) == noise(2, 1_000_448));
+}

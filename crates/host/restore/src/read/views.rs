@@ -1,0 +1,46 @@
+//! Second views of a folder, such as a bind mount in a jail. A snapshot holds each in full, at little cost, but a
+//! restored host has room for only one copy.
+
+use cairn_format::{surroundings::Surroundings, tree::Kind};
+
+use super::{Change, Pinned, SnapshotPath, Tree, diff};
+
+pub struct View {
+    pub path: SnapshotPath,
+    pub origin: SnapshotPath,
+}
+
+impl Pinned {
+    /// The views that a restore of the `chosen` paths, or of everything, can leave empty.
+    pub async fn spare_views(&self, chosen: &[SnapshotPath]) -> Vec<View> {
+        let private = self.snapshot.record.open_all(&self.tree.keys).ok().and_then(|(_, private)| private);
+        let recorded = private.and_then(|private| Surroundings::decode(&private.uptime)).unwrap_or_default();
+        let parse = |path: &[u8]| SnapshotPath::parse(path).ok();
+        let views: Vec<_> = (recorded.views.iter())
+            .filter_map(|view| Some(View { path: parse(&view.path)?, origin: parse(&view.origin)? }))
+            .collect();
+        let is_restored = |path| chosen.is_empty() || chosen.iter().any(|chosen| chosen.contains(path));
+        let mut spare = Vec::new();
+        for View { path, origin } in &views {
+            if is_restored(path)
+                && is_restored(origin)
+                && !chosen.iter().any(|chosen| path.contains(chosen))
+                && !views.iter().any(|other| other.path.contains(origin))
+                && adds_nothing(&self.tree, path, origin).await == Some(true)
+            {
+                spare.push(View { path: path.clone(), origin: origin.clone() });
+            }
+        }
+        spare
+    }
+}
+
+/// A pattern or a mount may have kept files out of the origin, and then the view has the only copy.
+async fn adds_nothing(tree: &Tree, view: &SnapshotPath, origin: &SnapshotPath) -> Option<bool> {
+    let below = async |path| match tree.kind_at(path).await {
+        Ok(Some(Kind::Directory(root))) => Some(Tree { root, ..tree.clone() }),
+        _ => None,
+    };
+    let differences = diff(&below(origin).await?, &below(view).await?).await.ok()?;
+    Some(differences.iter().all(|difference| !matches!(difference.change, Change::Added | Change::Type)))
+}

@@ -1,0 +1,265 @@
+//! The kernel's table of mounts, and what each of them is to a backup. Nothing here touches a mount.
+
+use std::{
+    ffi::OsStr,
+    fs,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// The kernel makes their files up.
+#[rustfmt::skip]
+const KERNEL_TYPES: &[&str] = &[
+    "binfmt_misc", "bpf", "cgroup", "cgroup2", "configfs", "debugfs", "devpts", "efivarfs", "fuse.lxcfs", "fusectl",
+    "hugetlbfs", "mqueue", "nfsd", "nsfs", "proc", "pstore", "resctrl", "rpc_pipefs", "securityfs", "selinuxfs",
+    "sysfs", "tracefs",
+];
+const PASSING_TYPES: &[&str] = &["autofs", "devtmpfs", "overlay", "squashfs"];
+/// A tmpfs here is expected to start empty. Elsewhere it may be somebody's only copy.
+const SCRATCH_FOLDERS: [&str; 3] = ["/dev", "/run", "/tmp"];
+const DISK_TYPES: &[&str] = &["btrfs", "ext2", "ext3", "ext4", "f2fs", "xfs"];
+/// These, disks and the kernel's own wait for no server. Any other is asked first.
+const OTHER_LOCAL_TYPES: &[&str] =
+    &["bcachefs", "devtmpfs", "erofs", "exfat", "overlay", "ramfs", "squashfs", "tmpfs", "vfat", "zfs"];
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Role {
+    /// Files that would be missed. Only this role's going is a loss.
+    Data,
+    /// A container, a package or scratch space. It is saved while it is there.
+    Passing,
+    /// It shows the folder at this other path, which is saved too.
+    View(PathBuf),
+    /// Left out unless named.
+    Kernel,
+    /// A snapshot that `cairn mount` shows. Left out unless named.
+    Cairn,
+}
+
+/// A line of proc_pid_mountinfo(5).
+pub struct Row {
+    id: u64,
+    parent: u64,
+    device: Vec<u8>,
+    /// The folder of the file system that it shows.
+    root: PathBuf,
+    pub point: PathBuf,
+    kind: String,
+    pub source: Vec<u8>,
+    /// Those of the file system, still escaped.
+    options: Vec<u8>,
+}
+
+/// It is empty where `/proc` isn't mounted.
+pub struct Table {
+    /// The oldest mount comes first.
+    rows: Vec<Row>,
+    /// Each row's number, by the id of the mount that it lies on and its mount point.
+    places: FxHashMap<(u64, PathBuf), usize>,
+    /// The id of the mount that `/` lies on, or in. In a chroot it has no row.
+    bottom: u64,
+}
+
+impl Row {
+    fn parse(line: &[u8]) -> Option<Self> {
+        let path = |field| PathBuf::from(OsStr::from_bytes(&unescape(field)));
+        let mut fields = line.split(|&byte| byte == b' ');
+        let (id, parent, device) = (number(fields.next()?)?, number(fields.next()?)?, fields.next()?.into());
+        let (root, point) = (path(fields.next()?), path(fields.next()?));
+        let kind = String::from_utf8_lossy(fields.by_ref().skip_while(|field| field != b"-").nth(1)?).into();
+        let (source, options) = (unescape(fields.next()?), fields.next()?.into());
+        // The first mount of a namespace lies on itself.
+        let parent = if parent == id { u64::MAX } else { parent };
+        Some(Self { id, parent, device, root, point, kind, source, options })
+    }
+
+    fn is_any(&self, kinds: &[&str]) -> bool {
+        kinds.contains(&self.kind.as_str())
+    }
+
+    pub fn has_server(&self) -> bool {
+        self.kind.starts_with("fuse.")
+            || !(self.is_any(KERNEL_TYPES) || self.is_any(DISK_TYPES) || self.is_any(OTHER_LOCAL_TYPES))
+    }
+
+    pub fn is_writable_disk(&self) -> bool {
+        self.is_any(DISK_TYPES) && self.options.starts_with(b"rw")
+    }
+
+    /// The folders of an overlay, as whoever mounted it named them.
+    pub fn layers(&self) -> Vec<Vec<u8>> {
+        let keys: [&[u8]; 4] = [b"lowerdir=", b"lowerdir+=", b"datadir+=", b"upperdir="];
+        let options = self.options.split(|&byte| byte == b',');
+        let lists = options.filter_map(|option| keys.iter().find_map(|key| option.strip_prefix(*key)));
+        lists
+            .flat_map(|list| list.split(|&byte| byte == b':'))
+            .filter(|path| !path.is_empty())
+            .map(unescape)
+            .collect()
+    }
+
+    /// Its role, unless it is a view.
+    pub fn role(&self) -> Role {
+        let is_scratch =
+            self.kind == "tmpfs" && SCRATCH_FOLDERS.iter().any(|folder| self.point.starts_with(folder));
+        if self.is_any(KERNEL_TYPES) {
+            Role::Kernel
+        } else if self.kind.starts_with("fuse") && self.source.starts_with(b"cairn:") {
+            Role::Cairn
+        } else if self.is_any(PASSING_TYPES) || is_scratch {
+            Role::Passing
+        } else {
+            Role::Data
+        }
+    }
+}
+
+impl Table {
+    pub fn read() -> Self {
+        Self::parse(&fs::read("/proc/thread-self/mountinfo").unwrap_or_default())
+    }
+
+    pub fn parse(text: &[u8]) -> Self {
+        let rows: Vec<_> = text.split(|&byte| byte == b'\n').filter_map(Row::parse).collect();
+        let places = rows.iter().enumerate().map(|(number, row)| ((row.parent, row.point.clone()), number));
+        let ids: FxHashSet<_> = rows.iter().map(|row| row.id).collect();
+        let bottom = rows.iter().map(|row| row.parent).find(|parent| !ids.contains(parent)).unwrap_or(0);
+        Self { places: places.collect(), bottom, rows }
+    }
+
+    pub fn rows(&self) -> &[Row] {
+        &self.rows
+    }
+
+    pub fn row(&self, id: u64) -> Option<&Row> {
+        self.rows.iter().find(|row| row.id == id)
+    }
+
+    /// The uppermost of the mounts at `point` that lie on the mount `below`.
+    pub fn on(&self, below: u64, point: &Path) -> Option<&Row> {
+        let over = |id| self.places.get(&(id, point.into())).map(|&number| &self.rows[number]);
+        // The table isn't read in one go, so it could hold a circle.
+        std::iter::successors(over(below), |row| over(row.id)).take(self.rows.len()).last()
+    }
+
+    /// The mount that a path without symlinks leads into.
+    fn holding(&self, path: &Path) -> Option<&Row> {
+        let folders: Vec<_> = path.ancestors().collect();
+        folders.into_iter().rev().fold(None, |holder: Option<&Row>, folder| {
+            self.on(holder.map_or(self.bottom, |row| row.id), folder).or(holder)
+        })
+    }
+
+    /// The table also lists mounts that a later one has hidden.
+    pub fn visible(&self) -> impl Iterator<Item = &Row> {
+        self.rows.iter().filter(|row| self.holding(&row.point).is_some_and(|holder| holder.id == row.id))
+    }
+
+    /// The mounts at, above and below the `named` paths. Of two that show one folder, the view is the one that shows
+    /// less of the file system, or else the younger.
+    pub fn roles(&self, named: &[PathBuf]) -> Vec<(PathBuf, Role)> {
+        let ways: FxHashSet<_> = named.iter().flat_map(|path| path.ancestors()).collect();
+        let named: FxHashSet<_> = named.iter().map(PathBuf::as_path).collect();
+        let is_saved = |path: &Path| path.ancestors().any(|folder| named.contains(folder));
+        let mut rows: Vec<_> =
+            self.visible().filter(|row| ways.contains(row.point.as_path()) || is_saved(&row.point)).collect();
+        rows.sort_by_key(|row| row.root.iter().count());
+        let mut originals = FxHashMap::<&[u8], Vec<&Row>>::default();
+        let mut roles = Vec::new();
+        for row in rows {
+            let originals = originals.entry(&row.device).or_default();
+            let origin = originals.iter().find_map(|original| {
+                let path: PathBuf =
+                    original.point.iter().chain(row.root.strip_prefix(&original.root).ok()?).collect();
+                (is_saved(&path) && self.holding(&path)?.id == original.id).then_some(path)
+            });
+            let role = match (row.role(), origin) {
+                (Role::Data | Role::Passing, Some(origin)) if !ways.contains(row.point.as_path()) => {
+                    Role::View(origin)
+                }
+                (role, _) => {
+                    originals.push(row);
+                    role
+                }
+            };
+            roles.push((row.point.clone(), role));
+        }
+        roles.sort_by(|a, b| a.0.cmp(&b.0));
+        roles
+    }
+}
+
+pub(super) fn number(text: &[u8]) -> Option<u64> {
+    str::from_utf8(text).ok()?.parse().ok()
+}
+
+/// The kernel writes a space, a tab, a newline and a backslash in octal, as in `\040`.
+fn unescape(mut text: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    while let [first, rest @ ..] = text {
+        let octal = rest.get(..3).filter(|_| *first == b'\\');
+        let escaped = octal.and_then(|digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok());
+        bytes.push(escaped.unwrap_or(*first));
+        text = &rest[if escaped.is_some() { 3 } else { 0 }..];
+    }
+    bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOST: &[u8] = b"21 1 8:1 / / rw - ext4 /dev/sda1 rw
+30 21 0:40 / /mnt/a\\040b\\134 rw shared:5 master:1 - autofs systemd-1 rw
+31 30 8:2 /sub /mnt/a\\040b\\134 rw - xfs /dev/sdb ro
+nonsense
+32 21 8:1 /usr /jail/usr rw - ext4 /dev/sda1 rw
+33 21 0:4 / /jail/proc rw - proc proc rw
+34 21 0:50 / /jail/old rw - fuse cairn:1234 ro
+35 21 8:1 /srv /srv rw - ext4 /dev/sda1 rw
+36 21 8:3 / /home rw - ext4 /dev/sdc rw
+37 21 8:3 / /jail/home rw - ext4 /dev/sdc rw
+38 21 8:1 /home/beneath /jail/beneath rw - ext4 /dev/sda1 rw
+39 21 0:60 / /home/hidden rw - tmpfs x rw
+40 21 0:61 / /run rw - tmpfs x rw
+41 21 0:62 / /box rw - overlay x rw,lowerdir=/a\\054b:/c,upperdir=/up,workdir=/work
+";
+
+    fn roles(named: &[&str]) -> Vec<String> {
+        let roles = Table::parse(HOST).roles(&named.iter().map(PathBuf::from).collect::<Vec<_>>());
+        roles.iter().map(|(point, role)| format!("{} {role:?}", point.display())).collect()
+    }
+
+    #[test]
+    fn each_visible_mount_has_one_role() {
+        let expected = [
+            "/ Data",
+            "/box Passing",
+            "/home Data",
+            "/jail/beneath Data",
+            "/jail/home View(\"/home\")",
+            "/jail/old Cairn",
+            "/jail/proc Kernel",
+            "/jail/usr View(\"/usr\")",
+            "/mnt/a b\\ Data",
+            "/run Passing",
+            "/srv Data",
+        ];
+        assert_eq!(roles(&["/"]), expected);
+    }
+
+    #[test]
+    fn a_mount_is_no_view_if_it_is_named_or_its_origin_is_not_saved() {
+        assert!(roles(&["/jail"]).iter().all(|role| !role.contains("View")));
+        assert_eq!(roles(&["/jail/usr", "/usr"]), ["/ Data", "/jail/usr Data"]);
+    }
+
+    #[test]
+    fn options_are_read_with_their_escapes() {
+        let table = Table::parse(HOST);
+        assert_eq!(table.row(41).unwrap().layers(), [&b"/a,b"[..], b"/c", b"/up"]);
+        assert!(table.row(21).unwrap().is_writable_disk() && !table.row(31).unwrap().is_writable_disk());
+    }
+}
