@@ -1,6 +1,8 @@
 //! The part of `cairn status` that says what the cluster can lose, and what keeps it from bearing more.
 
-use cairn_ledger::{Margin, NodeState, messages::Status, policy::domains::Domains, queries::Awaited};
+use cairn_ledger::{
+    Margin, NodeState, PackCondition, messages::Status, policy::domains::Domains, queries::Awaited,
+};
 use serde_json::{Value, json};
 
 use crate::{output, units};
@@ -27,6 +29,7 @@ impl Redundancy<'_> {
             json!({ "host": writer.host, "node": node, "to": to, "began": began, "holds_up": holds_up })
         };
         value["bears"] = json!(status.margin().filter(|_| status.summary.lost_packs == 0).map(losses));
+        value["data"] = json!(status.condition_of_data());
         value["ledger_bears"] = json!(status.ledger_margin());
         value["layout_bears_domain"] = json!(Domains::of(&status.map).can_bear_a_loss());
         value["gone_nodes"] = json!(self.gone());
@@ -79,6 +82,13 @@ impl Redundancy<'_> {
                 let width = code.width();
                 format!(
                     "code {code} is {width} nodes wide, and the cluster has {members}; see `cairn node invite`"
+                )
+            }
+            None if self.status.map.members().all(|node| node.up)
+                && self.status.condition_of_data() >= PackCondition::InDoubt =>
+            {
+                format!(
+                    "code {code}; some data may be unreadable until the nodes have counted and rebuilt their shards"
                 )
             }
             None => format!(

@@ -18,7 +18,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::Host;
+use crate::{
+    Host,
+    miscoding::{Miscoding, WrongSlot},
+};
 
 /// How long a cluster without faults may take to do anything at all.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(600);
@@ -79,6 +82,7 @@ pub struct TestCluster {
     pub admin: Cluster,
     blueprint: Blueprint,
     machines: Arc<Mutex<Vec<Machine>>>,
+    wrong_slot: WrongSlot,
 }
 
 fn spec(id: NodeId) -> NodeSpec {
@@ -103,8 +107,13 @@ impl TestCluster {
         let genesis = cairn_node::genesis(ledger, blueprint.settings.clone(), ids().map(spec).collect());
         let genesis = genesis.expect("the settings are valid").founded_at(level);
         let admin = Cluster::connect(world.start("admin", Principal::Admin).env(), seeds(blueprint.nodes));
-        let cluster =
-            Self { world: world.clone(), admin, blueprint: blueprint.clone(), machines: Arc::default() };
+        let cluster = Self {
+            world: world.clone(),
+            admin,
+            blueprint: blueprint.clone(),
+            machines: Arc::default(),
+            wrong_slot: Arc::default(),
+        };
         for id in ids() {
             let drive = world.drive();
             cairn_node::found(&*drive.mount(), &genesis, id).expect("a new drive works");
@@ -129,7 +138,7 @@ impl TestCluster {
             None => machines.push(machine.clone()),
         }
         let (cluster, entrance) = (self.clone(), Entrance::new());
-        process.serve(entrance.clone());
+        process.serve(Arc::new(Miscoding { node: entrance.clone(), slot: self.wrong_slot.clone() }));
         let life = async move {
             let Machine { drive, process, node: loaded, .. } = &machine;
             let serve = async {
@@ -151,6 +160,14 @@ impl TestCluster {
             }
         };
         process.env().spawn(life).detach();
+    }
+
+    /// Runs `work`, during which the packs that hosts write have wrong bytes in this slot, under sound checksums.
+    pub async fn with_wrong_shards<T>(&self, slot: u8, work: impl Future<Output = T>) -> T {
+        *self.wrong_slot.lock() = Some(slot);
+        let outcome = work.await;
+        *self.wrong_slot.lock() = None;
+        outcome
     }
 
     pub fn machine(&self, id: NodeId) -> Machine {

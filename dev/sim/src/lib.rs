@@ -6,6 +6,7 @@
 mod cluster;
 mod host;
 mod image;
+mod miscoding;
 mod recovery;
 mod simulation;
 mod tree;

@@ -31,6 +31,11 @@ impl Outage {
         (self.waited < self.patience).then(|| (self.waited / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
     }
 
+    /// Leaves the time since the last failure out of the count, because it went on waiting for something else.
+    pub fn excuse(&mut self, now: Instant) {
+        self.last_failure = self.last_failure.map(|_| now);
+    }
+
     /// Notes that waiting helped.
     pub fn end(&mut self) {
         self.last_failure = None;

@@ -34,7 +34,12 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
 
 /// Scripts that keep the report apart still get the reason on standard error.
 pub fn exit(report: &Report) -> Result<Exit> {
-    ensure!(report.is_clean(), Corrupt, "the check found problems, which its report names");
+    ensure!(!report.has_damage(), Corrupt, "the check found problems, which its report names");
+    ensure!(
+        report.is_clean(),
+        Unavailable,
+        "the check is incomplete, because nodes don't answer; see `cairn status`"
+    );
     Ok(Exit::Complete)
 }
 
@@ -82,6 +87,8 @@ pub fn value(report: &Report) -> Value {
         "index_error": report.index_error.as_ref().map(|error| &error.message),
         "bad_packs": report.bad_packs.iter().map(pack).collect::<Vec<_>>(),
         "damaged_snapshots": report.damaged_snapshots.iter().map(snapshot).collect::<Vec<_>>(),
+        "unchecked_packs": report.unchecked_packs,
+        "unchecked_snapshots": report.unchecked_snapshots.iter().map(snapshot).collect::<Vec<_>>(),
     })
 }
 
@@ -114,16 +121,29 @@ pub fn text(report: &Report) -> String {
             bad.is_marked_lost.then(|| "  marked lost: backups now upload its chunks again".to_owned()),
         );
     }
-    for damaged in &report.damaged_snapshots {
-        lines.push(format!("snapshot {} of {} is damaged:", damaged.id, output::escape(&damaged.host)));
+    if report.unchecked_packs > 0 {
+        lines.push(format!(
+            "{} packs weren't checked, because their nodes don't answer",
+            report.unchecked_packs
+        ));
+    }
+    let damaged = report.damaged_snapshots.iter().map(|snapshot| (snapshot, "is damaged"));
+    let unchecked =
+        report.unchecked_snapshots.iter().map(|snapshot| (snapshot, "can't be read until nodes are back"));
+    for (damaged, state) in damaged.chain(unchecked) {
+        lines.push(format!("snapshot {} of {} {state}:", damaged.id, output::escape(&damaged.host)));
         lines.extend(damaged.paths.iter().map(|path| format!("  {path}")));
         let more = damaged.path_count - damaged.paths.len() as u64;
         lines.extend((more > 0).then(|| format!("  and {more} more")));
     }
     lines.push(match report.damaged_snapshots.len() {
         _ if report.is_clean() => "no problems found".to_owned(),
+        0 if !report.has_damage() || !report.unchecked_snapshots.is_empty() => {
+            "not all could be checked; start the nodes that are down, or drain those that are gone for good"
+                .to_owned()
+        }
         0 => "problems found, but every snapshot is whole".to_owned(),
-        count => format!("{count} snapshots are damaged; bring back missing nodes, back up the same data again, or forget them"),
+        count => format!("{count} snapshots are damaged; back up the same data again, or forget them"),
     });
     lines.join("\n")
 }

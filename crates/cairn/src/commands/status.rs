@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use cairn_core::{Result, error};
+use cairn_core::{Error, Result, error};
 use cairn_ledger::{
     LedgerClient, Node, NodeState,
     fleet::{Age, GetFleet},
     messages::{DiskReport, GetStatus, Status},
     queries::ListAwaited,
 };
+use cairn_node::RollCall;
 use serde::Serialize;
 use serde_json::json;
 
@@ -84,15 +85,30 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
 }
 
 pub async fn fetch(ledger: &LedgerClient) -> Result<Status> {
-    let no_leader = |_| {
-        error!(
-            Unavailable,
-            "the cluster has no leader; start the nodes that are down, or see \"Disaster recovery\" in the operations guide"
-        )
+    let Ok(status) = tokio::time::timeout(PATIENCE, ledger.ask(GetStatus)).await else {
+        return Err(no_leader(RollCall::silent_members(ledger).await));
     };
-    let status = tokio::time::timeout(PATIENCE, ledger.ask(GetStatus)).await.map_err(no_leader)??;
+    let status = status?;
     ledger.learn_map(status.map.clone());
     Ok(status)
+}
+
+fn no_leader(silent: Option<Vec<Node>>) -> Error {
+    let name = |node: &Node| output::escape(format!("{} ({})", node.spec.name, node.spec.address));
+    let advice = match silent.as_deref() {
+        None => "start the nodes that are down".into(),
+        Some([]) => {
+            "every node answers, so check that they can reach each other and write to their disks".into()
+        }
+        Some(nodes) => format!(
+            "start the nodes that don't answer: {}",
+            nodes.iter().map(name).collect::<Vec<_>>().join(", ")
+        ),
+    };
+    error!(
+        Unavailable,
+        "the cluster has no leader; {advice}; or see \"Disaster recovery\" in the operations guide"
+    )
 }
 
 /// Of the nodes that are up.

@@ -5,6 +5,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use cairn_core::{Build, Context, Principal, Result};
 use cairn_env::{Handler, OsRuntime, Payload, Runtime};
 use cairn_ledger::{
+    PackCondition,
     fleet::Age,
     messages::{GetStatus, Status},
     policy::capacity::Capacity,
@@ -204,6 +205,8 @@ impl Metrics {
         let (nodes, domains) = status.margin().map_or((0, 0), |margin| (margin.nodes, margin.domains));
         gauge("bearable_nodes", "How many more nodes all data can lose now", nodes as u64);
         gauge("bearable_domains", "How many whole failure domains all data can lose now", domains as u64);
+        let is_readable = status.condition_of_data() == PackCondition::Readable;
+        gauge("data_readable", "Whether all stored data is known to be readable now", is_readable.into());
         let capacity = Capacity::of(&status.map, &status.usage(), status.growth);
         let is_low = capacity.as_ref().is_some_and(|capacity| capacity.shortfall.is_some());
         gauge("space_low", "Whether it is time to add nodes or disks", is_low.into());

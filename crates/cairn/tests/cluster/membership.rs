@@ -170,3 +170,36 @@ fn a_change_shows_its_plan_and_gives_up_redundancy_only_when_told_to() -> Result
     assert_eq!(admin.json(&["code", "set", "1+0", "--yes"])?["code"], "1+0");
     Ok(())
 }
+
+#[test]
+fn a_clone_of_a_running_node_refuses_to_start() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (clone, before) =
+        (cluster.path("clone"), cluster.admin().json(&["status"])?["nodes"][2]["address"].clone());
+    cluster.kill(2)?;
+    Process::run(std::process::Command::new("cp").arg("-a").arg(cluster.node_dir(2)).arg(&clone))?.ok()?;
+    cluster.restart(2)?;
+    let admin = cluster.admin();
+    admin.wait_for_status("the original", |status| status["healthy"] == true)?;
+    let (settings, address) =
+        (clone.join("node.toml"), TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string());
+    let old = before.as_str().context("no address")?;
+    write(&settings, std::fs::read_to_string(&settings)?.replacen(old, &address, 1).as_bytes())?;
+    let ended = Process::run(admin.command(&["node", "--dir"]).arg(&clone))?;
+    assert!(
+        ended.code != Some(0) && ended.stderr.contains(&format!("already running at {old}")),
+        "{ended:?}"
+    );
+    let is_unchanged = |status: &Value| status["healthy"] == true && status["nodes"][2]["address"] == before;
+    admin.wait_for_status("the original", is_unchanged).map(drop)
+}
+
+#[test]
+fn without_a_quorum_status_names_the_nodes_that_are_down() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(3))?;
+    (1..3).try_for_each(|node| cluster.kill(node))?;
+    let said = cluster.admin().run(&["status"])?.stderr;
+    let is_named = |node| said.contains(&format!("{} (", cluster.node_name(node)));
+    assert_eq!([0, 1, 2].map(is_named), [false, true, true], "{said}");
+    Ok(())
+}

@@ -4,6 +4,7 @@
 //! [`LedgerClient`], most often on behalf of a writer that a [`Lease`] keeps open.
 
 mod client;
+mod condition;
 mod digests;
 pub mod fleet;
 mod lease;
@@ -18,6 +19,7 @@ mod state;
 pub mod waits;
 
 pub use client::LedgerClient;
+pub use condition::{NodeCondition, PackCondition};
 pub use lease::{Lease, unexpected};
 pub use margin::Margin;
 pub use replica::Replica;

@@ -250,7 +250,7 @@ impl NodeReport {
 
     /// Whether it has counted its shards, and has all that the map says it has.
     pub fn is_whole(&self) -> bool {
-        self.has_counted && !self.has_gaps()
+        self.condition() >= crate::NodeCondition::Settling
     }
 
     /// Whether it is known to lack shards that the map says it has.

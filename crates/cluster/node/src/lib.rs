@@ -3,6 +3,7 @@
 
 mod entrance;
 pub mod invitations;
+mod roll_call;
 
 use std::{
     convert::Infallible,
@@ -27,8 +28,8 @@ use cairn_store::Store;
 use cairn_upkeep::salvage;
 use futures::future::BoxFuture;
 
-pub use crate::entrance::Entrance;
 use crate::invitations::Invitations;
+pub use crate::{entrance::Entrance, roll_call::RollCall};
 
 /// The folders of a node's disk.
 pub const LEDGER_FOLDER: &str = "ledger";
@@ -70,6 +71,7 @@ pub struct Node {
     ledger: LedgerClient,
     ledger_service: Arc<LedgerService>,
     witness: Arc<Witness>,
+    roll_call: Arc<RollCall>,
     /// What is served from the start, since it doesn't answer from a replica that may be behind.
     early_routes: Router,
     /// Everything else, from when the replica has caught up (P6).
@@ -83,6 +85,7 @@ impl Node {
         let ledger = LedgerClient::new(env.clone(), config.ledger.seeds.clone());
         let mut early_routes = Router::default();
         Invitations::serve(&mut early_routes);
+        let roll_call = RollCall::serve(&env, replica.clone(), &mut early_routes);
         let folder = folder(&env, &disk, LEDGER_FOLDER).await?;
         let ledger_service = LedgerService::start(
             env.clone(),
@@ -103,26 +106,28 @@ impl Node {
             ledger,
             ledger_service,
             witness,
+            roll_call,
             early_routes,
             other_routes,
         }))
     }
 
-    /// Catches up, opens the other services and runs their jobs. It ends only if the disk can't be loaded, or the
-    /// ledger can't be followed.
+    /// Catches up, opens the other services and runs their jobs. It ends only if the disk can't be loaded, the
+    /// ledger can't be followed, or another process runs as this node.
     pub async fn run(self: Arc<Self>) -> Result<Infallible> {
         tokio::select! {
             biased;
             error = self.ledger_service.stopped() => Err(error),
+            Err(error) = self.keep_registering() => Err(error),
             ended = self.clone().serve() => ended,
         }
     }
 
     async fn serve(self: Arc<Self>) -> Result<Infallible> {
         let Self { env, disk, config, replica, ledger, .. } = &*self;
-        let _registering = env.spawn(self.clone().keep_registering());
-
-        let cluster = Cluster::over(ledger.clone());
+        let mut cluster = Cluster::over(ledger.clone());
+        // Collection and salvage store what they read, and have no key to verify it.
+        cluster.objects = cluster.objects.cross_checking();
         let mut routes = Router::default();
         let store_folder = folder(env, disk, STORE_FOLDER).await?;
         let store = Store::open(
@@ -195,24 +200,42 @@ impl Node {
         self.early_routes.method(name).or_else(|| self.other_routes.get()?.method(name))
     }
 
-    async fn keep_registering(self: Arc<Self>) {
-        while let Err(error) = self.register().await {
-            tracing::warn!(%error, "can't register with the cluster");
+    /// Fails if this process is a clone of a node that runs.
+    async fn keep_registering(&self) -> Result<()> {
+        loop {
+            match self.register().await {
+                Ok(None) => return Ok(()),
+                Ok(Some(NodeSpec { name, address, .. })) => {
+                    return Err(error!(
+                        Invalid,
+                        "node {name} is already running at {address}, so this folder is a copy of its own; stop the other \
+                         first to move the node here, or empty this folder and see `cairn node invite` to add a node"
+                    ));
+                }
+                Err(error) => tracing::warn!(%error, "can't register with the cluster"),
+            }
             tokio::time::sleep(REGISTER_PAUSE).await;
         }
     }
 
-    /// Makes an invited node a member, and tells the ledger of a changed address or domain.
-    async fn register(&self) -> Result<()> {
+    /// Makes an invited node a member, and tells the ledger of a changed address or domain. If another process
+    /// runs as this node, it changes nothing, and returns what the ledger knows of that one.
+    async fn register(&self) -> Result<Option<NodeSpec>> {
         let map = self.ledger.refresh_map().await?;
         let id = self.replica.node();
         let known = map.node(id).ok_or_else(|| error!(NotFound, "the ledger has no node {id}"))?;
         // The ledger finds a node by its name, so under another one this would add a second node.
         let spec = NodeSpec { name: known.spec.name.clone(), ..self.config.spec.clone() };
+        if known.spec.address != spec.address {
+            if self.roll_call.finds_other_at(&self.env, &known.endpoint()).await {
+                return Ok(Some(known.spec.clone()));
+            }
+            tracing::warn!(old = %known.spec.address, new = %spec.address, "this node's address has changed");
+        }
         if known.state == NodeState::Invited || known.spec != spec {
             self.ledger.submit(Command::AddNode(spec)).await?;
         }
-        Ok(())
+        Ok(None)
     }
 
     /// The gate. Revoked hosts and removed nodes get no further, whatever they ask.

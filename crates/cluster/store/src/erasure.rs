@@ -54,10 +54,86 @@ pub fn rebuild(code: Code, sources: &[Option<Bytes>], slot: u8) -> Bytes {
     rebuilt.into()
 }
 
+/// The stretch of shard `slot`, from among `sources` if it is there.
+pub fn read_or_rebuild(code: Code, sources: &[Option<Bytes>], slot: u8) -> Bytes {
+    sources[usize::from(slot)].clone().unwrap_or_else(|| rebuild(code, sources, slot))
+}
+
+/// Ways to choose `k` of the `pieces`, such that each piece is left out of one if there are more than `k`.
+pub fn choices(code: Code, pieces: &[Option<Bytes>]) -> impl Iterator<Item = Vec<Option<Bytes>>> {
+    let (slots, k) = (present(pieces), usize::from(code.data));
+    let count = if slots.len() > k { slots.len() } else { usize::from(slots.len() == k) };
+    (0..count).map(move |first| only(pieces, slots.iter().copied().cycle().skip(first).take(k)))
+}
+
+/// Compares the same stretch of some shards, given by slot, and names the parity shards that contradict the rest. That
+/// takes more than `k` that agree, all the data shards among them. `None` if they disagree and there is no such
+/// majority. Up to `k` shards never disagree, and plain copies all count as data.
+pub fn wrong_parity(code: Code, pieces: &[Option<Bytes>]) -> Option<Vec<u8>> {
+    let (slots, k) = (present(pieces), usize::from(code.data));
+    if slots.len() <= k {
+        return Some(Vec::new());
+    }
+    let is_parity = |slot: u8| k > 1 && slot >= code.data;
+    // Where data shards are missing, parity stands in for them, and the wrong shard may be among those that do.
+    let stand_ins = slots[..k].iter().copied().filter(|&slot| is_parity(slot));
+    std::iter::once(None).chain(stand_ins.map(Some)).find_map(|left_out| {
+        let sources = only(pieces, slots.iter().copied().filter(|&slot| Some(slot) != left_out).take(k));
+        let differs = |&slot: &u8| {
+            let at = usize::from(slot);
+            sources[at].is_none() && pieces[at] != Some(rebuild(code, &sources, slot))
+        };
+        let wrong: Vec<u8> = slots.iter().copied().filter(differs).collect();
+        (slots.len() - wrong.len() > k && wrong.iter().all(|&slot| is_parity(slot))).then_some(wrong)
+    })
+}
+
+fn present(pieces: &[Option<Bytes>]) -> Vec<u8> {
+    (0..).zip(pieces).filter(|(_, piece)| piece.is_some()).map(|(slot, _)| slot).collect()
+}
+
+fn only(pieces: &[Option<Bytes>], slots: impl Iterator<Item = u8>) -> Vec<Option<Bytes>> {
+    let mut chosen = vec![None; pieces.len()];
+    slots.map(usize::from).for_each(|slot| chosen[slot].clone_from(&pieces[slot]));
+    chosen
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::shard::tests::content;
+
+    #[test]
+    fn one_wrong_shard_is_named_only_if_it_is_parity_and_outvoted_and_some_choice_avoids_it() {
+        for (data, parity) in [(1, 1), (1, 2), (2, 1), (4, 2), (3, 3), (8, 3)] {
+            let (code, k) = (Code { data, parity }, usize::from(data));
+            let mut right: Vec<_> =
+                content(k * 50).chunks(50).map(|shard| Some(shard.to_vec().into())).collect();
+            right.resize(code.width(), None);
+            let right: Vec<_> =
+                (0..data + parity).map(|slot| Some(read_or_rebuild(code, &right, slot))).collect();
+            assert_eq!(wrong_parity(code, &right), Some(Vec::new()));
+            let lacking = || (0..code.width()).map(Some).chain([None]);
+            for (wrong, missing) in
+                (0..code.width()).flat_map(|wrong| lacking().map(move |slot| (wrong, slot)))
+            {
+                let mut pieces = right.clone();
+                pieces[wrong] = Some(content(51).slice(1..));
+                missing.into_iter().for_each(|slot| pieces[slot] = None);
+                let count = present(&pieces).len();
+                let expected = match () {
+                    () if missing == Some(wrong) || count <= k => Some(Vec::new()),
+                    () => (k > 1 && wrong >= k && count > k + 1).then(|| vec![wrong as u8]),
+                };
+                assert_eq!(
+                    wrong_parity(code, &pieces),
+                    expected,
+                    "{code}, {wrong} wrong, {missing:?} missing"
+                );
+                assert!(count <= k || choices(code, &pieces).any(|choice| choice[wrong].is_none()));
+            }
+        }
+    }
 
     /// Nodes with different CPUs hold shards of one object. The length leaves a tail after every vector width.
     #[test]

@@ -107,6 +107,28 @@ impl Digest {
     }
 }
 
+/// Rule 27: has a node of a pack compare all its shards, and see to it that wrong parity is mended.
+#[derive(Serialize, Deserialize)]
+pub struct VerifyParity {
+    pub pack: ObjectRef,
+    /// Read the shards whoever wrote them, and even if they have been compared before.
+    pub afresh: bool,
+}
+rpc!(VerifyParity, "store.verify_parity", Members, Parity);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Parity {
+    /// No shard that could be read contradicts the others, at least not any more.
+    Agrees,
+    /// They do, and without a key nobody can tell which is right. The pack has been rejected.
+    Disputed,
+}
+
+/// Tells a node that its parity shard of this pack contradicts the others.
+#[derive(Serialize, Deserialize)]
+pub struct MendParity(pub ObjectRef);
+rpc!(MendParity, "store.mend_parity", Nodes, ());
+
 /// Asks what a node holds of each object. With `verify` it first reads each shard in full.
 #[derive(Serialize, Deserialize)]
 pub struct Survey {

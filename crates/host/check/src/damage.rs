@@ -1,9 +1,9 @@
 //! From doubtful chunks to the snapshots and files that lack them.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, future::ready, sync::Arc};
 
 use bytes::Bytes;
-use cairn_core::Result;
+use cairn_core::{Error, ErrorKind, Result};
 use cairn_format::tree::Kind;
 use cairn_restore::read::{SnapshotPath, Step, Tree, Walk};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,35 +17,84 @@ use super::{
 const LISTED_PATHS: usize = 100;
 const SNAPSHOTS_AT_ONCE: usize = 16;
 
-/// Reads each doubtful chunk as a restore would. Returns the fingerprints of those with no good copy.
-pub async fn confirm(check: &Check<'_>, sets: &mut Sets) -> Result<Vec<u64>> {
-    let mut missing = Vec::new();
+/// The fingerprints of the chunks that couldn't be read.
+#[derive(Default)]
+pub struct Gaps {
+    /// These have no good copy.
+    pub missing: Vec<u64>,
+    /// These may have one on nodes that don't answer.
+    pub silent: Vec<u64>,
+}
+
+impl Gaps {
+    pub fn note(&mut self, chunk: u64, error: &Error) {
+        if error.is(ErrorKind::Unavailable) { &mut self.silent } else { &mut self.missing }.push(chunk);
+    }
+}
+
+/// Reads each doubtful chunk as a restore would.
+pub async fn confirm(check: &Check<'_>, sets: &mut Sets, gaps: &mut Gaps) -> Result<()> {
     for page in pages(&mut sets.doubts) {
         let doubts = page?;
         let (needs, keys) = (doubts.clone(), check.keys.clone());
         let verify = move |number: usize, stored: Bytes| needs[number].verify(&keys, &stored);
         let outcomes =
             check.reader.read_with(&doubts.iter().map(Need::id).collect::<Vec<_>>(), verify).await?;
-        let failed = doubts.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_err());
-        missing
-            .extend(failed.filter_map(|(need, _)| need.reference()).map(|reference| fingerprint(&reference)));
+        for (need, outcome) in doubts.iter().zip(outcomes) {
+            if let (Some(reference), Err(error)) = (need.reference(), outcome) {
+                gaps.note(fingerprint(&reference), &error);
+            }
+        }
     }
-    Ok(missing)
+    Ok(())
 }
 
-pub async fn trace(check: &Check<'_>, sets: &mut Sets, mut level: Vec<u64>) -> Result<Vec<DamagedSnapshot>> {
-    // The missing chunks, and every tree chunk above one.
-    let mut hit = HashSet::new();
+/// The snapshots whose files need one of the `lacking` chunks. Those among them that are `rejected_trees` can still be
+/// read, so no walk stumbles over them.
+pub async fn trace(
+    check: &Check<'_>,
+    sets: &mut Sets,
+    lacking: Vec<u64>,
+    rejected_trees: Vec<u64>,
+) -> Result<Vec<DamagedSnapshot>> {
+    let (hit, at_risk) = (Arc::new(with_ancestors(sets, lacking)?), with_ancestors(sets, rejected_trees)?);
+    let is_hit = |subject: &&Subject| subject.root.is_some_and(|root| hit.contains(&fingerprint(&root)));
+    let judge = async |subject: &Subject| {
+        let mut damaged = name_paths(check, subject, &hit).await?;
+        if damaged.paths.is_empty() && subject.root.is_some_and(|root| at_risk.contains(&fingerprint(&root)))
+        {
+            damaged = subject.lacking(vec![SnapshotPath::root()]);
+        }
+        // An amended folder still names the chunks of the files that it has dropped, and no restore reads those.
+        Ok((!damaged.paths.is_empty()).then_some(damaged))
+    };
+    let judged = stream::iter(check.subjects.iter().filter(is_hit)).map(judge).buffered(SNAPSHOTS_AT_ONCE);
+    judged.try_filter_map(|damaged| ready(Ok(damaged))).try_collect().await
+}
+
+/// The snapshots whose records don't open.
+pub fn without_roots(check: &Check<'_>) -> impl Iterator<Item = DamagedSnapshot> {
+    let rootless = check.subjects.iter().filter(|subject| subject.root.is_none());
+    rootless.map(|subject| subject.lacking(vec![SnapshotPath::root()]))
+}
+
+impl Subject {
+    fn lacking(&self, paths: Vec<SnapshotPath>) -> DamagedSnapshot {
+        let (id, host) = (self.snapshot.id, self.snapshot.record.host.clone());
+        DamagedSnapshot { id, host, path_count: paths.len() as u64, paths }
+    }
+}
+
+/// These chunks, and every tree chunk above one.
+fn with_ancestors(sets: &mut Sets, mut level: Vec<u64>) -> Result<HashSet<u64>> {
+    let mut all = HashSet::new();
     while !level.is_empty() {
-        level.retain(|&chunk| hit.insert(chunk));
+        level.retain(|&chunk| all.insert(chunk));
         level.sort_unstable();
         sets.edges.sort();
         level = sets.edges.find(&level)?.iter().map(|edge| edge.parent).collect();
     }
-    let hit = Arc::new(hit);
-    let is_hit = |subject: &&Subject| subject.root.is_none_or(|root| hit.contains(&fingerprint(&root)));
-    let damaged = stream::iter(check.subjects.iter().filter(is_hit));
-    damaged.map(|subject| name_paths(check, subject, &hit)).buffered(SNAPSHOTS_AT_ONCE).try_collect().await
+    Ok(all)
 }
 
 async fn name_paths(
@@ -54,22 +103,14 @@ async fn name_paths(
     hit: &Arc<HashSet<u64>>,
 ) -> Result<DamagedSnapshot> {
     let Subject { snapshot, root } = subject;
-    let mut damaged = DamagedSnapshot {
-        id: snapshot.id,
-        host: snapshot.record.host.clone(),
-        paths: Vec::new(),
-        path_count: 0,
-    };
+    let mut damaged = subject.lacking(Vec::new());
     let mut note = |path| {
         if damaged.paths.last() != Some(&path) {
             damaged.path_count += 1;
             damaged.paths.extend((damaged.paths.len() < LISTED_PATHS).then_some(path));
         }
     };
-    let &Some(root) = root else {
-        note(SnapshotPath::root());
-        return Ok(damaged);
-    };
+    let root = root.expect("only a snapshot with a root is hit");
     let (env, reader) = (check.cluster.env.clone(), check.reader.clone());
     let (tree, filter) = (Tree { env, reader, keys: check.keys[&snapshot.host], root }, hit.clone());
     let mut walk = Walk::filtered(&tree, move |node| filter.contains(&fingerprint(node)));
@@ -84,10 +125,6 @@ async fn name_paths(
             }
             _ => {}
         }
-    }
-    // What is at risk is a tree in a rejected pack. It could be read, so the walk has met no gap.
-    if damaged.paths.is_empty() {
-        (damaged.paths, damaged.path_count) = (vec![SnapshotPath::root()], 1);
     }
     Ok(damaged)
 }

@@ -23,10 +23,10 @@ use cairn_format::{chunk::ChunkRef, keys::HostKeys};
 use cairn_ledger::{Command, Hosts, Lease, Role, Snapshot, View, queries::ListHosts};
 use cairn_restore::read::SnapshotPath;
 
-use self::records::Sets;
+use self::{damage::Gaps, records::Sets};
 
-/// A check reports silent nodes sooner than a restore gives up on them.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// How long silent nodes get while the ledger answers. An outage of the ledger itself is waited out as by any command.
+const PATIENCE: Duration = Duration::from_secs(30);
 /// How often a check starts, if it is evicted each time.
 const ATTEMPTS: usize = 3;
 
@@ -56,11 +56,25 @@ pub struct Report {
     pub index_error: Option<Error>,
     pub bad_packs: Vec<BadPack>,
     pub damaged_snapshots: Vec<DamagedSnapshot>,
+    /// The packs that couldn't be checked, because their nodes don't answer. They may well be sound.
+    pub unchecked_packs: u64,
+    /// The snapshots that can't be read in full until those nodes are back.
+    pub unchecked_snapshots: Vec<DamagedSnapshot>,
 }
 
 impl Report {
     pub fn is_clean(&self) -> bool {
-        self.index_error.is_none() && self.bad_packs.is_empty() && self.damaged_snapshots.is_empty()
+        self.index_error.is_none()
+            && self.unchecked_packs == 0
+            && self.unchecked_snapshots.is_empty()
+            && !self.has_damage()
+    }
+
+    /// Whether something is wrong that the return of silent nodes wouldn't mend.
+    pub fn has_damage(&self) -> bool {
+        self.index_error.as_ref().is_some_and(|error| !error.is(ErrorKind::Unavailable))
+            || !self.bad_packs.is_empty()
+            || !self.damaged_snapshots.is_empty()
     }
 }
 
@@ -115,14 +129,17 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, lease: &Lease) -> Res
     let check = Check::begin(cluster, options, lease).await?;
     let mut sets = Sets::new(&options.scratch);
     let mut report = Report { snapshots: check.subjects.len() as u64, ..Report::default() };
-    let mut missing = trees::visit(&check, &mut sets).await?;
+    let mut gaps = Gaps::default();
+    trees::visit(&check, &mut sets, &mut gaps).await?;
     let mut rejected = packs::Rejected::default();
     let (mut faults, suspects) = packs::examine(&check, &mut sets, &mut rejected, &mut report).await?;
-    missing.extend(damage::confirm(&check, &mut sets).await?);
-    packs::convict(suspects, &missing, &mut faults);
-    missing.extend(rejected.chunks);
+    damage::confirm(&check, &mut sets, &mut gaps).await?;
+    packs::convict(suspects, &gaps, &mut faults);
+    gaps.missing.extend(rejected.chunks);
     report.lost_packs = check.view.packs.lost().len() as u64;
-    report.damaged_snapshots = damage::trace(&check, &mut sets, missing).await?;
+    report.damaged_snapshots = damage::trace(&check, &mut sets, gaps.missing, rejected.trees).await?;
+    report.damaged_snapshots.extend(damage::without_roots(&check));
+    report.unchecked_snapshots = damage::trace(&check, &mut sets, gaps.silent, Vec::new()).await?;
     if faults.is_empty() && report.is_clean() {
         return Ok(report);
     }
@@ -143,13 +160,21 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, lease: &Lease) -> Res
         None => (options.is_admin && id == HostId(0)).then(|| Hosts::ADMIN.to_owned()),
     };
     for fault in faults.into_iter().filter(|fault| now.packs.is_live(fault.pack)) {
+        if fault.error.is(ErrorKind::Unavailable) {
+            report.unchecked_packs += 1;
+            continue;
+        }
         let uploader = now.packs.of_writer(fault.pack.writer()).and_then(|packs| packs.host);
         let mut culprits: Vec<_> =
             fault.origins.iter().filter_map(|&origin| name_of(uploader.or(origin)?)).collect();
         culprits.dedup();
-        let is_marked_lost = options.is_admin && !fault.error.is(ErrorKind::Unavailable);
         let error = fault.error.judged_at(level);
-        report.bad_packs.push(BadPack { pack: fault.pack, error, culprits, is_marked_lost });
+        report.bad_packs.push(BadPack {
+            pack: fault.pack,
+            error,
+            culprits,
+            is_marked_lost: options.is_admin,
+        });
     }
     let marked = report.bad_packs.iter().filter(|bad| bad.is_marked_lost);
     let (wrong, gone): (Vec<_>, Vec<_>) = marked.partition(|bad| bad.error.is(ErrorKind::Corrupt));

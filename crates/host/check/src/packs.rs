@@ -7,15 +7,18 @@ use std::{
 
 use bytes::Bytes;
 use cairn_client::ChunkReader;
-use cairn_core::{Error, HostId, IdRange, ObjectId, Result, error};
-use cairn_format::keys::HostKeys;
+use cairn_core::{Error, ErrorKind, HostId, IdRange, ObjectId, ObjectRef, Result, error};
+use cairn_env::sorter::Sorter;
+use cairn_format::{chunk::ChunkKind, keys::HostKeys, pack::Listed};
 use cairn_index::Union;
-use cairn_ledger::PackSet;
-use cairn_store::{Objects, Redundancy};
+use cairn_ledger::{PackCondition, PackSet};
+use cairn_store::{Objects, Redundancy, messages::Parity};
 use futures::{StreamExt, future::try_join, stream};
+use parking_lot::Mutex;
 
 use super::{
     Check, Report,
+    damage::Gaps,
     records::{Need, Sets, StoredCopy, fingerprint, pages},
 };
 
@@ -36,9 +39,9 @@ pub struct Suspect {
     fault: Fault,
 }
 
-/// Adds to `faults` the suspects whose chunks aren't `missing`: a good copy proves that the name is right.
-pub fn convict(suspects: Vec<Suspect>, missing: &[u64], faults: &mut Vec<Fault>) {
-    let missing: HashSet<_> = missing.iter().collect();
+/// Adds to `faults` the suspects whose chunks could be read: a good copy proves that the name is right.
+pub fn convict(suspects: Vec<Suspect>, gaps: &Gaps, faults: &mut Vec<Fault>) {
+    let missing: HashSet<_> = gaps.missing.iter().chain(&gaps.silent).collect();
     let has_good_copy =
         |need: Need| need.reference().is_some_and(|name| !missing.contains(&fingerprint(&name)));
     for Suspect { fault, .. } in suspects.into_iter().filter(|suspect| has_good_copy(suspect.need)) {
@@ -65,6 +68,8 @@ struct Findings {
 pub struct Rejected {
     pub packs: PackSet,
     pub chunks: Vec<u64>,
+    /// Those of `chunks` that are trees.
+    pub trees: Vec<u64>,
 }
 
 /// Turns `needs` into `doubts`.
@@ -76,7 +81,12 @@ pub async fn examine(
 ) -> Result<(Vec<Fault>, Vec<Suspect>)> {
     report.chunks = locate_needs(check, sets, rejected).await?;
     if check.options.is_admin {
-        report.index_error = add_index(check, sets).await?;
+        // An attempt starts from the beginning, and the set drops what it is given twice.
+        let copies = Mutex::new(&mut sets.copies);
+        match check.reader.patiently(|| add_index(check, &copies)).await {
+            Ok(added) => added?,
+            Err(error) => report.index_error = Some(error),
+        }
     }
     let (env, objects) = (&check.cluster.env, &check.cluster.objects);
     let (mut faults, mut suspects) = (Vec::new(), Vec::new());
@@ -104,10 +114,10 @@ pub async fn examine(
                     reads: number < drawn.len(),
                 };
                 let pack = copies[0].pack().id;
-                env.spawn(async move { (pack, shards, exam.run().await) })
+                env.spawn(async move { (pack, exam.run().await) })
             })
             .buffered(PACKS_AT_ONCE);
-        while let Some((pack, shards, findings)) = examined.next().await {
+        while let Some((pack, (shards, findings))) = examined.next().await {
             report.packs += 1;
             report.bytes_read += findings.bytes_read;
             report.degraded_packs += u64::from(shards.is_readable() && !shards.is_complete());
@@ -126,12 +136,14 @@ async fn locate_needs(check: &Check<'_>, sets: &mut Sets, rejected: &mut Rejecte
     for page in pages(&mut sets.needs) {
         let needs = page?;
         let ids: Vec<_> = needs.iter().map(Need::id).collect();
-        for (&need, mut places) in
-            needs.iter().zip(check.cluster.index.locate(check.view.position, &ids).await?)
-        {
+        let located =
+            check.reader.patiently(|| check.cluster.index.locate(check.view.position, &ids)).await?;
+        for (&need, mut places) in needs.iter().zip(located) {
             if !places.is_empty() && places.iter().all(|place| is_rejected(place.pack.id)) {
                 rejected.packs.extend(places.iter().map(|place| place.pack.id));
-                rejected.chunks.extend(need.reference().map(|reference| fingerprint(&reference)));
+                rejected.chunks.extend(need.reference().as_ref().map(fingerprint));
+                let tree = need.reference().filter(|reference| reference.kind == ChunkKind::Tree);
+                rejected.trees.extend(tree.as_ref().map(fingerprint));
             }
             places.retain(|place| !packs.lost().contains(&place.pack.id));
             if places.is_empty() {
@@ -144,8 +156,8 @@ async fn locate_needs(check: &Check<'_>, sets: &mut Sets, rejected: &mut Rejecte
     Ok(count)
 }
 
-/// Adds the entries of the segments themselves. Returns what cut that short.
-async fn add_index(check: &Check<'_>, sets: &mut Sets) -> Result<Option<Error>> {
+/// Adds the entries of the segments themselves. The inner result is that of the scratch disk.
+async fn add_index(check: &Check<'_>, copies: &Mutex<&mut Sorter<StoredCopy>>) -> Result<Result<()>> {
     let (cluster, packs) = (check.cluster, &check.view.packs);
     if check.options.read_share > 0.0 {
         // The nodes read their shards from the disks, and mend any rot that the page cache would hide below.
@@ -153,20 +165,20 @@ async fn add_index(check: &Check<'_>, sets: &mut Sets) -> Result<Option<Error>> 
         cluster.objects.count_shards(&segments, true).await?;
     }
     let mut union = Union::new(&cluster.ledger, &cluster.objects, &check.view.segments, IdRange::ALL);
-    loop {
-        let entries = match union.next().await {
-            Ok(Some(entries)) => entries,
-            ended => return Ok(ended.err()),
-        };
-        for entry in entries {
-            if packs.is_live(entry.place.pack.id) && !packs.lost().contains(&entry.place.pack.id) {
-                sets.copies.add(&[StoredCopy::of_entry(&entry)])?;
-            }
+    while let Some(mut entries) = union.next().await? {
+        entries.retain(|entry| {
+            packs.is_live(entry.place.pack.id) && !packs.lost().contains(&entry.place.pack.id)
+        });
+        let added = entries.iter().try_for_each(|entry| copies.lock().add(&[StoredCopy::of_entry(entry)]));
+        if added.is_err() {
+            return Ok(added);
         }
     }
+    Ok(Ok(()))
 }
 
 /// The work on one pack.
+#[derive(Clone)]
 struct Exam {
     objects: Objects,
     reader: ChunkReader,
@@ -180,7 +192,11 @@ struct Exam {
 impl Findings {
     fn note(&mut self, need: Need, error: Option<Error>) {
         self.doubts.extend(need.reference().map(|_| need));
-        self.error = self.error.take().or(error);
+        // Damage outweighs silence, or one silent node would hide it.
+        let is_damage = |error: &Error| !error.is(ErrorKind::Unavailable);
+        if !self.error.as_ref().is_some_and(is_damage) {
+            self.error = error.or(self.error.take());
+        }
     }
 
     /// A lie outweighs damage: it has a culprit.
@@ -194,15 +210,36 @@ impl Findings {
 }
 
 impl Exam {
-    async fn run(mut self) -> Findings {
+    /// Examines the pack again while silent nodes are in the way, so that a short outage blames nothing.
+    async fn run(self) -> (Redundancy, Findings) {
+        let last = Mutex::new(None);
+        let attempt = || async {
+            let mut exam = self.clone();
+            if last.lock().is_some() {
+                exam.shards = self.objects.count_shards(&[self.copies[0].pack()], self.reads).await?[0];
+            }
+            let (shards, findings) = (exam.shards, exam.attempt().await);
+            let silence = findings.error.clone().filter(|error| error.is(ErrorKind::Unavailable));
+            *last.lock() = Some((shards, findings));
+            silence.map_or(Ok(()), Err)
+        };
+        // The last findings say what was in the way.
+        let _ = self.reader.patiently(attempt).await;
+        last.into_inner().expect("the first attempt always has findings")
+    }
+
+    async fn attempt(mut self) -> Findings {
         let (pack, mut findings) = (self.copies[0].pack(), Findings::default());
         let Redundancy { code, sound, rotten, silent, .. } = self.shards;
-        let header = if self.shards.is_gone() {
-            Err(error!(NotFound, "it needs {} shards, and {} are left", code.data, sound + rotten))
-        } else if sound + rotten < code.data.into() {
-            Err(error!(Unavailable, "it needs {} shards, and {silent} of its nodes don't answer", code.data))
-        } else {
-            self.objects.read_pack_header(pack).await
+        let header = match self.shards.condition() {
+            PackCondition::Lost => {
+                Err(error!(NotFound, "it needs {} shards, and {} are left", code.data, sound + rotten))
+            }
+            PackCondition::OutOfReach => Err(error!(
+                Unavailable,
+                "it needs {} shards, and {silent} of its nodes don't answer", code.data
+            )),
+            PackCondition::InDoubt | PackCondition::Readable => self.read_header(pack).await,
         };
         let listed = match header {
             Ok(listed) => listed,
@@ -258,5 +295,16 @@ impl Exam {
             }
         }
         findings
+    }
+
+    /// Parity comes first, so that what is read after a node's failure doesn't come from a shard that could be mended.
+    async fn read_header(&self, pack: ObjectRef) -> Result<Vec<Listed>> {
+        if self.reads && self.objects.verify_parity(pack, true).await? == Parity::Disputed {
+            return Err(error!(
+                Corrupt,
+                "its shards contradict each other, so its writer may have faulty memory"
+            ));
+        }
+        self.objects.read_pack_header(pack).await
     }
 }

@@ -12,6 +12,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::{
     Check,
+    damage::Gaps,
     records::{Edge, Need, Sets, fingerprint},
 };
 
@@ -20,8 +21,8 @@ const BATCHES_AT_ONCE: usize = 8;
 /// How many visits are remembered: 35 MB, and enough for a host with ten million files. Forgetting costs time.
 const REMEMBERED_NODES: usize = 1_800_000;
 
-/// Fills `needs` and `edges`. Returns the fingerprints of the tree chunks that can't be read.
-pub async fn visit(check: &Check<'_>, sets: &mut Sets) -> Result<Vec<u64>> {
+/// Fills `needs` and `edges`. Notes the tree chunks that can't be read.
+pub async fn visit(check: &Check<'_>, sets: &mut Sets, gaps: &mut Gaps) -> Result<()> {
     let mut stack = Vec::new();
     for subject in &check.subjects {
         if let Some(reference) = subject.root {
@@ -29,7 +30,7 @@ pub async fn visit(check: &Check<'_>, sets: &mut Sets) -> Result<Vec<u64>> {
             stack.push((subject.snapshot.host, Node::Listing(reference)));
         }
     }
-    let (mut visited, mut unreadable, mut reads) = (HashSet::new(), Vec::new(), FuturesUnordered::new());
+    let (mut visited, mut reads) = (HashSet::new(), FuturesUnordered::new());
     loop {
         while reads.len() < BATCHES_AT_ONCE && !stack.is_empty() {
             if visited.len() > REMEMBERED_NODES {
@@ -53,12 +54,15 @@ pub async fn visit(check: &Check<'_>, sets: &mut Sets) -> Result<Vec<u64>> {
                     .spawn(async move { (read_nodes(&reader, nodes, |_| true, expand).await, batch) }),
             );
         }
-        let Some((expanded, batch)) = reads.next().await else { return Ok(unreadable) };
+        let Some((expanded, batch)) = reads.next().await else { return Ok(()) };
         for (&(host, node), expanded) in batch.iter().zip(expanded?).rev() {
             let parent = fingerprint(&node.reference());
-            let Ok(Some((below, children))) = expanded else {
-                unreadable.push(parent);
-                continue;
+            let (below, children) = match expanded {
+                Ok(expanded) => expanded.expect("every node is wanted"),
+                Err(error) => {
+                    gaps.note(parent, &error);
+                    continue;
+                }
             };
             stack.extend(below.into_iter().map(|node| (host, node)));
             for child in &children {

@@ -54,6 +54,9 @@ pub async fn audit(run: &Run) {
         restored.expect("P1: a complete backup restores");
         run.count("restores after healing");
     }
+    if !run.is_ruined() {
+        super::wrong_parity::rely_on_it(run).await;
+    }
     check_that_garbage_goes(run).await;
 }
 

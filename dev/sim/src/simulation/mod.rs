@@ -11,6 +11,7 @@ mod good_news;
 mod recovery;
 mod watch;
 mod workload;
+mod wrong_parity;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -27,7 +27,8 @@ pub async fn replicas(run: &Run) {
                     history.entry((ledger.id(), position)).or_insert_with(|| (node, ledger.clone()));
                 assert!(*agreed == *ledger, "P6: nodes {first} and {node} differ at position {position}");
                 run.judge.see(&ledger);
-                let lost = ledger.packs().lost();
+                let mut lost = ledger.packs().lost().clone();
+                lost.retain(|&pack| !super::wrong_parity::may_be_rejected(&ledger, pack));
                 assert!(
                     lost.is_empty() || run.is_ruined(),
                     "P1: packs {lost:?} were declared lost, though the code bears the faults"

@@ -4,6 +4,7 @@ mod collection;
 mod cut_off;
 mod health;
 mod levels;
+mod parity;
 mod reading;
 mod recovered_state;
 mod recovery;

@@ -275,3 +275,39 @@ fn a_check_raises_no_alarm_while_backups_expire_and_collection_runs() -> Result<
         Ok(())
     })
 }
+
+#[test]
+fn the_loss_of_a_file_that_only_an_amendments_base_names_damages_no_snapshot() -> Result<()> {
+    let (scene, content) = (Scene::new()?, noise(1, 10_000));
+    scene.write("deleted", &content)?;
+    scene.cluster.host("other")?.snapshot(&scene.source)?;
+    (2..60).try_for_each(|number| scene.write(&number.to_string(), &noise(number, 900)))?;
+    let first = scene.back_up()?;
+    fs::remove_file(scene.source.join("deleted"))?;
+    let last = scene.back_up()?;
+    scene.cluster.admin().run(&["forget", &first])?.ok()?;
+    rot_chunk(&scene, &content)?;
+    let report = failed_check(&scene.host, &["--read-data"])?;
+    assert!(report["bad_packs"][0].is_object() && report["damaged_snapshots"] == json!([]), "{report}");
+    scene.host.expect_restores(&last, &scene.source)
+}
+
+#[test]
+fn a_check_waits_for_nodes_that_are_away_and_blames_no_pack() -> Result<()> {
+    let mut scene = Scene::on(ClusterSpec::nodes(6))?;
+    scene.write("large", &noise(1, 1 << 20))?;
+    scene.back_up()?;
+    let admin = scene.cluster.admin().clone();
+    let status = admin.json(&["status"])?;
+    // Three nodes are more than the code bears, and those that aren't voters leave the ledger its quorum.
+    let mut away: Vec<_> = (0..6).collect();
+    away.sort_by_key(|&node| status["nodes"][node]["role"] != "follower");
+    away.truncate(3);
+    away.iter().try_for_each(|&node| scene.cluster.kill(node))?;
+    admin.wait_for_status("the outage", |status| status["data"] == "out_of_reach")?;
+    let check = cairn_lab::harness::Process::start(&mut admin.command(&["check", "--read-data"]))?;
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    away.iter().try_for_each(|&node| scene.cluster.restart(node))?;
+    check.wait()?.ok()?;
+    admin.wait_for_status("its end", |status| status["data"] == "readable").map(drop)
+}

@@ -13,8 +13,22 @@ const MAX_MISSING_DELTAS: usize = 1 << 14;
 
 pub(super) struct Missing {
     pub listing: Listing,
-    /// An attempt to load it has failed.
-    pub has_failed: bool,
+    /// Why the last attempt to load it failed.
+    pub failure: Option<Failure>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Failure {
+    /// The segment is damaged, or its nodes are down. No server can load it, so backups do without its entries.
+    Unreadable,
+    /// This server's disk or network is at fault, so another may well have it.
+    Own,
+}
+
+impl Missing {
+    fn is_loadable(&self) -> bool {
+        self.failure != Some(Failure::Unreadable)
+    }
 }
 
 struct Held {
@@ -43,6 +57,8 @@ pub(super) struct Coverage {
     pub visible: Position,
     /// It has at some time had all but the deltas and what can't be read.
     pub is_warm: bool,
+    /// `visible` is held back by a segment that this server has failed to load, so nobody should wait for it.
+    pub is_hampered: bool,
 }
 
 fn age(listing: &Listing) -> (Position, ObjectId) {
@@ -63,6 +79,7 @@ impl Coverage {
             complete: Position(0),
             visible: Position(0),
             is_warm: false,
+            is_hampered: false,
         }
     }
 
@@ -82,7 +99,7 @@ impl Coverage {
             }
             self.scanned = listing.committed;
             if listing.segment.range.overlaps(self.range) {
-                self.missing_like(&listing).insert(age(&listing), Missing { listing, has_failed: false });
+                self.missing_like(&listing).insert(age(&listing), Missing { listing, failure: None });
             }
         }
         (self.scanned, self.is_scan_whole) = (ledger.position(), true);
@@ -116,8 +133,8 @@ impl Coverage {
         was_missing
     }
 
-    pub fn note_failed(&mut self, listing: &Listing) {
-        self.missing_like(listing).entry(age(listing)).and_modify(|missing| missing.has_failed = true);
+    pub fn note_failed(&mut self, listing: &Listing, failure: Failure) {
+        self.missing_like(listing).entry(age(listing)).and_modify(|missing| missing.failure = Some(failure));
     }
 
     /// Notes that the local copy of a segment is gone.
@@ -125,7 +142,7 @@ impl Coverage {
         let Some(Held { listing, is_listed }) = self.held.remove(&id) else { return };
         (self.complete, self.visible) = (Position(0), Position(0));
         if is_listed {
-            self.missing_like(&listing).insert(age(&listing), Missing { listing, has_failed: false });
+            self.missing_like(&listing).insert(age(&listing), Missing { listing, failure: None });
         }
     }
 
@@ -133,9 +150,17 @@ impl Coverage {
     pub fn advance(&mut self) {
         if self.is_scan_whole {
             self.complete = self.reach(self.complete, |_| true);
-            self.visible = self.reach(self.visible, |missing| !missing.has_failed);
+            self.visible = self.reach(self.visible, |missing| missing.is_loadable());
         }
-        self.is_warm |= self.is_scan_whole && self.missing_others().all(|missing| missing.has_failed);
+        self.is_warm |= self.is_scan_whole && self.missing_others().all(|missing| !missing.is_loadable());
+        let holds_back = |missing: &Missing| {
+            missing.failure == Some(Failure::Own) && missing.listing.newest > self.visible
+        };
+        let is_hampered = self
+            .missing_others()
+            .chain(self.missing_deltas().find(|delta| delta.is_loadable()))
+            .any(holds_back);
+        self.is_hampered = is_hampered;
     }
 
     fn reach(&self, reached: Position, matters: impl Fn(&&Missing) -> bool) -> Position {

@@ -9,11 +9,11 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{
     IndexServer,
-    coverage::Missing,
+    coverage::{Failure, Missing},
     served::Served,
     table::{Source, Table},
 };
-use crate::{consolidate::delta_backlog_limit, segment::weight};
+use crate::{consolidate::delta_backlog_limit, read::is_damage, segment::weight};
 
 /// Each load holds up to 15 MiB.
 const TABLES_AT_ONCE: usize = 6;
@@ -28,6 +28,7 @@ const ALERT_FOR: Duration = Duration::from_secs(5);
 /// The pause before loading again what has failed. It doubles for as long as anything keeps failing.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 enum Loaded {
     Table(Listing, Source, Result<Arc<Table>>),
@@ -43,6 +44,7 @@ pub(super) struct Loader {
     deltas_loading: [bool; 2],
     retry_at: Instant,
     pause: Duration,
+    warned: Option<Instant>,
     /// Every file that may be on the disk.
     files: BTreeSet<String>,
     may_have_stray_files: bool,
@@ -65,6 +67,7 @@ impl Loader {
             deltas_loading: [false; 2],
             retry_at: Instant::now(),
             pause: FIRST_PAUSE,
+            warned: None,
             files: files.into_iter().collect(),
             may_have_stray_files: true,
         };
@@ -107,7 +110,8 @@ impl Loader {
             served.coverage.advance();
             self.may_have_stray_files |= served.release();
         }
-        let is_loaded = state.ranges.iter().all(|served| served.coverage.is_warm);
+        let is_loaded =
+            state.ranges.iter().all(|served| served.coverage.is_warm && !served.coverage.is_hampered);
         let is_serving = !state.ranges.is_empty();
         drop(state);
         server.replica.report(|report| report.index_loaded = is_loaded);
@@ -158,7 +162,7 @@ impl Loader {
         for is_news in [true, false] {
             for served in ranges {
                 let is_due = |missing: &&Missing| {
-                    missing.has_failed == has_failed
+                    missing.failure.is_some() == has_failed
                         && (missing.listing.newest > served.coverage.complete) == is_news
                 };
                 for &Missing { listing, .. } in served.coverage.missing_others().filter(is_due) {
@@ -191,7 +195,7 @@ impl Loader {
         for served in ranges {
             let missing = served.coverage.missing_deltas();
             if missing.len() <= delta_backlog_limit(served.range.bits) || served.is_stalled() {
-                let missing = missing.filter(|missing| missing.has_failed == were_failed);
+                let missing = missing.filter(|missing| missing.failure.is_some() == were_failed);
                 due.extend(missing.take(LOT_DELTAS).map(|missing| missing.listing));
             }
         }
@@ -245,9 +249,17 @@ impl Loader {
             }
         }
         for (listing, error) in failures {
-            // As a rule, consolidation has just replaced it.
-            tracing::debug!(%error, "a segment wasn't loaded");
-            ranges.iter_mut().for_each(|served| served.coverage.note_failed(&listing));
+            let is_unreadable =
+                is_damage(&error) || !self.server.replica.read().is_in_reach(listing.segment.object);
+            let failure = if is_unreadable { Failure::Unreadable } else { Failure::Own };
+            if failure == Failure::Own && self.warned.is_none_or(|at| at.elapsed() > WARNING_INTERVAL) {
+                tracing::warn!(%error, "can't load a part of the index; hosts ask another node meanwhile");
+                self.warned = Some(Instant::now());
+            } else {
+                // As a rule, consolidation has just replaced it.
+                tracing::debug!(%error, "a segment wasn't loaded");
+            }
+            ranges.iter_mut().for_each(|served| served.coverage.note_failed(&listing, failure));
             if let Some(since) = Instant::now().checked_duration_since(self.retry_at) {
                 self.pause =
                     if since > LONGEST_PAUSE { FIRST_PAUSE } else { LONGEST_PAUSE.min(2 * self.pause) };

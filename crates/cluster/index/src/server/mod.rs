@@ -112,13 +112,18 @@ impl IndexServer {
             (request, Instant::now() + LOOKUP_PATIENCE);
         let keys = self.admit(peer, &question).await?;
         ensure!(self.replica.read().epoch() >= epoch, Unavailable, "this node hasn't applied epoch {epoch}");
-        let is_eligible = |served: &Served| served.coverage.is_warm || question.is_last_resort;
-        let lags = |served: &Served| {
-            is_eligible(served) && served.coverage.visible < question.position && !served.is_stalled()
+        let is_current = |coverage: &Coverage| coverage.is_warm && coverage.visible >= question.position;
+        let lags = |served @ Served { coverage, .. }: &Served| {
+            (coverage.is_warm || question.is_last_resort) && !is_current(coverage) && !served.is_stalled()
         };
         self.wait_for_ranges(&keys, deadline, lags).await;
-        let mut findings =
-            self.find(&keys, |served| is_eligible(served).then_some(served.coverage.visible)).await?;
+        // Not knowing isn't "absent": of a range that it lacks, a server says only what it finds. The last one to be asked
+        // may lag by the newest deltas, since uploading those few chunks again is cheaper than waiting.
+        let reach = |Served { coverage, .. }: &Served| {
+            let may_lag = question.is_last_resort && coverage.is_warm && !coverage.is_hampered;
+            (is_current(coverage) || may_lag).then_some(coverage.visible)
+        };
+        let mut findings = self.find(&keys, reach).await?;
 
         let mut answers = vec![None; keys.len()];
         let ledger = self.replica.read();
@@ -220,7 +225,9 @@ impl IndexServer {
 
     /// Waits until no range that has one of the keys lags, or else marks those as stalled.
     async fn wait_for_ranges(&self, keys: &[Key], deadline: Instant, lags: impl Fn(&Served) -> bool) {
-        let is_awaited = |served: &Served| lags(served) && !served.stretch(keys).is_empty();
+        let is_awaited = |served: &Served| {
+            lags(served) && !served.coverage.is_hampered && !served.stretch(keys).is_empty()
+        };
         let mut progress = self.progress.subscribe();
         let map_version = self.replica.read().map().version;
         let must_wait =
@@ -235,14 +242,14 @@ impl IndexServer {
         }
     }
 
-    /// Searches the ranges for which `reach` gives a position.
+    /// Searches all that is loaded. The search of a range counts as complete if `reach` gives a position for it.
     async fn find(&self, keys: &Arc<[Key]>, reach: impl Fn(&Served) -> Option<Position>) -> Result<Findings> {
         let (mut probe, mut searched) = (Probe::default(), Vec::new());
         for served in &self.state.read().ranges {
             let stretch = served.stretch(keys);
-            if let Some(position) = reach(served).filter(|_| !stretch.is_empty()) {
+            if !stretch.is_empty() {
                 served.probe(keys, &mut probe);
-                searched.push((stretch, position));
+                searched.extend(reach(served).map(|position| (stretch, position)));
             }
         }
         let Probe { mut found, to_read } = probe;

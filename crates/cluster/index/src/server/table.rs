@@ -67,7 +67,10 @@ impl Table {
         let describe = move || Ok((Trailer::describing(source, layout, blocks, &heads)?, heads));
         let (trailer, heads) = reader.blame(&source.segment, reader.env.compute(describe).await)?;
         let folder = disk.clone();
-        reader.env.blocking(move || Self::create(&*folder, source.range, trailer, &heads)).await
+        let created =
+            reader.env.blocking(move || Self::create(&*folder, source.range, trailer, &heads)).await;
+        // Whatever the local disk says, it is no verdict on the segment.
+        created.map_err(|error| error!(Io, "can't store an index table: {error}"))
     }
 
     fn create(disk: &dyn Disk, range: IdRange, trailer: Trailer, heads: &[u8]) -> Result<Self> {

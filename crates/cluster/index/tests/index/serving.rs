@@ -251,3 +251,35 @@ fn servers_that_are_silent_for_a_minute_cost_no_upload_while_the_leader_is_slow_
         tokio::join!(writer.assert_finds(&entries), heal);
     });
 }
+
+#[test]
+fn a_server_that_cannot_store_or_fetch_its_tables_declines_at_once() {
+    for is_cut_off in [false, true] {
+        on_cluster(async |cluster| {
+            let entries = populate(cluster, 0, 3, 10_000).await;
+            until_consolidated(cluster).await;
+            let machine = cluster.machine(servers(cluster)[0]);
+            machine.process.crash();
+            let tables = machine.drive.files().into_iter().filter(|(path, _)| path.starts_with("index/"));
+            tables.for_each(|(path, _)| machine.drive.lose_file(&path));
+            if is_cut_off {
+                let leader =
+                    cluster.admin.ledger.ask(cairn_ledger::messages::GetStatus).await.unwrap().leader;
+                for other in cluster.machines().iter().filter(|other| other.id != leader) {
+                    cluster.world.net().cut(machine.process.name(), other.process.name());
+                }
+            } else {
+                machine.drive.set_capacity(Some(machine.drive.used_bytes() + (200 << 10)));
+            }
+            cluster.restart(machine.id);
+            tokio::time::sleep(20 * SECOND).await;
+            assert!(!cluster.is_healthy().await);
+            let (job, began) = (Writer::job(cluster).await, tokio::time::Instant::now());
+            job.assert_finds(&entries).await;
+            assert!(began.elapsed() < 2 * SECOND);
+            machine.drive.set_capacity(None);
+            cluster.world.net().heal();
+            cluster.until_healthy().await;
+        });
+    }
+}

@@ -210,7 +210,7 @@ mod tests {
             map.groups.iter_mut().flat_map(|group| &mut group.slots).for_each(|slot| slot.filling = None);
             assert_eq!(Domains::of(&map).plan(&Usage::default(), |_| true), []);
             for group in map.groups.iter().filter(|group| can_bear && group.code().parity == map.settings.code.parity) {
-                assert!(map.margin_of(group, |_| true).unwrap().domains > 0, "{group:?}");
+                assert!(map.margin_of(group, |_| crate::NodeCondition::Whole).unwrap().domains > 0, "{group:?}");
             }
         }
     }

@@ -163,7 +163,7 @@ fn margin_at_best(map: &ClusterMap) -> Margin {
     map.nodes.iter_mut().for_each(|node| (node.up, node.full) = (true, false));
     let margin = groups::grant(&map, 0, &[], false).ok().and_then(|layouts| {
         let group = map.group_for(&layouts[0]);
-        map.margin_of(&group, |_| true)
+        map.margin_of(&group, |_| crate::NodeCondition::Whole)
     });
     margin.unwrap_or(Margin { nodes: 0, domains: 0 })
 }

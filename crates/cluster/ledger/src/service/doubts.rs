@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cairn_core::{Principal, Result};
 
 use super::{LedgerService, requests::REPORT_LIFE};
-use crate::messages::{Doubts, GetDoubts, NodeReport};
+use crate::messages::{Doubts, GetDoubts};
 
 impl LedgerService {
     pub(super) async fn get_doubts(
@@ -17,9 +17,8 @@ impl LedgerService {
         let ledger = self.replica.read();
         let groups = {
             let liveness = self.liveness.lock();
-            // A node that hasn't said what it holds may have come back with an empty disk.
-            let is_whole = |node| liveness.report(node, REPORT_LIFE).is_some_and(NodeReport::is_whole);
-            ledger.map().doubtful_groups(is_whole)
+            let map = ledger.map();
+            map.doubtful_groups(|node| map.condition_of_node(node, liveness.report(node, REPORT_LIFE)))
         };
         if groups.is_empty() {
             return Ok(Doubts::default());

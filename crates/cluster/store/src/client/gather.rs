@@ -8,7 +8,7 @@ use cairn_ledger::{ClusterMap, Group};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
 
-use super::Objects;
+use super::{Objects, Stripe, objects::Errand};
 use crate::{Ranges, erasure, messages::Piece, shard::BLOCK_BYTES};
 
 /// How often a read that is waiting considers a hedge.
@@ -51,8 +51,12 @@ impl Objects {
 
     async fn gather_at_once(&self, at: Located<'_>, wanted: &[u8], ranges: &Ranges) -> Result<Vec<Bytes>> {
         let (code, node_of) = (at.group.code(), |slot: u8| at.group.slots[usize::from(slot)].node);
-        let needed = usize::from(code.data);
-        let mut untried = self.preference(at, wanted).into_iter().peekable();
+        // A plain copy is read as it is, unless it is to stand in for another.
+        let cross_checks =
+            self.cross_checks && (code.data > 1 || matches!(self.errand, Errand::Repair { .. }));
+        let least = usize::from(code.data);
+        let needed = least + usize::from(cross_checks);
+        let mut untried = self.preference(at, wanted);
         let mut pieces: Vec<Option<Bytes>> = vec![None; code.width()];
         let (mut fetches, mut failures) = (FuturesUnordered::new(), Vec::new());
         // The slots that have answered or are expected to, and those that are keeping us waiting.
@@ -63,14 +67,15 @@ impl Objects {
         let mut last_asked = began;
         while !suffices(&arrived) {
             while !suffices(&counted)
-                && let Some(slot) = untried.next()
+                && let Some(next) = untried.iter().position(|&slot| counted.len() < least || at.is_up(slot))
             {
+                let slot = untried.remove(next);
                 counted.insert(slot);
                 last_asked = Instant::now();
                 let piece = Piece { object: at.object, slot, ranges: ranges.clone() };
                 fetches.push(async move { (slot, self.fetch(at, piece).await) });
             }
-            let can_hedge = untried.peek().is_some();
+            let can_hedge = !untried.is_empty();
             tokio::select! {
                 biased;
                 fetched = fetches.next() => match fetched {
@@ -86,7 +91,8 @@ impl Objects {
                         overdue.remove(&slot);
                         failures.push(error);
                     }
-                    None => return Err(verdict(at.object, needed - arrived.len(), &failures)),
+                    None if arrived.len() >= least => break,
+                    None => return Err(verdict(at.object, least - arrived.len(), &failures)),
                 },
                 () = sleep(HEDGE_CHECK_INTERVAL), if can_hedge => {
                     let late: Vec<_> = counted.difference(&arrived).map(|&slot| node_of(slot)).collect();
@@ -103,11 +109,27 @@ impl Objects {
             self.health.note_detour(avoided, arrived.len().saturating_sub(wanted.len()), ranges.len());
         }
         overdue.into_iter().for_each(|slot| self.health.note_overtaken(node_of(slot), began));
-        let piece = |slot: u8| pieces[usize::from(slot)].clone();
-        Ok(wanted
-            .iter()
-            .map(|&slot| piece(slot).unwrap_or_else(|| erasure::rebuild(code, &pieces, slot)))
-            .collect())
+        drop(fetches);
+        let must_rebuild = wanted.iter().any(|slot| !arrived.contains(slot));
+        if cross_checks
+            && must_rebuild
+            && erasure::wrong_parity(code, &pieces).is_none_or(|wrong| !wrong.is_empty())
+        {
+            pieces = self.read_majority(at, ranges).await?;
+        }
+        Ok(wanted.iter().map(|&slot| erasure::read_or_rebuild(code, &pieces, slot)).collect())
+    }
+
+    /// The shards that agree with each other, of an object that is known to have a wrong one.
+    async fn read_majority(&self, at: Located<'_>, ranges: &Ranges) -> Result<Vec<Option<Bytes>>> {
+        let Stripe { code, mut pieces, silent } = self.read_stripe(at, ranges, false).await;
+        let wrong = erasure::wrong_parity(code, &pieces);
+        wrong.iter().flatten().for_each(|&slot| pieces[usize::from(slot)] = None);
+        if wrong.is_some() && pieces.iter().flatten().count() > code.data.into() {
+            return Ok(pieces);
+        }
+        let kind = if silent.is_empty() { ErrorKind::Corrupt } else { ErrorKind::Unavailable };
+        Err(Error::new(kind, format!("the shards of object {} contradict each other", at.object.id)))
     }
 
     /// All slots, in the order to ask them.
@@ -127,7 +149,7 @@ impl Objects {
     }
 
     /// Asks each node that may hold the slot. The error is the one that leaves the most hope.
-    async fn fetch(&self, at: Located<'_>, piece: Piece) -> Result<Bytes> {
+    pub(super) async fn fetch(&self, at: Located<'_>, piece: Piece) -> Result<Bytes> {
         let mut holders: Vec<_> = at.group.slots[usize::from(piece.slot)].holders().collect();
         holders.sort_by_key(|&node| self.health.is_suspect(at.map, node));
         let mut failure: Option<Error> = None;
@@ -148,6 +170,11 @@ fn hope(error: &Error) -> u8 {
         ErrorKind::Corrupt => 1,
         _ => 2,
     }
+}
+
+/// Whether a failed read leaves open what the node has.
+pub(super) fn is_silence(error: &Error) -> bool {
+    hope(error) == 2
 }
 
 /// Why an object that is `lacking` shards can't be read: it is gone only if silent nodes couldn't make up

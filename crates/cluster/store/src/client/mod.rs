@@ -6,6 +6,7 @@ mod gather;
 mod health;
 mod laggards;
 mod objects;
+mod parity;
 mod route;
 mod scattered;
 mod seal;
@@ -13,6 +14,7 @@ mod spread;
 mod survey;
 mod writer;
 
+pub(crate) use self::{gather::Located, parity::Stripe};
 pub use self::{
     objects::Objects,
     scattered::Scattered,

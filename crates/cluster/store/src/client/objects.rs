@@ -30,6 +30,8 @@ pub struct Objects {
     pub(super) health: Arc<Health>,
     pub(super) batches: Arc<Batches>,
     pub(super) errand: Errand,
+    /// Whether it reads one shard more than it needs to rebuild a range, and compares them.
+    pub(super) cross_checks: bool,
     /// Of many reads that meet a new group, one fetches the map.
     map_turn: Arc<Mutex<()>>,
 }
@@ -45,7 +47,14 @@ pub(super) enum Errand {
 impl Objects {
     pub fn new(env: Env, ledger: LedgerClient) -> Self {
         let (health, batches, map_turn) = Default::default();
-        Self { env, ledger, health, batches, errand: Errand::Plain, map_turn }
+        Self { env, ledger, health, batches, errand: Errand::Plain, cross_checks: false, map_turn }
+    }
+
+    /// For a reader that stores what it reads, and has no key to verify it. Wrong parity would become wrong data, so
+    /// what it rebuilds must agree with one more shard, if there is one on a node that is up (rule 27).
+    #[must_use]
+    pub fn cross_checking(&self) -> Self {
+        Self { cross_checks: true, ..self.clone() }
     }
 
     /// For a node that reads nothing but tree chunks with it. Their holders then copy them to their SSDs.
@@ -157,8 +166,13 @@ impl Objects {
 }
 
 impl<'a> Located<'a> {
-    fn new(map: &'a ClusterMap, object: ObjectRef) -> Self {
+    pub fn new(map: &'a ClusterMap, object: ObjectRef) -> Self {
         Self { map, group: map.group(object.group).expect("groups are never removed"), object }
+    }
+
+    /// Whether a node that may hold the slot is up.
+    pub fn is_up(&self, slot: u8) -> bool {
+        self.group.slots[usize::from(slot)].holders().any(|node| self.map.is_up(node))
     }
 }
 

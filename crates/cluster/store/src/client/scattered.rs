@@ -79,13 +79,13 @@ impl Objects {
     }
 
     /// To rebuild a range, the same range of `k` shards is needed. Each of those is asked once, for that and for
-    /// what is wanted of it anyway. `None` if nothing needs rebuilding.
+    /// what is wanted of it anyway. `None` if nothing needs rebuilding, or `k` shards aren't enough for this reader.
     async fn read_round_suspects(&self, at: Located<'_>, wanted: &Wanted) -> Option<Result<Shards>> {
         let code = at.group.code();
         let mut sources = self.preference(at, &wanted.keys().copied().collect::<Vec<_>>());
         sources.truncate(code.data.into());
         let avoided: Vec<u8> = wanted.keys().copied().filter(|slot| !sources.contains(slot)).collect();
-        if code.data == 1 || avoided.is_empty() {
+        if code.data == 1 || self.cross_checks || avoided.is_empty() {
             return None;
         }
         let shared: Ranges = avoided.iter().flat_map(|slot| wanted[slot].iter()).collect();

@@ -1,9 +1,9 @@
 //! Counting the shards of objects.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter::repeat_n};
 
 use cairn_core::{Code, Error, ErrorKind, GroupId, NodeId, ObjectId, ObjectRef, Position, Result, ensure};
-use cairn_ledger::{ClusterMap, Group, Replica, waits::Purpose};
+use cairn_ledger::{ClusterMap, Group, NodeCondition, PackCondition, Replica, waits::Purpose};
 use futures::future::join_all;
 
 use super::{Objects, objects::endpoint};
@@ -17,7 +17,7 @@ use crate::{
 pub struct Redundancy {
     pub code: Code,
     pub sound: usize,
-    /// The sound shards on nodes that the ledger has marked up. Another node may answer one caller and not the next.
+    /// The sound shards on nodes that the ledger has marked up.
     pub in_reach: usize,
     /// Shards with a damaged block. Their nodes are mending them, and serve the other blocks.
     pub rotten: usize,
@@ -28,12 +28,25 @@ pub struct Redundancy {
 }
 
 impl Redundancy {
-    pub fn is_readable(&self) -> bool {
-        self.sound >= self.code.data.into()
+    /// For the caller, whom the nodes have just answered.
+    pub fn condition(&self) -> PackCondition {
+        self.condition_with(self.sound)
     }
 
-    pub fn is_in_reach(&self) -> bool {
-        self.in_reach >= self.code.data.into()
+    /// For everybody. A node that the ledger has marked down may answer one caller and not the next.
+    pub fn condition_for_all(&self) -> PackCondition {
+        self.condition_with(self.in_reach)
+    }
+
+    fn condition_with(&self, whole: usize) -> PackCondition {
+        let slots = repeat_n(NodeCondition::Whole, whole)
+            .chain(repeat_n(NodeCondition::Incomplete, self.rotten))
+            .chain(repeat_n(NodeCondition::Down, self.silent + self.sound - whole));
+        PackCondition::of(self.code.data, slots)
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.condition() == PackCondition::Readable
     }
 
     pub fn is_complete(&self) -> bool {
@@ -47,7 +60,7 @@ impl Redundancy {
 
     /// Whether too few shards are left, whatever the silent nodes hold.
     pub fn is_gone(&self) -> bool {
-        self.sound + self.rotten + self.silent < self.code.data.into()
+        self.condition() == PackCondition::Lost
     }
 }
 
@@ -132,7 +145,7 @@ fn count(map: &ClusterMap, id: ObjectId, group: &Group, answers: &Answers) -> Re
     for (index, slot) in (0..).zip(&group.slots) {
         let held_by = |node| answers.get(&node)?.get(&id).filter(|held| held.header.belongs(group, index));
         let best = slot.holders().filter_map(held_by).min_by_key(|held| held.rotten);
-        let up = slot.holders().filter(|&node| map.node(node).is_some_and(|node| node.up));
+        let up = slot.holders().filter(|&node| map.is_up(node));
         tally.in_reach += usize::from(up.filter_map(held_by).any(|held| !held.rotten));
         tally.header = tally.header.or(best.map(|held| held.header));
         match best {

@@ -3,6 +3,7 @@
 mod copies;
 mod digests;
 mod evacuate;
+mod parity;
 mod put;
 mod queues;
 mod read;
@@ -19,7 +20,9 @@ use cairn_ledger::{LedgerClient, Replica};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::{copies::Copies, digests::Digests, queues::Queues, staging::Staging, sweep::Sweeper};
+use self::{
+    copies::Copies, digests::Digests, parity::Verifier, queues::Queues, staging::Staging, sweep::Sweeper,
+};
 use crate::{DiskFolder, Disks, Objects};
 
 /// How long a request waits for the replica. A node that lags further is as good as down.
@@ -67,6 +70,7 @@ pub struct Store {
     disks: Arc<Disks>,
     copies: Arc<Copies>,
     digests: Digests,
+    verifier: Verifier,
     queues: Queues,
     staging: Staging,
     sweeper: Sweeper,
@@ -93,6 +97,7 @@ impl Store {
             copies: Copies::open(&env, disk.clone(), options.disks.clone()).await,
             staging: Staging::open(&env, disk.clone()).await?,
             digests: Digests::default(),
+            verifier: Verifier::default(),
             queues: Queues::default(),
             sweeper: Sweeper::default(),
             last_listed_writer: Mutex::default(),
@@ -110,6 +115,8 @@ impl Store {
         router.on_bulk(&store, Self::read_for_repair);
         router.on_bulk(&store, Self::read_trees);
         router.on(&store, Self::digest);
+        router.on(&store, Self::verify_parity);
+        router.on(&store, Self::mend_parity);
         router.on(&store, Self::progress);
         router.on(&store, Self::survey);
         router.on(&store, Self::seal);
@@ -127,8 +134,11 @@ impl Store {
     pub async fn run(self: Arc<Self>) {
         self.replica.until(|ledger| ledger.is_initialised()).await;
         self.disks.begin_first_life();
-        let _jobs =
-            [self.env.spawn(self.clone().evacuate()), self.env.spawn(self.clone().evacuate_if_failed())];
+        let _jobs = [
+            self.env.spawn(self.clone().evacuate()),
+            self.env.spawn(self.clone().evacuate_if_failed()),
+            self.env.spawn(self.clone().finish_verifying()),
+        ];
         loop {
             // These start over in each life, since what they have learnt of the disks no longer holds.
             let life = self.disks.life();

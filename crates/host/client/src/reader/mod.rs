@@ -14,7 +14,7 @@ use cairn_format::{
     keys::HostKeys,
 };
 use cairn_ledger::queries::GetPosition;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -27,12 +27,17 @@ use crate::Cluster;
 
 /// Long enough for a node's process to be restarted.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A ledger that takes longer to answer was out of service.
+const LEDGER_OUTAGE: Duration = Duration::from_secs(2);
 /// The stored bytes that one reader may be fetching or decoding at once.
 const IN_FLIGHT_BYTES: u32 = 36 << 20;
 /// A long read is decoded by several cores, in lots of about this size.
 const LOT_BYTES: u64 = 2 << 20;
 /// What the smallest read counts for, which bounds how many are under way.
 const LEAST_READ_BYTES: u32 = 32 << 10;
+/// How many chunks that didn't open are read from all shards at once, and how many times its length each counts for.
+const RETRIES_AT_ONCE: usize = 32;
+const RETRY_FACTOR: u32 = 16;
 
 /// Finds, fetches and verifies chunks in batches. Cheap to clone; clones share one bound on memory.
 ///
@@ -186,8 +191,7 @@ impl ChunkReader {
             }
             // Collection may have moved these chunks since they were located. It commits the new copy before it
             // retires the old, so the present position shows one.
-            let present = self.shared.cluster.ledger.ask(GetPosition).await?;
-            self.advance_to(present);
+            self.catch_up().await?;
             has_refreshed = true;
             self.locate(&mut searches).await?;
         }
@@ -240,9 +244,39 @@ impl ChunkReader {
         true
     }
 
-    fn advance_to(&self, present: Position) {
+    /// Repeats a step that fails as `Unavailable`, for as long as this reader would wait for a chunk.
+    pub async fn patiently<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut step: impl FnMut() -> F,
+    ) -> Result<T> {
+        let mut has_waited = false;
+        loop {
+            match step().await {
+                Err(error) if error.is(ErrorKind::Unavailable) && self.wait().await => {
+                    self.catch_up().await?
+                }
+                outcome => {
+                    if has_waited && outcome.is_ok() {
+                        self.shared.outage.lock().end();
+                    }
+                    return outcome;
+                }
+            }
+            has_waited = true;
+        }
+    }
+
+    /// Moves on to the ledger's present position. That waits out an outage of the whole cluster, after which the nodes
+    /// are owed the rest of our patience to load their disks.
+    async fn catch_up(&self) -> Result<()> {
+        let asked = Instant::now();
+        let present = self.shared.cluster.ledger.ask(GetPosition).await?;
+        if asked.elapsed() > LEDGER_OUTAGE {
+            self.shared.outage.lock().excuse(Instant::now());
+        }
         let mut position = self.shared.position.lock();
         *position = present.max(*position);
+        Ok(())
     }
 
     /// The copies of each chunk, best first.
@@ -251,12 +285,7 @@ impl ChunkReader {
             return Ok(Vec::new());
         }
         let position = *self.shared.position.lock();
-        loop {
-            match self.shared.cluster.index.locate(position, ids).await {
-                Err(error) if error.is(ErrorKind::Unavailable) && self.wait().await => {}
-                located => return located,
-            }
-        }
+        self.patiently(|| self.shared.cluster.index.locate(position, ids)).await
     }
 
     async fn locate<T>(&self, searches: &mut [Search<T>]) -> Result<()> {
@@ -284,9 +313,40 @@ impl ChunkReader {
             if copies.is_empty() {
                 return;
             }
+            let mut refused = Vec::new();
             for (place, number, outcome) in self.fetch_all(copies, open, opening).await {
+                match outcome {
+                    Err(error) if error.is_undecodable() => refused.push((place, number, error)),
+                    outcome => searches[number].note(place, outcome),
+                }
+            }
+            let retry = |(place, number, refusal)| async move {
+                (place, number, self.try_other_shards(place, number, open).await.unwrap_or(Err(refusal)))
+            };
+            let mut retries = stream::iter(refused).map(retry).buffer_unordered(RETRIES_AT_ONCE);
+            while let Some((place, number, outcome)) = retries.next().await {
                 searches[number].note(place, outcome);
             }
+        }
+    }
+
+    /// A chunk that doesn't open may have come from a wrong shard under sound checksums, which the other shards make up
+    /// for (rule 27). `None` if they don't.
+    async fn try_other_shards<T: Send + 'static>(
+        &self,
+        place: Place,
+        number: usize,
+        open: &Arc<impl Open<T>>,
+    ) -> Option<Result<T>> {
+        let (cluster, open) = (&self.shared.cluster, open.clone());
+        let _room =
+            self.in_flight.acquire_many(place.len.saturating_mul(RETRY_FACTOR).min(IN_FLIGHT_BYTES)).await;
+        match cluster.objects.read_variants(place.pack, place.range()).await {
+            Ok(variants) => {
+                let first_to_open = move || variants.into_iter().find_map(|stored| open(number, stored).ok());
+                cluster.env.compute(first_to_open).await.map(Ok)
+            }
+            Err(error) => error.is(ErrorKind::Unavailable).then_some(Err(error)),
         }
     }
 

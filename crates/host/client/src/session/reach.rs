@@ -10,7 +10,7 @@ use std::{
 };
 
 use cairn_core::{GroupId, ObjectId, ObjectRef, Result, ensure};
-use cairn_ledger::{PackSet, messages::GetDoubts};
+use cairn_ledger::{PackCondition, PackSet, messages::GetDoubts};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -116,7 +116,10 @@ impl Shared {
         let mut unreadable: PackSet =
             packs.extract_if(.., |(_, group)| is_hopeless(*group)).map(|(pack, _)| pack).collect();
         let shards = self.cluster.objects.survey(&packs, false).await?;
-        let short = packs.iter().zip(shards).filter(|(_, shards)| !shards.is_in_reach());
+        let short = packs
+            .iter()
+            .zip(shards)
+            .filter(|(_, shards)| shards.condition_for_all() < PackCondition::Readable);
         unreadable.extend(short.map(|((pack, _), _)| pack));
         Ok(unreadable)
     }

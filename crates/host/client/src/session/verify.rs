@@ -4,17 +4,24 @@
 //! Sealing is deterministic, so this host seals the chunk again and compares digests with the nodes that hold the
 //! copy. Only a copy that doesn't match is downloaded: it may be forged, or compressed by another version of zstd.
 
-use cairn_core::{ErrorKind, Place};
+use std::collections::BTreeSet;
+
+use cairn_core::{ErrorKind, ObjectRef, Place};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef, Effort},
     keys::HostKeys,
 };
+use cairn_ledger::PackSet;
+use cairn_store::messages::Parity;
+use futures::{StreamExt, future::join, stream};
 
 use super::{Origin, Shared};
 
 /// Copies that lie together were most likely compressed alike, so after this many misses in a row the rest of a
 /// batch isn't sealed again.
 const MOST_MISSES: usize = 8;
+/// Enough to hide round trips. Each node bounds its own work.
+const PACKS_AT_ONCE: usize = 16;
 
 /// A chunk that this host has met, and how to get at its content.
 #[derive(Clone)]
@@ -51,8 +58,37 @@ impl Shared {
     /// can convict its forger only if there is a good copy.
     pub(super) async fn unverified(&self, chunks: &[Met], mut found: Vec<(usize, Place)>) -> Vec<usize> {
         found.retain(|(_, place)| place.pack.id.writer() != self.lease.writer());
+        let (mut unverified, unsafe_packs) =
+            join(self.with_wrong_bytes(chunks, &found), self.with_wrong_parity(chunks, &found)).await;
+        unverified.extend(
+            found.iter().filter(|(_, place)| unsafe_packs.contains(&place.pack.id)).map(|(at, _)| at),
+        );
+        unverified
+    }
+
+    /// Rule 27: the packs that may not outlast the loss of a node. Trees are never in another host's packs.
+    async fn with_wrong_parity(&self, chunks: &[Met], found: &[(usize, Place)]) -> PackSet {
+        let is_due = |&&(at, _): &&(usize, Place)| {
+            self.options.verify_reuse && chunks[at].reference().kind == ChunkKind::Data
+        };
+        let packs: BTreeSet<_> = found.iter().filter(is_due).map(|(_, place)| place.pack).collect();
+        let verify = |pack: ObjectRef| async move {
+            loop {
+                match self.cluster.objects.verify_parity(pack, false).await {
+                    Ok(Parity::Agrees) => return None,
+                    Err(error) if error.is(ErrorKind::Unavailable) && self.reader.wait().await => {}
+                    _ => return Some(pack.id),
+                }
+            }
+        };
+        let verdicts: Vec<_> =
+            stream::iter(packs).map(verify).buffer_unordered(PACKS_AT_ONCE).collect().await;
+        verdicts.into_iter().flatten().collect()
+    }
+
+    async fn with_wrong_bytes(&self, chunks: &[Met], found: &[(usize, Place)]) -> Vec<usize> {
         let (mut to_read, data): (Vec<_>, Vec<_>) =
-            found.into_iter().partition(|&(at, _)| chunks[at].reference().kind == ChunkKind::Tree);
+            found.iter().copied().partition(|&(at, _)| chunks[at].reference().kind == ChunkKind::Tree);
         if self.options.verify_reuse && !data.is_empty() {
             let matches = self.compare(chunks, &data).await;
             to_read

@@ -31,10 +31,17 @@ impl Store {
         pace: &Pace,
     ) -> Mending {
         let stored = match self.rebuild(duties, duty, state, pace).await {
-            Ok(Some((header, payload))) => self.store_rebuilt(header, payload, state).await,
+            Ok(Some((header, payload))) => self.store_rebuilt(header, payload, state.is_in_peril()).await,
             Ok(None) => Ok(()),
             Err(_) if self.replica.read().is_garbage(duty.kind, duty.id) => Ok(()),
             Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Corrupt) => {
+                // A pack whose shards contradict each other seems readable, so it is rejected, or it would be found again.
+                if let Some(sibling) =
+                    state.header.filter(|_| duty.kind == ObjectKind::Pack && state.is_readable())
+                    && self.compare_shards(sibling.object, false).await.is_err()
+                {
+                    return Mending::Later;
+                }
                 if let Err(error) = self.take_over_shard(duties, duty, state, pace).await {
                     tracing::debug!(%error, object = %duty.id, "can't copy a shard of a lost object");
                 }
@@ -47,7 +54,7 @@ impl Store {
         Mending::Later
     }
 
-    /// This node's shard, made only from blocks that passed their writer's checksums. `None` for a lost pack
+    /// This node's shard, made only from blocks that passed their writer's checksums and agree with each other. `None` for a lost pack
     /// that has turned out to be readable, if the node has its shard already.
     async fn rebuild(
         &self,
@@ -88,10 +95,14 @@ impl Store {
         if self.holds(duties, duty) {
             return Ok(None);
         }
-        Ok(Some((
-            own(sibling),
-            self.objects.for_repair(state.is_in_peril()).read_shard(sibling.object, slot).await?,
-        )))
+        Ok(Some((own(sibling), self.read_or_rebuild(sibling, slot, state).await?)))
+    }
+
+    /// Other objects than packs are checked against the ledger when they are read, and can be made again.
+    async fn read_or_rebuild(&self, sibling: ShardHeader, slot: u8, state: Redundancy) -> Result<Bytes> {
+        let objects = self.objects.for_repair(state.is_in_peril());
+        let objects = if sibling.kind == ObjectKind::Pack { objects.cross_checking() } else { objects };
+        objects.read_shard(sibling.object, slot).await
     }
 
     /// The node that had the slot deletes its shards once this one is filled. Those of a lost object must move
@@ -106,19 +117,20 @@ impl Store {
         let is_wanted = duties.is_moving(duty) && !self.holds(duties, duty);
         let Some(sibling) = state.header.filter(|_| is_wanted) else { return Ok(()) };
         let (group, slot) = duties.slot(duty);
-        let payload = self.objects.read_shard(sibling.object, slot).await?;
+        let payload = self.read_or_rebuild(sibling, slot, state).await?;
         pace.admit(payload.len()).await;
-        self.store_rebuilt(ShardHeader { slot, code: group.code(), ..sibling }, payload, state).await
+        self.store_rebuilt(ShardHeader { slot, code: group.code(), ..sibling }, payload, state.is_in_peril())
+            .await
     }
 
-    async fn store_rebuilt(
+    pub(in crate::node) async fn store_rebuilt(
         self: &Arc<Self>,
         header: ShardHeader,
         payload: Bytes,
-        state: Redundancy,
+        is_urgent: bool,
     ) -> Result<()> {
         let berth = self.disks.place(&header, true)?;
-        let turn = berth.disk.wait_for_turn(Purpose::of_repair(state.is_in_peril()), payload.len()).await?;
+        let turn = berth.disk.wait_for_turn(Purpose::of_repair(is_urgent), payload.len()).await?;
         let body = self.env.compute(move || header.frame(&payload)).await;
         self.keep(berth, turn, header, body).await
     }

@@ -1,0 +1,187 @@
+//! Whether a pack can be read now. [`PackCondition::of`] is the one judge of that, for backups, `status`, the metrics,
+//! repair and `check`. They differ only in what they know of the nodes. No I/O.
+
+use std::collections::BTreeSet;
+
+use cairn_core::{GroupId, NodeId, ObjectRef};
+use serde::Serialize;
+
+use crate::{
+    ClusterMap, Group, Ledger, Slot,
+    messages::{NodeReport, Status},
+};
+
+/// What a node can give of the shards that it should have. The better condition sorts later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NodeCondition {
+    /// It will never give them.
+    Gone,
+    /// It may give them once it is back, or its disks work again.
+    Down,
+    /// It is up, but lacks some or hasn't said what it holds. It may have come back with an empty disk.
+    Incomplete,
+    /// It has those of all committed objects, and is still asking its peers about those of open writers.
+    Settling,
+    Whole,
+}
+
+/// The better condition sorts later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PackCondition {
+    /// Too few shards are left, whatever the nodes that are down hold.
+    Lost,
+    /// It can't be read until nodes return.
+    OutOfReach,
+    /// Enough nodes are up, but only asking them or reading tells whether they have its shards.
+    InDoubt,
+    Readable,
+}
+
+impl PackCondition {
+    /// The condition of an object that takes `needed` shards to read, from the condition of each of its slots.
+    pub fn of(needed: u8, slots: impl Iterator<Item = NodeCondition> + Clone) -> Self {
+        let levels = [
+            (NodeCondition::Settling, Self::Readable),
+            (NodeCondition::Incomplete, Self::InDoubt),
+            (NodeCondition::Down, Self::OutOfReach),
+        ];
+        let has_enough = |least| slots.clone().filter(|&slot| slot >= least).count() >= needed.into();
+        levels
+            .into_iter()
+            .find(|&(least, _)| has_enough(least))
+            .map_or(Self::Lost, |(_, condition)| condition)
+    }
+}
+
+impl NodeReport {
+    /// The condition of a node that is up, by its own word.
+    pub fn condition(&self) -> NodeCondition {
+        match self.missing_shards {
+            _ if self.has_gaps() => NodeCondition::Incomplete,
+            Some(_) => NodeCondition::Whole,
+            None if self.has_counted => NodeCondition::Settling,
+            None => NodeCondition::Incomplete,
+        }
+    }
+}
+
+impl ClusterMap {
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.node(node).is_some_and(|node| node.up)
+    }
+
+    /// `report` is the node's latest, if that is recent.
+    pub fn condition_of_node(&self, node: NodeId, report: Option<&NodeReport>) -> NodeCondition {
+        match self.is_up(node) {
+            true => report.map_or(NodeCondition::Incomplete, NodeReport::condition),
+            false if self.is_gone(node) => NodeCondition::Gone,
+            false => NodeCondition::Down,
+        }
+    }
+
+    /// The best that can be said of all the group's objects.
+    pub fn condition_of_group(
+        &self,
+        group: &Group,
+        of_node: &impl Fn(NodeId) -> NodeCondition,
+    ) -> PackCondition {
+        PackCondition::of(group.data_shards, group.slots.iter().map(|slot| slot.condition(of_node)))
+    }
+
+    /// The groups that may have objects that can't be read now.
+    pub fn doubtful_groups(&self, of_node: impl Fn(NodeId) -> NodeCondition) -> BTreeSet<GroupId> {
+        let is_doubtful = |group: &&Group| self.condition_of_group(group, &of_node) < PackCondition::Readable;
+        self.standing_groups().filter(is_doubtful).map(|group| group.id).collect()
+    }
+
+    /// Whether the map alone shows that none of the group's objects can be read.
+    pub fn is_out_of_reach(&self, group: &Group) -> bool {
+        self.condition_of_group(group, &|node| self.condition_of_node(node, None)) < PackCondition::InDoubt
+    }
+}
+
+impl Slot {
+    pub(crate) fn condition(&self, of_node: &impl Fn(NodeId) -> NodeCondition) -> NodeCondition {
+        let of_all = self.keepers().and_then(|nodes| nodes.map(of_node).min());
+        let of_any = self.holders().map(of_node).max().min(Some(NodeCondition::Incomplete));
+        of_all.max(of_any).expect("a slot has a holder")
+    }
+
+    /// The nodes that have all of the slot's shards between them. While it moves, each of them may have some that the
+    /// others lack. A slot that was added to a group has no such nodes until it is filled.
+    pub(crate) fn keepers(&self) -> Option<impl Iterator<Item = NodeId> + Clone> {
+        let previous =
+            if self.filling.is_some() { self.previous.first().map(|_| &self.previous[..])? } else { &[] };
+        Some(std::iter::once(self.node).chain(previous.iter().copied()))
+    }
+}
+
+impl Ledger {
+    /// The groups that have a live pack or a listed segment, with repeats.
+    pub fn groups_in_use(&self) -> impl Iterator<Item = GroupId> {
+        self.packs().groups().chain(self.segments().iter().map(|segment| segment.object.group))
+    }
+
+    /// Whether some stored data can't be read until nodes return. What lay on nodes that are gone is lost instead.
+    pub fn has_data_out_of_reach(&self) -> bool {
+        self.any_waits_for_nodes(self.groups_in_use())
+    }
+
+    /// The same, for the index alone.
+    pub fn has_segments_out_of_reach(&self) -> bool {
+        self.any_waits_for_nodes(self.segments().iter().map(|segment| segment.object.group))
+    }
+
+    /// Whether the object isn't known to be unreadable.
+    pub fn is_in_reach(&self, object: ObjectRef) -> bool {
+        !self.packs().lost().contains(&object.id)
+            && self.map().group(object.group).is_some_and(|group| !self.map().is_out_of_reach(group))
+    }
+
+    fn any_waits_for_nodes(&self, mut groups: impl Iterator<Item = GroupId>) -> bool {
+        let map = self.map();
+        let silent: BTreeSet<NodeId> = map.members().filter(|node| !node.up).map(|node| node.id).collect();
+        if silent.is_empty() {
+            return false;
+        }
+        // A replica has no reports, so it hopes for the best of the nodes that are up.
+        let mut waiting = map
+            .doubtful_groups(|node| if map.is_up(node) { NodeCondition::Whole } else { NodeCondition::Down });
+        let holders = |id| map.group(id).into_iter().flat_map(|group| &group.slots).flat_map(Slot::holders);
+        waiting.retain(|&id| holders(id).any(|node| silent.contains(&node)));
+        !waiting.is_empty() && groups.any(|id| waiting.contains(&id))
+    }
+}
+
+impl Status {
+    pub fn condition_of_node(&self, node: NodeId) -> NodeCondition {
+        self.map.condition_of_node(node, self.reports.get(&node))
+    }
+
+    /// The condition of the packs that are worst off.
+    pub fn condition_of_data(&self) -> PackCondition {
+        if self.summary.lost_packs > 0 {
+            return PackCondition::Lost;
+        }
+        let of_group = |group| self.map.condition_of_group(group, &|node| self.condition_of_node(node));
+        // A group may be empty, so only the ledger's list of lost packs proves a loss.
+        let worst = self.map.standing_groups().map(of_group).min();
+        worst.map_or(PackCondition::Readable, |worst| worst.max(PackCondition::OutOfReach))
+    }
+}
+
+#[test]
+fn a_pack_is_as_well_off_as_the_last_of_the_slots_that_it_needs() {
+    use NodeCondition::*;
+
+    let conditions = [
+        ([Whole, Settling, Gone], PackCondition::Readable),
+        ([Whole, Incomplete, Down], PackCondition::InDoubt),
+        ([Whole, Down, Gone], PackCondition::OutOfReach),
+        ([Whole, Gone, Gone], PackCondition::Lost),
+    ];
+    for (slots, expected) in conditions {
+        assert_eq!(PackCondition::of(2, slots.into_iter()), expected);
+    }
+}

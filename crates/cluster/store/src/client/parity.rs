@@ -1,0 +1,132 @@
+//! Comparing an object's shards with each other. A checksum only shows that a shard is what its writer sent, and a
+//! writer with faulty memory or ill will can send shards that contradict each other.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use cairn_core::{Code, ErrorKind, ObjectRef, Result, ensure, error};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::{
+    Objects,
+    gather::{Located, is_silence},
+    objects::endpoint,
+};
+use crate::{
+    Ranges, erasure,
+    messages::{Parity, Piece, VerifyParity},
+};
+
+/// A reader in a hurry has `k` shards, and then waits for the others this long, plus this many times what those took.
+const LAGGARD_PATIENCE: Duration = Duration::from_secs(2);
+const LAGGARD_FACTOR: u32 = 3;
+/// A second node is asked to verify a pack if the first takes this long, and a third after twice as long again. A check
+/// gives way to backups on the disks, and is in no hurry.
+const NODE_PATIENCE: Duration = Duration::from_secs(3);
+const CHECK_PATIENCE: Duration = Duration::from_secs(60);
+
+/// The same ranges of every shard of an object that could be read.
+pub(crate) struct Stripe {
+    pub code: Code,
+    /// By slot.
+    pub pieces: Vec<Option<Bytes>>,
+    /// The slots whose nodes didn't say whether they have a shard.
+    pub silent: Vec<u8>,
+}
+
+impl Objects {
+    /// Has one of a pack's nodes compare its shards, and mend wrong parity. Unless asked `afresh`, that node does so
+    /// once for all hosts.
+    pub async fn verify_parity(&self, pack: ObjectRef, afresh: bool) -> Result<Parity> {
+        let map = self.map_with(pack.group).await?;
+        let at = Located::new(&map, pack);
+        ensure!(!at.group.is_dissolved(), NotFound, "object {} has been collected", pack.id);
+        // All hosts ask in this order, so they find the node that knows already.
+        let slots = self.preference(at, &[]).into_iter();
+        let holders = slots.flat_map(|slot| at.group.slots[usize::from(slot)].holders());
+        let mut untried = holders.filter(|&node| map.is_up(node)).collect::<Vec<_>>().into_iter();
+        let ask = async |node| self.env.call(&endpoint(&map, node)?, &VerifyParity { pack, afresh }).await;
+        let (mut asked, mut patience) =
+            (FuturesUnordered::new(), if afresh { CHECK_PATIENCE } else { NODE_PATIENCE });
+        let mut failure = error!(Unavailable, "none of its nodes is up");
+        loop {
+            asked.extend(untried.next().map(ask));
+            match timeout(patience, asked.next()).await {
+                // A node of 0.2.0 doesn't know the request. Hosts go on sharing packs while it awaits its upgrade.
+                Ok(Some(Err(error))) if error.is(ErrorKind::Newer) => return Ok(Parity::Agrees),
+                Ok(Some(Err(error))) if !error.is(ErrorKind::Denied) => failure = error,
+                Ok(Some(answer)) => return answer,
+                Ok(None) => break,
+                Err(_) if untried.len() == 0 && patience > CHECK_PATIENCE => break,
+                Err(_) => patience *= 2,
+            }
+        }
+        // The next attempt may find other nodes up.
+        self.ledger.refresh_map().await?;
+        Err(error!(Unavailable, "no node can verify the parity of pack {}: {failure}", pack.id))
+    }
+
+    /// What else a range of an object may hold, for a caller who can tell that the bytes it read are wrong. If one shard is
+    /// wrong, and `k` others can be read, the right bytes are among these. It fails as `Unavailable` if the shards
+    /// that hold the range didn't answer, and the others offer no choice.
+    pub async fn read_variants(&self, object: ObjectRef, range: Range<u32>) -> Result<Vec<Bytes>> {
+        let map = self.map_with(object.group).await?;
+        let at = Located::new(&map, object);
+        if at.group.is_dissolved() || range.is_empty() || range.end > object.len {
+            return Ok(Vec::new());
+        }
+        let parts: Vec<_> = erasure::locate(at.group.code(), object.len, range).collect();
+        let ranges: Ranges = parts.iter().map(|(_, part)| part.clone()).collect();
+        let Stripe { code, pieces, silent } = self.read_stripe(at, &ranges, true).await;
+        let is_holder_silent = parts.iter().any(|(slot, _)| silent.contains(slot));
+        let is_unconfirmed = pieces.iter().flatten().count() <= code.data.into();
+        ensure!(
+            !(is_holder_silent && is_unconfirmed),
+            Unavailable,
+            "the parity of object {} may be wrong, so it can't be read until more nodes are up",
+            object.id
+        );
+        let decode = move || {
+            let mut variants: Vec<Bytes> = Vec::new();
+            for sources in erasure::choices(code, &pieces) {
+                let part = |(slot, part): &(u8, Range<u32>)| {
+                    let start = ranges.within(0..part.start).len();
+                    erasure::read_or_rebuild(code, &sources, *slot).slice(start..start + part.len())
+                };
+                let variant = Bytes::from(parts.iter().map(part).collect::<Vec<_>>().concat());
+                if !variants.contains(&variant) {
+                    variants.push(variant);
+                }
+            }
+            variants
+        };
+        Ok(self.env.compute(decode).await)
+    }
+
+    /// Reads `ranges` from every slot that has a node up.
+    pub(crate) async fn read_stripe(&self, at: Located<'_>, ranges: &Ranges, is_in_a_hurry: bool) -> Stripe {
+        let (code, began) = (at.group.code(), Instant::now());
+        let mut silent: Vec<u8> = (0..code.width() as u8).collect();
+        let fetch = async |slot| {
+            (slot, self.fetch(at, Piece { object: at.object, slot, ranges: ranges.clone() }).await)
+        };
+        let mut fetches: FuturesUnordered<_> =
+            silent.iter().copied().filter(|&slot| at.is_up(slot)).map(fetch).collect();
+        let (mut pieces, mut deadline) = (vec![None; code.width()], None);
+        loop {
+            let fetched = match deadline {
+                Some(deadline) => timeout_at(deadline, fetches.next()).await.unwrap_or(None),
+                None => fetches.next().await,
+            };
+            let Some((slot, piece)) = fetched else { return Stripe { code, pieces, silent } };
+            if !piece.as_ref().is_err_and(is_silence) {
+                silent.retain(|&other| other != slot);
+            }
+            pieces[usize::from(slot)] = piece.ok();
+            if is_in_a_hurry && pieces.iter().flatten().count() >= code.data.into() {
+                deadline.get_or_insert(Instant::now() + LAGGARD_PATIENCE + began.elapsed() * LAGGARD_FACTOR);
+            }
+        }
+    }
+}

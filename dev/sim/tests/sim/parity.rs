@@ -1,0 +1,152 @@
+//! Rule 27: shards that are wrong under sound checksums.
+
+use std::time::Duration;
+
+use cairn_core::{NodeId, ObjectRef, Result, SnapshotId};
+use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree};
+use cairn_store::messages::Parity;
+use tokio::time::sleep;
+
+use crate::collection::{places, scenario};
+
+const FILES: [u64; 3] = [8, 16, 32];
+
+/// Backs up `FILES` with a wrong shard in `slot`. Returns their pack too.
+async fn miscode(cluster: &TestCluster, host: &Host, slot: u8) -> Result<(SnapshotId, ObjectRef)> {
+    let snapshot = cluster.with_wrong_shards(slot, host.back_up(&Tree::of(FILES))).await?;
+    let pack = places(cluster, Tree::file(&host.keys, FILES[0]).id()).await?[0].pack;
+    assert!(!agrees(cluster, pack).await);
+    Ok((snapshot, pack))
+}
+
+async fn reuse(cluster: &TestCluster, name: &str) -> Result<(Host, SnapshotId)> {
+    let host = cluster.enrol(name).await;
+    let backup = host.start_backup(Backup { verify_reuse: true, ..Tree::of(FILES).into() }).1;
+    Ok((host, backup.await.expect("nothing kills it")?))
+}
+
+async fn agrees(cluster: &TestCluster, pack: ObjectRef) -> bool {
+    cluster.admin.objects.read_variants(pack, 0..pack.len).await.expect("enough nodes are up").len() == 1
+}
+
+fn holder(cluster: &TestCluster, pack: ObjectRef, slot: usize) -> NodeId {
+    cluster.ledger().map().group(pack.group).expect("it exists").slots[slot].node
+}
+
+async fn stop(cluster: &TestCluster, node: NodeId) {
+    cluster.machine(node).process.crash();
+    cluster.until("the node is marked down", async || !cluster.ledger().map().is_up(node)).await;
+}
+
+fn empty(cluster: &TestCluster, node: NodeId) {
+    cluster.machine(node).process.crash();
+    cluster.machine(node).drive.wipe();
+    cluster.restart(node);
+}
+
+fn reads(cluster: &TestCluster) -> usize {
+    cluster.world.net().calls().get("store.read_for_repair").copied().unwrap_or(0)
+}
+
+#[test]
+fn wrong_parity_is_mended_once_before_a_second_host_relies_on_it() {
+    for slot in [4, 5] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (_, pack) = miscode(cluster, &host, slot).await?;
+            let (second, snapshot) = reuse(cluster, "second").await?;
+            assert!(agrees(cluster, pack).await);
+            let before = reads(cluster);
+            reuse(cluster, "third").await?;
+            assert_eq!(reads(cluster), before);
+            assert_eq!(places(cluster, Tree::file(&host.keys, FILES[0]).id()).await?.len(), 1);
+            for slot in [0, 1] {
+                stop(cluster, holder(cluster, pack, slot)).await;
+            }
+            second.restore(snapshot, &Tree::of(FILES)).await
+        });
+    }
+}
+
+#[test]
+fn parity_on_a_node_that_was_down_is_verified_when_it_returns() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let (_, pack) = miscode(cluster, &host, 5).await?;
+        stop(cluster, holder(cluster, pack, 5)).await;
+        reuse(cluster, "second").await?;
+        cluster.restart(holder(cluster, pack, 5));
+        cluster.until_healthy().await;
+        cluster.until("the parity is mended", async || agrees(cluster, pack).await).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_pack_whose_shards_have_no_majority_is_rejected_untouched_and_still_restores() {
+    // A wrong data shard, the only parity shard, and a plain copy.
+    for (nodes, code, slot) in [(6, "4+2", 0), (3, "2+1", 2), (3, "1+2", 1)] {
+        let mut blueprint = Blueprint::new(nodes);
+        blueprint.settings.code = code.parse().unwrap();
+        scenario(blueprint, async |cluster, host| {
+            let (snapshot, pack) = miscode(cluster, &host, slot).await?;
+            host.restore(snapshot, &Tree::of(FILES)).await?;
+            assert_eq!(cluster.admin.objects.verify_parity(pack, true).await?, Parity::Disputed);
+            cluster.until("it is rejected", async || !cluster.ledger().packs().is_offered(pack.id)).await;
+            assert!(!agrees(cluster, pack).await);
+            host.restore(snapshot, &Tree::of(FILES)).await
+        });
+    }
+}
+
+#[test]
+fn a_restore_goes_round_wrong_parity_while_a_node_is_down() {
+    for slot in [4, 5] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (snapshot, pack) = miscode(cluster, &host, slot).await?;
+            stop(cluster, holder(cluster, pack, 0)).await;
+            host.restore(snapshot, &Tree::of(FILES)).await
+        });
+    }
+}
+
+#[test]
+fn repair_builds_the_right_shard_or_none() {
+    for (nodes, code, slot) in [(6, "4+2", 4), (6, "4+2", 5), (6, "3+3", 3), (6, "3+3", 4), (6, "3+3", 5)] {
+        let mut blueprint = Blueprint::new(nodes);
+        blueprint.settings.code = code.parse().unwrap();
+        scenario(blueprint, async |cluster, host| {
+            let (snapshot, pack) = miscode(cluster, &host, slot).await?;
+            empty(cluster, holder(cluster, pack, 0));
+            sleep(Duration::from_secs(60)).await;
+            let shards = cluster.admin.objects.count_shards(&[pack], true).await?[0];
+            // With two parity shards left, the right one outvotes nothing. With three, two agree.
+            let has_majority = code == "3+3";
+            assert_eq!(shards.is_complete(), has_majority);
+            assert_eq!(cluster.is_healthy().await, has_majority);
+            assert_eq!(cluster.ledger().packs().is_offered(pack.id), has_majority);
+            assert!(!cluster.ledger().packs().may_be_found(pack.id));
+            if has_majority {
+                assert_eq!(cluster.admin.objects.verify_parity(pack, true).await?, Parity::Agrees);
+                assert!(agrees(cluster, pack).await);
+            }
+            host.restore(snapshot, &Tree::of(FILES)).await
+        });
+    }
+}
+
+#[test]
+fn collection_carries_no_bytes_forward_from_wrong_parity() {
+    for slot in [4, 5] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (old, pack) = miscode(cluster, &host, slot).await?;
+            let tree = Tree::of([FILES[0]]);
+            let snapshot = host.back_up(&tree).await?;
+            cluster.forget(vec![old]).await?;
+            let node = holder(cluster, pack, 0);
+            stop(cluster, node).await;
+            // It may fail, or leave the pack alone.
+            let _ = cluster.collect().await;
+            cluster.restart(node);
+            host.restore(snapshot, &tree).await
+        });
+    }
+}
