@@ -5,6 +5,7 @@ use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 use cairn_backup::series::{job_name, summary};
 use cairn_client::Cluster;
 use cairn_core::{Result, SnapshotId, SourceId, ensure};
+use cairn_format::series::{Contents, FlawedFile, short_id};
 use cairn_restore::read::{Candidate, Choice, Latest, Pinned, SnapshotPath, Wanted};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 
@@ -57,7 +58,8 @@ impl Whose {
             Purpose::Browse(paths) | Purpose::Restore(paths) => wanted.paths = paths,
             Purpose::Compare(series) => wanted.series = self.job.is_none().then_some(series),
         }
-        let Latest { chosen, is_older, others } = wanted.find(cluster, self.host.clone(), keys).await?;
+        let Latest { chosen, is_older, others, rivals } =
+            wanted.find(cluster, self.host.clone(), keys).await?;
         let is_restore = matches!(purpose, Purpose::Restore(_));
         let is_for_all = wanted.paths.iter().all(|path| *path == SnapshotPath::root());
         // Whoever rebuilds a host this way would get a database dump and nothing else.
@@ -78,6 +80,22 @@ impl Whose {
         }
         if is_restore && !others.is_empty() {
             output::note(&format!("note: this leaves out what other jobs saved: {}", describe(&others)));
+        }
+        for rival in rivals.iter().take(JOBS_SHOWN) {
+            let describe = |Candidate { id, time, details, private, .. }: &Candidate| {
+                let (time, machine) = (units::local_time(*time), output::escape(&private.machine));
+                format!(
+                    "snapshot {id} of {time} from {machine}, with {} files ({})",
+                    details.files,
+                    units::bytes(details.bytes)
+                )
+            };
+            output::note(&format!(
+                "note: `latest` is {}. Another series saved the same paths: {}; for that, pass --job {}",
+                describe(&chosen),
+                describe(rival),
+                short_id(rival.source)
+            ));
         }
         if !chosen.is_complete {
             let job = job_name(chosen.private.job.as_deref(), chosen.source);
@@ -101,9 +119,51 @@ impl Whose {
         let (credential, cluster) = (context.credential()?, context.cluster()?);
         let id = self.find(context, &cluster, name, purpose).await?;
         let pinned = Pinned::open(&cluster, id, |host| credential.keys_of(host)).await?;
+        match purpose {
+            Purpose::Browse(paths) | Purpose::Restore(paths) => warn_of_flaws(&pinned, paths),
+            Purpose::Compare(_) => warn_of_flaws(&pinned, &[]),
+        }
         let outcome = read(&pinned).await;
         pinned.release().await;
         outcome
+    }
+}
+
+/// The flaws and losses that the snapshot records at, above or below `paths`. No paths means all of it.
+pub fn shortcomings(pinned: &Pinned, paths: &[SnapshotPath]) -> Contents {
+    let private = pinned.snapshot.record.open_all(&pinned.tree.keys).ok().and_then(|(_, private)| private);
+    let mut contents = private.unwrap_or_default().contents;
+    let is_asked = |path: &[u8]| {
+        let touches =
+            |path: SnapshotPath| paths.iter().any(|asked| asked.contains(&path) || path.contains(asked));
+        paths.is_empty() || SnapshotPath::parse(path).is_ok_and(touches)
+    };
+    contents.flaws.retain(|flaw| is_asked(&flaw.path));
+    contents.losses.retain(|loss| is_asked(&loss.path));
+    contents
+}
+
+/// Whoever reads a snapshot may never have seen what its backup printed.
+fn warn_of_flaws(pinned: &Pinned, paths: &[SnapshotPath]) {
+    let Contents { flaws, losses, .. } = shortcomings(pinned, paths);
+    for FlawedFile { path, problem } in flaws {
+        output::note(&format!(
+            "warning: on the night of this snapshot, {}: {}",
+            output::escape(path),
+            output::escape(problem)
+        ));
+    }
+    let unnamed = pinned.details.flawed_files.saturating_sub(shortcomings(pinned, &[]).flaws.len() as u64);
+    if unnamed > 0 {
+        output::note(&format!(
+            "warning: {unnamed} files that this snapshot doesn't name were unreadable, or changed while read"
+        ));
+    }
+    for loss in losses {
+        output::note(&format!(
+            "warning: in this snapshot {loss}; snapshot {} was the last to have it",
+            loss.hold.snapshot
+        ));
     }
 }
 

@@ -1,7 +1,7 @@
 //! `cairn job`
 
 use cairn_backup::series::{Label, job_name};
-use cairn_core::{Result, SnapshotId, SourceId, ensure, error};
+use cairn_core::{Result, SnapshotId, SourceId, ensure};
 use cairn_format::{
     keys::HostKeys,
     series::{is_called, short_id},
@@ -58,7 +58,14 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             output::table(["JOB", "ID", "MACHINE", "PATHS", "LAST RUN", "NOTE"], jobs.iter().map(Found::row))
         })?,
         Action::Show { job } => {
-            let job = pick(&jobs, &job)?;
+            let called = called(&jobs, &job)?;
+            let (job, others) = called.split_last().expect("at least one is called so");
+            if !others.is_empty() {
+                output::note(&format!(
+                    "note: this is the last to run of {} series of that name; give another's id from `cairn job list`",
+                    called.len()
+                ));
+            }
             let row = |run: &Run| {
                 let (ending, snapshot) = words(run.ending);
                 let snapshot = snapshot.map_or("-".into(), |id| id.to_string());
@@ -74,7 +81,14 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             })?
         }
         Action::Dismiss { job } => {
-            let ListedJob { host, source, .. } = pick(&jobs, &job)?.listed;
+            let called = called(&jobs, &job)?;
+            ensure!(
+                called.len() == 1,
+                Invalid,
+                "{} series are called {job:?}; give an id from `cairn job list`",
+                called.len()
+            );
+            let ListedJob { host, source, .. } = called[0].listed;
             context.ledger()?.submit(Command::DismissJob { host, source }).await?;
             context.print(&json!({ "dismissed": job }), || format!("dismissed {job} until it runs again"))?
         }
@@ -111,17 +125,12 @@ async fn fetch(context: &Context, host: Option<String>) -> Result<Vec<Found>> {
         .collect())
 }
 
-fn pick<'a>(jobs: &'a [Found], wanted: &str) -> Result<&'a Found> {
-    let mut called =
-        jobs.iter().filter(|job| is_called(wanted, job.label.name.as_deref(), job.listed.source));
-    let job =
-        called.next().ok_or_else(|| error!(NotFound, "there is no job {wanted:?}; see `cairn job list`"))?;
-    ensure!(
-        called.next().is_none(),
-        Invalid,
-        "several machines run {wanted:?}; give its id from `cairn job list`"
-    );
-    Ok(job)
+/// The series of that name, or the one with that id.
+fn called<'a>(jobs: &'a [Found], wanted: &str) -> Result<Vec<&'a Found>> {
+    let called: Vec<_> =
+        jobs.iter().filter(|job| is_called(wanted, job.label.name.as_deref(), job.listed.source)).collect();
+    ensure!(!called.is_empty(), NotFound, "there is no job {wanted:?}; see `cairn job list`");
+    Ok(called)
 }
 
 fn words(ending: Ending) -> (&'static str, Option<SnapshotId>) {

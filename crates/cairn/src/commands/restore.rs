@@ -17,7 +17,7 @@ use crate::{
     node::process::stop_signal,
     output,
     progress::Meter,
-    snapshot_choice::{Purpose, Whose, path_parser},
+    snapshot_choice::{Purpose, Whose, path_parser, shortcomings},
     units,
 };
 
@@ -81,12 +81,17 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             restored = restore(&pinned.tree, request, progress.clone(), report) => restored?,
             () = wind_down => progress.ensure_wanted()?,
         }
-        Ok(pinned.snapshot.id)
+        Ok((pinned.snapshot.id, shortcomings(pinned, &args.path).flaws))
     };
-    let id = args.whose.read(context, &args.snapshot, Purpose::Restore(&args.path), restore_pinned).await?;
+    let (id, flaws) =
+        args.whose.read(context, &args.snapshot, Purpose::Restore(&args.path), restore_pinned).await?;
 
     let (files, bytes) = (progress.files.load(Relaxed), progress.bytes.load(Relaxed));
-    let value = json!({ "snapshot": id.to_string(), "files": files, "bytes": bytes, "failed": failed, "problems": listed });
+    let flaws: Vec<_> = flaws
+        .iter()
+        .map(|flaw| json!({ "path": cairn_core::exact_text(&flaw.path), "problem": flaw.problem }))
+        .collect();
+    let value = json!({ "snapshot": id.to_string(), "files": files, "bytes": bytes, "failed": failed, "problems": listed, "flaws": flaws });
     context.print(&value, || {
         let (size, target) = (units::bytes(bytes), output::path(&args.target));
         format!("restored {files} files ({size}) of snapshot {id} to {target}")

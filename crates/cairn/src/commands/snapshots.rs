@@ -134,7 +134,7 @@ impl Found {
         let (paths, tags) = paths_and_tags(self.details.as_ref());
         let mut notes: Vec<_> = tags.iter().map(output::escape).collect();
         notes.extend((self.flawed_files() > 0).then(|| format!("({} flawed files)", self.flawed_files())));
-        notes.extend((self.snapshot.public().emptied_paths > 0).then(|| "(emptied)".to_owned()));
+        notes.extend((self.snapshot.public().emptied_paths > 0).then(|| "(has lost data)".to_owned()));
         notes.extend(self.is_damaged().then(|| "(DAMAGED)".to_owned()));
         [
             self.snapshot.id.to_string(),

@@ -83,7 +83,16 @@ fn a_wildcard_over_ten_thousand_customers_keeps_its_parent_and_expires() -> Resu
     let third = night()?;
     assert!(second["job"] == first["job"] && third["job"] == first["job"]);
     assert!(third["bytes_read"].as_u64() <= Some(3), "{third}");
-    assert_eq!(keep_last(&cluster, "1")?, [third["snapshot"].clone()]);
+    assert_eq!(keep_last(&cluster, "1")?, [second["snapshot"].clone(), third["snapshot"].clone()]);
+    // Forgetting the last snapshot of the customer who left accepts that loss.
+    assert_eq!(hosts(&cluster, "incomplete")?, json!(["web"]));
+    cluster.admin().json(&["forget", second["snapshot"].as_str().expect("an id")])?;
+    assert_eq!(hosts(&cluster, "incomplete")?, json!([]));
+    let fourth = night()?;
+    assert_eq!(
+        (keep_last(&cluster, "1")?, &fourth["emptied"]),
+        (vec![fourth["snapshot"].clone()], &json!([]))
+    );
     Ok(())
 }
 
@@ -108,8 +117,10 @@ fn emptied_and_flawed_snapshots_displace_no_good_one_and_show_also_after_a_recov
     fs::remove_file(paths[2].join("sub/file"))?;
     let night = || Ok::<_, anyhow::Error>([back_up(&host, 3, &pair)?, back_up(&host, 0, &disk)?]);
     let (_, last) = (night()?, night()?);
-    back_up(&host, 1, &["--job", "db", "--stdin-from-command", "--", "false"])?;
-    let other = back_up(&host, 0, &pair[..1])?;
+    let ready = cluster.path("ready");
+    let dump = ["--job", "db", "--stdin-from-command", "--", "test", "-e", text(&ready)];
+    back_up(&host, 1, &dump)?;
+    let other = back_up(&host, 0, &[pair[0], "--job", "other"])?;
 
     for is_recovered in [false, true] {
         if is_recovered {
@@ -128,7 +139,8 @@ fn emptied_and_flawed_snapshots_displace_no_good_one_and_show_also_after_a_recov
 
     fill(&paths[1])?;
     let mended = [back_up(&host, 0, &pair)?, back_up(&host, 0, &[disk[0], "--allow-empty"])?];
-    back_up(&host, 0, &["--job", "db", "--stdin-from-command", "--", "true"])?;
+    write(&ready, b"")?;
+    back_up(&host, 0, &dump)?;
     assert_eq!([hosts(&cluster, "incomplete")?, hosts(&cluster, "failed")?], [json!([]), json!([])]);
     assert_eq!(keep_last(&cluster, "1")?[1..3], mended);
     Ok(())
@@ -196,6 +208,85 @@ fn a_named_file_that_has_lost_its_bytes_displaces_no_good_snapshot() -> Result<(
     let emptied = back_up(&host, 0, &paths)?;
     assert_eq!(keep_last(&cluster, "1")?, [good, emptied]);
     assert_eq!(hosts(&cluster, "incomplete")?, json!(["web"]));
+    Ok(())
+}
+
+#[test]
+fn a_shrunken_dump_holds_the_last_good_one_and_is_named_until_it_is_accepted() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let rows = cluster.path("rows");
+    let dump = ["--job", "shop", "--stdin-from-command", "--", "cat", text(&rows)];
+    write(&rows, &noise(1, 100_000))?;
+    let good = back_up(&host, 0, &dump)?;
+    write(&rows, b"an empty archive")?;
+    let (_, last) = (back_up(&host, 0, &dump)?, back_up(&host, 0, &dump)?);
+    assert_eq!(keep_last(&cluster, "1")?, [good.clone(), last]);
+    assert_eq!(hosts(&cluster, "incomplete")?, json!(["web"]));
+    let told = host.run(&["dump", "latest", "/stdin"])?.ok()?.stderr;
+    assert!(told.contains(good.as_str().expect("an id")), "{told}");
+    back_up(&host, 0, &[&["--accept-loss", "/other"], &dump[..]].concat())?;
+    assert_eq!(hosts(&cluster, "incomplete")?, json!(["web"]));
+    let accepted = back_up(&host, 0, &[&["--accept-loss", "/stdin"], &dump[..]].concat())?;
+    assert_eq!((keep_last(&cluster, "1")?, hosts(&cluster, "incomplete")?), (vec![accepted], json!([])));
+    Ok(())
+}
+
+#[test]
+fn a_command_in_two_folders_and_unnamed_pipes_expire_nothing_of_each_other() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    for name in ["shop", "wiki"] {
+        let folder = cluster.path(name);
+        fill(&folder)?;
+        Process::run(host.command(&["backup", "--stdin-from-command", "--", "pwd"]).current_dir(&folder))?
+            .ok()?;
+        let mut piped = host.command(&["backup", "/dev/stdin"]);
+        let output = piped.stdin(fs::File::open(folder.join("sub/file"))?).output()?;
+        assert!(output.status.success() && String::from_utf8(output.stderr)?.contains("--job"));
+    }
+    assert_eq!(keep_last(&cluster, "1")?.len(), 4);
+    Ok(())
+}
+
+#[test]
+fn a_run_that_overran_is_neither_the_latest_nor_the_parent() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let (rows, began) = (cluster.path("rows"), cluster.path("began"));
+    // The first run reads its rows, and ends only once the pipe has been written to.
+    let script = r#"cat "$0"; if mkfifo "$1" 2>/dev/null; then cat "$1"; fi"#;
+    let dump =
+        ["backup", "--json", "--stdin-from-command", "--", "sh", "-c", script, text(&rows), text(&began)];
+    write(&rows, b"tuesday")?;
+    let slow = Process::start(&mut host.command(&dump))?;
+    while !began.exists() {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    write(&rows, b"wednesday")?;
+    let wednesday = host.run(&dump)?.ok()?.json()?["snapshot"].clone();
+    fs::write(&began, b"")?;
+    slow.wait()?.ok()?;
+    assert_eq!(host.run(&["dump", "latest", "/stdin"])?.ok()?.stdout, "wednesday");
+    assert_eq!(field(&host.json(&["snapshots"])?, "id")[1], wednesday);
+    write(&rows, b"")?;
+    let told = host.run(&dump)?.ok()?.stderr;
+    assert!(told.contains(wednesday.as_str().expect("an id")), "{told}");
+    Ok(())
+}
+
+#[test]
+fn readers_name_flawed_files_and_a_blank_machine() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let (source, missing, target) = (cluster.path("source"), cluster.path("missing"), cluster.path("target"));
+    let source = fill(&source)?;
+    let flawed = back_up(&host, 3, &["--machine", "dead", source, text(&missing)])?;
+    let flawed = flawed.as_str().expect("an id");
+    let restored = host.run(&["restore", flawed, text(&target)])?.ok()?;
+    assert!(restored.stderr.contains(text(&missing)), "{}", restored.stderr);
+    assert_eq!(host.run(&["ls", flawed, source])?.ok()?.stderr, "");
+
+    fs::remove_dir_all(Path::new(source).join("sub"))?;
+    back_up(&host, 0, &["--machine", "reinstalled", source])?;
+    let told = host.run(&["restore", "latest", text(&target), "--path", source])?.ok()?.stderr;
+    assert!(told.contains(flawed) && told.contains("dead"), "{told}");
     Ok(())
 }
 

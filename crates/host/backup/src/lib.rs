@@ -37,7 +37,6 @@ use cairn_format::{
     snapshot::{Details, Private, Public},
     surroundings::{Surroundings, View},
 };
-use cairn_restore::read::Tree;
 pub use cairn_source::{filter::Filter, patterns::Patterns};
 use cairn_source::{
     mounts::{self, Mounts, Role},
@@ -57,7 +56,7 @@ use self::{
     },
     walk::Scope,
 };
-use crate::series::{Job, Series};
+use crate::series::{Job, Series, Survey};
 
 /// Each walking thread holds about 2 MB of buffers.
 const MOST_THREADS: usize = 16;
@@ -118,9 +117,8 @@ impl Source {
     }
 
     /// The mount points at, above and below the paths, each with whether its coming and going is no loss.
-    pub fn mounts(&self) -> Vec<(Vec<u8>, bool)> {
-        let roles = self.roles().into_iter();
-        roles.map(|(point, role)| (point.as_os_str().as_bytes().to_vec(), role != Role::Data)).collect()
+    fn mounts(&self) -> Vec<(PathBuf, bool)> {
+        self.roles().into_iter().map(|(point, role)| (point, role != Role::Data)).collect()
     }
 
     fn roles(&self) -> Vec<(PathBuf, Role)> {
@@ -155,7 +153,7 @@ impl Source {
         let SourceKind::Files(files) = &self.kind else { return None };
         let counters = Counters::default();
         let setup = Setup::new(HostKeys { fleet: Key([0; 32]), host: Key([0; 32]) }, 1 << 16, &counters);
-        setup.run(|stages| walk::walk(stages, &files.scope(None), 2)).ok()?;
+        setup.run(|stages| walk::walk(stages, &files.scope(None), 2, &mut Survey::default())).ok()?;
         Some(counters.bytes.load(Relaxed))
     }
 
@@ -172,15 +170,25 @@ impl Source {
     }
 
     /// Returns the snapshot's root.
-    fn read(&self, stages: &Stages, cache_folder: Option<&Path>, cores: usize) -> Result<ChunkRef> {
+    fn read(
+        &self,
+        stages: &Stages,
+        cache_folder: Option<&Path>,
+        cores: usize,
+        survey: &mut Survey,
+    ) -> Result<ChunkRef> {
         match &self.kind {
             SourceKind::Files(files) => {
                 let own_cache =
                     cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
                 let most_threads = cores.clamp(2, MOST_THREADS) as u32;
-                walk::walk(stages, &files.scope(own_cache), most_threads)
+                walk::walk(stages, &files.scope(own_cache), most_threads, survey)
             }
-            SourceKind::Stream(stream) => walk::save_stream(stages, &self.paths[0], &mut **stream.lock()),
+            SourceKind::Stream(stream) => {
+                let root = walk::save_stream(stages, &self.paths[0], &mut **stream.lock())?;
+                survey.count_stream(stages.report.observer.counters().bytes.load(Relaxed));
+                Ok(root)
+            }
         }
     }
 }
@@ -226,8 +234,15 @@ pub async fn backup(
         intent,
         ..Options::new(request.series.source)
     };
-    let reading =
-        Reading { cluster, request, observer, uptime: Mutex::default(), cache_folder, pipes: Arc::default() };
+    let reading = Reading {
+        cluster,
+        request,
+        observer,
+        uptime: Mutex::default(),
+        survey: Mutex::default(),
+        cache_folder,
+        pipes: Arc::default(),
+    };
     passes::back_up(cluster, request.keys, options, &reading, interrupt).await
 }
 
@@ -238,6 +253,8 @@ struct Reading<'a> {
     observer: Arc<dyn Observer>,
     /// What the last pass learnt of the machine.
     uptime: Mutex<Vec<u8>>,
+    /// And of its own tree.
+    survey: Mutex<Survey>,
     cache_folder: PathBuf,
     pipes: Arc<Pipes>,
 }
@@ -249,15 +266,10 @@ impl passes::Source for Reading<'_> {
 
     async fn additions(&self, attempt: &Attempt, details: &Details) -> Result<(Public, Private)> {
         let Request { keys, ref job, ref series, .. } = *self.request;
-        let mut emptied = Vec::new();
-        if let Some(baseline) = series.baseline() {
-            let (env, reader) = (self.cluster.env.clone(), attempt.reader.clone());
-            emptied =
-                job.find_emptied(baseline, &Tree { env, reader, keys, root: baseline.root() }, details).await;
-        }
-        let (writer, flaws) = (attempt.session.lease().writer(), self.observer.first_flaws());
-        let (public, private) = job.additions(&keys, writer, details, &emptied, &flaws);
-        self.observer.emptied(emptied);
+        let (opened, flaws) = (attempt.session.lease().opened(), self.observer.first_flaws());
+        let (public, private) =
+            job.additions(&keys, series, (opened.writer, opened.time), details, &self.survey.lock(), flaws);
+        self.observer.losses(&private.contents.losses);
         Ok((public, Private { uptime: self.uptime.lock().clone(), ..private }))
     }
 
@@ -277,6 +289,8 @@ impl passes::Source for Reading<'_> {
         let uptime = earlier.unwrap_or_default().uptime;
         let trust = Trust::new(self.request.trusted_devices.clone(), &uptime);
         let pipes = self.pipes.clone();
+        let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
+        let mut survey = self.request.series.survey(&keys, &self.request.job, &source.mounts(), pinned);
         let day = |milliseconds: u64| (milliseconds / 86_400_000) as u32;
         let days = Days { today: day(self.cluster.env.wall_clock().0), of_parent: day(taken) };
         let has_patches = map.client_level >= Level::SECOND && base_cache_bytes != Some(0);
@@ -289,26 +303,26 @@ impl passes::Source for Reading<'_> {
             (setup.trust, setup.pipes) = (trust, pipes);
             setup.level = level;
             (setup.bases, setup.days) = (has_patches.then_some(&bases), days);
-            let root = setup.run(|stages| source.read(stages, Some(&folder), cores))?;
+            let root = setup.run(|stages| source.read(stages, Some(&folder), cores, &mut survey))?;
             if days.today != days.of_parent || !has_patches {
                 bases.tidy();
             }
             if let Some(Err(error)) = cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root)) {
                 tracing::debug!(%error, "the file cache wasn't compacted");
             }
-            Ok((root, Surroundings { views: source.views(), ..setup.trust.record() }.encode()))
+            Ok((root, Surroundings { views: source.views(), ..setup.trust.record() }.encode(), survey))
         };
-        let (root, uptime) = tokio::select! {
+        let (root, uptime, survey) = tokio::select! {
             read = self.cluster.env.blocking(pass) => read?,
             error = self.request.source.stall(&self.cluster.env, self.observer.counters()) => return Err(error),
         };
-        *self.uptime.lock() = uptime;
+        (*self.uptime.lock(), *self.survey.lock()) = (uptime, survey);
         remote.store_last_batch().await?;
         let Counters { files, bytes, flawed_files, .. } = self.observer.counters();
         Ok(Details {
             root,
             paths: self.request.job.paths.clone(),
-            tags: self.request.job.tags.clone(),
+            tags: self.request.job.all_tags(),
             files: files.load(Relaxed),
             bytes: bytes.load(Relaxed),
             flawed_files: flawed_files.load(Relaxed),

@@ -14,6 +14,7 @@ use std::{
 
 use cairn_client::passes::interrupted;
 use cairn_core::{Error, Result};
+use cairn_format::series::{FlawedFile, Loss};
 
 /// Why a file is missing from a snapshot, or can't be relied on.
 #[derive(Debug)]
@@ -72,12 +73,12 @@ pub trait Observer: Send + Sync + 'static {
     fn left_out(&self, _path: &Path, _reason: LeftOut) {}
     /// A new or changed file is about to be read. Its path is built only on demand, as it may be very long.
     fn reading(&self, _path: &dyn Fn() -> PathBuf) {}
-    /// A few of the flaws so far, in words, for the job's record.
-    fn first_flaws(&self) -> String {
-        String::new()
+    /// The first of the flaws so far, for the snapshot's record.
+    fn first_flaws(&self) -> Vec<FlawedFile> {
+        Vec::new()
     }
-    /// What a pass has found emptied, in place of what an earlier pass found.
-    fn emptied(&self, _paths: Vec<crate::series::Emptied>) {}
+    /// What a pass has found lost, in place of what an earlier pass found.
+    fn losses(&self, _losses: &[Loss]) {}
     /// Whether the user wants the backup to stop.
     fn is_interrupted(&self) -> bool {
         false

@@ -83,7 +83,7 @@ impl Actor {
         let (host, manifest) = (self.host.clone(), self.keys.manifest(source)?);
         self.recorder.note(Event::Sending { tag: tag.clone(), host, manifest, cold: cache.is_none() })?;
         let mut command = self.command(&self.credential, cache.unwrap_or(empty_cache.path()));
-        command.args(["backup", "--tag", &tag]).args(options).arg(source);
+        command.args(["backup", "--label", &tag]).args(options).arg(source);
         // Reading a chunk back before its reuse would hide a wrong answer from the index.
         let running = Running::start(command.args(cache.is_none().then_some("--no-verify-reuse")))?;
         Ok(Backup { running, tag, _empty_cache: empty_cache })

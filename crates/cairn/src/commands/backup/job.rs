@@ -1,10 +1,14 @@
 //! The job that a backup's arguments describe.
 
-use std::{os::unix::ffi::OsStrExt, time::Duration};
+use std::{
+    os::unix::ffi::{OsStrExt, OsStringExt},
+    time::Duration,
+};
 
 use cairn_backup::series::{Job, this_machine};
 use cairn_client::passes;
-use cairn_core::{Error, Result, ensure};
+use cairn_core::{Context, Error, Result, ensure};
+use cairn_env::Env;
 use cairn_format::keys::HostKeys;
 use cairn_ledger::LedgerClient;
 
@@ -15,14 +19,19 @@ const MAX_TAGS: usize = 256;
 /// Someone who has mistyped a path shouldn't wait long to hear so.
 const PATIENCE: Duration = Duration::from_secs(2);
 
+/// Whether it reads whatever its caller opened for it, and has no name. Nothing then says what it is a backup of.
+pub fn is_anonymous(args: &Args, paths: &[Vec<u8>]) -> bool {
+    let is_descriptor = |path: &Vec<u8>| {
+        path == b"/dev/stdin"
+            || [&b"/dev/fd/"[..], b"/proc/self/fd/"].iter().any(|folder| path.starts_with(folder))
+    };
+    args.job.is_none() && !args.stdin_from_command && paths.iter().any(is_descriptor)
+}
+
 /// `paths` are absolute and sorted.
-pub fn describe(args: &Args, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Result<Job> {
-    ensure!(
-        args.tag.len() <= MAX_TAGS,
-        Invalid,
-        "a snapshot may have {MAX_TAGS} tags at most, not {}",
-        args.tag.len()
-    );
+pub fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Result<Job> {
+    let tags = args.tag.len() + args.label.len();
+    ensure!(tags <= MAX_TAGS, Invalid, "a snapshot may have {MAX_TAGS} tags at most, not {tags}");
     let word = |option: &str, value: &[u8]| [option.as_bytes(), value].concat();
     let mut options = Vec::new();
     if args.stdin_from_command {
@@ -33,6 +42,14 @@ pub fn describe(args: &Args, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Result<Job
     options.extend(args.exclude_file.iter().map(|file| word("exclude-file ", file.as_os_str().as_bytes())));
     options.extend(args.exclude_caches.then(|| word("exclude-caches", b"")));
     options.extend(args.one_file_system.then(|| word("one-file-system", b"")));
+    options.extend(is_anonymous(args, &paths).then(|| word("once ", &env.random().to_le_bytes())));
+    // The same command gives other output in another folder. One that has been deleted has no path.
+    let origin = args.stdin_from_command.then(std::env::current_dir).and_then(Result::ok).unwrap_or_default();
+    let accepted = args
+        .accept_loss
+        .iter()
+        .map(|path| std::path::absolute(path).context(|| format!("can't find {path:?}")));
+    let everything = args.allow_empty.then(|| Ok("/".into()));
     Ok(Job {
         name: args.job.clone(),
         machine: args.machine.clone().unwrap_or_else(|| this_machine(keys)),
@@ -40,7 +57,10 @@ pub fn describe(args: &Args, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Result<Job
         tags: args.tag.clone(),
         options,
         is_stream: args.stdin_from_command,
-        allows_empty: args.allow_empty,
+        labels: args.label.clone(),
+        origin: origin.into_os_string().into_vec(),
+        accepted: accepted.chain(everything).collect::<Result<_>>()?,
+        time: env.wall_clock(),
     })
 }
 
@@ -50,12 +70,16 @@ pub async fn note_false_start(args: &Args, keys: &HostKeys, ledger: &LedgerClien
     let absolute = |path| Some(std::path::absolute(path).ok()?.components().collect::<std::path::PathBuf>());
     let paths: std::collections::BTreeSet<_> = args.paths.iter().filter_map(absolute).collect();
     let note = async {
-        let job =
-            describe(args, keys, paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect())
-                .ok()?;
+        let job = describe(
+            args,
+            ledger.env(),
+            keys,
+            paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect(),
+        )
+        .ok()?;
         let series = job.find_series(ledger, keys).await.ok()?;
         let intent = job.intent(keys, &series).ok()??;
-        if job.name.is_some() || series.baseline().is_some() {
+        if job.name.is_some() || series.has_snapshots() {
             passes::note_failure(ledger, keys, series.source, intent.label, None, cause).await;
         }
         Some(())

@@ -51,12 +51,18 @@ pub struct Args {
     /// Which of the host's machines this is. Set it where the host name changes, as in a container
     #[arg(long, value_name = "NAME", env = "CAIRN_MACHINE", value_parser = units::parse_name)]
     machine: Option<String>,
-    /// Accept that a path has lost all its files, or that a file system is no longer mounted
+    /// Accept that the data at or below PATH has shrunk or gone, so that the snapshot which had it can expire
+    #[arg(long, value_name = "PATH")]
+    accept_loss: Vec<PathBuf>,
+    /// Accept every such loss
     #[arg(long)]
     allow_empty: bool,
-    /// Label the snapshot; repeat it, or separate tags with commas
+    /// Tag the snapshot; repeat it, or separate tags with commas. Other tags make another series, dates apart
     #[arg(long, value_delimiter = ',', value_parser = parse_tag)]
     tag: Vec<String>,
+    /// A tag that may differ within a series, such as a version
+    #[arg(long, value_name = "TAG", value_delimiter = ',', value_parser = parse_tag)]
+    label: Vec<String>,
     /// Say what would be uploaded, and save nothing
     #[arg(long, short = 'n')]
     dry_run: bool,
@@ -146,7 +152,12 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             return Err(cause);
         }
     };
-    let job = job::describe(&args, &keys, source.paths())?;
+    let job = job::describe(&args, ledger.env(), &keys, source.paths())?;
+    if job::is_anonymous(&args, &job.paths) {
+        output::note(
+            "warning: all pipes look alike, so this snapshot won't expire by any rule; name its job with --job",
+        );
+    }
     let series = job.find_series(&ledger, &keys).await?;
     if let Some(other) = series.other_machine(&job) {
         output::note(&format!(
@@ -188,20 +199,20 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     drop(display);
 
     let mut report = Report::new(&summary?, &request, &watcher, cluster.env.bytes_received());
-    let emptied = watcher.take_emptied();
+    let emptied = watcher.take_losses();
     for emptied in &emptied {
-        output::note(&format!("warning: {emptied}"));
-        report.emptied.push(String::from_utf8_lossy(&emptied.path).into());
+        output::note(&format!("warning: {emptied}; snapshot {} has what it had", emptied.hold.snapshot));
+        report.emptied.push(cairn_core::exact_text(&emptied.path));
     }
     if !emptied.is_empty() {
         output::note(
-            "warning: this snapshot counts as incomplete; if that is as it should be, back up with --allow-empty",
+            "warning: this snapshot counts as incomplete; if that is as it should be, back up with --accept-loss PATH",
         );
     }
     context.print(&report, || if args.quiet { String::new() } else { report.to_text() })?;
     if report.flawed_files == 0 {
         // A folder that is truly empty has been saved in full. An unmounted one still has its files somewhere.
-        let is_unmounted = emptied.iter().any(|emptied| emptied.is_unmounted);
+        let is_unmounted = emptied.iter().any(|emptied| emptied.unmounted.is_some());
         return Ok(if is_unmounted { Exit::Incomplete } else { Exit::Complete });
     }
     output::note(&format!(

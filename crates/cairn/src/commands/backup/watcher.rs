@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -10,8 +11,9 @@ use std::{
     time::Duration,
 };
 
-use cairn_backup::{Counters, Flaw, LeftOut, Observer, Source, series::Emptied};
+use cairn_backup::{Counters, Flaw, LeftOut, Observer, Source};
 use cairn_env::{Env, Task};
+use cairn_format::series::{FlawedFile, Loss};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -38,8 +40,8 @@ pub struct Watcher {
     verbose: bool,
     meter: Meter,
     left_out: Mutex<BTreeSet<String>>,
-    flaws: Mutex<BTreeMap<String, String>>,
-    emptied: Mutex<Vec<Emptied>>,
+    flaws: Mutex<BTreeMap<PathBuf, String>>,
+    losses: Mutex<Vec<Loss>>,
 }
 
 impl Watcher {
@@ -53,11 +55,11 @@ impl Watcher {
 
     pub fn take_flaws(&self) -> Vec<NamedFlaw> {
         let flaws = std::mem::take(&mut *self.flaws.lock());
-        flaws.into_iter().map(|(path, problem)| NamedFlaw { path, problem }).collect()
+        flaws.into_iter().map(|(path, problem)| NamedFlaw { path: output::path(&path), problem }).collect()
     }
 
-    pub fn take_emptied(&self) -> Vec<Emptied> {
-        std::mem::take(&mut *self.emptied.lock())
+    pub fn take_losses(&self) -> Vec<Loss> {
+        std::mem::take(&mut *self.losses.lock())
     }
 
     pub fn take_left_out(&self) -> Vec<String> {
@@ -88,11 +90,10 @@ impl Observer for Watcher {
     }
 
     fn flaw(&self, path: &Path, flaw: &Flaw) {
-        let path = output::path(path);
-        self.meter.note(&format!("warning: {path}: {flaw}"));
+        self.meter.note(&format!("warning: {}: {flaw}", output::path(path)));
         let mut flaws = self.flaws.lock();
         if flaws.len() < MAX_LISTED_FLAWS {
-            flaws.insert(path, flaw.to_string());
+            flaws.insert(path.into(), flaw.to_string());
         }
     }
 
@@ -104,18 +105,16 @@ impl Observer for Watcher {
         }
     }
 
-    fn first_flaws(&self) -> String {
-        let flaws = self.flaws.lock();
-        flaws
-            .iter()
-            .take(5)
-            .map(|(path, problem)| format!("{path}: {problem}"))
-            .collect::<Vec<_>>()
-            .join("; ")
+    fn first_flaws(&self) -> Vec<FlawedFile> {
+        let file = |(path, problem): (&PathBuf, &String)| FlawedFile {
+            path: path.as_os_str().as_bytes().into(),
+            problem: problem.clone(),
+        };
+        self.flaws.lock().iter().map(file).collect()
     }
 
-    fn emptied(&self, paths: Vec<Emptied>) {
-        *self.emptied.lock() = paths;
+    fn losses(&self, losses: &[Loss]) {
+        *self.losses.lock() = losses.into();
     }
 
     fn reading(&self, path: &dyn Fn() -> PathBuf) {

@@ -27,7 +27,7 @@ fn column(list: &Value, key: &str) -> Value {
 fn snapshots_are_listed_oldest_first_and_filtered() -> Result<()> {
     let scene = Scene::new()?;
     scene.write("inner/file", b"")?;
-    let first = scene.host.start_backup(&scene.source, &["--tag", "week-1"])?.wait()?.snapshot()?;
+    let first = scene.host.start_backup(&scene.source, &["--label", "week-1"])?.wait()?.snapshot()?;
     let other = scene.cluster.host("db")?.snapshot(&scene.source.join("inner"))?;
     let last = scene.back_up()?;
     let own = scene.host.json(&["snapshots"])?;

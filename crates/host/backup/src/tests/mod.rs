@@ -172,7 +172,8 @@ impl Host {
             (Some(&self.store as _), self.parent, cache.as_ref());
         setup.trust = self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime));
         setup.level = self.level;
-        let root = setup.run(|stages| source.read(stages, Some(self.cache.path()), 8))?;
+        let root =
+            setup.run(|stages| source.read(stages, Some(self.cache.path()), 8, &mut Default::default()))?;
         self.uptime = setup.trust.record().encode();
         cache.inspect(|cache| cache.tidy(root).unwrap());
         self.parent = Some(Parent { root, is_whole: true });

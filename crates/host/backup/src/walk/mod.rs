@@ -50,11 +50,18 @@ use self::{
 pub use self::{scope::Scope, stream::save_stream};
 use crate::{
     report::{Counters, Flaw},
+    series::Survey,
     stages::Stages,
 };
 
-/// Returns the listing of `/`. Every chunk that it needs has been given to the pass's destination.
-pub fn walk<'a>(stages: &'a Stages<'a>, scope: &'a Scope<'a>, most_threads: u32) -> Result<ChunkRef> {
+/// Returns the listing of `/`. Every chunk that it needs has been given to the pass's destination, and
+/// `survey` has its totals.
+pub fn walk<'a>(
+    stages: &'a Stages<'a>,
+    scope: &'a Scope<'a>,
+    most_threads: u32,
+    survey: &mut Survey,
+) -> Result<ChunkRef> {
     let mut walk = Walk {
         stages,
         scope,
@@ -83,6 +90,9 @@ pub fn walk<'a>(stages: &'a Stages<'a>, scope: &'a Scope<'a>, most_threads: u32)
     };
     unsettled.sort();
     unsettled.iter().for_each(|path| stages.report.flaw(path, Flaw::KeptMoving));
+    walk.old_trees.begin_later_look();
+    survey.count(&|node| walk.old_trees.chunk(node), root);
+    stages.report.verdict()?;
     Ok(root)
 }
 

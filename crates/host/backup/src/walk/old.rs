@@ -78,7 +78,7 @@ impl<'a> OldTrees<'a> {
         self.has_lost_node.load(Relaxed)
     }
 
-    fn chunk(&self, reference: ChunkRef) -> Option<Chunk> {
+    pub fn chunk(&self, reference: ChunkRef) -> Option<Chunk> {
         let new = || {
             let in_memory = self.new.lock().nodes.get(&reference.id).cloned();
             in_memory.or_else(|| self.reloaded.as_ref()?.get(&reference))

@@ -37,6 +37,9 @@ pub struct Latest {
     pub is_older: bool,
     /// The newest snapshot of each other job that has paths in the part asked for, which the chosen one wasn't given.
     pub others: Vec<Candidate>,
+    /// The newest snapshot of each other series that saved the same paths, and may be the one that was meant: it has
+    /// more of them, or comes from another machine.
+    pub rivals: Vec<Candidate>,
 }
 
 impl Wanted<'_> {
@@ -91,12 +94,21 @@ impl Wanted<'_> {
         let is_asked = |path: &SnapshotPath| {
             self.paths.is_empty() || self.paths.iter().any(|asked| asked.contains(path))
         };
-        let others = candidates()
-            .flatten()
-            .filter(|other| seen.insert(other.source))
-            .filter(|other| parse(&other.details.paths).any(|path| is_asked(&path) && !given.covers(path)))
-            .collect();
-        Ok(Latest { is_older: chosen.id != newest_id, others, chosen })
+        let (others, mut rivals): (Vec<_>, Vec<_>) =
+            candidates().flatten().filter(|other| seen.insert(other.source)).partition(|other| {
+                parse(&other.details.paths).any(|path| is_asked(&path) && !given.covers(path))
+            });
+        rivals.retain(|other| {
+            let (its, own) = (&other.details, &chosen.details);
+            let is_larger = (its.files > own.files || its.bytes > own.bytes)
+                && parse(&its.paths).all(|path| given.covers(path));
+            let is_elsewhere =
+                !other.private.machine.is_empty() && other.private.machine != chosen.private.machine;
+            (is_larger || is_elsewhere)
+                && parse(&its.paths)
+                    .any(|path| is_asked(&path) || self.paths.iter().any(|asked| path.contains(asked)))
+        });
+        Ok(Latest { is_older: chosen.id != newest_id, others, rivals, chosen })
     }
 
     fn admits(&self, candidate: &Candidate) -> bool {

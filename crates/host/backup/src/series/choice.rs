@@ -1,0 +1,173 @@
+//! Which series a backup belongs to, and which snapshot is its parent.
+//!
+//! Snapshots of one series expire each other, so a doubt always starts a new series. That costs little, since the
+//! parent may come from any series of the host.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
+
+use cairn_core::{Level, Result, SnapshotId, SourceId, Timestamp};
+use cairn_format::keys::HostKeys;
+use cairn_ledger::{LedgerClient, fleet::GetSeries};
+use futures::future::try_join_all;
+
+use super::{Job, Past, Series, as_path, dates::undated, hash, losses::is_within, without_digits};
+
+impl Job {
+    pub async fn find_series(&self, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
+        let (level, former) = (ledger.map().await?.client_level, self.former_source(keys));
+        if level < Level::SECOND {
+            return Ok(Series { source: former, parent: None, level, forgotten: Vec::new() });
+        }
+        // A host may have thousands of other jobs. One that runs as it did last time is most likely in one of these.
+        let unnamed =
+            SourceId(hash(keys, "job", &(&self.machine, self.former_recipe(keys), &self.paths, 0u32)));
+        for found in
+            try_join_all([self.source(keys, 0), former, unnamed].map(|it| ledger.ask(GetSeries(it)))).await?
+        {
+            let past: Vec<_> = found.iter().filter_map(|snapshot| Past::open(snapshot, keys)).collect();
+            let is_settled = |last: &Past| {
+                last.private.recipe == self.recipe(keys) && last.private.contents.losses.is_empty()
+            };
+            if past
+                .last()
+                .is_some_and(|last| is_settled(last) && self.is_like(keys, last) && self.has_paths_of(last))
+            {
+                return Ok(self.choose(keys, level, &past, &|_| false));
+            }
+        }
+        let listed = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+        let (job, keys) = (self.clone(), *keys);
+        let is_gone = |path: &Path| path.try_exists().is_ok_and(|exists| !exists);
+        let choose = move || {
+            let past: Vec<_> =
+                listed.iter().filter_map(|(snapshot, _)| Past::open(snapshot, &keys)).collect();
+            job.choose(&keys, level, &past, &is_gone)
+        };
+        Ok(ledger.env().blocking(choose).await)
+    }
+
+    /// `past` has the host's snapshots, oldest first.
+    pub(super) fn choose(
+        &self,
+        keys: &HostKeys,
+        level: Level,
+        past: &[Past],
+        is_gone: &dyn Fn(&Path) -> bool,
+    ) -> Series {
+        let mut all: BTreeMap<SourceId, Vec<&Past>> = BTreeMap::new();
+        past.iter().for_each(|past| all.entry(past.source).or_default().push(past));
+        let mut by_age: Vec<_> = all.values().map(|series| (series[series.len() - 1], series)).collect();
+        by_age.sort_by_key(|(last, _)| last.writer);
+        // Earlier releases put some jobs together that are now apart. None of them may expire such a series.
+        let is_own = |last: &Past, series: &[&Past]| {
+            let is_fellow = |past: &&Past| self.is_like(keys, past) && self.overlap(past) > 0;
+            self.is_like(keys, last)
+                && (last.private.recipe == self.recipe(keys) || series.iter().all(is_fellow))
+        };
+        let alike = by_age.iter().rev().filter(|(last, series)| is_own(last, series));
+        let own = (alike.clone().find(|(last, _)| self.has_paths_of(last)))
+            .or_else(|| alike.clone().find(|(last, _)| self.has_drifted_from(last, is_gone)));
+        let likeness = |last: &Past| {
+            let overlap = self.overlap(last);
+            // Yesterday's dump, under yesterday's number, has the bases for today's patches.
+            let is_numbered = matches!((&last.details.paths[..], &self.paths[..]), ([old], [new]) if without_digits(old).eq(without_digits(new)));
+            (overlap > 0 || is_numbered).then_some((
+                overlap > 0,
+                last.private.machine == self.machine,
+                overlap,
+            ))
+        };
+        let nearest = || {
+            by_age.iter().filter(|(last, _)| likeness(last).is_some()).max_by_key(|(last, _)| likeness(last))
+        };
+        // A record below level 3 can't pass its losses on, so they are found again from the last snapshot without any.
+        let parent = own.or_else(nearest).map(|(last, series)| {
+            let full = series.iter().rfind(|past| !past.hides_losses);
+            (*full.filter(|_| last.hides_losses).unwrap_or(last)).clone()
+        });
+        let losses = parent.iter().flat_map(|parent| &parent.private.contents.losses);
+        let listed: BTreeSet<_> = past.iter().map(|past| past.id).collect();
+        let forgotten = losses.map(|loss| loss.hold.snapshot).filter(|id| !listed.contains(id)).collect();
+        // The same job may have begun a series before, which has since drifted to other paths.
+        let fresh = (0..).map(|attempt| self.source(keys, attempt)).find(|source| !all.contains_key(source));
+        let source = own.map(|(last, _)| last.source).or(fresh).expect("a host has only so many series");
+        Series { source, parent, level, forgotten }
+    }
+
+    /// Whether `past` was made by a job that differs from this one in its paths at most.
+    fn is_like(&self, keys: &HostKeys, past: &Past) -> bool {
+        let (private, tags) = (&past.private, &past.details.tags);
+        let has_tags = || dateless(tags, past.time) == dateless(&self.tags, self.time);
+        if past.is_of_level_1 {
+            return past.source == self.former_source(keys) && has_tags();
+        }
+        let is_free =
+            self.name.is_some() && !self.is_stream && !private.is_stream && private.contents.parts.is_empty();
+        private.machine == self.machine
+            && private.job == self.name
+            && (private.recipe == self.recipe(keys)
+                || (is_free || private.recipe == self.former_recipe(keys)) && has_tags())
+    }
+
+    fn has_paths_of(&self, past: &Past) -> bool {
+        let paths = &past.details.paths;
+        *paths == self.paths || dateless(paths, past.time) == dateless(&self.paths, self.time)
+    }
+
+    /// Whether the paths differ as a wildcard's do from night to night: each that came or went differs in one name from
+    /// one that stayed. A named job may gain any path. A job that leaves out a path which is still there is another job.
+    fn has_drifted_from(&self, past: &Past, is_gone: &dyn Fn(&Path) -> bool) -> bool {
+        let [old, new] = [&past.details.paths, &self.paths]
+            .map(|paths| BTreeSet::from_iter(paths.iter().map(|path| as_path(path))));
+        let known: BTreeSet<_> = old.intersection(&new).flat_map(|path| wildcards(path)).collect();
+        let is_sibling = |path: &&Path| wildcards(path).any(|wildcard| known.contains(&wildcard));
+        (self.name.is_some() && self.overlap(past) > 0 || old.symmetric_difference(&new).all(is_sibling))
+            && old.iter().all(|path| is_within(path, &new) || is_gone(path))
+    }
+
+    /// How many paths of this job and of `past` lie within the other's.
+    fn overlap(&self, past: &Past) -> usize {
+        let [old, new] = [dateless(&past.details.paths, past.time), dateless(&self.paths, self.time)];
+        let [old, new] =
+            [&old, &new].map(|paths| BTreeSet::from_iter(paths.iter().map(|path| as_path(path))));
+        old.iter().filter(|path| is_within(path, &new)).count()
+            + new.iter().filter(|path| is_within(path, &old)).count()
+    }
+
+    /// Everything but the machine, the name and the paths that tells one job from another.
+    pub(super) fn recipe(&self, keys: &HostKeys) -> u64 {
+        let options = self.options.iter().filter(|_| self.name.is_none() || self.is_stream);
+        let options: Vec<_> =
+            options.chain([&self.origin]).map(|word| undated(word, Some(self.time))).collect();
+        hash(keys, "recipe 3", &(self.is_stream, options, dateless(&self.tags, self.time)))
+    }
+
+    fn source(&self, keys: &HostKeys, attempt: u32) -> SourceId {
+        let paths = dateless(&self.paths, self.time);
+        SourceId(hash(keys, "series", &(&self.machine, &self.name, self.recipe(keys), paths, attempt)))
+    }
+
+    /// Version 0.2 passed over every tag with a digit.
+    fn former_recipe(&self, keys: &HostKeys) -> u64 {
+        let tags = self.tags.iter().filter(|tag| !tag.contains(|c: char| c.is_ascii_digit()));
+        hash(keys, "recipe", &(self.is_stream, &self.options, BTreeSet::from_iter(tags)))
+    }
+
+    /// A series of level 1 is all backups of one name, or else of one set of paths.
+    fn former_source(&self, keys: &HostKeys) -> SourceId {
+        let named = |name| SourceId(hash(keys, "named job", &(&self.machine, name, 0u32)));
+        self.name.as_ref().map_or_else(|| keys.source(&self.paths), named)
+    }
+}
+
+fn dateless(words: &[impl AsRef<[u8]>], time: Timestamp) -> BTreeSet<Vec<u8>> {
+    words.iter().map(|word| undated(word.as_ref(), Some(time))).collect()
+}
+
+/// What comes before and after each of the path's names.
+fn wildcards(path: &Path) -> impl Iterator<Item = (&Path, &Path)> {
+    path.ancestors().filter_map(move |name| Some((name.parent()?, path.strip_prefix(name).ok()?)))
+}

@@ -1,0 +1,292 @@
+//! Months of nights, drawn from a seed, and checked against the rule itself:
+//!
+//! - Each job keeps what the policy picks of its own snapshots.
+//! - The last snapshot that had something stays, and its job is flagged, until that is back, the loss is accepted, or
+//!   the policy's longest period has passed.
+//! - Nothing else is flagged, and a job that has lost nothing keeps only what the policy picks.
+//!
+//! The checker knows jobs and their data by number, and never looks at a path or a series.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+
+use super::*;
+
+const WILD_NIGHTS: u64 = 90;
+/// Longer than any hold, so that all must have ended.
+const CALM_NIGHTS: u64 = 70;
+const PLACES: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Bug {
+    NoHolds,
+    LossesAreNotPassedOn,
+    MountsAreNotParts,
+    TagsAreIgnored,
+    PassingMountsCount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Shape {
+    /// Names `/`. Its other places are mounts.
+    WholeHost,
+    /// `/home/*`
+    Wildcard,
+    /// One of a loop under one `--job`, into a file with a date in its name.
+    Dump(u32),
+    /// One of a loop that mounts each guest at one place, under a dated tag.
+    Guest(u32),
+    /// Logs that rotate, and the last few dated dumps through a wildcard. It never loses anything.
+    Churn,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Full,
+    Shrunk,
+    Hung,
+    Gone,
+}
+
+struct Played {
+    shape: Shape,
+    states: [State; PLACES],
+    /// Its listed snapshots, with their times.
+    snapshots: Vec<(SnapshotId, Timestamp)>,
+    /// The bytes of each place in the last one.
+    last: [u64; PLACES],
+    owed: Vec<Owed>,
+    was_ever_incomplete: bool,
+}
+
+/// A snapshot that was the last to have `bytes` in a place.
+struct Owed {
+    snapshot: SnapshotId,
+    place: usize,
+    bytes: u64,
+    since: Timestamp,
+}
+
+fn date(time: Timestamp, format: &str) -> String {
+    jiff::Timestamp::from_millisecond(time.0 as i64).unwrap().strftime(format).to_string()
+}
+
+impl Played {
+    fn new(shape: Shape) -> Self {
+        let (snapshots, last, owed, was_ever_incomplete) = Default::default();
+        Self { shape, states: [State::Full; PLACES], snapshots, last, owed, was_ever_incomplete }
+    }
+
+    /// Also returns the bytes in each place.
+    fn tonight(&self, host: &mut Host, rng: &mut Rng) -> (Job, Found, [u64; PLACES]) {
+        let (mut found, mut bytes, today) = (Found::default(), [0; PLACES], date(host.now, "%F"));
+        let mut fill = |place: usize, folder: &str, names: Vec<String>| {
+            let sizes = match self.states[place] {
+                // Each place would hide the loss of the one before it, if they were added up.
+                State::Full => names.iter().map(|_| rng.u64(1000..2000) << (8 * place)).collect(),
+                State::Shrunk => vec![20],
+                State::Hung | State::Gone => Vec::new(),
+            };
+            bytes[place] = sizes.iter().sum();
+            found.files.extend(names.iter().map(|name| Path::new(folder).join(name)).zip(sizes));
+        };
+        let three = || vec!["a".into(), "b/c".into(), "b/d".into()];
+        let job = match self.shape {
+            Shape::WholeHost => {
+                for (place, folder) in ["/", "/srv", "/mnt/share", "/var/mail"].into_iter().enumerate() {
+                    fill(place, folder, three());
+                    if self.states[place] != State::Gone {
+                        found.mounts.push((folder.into(), false));
+                    }
+                }
+                found.flawed_files = self.states.contains(&State::Hung).into();
+                if self.states[1] == State::Gone {
+                    found.files.insert("/srv/stray".into(), 1);
+                    bytes[1] = 1;
+                }
+                if rng.bool() {
+                    found.mounts.push(("/jail/usr".into(), true));
+                    found.files.insert("/jail/usr/big".into(), 1 << 40);
+                }
+                job("/")
+            }
+            Shape::Wildcard => {
+                let homes = (0..PLACES).map(|place| (place, format!("/home/customer{place}")));
+                let (here, gone): (Vec<_>, Vec<_>) =
+                    homes.partition(|(place, _)| self.states[*place] != State::Gone);
+                here.iter().for_each(|(place, home)| fill(*place, home, three()));
+                host.gone = gone.into_iter().map(|(_, home)| home.into()).collect();
+                Job { paths: here.into_iter().map(|(_, home)| home.into()).collect(), ..Job::default() }
+            }
+            Shape::Dump(number) => {
+                let file = format!("db{number}-{today}.sql");
+                fill(0, "/", vec![file.clone()]);
+                Job { name: Some("dumps".into()), is_stream: true, ..job(&format!("/{file}")) }
+            }
+            Shape::Guest(number) => {
+                fill(0, "/snap", three());
+                Job { tags: vec![format!("vm{number}"), today], ..job("/snap") }
+            }
+            Shape::Churn => {
+                let day = |ago| date(Timestamp(host.now.0 - ago * DAY_MS), "%Y%m%d");
+                fill(0, "/log", (0..4).map(|ago| format!("syslog-{}", day(ago))).collect());
+                fill(1, "/dumps", (0..6).map(day).collect());
+                let dump = |ago| format!("/dumps/{}", day(ago));
+                host.gone = vec![dump(6).into()];
+                job(&format!("{} /log", Vec::from_iter((0..6).rev().map(dump)).join(" ")))
+            }
+        };
+        (job, found, bytes)
+    }
+
+    fn have_mishaps(&mut self, rng: &mut Rng) {
+        for (place, state) in self.states.iter_mut().enumerate() {
+            let possible: &[State] = match (self.shape, place) {
+                (Shape::Churn, _) | (Shape::Dump(_) | Shape::Guest(_), 1..) => &[State::Full],
+                (_, 0) => &[State::Full, State::Shrunk],
+                (Shape::WholeHost, _) => &[State::Full, State::Shrunk, State::Hung, State::Gone],
+                _ => &[State::Full, State::Shrunk, State::Gone],
+            };
+            if rng.u32(..12) == 0 {
+                *state = possible[rng.usize(..possible.len())];
+            }
+        }
+    }
+
+    fn note(&mut self, id: SnapshotId, now: Timestamp, bytes: [u64; PLACES]) {
+        if let Some(&(snapshot, _)) = self.snapshots.last() {
+            self.owed.extend((0..PLACES).map(|place| Owed {
+                snapshot,
+                place,
+                bytes: self.last[place],
+                since: now,
+            }));
+        }
+        self.owed.retain(|owed| bytes[owed.place] * 4 < owed.bytes);
+        self.was_ever_incomplete |= !self.owed.is_empty() || self.states.contains(&State::Hung);
+        self.snapshots.push((id, now));
+        self.last = bytes;
+    }
+
+    fn check(&mut self, host: &Host, policy: &Policy) -> Result<(), &'static str> {
+        let Some(&(newest, reached)) = self.snapshots.last() else { return Ok(()) };
+        let mut picked = BTreeSet::new();
+        let rules = [
+            (policy.keep_last, "%s"),
+            (policy.keep_daily, "%F"),
+            (policy.keep_weekly, "%G %V"),
+            (policy.keep_monthly, "%Y %m"),
+        ];
+        for (count, period) in rules {
+            let periods = self.snapshots.chunk_by(|a, b| date(a.1, period) == date(b.1, period));
+            picked.extend(periods.rev().take(count as usize).map(|period| period[period.len() - 1].0));
+        }
+        let is_listed = |id| host.get(id).is_some();
+        self.snapshots.retain(|&(id, _)| is_listed(id));
+        let need = |holds: bool, otherwise| holds.then_some(()).ok_or(otherwise);
+        need(picked.iter().all(|&id| is_listed(id)), "a snapshot that the policy picks has expired")?;
+        need(
+            self.was_ever_incomplete || self.snapshots.len() == picked.len(),
+            "a snapshot has outlived the policy",
+        )?;
+        let days = [30, policy.keep_daily, policy.keep_weekly * 7, policy.keep_monthly * 31]
+            .into_iter()
+            .max()
+            .unwrap();
+        let is_due = |owed: &Owed| reached.0 - owed.since.0 <= u64::from(days) * DAY_MS;
+        need(
+            self.owed.iter().all(|owed| !is_due(owed) || is_listed(owed.snapshot)),
+            "the last copy has expired",
+        )?;
+        self.owed.retain(|owed| is_listed(owed.snapshot));
+        let holds = host.get(newest).unwrap().public().comparison.unwrap().holds;
+        need(holds.iter().any(|hold| is_listed(hold.snapshot)) != self.owed.is_empty(), "the flag is wrong")
+    }
+}
+
+/// The four lowest bits of the seed say which rules the policy has.
+fn play(seed: u64, bug: Option<Bug>) -> Result<(), String> {
+    let (mut rng, mut host) = (Rng::with_seed(seed), Host::at(Level::THIRD));
+    let mut rule = |bit: u64, most: u32| if seed >> bit & 1 == 1 { rng.u32(1..=most) } else { 0 };
+    let (keep_last, keep_daily, keep_weekly, keep_monthly) = (rule(0, 3), rule(1, 7), rule(2, 5), rule(3, 2));
+    let policy = Policy { keep_last, keep_daily, keep_weekly, keep_monthly, ..Policy::default() };
+    match bug {
+        Some(Bug::NoHolds) => host.tamper = |public, _| public.comparison = Some(Default::default()),
+        Some(Bug::LossesAreNotPassedOn) => host.tamper = |_, private| private.contents.losses.clear(),
+        _ => {}
+    }
+    let shapes = [
+        Shape::WholeHost,
+        Shape::Wildcard,
+        Shape::Dump(1),
+        Shape::Dump(2),
+        Shape::Guest(101),
+        Shape::Guest(102),
+        Shape::Churn,
+    ];
+    let (mut jobs, mut retired, mut machine) = (shapes.map(Played::new), Vec::new(), 0);
+    for night in 0..WILD_NIGHTS + CALM_NIGHTS {
+        let is_wild = night < WILD_NIGHTS;
+        // The machine is rebuilt, under a new identity or its old one, and is nearly blank.
+        if is_wild && rng.u32(..60) == 0 {
+            if rng.bool() {
+                retired.extend(std::mem::replace(&mut jobs, shapes.map(Played::new)));
+                machine += 1;
+            }
+            for played in &mut jobs[..2] {
+                played.states = [State::Shrunk, State::Gone, State::Gone, State::Gone];
+            }
+        }
+        for played in &mut jobs {
+            if is_wild {
+                played.have_mishaps(&mut rng);
+            } else if let Some(hung) = played.states.iter_mut().find(|state| **state == State::Hung) {
+                *hung = State::Gone;
+            }
+            let (mut job, mut found, bytes) = played.tonight(&mut host, &mut rng);
+            job.machine = machine.to_string();
+            match bug {
+                Some(Bug::MountsAreNotParts) => found.mounts.retain(|&(_, is_passing)| is_passing),
+                Some(Bug::PassingMountsCount) => found.mounts.retain(|&(_, is_passing)| !is_passing),
+                Some(Bug::TagsAreIgnored) => job.labels = std::mem::take(&mut job.tags),
+                _ => {}
+            }
+            let accepts = is_wild && rng.u32(..40) == 0;
+            job.accepted.extend(accepts.then(|| "/".into()));
+            played.note(host.back_up(&job, &found).id, host.now, bytes);
+            played.owed.retain(|_| !accepts);
+        }
+        host.expire(&policy);
+        for played in jobs.iter_mut().chain(&mut retired) {
+            let shape = played.shape;
+            played
+                .check(&host, &policy)
+                .map_err(|fault| format!("seed {seed}, night {night}, {shape:?}: {fault}"))?;
+        }
+        host.now.0 += DAY_MS;
+    }
+    match jobs.iter().find(|played| !played.owed.is_empty()) {
+        Some(played) => {
+            Err(format!("seed {seed}, {:?}: a hold has outlived the longest period", played.shape))
+        }
+        None => Ok(()),
+    }
+}
+
+/// `CAIRN_SEEDS` plays more than one for each set of rules.
+#[test]
+fn months_of_mishaps_lose_no_last_copy_and_hold_nothing_else() {
+    let seeds = std::env::var("CAIRN_SEEDS").map_or(16, |count| count.parse().expect("a number"));
+    for seed in (0..seeds).filter(|seed| seed % 16 != 0) {
+        play(seed, None).unwrap();
+    }
+}
+
+#[test]
+fn each_planted_bug_is_caught() {
+    use Bug::*;
+    for bug in [NoHolds, LossesAreNotPassedOn, MountsAreNotParts, TagsAreIgnored, PassingMountsCount] {
+        println!("{bug:?}: {}", play(3, Some(bug)).expect_err("the bug went unseen"));
+    }
+}
