@@ -16,8 +16,9 @@ pub struct Support {
 }
 
 impl Support {
+    /// Level 1 can't be held, since nothing writes it any more.
     pub fn holds(&self, level: Level) -> bool {
-        self.held.is_some_and(|held| held >= level)
+        level > Level::FIRST && self.held.is_some_and(|held| held >= level)
     }
 }
 
@@ -65,6 +66,10 @@ pub fn next<'a>(
     patience: Patience,
 ) -> Option<Command> {
     let map = ledger.map();
+    // The first release can't talk to this one, so every node that takes part supports level 2.
+    if map.level == Level::FIRST {
+        return Some(Command::RaiseLevel { level: Level::SECOND, client_level: Level::SECOND });
+    }
     let mut level = None::<Level>;
     for node in map.members().filter(|node| node.up || patience == Patience::Everyone) {
         let support = report(node.id)?.support;

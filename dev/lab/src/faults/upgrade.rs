@@ -1,4 +1,4 @@
-//! Upgrades a cluster from the first release, node by node, while a load runs.
+//! Upgrades a cluster from an earlier release, node by node, while a load runs.
 
 use std::{
     fs,
@@ -32,7 +32,7 @@ pub enum Order {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Upgrade {
-    /// The binary of the first release
+    /// The binary of an earlier release
     #[arg(long)]
     released: PathBuf,
     #[arg(long, default_value_t = 8)]
@@ -48,7 +48,7 @@ pub struct Upgrade {
     /// Kill each node as it starts, and all of them as the level rises. A binary with step hooks is also killed at those
     #[arg(long)]
     kills: bool,
-    /// First upgrade with the level held, take backups, and go back to the first release
+    /// First upgrade with the level held, take backups, and go back to the earlier release, unless that is 0.1.0
     #[arg(long)]
     go_back: bool,
 }
@@ -60,6 +60,8 @@ struct Operator<'a> {
     /// The link through which hosts and the admin run Cairn.
     installed: PathBuf,
     rng: Rng,
+    /// The level at which the earlier release writes.
+    old_level: u64,
 }
 
 impl Upgrade {
@@ -68,7 +70,10 @@ impl Upgrade {
         let cluster = LocalCluster::start(&self.released, ClusterSpec::nodes(self.nodes).lease("5s"))?;
         let installed = cluster.path("cairn");
         let admin = Client { binary: installed.clone(), ..cluster.admin().clone() };
-        let mut operator = Operator { plan: self, new, cluster, installed, rng: Rng::with_seed(load.seed) };
+        let old_level = cluster.admin().wait_healthy()?["level"].as_u64().unwrap_or(1);
+        ensure!(old_level > 1 || !self.go_back, "there is no way back to 0.1.0");
+        let mut operator =
+            Operator { plan: self, new, cluster, installed, old_level, rng: Rng::with_seed(load.seed) };
         operator.install_on_hosts(&self.released)?;
         let stop = AtomicBool::new(false);
         std::thread::scope(|scope| {
@@ -88,7 +93,7 @@ impl Operator<'_> {
             self.roll(old, new)?;
             self.admin(new).wait_healthy()?;
             sleep(SPELL);
-            ensure!(self.admin(new).level()? == 1, "the level rose in spite of the hold");
+            ensure!(self.admin(new).level()? == self.old_level, "the level rose in spite of the hold");
             self.roll(new, old)?;
             self.admin(old).wait_healthy()?;
             sleep(SPELL);
@@ -120,10 +125,11 @@ impl Operator<'_> {
                 self.interrupt(node, STEPS[done % STEPS.len()])?;
             }
             sleep(self.plan.pause);
-            if done == order.len() / 2 {
+            if done == order.len() / 2 && self.old_level == 1 {
                 self.expect_recovery_refused()?;
             }
-            if done + 2 == order.len() && to == self.new && (self.plan.go_back || self.plan.kills) {
+            let holds = self.old_level > 1 && (self.plan.go_back || self.plan.kills);
+            if done + 2 == order.len() && to == self.new && holds {
                 let hold = || Ok((self.admin(to).run(&["level", "hold"])?.code == Some(0)).then_some(()));
                 wait_for("the level to be held", hold)?;
             }

@@ -106,9 +106,11 @@ impl Client {
         Ok(self.json(&["level"])?["level"].as_u64().unwrap_or_default())
     }
 
-    /// Waits until the cluster has left the level of the first release.
+    /// Waits until the cluster is at the newest level.
     pub fn wait_upgraded(&self) -> Result<()> {
-        wait_for("the level to rise", || Ok(self.level().is_ok_and(|level| level > 1).then_some(())))
+        wait_for("the level to rise", || {
+            Ok(self.level().is_ok_and(|level| level == u64::from(cairn_core::Level::NEWEST.0)).then_some(()))
+        })
     }
 
     /// Waits until no backup is open or awaits salvage.

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{ErrorKind, Level, NodeId, ObjectId, Position, Principal, Timestamp};
+use cairn_core::{Level, NodeId, ObjectId, Position, Principal, Timestamp};
 use cairn_ledger::{Command, NodeState, Proposal, messages::GetStatus};
 use cairn_node::STORE_FOLDER;
 use cairn_sim::{Backup, Blueprint, TestCluster, Tree, World};
@@ -34,7 +34,7 @@ async fn shards_on(cluster: &TestCluster, node: NodeId) -> BTreeSet<ObjectId> {
 
 async fn roll(cluster: &TestCluster, upgraded: &Mutex<BTreeSet<NodeId>>) {
     let dice = cluster.world.dice();
-    // Level 1's policy moves these slots, and nodes that restart later replay that.
+    // Nodes that restart later replay these moves.
     let added = cluster.add_node().await.unwrap();
     cluster.until("it has joined", async || cluster.ledger().map().is_active(added)).await;
     cluster.until_healthy().await;
@@ -45,17 +45,19 @@ async fn roll(cluster: &TestCluster, upgraded: &Mutex<BTreeSet<NodeId>>) {
     let mut waiting: BTreeSet<NodeId> = cluster.ledger().map().members().map(|node| node.id).collect();
     while let Some(node) = dice.pick(waiting.clone()) {
         cluster.until_healthy().await;
-        assert_eq!(cluster.ledger().level(), Level::FIRST);
-        assert!(cluster.machines().iter().all(|machine| level_on_disk(cluster, machine.id) == Level::FIRST));
-        let refusal = cluster.admin.ledger.submit(Command::MoveSlots(Vec::new())).await.unwrap_err();
-        assert_eq!(refusal.kind, ErrorKind::Invalid);
+        assert_eq!(cluster.ledger().level(), Level::SECOND);
+        assert!(cluster.machines().iter().all(|machine| level_on_disk(cluster, machine.id) == Level::SECOND));
+        assert!(
+            cluster.ledger().writers().all(|writer| writer.history.is_none()),
+            "level 2 has no place for it"
+        );
         upgraded.lock().insert(node);
         waiting.remove(&node);
         cluster.machine(node).process.lose_power();
         cluster.restart(node);
         sleep(SECOND + dice.up_to(SECOND)).await;
     }
-    cluster.until("the level rises", async || cluster.ledger().map().client_level == Level::SECOND).await;
+    cluster.until("the level rises", async || cluster.ledger().map().client_level == Level::THIRD).await;
     cluster.until_healthy().await;
     cluster.admin.ledger.submit(Command::Evacuate(NodeId(3))).await.unwrap();
     sleep(SECOND * 15).await;
@@ -69,23 +71,23 @@ fn no_backup_fails_while_nodes_of_two_levels_run_together() {
             let builds = upgraded.clone();
             let configure = Arc::new(move |config: &mut cairn_node::Config| {
                 let is_new = builds.lock().contains(&config.ledger.node);
-                config.ledger.newest_level = if is_new { Level::SECOND } else { Level::FIRST };
+                config.ledger.newest_level = if is_new { Level::THIRD } else { Level::SECOND };
                 config.ledger.log_bytes = 4000;
             });
             let cluster =
-                TestCluster::start_at(Level::FIRST, &world, Blueprint { configure, ..Blueprint::new(8) })
+                TestCluster::start_at(Level::SECOND, &world, Blueprint { configure, ..Blueprint::new(8) })
                     .await;
             let (is_over, kept) = (Cell::new(false), RefCell::new(Vec::new()));
             let back_up = async |number: u64| {
                 let host = cluster.enrol(&format!("host{number}")).await;
                 for night in (0..).take_while(|_| !is_over.get()) {
-                    let is_second = cluster.ledger().map().client_level == Level::SECOND;
-                    let private = is_second.then_some(Tree::FIRST_PRIVATE_FILE + night);
+                    let has_risen = cluster.ledger().map().client_level == Level::THIRD;
+                    let private = has_risen.then_some(Tree::FIRST_PRIVATE_FILE + night);
                     let tree = Tree::of((0..10).map(|file| number * 3 + night * 2 + file).chain(private));
                     let backup = Backup { folder_time: SECOND, ..tree.clone().into() };
                     let snapshot = host.start_backup(backup).1.await.unwrap().unwrap();
                     match night % 2 {
-                        0 => kept.borrow_mut().push((host.clone(), snapshot, tree, is_second)),
+                        0 => kept.borrow_mut().push((host.clone(), snapshot, tree, has_risen)),
                         _ => cluster.forget(vec![snapshot]).await.unwrap(),
                     }
                 }
@@ -107,7 +109,7 @@ fn no_backup_fails_while_nodes_of_two_levels_run_together() {
             cluster.until_healthy().await;
             let (ledger, kept) = (cluster.ledger(), kept.into_inner());
             assert!(ledger.packs().lost().is_empty() && ledger.snapshots().last_loss().0 == 0);
-            assert!(ledger.map().members().all(|node| level_on_disk(&cluster, node.id) == Level::SECOND));
+            assert!(ledger.map().members().all(|node| level_on_disk(&cluster, node.id) == Level::THIRD));
             assert_eq!(kept.iter().map(|kept| kept.3).collect::<BTreeSet<_>>().len(), 2, "both levels wrote");
             for (host, snapshot, tree, _) in kept {
                 host.restore(snapshot, &tree).await.unwrap();

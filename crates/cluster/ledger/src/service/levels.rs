@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Build, Context, ErrorKind, Level, Principal, Result, envelope::Envelope};
+use cairn_core::{Build, Context, ErrorKind, Level, Principal, Result, ensure, envelope::Envelope};
 use cairn_env::Disk;
 
 use super::{LedgerService, supervision::SUSPICIOUS_SILENCE};
@@ -33,6 +33,11 @@ impl LedgerService {
     }
 
     pub(super) async fn hold(self: Arc<Self>, _: Principal, Hold(held): Hold) -> Result<()> {
+        ensure!(
+            held != Some(Level::FIRST),
+            Invalid,
+            "there is no way back to 0.1.0; finish the upgrade of the nodes"
+        );
         let service = self.clone();
         let save = move || -> Result<()> {
             let disk = service.disk.lock();
@@ -61,12 +66,24 @@ impl LedgerService {
         }
     }
 
+    /// A leader leaves level 1 before it does anything else. A ledger that halts stays there, and takes few commands.
+    pub(super) fn check_level_allows(&self, command: &Command) -> Result<()> {
+        let ledger = self.replica.read();
+        let is_exempt = ledger.is_halted() || matches!(command, Command::RaiseLevel { .. } | Command::Halt);
+        ensure!(
+            ledger.level() > Level::FIRST || is_exempt,
+            Unavailable,
+            "the ledger is still being upgraded"
+        );
+        Ok(())
+    }
+
     /// Records what a host runs, if that is news. It costs one commit for each upgrade of each host.
     pub(super) async fn note_build(&self, peer: Principal, build: Build) -> Result<()> {
         let is_news = {
             let ledger = self.replica.read();
             let is_other = |host: &Host| host.build.as_ref() != Some(&build);
-            ledger.level() >= Level::SECOND && ledger.hosts().get(peer.host()).is_some_and(is_other)
+            ledger.hosts().get(peer.host()).is_some_and(is_other)
         };
         if is_news && build.is_plausible() {
             let command = Command::NoteBuild { host: peer.host(), build };

@@ -8,7 +8,7 @@ use std::{
 use cairn_core::{ErrorKind, Level, Principal, Result, error};
 
 use super::LedgerService;
-use crate::{Applied, Command, Decision, Link, Outcome, Proposal, policy};
+use crate::{Applied, Command, Link, Outcome, Proposal, policy};
 
 /// With many writers at work, a few milliseconds more for each commit cost less than the processor time of many
 /// small batches. The spacing of batches grows from nothing to 10 ms between these two numbers of writers.
@@ -59,6 +59,7 @@ impl LedgerService {
             .then(|| (count.fetch_add(1, Ordering::Relaxed), Opening(count)));
         let ahead = opening.as_ref().map_or(0, |(ahead, _)| *ahead);
 
+        self.check_level_allows(&command)?;
         let link = link.filter(|_| self.replica.read().level() >= Level::THIRD);
         let mut proposal = Proposal { link, ..Proposal::new(by, self.env.wall_clock(), command) };
         for _ in 0..MAX_DECISIONS {
@@ -92,12 +93,8 @@ impl LedgerService {
             Command::RaiseLevel { level, .. } => level.max(ledger.level()),
             _ => ledger.level(),
         };
-        let decision: Option<Decision> = match level {
-            Level::FIRST => None,
-            _ => policy::decide(&ledger, &usage, proposal.by, &proposal.command, opening)?,
-        };
+        proposal.decision = policy::decide(&ledger, &usage, proposal.by, &proposal.command, opening)?;
         drop(ledger);
-        proposal.decision = decision;
         proposal.encode(level)
     }
 }

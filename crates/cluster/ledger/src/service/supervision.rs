@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_core::{Level, NodeId, Principal, WriterId};
+use cairn_core::{NodeId, Principal, WriterId};
 use cairn_env::Endpoint;
 use cairn_raft::Members;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -115,7 +115,7 @@ impl LedgerService {
             };
             chores.push((Subject::Node(node.id), chore));
         }
-        if is_just_seated && ledger.level() > Level::FIRST && !ledger.is_halted() {
+        if is_just_seated && !ledger.is_halted() {
             let moves = policy::slots::upkeep(&ledger, &usage, disturb_writers);
             chores.extend(
                 (!moves.is_empty()).then(|| (Subject::Slots, Chore::Record(Command::MoveSlots(moves)))),

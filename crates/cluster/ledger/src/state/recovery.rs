@@ -163,16 +163,14 @@ impl Ledger {
         let first = u64::from(generation) << WRITER_BITS;
         let position = Position(u64::from(generation) << POSITION_BITS);
         map.version = first;
-        // From level 2 on the leader sees to this, and passes over the groups that are dissolved.
-        if map.level == Level::FIRST {
-            map.widen(position);
-        }
+        map.level = map.level.max(Level::SECOND);
+        map.client_level = map.client_level.max(Level::SECOND);
         map.assign_ranges();
         let witnesses = map.members().filter(|node| node.up).map(|node| node.id).collect();
         let mut ledger = Self {
             position,
             packs: inventory.packs.provenance(),
-            tombstones: if map.level >= Level::SECOND { tombstones } else { Tombstones::default() },
+            tombstones,
             epoch: Epoch(first),
             last_writer: WriterId(first),
             recovery: Some(Recovery::Adopting { next: ObjectId(0) }),

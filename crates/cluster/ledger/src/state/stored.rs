@@ -1,6 +1,8 @@
 //! The bytes of the state and of log entries, at each level.
 //!
-//! While the cluster is at an older level, both are written in that level's frozen types, so that the release that
+//! Entries of level 1 are only read. Its state is still encoded, for a node that replays or follows such a log.
+//!
+//! While the cluster is at a later level than that, but not the newest, both are written in that level's frozen types, so that the release that
 //! wrote them can still read them. A field that is newer than those types needs `#[serde(default)]`, and must keep
 //! its default until the level has risen.
 
@@ -61,11 +63,10 @@ impl Proposal {
         if let [LEVEL_MARK, level, ..] = bytes { Level(*level) } else { Level::FIRST }
     }
 
-    /// The lowest level whose log can hold this. It is worked out from the frozen types, so a new command, variant or
+    /// The lowest level at which this can be written. It is worked out from the frozen types, so a new command, variant or
     /// field needs no entry in any list.
     pub fn level(&self) -> Level {
-        let older = [Level::FIRST, Level::SECOND];
-        older.into_iter().find(|&level| self.try_encode(level).is_some()).unwrap_or(Level::NEWEST)
+        self.try_encode(Level::SECOND).map_or(Level::NEWEST, |_| Level::SECOND)
     }
 
     /// The entry for the log of a cluster at `level`.
@@ -81,8 +82,9 @@ impl Proposal {
 
     fn try_encode(&self, level: Level) -> Option<Vec<u8>> {
         Some(match level {
-            Level::FIRST => envelope::encode(&self.frozen::<level1::Proposal>()?),
-            Level::SECOND => envelope::encode(&(LEVEL_MARK, level, self.frozen::<level2::Proposal>()?)),
+            Level::FIRST | Level::SECOND => {
+                envelope::encode(&(LEVEL_MARK, Level::SECOND, self.frozen::<level2::Proposal>()?))
+            }
             _ => envelope::encode(&(LEVEL_MARK, level, self)),
         })
     }

@@ -55,16 +55,16 @@ impl Cluster {
         Self::found_at(Level::NEWEST, world, count, log_bytes).await
     }
 
-    pub async fn found_at_level_1(world: World, count: u32) -> Self {
-        Self::found_at(Level::FIRST, world, count, 2000).await
+    pub async fn found_at_level_2(world: World, count: u32) -> Self {
+        Self::found_at(Level::SECOND, world, count, 2000).await
     }
 
-    async fn found_at(level: Level, world: World, count: u32, log_bytes: usize) -> Self {
+    pub async fn found_at(level: Level, world: World, count: u32, log_bytes: usize) -> Self {
         let settings = Settings { lease: LEASE, ..Settings::default() };
         let ids = || (1..=count).map(NodeId);
         let ledger =
             service::genesis(LedgerId(7), settings, ids().map(spec).collect()).unwrap().founded_at(level);
-        let old_builds = ids().filter(|_| level == Level::FIRST).collect();
+        let old_builds = ids().filter(|_| level < Level::NEWEST).collect();
         let admin = LedgerClient::new(world.start("admin", Principal::Admin).env(), seeds());
         let mut cluster = Self { world, nodes: Vec::new(), admin, old_builds, log_bytes };
         for node in ids() {
@@ -84,7 +84,7 @@ impl Cluster {
         let process = self.world.start(&address(node), Principal::Node(node));
         let replica = Replica::new(node);
         let usual = service::Settings::new(node, address(node), seeds());
-        let newest_level = if self.old_builds.contains(&node) { Level::FIRST } else { Level::NEWEST };
+        let newest_level = if self.old_builds.contains(&node) { Level::SECOND } else { Level::NEWEST };
         let settings = service::Settings {
             newest_level,
             log_bytes: self.log_bytes,

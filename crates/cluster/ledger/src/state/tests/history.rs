@@ -36,6 +36,14 @@ fn a_host_that_went_back_may_repeat_its_last_commit_and_nothing_else() {
 }
 
 #[test]
+fn a_log_of_level_2_refuses_what_it_cannot_hold() {
+    let command = Command::Close(WriterId(1));
+    let link = Some(Link::new(WriterId(1), History::default(), &command));
+    let proposal = Proposal { link, ..Proposal::new(BOB, Timestamp(0), command) };
+    assert_eq!(proposal.encode(Level::SECOND).unwrap_err().kind, ErrorKind::Invalid);
+}
+
+#[test]
 fn a_pin_that_comes_too_late_is_refused() {
     let mut bench = Bench::small();
     let victim = object(&bench.back_up(ALICE).0, 0).id;
