@@ -89,7 +89,8 @@ impl Fixture {
     async fn until_upgraded(&self, admin: &Cluster) {
         let is_done = async || {
             admin.ledger.ask(GetStatus).await.is_ok_and(|status| {
-                status.map.client_level == Level::NEWEST
+                // The fixture's hosts haven't run since, so they hold the level of clients back.
+                (status.map.level, status.map.client_level) == (Level::NEWEST, Level::SECOND)
                     && status.summary.open_backups + status.summary.awaiting_salvage == 0
                     && status.map.members().count() == NODES as usize - 1
             })
