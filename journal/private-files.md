@@ -28,6 +28,35 @@ file count, up to `/`: a hosting customer's `wp-config.php` is usually 0644 in a
 The first host's figure rose in the second row because that tree repeats some content that the store already had. The cost is paid
 once for each host and version of a file, and not each night.
 
+## Large closed files, and streams
+
+The size limit assumed that a guess at a large file must match 64 KiB. That was a wrong guess. A backup keeps the old last chunk of a
+file that grew, so an appended line is a chunk of its own. Another host confirmed the last line of 12 of 20 closed files of 300 KiB,
+knowing none of their other bytes. The start of a dump is as weak: it is a known text with the accounts in it.
+
+| Option | Outcome |
+|---|---|
+| Every chunk of a closed file is private | Disk images are nearly always closed, and a fleet's images are much of what sharing saves. Not built |
+| Never keep the old last chunk | The cut before a tail still falls anywhere, so some tails stay short. Not built |
+| Chunks below the chunker's least size are private | Chosen. They occur only at the end of a file, a section or a stretch of data: at most 32 KiB in each 32 MiB of a full image |
+
+Zeros at a chunk's ends don't count, since a preallocated log is the same case with zeros in place of the file's end. Patches of closed
+files are private, and use no base that the file couldn't share itself. Streams are private throughout. That costs one whole upload of
+each dump after the upgrade. The rules are in `cut/sharing.rs`, and know nothing of the base cache.
+
+A top node shows whether a file is wholly private, but not whether it has a short shared chunk. Searching every closed file's tree
+each night would read about 200 MB of cache on a host of 200 GB. So it is searched on the night when the parent's entries show that a
+folder above was closed or moved, and otherwise in the weekly search for old bases. That search now covers every file with a tree:
+it used to pass over files too small to be patched, and so missed those that had shrunk.
+
+Three other ways kept closed bytes:
+
+- An amended listing kept the shared chunk of a file that was closed, for 14 days. The file may also have moved into a closed folder,
+  which the walk may reach later. So a base now holds a shared chunk only as the old version of a name that is still shared. The price
+  is a whole leaf, in place of an amendment, when a public file is deleted.
+- A named symlink was judged by its own folder. What it leads to now counts as closed, which needs no second climb to `/`.
+- The file cache was compacted only once it had doubled, which a quiet host may never reach.
+
 ## How a reader knows
 
 | Option | Outcome |

@@ -25,9 +25,39 @@ use cairn_source::inspect::{self, Status};
 const READ: u16 = 4;
 const SEARCH: u16 = 1;
 
-/// Whether everyone may read a file of `folder` that is unchanged since `old` was saved.
-pub fn is_public_entry(folder: &Folder, old: &Entry) -> bool {
-    folder.is_public() && allows_all(READ, old.permissions, acl_in(&old.xattrs))
+/// Who may read a file that is unchanged since the parent snapshot.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Access {
+    Public,
+    Closed,
+    /// The parent may have saved it as public. Closing a folder moves the ctime of no file below it.
+    NewlyClosed,
+}
+
+/// `old` is the file's entry in `folder`. With `follows_symlink`, its name may be a symlink to it.
+pub fn of_unchanged(folder: &Arc<Folder>, old: &Entry, status: &Status, follows_symlink: bool) -> Access {
+    if !allows_all(READ, old.permissions, acl_in(&old.xattrs)) {
+        Access::Closed
+    } else if follows_symlink && !is_own_name(folder, &old.name, status) {
+        Access::NewlyClosed
+    } else if folder.is_public() {
+        Access::Public
+    } else if folder.was_public() {
+        Access::NewlyClosed
+    } else {
+        Access::Closed
+    }
+}
+
+/// A symlink may lead into a closed folder, so what one leads to counts as closed.
+pub fn is_own_name(folder: &Arc<Folder>, name: &[u8], status: &Status) -> bool {
+    let found = folder.descriptor().and_then(|open| Status::at(open.as_fd(), name, false));
+    found.is_ok_and(|found| found.identity() == status.identity())
+}
+
+/// Whether the parent snapshot may have found a folder public. `old` is its entry there, unless it had another name.
+pub fn was_public_folder(above: &Folder, old: Option<&Entry>) -> bool {
+    old.is_none_or(|old| above.was_public() && allows_all(SEARCH, old.permissions, acl_in(&old.xattrs)))
 }
 
 /// Whether everyone may read a file of `folder`. If we can't tell, they may not.

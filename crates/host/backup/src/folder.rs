@@ -37,6 +37,8 @@ pub struct Folder {
     pub status: Status,
     /// Whether everyone on this host may reach what is in it. It is set once its ACL has been read.
     pub public: OnceLock<bool>,
+    /// Whether that may have been so for the parent snapshot.
+    pub public_before: OnceLock<bool>,
     /// It is set as soon as the folder is open.
     pub ground: OnceLock<Ground>,
     descriptor: Mutex<Option<Arc<OwnedFd>>>,
@@ -67,6 +69,7 @@ impl Folder {
             flags,
             status: Status::of(descriptor.as_fd())?,
             public: OnceLock::new(),
+            public_before: OnceLock::new(),
             ground: OnceLock::new(),
             descriptor: Mutex::default(),
             deep: parent.map(|parent| parent.deep.clone()).unwrap_or_default(),
@@ -118,6 +121,10 @@ impl Folder {
 
     pub fn is_public(&self) -> bool {
         self.parent.is_none() || self.public.get() == Some(&true)
+    }
+
+    pub fn was_public(&self) -> bool {
+        self.public_before.get() != Some(&false)
     }
 
     pub fn ground(&self) -> Ground {

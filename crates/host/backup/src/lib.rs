@@ -207,7 +207,7 @@ pub struct Request {
     pub dry_run: bool,
     /// See [`Options::verify_reuse`].
     pub verify_reuse: bool,
-    /// Reads every file, whatever its timestamps say.
+    /// Reads every file, whatever its timestamps say, and keeps nothing of earlier snapshots in the cache.
     pub reread: bool,
     /// The devices of file systems whose timestamps the user vouches for.
     pub trusted_devices: Vec<u64>,
@@ -222,6 +222,12 @@ pub async fn backup(
 ) -> Result<Summary> {
     let intent = request.job.intent(&request.keys, &request.series)?;
     let cache_folder = cache::folder_in(&request.cache_dir);
+    if request.reread
+        && !request.dry_run
+        && let Err(error) = cache::erase(&cache_folder)
+    {
+        tracing::warn!(%error, folder = ?cache_folder, "the cache may still hold deleted files; remove it");
+    }
     let cache_disk = OsDisk::at(&cache_folder)
         .inspect_err(|error| tracing::warn!(%error, folder = ?cache_folder, "going on without a cache"))
         .ok();
@@ -307,7 +313,9 @@ impl passes::Source for Reading<'_> {
             if days.today != days.of_parent || !has_patches {
                 bases.tidy();
             }
-            if let Some(Err(error)) = cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root)) {
+            if let Some(Err(error)) =
+                cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root, days.is_cleaning_due()))
+            {
                 tracing::debug!(%error, "the file cache wasn't compacted");
             }
             Ok((root, Surroundings { views: source.views(), ..setup.trust.record() }.encode(), survey))

@@ -112,6 +112,9 @@ impl OldLeaf {
         if !(0..BASE_SECONDS).contains(&self.now.seconds.saturating_sub(newest)) {
             return None;
         }
+        if would_expose(&old, entries, &plain.children) {
+            return None;
+        }
         let history = match self.base {
             Some(_) => Tag::Amended.decode_body::<Body>(&self.node).ok()?.history,
             None => History::default(),
@@ -154,6 +157,18 @@ impl History {
 
 fn cost_of(node: &Chunk) -> u64 {
     node.most_stored_bytes() as u64 + NODE_OVERHEAD_BYTES
+}
+
+/// Whether the base would keep the shared copy of a file that has been closed, or has left and may have gone into a
+/// closed folder. Other hosts could go on testing guesses at it. An old version of a file that is still shared may stay.
+fn would_expose(old: &[Entry], entries: &[Entry], in_use: &[ChunkRef]) -> bool {
+    let shared_chunk = |entry: &Entry| entry.chunk().filter(|chunk| !chunk.is_private());
+    let is_still_shared = |old: &Entry| {
+        entries.iter().any(|entry| {
+            entry.name == old.name && entry.permissions == old.permissions && shared_chunk(entry).is_some()
+        })
+    };
+    old.iter().any(|old| shared_chunk(old).is_some_and(|it| !in_use.contains(&it)) && !is_still_shared(old))
 }
 
 /// The size of the files that only the base would keep. `None` if it would keep a tree, which can be of any size.

@@ -27,7 +27,7 @@ pub struct Region {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Patch {
-    /// The id that the region's bytes would have as a shared chunk. The next backup recognises them by it.
+    /// The id that the region's bytes would have as a whole chunk. The next backup recognises them by it.
     pub content: ChunkId,
     /// One to [`MAX_BASES`] data chunks.
     pub bases: Vec<ChunkRef>,

@@ -31,6 +31,11 @@ impl Chunker {
         self.mean_bytes
     }
 
+    /// Only a chunk that ends where the data does is shorter.
+    pub fn least_bytes(&self) -> usize {
+        self.mean_bytes / 2
+    }
+
     pub fn max_bytes(&self) -> usize {
         self.mean_bytes * 4
     }
@@ -41,7 +46,7 @@ impl Chunker {
 
     /// The length of the first chunk of `bytes`, which either holds [`Self::max_bytes`] or ends a section.
     pub fn cut(&self, bytes: &[u8]) -> usize {
-        let (least, mask) = (self.mean_bytes / 2, self.mask);
+        let (least, mask) = (self.least_bytes(), self.mask);
         let most = self.max_bytes();
         cut_gear(bytes, least, least, most, mask, mask, mask << 1, mask << 1, &self.gear, &self.gear_shifted)
             .1

@@ -3,7 +3,7 @@
 use cairn_core::Level;
 use cairn_format::{keys::HostKeys, tree::Extent};
 
-use super::{base_cache::BaseCache, chunker::Chunker, days::Days};
+use super::{base_cache::BaseCache, chunker::Chunker, days::Days, sharing::Privacy};
 use crate::{report::Report, store::ParentSnapshot};
 
 /// A file of fewer mean chunks isn't patched: what it could save doesn't repay the longer restore.
@@ -22,6 +22,19 @@ pub struct Cutter<'a> {
 }
 
 impl Cutter<'_> {
+    /// `is_public` says whether every user of this host may read the file.
+    pub fn privacy_of_file(&self, size: u64, is_public: bool) -> Privacy {
+        match is_public || self.level < Level::SECOND {
+            true => Privacy::Nothing,
+            false => Privacy::of_closed_file(size, self.chunker.least_bytes()),
+        }
+    }
+
+    /// A dump begins with its accounts, in a text that is otherwise known, and no other host has the same one.
+    pub fn privacy_of_stream(&self) -> Privacy {
+        if self.level < Level::SECOND { Privacy::Nothing } else { Privacy::Everything }
+    }
+
     pub fn may_have_patches(&self, file: &Extent) -> bool {
         file.node().is_some() && file.len >= LEAST_CHUNKS * self.chunker.mean_bytes() as u64
     }

@@ -1,4 +1,4 @@
-//! How long a snapshot may refer to the bases of a patch. Nothing here does I/O.
+//! How long deleted bytes may live on, in bases and in the cache. Nothing here does I/O.
 
 use cairn_format::tree::Patch;
 
@@ -6,6 +6,8 @@ use cairn_format::tree::Patch;
 const MOST_DAYS: u32 = 53;
 /// How often the tree of a file that no longer changes is searched for such regions.
 const SEARCH_DAYS: u64 = 7;
+/// How often the file cache drops what the newest snapshot doesn't need, such as deleted files.
+const CLEANING_DAYS: u32 = 28;
 
 /// Days since 1970.
 #[derive(Clone, Copy, Default)]
@@ -18,6 +20,10 @@ impl Days {
     /// A day far ahead comes from a clock that was wrong, and mustn't keep the base alive.
     pub fn has_expired(self, patch: &Patch) -> bool {
         self.today.abs_diff(patch.history.first_day) >= MOST_DAYS
+    }
+
+    pub fn is_cleaning_due(self) -> bool {
+        self.today / CLEANING_DAYS != self.of_parent / CLEANING_DAYS
     }
 
     /// Whether it is the turn of the unchanged file with this inode.

@@ -2,29 +2,26 @@
 
 use std::ops::Range;
 
-use cairn_format::{
-    chunk::Sharing,
-    tree::{Content, Extent, FileBuilder},
-};
+use cairn_format::tree::{Content, Extent, FileBuilder};
 
-use super::{cutter::Cutter, patches::FilePatches, section::Section};
+use super::{cutter::Cutter, patches::FilePatches, section::Section, sharing::Privacy};
 use crate::store::Outbox;
 
 pub struct FileCut<'a> {
     cutter: &'a Cutter<'a>,
     old: Option<Extent>,
-    sharing: Sharing,
+    privacy: Privacy,
     patches: Option<FilePatches>,
 }
 
 impl<'a> FileCut<'a> {
     /// `old` is what the file most likely resembles in the parent snapshot.
-    pub fn new(cutter: &'a Cutter<'a>, old: Option<Extent>, sharing: Sharing) -> Self {
-        Self { cutter, old, sharing, patches: FilePatches::new(cutter, old, sharing) }
+    pub fn new(cutter: &'a Cutter<'a>, old: Option<Extent>, privacy: Privacy) -> Self {
+        Self { cutter, old, privacy, patches: FilePatches::new(cutter, old, privacy) }
     }
 
     pub fn section<'s>(&'s self, outbox: &'s mut Outbox<'a>, range: &Range<u64>) -> Section<'s, 'a> {
-        Section::new(self.cutter, outbox, self.old, range, self.sharing, self.patches.as_ref())
+        Section::new(self.cutter, outbox, self.old, range, self.privacy, self.patches.as_ref())
     }
 
     /// Joins the file's sections, which must come in order.

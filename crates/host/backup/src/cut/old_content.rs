@@ -9,7 +9,8 @@ use cairn_format::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::cutter::Cutter;
+use super::{cutter::Cutter, sharing::Privacy};
+use crate::access::Access;
 
 /// What the parent holds of a changed file, in and around one section.
 #[derive(Default)]
@@ -42,7 +43,7 @@ impl OldContent {
 }
 
 impl Cutter<'_> {
-    pub fn old_content(&self, old: Option<Extent>, section: &Range<u64>) -> OldContent {
+    pub fn old_content(&self, old: Option<Extent>, section: &Range<u64>, privacy: Privacy) -> OldContent {
         let mut content = OldContent::default();
         let Some(old) = old else { return content };
         let mut chunks = Vec::new();
@@ -59,7 +60,8 @@ impl Cutter<'_> {
         );
         content.reusable.extend(self.parent.reusable(chunks));
         for (number, (_, region)) in content.regions.iter().enumerate() {
-            if !self.has_expired(region) && region.chunks().all(|chunk| content.reusable.contains(&chunk.id))
+            if self.may_keep(region, privacy)
+                && region.chunks().all(|chunk| content.reusable.contains(&chunk.id))
             {
                 content.sound.extend(region.content_id().map(|id| (id, number)));
             }
@@ -67,17 +69,22 @@ impl Cutter<'_> {
         content
     }
 
-    fn has_expired(&self, region: &Region) -> bool {
-        region.patch.as_ref().is_some_and(|patch| self.days.has_expired(patch))
+    fn may_keep(&self, region: &Region, privacy: Privacy) -> bool {
+        privacy.allows(region) && region.patch.as_ref().is_none_or(|patch| !self.days.has_expired(patch))
     }
 
-    /// Takes the stamp from a file that keeps a base for too long, so that it is read again.
-    pub fn doubt_old_patches(&self, entry: &mut Entry) {
-        let is_due = entry.stamp.is_some_and(|stamp| self.days.is_search_due(stamp.inode));
-        if let Some(file) = entry.kind.extent().filter(|file| is_due && self.may_have_patches(file)) {
-            self.parent.visit_extents(file, 0..file.len, |_, region| {
-                entry.stamp = entry.stamp.filter(|_| !self.has_expired(region))
-            });
+    /// Whether an unchanged file must be read again, since it keeps a base for too long or shares what it shouldn't.
+    pub fn must_cut_again(&self, old: &Entry, access: Access) -> bool {
+        let Some(file) = old.kind.extent() else { return false };
+        let privacy = self.privacy_of_file(file.len, access == Access::Public);
+        let mut is_sound = privacy.allows(&file.into());
+        // Its tree may be large, so it isn't searched every night.
+        let is_due = access == Access::NewlyClosed
+            || old.stamp.is_some_and(|stamp| self.days.is_search_due(stamp.inode));
+        if is_sound && is_due {
+            self.parent
+                .visit_extents(file, 0..file.len, |_, region| is_sound &= self.may_keep(region, privacy));
         }
+        !is_sound
     }
 }

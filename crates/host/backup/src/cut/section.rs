@@ -9,7 +9,7 @@ use std::{
 
 use cairn_client::{Life, Nature, Origin, Reread};
 use cairn_format::{
-    chunk::{Chunk, ChunkRef, Sharing},
+    chunk::{Chunk, ChunkRef},
     tree::{Extent, FileBuilder, Region},
 };
 
@@ -17,6 +17,7 @@ use super::{
     cutter::Cutter,
     old_content::OldContent,
     patches::{FilePatches, New, Patcher},
+    sharing::Privacy,
 };
 use crate::store::Outbox;
 
@@ -35,7 +36,7 @@ pub struct Section<'s, 'a> {
     /// For sources that can't say where their holes are: a chunk of nothing but zeros is saved as a hole.
     pub zeros_are_holes: bool,
     patcher: Option<Patcher<'s, 'a>>,
-    sharing: Sharing,
+    privacy: Privacy,
     nature: Nature,
     builder: FileBuilder,
     /// The length of the hole that ends at `offset`. It is listed once it can grow no more.
@@ -49,10 +50,10 @@ impl<'s, 'a> Section<'s, 'a> {
         outbox: &'s mut Outbox<'a>,
         old: Option<Extent>,
         range: &Range<u64>,
-        sharing: Sharing,
+        privacy: Privacy,
         patches: Option<&'s FilePatches>,
     ) -> Self {
-        let old_content = cutter.old_content(old, range);
+        let old_content = cutter.old_content(old, range, privacy);
         let longest = range.start..range.start + cutter.chunker.section_bytes();
         let patcher = patches.and_then(|file| Patcher::new(cutter, file, &old_content, &longest));
         Self {
@@ -63,7 +64,7 @@ impl<'s, 'a> Section<'s, 'a> {
             offset: range.start,
             zeros_are_holes: false,
             patcher,
-            sharing,
+            privacy,
             nature: Nature {
                 life: if range.end >= LARGE_FILE_BYTES { Life::WithFile } else { Life::Long },
                 is_change: old.is_some(),
@@ -107,7 +108,7 @@ impl<'s, 'a> Section<'s, 'a> {
             }
             let (len, reference) = in_step.then(|| self.old_chunk_at(ahead)).flatten().unwrap_or_else(|| {
                 let len = self.cutter.chunker.cut(ahead);
-                (len, self.sharing.name(&self.cutter.keys, &ahead[..len]))
+                (len, self.privacy.name_chunk(&self.cutter.keys, &ahead[..len]))
             });
             in_step = self.add_chunk(New { offset: self.offset, reference, content: &ahead[..len] });
             start += len;
@@ -141,7 +142,7 @@ impl<'s, 'a> Section<'s, 'a> {
         let len = self.old.at(self.offset)?.len as usize;
         // Keeping short ends would turn a slow log into a long list of tiny chunks.
         let worthwhile = (self.cutter.chunker.mean_bytes() / 4..ahead.len()).contains(&len);
-        let reference = worthwhile.then(|| self.sharing.name(&self.cutter.keys, &ahead[..len]))?;
+        let reference = worthwhile.then(|| self.privacy.name_chunk(&self.cutter.keys, &ahead[..len]))?;
         self.old.find(&reference.id, self.offset).map(|_| (len, reference))
     }
 

@@ -86,10 +86,11 @@ impl<'a> OpenFile<'a> {
         }
         let size = if assurance.is_generated { 0 } else { size };
         // An inline file has no chunk, so nothing need be asked about it.
-        let sharing = reader
-            .cutter
-            .sharing(size, || size <= INLINE_BYTES || access::is_public_file(&folder, &file, &status));
-        let cut = FileCut::new(reader.cutter, old, sharing);
+        let is_public = size <= INLINE_BYTES
+            || access::is_public_file(&folder, &file, &status)
+                && (!follows_symlink || access::is_own_name(&folder, &name, &status));
+        let privacy = reader.cutter.privacy_of_file(size, is_public);
+        let cut = FileCut::new(reader.cutter, old, privacy);
         Ok(Self { reader, file, name, folder, status, size, assurance, old, cut })
     }
 

@@ -12,7 +12,7 @@
 //! Two runs can share it without a lock, and it needs no fsync: whatever a crash tears fails its checksum.
 
 use std::{
-    fs::{self, File},
+    fs::{self, DirEntry, File},
     io::{self, Seek, Write},
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
@@ -129,9 +129,6 @@ impl FileCache {
             // What this run appends would be out of reach behind the damage.
             cache.file.set_len(cache.sound_bytes)?;
         }
-        if cache.began_empty() {
-            cache.remove_abandoned().ok();
-        }
         Ok(cache)
     }
 
@@ -233,10 +230,14 @@ impl FileCache {
         true
     }
 
-    /// Drops all that the snapshot with this root doesn't need, if the log has grown enough.
-    pub fn tidy(&self, root: ChunkRef) -> io::Result<()> {
+    /// Drops all that the snapshot with this root doesn't need, if the log has grown enough or that `is_due`.
+    pub fn tidy(&self, root: ChunkRef, is_due: bool) -> io::Result<()> {
+        if is_due || self.began_empty() {
+            remove_logs(self.folder(), |entry| entry.path() != self.path && is_abandoned(entry)).ok();
+        }
         let size = self.file.metadata()?.len();
-        if self.began_empty() || size <= self.live_bytes * 2 + SLACK_BYTES {
+        let most_bytes = if is_due { self.live_bytes } else { self.live_bytes * 2 + SLACK_BYTES };
+        if self.began_empty() || size <= most_bytes {
             return Ok(());
         }
         let mut log = Self::open(self.path.clone())?;
@@ -254,19 +255,33 @@ impl FileCache {
         block.write(draft.as_file(), true)?;
         Ok(draft.persist(&self.path).map(drop)?)
     }
+}
 
-    /// Removes the logs of sources that are no longer backed up, and the drafts that crashes left.
-    fn remove_abandoned(&self) -> io::Result<()> {
-        for entry in fs::read_dir(self.folder())? {
+/// Removes the log of every source, since any may list a file that is to be erased. Their keys go with them, so the
+/// cached bases can't be read either. Each source's next backup fetches what its parent still has.
+pub fn erase(folder: &Path) -> io::Result<()> {
+    remove_logs(folder, |_| true)
+}
+
+/// Whether it is the log of a source that is no longer backed up, or a draft that a crash left.
+fn is_abandoned(entry: &DirEntry) -> bool {
+    let modified = entry.metadata().and_then(|found| found.modified());
+    modified.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > ABANDONED_AFTER))
+}
+
+fn remove_logs(folder: &Path, must_go: impl Fn(&DirEntry) -> bool) -> io::Result<()> {
+    let remove = || {
+        fs::read_dir(folder)?.try_for_each(|entry| {
             let entry = entry?;
-            if entry.file_name().as_encoded_bytes().starts_with(NAME_PREFIX.as_bytes())
-                && entry.metadata()?.modified()?.elapsed().is_ok_and(|age| age > ABANDONED_AFTER)
-            {
-                fs::remove_file(entry.path())?;
-            }
-        }
-        Ok(())
-    }
+            let is_log = entry.file_name().as_encoded_bytes().starts_with(NAME_PREFIX.as_bytes());
+            if is_log && must_go(&entry) { unless_gone(fs::remove_file(entry.path())) } else { Ok(()) }
+        })
+    };
+    unless_gone(remove())
+}
+
+fn unless_gone(removed: io::Result<()>) -> io::Result<()> {
+    removed.or_else(|cause| if cause.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(cause) })
 }
 
 /// Returns the end of the records, which start at `offset`.

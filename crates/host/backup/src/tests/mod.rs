@@ -175,7 +175,7 @@ impl Host {
         let root =
             setup.run(|stages| source.read(stages, Some(self.cache.path()), 8, &mut Default::default()))?;
         self.uptime = setup.trust.record().encode();
-        cache.inspect(|cache| cache.tidy(root).unwrap());
+        cache.inspect(|cache| cache.tidy(root, self.days.is_cleaning_due()).unwrap());
         self.parent = Some(Parent { root, is_whole: true });
         let mut read = record.read.into_inner();
         read.sort();

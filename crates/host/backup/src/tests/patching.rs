@@ -160,6 +160,23 @@ fn no_base_is_kept_for_sixty_days_whether_or_not_its_file_changes() {
 }
 
 #[test]
+fn a_file_that_has_shrunk_keeps_its_bases_no_longer() {
+    let mut table = Table { host: Host::open_to_all(), bytes: noise(1, FILE_BYTES / 2), night: 0 };
+    table.host.write_public("table", 0);
+    for _ in 0..2 {
+        table.update();
+        table.save("table");
+    }
+    table.update();
+    table.bytes.truncate(5000);
+    table.save("table");
+    assert!(!table.patches().is_empty());
+    table.host.days.today = 60;
+    assert_eq!(table.host.back_up().read, ["table"]);
+    assert_eq!(table.patches(), []);
+}
+
+#[test]
 fn the_cache_keeps_to_its_limit_and_what_fits_goes_on_serving() {
     let mut table = Table::warm();
     table.host.base_cache_bytes = 600 * 4096;
@@ -172,21 +189,13 @@ fn the_cache_keeps_to_its_limit_and_what_fits_goes_on_serving() {
 }
 
 #[test]
-fn logs_hopeless_files_and_private_files_take_little_or_no_room() {
+fn logs_and_hopeless_files_take_little_or_no_room() {
     let mut table = Table { host: Host::new(), bytes: noise(1, FILE_BYTES), night: 0 };
     for night in 0..3 {
         table.bytes.extend(noise(night, 50_000));
         table.save("table");
     }
     assert_eq!(table.cached().len(), 0);
-
-    let mut secret = Table { host: Host::new(), bytes: noise(1, 200_000), night: 0 };
-    fs::set_permissions(secret.host.path(""), std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
-    for _ in 0..3 {
-        secret.update();
-        secret.save("table");
-    }
-    assert!(secret.cached().is_empty() && secret.regions().iter().all(|it| it.chunk.unwrap().is_private()));
 
     for night in 10..15 {
         table.bytes = noise(night, FILE_BYTES);

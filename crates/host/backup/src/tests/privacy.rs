@@ -1,6 +1,9 @@
 //! Which files get private chunks.
 
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::{
+    io::Cursor,
+    os::unix::fs::{PermissionsExt, symlink},
+};
 
 use cairn_restore::read::{FirstNames, Identity};
 use rustix::fs::{XattrFlags, setxattr};
@@ -37,12 +40,35 @@ impl Host {
 
     /// Whether another host can name none of the file's chunks. It fails if that host can name only some.
     fn is_private(&self, path: &Path) -> bool {
-        let chunks =
-            self.extents(self.entry(path).kind.extent().unwrap()).into_iter().filter_map(|part| part.chunk);
+        let parts = self.extents(self.entry(path).kind.extent().unwrap());
+        let chunks = parts.iter().flat_map(Region::chunks);
         let other = HostKeys { host: Key([9; 32]), ..KEYS };
         let hidden: Vec<_> = chunks.map(|chunk| !chunk.names(&other, &self.chunk(chunk).content)).collect();
         assert!(hidden.iter().all(|&is_hidden| is_hidden == hidden[0]), "{path:?}");
         hidden[0]
+    }
+
+    /// The content of every data chunk that the newest snapshot keeps in the store, and that any host can name.
+    fn shared_contents(&self) -> Vec<Vec<u8>> {
+        let (mut ahead, mut shared) = (vec![self.parent.unwrap().root], Vec::new());
+        while let Some(chunk) = ahead.pop().map(|reference| self.chunk(reference)) {
+            if ChunkRef::of_data(&KEYS, &chunk.content) == chunk.reference {
+                shared.push(chunk.content.to_vec());
+            }
+            ahead.extend(chunk.children);
+        }
+        shared
+    }
+
+    fn shares_short_chunks(&self) -> bool {
+        let is_short = |content: &Vec<u8>| content.iter().filter(|&&byte| byte != 0).count() < 480;
+        self.shared_contents().iter().any(is_short)
+    }
+
+    fn cache_shows(&self, text: &[u8]) -> bool {
+        let files =
+            fs::read_dir(self.cache.path()).unwrap().filter_map(|it| fs::read(it.unwrap().path()).ok());
+        files.into_iter().any(|bytes| bytes.windows(text.len()).any(|window| window == text))
     }
 
     fn private_names(&self) -> Vec<String> {
@@ -58,9 +84,8 @@ fn a_small_file_is_private_if_anyone_is_kept_from_it() {
     let private = ["acl", "acl-above/file", "closed/inner/file", "group-denied", "largest", "owner-only"];
     private.iter().chain(&["public", "searchable/file"]).for_each(|name| host.write_public(name, 5000));
     host.write_public("largest", PRIVATE_BYTES);
-    host.write_public("too-large", PRIVATE_BYTES + 1);
     ["acl", "acl-above"].iter().for_each(|name| host.shut_out_one_user(name));
-    ["largest", "owner-only", "too-large"].iter().for_each(|name| host.set_mode(name, 0o600));
+    ["largest", "owner-only"].iter().for_each(|name| host.set_mode(name, 0o600));
     for (name, mode) in [("closed", 0o750), ("group-denied", 0o604), ("searchable", 0o711)] {
         host.set_mode(name, mode);
     }
@@ -103,13 +128,110 @@ fn folders_above_the_named_path_count_also_behind_a_symlink() {
 }
 
 #[test]
-fn a_commands_short_output_is_private() {
-    for len in [20, PRIVATE_BYTES, PRIVATE_BYTES + 1] {
-        let (mut host, path, output) = (Host::new(), Path::new("/dump.sql"), noise(1, len as usize));
-        host.try_back_up(&Source::stream(path, Box::new(std::io::Cursor::new(output.clone()))).unwrap())
-            .unwrap();
-        assert_eq!(host.is_private(path), len <= PRIVATE_BYTES);
-        assert_eq!(host.content(&host.entry(path)), output);
+fn a_named_symlink_shares_nothing_of_a_file_in_a_closed_folder() {
+    let mut host = Host::open_to_all();
+    host.write_public("closed/file", 5000);
+    host.write_public("plain", 6000);
+    symlink("closed/file", host.path("link")).unwrap();
+    host.set_mode("closed", 0o700);
+    for (level, read) in [(Level::FIRST, 2), (Level::SECOND, 1), (Level::SECOND, 0)] {
+        host.level = level;
+        assert_eq!(host.back_up_only(&["link", "plain"], Filter::default()).read.len(), read);
+    }
+    assert_eq!(host.private_names(), ["link"]);
+}
+
+#[test]
+fn a_stream_is_private_at_any_size_and_so_are_its_patches() {
+    for len in [20, 600 << 10] {
+        let (mut host, path, mut output) = (Host::new(), Path::new("/dump.sql"), noise(1, len));
+        for (night, level) in [1, 1, 2, 2, 2].into_iter().enumerate() {
+            output.iter_mut().skip(night).step_by(701).for_each(|byte| *byte ^= 1);
+            host.level = Level(level);
+            host.try_back_up(&Source::stream(path, Box::new(Cursor::new(output.clone()))).unwrap()).unwrap();
+            assert_eq!(host.shared_contents().is_empty(), level == 2);
+            assert_eq!(host.content(&host.entry(path)), output);
+        }
+        let regions = host.extents(host.entry(path).kind.extent().unwrap());
+        assert_eq!(regions.iter().any(|region| region.patch.is_some()), len > 20);
+    }
+}
+
+#[test]
+fn a_large_closed_file_shares_its_long_chunks_and_nothing_that_can_be_guessed() {
+    let mut host = Host::open_to_all();
+    let mut table =
+        [noise(1, 300 << 10), vec![0; 9000], b"hunter2".into(), vec![0; 9000], noise(2, 9000)].concat();
+    for night in 0..8 {
+        table.iter_mut().take(100 << 10).skip(night).step_by(701).for_each(|byte| *byte ^= 1);
+        table.extend(noise(night as u64, 300));
+        host.write("table", &table);
+        host.set_mode("table", 0o600);
+        host.back_up();
+        assert!(!host.shares_short_chunks(), "night {night}");
+        assert!(host.shared_contents().concat().len() > 290 << 10);
+    }
+    host.assert_saved();
+    let regions = host.extents(host.entry(&host.path("table")).kind.extent().unwrap());
+    assert!(regions.iter().any(|region| region.patch.is_some()));
+    assert!(regions.iter().all(|region| region.patch.is_none() || region.chunk.unwrap().is_private()));
+}
+
+#[test]
+fn a_large_file_gives_up_its_short_shared_chunks_when_its_folder_is_closed_or_moved() {
+    for is_moved in [false, true] {
+        let mut host = Host::open_to_all();
+        host.write_public("closed/other", 10);
+        host.set_mode("closed", 0o700);
+        // Its second section is one short chunk.
+        host.write_public("home/inner/log", (512 << 10) + 30);
+        host.back_up();
+        assert!(host.shares_short_chunks());
+        match is_moved {
+            true => fs::rename(host.path("home"), host.path("closed/home")).unwrap(),
+            false => host.set_mode("home", 0o700),
+        }
+        assert_eq!(host.back_up().read, ["log"]);
+        assert!(!host.shares_short_chunks());
+        host.days.today += 7;
+        assert_eq!(host.back_up().read, [""; 0]);
+    }
+}
+
+#[test]
+fn no_listing_keeps_the_shared_copy_of_a_file_that_was_closed() {
+    let closings: [fn(&Host); 2] = [
+        |host| host.set_mode("etc/320", 0o600),
+        |host| fs::rename(host.path("etc/320"), host.path("closed/320")).unwrap(),
+    ];
+    for close in closings {
+        let mut host = Host::open_to_all();
+        (300..340).for_each(|len| host.write_public(&format!("etc/{len}"), len));
+        host.write_public("closed/other", 10);
+        host.set_mode("closed", 0o700);
+        host.back_up();
+        assert!(host.shared_contents().contains(&noise(320, 320)));
+        close(&host);
+        host.back_up();
+        assert!(!host.shared_contents().contains(&noise(320, 320)));
+    }
+}
+
+#[test]
+fn a_deleted_secret_leaves_the_cache_within_four_weeks_or_when_it_is_erased() {
+    for is_forced in [false, true] {
+        let mut host = Host::new();
+        host.write("pgpass", "correct-horse");
+        host.back_up();
+        fs::remove_file(host.path("pgpass")).unwrap();
+        host.back_up();
+        assert!(host.cache_shows(b"correct-horse"));
+        match is_forced {
+            true => cache::erase(host.cache.path()).unwrap(),
+            false => host.days.today += 28,
+        }
+        host.back_up();
+        assert!(!host.cache_shows(b"correct-horse"));
     }
 }
 

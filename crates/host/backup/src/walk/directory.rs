@@ -117,6 +117,7 @@ impl<'a> Worker<'_, 'a> {
                 }
             };
         let (folder, status) = (&opened.folder, opened.folder.status);
+        folder.public_before.get_or_init(|| access::was_public_folder(&above, old.as_ref()));
         if !opened.is_listed && standing.selection.is_none() {
             let reason = if standing.is_wanted { LeftOut::Tagged } else { LeftOut::Mounted };
             self.note_left_out(&above, &name, old_top, reason);
@@ -231,10 +232,6 @@ impl<'a> Worker<'_, 'a> {
 
     /// Finishes what is quick, and returns jobs for the rest.
     fn examine(&mut self, site: &Site<'_, 'a>, mut names: Vec<Name>, run: &mut Run<'a>) -> Vec<Job<'a>> {
-        names
-            .iter_mut()
-            .filter_map(|name| name.old.as_mut())
-            .for_each(|old| self.stages.cutter.doubt_old_patches(old));
         self.stages.parent.doubt_lost_files(names.iter_mut().filter_map(|name| name.old.as_mut()));
         let (mut jobs, mut unread_files, mut unread_bytes) = (Vec::new(), 0, 0);
         self.read_ahead.before_examining(site.folder.status.device, names.iter().map(|name| name.hint.inode));
@@ -268,8 +265,8 @@ impl<'a> Worker<'_, 'a> {
             let ground = (status.file_type != FileType::Directory && !is_stream(&seen))
                 .then(|| trust.file(&above, &name, site.directory, status));
             let is_unchanged = old.as_ref().zip(ground).is_some_and(|(old, ground)| {
-                trust.is_unchanged(&ground, status, old)
-                    && !self.stages.cutter.is_exposed(old, || access::is_public_entry(site.folder, old))
+                let access = || access::of_unchanged(site.folder, old, status, seen.standing.follows_symlink);
+                trust.is_unchanged(&ground, status, old) && !self.stages.cutter.must_cut_again(old, access())
             });
             if is_unchanged || (is_file && self.stages.only_counts()) {
                 unread_files += u64::from(is_file);

@@ -92,10 +92,11 @@ fn scattered_renames_cost_a_fraction_of_their_leaves_and_a_still_night_nothing()
 }
 
 #[test]
-fn a_base_keeps_a_small_deleted_file_for_two_weeks_and_a_large_one_or_a_tree_never() {
-    let large = Extent { len: 1 << 20, ..data(1000) };
+fn a_base_keeps_a_small_private_deleted_file_for_two_weeks_and_any_other_never() {
+    let chunk = Some(crate::chunk::Sharing::Private.name(&KEYS, b"a secret"));
+    let private = |len| Kind::File(Content::Extent(Extent { len, chunk }));
     let tree = Kind::Directory(build_directory([file(1001)]).0);
-    for (kind, days) in [(file(1002).kind, 13), (Kind::File(Content::Extent(large)), 0), (tree, 0)] {
+    for (kind, days) in [(private(8), 13), (file(1002).kind, 0), (private(1 << 20), 0), (tree, 0)] {
         let (mut folder, doomed) = (Folder::saved_with(100), entry(b"file-00000050x", kind));
         folder.put(doomed.clone());
         folder.top = None;

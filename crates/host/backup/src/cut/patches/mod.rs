@@ -18,10 +18,7 @@ use std::{
 };
 
 use cairn_core::ChunkId;
-use cairn_format::{
-    chunk::Sharing,
-    tree::{Content, Extent},
-};
+use cairn_format::tree::{Content, Extent};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
@@ -30,11 +27,13 @@ pub use self::patcher::{New, Patcher};
 use super::{
     base_cache::{BaseCache, Need},
     cutter::Cutter,
+    sharing::Privacy,
 };
 
 /// What the sections of one changed file share.
 pub struct FilePatches {
     old: Extent,
+    privacy: Privacy,
     /// What to add to an offset to get to the same content in `old`, as some section last found it.
     shift: AtomicI64,
     /// `None` unless the last backup found the file rewritten too.
@@ -58,12 +57,11 @@ struct Found {
 }
 
 impl FilePatches {
-    /// `None` if the file gets no patches. A private one never does, so no private chunk is patched or cached.
-    pub fn new(cutter: &Cutter, old: Option<Extent>, sharing: Sharing) -> Option<Self> {
-        let is_allowed = cutter.bases.is_some() && sharing == Sharing::Fleet;
-        let old = old.filter(|old| is_allowed && cutter.may_have_patches(old))?;
+    /// `None` if the file gets no patches.
+    pub fn new(cutter: &Cutter, old: Option<Extent>, privacy: Privacy) -> Option<Self> {
+        let old = old.filter(|old| cutter.bases.is_some() && cutter.may_have_patches(old))?;
         let (shift, old_landmarks, is_rewritten, is_related, found) = Default::default();
-        Some(Self { old, shift, old_landmarks, is_rewritten, is_related, found })
+        Some(Self { old, privacy, shift, old_landmarks, is_rewritten, is_related, found })
     }
 
     fn is_worth_caching(&self) -> bool {

@@ -253,7 +253,8 @@ impl<'s, 'a> Patcher<'s, 'a> {
         let range = self.old_range(new, shift);
         if range.start < self.window.0.start || range.end > self.window.0.end {
             let wanted = range.start..range.end + self.cutter.chunker.section_bytes() / 4;
-            self.window = (wanted.clone(), self.cutter.old_content(Some(self.file.old), &wanted));
+            self.window =
+                (wanted.clone(), self.cutter.old_content(Some(self.file.old), &wanted, self.file.privacy));
         }
         if let Some((_, same)) = self.window.1.find(&new.reference.id, range.start) {
             return Attempt {
@@ -308,6 +309,10 @@ impl<'s, 'a> Patcher<'s, 'a> {
             Some(Base::new(Chunk::open(&self.cutter.keys, &reference, stored).ok()?, stored.len()))
         };
         let base = Rc::new(self.cache.get(&reference.id, open)?);
+        self.looked_at.push(reference.id);
+        if !self.file.privacy.allows_base(&base.chunk) {
+            return None;
+        }
         if !self.window.1.reusable.contains(&reference.id) {
             // Rule 18: the cluster may have lost it. Our copy also heals the older snapshots that need it.
             outbox.push_data(
@@ -317,7 +322,6 @@ impl<'s, 'a> Patcher<'s, 'a> {
                 Nature { life: Life::WithFile, is_change: true },
             );
         }
-        self.looked_at.push(reference.id);
         self.loaded.truncate(MOST_CANDIDATES - 1);
         self.loaded.push_front(base.clone());
         Some(base)
@@ -331,7 +335,8 @@ impl<'s, 'a> Patcher<'s, 'a> {
             bases.iter().map(|base| (base.chunk.reference, base.chunk.content.len())).collect();
         let script = Some(encode_patch((&new.reference, new.content), &named, matches))
             .filter(|script| script.len() < len)?;
-        let chunk = Chunk::data(&self.cutter.keys, script);
+        let reference = self.file.privacy.name_patch(&self.cutter.keys, &script);
+        let chunk = Chunk { reference, children: Vec::new(), content: script };
         let whole_bytes = main.stored_bytes * len / main.chunk.content.len();
         let history = rules::after_patch(*history, sealed(&chunk)?.len(), whole_bytes)?;
         let patch = Patch {
@@ -362,7 +367,7 @@ fn ends_of(ids: &[ChunkId]) -> impl Iterator<Item = &ChunkId> {
 
 /// Only whole chunks serve, so a reader never follows a chain.
 fn bases_of(region: &Region) -> impl Iterator<Item = ChunkRef> {
-    region.chunks().skip(region.patch.is_some().into()).filter(|base| !base.is_private())
+    region.chunks().skip(region.patch.is_some().into())
 }
 
 /// The few candidates that give the most, best first, and the matches in them.
