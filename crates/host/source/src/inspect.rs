@@ -26,7 +26,7 @@ pub struct Status {
     uid: u32,
     gid: u32,
     mtime: Time,
-    has_other_names: bool,
+    pub has_other_names: bool,
     represented_device: u64,
 }
 
@@ -99,7 +99,7 @@ impl Status {
     /// `stamped` lets the next backup take `kind` and `xattrs` from this entry while it [`Self::matches`].
     pub fn entry(&self, name: Vec<u8>, kind: Kind, xattrs: Vec<Xattr>, stamped: bool) -> Entry {
         let Self { permissions, uid, gid, mtime, device, stamp, .. } = *self;
-        let hard_link = self.has_other_names.then_some(HardLink { device, inode: stamp.inode });
+        let hard_link = self.has_other_names.then_some(HardLink { device, inode: stamp.inode, digest: None });
         Entry { name, kind, permissions, uid, gid, mtime, xattrs, hard_link, stamp: stamped.then_some(stamp) }
     }
 }

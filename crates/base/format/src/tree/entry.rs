@@ -85,12 +85,14 @@ pub struct Xattr {
     pub value: Vec<u8>,
 }
 
-/// Entries of one snapshot that share this and their [`Kind`] were one file. This alone proves too little,
-/// because an inode number can be reused while a backup runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Entries of one snapshot with the same device, inode and content were one file. The inode alone proves too little,
+/// because its number can be reused while a backup runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct HardLink {
     pub device: u64,
     pub inode: u64,
+    /// Equal for equal bytes, whichever chunks they became under each name. This needs level 3.
+    pub digest: Option<[u8; 16]>,
 }
 
 /// What tells the next backup that an entry is unchanged. No program can set either field.
@@ -101,6 +103,11 @@ pub struct Stamp {
 }
 
 impl Entry {
+    /// Sets [`HardLink::digest`], if the entry has other names.
+    pub fn with_link_digest(self, digest: Option<[u8; 16]>) -> Self {
+        Self { hard_link: self.hard_link.map(|link| HardLink { digest, ..link }), ..self }
+    }
+
     /// The chunk that holds this entry's content or listing, or the top of their tree.
     pub fn chunk(&self) -> Option<ChunkRef> {
         match self.kind {

@@ -19,7 +19,34 @@ pub(super) struct Row<'a> {
     access: Option<Access>,
     mtime: TimeStep,
     stamp: Option<(i64, TimeStep)>,
-    rare: Option<(Cow<'a, [Xattr]>, Option<HardLink>)>,
+    rare: Option<(Cow<'a, [Xattr]>, Link)>,
+}
+
+/// The first two are stored as the optional device and inode of level 2 were.
+#[derive(Default, Serialize, Deserialize)]
+enum Link {
+    #[default]
+    None,
+    Plain(u64, u64),
+    WithDigest(u64, u64, [u8; 16]),
+}
+
+impl Link {
+    fn of(entry: &Entry) -> Self {
+        match entry.hard_link {
+            None => Self::None,
+            Some(HardLink { device, inode, digest: None }) => Self::Plain(device, inode),
+            Some(HardLink { device, inode, digest: Some(digest) }) => Self::WithDigest(device, inode, digest),
+        }
+    }
+
+    fn hard_link(self) -> Option<HardLink> {
+        match self {
+            Self::None => None,
+            Self::Plain(device, inode) => Some(HardLink { device, inode, digest: None }),
+            Self::WithDigest(device, inode, digest) => Some(HardLink { device, inode, digest: Some(digest) }),
+        }
+    }
 }
 
 /// `Chunk` and `Directory` each take the node's next child.
@@ -99,7 +126,7 @@ impl<'a> Row<'a> {
                 )
             }),
             rare: (!entry.xattrs.is_empty() || entry.hard_link.is_some())
-                .then_some((Cow::Borrowed(&entry.xattrs), entry.hard_link)),
+                .then_some((Cow::Borrowed(&entry.xattrs), Link::of(entry))),
         }
     }
 
@@ -128,7 +155,8 @@ impl<'a> Row<'a> {
             }),
             None => None,
         };
-        let (xattrs, hard_link) = self.rare.unwrap_or_default();
+        let (xattrs, link) = self.rare.unwrap_or_default();
+        let hard_link = link.hard_link();
         let valid = is_safe_name(&name)
             && permissions <= 0o7777
             && xattrs.iter().all(|xattr| is_c_string(&xattr.name))

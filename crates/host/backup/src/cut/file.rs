@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use cairn_core::Level;
 use cairn_format::tree::{Content, Extent, FileBuilder};
 
-use super::{cutter::Cutter, patches::FilePatches, section::Section, sharing::Privacy};
+use super::{cutter::Cutter, digest::FileDigest, patches::FilePatches, section::Section, sharing::Privacy};
 use crate::store::Outbox;
 
 pub struct FileCut<'a> {
@@ -12,16 +13,31 @@ pub struct FileCut<'a> {
     old: Option<Extent>,
     privacy: Privacy,
     patches: Option<FilePatches>,
+    digest: Option<FileDigest>,
 }
 
 impl<'a> FileCut<'a> {
     /// `old` is what the file most likely resembles in the parent snapshot.
     pub fn new(cutter: &'a Cutter<'a>, old: Option<Extent>, privacy: Privacy) -> Self {
-        Self { cutter, old, privacy, patches: FilePatches::new(cutter, old, privacy) }
+        Self { cutter, old, privacy, patches: FilePatches::new(cutter, old, privacy), digest: None }
+    }
+
+    /// Makes [`Self::digest`] known, if the file has other names and the level has room for that.
+    pub fn with_other_names(self, has_other_names: bool) -> Self {
+        Self {
+            digest: (has_other_names && self.cutter.level >= Level::THIRD).then(FileDigest::default),
+            ..self
+        }
+    }
+
+    /// Of the sections that have been finished.
+    pub fn digest(&self) -> Option<[u8; 16]> {
+        self.digest.as_ref().map(FileDigest::finish)
     }
 
     pub fn section<'s>(&'s self, outbox: &'s mut Outbox<'a>, range: &Range<u64>) -> Section<'s, 'a> {
-        Section::new(self.cutter, outbox, self.old, range, self.privacy, self.patches.as_ref())
+        let digest = self.digest.as_ref();
+        Section::new(self.cutter, outbox, self.old, range, self.privacy, self.patches.as_ref(), digest)
     }
 
     /// Joins the file's sections, which must come in order.

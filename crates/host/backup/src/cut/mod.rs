@@ -8,6 +8,7 @@ mod base_cache;
 mod chunker;
 mod cutter;
 mod days;
+mod digest;
 mod file;
 mod old_content;
 mod patches;

@@ -15,6 +15,7 @@ use cairn_format::{
 
 use super::{
     cutter::Cutter,
+    digest::FileDigest,
     old_content::OldContent,
     patches::{FilePatches, New, Patcher},
     sharing::Privacy,
@@ -37,6 +38,8 @@ pub struct Section<'s, 'a> {
     pub zeros_are_holes: bool,
     patcher: Option<Patcher<'s, 'a>>,
     privacy: Privacy,
+    /// Where the hash of the bytes goes, with the section's offset.
+    hashing: Option<(&'s FileDigest, u64, blake3::Hasher)>,
     nature: Nature,
     builder: FileBuilder,
     /// The length of the hole that ends at `offset`. It is listed once it can grow no more.
@@ -52,6 +55,7 @@ impl<'s, 'a> Section<'s, 'a> {
         range: &Range<u64>,
         privacy: Privacy,
         patches: Option<&'s FilePatches>,
+        file_digest: Option<&'s FileDigest>,
     ) -> Self {
         let old_content = cutter.old_content(old, range, privacy);
         let longest = range.start..range.start + cutter.chunker.section_bytes();
@@ -65,6 +69,7 @@ impl<'s, 'a> Section<'s, 'a> {
             zeros_are_holes: false,
             patcher,
             privacy,
+            hashing: file_digest.map(|digest| (digest, range.start, blake3::Hasher::new())),
             nature: Nature {
                 life: if range.end >= LARGE_FILE_BYTES { Life::WithFile } else { Life::Long },
                 is_change: old.is_some(),
@@ -86,6 +91,7 @@ impl<'s, 'a> Section<'s, 'a> {
             // Zeroed by the kernel, so a small backup touches only the pages that it uses.
             *buffer = vec![0; max_bytes + READ_BYTES.max(max_bytes)];
         }
+        let first_offset = self.offset;
         let (mut start, mut end, mut ended, mut in_step) = (0, 0, false, true);
         while !self.cutter.report.is_stopped() {
             if !ended && end - start < max_bytes {
@@ -93,6 +99,9 @@ impl<'s, 'a> Section<'s, 'a> {
                 (start, end) = (0, end - start);
                 let read = fill(&mut reader, &mut buffer[end..])?;
                 self.cutter.report.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
+                if let Some((.., hasher)) = &mut self.hashing {
+                    hasher.update(&buffer[end..end + read]);
+                }
                 end += read;
                 ended = end < buffer.len();
             }
@@ -112,6 +121,10 @@ impl<'s, 'a> Section<'s, 'a> {
             });
             in_step = self.add_chunk(New { offset: self.offset, reference, content: &ahead[..len] });
             start += len;
+        }
+        if let Some((.., hasher)) = &mut self.hashing {
+            // The same bytes at another place, between other holes, are another file.
+            hasher.update(&first_offset.to_le_bytes()).update(&self.offset.to_le_bytes());
         }
         Ok(())
     }
@@ -168,6 +181,7 @@ impl<'s, 'a> Section<'s, 'a> {
     pub fn finish(mut self) -> Option<Extent> {
         let mut nodes = Vec::new();
         self.end_hole(&mut nodes);
+        self.hashing.as_ref().inspect(|(digest, offset, hasher)| digest.add(*offset, hasher.finalize()));
         if let Some(patcher) = self.patcher.take() {
             patcher.finish();
         }

@@ -90,7 +90,7 @@ impl<'a> OpenFile<'a> {
             || access::is_public_file(&folder, &file, &status)
                 && (!follows_symlink || access::is_own_name(&folder, &name, &status));
         let privacy = reader.cutter.privacy_of_file(size, is_public);
-        let cut = FileCut::new(reader.cutter, old, privacy);
+        let cut = FileCut::new(reader.cutter, old, privacy).with_other_names(status.has_other_names);
         Ok(Self { reader, file, name, folder, status, size, assurance, old, cut })
     }
 
@@ -184,7 +184,11 @@ impl<'a> OpenFile<'a> {
             _ => {}
         }
         self.reader.report.count(1, 0);
-        Some(self.status.entry(self.name.clone(), Kind::File(content), xattrs.unwrap_or_default(), stamped))
+        // Any other content wasn't made of this file's sections, or of all of them.
+        let digest = self.cut.digest().filter(|_| content.extent().is_some_and(|all| all.len == self.size));
+        let entry =
+            self.status.entry(self.name.clone(), Kind::File(content), xattrs.unwrap_or_default(), stamped);
+        Some(entry.with_link_digest(digest))
     }
 
     fn judge(&self, outbox: &mut Outbox<'a>, parts: &[Part]) -> io::Result<(Content, Verdict)> {

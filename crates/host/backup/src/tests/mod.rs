@@ -1,6 +1,7 @@
 //! Passes over real folders, into a store in memory.
 
 mod changes;
+mod linking;
 mod mapping;
 mod mounting;
 mod moving;

@@ -5,7 +5,6 @@ use std::{
     os::unix::fs::{PermissionsExt, symlink},
 };
 
-use cairn_restore::read::{FirstNames, Identity};
 use rustix::fs::{XattrFlags, setxattr};
 
 use super::*;
@@ -233,26 +232,4 @@ fn a_deleted_secret_leaves_the_cache_within_four_weeks_or_when_it_is_erased() {
         host.back_up();
         assert!(!host.cache_shows(b"correct-horse"));
     }
-}
-
-#[test]
-fn a_private_and_a_shared_name_of_one_file_are_restored_as_one() {
-    let mut host = Host::open_to_all();
-    ["closed/other", "open/file", "open/other"].iter().for_each(|name| host.write_public(name, 5000));
-    host.write("open/other", noise(1, 5000));
-    fs::hard_link(host.path("open/file"), host.path("closed/file")).unwrap();
-    host.set_mode("closed", 0o700);
-    host.back_up();
-    assert_eq!(host.private_names(), ["closed/file", "closed/other"]);
-
-    let [private, shared] = ["closed/file", "open/file"].map(|name| host.entry(&host.path(name)));
-    let mut first_names = FirstNames::default();
-    let mut earlier = |entry: &Entry| first_names.earlier(Identity::all_of(entry), || "first");
-    assert_eq!([earlier(&private), earlier(&shared)], [None, Some("first")]);
-    assert_eq!(earlier(&Entry { stamp: None, ..shared.clone() }), Some("first"));
-
-    // Another file may have been given the inode, with the same length and mtime.
-    let mut successor = Entry { kind: host.entry(&host.path("open/other")).kind, ..shared };
-    successor.stamp.as_mut().unwrap().ctime.seconds += 1;
-    assert_eq!(earlier(&successor), None);
 }

@@ -271,7 +271,10 @@ impl<'a> Worker<'_, 'a> {
             if is_unchanged || (is_file && self.stages.only_counts()) {
                 unread_files += u64::from(is_file);
                 unread_bytes += if is_file { status.size } else { 0 };
-                run.push(old.map(|old| status.entry(name, old.kind, old.xattrs, true)));
+                let digest = old.as_ref().and_then(|old| old.hard_link?.digest);
+                run.push(
+                    old.map(|old| status.entry(name, old.kind, old.xattrs, true).with_link_digest(digest)),
+                );
             } else {
                 jobs.extend(self.read(site, name, seen, (old, similar), run));
             }

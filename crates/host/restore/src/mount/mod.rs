@@ -36,7 +36,7 @@ use self::{
     holes::{estimated_blocks, needs_counting},
     listing::Listing,
 };
-use crate::read::{Identity, Tree};
+use crate::read::{FirstNames, Identity, Tree};
 
 /// A snapshot never changes, so the kernel may keep what it has learnt.
 const VALID_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -66,6 +66,7 @@ pub fn mount(tree: Tree, name: String, mountpoint: &Path) -> Result<Mounted> {
     let files = Files {
         browser: Browser::new(tree),
         inodes: Arc::new(Mutex::new([(INodeNo::ROOT, (Arc::new(root), u64::MAX / 2))].into())),
+        links: Arc::default(),
         listings: Mutex::default(),
         next_handle: 1.into(),
     };
@@ -81,9 +82,13 @@ pub fn mount(tree: Tree, name: String, mountpoint: &Path) -> Result<Mounted> {
 /// The entries that the kernel knows, each with how many lookups it has yet to forget.
 type Inodes = HashMap<INodeNo, (Arc<Entry>, u64)>;
 
+/// The inode of each file with several names that has been met.
+type Links = Mutex<FirstNames<INodeNo>>;
+
 struct Files {
     browser: Arc<Browser>,
     inodes: Arc<Mutex<Inodes>>,
+    links: Arc<Links>,
     listings: Mutex<HashMap<FileHandle, Arc<tokio::sync::Mutex<Listing>>>>,
     next_handle: AtomicU64,
 }
@@ -115,6 +120,7 @@ impl Files {
         else {
             return end(reply, Err(Errno::EBADF));
         };
+        let links = self.links.clone();
         self.answer(async move |browser| {
             let mut listing = listing.lock().await;
             let first_needed = offset.saturating_sub(DOTS.len() as u64);
@@ -125,7 +131,9 @@ impl Files {
                         add(&mut reply, position + 1, inode, &dot)
                     }
                     Some(index) => match listing.get(&browser.tree, index, first_needed).await {
-                        Ok(Some(entry)) => add(&mut reply, position + 1, inode_of(inode, entry), entry),
+                        Ok(Some(entry)) => {
+                            add(&mut reply, position + 1, inode_of(&links, inode, entry), entry)
+                        }
                         Ok(None) => true,
                         Err(error) if position == offset => return end(reply, Err(failed(&error))),
                         // The entries so far count as looked up, so they must arrive. The next call fails.
@@ -156,10 +164,11 @@ impl Filesystem for Files {
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let Some(listing) = self.listing_of(parent) else { return reply.error(Errno::ENOTDIR) };
-        let (inodes, name) = (self.inodes.clone(), name.as_bytes().to_vec());
+        let (inodes, links, name) = (self.inodes.clone(), self.links.clone(), name.as_bytes().to_vec());
         self.answer(async move |browser| match browser.find(listing, &name).await {
             Ok(Some(entry)) => {
-                let attributes = attributes(inode_of(parent, &entry), &entry, browser.blocks(&entry).await);
+                let attributes =
+                    attributes(inode_of(&links, parent, &entry), &entry, browser.blocks(&entry).await);
                 count_lookup(&inodes, attributes.ino, &entry);
                 reply.entry(&VALID_FOR, &attributes, Generation(0));
             }
@@ -324,15 +333,14 @@ fn failed(error: &Error) -> Errno {
     Errno::EIO
 }
 
-/// A hash, so that listing a folder needs no table and the names of one file agree.
-fn inode_of(parent: INodeNo, entry: &Entry) -> INodeNo {
-    let described = match Identity::of(entry) {
-        Some(Identity(identity)) => identity.to_vec(),
-        None => [&parent.0.to_le_bytes(), &entry.name[..]].concat(),
-    };
+/// A hash, so that only files with several names need a table. Those are joined as a restore joins them.
+fn inode_of(links: &Links, parent: INodeNo, entry: &Entry) -> INodeNo {
+    let described = [&parent.0.to_le_bytes(), &entry.name[..]].concat();
     let hash =
         u64::from_le_bytes(*blake3::hash(&described).as_bytes().first_chunk().expect("a hash has 32 bytes"));
-    INodeNo(hash.max(INodeNo::ROOT.0 + 1))
+    let own = INodeNo(hash.max(INodeNo::ROOT.0 + 1));
+    let identities = Identity::all_of(entry);
+    links.lock().earlier(identities, || own).unwrap_or(own)
 }
 
 fn type_of(entry: &Entry) -> FileType {

@@ -11,7 +11,7 @@ pub struct Identity(pub [u8; 16]);
 
 impl Identity {
     /// `None` if the file had only one name.
-    pub fn of(entry: &Entry) -> Option<Self> {
+    fn by_chunks(entry: &Entry) -> Option<Self> {
         entry.hard_link?;
         Self::with_content(
             entry,
@@ -26,7 +26,12 @@ impl Identity {
     }
 
     /// Each name is read apart, so the same bytes may have become other chunks: private under one name and shared
-    /// under another, or a patch under only one. Equal stamps show that the file hadn't changed.
+    /// under another, or a patch under only one.
+    fn by_digest(entry: &Entry) -> Option<Self> {
+        Self::with_content(entry, encode(&('d', entry.size(), entry.hard_link?.digest?)))
+    }
+
+    /// Below level 3 there is no digest. Equal stamps show that the file hadn't changed.
     fn by_stamp(entry: &Entry) -> Option<Self> {
         let (_, stamp, len) = (entry.hard_link?, entry.stamp?, entry.kind.extent()?.len);
         let times = [stamp.ctime, entry.mtime].map(|time| (time.seconds, time.nanoseconds));
@@ -35,14 +40,14 @@ impl Identity {
 
     fn with_content(entry: &Entry, content: Vec<u8>) -> Option<Self> {
         let (link, access) = (entry.hard_link?, (entry.permissions, entry.uid, entry.gid));
-        let mut described = encode(&(link, access, &entry.xattrs));
+        let mut described = encode(&(link.device, link.inode, access, &entry.xattrs));
         described.extend(content);
         blake3::hash(&described).as_bytes().first_chunk().copied().map(Self)
     }
 
     /// Two entries were names of one file if they have any of these in common.
     pub fn all_of(entry: &Entry) -> Vec<Self> {
-        Self::of(entry).into_iter().chain(Self::by_stamp(entry)).collect()
+        [Self::by_chunks, Self::by_digest, Self::by_stamp].iter().filter_map(|by| by(entry)).collect()
     }
 }
 

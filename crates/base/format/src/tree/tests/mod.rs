@@ -88,7 +88,11 @@ fn any_entries() -> impl Strategy<Value = Vec<Entry>> {
         let entries = entries.into_iter();
         entries
             .map(|(name, (kind, permissions, (uid, gid, link), mtime, xattrs, stamp))| {
-                let hard_link = link.map(|(device, inode)| HardLink { device, inode });
+                let hard_link = link.map(|(device, inode): (u64, u64)| HardLink {
+                    device,
+                    inode,
+                    digest: inode.is_multiple_of(2).then_some([device as u8; 16]),
+                });
                 let stamp = stamp.map(|(inode, ctime)| Stamp { inode, ctime });
                 Entry { name, kind, permissions, uid, gid, mtime, xattrs, hard_link, stamp }
             })

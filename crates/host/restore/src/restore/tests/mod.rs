@@ -82,7 +82,7 @@ impl Script {
         let top = Chunk::tree(&KEYS, children, Bytes::new()).reference;
         self.pieces.insert(top, pieces);
         let kind = Kind::File(Content::Extent(Extent { len: content.len() as u64, chunk: Some(top) }));
-        let hard_link = inode.map(|inode| HardLink { device: 1, inode });
+        let hard_link = inode.map(|inode| HardLink { device: 1, inode, digest: None });
         self.entries.push(Some(Entry { hard_link, ..entry(name.as_bytes(), kind) }));
         self
     }

@@ -1,0 +1,68 @@
+//! The names of one file stay one file, whichever chunks each was given.
+
+use cairn_restore::read::{FirstNames, Identity};
+
+use super::*;
+
+/// By the rule of `restore`, `dump` and `mount`.
+fn are_joined(first: &Entry, second: &Entry) -> bool {
+    let mut first_names = FirstNames::default();
+    first_names.earlier(Identity::all_of(first), || ());
+    first_names.earlier(Identity::all_of(second), || ()).is_some()
+}
+
+/// As on a file system whose stamps aren't trusted.
+fn unstamped(entry: &Entry) -> Entry {
+    Entry { stamp: None, ..entry.clone() }
+}
+
+#[test]
+fn a_private_and_a_shared_name_of_one_file_are_restored_as_one() {
+    for level in [Level::SECOND, Level::THIRD] {
+        let mut host = Host { level, ..Host::open_to_all() };
+        ["closed/other", "open/file", "open/other"].iter().for_each(|name| host.write_public(name, 5000));
+        host.write("open/other", noise(1, 5000));
+        fs::hard_link(host.path("open/file"), host.path("closed/file")).unwrap();
+        fs::hard_link(host.path("open/other"), host.path("open/another")).unwrap();
+        host.set_mode("closed", 0o700);
+        host.back_up();
+        // The second night takes the entries from the first.
+        assert_eq!(host.back_up().read, [""; 0]);
+
+        let [private, shared, other] =
+            ["closed/file", "open/file", "open/other"].map(|name| host.entry(&host.path(name)));
+        assert!(private.chunk().unwrap().is_private() && !shared.chunk().unwrap().is_private());
+        assert!(are_joined(&private, &shared) && are_joined(&shared, &unstamped(&shared)));
+        assert_eq!(are_joined(&unstamped(&private), &shared), level == Level::THIRD);
+
+        // Another file may have been given the inode, with the same length and mtime.
+        let digest = other.hard_link.unwrap().digest;
+        let mut successor = Entry { kind: other.kind, ..shared.clone() }.with_link_digest(digest);
+        successor.stamp.as_mut().unwrap().ctime.seconds += 1;
+        assert!(!are_joined(&shared, &successor) && !are_joined(&unstamped(&shared), &unstamped(&successor)));
+    }
+}
+
+#[test]
+fn a_new_name_is_joined_to_a_file_that_was_patched_or_has_grown() {
+    let mut host = Host::new();
+    let (mut table, mut log) = (noise(1, 1200 << 10), noise(2, 20_000));
+    for night in 0..4 {
+        table.iter_mut().skip(night).step_by(701).for_each(|byte| *byte ^= 1);
+        log.extend(noise(night as u64, 900));
+        host.write("table", &table);
+        host.write("log", &log);
+        host.back_up();
+    }
+    // Without the cache, as without a stamp, the new name is cut as if the file were new.
+    fs::remove_dir_all(host.cache.path()).unwrap();
+    for name in ["table", "log"] {
+        fs::hard_link(host.path(name), host.path(&format!("new-{name}"))).unwrap();
+    }
+    host.back_up();
+    host.assert_saved();
+    for name in ["table", "log"] {
+        let [old, new] = [name, &format!("new-{name}")].map(|name| unstamped(&host.entry(&host.path(name))));
+        assert!(old.kind != new.kind && are_joined(&old, &new), "{name}");
+    }
+}
