@@ -15,8 +15,8 @@ const MAX_ARENAS: usize = 8;
 /// passes buffers among many threads, and peaks at twice the memory that way; a backup at a tenth more. A node that has consolidated
 /// keeps gigabytes.
 #[allow(unsafe_code)]
-pub fn share_arenas(cores: usize) {
-    let arenas = cores.clamp(2, MAX_ARENAS);
+pub fn share_arenas(wanted: usize) {
+    let arenas = wanted.min(MAX_ARENAS);
     // SAFETY: it takes two integers, and no other thread is allocating.
     #[cfg(target_env = "gnu")]
     unsafe {

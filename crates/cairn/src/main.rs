@@ -8,12 +8,14 @@ mod credential;
 mod fleet;
 mod forecast;
 mod known_nodes;
+mod limits;
 mod logging;
 mod node;
 mod outlook;
 mod output;
 mod progress;
 mod redundancy;
+mod runtime;
 mod seen_ledger;
 mod settings_file;
 mod snapshot_choice;
@@ -21,20 +23,11 @@ mod units;
 
 use std::process::ExitCode;
 
-use cairn_core::{Context as _, Result};
-use cairn_env::OsRuntime;
+use cairn_core::Result;
 use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::runtime::Builder;
 
 use crate::{commands::Command, context::Context};
-
-/// A client's tasks only move bytes through TLS; its heavy work has threads of its own. More workers would
-/// only slow the start of every backup.
-const CLIENT_WORKERS: usize = 4;
-/// Each disk's queues let some 85 calls wait for it. With tokio's 512 threads, seven busy disks would hold up the
-/// ledger's writes. Threads start only when they are needed.
-const NODE_DISK_THREADS: usize = 8192;
 
 /// A deduplicating backup store that a whole fleet writes into at once.
 #[derive(Parser)]
@@ -78,21 +71,10 @@ fn run(cli: Cli) -> Result<Exit> {
     let files = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
 
-    let mut runtime = match cli.command {
-        // Hundreds of small backups may share a machine, and threads would be much of their cost.
-        Command::Backup(_) => Builder::new_current_thread(),
-        _ => Builder::new_multi_thread(),
+    let runtime = match cli.command.is_server() {
+        true => runtime::for_node()?,
+        false => runtime::for_client(matches!(cli.command, Command::Backup(_)))?,
     };
-    let cores = OsRuntime::count_cores();
-    allocator::share_arenas(cores);
-    if cli.command.is_server() {
-        runtime.max_blocking_threads(NODE_DISK_THREADS);
-    }
-    let runtime = runtime
-        .worker_threads(if cli.command.is_server() { cores } else { cores.min(CLIENT_WORKERS) })
-        .enable_all()
-        .build()
-        .context(|| "can't start threads")?;
     let context = Context::new(cli.options);
     let exit = runtime.block_on(cli.command.run(&context));
     context.finish();

@@ -6,7 +6,7 @@ use std::{
     ops::Range,
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, OnceLock},
     time::SystemTime,
 };
 
@@ -16,6 +16,8 @@ use futures::future::BoxFuture;
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, SeekFrom, StatxFlags};
 
 use crate::{Disk, File, Runtime, Space, direct};
+
+static MOST_CORES: OnceLock<usize> = OnceLock::new();
 
 pub struct OsRuntime {
     tokio: tokio::runtime::Handle,
@@ -32,7 +34,12 @@ impl OsRuntime {
     pub fn count_cores() -> usize {
         static CORES: LazyLock<usize> =
             LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
-        *CORES
+        MOST_CORES.get().map_or(*CORES, |&most| most.min(*CORES))
+    }
+
+    /// Makes the whole process count on no more than so many cores. Call it once, before any work starts.
+    pub fn use_at_most(cores: usize) {
+        MOST_CORES.get_or_init(|| cores);
     }
 }
 

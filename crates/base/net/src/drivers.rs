@@ -3,9 +3,12 @@
 //! A backup runs on one thread, since most are over in milliseconds. That thread can encrypt and send only about a
 //! gigabyte a second, so a backup that turns out large gets a few more for its bulk lane.
 
-use std::sync::{
-    OnceLock,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
 };
 
 use cairn_env::OsRuntime;
@@ -39,7 +42,9 @@ impl Drivers {
         {
             let threads = (OsRuntime::count_cores() / CORES_A_THREAD).min(MOST_THREADS);
             let start = || Builder::new_multi_thread().worker_threads(threads).enable_all().build().ok();
-            self.more.get_or_init(|| (threads > 0).then(start).flatten());
+            // A runtime panics if the system refuses its first thread, and we can do without it.
+            let may_start = || thread::Builder::new().spawn(|| ()).is_ok_and(|probe| probe.join().is_ok());
+            self.more.get_or_init(|| (threads > 0 && may_start()).then(start).flatten());
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod backup;
 mod client_crashes;
+mod client_limits;
 mod client_memory;
 mod collection;
 mod confinement;

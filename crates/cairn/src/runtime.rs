@@ -1,0 +1,100 @@
+//! Starts the threads that a command runs on.
+//!
+//! A client's threads and buffers grow with its cores. Under a limit on either, it uses fewer cores than there are.
+
+use std::{sync::RwLock, thread, time::Duration};
+
+use cairn_core::{Context, Result};
+use cairn_env::OsRuntime;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{allocator, limits::Limits};
+
+/// A client's tasks only move bytes through TLS; its heavy work has threads of its own. More workers would
+/// only slow the start of every backup.
+const CLIENT_WORKERS: usize = 4;
+/// Each disk's queues let some 85 calls wait for it. With tokio's 512 threads, seven busy disks would hold up the
+/// ledger's writes. Threads start only when they are needed.
+const NODE_DISK_THREADS: usize = 8192;
+/// Each core may get a thread that reads or writes and one that computes. This leaves as many to the user's other programs.
+const THREADS_PER_CORE: u64 = 5;
+/// One reads or writes files, one computes meanwhile, and one drives the network.
+const LEAST_THREADS: usize = 3;
+/// A client takes up to 128 MiB on two cores and 256 MiB on more. Its limit also covers the page cache.
+const BYTES_FOR_TWO_CORES: u64 = 192 << 20;
+const BYTES_FOR_ALL_CORES: u64 = 384 << 20;
+/// Each of the allocator's arenas reserves 64 MiB, and each thread 2 MiB.
+const ADDRESS_BYTES_FOR_ALL_CORES: u64 = 2 << 30;
+
+pub fn for_node() -> Result<Runtime> {
+    let cores = OsRuntime::count_cores();
+    allocator::share_arenas(cores.max(2));
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(cores).max_blocking_threads(NODE_DISK_THREADS);
+    builder.enable_all().build().context(|| "can't start threads")
+}
+
+pub fn for_client(is_backup: bool) -> Result<Runtime> {
+    let present = OsRuntime::count_cores();
+    let enough_threads = (present as u64 * THREADS_PER_CORE).max(64);
+    let limits = Limits::read(enough_threads);
+    let cores = present.min(most_cores(limits));
+    OsRuntime::use_at_most(cores);
+    allocator::share_arenas(if limits.address_bytes < ADDRESS_BYTES_FOR_ALL_CORES {
+        1
+    } else {
+        cores.max(2)
+    });
+    let has_few_threads = limits.spare_threads < enough_threads;
+    if has_few_threads {
+        try_threads().context(|| {
+            format!("can't start {LEAST_THREADS} threads; raise the limit on tasks (ulimit -u, or systemd's TasksMax)")
+        })?;
+    }
+    // Hundreds of small backups may share a machine, and threads would be much of their cost.
+    let mut builder = if is_backup { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    // A thread that ended might not be had again.
+    builder.worker_threads(cores.min(CLIENT_WORKERS)).thread_keep_alive(Duration::from_secs(u32::MAX.into()));
+    let runtime = builder.enable_all().build().context(|| "can't start threads")?;
+    if has_few_threads {
+        // Blocking work queues for the threads that there are, so with only one it could wait for itself. These are
+        // started before any optional thread can take their place.
+        (1..LEAST_THREADS)
+            .for_each(|_| _ = runtime.spawn_blocking(|| thread::sleep(Duration::from_millis(5))));
+    }
+    Ok(runtime)
+}
+
+fn most_cores(limits: Limits) -> usize {
+    // Half of a small address space goes to stacks, and to buffers that are never filled.
+    let for_memory = match limits.memory_bytes.min(limits.address_bytes / 2) {
+        ..BYTES_FOR_TWO_CORES => 1,
+        BYTES_FOR_TWO_CORES..BYTES_FOR_ALL_CORES => 2,
+        _ => u64::MAX,
+    };
+    (limits.spare_threads / THREADS_PER_CORE).clamp(1, for_memory).try_into().unwrap_or(usize::MAX)
+}
+
+/// The runtime would panic where this fails.
+fn try_threads() -> std::io::Result<()> {
+    let gate = RwLock::new(());
+    thread::scope(|scope| {
+        let closed = gate.write();
+        let start = |_| thread::Builder::new().spawn_scoped(scope, || drop(gate.read()));
+        let started: std::io::Result<Vec<_>> = (0..LEAST_THREADS).map(start).collect();
+        drop(closed);
+        started?.into_iter().for_each(|thread| drop(thread.join()));
+        // The kernel counts a thread for a moment after it has been joined.
+        thread::sleep(Duration::from_millis(1));
+        Ok(())
+    })
+}
+
+#[test]
+fn tighter_limits_give_fewer_cores_but_never_none() {
+    let cores = |spare_threads, memory_bytes| {
+        most_cores(Limits { spare_threads, memory_bytes, address_bytes: u64::MAX })
+    };
+    assert_eq!([0, 7, 31].map(|threads| cores(threads, u64::MAX)), [1, 1, 6]);
+    assert_eq!([0, 128 << 20, 256 << 20, 1 << 30].map(|bytes| cores(500, bytes)), [1, 1, 2, 100]);
+}

@@ -1,0 +1,46 @@
+//! A client fits itself to its limits, or says which is too low.
+
+use std::{
+    os::unix::{fs::chown, process::CommandExt},
+    process::Command,
+};
+
+use anyhow::Result;
+use cairn_lab::{
+    fleet::{noise, write},
+    harness::{Client, ClusterSpec, Process},
+    manifest::{Detail, Manifest},
+};
+
+use crate::text;
+
+#[test]
+fn a_backup_and_a_restore_make_do_with_few_threads_or_little_address_space() -> Result<()> {
+    if !rustix::process::geteuid().is_root() {
+        eprintln!("skipped: it takes root to become a user who has no other threads");
+        return Ok(());
+    }
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (host, home, uid) = (cluster.host("a")?, tempfile::tempdir()?, 100_000 + std::process::id());
+    let [binary, config, source, target] =
+        ["cairn", "a.toml", "source", "target"].map(|name| home.path().join(name));
+    Process::run(Command::new("cp").arg(&host.binary).arg(&binary))?.ok()?;
+    std::fs::copy(&host.config, &config)?;
+    [home.path(), &config].iter().try_for_each(|path| chown(path, Some(uid), Some(uid)))?;
+    let user = Client::new(&binary, &config, home.path());
+    let run = |limit: &str, arguments: &[&str]| {
+        let (plain, mut limited) = (user.command(arguments), Command::new("prlimit"));
+        limited.arg(limit).arg(plain.get_program()).args(plain.get_args()).uid(uid).gid(uid);
+        Process::run(limited.envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?)))))
+    };
+    for (night, limit) in [0, 10, 20].into_iter().zip(["--nproc=4", "--nproc=24", "--as=400000000"]) {
+        (0..10).try_for_each(|file| write(&source.join(file.to_string()), &noise(night + file, 4 << 20)))?;
+        run(limit, &["backup", text(&source)])?.ok()?;
+        run(limit, &["restore", "latest", text(&target)])?.ok()?;
+        let restored = Manifest::with(&target.join(source.strip_prefix("/")?), Detail::Contents)?;
+        Manifest::with(&source, Detail::Contents)?.expect_same(&restored)?;
+    }
+    let refused = run("--nproc=2", &["backup", text(&source)])?;
+    assert!(refused.code == Some(1) && refused.stderr.contains("ulimit -u"), "{}", refused.stderr);
+    Ok(())
+}
