@@ -8,8 +8,7 @@ fn backed_up_host() -> Host {
     let mut host = Host::new();
     (0..300).for_each(|number| host.write(&format!("{}/file-{number}", number % 7), noise(number, 3000)));
     host.write("small", noise(1000, 400));
-    // A fresh file of whole sectors would get no stamp if memory ran short, as it may be being written directly.
-    host.write("big", noise(1001, (3 << 20) + 1));
+    host.write("big", noise(1001, 3 << 20));
     host.back_up();
     host
 }

@@ -7,8 +7,7 @@ use super::{rig::Rig, *};
 fn backed_up_host() -> Host {
     let mut host = Host::new();
     (0..300).for_each(|number| host.write(&format!("a/{}/file-{number}", number % 3), noise(number, 400)));
-    // A fresh file of whole sectors would get no stamp if memory ran short, as it may be being written directly.
-    host.write("a/big", noise(1001, (2 << 20) + 1));
+    host.write("a/big", noise(1001, 2 << 20));
     host.write("b/other", noise(1002, 3000));
     host.back_up();
     host
