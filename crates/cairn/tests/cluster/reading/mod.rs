@@ -4,6 +4,7 @@ mod amended;
 mod browsing;
 mod checking;
 mod fixture;
+mod linking;
 mod menagerie;
 mod patched;
 mod restoring;
