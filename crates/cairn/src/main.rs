@@ -47,7 +47,8 @@ pub enum Exit {
     Complete = 0,
     /// The command has already said what is wrong.
     Failed = 1,
-    /// A snapshot was saved, but some of its files were unreadable or changed while read.
+    /// A snapshot was saved, but some of its files were unreadable or changed while read. Or a purge has left
+    /// chunks that nothing needs.
     Incomplete = 3,
 }
 

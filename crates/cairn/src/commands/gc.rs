@@ -20,6 +20,9 @@ pub struct Args {
     /// How long to spare the uploads of a crashed backup; 0s is safe [default: the policy's, or 24h]
     #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
     grace: Option<Duration>,
+    /// Rewrite every pack that holds a chunk which nothing needs, however little that frees; implies --grace 0s
+    #[arg(long)]
+    purge: bool,
     /// Report what would be freed, and change nothing
     #[arg(long, short = 'n')]
     dry_run: bool,
@@ -33,7 +36,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let shows_progress = args.progress || std::io::stderr().is_terminal();
     let mut shown = (Phase::Waiting, Instant::now());
     let mut told = BTreeSet::new();
-    let show = |Update { progress, waits, notices }: &Update| {
+    let mut show = |Update { progress, waits, notices }: &Update| {
         for notice in notices.iter().filter(|notice| told.insert(notice.to_string())) {
             output::note(&output::escape(notice).to_string());
         }
@@ -42,14 +45,24 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             output::note(&describe(progress, waits));
         }
     };
-    let options = Options { grace: args.grace, dry_run: args.dry_run };
-    let done = cairn_collect::collect(&context.ledger()?, options, show).await?;
+    let grace = args.grace.or(args.purge.then_some(Duration::ZERO));
+    let (options, ledger) = (Options { grace, dry_run: args.dry_run, purge: args.purge }, context.ledger()?);
+    let mut done = Progress::default();
+    loop {
+        let round = cairn_collect::collect(&ledger, options, &mut show).await?;
+        done = round.after(&done);
+        // A round takes only so many packs.
+        if !args.purge || args.dry_run || round.packs_deferred == 0 || round.packs_retired == 0 {
+            break;
+        }
+    }
     let report = json!({
         "dry_run": args.dry_run,
         "epoch": done.epoch,
         "packs_retired": done.packs_retired,
         "packs_pinned": done.packs_pinned,
         "packs_unreadable": done.packs_unreadable,
+        "packs_deferred": done.packs_deferred,
         "bytes_freed": done.bytes_freed,
         "bytes_copied": done.bytes_copied,
         "bytes_live": done.bytes_live,
@@ -58,7 +71,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         "backups_evicted": done.backups_evicted,
     });
     context.print(&report, || summarise(&done, args.dry_run))?;
-    Ok(Exit::Complete)
+    let packs_left = done.packs_pinned + done.packs_unreadable + done.packs_deferred;
+    Ok(if args.purge && !args.dry_run && packs_left > 0 { Exit::Incomplete } else { Exit::Complete })
 }
 
 fn describe(progress: &Progress, waits: &[String]) -> String {
@@ -86,6 +100,7 @@ fn summarise(done: &Progress, dry_run: bool) -> String {
     let remarks = [
         (done.packs_pinned, "packs are in use by running backups, and wait for the next round"),
         (done.packs_unreadable, "packs stay, since needed chunks in them can't be read; see `cairn check`"),
+        (done.packs_deferred, "packs have chunks to erase, and wait for a later round"),
         (done.backups_evicted, "silent backups were evicted; any that are alive go on by themselves"),
     ];
     for (count, remark) in remarks.into_iter().filter(|(count, _)| *count > 0) {

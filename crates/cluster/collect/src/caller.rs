@@ -1,6 +1,6 @@
 //! Asking the cluster for a collection.
 
-use cairn_core::Result;
+use cairn_core::{Result, ensure};
 use cairn_ledger::{LedgerClient, leader_rpc};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,9 @@ pub struct Report {
     pub waits: Vec<String>,
     #[serde(default)]
     pub notices: Vec<String>,
+    /// A leader of 0.2.0 passes over [`Options::purge`] without a word.
+    #[serde(default)]
+    pub can_purge: bool,
 }
 
 /// How a collection stands.
@@ -49,6 +52,11 @@ pub async fn collect(
     let (mut job, mut earlier, mut total) = (None, Progress::default(), Progress::default());
     loop {
         let report = ledger.ask(request.clone()).await?;
+        ensure!(
+            report.can_purge || !options.purge,
+            Invalid,
+            "the cluster's leader is too old to purge, and only collects; upgrade every node, and purge again"
+        );
         if job.replace(report.job) != Some(report.job) && !options.dry_run {
             earlier = total;
         }

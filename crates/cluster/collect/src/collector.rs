@@ -139,7 +139,15 @@ impl Collector {
             waits.push(format!("node {name} to {to}"));
         }
         let progress = *job.progress.borrow();
-        Ok(Routed::Served(Report { job: job.id, progress, outcome, retired, waits, notices }))
+        Ok(Routed::Served(Report {
+            job: job.id,
+            progress,
+            outcome,
+            retired,
+            waits,
+            notices,
+            can_purge: true,
+        }))
     }
 
     fn ending_of(&self, ticket: u64) -> Option<Ending> {

@@ -83,7 +83,7 @@ async fn lose_and_recover(world: World) -> Result<usize> {
     let revenants = listed.iter().map(|(s, _)| s.id).filter(|id| promised.iter().all(|(kept, _)| kept != id));
     admin.ledger.submit(Command::Forget(revenants.collect())).await?;
     admin.ledger.submit(Command::EndRecovery).await?;
-    let options = cairn_collect::Options { grace: Some(Duration::ZERO), dry_run: false };
+    let options = cairn_collect::Options { grace: Some(Duration::ZERO), ..Default::default() };
     cairn_collect::collect(&admin.ledger, options, |_| {}).await?;
     sleep(SECOND * 5).await;
     for (snapshot, tree) in &promised {

@@ -8,13 +8,15 @@
 use std::{sync::Arc, time::Duration};
 
 use cairn_client::Cluster;
-use cairn_core::{ErrorKind, Result};
-use cairn_ledger::{Lease, Replica, Role};
+use cairn_core::{ErrorKind, Level, Result};
+use cairn_ledger::{Lease, Replica, Role, Settings};
 use cairn_upkeep::clock::agreed_time;
 use tokio::{sync::watch, time::Instant};
 
 use super::{
-    bookmarks, fading,
+    bookmarks,
+    erasure::Erasure,
+    fading, grace,
     notes::{Notes, Stage},
     progress::{Ending, Options, Progress},
     round::{Attempt, Round},
@@ -46,16 +48,8 @@ async fn run(
     attempt: &mut Attempt,
     progress: &watch::Sender<Progress>,
 ) -> Result<u64> {
-    let Options { grace, dry_run } = attempt.options;
-    replica.reach(lease.opened().position).await;
-    let (unsettled, settings) = {
-        let ledger = replica.read();
-        (ledger.writers().map(|writer| writer.id).collect(), ledger.settings().clone())
-    };
-    let target = lease.opened().grant.as_ref().map_or(settings.code, |grant| grant.wide.code());
-    let grace = grace.or(settings.policy.grace).unwrap_or(Options::DEFAULT_GRACE);
-    let now = agreed_time(&cluster.ledger).await?;
-    let nominate = Nominate { collector: lease.writer(), unsettled, now, grace, target };
+    let dry_run = attempt.options.dry_run;
+    let nominate = rules_for(cluster, replica, lease, attempt.options).await?;
 
     let view = Arc::new(lease.pin(false).await?);
     let (coordinator, was_interrupted) = if dry_run {
@@ -101,6 +95,33 @@ async fn run(
         round.coordinator.discard_bookmarks(outcome.is_ok().then_some(ending)).await;
     }
     outcome.map(|()| round.notes.ticket)
+}
+
+/// Call it before the first mark's view is pinned.
+async fn rules_for(
+    cluster: &Cluster,
+    replica: &Replica,
+    lease: &Lease,
+    options: Options,
+) -> Result<Nominate> {
+    replica.reach(lease.opened().position).await;
+    let (now, ledger) = (agreed_time(&cluster.ledger).await?, replica.read().clone());
+    let Settings { code, policy, .. } = *ledger.settings();
+    let grace = options.grace.or(policy.grace).unwrap_or(Options::DEFAULT_GRACE);
+    let unsettled: Vec<_> = ledger.writers().map(|writer| writer.id).collect();
+    let awaiting_salvage =
+        ledger.writers().filter(|writer| writer.closed.is_some()).map(|writer| writer.id).collect();
+    let notes_garbage = !options.dry_run && ledger.level() >= Level::THIRD;
+    let mut spared = cluster.env.compute(move || grace::spared_writers(&ledger, now, grace)).await;
+    spared.extend(unsettled);
+    Ok(Nominate {
+        collector: lease.writer(),
+        spared,
+        awaiting_salvage,
+        erasure: Erasure::new(now, policy.collect_every, options.purge),
+        note_garbage_as_of: notes_garbage.then_some(now),
+        target: lease.opened().grant.as_ref().map_or(code, |grant| grant.wide.code()),
+    })
 }
 
 impl Round<'_> {

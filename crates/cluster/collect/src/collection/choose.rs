@@ -54,6 +54,7 @@ impl Round<'_> {
         let nominate = &self.notes.nominate;
         let nominees = self.coordinator.perform(nominate).await?;
         let bytes_live = nominees.iter().map(|part| part.live_bytes).sum();
+        let packs_deferred = nominees.iter().map(|part| part.deferred).sum();
         let target = nominate.target;
         let mut victims = self.cluster.env.compute(move || victims::choose(nominees, target)).await;
         victims::spare_unless_wider(
@@ -68,6 +69,7 @@ impl Round<'_> {
         };
         victims.splice(..0, losses.into_iter().filter(|loss| !chosen.contains(&loss.pack.id)));
         self.progress.send_modify(|progress| {
+            progress.packs_deferred = packs_deferred;
             (progress.bytes_live, progress.packs_chosen) =
                 (bytes_live, progress.packs_retired + victims.len() as u64);
         });

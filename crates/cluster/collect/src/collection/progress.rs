@@ -13,6 +13,9 @@ pub struct Options {
     pub grace: Option<Duration>,
     /// Stops after choosing the victims, and reports what retiring them would do.
     pub dry_run: bool,
+    /// Rewrites every pack that has garbage, however new or little that is.
+    #[serde(default)]
+    pub purge: bool,
 }
 
 impl Options {
@@ -66,6 +69,10 @@ pub struct Progress {
     pub bytes_freed: u64,
     pub bytes_copied: u64,
     pub backups_evicted: u64,
+    /// Packs whose garbage is due to be erased, and that the round couldn't choose: there were too many, or they are
+    /// lost, or their writer awaits salvage.
+    #[serde(default)]
+    pub packs_deferred: u64,
 }
 
 impl Progress {

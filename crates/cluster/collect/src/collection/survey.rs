@@ -1,20 +1,24 @@
 //! How much of each pack is live. Workers join their marks against the index, and send what they find to the
 //! worker that tallies each pack, so that none needs a table of all packs.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use cairn_core::{Code, HostId, ObjectRef, Result, Timestamp, WriterId};
-use cairn_ledger::Ledger;
+use cairn_ledger::{Command, Ledger};
 use cairn_mark::{Join, Parcel, Share, Slice, Step, Stretch};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
     copies::{Fate, Standing, fates},
+    erasure::Erasure,
     job::Collection,
     usage::Usage,
     victims::{Candidate, Condition, Nominees},
 };
+
+/// Keeps a command to about a megabyte.
+const PACKS_NOTED_AT_ONCE: usize = 100_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct Tally(pub Join);
@@ -37,7 +41,14 @@ impl Step<Collection> for Tally {
             let standing =
                 |pack| if view.packs.lost().contains(&pack) { Standing::Lost } else { Standing::Offered };
             let marks = slice.marks_in(&share.marks.read())?;
-            for (copies, _) in slice.chunks(&marks).filter(|(_, is_marked)| *is_marked) {
+            for (copies, is_marked) in slice.chunks(&marks) {
+                if !is_marked {
+                    for entry in copies {
+                        packs.get_mut(&entry.place.pack.id).expect("every entry was counted").has_garbage =
+                            true;
+                    }
+                    continue;
+                }
                 for (entry, fate) in fates(copies, standing) {
                     if matches!(fate, Fate::Keep | Fate::Irreplaceable) {
                         let usage = packs.get_mut(&entry.place.pack.id).expect("every entry was counted");
@@ -57,11 +68,15 @@ impl Step<Collection> for Tally {
 /// Asks each worker for the packs that it finds most worth retiring.
 #[derive(Serialize, Deserialize)]
 pub struct Nominate {
-    /// The writers before this one, but for `unsettled`, were settled before the first mark.
+    /// The writers before this one, but for `spared`, were settled before the first mark.
     pub collector: WriterId,
-    pub unsettled: BTreeSet<WriterId>,
-    pub now: Timestamp,
-    pub grace: Duration,
+    /// The writers that weren't settled, and those in grace.
+    pub spared: BTreeSet<WriterId>,
+    /// Those of them that had crashed.
+    pub awaiting_salvage: BTreeSet<WriterId>,
+    pub erasure: Erasure,
+    /// `None` for a dry run, and below level 3.
+    pub note_garbage_as_of: Option<Timestamp>,
     /// The code that copies will get.
     pub target: Code,
 }
@@ -85,8 +100,7 @@ impl Nominate {
     fn candidate(&self, ledger: &Ledger, usage: &Usage) -> Option<Candidate> {
         let (pack, writer) = (usage.pack, usage.pack.id.writer());
         let written = ledger.packs().of_writer(writer)?;
-        let is_in_grace = written.salvaged.is_some_and(|time| self.now.since(time) < self.grace);
-        if writer >= self.collector || self.unsettled.contains(&writer) || is_in_grace {
+        if writer >= self.collector || self.spared.contains(&writer) {
             return None;
         }
         let group = ledger.map().group(ledger.packs().group_of(pack.id)?)?;
@@ -101,7 +115,18 @@ impl Nominate {
             Condition::Sound
         };
         let host = written.host.unwrap_or(HostId(0));
-        Some(Candidate { pack, host, code, condition, live_bytes: usage.live_bytes() })
+        Some(Candidate {
+            pack,
+            host,
+            code,
+            condition,
+            live_bytes: usage.live_bytes(),
+            is_due: self.is_due(ledger, usage),
+        })
+    }
+
+    fn is_due(&self, ledger: &Ledger, usage: &Usage) -> bool {
+        usage.has_garbage && self.erasure.is_due(ledger.garbage().since(usage.pack.id))
     }
 }
 
@@ -111,15 +136,32 @@ impl Step<Collection> for Nominate {
 
     async fn run(self, share: Arc<Share<Collection>>) -> Result<Nominees> {
         share.replica.until(|ledger| ledger.has_issued(self.collector)).await;
+        let seen = self.note_garbage_as_of;
         let nominate = move |share: &Share<Collection>| {
-            let usage = std::mem::take(&mut *share.job.usage.lock()).0;
+            let (usage, ledger) =
+                (std::mem::take(&mut *share.job.usage.lock()).0, share.replica.read().clone());
             let live_bytes = usage.values().map(Usage::live_bytes).sum();
             // The tally of a pack that the index has omitted is too low.
-            let tallied =
-                usage.values().filter(|usage| !share.replica.read().packs().is_omitted(usage.pack.id));
-            let candidates = tallied.filter_map(|usage| self.candidate(&share.replica.read(), usage));
-            Ok(Nominees::new(candidates.collect(), live_bytes, self.target))
+            let tallied = || usage.values().filter(|usage| !ledger.packs().is_omitted(usage.pack.id));
+            let candidates: Vec<_> = tallied().filter_map(|usage| self.candidate(&ledger, usage)).collect();
+            // A pack that is wholly dead is chosen in every round, and needs no date.
+            let may_stay = candidates.iter().filter(|pack| pack.live_bytes > 0).map(|pack| pack.pack.id);
+            let mut news: Vec<_> = may_stay
+                .filter(|id| usage[id].has_garbage && ledger.garbage().since(*id).is_none())
+                .collect();
+            news.sort();
+            let mut nominees = Nominees::new(candidates, live_bytes, self.target);
+            let unsalvaged =
+                tallied().filter(|usage| self.awaiting_salvage.contains(&usage.pack.id.writer()));
+            nominees.deferred += unsalvaged.filter(|usage| self.is_due(&ledger, usage)).count() as u64;
+            Ok((nominees, news))
         };
-        share.compute(nominate).await
+        let (nominees, news) = share.compute(nominate).await?;
+        if let Some(seen) = seen {
+            for packs in news.chunks(PACKS_NOTED_AT_ONCE) {
+                share.cluster.ledger.submit(Command::NoteGarbage { packs: packs.to_vec(), seen }).await?;
+            }
+        }
+        Ok(nominees)
     }
 }

@@ -38,6 +38,8 @@ pub struct Candidate {
     pub condition: Condition,
     /// The pack's length, in proportion to the marked chunks for which it holds the copy to keep.
     pub live_bytes: u64,
+    /// Whether its garbage must be erased now, whatever that costs.
+    pub is_due: bool,
 }
 
 impl Candidate {
@@ -65,19 +67,23 @@ pub struct Nominees {
     packs: Vec<Candidate>,
     /// Of that whole part.
     pub live_bytes: u64,
+    /// How many packs are due, and not among these.
+    pub deferred: u64,
 }
 
 impl Nominees {
     /// `target` is the code that copies get.
     pub fn new(mut packs: Vec<Candidate>, live_bytes: u64, target: Code) -> Self {
+        let count_due = |packs: &[Candidate]| packs.iter().filter(|pack| pack.is_due).count() as u64;
+        let due = count_due(&packs);
         packs.retain(|pack| {
             pack.live_bytes == 0
                 || pack.condition == Condition::TooWide
-                || (pack.condition != Condition::Lost && pack.waste_bytes(target) > 0)
+                || (pack.condition != Condition::Lost && (pack.is_due || pack.waste_bytes(target) > 0))
         });
-        packs.sort_by_cached_key(|pack| pack.rank(target));
+        packs.sort_by_cached_key(|pack| (pack.live_bytes > 0, !pack.is_due, pack.rank(target)));
         packs.truncate(MAX_NOMINEES);
-        Self { packs, live_bytes }
+        Self { deferred: due - count_due(&packs), packs, live_bytes }
     }
 }
 
@@ -85,8 +91,9 @@ impl Nominees {
 pub fn choose(nominees: Vec<Nominees>, target: Code) -> Vec<Candidate> {
     let live_bytes = nominees.iter().map(|part| part.live_bytes).sum();
     let mut packs: Vec<_> = nominees.into_iter().flat_map(|part| part.packs).collect();
-    let is_only_small =
-        |pack: &Candidate| pack.condition == Condition::Sound && pack.live_bytes == pack.pack.len.into();
+    let is_only_small = |pack: &Candidate| {
+        pack.condition == Condition::Sound && !pack.is_due && pack.live_bytes == pack.pack.len.into()
+    };
     let small_packs = packs.iter().filter(|pack| is_only_small(pack)).count();
     let has_garbage = small_packs < packs.len();
     if small_packs < if has_garbage { 2 } else { MIN_SMALL_PACKS } {
@@ -101,6 +108,7 @@ pub fn choose(nominees: Vec<Nominees>, target: Code) -> Vec<Candidate> {
         let (gain, copy) = (pack.waste_bytes(target), on_disk(pack.live_bytes, target));
         let is_affordable = copied_bytes + copy <= gained_bytes + gain;
         let is_victim = pack.live_bytes == 0
+            || pack.is_due
             || matches!(pack.condition, Condition::Narrowed | Condition::TooWide)
             || waste_bytes > if is_affordable { tolerated_bytes } else { most_bytes };
         if is_victim {
@@ -118,7 +126,10 @@ pub fn spare_unless_wider(victims: &mut Vec<Candidate>, data_shards: u8) {
     victims.retain(|victim| {
         let is_sparse =
             victim.live_bytes * (100 + TOLERATED_WASTE_PERCENT) < u64::from(victim.pack.len) * 100;
-        victim.condition != Condition::Narrowed || is_sparse || victim.code.data < data_shards
+        victim.condition != Condition::Narrowed
+            || is_sparse
+            || victim.is_due
+            || victim.code.data < data_shards
     });
 }
 
@@ -149,7 +160,14 @@ mod tests {
 
     fn pack(id: u64, len: u32, live_bytes: u64) -> Candidate {
         let pack = ObjectRef { id: ObjectId(id), group: GroupId(0), len };
-        Candidate { pack, host: HostId(1), code: WIDE, condition: Condition::Sound, live_bytes }
+        Candidate {
+            pack,
+            host: HostId(1),
+            code: WIDE,
+            condition: Condition::Sound,
+            live_bytes,
+            is_due: false,
+        }
     }
 
     fn choose(packs: Vec<Candidate>, target: Code) -> Vec<Candidate> {
@@ -178,6 +196,16 @@ mod tests {
     fn a_dead_pack_always_goes_but_a_little_waste_is_not_worth_a_copy() {
         assert_eq!(ids(&choose(vec![pack(1, 10_000, 9_900), pack(2, 10, 0)], WIDE)), [2]);
         assert_eq!(ids(&choose(vec![pack(1, 10_000, 9_000)], WIDE)), [1]);
+    }
+
+    #[test]
+    fn a_pack_that_is_due_goes_however_little_that_frees_unless_it_is_lost() {
+        let due = |id, condition| Candidate { is_due: true, condition, ..pack(id, 10_000, 10_000) };
+        let packs = vec![due(1, Condition::Sound), due(2, Condition::Narrowed), due(3, Condition::Lost)];
+        assert_eq!(Nominees::new(packs.clone(), 0, WIDE).deferred, 1);
+        let mut victims = choose(packs, WIDE);
+        spare_unless_wider(&mut victims, WIDE.data);
+        assert_eq!(ids(&victims), [1, 2]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use cairn_core::{Epoch, ObjectId, Principal, Result, Timestamp, WriterId, ensure, error};
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, PackSet, View, Writer};
+use super::{Garbage, Ledger, PackSet, View, Writer};
 
 /// The round under way. Its victims are the condemned packs. It ends when its collector's writer does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,11 +107,22 @@ impl Ledger {
         let retired = &self.packs.condemn(PackSet::new()) - &marked.spared;
         for &pack in &retired {
             self.packs.retire(pack);
+            self.garbage.remove(pack);
         }
         self.collection = None;
         self.last_collected = Some(time);
         (self.last_retirement, self.last_removal) = (self.position, self.position);
         Ok(retired)
+    }
+
+    pub fn garbage(&self) -> &Garbage {
+        &self.garbage
+    }
+
+    pub(super) fn note_garbage(&mut self, packs: &[ObjectId], seen: Timestamp) {
+        for &pack in packs.iter().filter(|&&pack| self.packs.is_live(pack)) {
+            self.garbage.note(pack, seen);
+        }
     }
 
     pub(super) fn mark_lost(&mut self, packs: &[ObjectId]) {

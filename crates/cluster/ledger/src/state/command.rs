@@ -215,6 +215,11 @@ pub enum Command {
     CancelDrain(NodeId),
     /// Drops the copies that these groups have beyond the code's. One that holds more than records is passed over.
     Narrow(Vec<GroupId>),
+    /// A round saw chunks in these packs that no snapshot needs. `seen` is by the clock that most nodes agree on.
+    NoteGarbage {
+        packs: Vec<ObjectId>,
+        seen: Timestamp,
+    },
 }
 
 impl Command {

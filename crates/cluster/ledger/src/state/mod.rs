@@ -5,6 +5,7 @@
 mod collection;
 mod command;
 mod decision;
+mod garbage;
 mod groups;
 mod growth;
 mod halt;
@@ -40,6 +41,7 @@ pub use self::{
     collection::Collection,
     command::{Acknowledgement, Batch, Command, Grant, Opened, Outcome, Parent, Proposal, Role, View},
     decision::{Decision, Layout, SlotMove},
+    garbage::Garbage,
     growth::Growth,
     halt::Milestone,
     history::{History, Link, gone_back},
@@ -80,6 +82,8 @@ pub struct Ledger {
     tombstones: Tombstones,
     #[serde(default)]
     growth: Growth,
+    #[serde(default)]
+    garbage: Garbage,
 }
 
 impl Ledger {
@@ -174,6 +178,7 @@ impl Ledger {
             Command::Retire { collector, epoch } => {
                 return self.retire(by, time, collector, epoch).map(Outcome::Retired);
             }
+            Command::NoteGarbage { packs, seen } => self.note_garbage(&packs, seen),
             Command::MarkLost(packs) => self.mark_lost(&packs),
             Command::Omit(packs) => {
                 self.mark_lost(&packs);

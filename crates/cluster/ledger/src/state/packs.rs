@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use cairn_core::{GroupId, HostId, ObjectId, ObjectRef, Position, Timestamp, WriterId};
+use cairn_core::{GroupId, HostId, ObjectId, ObjectRef, Position, SourceId, Timestamp, WriterId};
 use imbl::OrdMap;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,9 @@ pub struct WriterPacks {
     /// Set if they are what a crashed backup left. The grace period counts from here.
     pub salvaged: Option<Timestamp>,
     sequences: Vec<(GroupId, RoaringBitmap)>,
+    /// From level 3, the series of that crashed backup. Its later attempts keep these packs in grace.
+    #[serde(default)]
+    pub attempted: Option<(HostId, SourceId)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -122,6 +125,11 @@ impl Packs {
         self.live.get(&writer)
     }
 
+    /// The writers that have live packs.
+    pub fn writers(&self) -> impl Iterator<Item = (WriterId, &WriterPacks)> {
+        self.live.iter().map(|(&writer, packs)| (writer, packs))
+    }
+
     /// Every live pack, with its group.
     pub fn iter(&self) -> impl Iterator<Item = (ObjectId, GroupId)> {
         self.iter_from(WriterId(0))
@@ -158,9 +166,14 @@ impl Packs {
         }
     }
 
-    pub(super) fn note_salvage(&mut self, writer: WriterId, time: Timestamp) {
+    pub(super) fn note_salvage(
+        &mut self,
+        writer: WriterId,
+        time: Timestamp,
+        series: Option<(HostId, SourceId)>,
+    ) {
         if let Some(packs) = self.live.get_mut(&writer) {
-            packs.salvaged = Some(time);
+            (packs.salvaged, packs.attempted) = (Some(time), series);
         }
     }
 

@@ -113,6 +113,7 @@ impl Ledger {
             last_removal: _,
             recovery: _,
             growth: _,
+            garbage: _,
         } = self;
         let mut tombstones = tombstones.clone();
         tombstones.retain(|&id| snapshots.get(id).is_none());

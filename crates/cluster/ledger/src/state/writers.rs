@@ -1,8 +1,8 @@
 //! A writer's life: open, then closed, then settled.
 
 use cairn_core::{
-    Epoch, Level, NodeId, ObjectRef, Position, Principal, Result, SegmentRef, SnapshotId, Timestamp,
-    WriterId, ensure, error,
+    Epoch, HostId, Level, NodeId, ObjectRef, Position, Principal, Result, SegmentRef, SnapshotId, SourceId,
+    Timestamp, WriterId, ensure, error,
 };
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,12 @@ pub struct Writer {
 impl Writer {
     pub fn is_backup(&self) -> bool {
         matches!(self.role, Role::Backup { .. })
+    }
+
+    /// The series that a backup would add a snapshot to.
+    pub fn series(&self) -> Option<(HostId, SourceId)> {
+        let Role::Backup { source } = self.role else { return None };
+        Some((self.owner.host(), source))
     }
 
     pub(super) fn has_committed(&self, segment: &SegmentRef) -> bool {
@@ -382,9 +388,10 @@ impl Ledger {
         if self.level() >= Level::THIRD {
             self.check_batch_is_whole(salvager, &batch)?;
         }
+        let series = closed.series().filter(|_| self.level() >= Level::THIRD);
         self.commit(salvager, batch);
-        self.packs.note_salvage(id, time);
-        self.packs.note_salvage(salvager, time);
+        self.packs.note_salvage(id, time, series);
+        self.packs.note_salvage(salvager, time, series);
         self.settle_writer(id);
         Ok(())
     }

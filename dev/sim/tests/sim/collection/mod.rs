@@ -2,6 +2,7 @@
 
 mod copies;
 mod damage;
+mod erasure;
 mod full_nodes;
 mod lifetimes;
 mod pace;
@@ -55,7 +56,7 @@ async fn leave_garbage(cluster: &TestCluster, host: &Host) -> Result<(SnapshotId
 
 fn start_collection(cluster: &TestCluster) -> Task<Result<Progress>> {
     let ledger = cluster.admin.ledger.clone();
-    let options = Options { grace: Some(Duration::ZERO), dry_run: false };
+    let options = Options { grace: Some(Duration::ZERO), ..Default::default() };
     cluster.admin.env.spawn(async move { cairn_collect::collect(&ledger, options, |_| {}).await })
 }
 

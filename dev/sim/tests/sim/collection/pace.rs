@@ -12,8 +12,12 @@ use super::scenario;
 
 async fn time_a_dry_run(cluster: &TestCluster) -> Result<(Duration, Progress)> {
     let began = Instant::now();
-    let done =
-        cairn_collect::collect(&cluster.admin.ledger, Options { grace: None, dry_run: true }, |_| {}).await?;
+    let done = cairn_collect::collect(
+        &cluster.admin.ledger,
+        Options { dry_run: true, ..Default::default() },
+        |_| {},
+    )
+    .await?;
     Ok((began.elapsed(), done))
 }
 

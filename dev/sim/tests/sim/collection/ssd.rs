@@ -20,7 +20,8 @@ fn copies(machine: &Machine) -> Vec<(String, u64)> {
 }
 
 async fn mark(cluster: &TestCluster) -> Result<Progress> {
-    cairn_collect::collect(&cluster.admin.ledger, Options { grace: None, dry_run: true }, |_| {}).await
+    cairn_collect::collect(&cluster.admin.ledger, Options { dry_run: true, ..Default::default() }, |_| {})
+        .await
 }
 
 /// Also makes the nodes forget the children of trees.

@@ -1,0 +1,51 @@
+//! When each pack was first seen to hold a chunk that no snapshot needs. Collection erases such chunks by that date.
+
+use cairn_core::{ObjectId, Timestamp, WriterId};
+use imbl::OrdMap;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+/// For each writer, the sequence numbers of the packs that each round noted. No safety depends on it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Garbage(OrdMap<WriterId, Vec<(Timestamp, RoaringBitmap)>>);
+
+impl Garbage {
+    pub fn since(&self, pack: ObjectId) -> Option<Timestamp> {
+        let noted = self.0.get(&pack.writer())?;
+        noted.iter().find(|(_, packs)| packs.contains(pack.sequence())).map(|(time, _)| *time)
+    }
+
+    /// The first note of a pack stands.
+    pub(super) fn note(&mut self, pack: ObjectId, time: Timestamp) {
+        if self.since(pack).is_some() {
+            return;
+        }
+        let noted = self.0.entry(pack.writer()).or_default();
+        match noted.iter_mut().find(|(other, _)| *other == time) {
+            Some((_, packs)) => drop(packs.insert(pack.sequence())),
+            None => noted.push((time, [pack.sequence()].into())),
+        }
+    }
+
+    pub(super) fn remove(&mut self, pack: ObjectId) {
+        let Some(noted) = self.0.get_mut(&pack.writer()) else { return };
+        noted.retain_mut(|(_, packs)| {
+            packs.remove(pack.sequence());
+            !packs.is_empty()
+        });
+        if noted.is_empty() {
+            self.0.remove(&pack.writer());
+        }
+    }
+}
+
+#[test]
+fn the_first_note_stands_and_nothing_is_left_once_the_packs_are_gone() {
+    let (mut garbage, packs) =
+        (Garbage::default(), [1, 2].map(|sequence| ObjectId::new(WriterId(7), sequence)));
+    garbage.note(packs[0], Timestamp(10));
+    packs.iter().for_each(|&pack| garbage.note(pack, Timestamp(20)));
+    assert_eq!(packs.map(|pack| garbage.since(pack)), [Some(Timestamp(10)), Some(Timestamp(20))]);
+    packs.iter().for_each(|&pack| garbage.remove(pack));
+    assert_eq!(garbage, Garbage::default());
+}

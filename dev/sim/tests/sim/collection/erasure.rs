@@ -1,0 +1,88 @@
+//! Garbage goes in the end, however little of it there is, and an unfinished backup's uploads stay.
+
+use super::*;
+
+const DAY_MS: i64 = 86_400_000;
+const SECRET: u64 = Tree::FIRST_TINY_FILE;
+
+fn skip_days(cluster: &TestCluster, days: i64) {
+    cluster.machines().iter().for_each(|machine| machine.process.jump_clock(days * DAY_MS));
+}
+
+async fn gc(cluster: &TestCluster, options: Options) -> Result<Progress> {
+    cairn_collect::collect(&cluster.admin.ledger, options, |_| {}).await
+}
+
+/// Leaves one tiny dead file among 200 live ones, far below any limit on waste.
+async fn delete_a_secret(cluster: &TestCluster, host: &Host) -> Result<(SnapshotId, Tree)> {
+    let (old, tree) = (host.back_up(&Tree::of((0..200).chain([SECRET]))).await?, Tree::of(0..200));
+    let new = host.back_up(&tree).await?;
+    cluster.forget(vec![old]).await.map(|()| (new, tree))
+}
+
+#[test]
+fn daily_rounds_erase_a_deleted_file_within_thirty_days_through_restarts_and_not_long_before() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let ((kept, tree), mut days) = (delete_a_secret(cluster, &host).await?, 0);
+        while !places_of_file(cluster, &host, SECRET).await?.is_empty() {
+            days += 1;
+            assert!(days < 30, "the file is still stored");
+            skip_days(cluster, 1);
+            if days == 15 {
+                cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
+                skip_days(cluster, days);
+                cluster.until_healthy().await;
+            }
+            gc(cluster, Options::default()).await?;
+        }
+        assert!(days > 25, "erased on day {days}: the bound costs more copying than it must");
+        assert_eq!(*cluster.ledger().garbage(), Default::default());
+        host.restore(kept, &tree).await
+    });
+}
+
+#[test]
+fn a_purge_erases_it_at_once_and_then_has_nothing_to_copy() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let (kept, tree) = delete_a_secret(cluster, &host).await?;
+        let purge = Options { purge: true, ..Options::default() };
+        gc(cluster, Options::default()).await?;
+        assert!(gc(cluster, Options { dry_run: true, ..purge }).await?.packs_retired > 0);
+        assert_eq!(places_of_file(cluster, &host, SECRET).await?.len(), 1);
+        gc(cluster, purge).await?;
+        assert!(places_of_file(cluster, &host, SECRET).await?.is_empty());
+        assert_eq!(gc(cluster, purge).await?.bytes_copied, 0);
+        host.restore(kept, &tree).await
+    });
+}
+
+/// Each night stores one more file, and crashes.
+#[test]
+fn a_backup_of_many_nights_keeps_its_uploads_until_it_is_given_up() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let stored = async || {
+            let mut count = 0;
+            for file in 0..12 {
+                count += places_of_file(cluster, &host, file).await?.len() as u64;
+            }
+            Result::<u64>::Ok(count)
+        };
+        for night in 0..12 {
+            plant(cluster, &host, &[sealed(&host, night)]).await?;
+            // From the fifth night on, the host is off for two days of three.
+            for _ in 0..if night < 4 { 1 } else { 3 } {
+                gc(cluster, Options::default()).await?;
+                skip_days(cluster, 1);
+            }
+            assert_eq!(stored().await?, night + 1);
+        }
+        // Another job's success says nothing of this one.
+        host.back_up(&Tree::of([100])).await?;
+        gc(cluster, Options::default()).await?;
+        assert_eq!(stored().await?, 12);
+        skip_days(cluster, 5);
+        gc(cluster, Options::default()).await?;
+        assert_eq!(stored().await?, 0);
+        Ok(())
+    });
+}
