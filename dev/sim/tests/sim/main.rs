@@ -2,6 +2,7 @@
 
 mod collection;
 mod cut_off;
+mod going_back;
 mod health;
 mod levels;
 mod parity;

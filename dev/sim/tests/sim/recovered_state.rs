@@ -1,6 +1,6 @@
 //! What a new ledger keeps of the old one, and what it says while it is being made.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, HostId, NodeId, SnapshotId};
 use cairn_ledger::{Command, Ledger, WriterPacks};
@@ -175,5 +175,27 @@ fn a_recovery_with_too_few_nodes_to_write_changes_nothing() {
         cluster.restart(NodeId(2));
         assert_eq!(cluster.recover(true).await, Ok(vec![]));
         assert_eq!(listed(&cluster).len(), 1);
+    });
+}
+
+#[test]
+fn a_recovery_keeps_jobs_that_take_many_messages() {
+    World::run(1, async |world| {
+        let configure = Arc::new(|config: &mut cairn_node::Config| config.ledger.part_bytes = 1 << 20);
+        let cluster = TestCluster::start(&world, Blueprint { configure, ..Blueprint::new(1) }).await;
+        let note = bytes::Bytes::from(vec![1; cairn_format::snapshot::MAX_NOTE_BYTES]);
+        for source in (0..1500).map(cairn_core::SourceId) {
+            let (label, reason) = (note.clone(), note.clone());
+            let failure = Command::NoteFailure { source, writer: None, label, reason };
+            cluster.admin.ledger.submit(failure).await.unwrap();
+        }
+        let old = cluster.ledger();
+        assert!(
+            cairn_env::wire::encode(&old.remnant()).len() < 10_000,
+            "every node sends this in one message"
+        );
+        cluster.recover(true).await.unwrap();
+        assert!(world.net().calls()["ledger.part"] > 1);
+        assert!(cluster.ledger().hosts().jobs() == old.hosts().jobs());
     });
 }
