@@ -3,7 +3,7 @@
 #![no_main]
 
 use cairn_core::{Code, HostId, LedgerId, NodeId, Position, Principal, Timestamp};
-use cairn_ledger::{Command, Ledger, NodeSpec, Proposal, Settings, queries::Summary, service::genesis};
+use cairn_ledger::{Command, Ledger, NodeSpec, Proposal, Settings, genesis, queries::Summary};
 
 const CALLERS: [Principal; 4] = [
     Principal::Admin,

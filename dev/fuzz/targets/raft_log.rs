@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use cairn_core::{LedgerId, NodeId, Principal, envelope::Envelope};
 use cairn_env::Router;
-use cairn_ledger::{
-    NodeSpec, Replica,
-    service::{LedgerService, Settings, found, genesis},
-};
+use cairn_ledger::{NodeSpec, Replica, genesis};
+use cairn_ledger_service::{LedgerService, Settings, found};
 use cairn_sim::World;
 
 const RECORD: Envelope = Envelope { name: "ledger log record", magic: *b"CRRL", version: 1 };

@@ -5,8 +5,7 @@ use std::time::Instant;
 use cairn_core::{ChunkId, Code, LedgerId, ObjectId, ObjectRef, Position, Principal, SourceId, Timestamp};
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{
-    Applied, Batch, Command, Ledger, NodeSpec, Opened, Outcome, Proposal, Role, Settings, policy,
-    service::genesis,
+    Applied, Batch, Command, Ledger, NodeSpec, Opened, Outcome, Proposal, Role, Settings, genesis, policy,
 };
 
 /// All that the leader does for one command, but for the log and the network.

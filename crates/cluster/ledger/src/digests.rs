@@ -1,4 +1,4 @@
-//! What a replica knows of whether it agrees with the others. `service/comparing.rs` does the comparing.
+//! What a replica knows of whether it agrees with the others. The service's `comparing.rs` does the comparing.
 //!
 //! A *mark* is a log entry that changes nothing. Every replica keeps its state as of the last few marks, which costs
 //! little because the large maps share their nodes, and hashes one when it is asked to.
@@ -21,10 +21,10 @@ pub type Digest = [u8; 32];
 
 impl Command {
     /// Every level has this command, and at every level it does nothing.
-    pub(crate) const MARK: Self = Self::MarkFound(Vec::new());
+    pub const MARK: Self = Self::MarkFound(Vec::new());
 
     /// Whether a wrong one could make sound replicas delete something.
-    pub(crate) fn leads_to_deletion(&self) -> bool {
+    pub fn leads_to_deletion(&self) -> bool {
         matches!(
             self,
             Self::Condemn { .. }
@@ -38,7 +38,7 @@ impl Command {
     }
 }
 
-pub(crate) struct Mark {
+pub struct Mark {
     position: Position,
     state: Mutex<Option<Ledger>>,
     digest: OnceLock<Digest>,
@@ -54,13 +54,13 @@ impl Mark {
 
 /// The result of the last comparison.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Verdict {
+pub struct Verdict {
     pub position: Position,
     pub differs: bool,
 }
 
 #[derive(Default)]
-pub(crate) struct Digests {
+pub struct Digests {
     marks: Mutex<VecDeque<Arc<Mark>>>,
     /// Somebody waits for a comparison at this position or later.
     pub wanted: watch::Sender<Position>,
@@ -94,7 +94,7 @@ impl Digests {
     }
 }
 
-pub(crate) fn divergence() -> cairn_core::Error {
+pub fn divergence() -> cairn_core::Error {
     error!(
         Corrupt,
         "a node's copy of the ledger differs from the others', so it may delete nothing; see `cairn status`"

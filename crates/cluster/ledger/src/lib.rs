@@ -5,8 +5,9 @@
 
 mod client;
 mod condition;
-mod digests;
+pub mod digests;
 pub mod fleet;
+mod genesis;
 mod lease;
 pub mod level;
 mod margin;
@@ -14,12 +15,12 @@ pub mod messages;
 pub mod policy;
 pub mod queries;
 mod replica;
-pub mod service;
 mod state;
 pub mod waits;
 
 pub use client::LedgerClient;
 pub use condition::{NodeCondition, PackCondition};
+pub use genesis::genesis;
 pub use lease::{Lease, unexpected};
 pub use margin::Margin;
 pub use replica::Replica;

@@ -129,7 +129,8 @@ impl Replica {
         self.0.digests.verdict.borrow().differs
     }
 
-    pub(crate) fn digests(&self) -> &Digests {
+    /// For the ledger service.
+    pub fn digests(&self) -> &Digests {
         &self.0.digests
     }
 

@@ -17,11 +17,9 @@ use cairn_collect::Collector;
 use cairn_core::{Context, NodeId, Principal, Result, error};
 use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router};
 use cairn_index::{Consolidator, IndexServer};
-pub use cairn_ledger::service::genesis;
-use cairn_ledger::{
-    ClusterMap, Command, Ledger, LedgerClient, NodeSpec, NodeState, Replica,
-    service::{self, LedgerService},
-};
+pub use cairn_ledger::genesis;
+use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, NodeSpec, NodeState, Replica};
+use cairn_ledger_service::{self as service, LedgerService};
 use cairn_recovery::Witness;
 pub use cairn_store::DiskFolder;
 use cairn_store::Store;

@@ -16,8 +16,8 @@ use cairn_ledger::{
     Inventory, Jobs, Ledger, NodeSpec, Packs, Remnant, Replica,
     messages::Routed,
     queries::{ListSnapshots, SnapshotPage},
-    service::LedgerService,
 };
+use cairn_ledger_service::LedgerService;
 use cairn_store::{Disks, ShardHeader};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};

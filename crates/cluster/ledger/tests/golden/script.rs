@@ -7,7 +7,7 @@ use cairn_core::{
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{
     Acknowledgement, Adoption, Batch, Command, Ledger, NodeSpec, NodeState, Policy, Recovery, Role, Settings,
-    Writer, service::genesis,
+    Writer, genesis,
 };
 use cairn_world::Dice;
 

@@ -8,8 +8,8 @@ use cairn_env::{Endpoint, Router};
 use cairn_ledger::{
     Batch, ClusterMap, Command, Lease, LedgerClient, NodeSpec, Outcome, Replica, Role, Settings,
     messages::{GetStatus, Status},
-    service::{self, LedgerService},
 };
+use cairn_ledger_service::{self as service, LedgerService};
 use cairn_store::{ObjectWriter, Objects, Options, Redundancy, Store};
 use cairn_world::{Dice, Drive, Process, World};
 use tokio::time::{sleep, timeout};
@@ -64,7 +64,7 @@ pub fn on_cluster(nodes: u32, code: &str, options: Options, test: impl AsyncFn(&
         World::run(seed, async |world| {
             let settings = Settings { code: code.parse().unwrap(), ..Settings::default() };
             let ids = || (1..=nodes).map(NodeId);
-            let ledger = service::genesis(LedgerId(7), settings, ids().map(spec).collect()).unwrap();
+            let ledger = cairn_ledger::genesis(LedgerId(7), settings, ids().map(spec).collect()).unwrap();
             let admin = LedgerClient::new(world.start("admin", Principal::Admin).env(), seeds());
             let mut cluster = Cluster { world, admin, nodes: Vec::new(), options: options.clone() };
             for node in ids() {

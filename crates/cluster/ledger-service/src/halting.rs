@@ -4,31 +4,31 @@
 use std::{sync::Arc, time::Duration};
 
 use cairn_core::{Build, Position, Principal, Result};
-use tokio::time::sleep;
-
-use super::LedgerService;
-use crate::{
+use cairn_ledger::{
     Command, Seen,
     messages::{Routed, Submit, Submitted, ToLeader},
 };
+use tokio::time::sleep;
+
+use crate::LedgerService;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 impl LedgerService {
     /// Call it once the replica has caught up.
-    pub(super) async fn halt_if_short_of_milestone(&self) {
+    pub(crate) async fn halt_if_short_of_milestone(&self) {
         if self.settings.seen.as_ref().is_some_and(|seen| self.replica.read().falls_short_of(seen)) {
             self.halt("it has not come as far as this node saw before it was started").await;
         }
     }
 
-    pub(super) async fn halt_once_contradicted(self: Arc<Self>) {
+    pub(crate) async fn halt_once_contradicted(self: Arc<Self>) {
         self.raft.status().until(|status| status.is_contradicted).await;
         self.halt("it contradicts commits that this node has").await;
     }
 
     /// On the leader, for a position that another node has applied.
-    pub(super) async fn halt_if_behind(&self, position: Position) -> Result<()> {
+    pub(crate) async fn halt_if_behind(&self, position: Position) -> Result<()> {
         let is_behind = || {
             let ledger = self.replica.read();
             ledger.position() < position && !ledger.is_halted()
@@ -45,7 +45,7 @@ impl LedgerService {
     }
 
     /// On the leader. A host's word can't halt the ledger, since any host could then stop all the others.
-    pub(super) async fn refuse_if_behind(&self, seen: &Seen) -> Result<()> {
+    pub(crate) async fn refuse_if_behind(&self, seen: &Seen) -> Result<()> {
         if seen.check(&self.replica.read()).is_err() {
             // The host may have heard from a later leader.
             self.raft.confirm().await?;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use cairn_core::{Principal, Result};
+use cairn_ledger::messages::{Doubts, GetDoubts};
 
-use super::{LedgerService, requests::REPORT_LIFE};
-use crate::messages::{Doubts, GetDoubts};
+use crate::{LedgerService, requests::REPORT_LIFE};
 
 impl LedgerService {
-    pub(super) async fn get_doubts(
+    pub(crate) async fn get_doubts(
         self: Arc<Self>,
         _: Principal,
         GetDoubts(packs): GetDoubts,

@@ -3,16 +3,16 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{Level, NodeId, Principal};
-use tokio::time::{Instant, sleep};
-
-use super::{LedgerService, requests::REPORT_LIFE};
-use crate::{
+use cairn_ledger::{
     ClusterMap, Command, Group, Ledger, Node,
     policy::{
         balance::Plan,
         usage::{Loads, Usage},
     },
 };
+use tokio::time::{Instant, sleep};
+
+use crate::{LedgerService, requests::REPORT_LIFE};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 /// Planning for a thousand nodes takes a while. The pause is this many times as long.
@@ -29,7 +29,7 @@ const LONGEST_STANDSTILL: Duration = Duration::from_secs(300);
 
 impl LedgerService {
     /// Runs while this node leads.
-    pub(super) async fn keep_balancing(&self) {
+    pub(crate) async fn keep_balancing(&self) {
         let (mut tidied, mut tidied_misfits) = (Instant::now(), Instant::now());
         // The last leader may have been between two moves, and this one plans none until the nodes have reported.
         let mut making_room_until = Instant::now() + REPORT_LIFE * 2;

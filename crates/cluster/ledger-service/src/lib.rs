@@ -21,8 +21,13 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Error, LedgerId, Level, NodeId, Position, Principal, Result, Timestamp};
+use cairn_core::{Error, LedgerId, Level, NodeId, Result};
 use cairn_env::{Disk, Endpoint, Env, Router};
+use cairn_ledger::{
+    Ledger, Milestone, Replica,
+    messages::{Report, ToLeader},
+    policy::usage::Usage,
+};
 use cairn_raft::{Genesis, Raft};
 use parking_lot::Mutex;
 use tokio::{
@@ -30,12 +35,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::liveness::Liveness;
-use crate::{
-    Command, Ledger, Milestone, NodeSpec, Proposal, Replica,
-    messages::{Report, ToLeader},
-    policy::usage::Usage,
-};
+use self::{liveness::Liveness, machine::Applier};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A node whose log has taken no write for this long has failed, and so can't hold up a change of voters.
@@ -76,14 +76,6 @@ impl Settings {
     }
 }
 
-/// The first state of a new cluster. Its nodes are numbered from 1, in order.
-pub fn genesis(id: LedgerId, settings: crate::Settings, nodes: Vec<NodeSpec>) -> Result<Ledger> {
-    let mut ledger = Ledger::default();
-    let command = Command::Init { id, settings, nodes };
-    ledger.apply(Position(1), Proposal::new(Principal::Admin, Timestamp(0), command))?;
-    Ok(ledger)
-}
-
 /// Prepares the ledger's folder of a node of `ledger`, which then starts from that state. Do it once for each
 /// of those nodes. A node never founds a ledger by itself, since its disk may merely have been emptied.
 pub fn found(disk: Arc<dyn Disk>, ledger: &Ledger, node: NodeId) -> Result<()> {
@@ -95,7 +87,7 @@ pub fn found(disk: Arc<dyn Disk>, ledger: &Ledger, node: NodeId) -> Result<()> {
 pub struct LedgerService {
     env: Env,
     settings: Settings,
-    raft: Arc<Raft<Replica>>,
+    raft: Arc<Raft<Applier>>,
     replica: Replica,
     liveness: Mutex<Liveness>,
     /// As the last leader saw it.
@@ -134,8 +126,9 @@ impl LedgerService {
         let folder = disk.clone();
         let held = env.blocking(move || levels::read_hold(&*folder)).await?;
         replica.report(|report| report.version = cairn_core::Build::VERSION.into());
-        replica.report(|report| report.support = crate::level::Support { newest: newest_level, held });
-        let raft = Raft::start(env.clone(), raft_settings, disk.clone(), replica.clone(), router).await?;
+        replica.report(|report| report.support = cairn_ledger::level::Support { newest: newest_level, held });
+        let raft =
+            Raft::start(env.clone(), raft_settings, disk.clone(), Applier(replica.clone()), router).await?;
         let (liveness, voters_down_since, caught_up, successor, has_successor) = Default::default();
         let service = Arc::new(Self {
             env,

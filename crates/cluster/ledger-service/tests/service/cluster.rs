@@ -8,8 +8,8 @@ use cairn_ledger::{
     Command, LedgerClient, NodeSpec, Outcome, Replica, Settings,
     messages::{GetStatus, Status},
     queries::ListHosts,
-    service::{self, LedgerService},
 };
+use cairn_ledger_service::{self as service, LedgerService};
 use cairn_world::{Drive, Process, World};
 use tokio::time::{sleep, timeout};
 
@@ -62,8 +62,9 @@ impl Cluster {
     pub async fn found_at(level: Level, world: World, count: u32, log_bytes: usize) -> Self {
         let settings = Settings { lease: LEASE, ..Settings::default() };
         let ids = || (1..=count).map(NodeId);
-        let ledger =
-            service::genesis(LedgerId(7), settings, ids().map(spec).collect()).unwrap().founded_at(level);
+        let ledger = cairn_ledger::genesis(LedgerId(7), settings, ids().map(spec).collect())
+            .unwrap()
+            .founded_at(level);
         let old_builds = ids().filter(|_| level < Level::NEWEST).collect();
         let admin = LedgerClient::new(world.start("admin", Principal::Admin).env(), seeds());
         let mut cluster = Self { world, nodes: Vec::new(), admin, old_builds, log_bytes };

@@ -6,9 +6,9 @@ use std::{
 };
 
 use cairn_core::{ErrorKind, Level, Principal, Result, error};
+use cairn_ledger::{Applied, Command, Link, Outcome, Proposal, policy};
 
-use super::LedgerService;
-use crate::{Applied, Command, Link, Outcome, Proposal, policy};
+use crate::LedgerService;
 
 /// With many writers at work, a few milliseconds more for each commit cost less than the processor time of many
 /// small batches. The spacing of batches grows from nothing to 10 ms between these two numbers of writers.
@@ -20,7 +20,7 @@ const MAX_DECISIONS: usize = 8;
 
 /// What the leader has proposed and not yet applied.
 #[derive(Default)]
-pub(super) struct UnderWay {
+pub(crate) struct UnderWay {
     opening: AtomicU64,
     /// Index servers are chosen for all ranges at once, so each choice must see the one before.
     choosing_servers: tokio::sync::Mutex<()>,
@@ -37,11 +37,11 @@ impl Drop for Opening<'_> {
 
 impl LedgerService {
     /// The inner result is the ledger's verdict.
-    pub(super) async fn propose(&self, by: Principal, command: Command) -> Result<Result<Outcome>> {
+    pub(crate) async fn propose(&self, by: Principal, command: Command) -> Result<Result<Outcome>> {
         self.propose_linked(by, command, None).await
     }
 
-    pub(super) async fn propose_linked(
+    pub(crate) async fn propose_linked(
         &self,
         by: Principal,
         command: Command,

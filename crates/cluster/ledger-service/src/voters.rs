@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 
 use cairn_core::NodeId;
+use cairn_ledger::{ClusterMap, Node, NodeState, policy::domains::crowding};
 use cairn_raft::Members;
-
-use crate::{ClusterMap, Node, NodeState, policy::domains::crowding};
 
 /// How things stand.
 #[derive(Default)]

@@ -5,17 +5,16 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use cairn_core::{Principal, Result, error};
 use cairn_env::wire;
+use cairn_ledger::messages::{GetPart, Routed};
 use serde::Serialize;
 use tokio::time::Instant;
-
-use crate::messages::{GetPart, Routed};
 
 /// A reply that nobody has fetched from for this long is dropped. Its caller can ask again.
 const LIFE: Duration = Duration::from_secs(60);
 /// Past this the least recently used replies are dropped, though never the newest.
 const MAX_KEPT_BYTES: usize = 1 << 30;
 
-pub(super) struct LongReplies {
+pub(crate) struct LongReplies {
     part_bytes: usize,
     /// The least recently used first.
     kept: VecDeque<Kept>,

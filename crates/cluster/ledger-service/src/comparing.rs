@@ -5,17 +5,17 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{Position, Principal, Result, ensure, error};
 use cairn_env::{Endpoint, rpc};
-use futures::{StreamExt, stream::FuturesUnordered};
-use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
-
-use super::LedgerService;
-use crate::{
+use cairn_ledger::{
     Command,
     digests::{Digest, Verdict, divergence},
     leader_rpc,
     messages::{Routed, ToLeader},
 };
+use futures::{StreamExt, stream::FuturesUnordered};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::LedgerService;
 
 /// How soon a difference is reported when no node has anything to delete.
 const INTERVAL: Duration = Duration::from_secs(30);
@@ -29,25 +29,25 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Asks for the voters' digest at a mark at this position or later.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Compare(Position);
+pub(crate) struct Compare(Position);
 leader_rpc!(Compare, "ledger.compare", Nodes, Agreed);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Agreed {
+pub(crate) struct Agreed {
     position: Position,
     /// `None` if voters differ and no majority of them agrees. Then no replica can be trusted.
     digest: Option<Digest>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct GetDigest(Position);
+pub(crate) struct GetDigest(Position);
 rpc!(GetDigest, "ledger.digest", Nodes, Digest);
 
 /// The leader's last comparison, and when the next may begin. Its lock makes many requests share one mark.
-pub(super) type LastComparison = tokio::sync::Mutex<Option<(Agreed, Instant)>>;
+pub(crate) type LastComparison = tokio::sync::Mutex<Option<(Agreed, Instant)>>;
 
 impl LedgerService {
-    pub(super) async fn keep_comparing(self: Arc<Self>) {
+    pub(crate) async fn keep_comparing(self: Arc<Self>) {
         self.caught_up().await;
         let digests = self.replica.digests();
         let mut wanted = digests.wanted.subscribe();
@@ -96,7 +96,7 @@ impl LedgerService {
     }
 
     /// Refuses a command that was planned on this replica or the peer's, if either is known to differ.
-    pub(super) fn check_no_divergence(&self, peer: Principal) -> Result<()> {
+    pub(crate) fn check_no_divergence(&self, peer: Principal) -> Result<()> {
         let peer_differs = matches!(peer, Principal::Node(node)
             if self.liveness.lock().last_report(node).is_some_and(|report| report.differs));
         if peer_differs || self.replica.differs() { Err(divergence()) } else { Ok(()) }
@@ -109,11 +109,11 @@ impl LedgerService {
         Ok(self.env.blocking(move || mark.digest()).await)
     }
 
-    pub(super) async fn get_digest(self: Arc<Self>, _: Principal, request: GetDigest) -> Result<Digest> {
+    pub(crate) async fn get_digest(self: Arc<Self>, _: Principal, request: GetDigest) -> Result<Digest> {
         self.digest_at(request.0).await
     }
 
-    pub(super) async fn compare(self: Arc<Self>, _: Principal, Compare(from): Compare) -> Result<Agreed> {
+    pub(crate) async fn compare(self: Arc<Self>, _: Principal, Compare(from): Compare) -> Result<Agreed> {
         let mut last = self.last_comparison.lock().await;
         match *last {
             Some((agreed, _)) if agreed.position >= from => return Ok(agreed),

@@ -4,18 +4,18 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{NodeId, Principal, WriterId};
 use cairn_env::Endpoint;
+use cairn_ledger::{ClusterMap, Command, level::Patience, messages::WhoLeads, policy};
 use cairn_raft::Members;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{LedgerService, liveness::Liveness, voters};
-use crate::{ClusterMap, Command, level::Patience, messages::WhoLeads, policy};
+use crate::{LedgerService, liveness::Liveness, voters};
 
 const ROUND: Duration = Duration::from_millis(50);
 /// A leader that hears from no quorum for this long may have missed heartbeats that were sent in time.
 const QUORUM_PATIENCE: Duration = Duration::from_millis(500);
 /// A node that is silent for this long is called. It is down if that fails, or takes as long again.
-pub(super) const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(650);
+pub(crate) const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(650);
 /// A node that answers calls but doesn't report, because it can't catch up, is down after this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 const GREETING_PAUSE: Duration = Duration::from_secs(1);
@@ -41,7 +41,7 @@ enum Chore {
 }
 
 impl LedgerService {
-    pub(super) async fn keep_supervising(self: Arc<Self>) {
+    pub(crate) async fn keep_supervising(self: Arc<Self>) {
         loop {
             let term = self.status().leading;
             let liveness = Liveness::after(&self.overdue.lock(), self.replica.read().settings());
@@ -165,7 +165,7 @@ impl LedgerService {
     }
 
     /// Every node keeps this record, since seating a new voter takes an election, and so may change the leader.
-    pub(super) fn note_down_voters(&self) {
+    pub(crate) fn note_down_voters(&self) {
         let voters = self.status().voters;
         let ledger = self.replica.read();
         let down = voters.nodes().filter(|&node| ledger.map().node(node).is_some_and(|node| !node.up));
@@ -174,7 +174,7 @@ impl LedgerService {
     }
 
     /// Whom the nodes of `map` should have as voters, given those that they have.
-    pub(super) fn wanted_voters(&self, map: &ClusterMap, seated: &Members) -> Members {
+    pub(crate) fn wanted_voters(&self, map: &ClusterMap, seated: &Members) -> Members {
         let voters = seated.keys().copied().collect();
         let mut absent = self.voters_down_since.lock().clone();
         absent.retain(|_, since| since.elapsed() > self.settings.voter_patience);

@@ -2,22 +2,23 @@
 
 use bytes::Bytes;
 use cairn_core::{Level, Position, Result};
+use cairn_ledger::{Applied, Command, Ledger, Proposal, Replica};
 use cairn_raft::{Index, Machine};
 
-use crate::{Applied, Command, Ledger, Proposal, Replica};
+pub struct Applier(pub Replica);
 
-impl Machine for Replica {
+impl Machine for Applier {
     type Output = Result<Applied>;
 
     fn apply(&self, commands: &[(Index, Bytes)], through: Index) -> Result<Vec<Self::Output>> {
         let decode = |(index, bytes): &(Index, Bytes)| Ok((Position(*index), Proposal::decode(bytes)?));
         let proposals: Vec<(Position, Proposal)> = commands.iter().map(decode).collect::<Result<_>>()?;
-        Ok(self.advance(|ledger| {
+        Ok(self.0.advance(|ledger| {
             let apply = |(at, proposal): (Position, Proposal)| {
                 let is_mark = proposal.command == Command::MARK;
                 let applied = ledger.apply_briefly(at, proposal);
                 if is_mark {
-                    self.digests().keep(ledger);
+                    self.0.digests().keep(ledger);
                 }
                 applied
             };
@@ -37,13 +38,13 @@ impl Machine for Replica {
 
     fn save(&self) -> (Index, Bytes) {
         // Encoding takes far longer than cloning, and commits wait for the guard.
-        let ledger = self.read().clone();
+        let ledger = self.0.read().clone();
         (ledger.position().0, ledger.encode().into())
     }
 
     fn restore(&self, state: &[u8]) -> Result<()> {
         let newer = Ledger::decode(state)?;
-        self.advance(|ledger| std::mem::replace(ledger, newer));
+        self.0.advance(|ledger| std::mem::replace(ledger, newer));
         Ok(())
     }
 }

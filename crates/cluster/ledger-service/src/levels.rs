@@ -1,21 +1,21 @@
-//! A node's part in raising the format level. [`crate::level`] has the rule.
+//! A node's part in raising the format level. [`cairn_ledger::level`] has the rule.
 
 use std::sync::Arc;
 
 use cairn_core::{Build, Context, ErrorKind, Level, Principal, Result, ensure, envelope::Envelope};
 use cairn_env::Disk;
-
-use super::{LedgerService, supervision::SUSPICIOUS_SILENCE};
-use crate::{
+use cairn_ledger::{
     Command, Host, Ledger,
     level::{self, GetLevels, Hold, Levels, Patience, Raise},
 };
+
+use crate::{LedgerService, supervision::SUSPICIOUS_SILENCE};
 
 const HOLD_FILE: &str = "held-level";
 const HOLD: Envelope = Envelope { name: "note of a held level", magic: *b"CRLH", version: 1 };
 
 /// A damaged note holds every level, because a rise can't be undone.
-pub(super) fn read_hold(disk: &dyn Disk) -> Result<Option<Level>> {
+pub(crate) fn read_hold(disk: &dyn Disk) -> Result<Option<Level>> {
     match disk.read(HOLD_FILE)?.map(|note| HOLD.decode(&note)).transpose() {
         Err(error) if error.is(ErrorKind::Corrupt) => Ok(Some(Level(u8::MAX))),
         read => read,
@@ -23,7 +23,7 @@ pub(super) fn read_hold(disk: &dyn Disk) -> Result<Option<Level>> {
 }
 
 impl LedgerService {
-    pub(super) async fn get_levels(self: Arc<Self>, _: Principal, _: GetLevels) -> Result<Levels> {
+    pub(crate) async fn get_levels(self: Arc<Self>, _: Principal, _: GetLevels) -> Result<Levels> {
         self.replayed().await;
         let support = self.replica.report(|report| report.support);
         let ledger = self.replica.read();
@@ -32,7 +32,7 @@ impl LedgerService {
         Ok(Levels { level: map.level, client_level: map.client_level, support, members })
     }
 
-    pub(super) async fn hold(self: Arc<Self>, _: Principal, Hold(held): Hold) -> Result<()> {
+    pub(crate) async fn hold(self: Arc<Self>, _: Principal, Hold(held): Hold) -> Result<()> {
         ensure!(
             held != Some(Level::FIRST),
             Invalid,
@@ -52,7 +52,7 @@ impl LedgerService {
         self.env.blocking(save).await.context(|| "saving the hold on the level")
     }
 
-    pub(super) async fn raise(self: Arc<Self>, peer: Principal, Raise { clients }: Raise) -> Result<()> {
+    pub(crate) async fn raise(self: Arc<Self>, peer: Principal, Raise { clients }: Raise) -> Result<()> {
         let patience = if clients { Patience::NodesThatAreUpAndNoHost } else { Patience::NodesThatAreUp };
         // A new leader has yet to hear from the others, or to find that they are down.
         while !self.has_heard_from_all_that_are_up() {
@@ -67,7 +67,7 @@ impl LedgerService {
     }
 
     /// A leader leaves level 1 before it does anything else. A ledger that halts stays there, and takes few commands.
-    pub(super) fn check_level_allows(&self, command: &Command) -> Result<()> {
+    pub(crate) fn check_level_allows(&self, command: &Command) -> Result<()> {
         let ledger = self.replica.read();
         let is_exempt = ledger.is_halted() || matches!(command, Command::RaiseLevel { .. } | Command::Halt);
         ensure!(
@@ -79,7 +79,7 @@ impl LedgerService {
     }
 
     /// Records what a host runs, if that is news. It costs one commit for each upgrade of each host.
-    pub(super) async fn note_build(&self, peer: Principal, build: Build) -> Result<()> {
+    pub(crate) async fn note_build(&self, peer: Principal, build: Build) -> Result<()> {
         let is_news = {
             let ledger = self.replica.read();
             let is_other = |host: &Host| host.build.as_ref() != Some(&build);
@@ -99,7 +99,7 @@ impl LedgerService {
     }
 
     /// A report counts only while it is fresh, since the node may have gone back to an older build.
-    pub(super) fn next_level(&self, ledger: &Ledger, patience: Patience) -> Option<Command> {
+    pub(crate) fn next_level(&self, ledger: &Ledger, patience: Patience) -> Option<Command> {
         let liveness = self.liveness.lock();
         level::next(ledger, |node| liveness.report(node, SUSPICIOUS_SILENCE), patience)
     }

@@ -3,8 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cairn_core::{NodeId, WriterId};
-
-use crate::{Ledger, Settings, messages::NodeReport};
+use cairn_ledger::{Ledger, Settings, messages::NodeReport};
 
 /// After the leader was out of touch or has changed, every writer has this many heartbeats' time to be heard.
 const HEARTBEATS_OF_GRACE: u32 = 3;

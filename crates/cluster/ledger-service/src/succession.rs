@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use cairn_core::{Context, LedgerId, NodeId, Principal, Result, ensure};
 use cairn_env::{Disk, Endpoint, rpc};
+use cairn_ledger::{Ledger, messages::Succeed};
 use serde::{Deserialize, Serialize};
 
-use super::LedgerService;
-use crate::{Ledger, messages::Succeed};
+use crate::LedgerService;
 
 /// The first state of the ledger that this node is to join when it next starts.
 const SUCCESSOR_FILE: &str = "successor";
@@ -16,7 +16,7 @@ const SUCCESSOR_FILE: &str = "successor";
 /// The leader's call to a member that is down. That node may know no live address, or still serve a ledger that
 /// has been succeeded.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Greet {
+pub(crate) struct Greet {
     ledger: LedgerId,
     leader: Endpoint,
     predecessors: BTreeSet<LedgerId>,
@@ -25,7 +25,7 @@ rpc!(Greet, "ledger.greet", Nodes, ());
 
 /// The pieces of a successor's first state that have come so far.
 #[derive(Default)]
-pub(super) struct Arriving {
+pub(crate) struct Arriving {
     ledger: LedgerId,
     state: Vec<u8>,
 }
@@ -46,9 +46,9 @@ impl Arriving {
 }
 
 /// Call it before Raft opens the folder. A crash at any point leaves it to be done again.
-pub(super) fn take_up_successor(disk: Arc<dyn Disk>, node: NodeId) -> Result<()> {
+pub(crate) fn take_up_successor(disk: Arc<dyn Disk>, node: NodeId) -> Result<()> {
     if let Some(state) = disk.read(SUCCESSOR_FILE)? {
-        super::found(disk.clone(), &Ledger::decode(&state)?, node)?;
+        crate::found(disk.clone(), &Ledger::decode(&state)?, node)?;
         disk.remove(SUCCESSOR_FILE)?;
         disk.sync_dir()?;
     }
@@ -61,7 +61,7 @@ impl LedgerService {
         self.has_successor.subscribe().wait_for(|&has| has).await.expect("this service holds the sender");
     }
 
-    pub(super) async fn succeed(self: Arc<Self>, _: Principal, request: Succeed) -> Result<()> {
+    pub(crate) async fn succeed(self: Arc<Self>, _: Principal, request: Succeed) -> Result<()> {
         let Some(state) = self.arriving.lock().add(request)? else { return Ok(()) };
         let successor = Ledger::decode(&state)?;
         let (id, position) = {
@@ -82,13 +82,13 @@ impl LedgerService {
         Ok(())
     }
 
-    pub(super) fn greeting(&self) -> Greet {
+    pub(crate) fn greeting(&self) -> Greet {
         let leader = Endpoint { address: self.settings.address.clone(), node: Some(self.settings.node) };
         let ledger = self.replica.read();
         Greet { ledger: ledger.id(), leader, predecessors: ledger.lineage().predecessors.clone() }
     }
 
-    pub(super) async fn greet(self: Arc<Self>, _: Principal, greeting: Greet) -> Result<()> {
+    pub(crate) async fn greet(self: Arc<Self>, _: Principal, greeting: Greet) -> Result<()> {
         let ours = self.replica.read().id();
         if greeting.predecessors.contains(&ours) && self.successor.set(greeting.ledger).is_ok() {
             tracing::error!(ledger = %ours, "this node's ledger has been replaced; see `cairn recover --help`");

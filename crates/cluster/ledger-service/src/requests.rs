@@ -1,14 +1,10 @@
-//! The handlers of [`crate::messages`] and [`crate::queries`].
+//! The handlers of [`cairn_ledger::messages`] and [`cairn_ledger::queries`].
 
 use std::{sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, Position, Principal, Result, Timestamp, ensure, error};
 use cairn_env::Router;
-use futures::future::join_all;
-use tokio::time::{Instant, timeout};
-
-use super::{LedgerService, long_replies::LongReplies, supervision::SUSPICIOUS_SILENCE};
-use crate::{
+use cairn_ledger::{
     Command, Role,
     fleet::{GetFleet, GetSeries, ListJobs},
     messages::{
@@ -21,17 +17,21 @@ use crate::{
     },
     waits::Purpose,
 };
+use futures::future::join_all;
+use tokio::time::{Instant, timeout};
+
+use crate::{LedgerService, long_replies::LongReplies, supervision::SUSPICIOUS_SILENCE};
 
 /// How long a request waits at a node that knows no leader, or is about to lead. Most elections end sooner.
 const ELECTION_WAIT: Duration = Duration::from_millis(200);
 /// How long a new backup waits for the salvage of the one that it supersedes, once that is evicted.
 const SALVAGE_WAIT: Duration = Duration::from_secs(5);
 /// The status shows no report for a node that has been silent for this long.
-pub(super) const REPORT_LIFE: Duration = SUSPICIOUS_SILENCE.saturating_mul(2);
+pub(crate) const REPORT_LIFE: Duration = SUSPICIOUS_SILENCE.saturating_mul(2);
 const SUPERSEDE_POLL: Duration = Duration::from_millis(50);
 
 impl LedgerService {
-    pub(super) fn route(self: &Arc<Self>, router: &mut Router) {
+    pub(crate) fn route(self: &Arc<Self>, router: &mut Router) {
         router.on(self, |service, _, WhoLeads| std::future::ready(Ok(service.leader())));
         router.on(self, |service, _, GetReport| {
             std::future::ready(Ok(service.replica.report(|report| report.clone())))
@@ -144,7 +144,7 @@ impl LedgerService {
         {
             self.replica.read().check_not_adopting()?;
         }
-        let is_raise = matches!(request.command, crate::Command::RaiseLevel { .. });
+        let is_raise = matches!(request.command, cairn_ledger::Command::RaiseLevel { .. });
         ensure!(
             !is_raise,
             Denied,
@@ -154,7 +154,7 @@ impl LedgerService {
             self.check_no_divergence(peer)?;
         }
         self.note_build(peer, request.build).await?;
-        let is_second_mark = matches!(request.command, crate::Command::Mark { .. });
+        let is_second_mark = matches!(request.command, cairn_ledger::Command::Mark { .. });
         let outcome = self.propose_linked(peer, request.command, request.link).await?;
         if is_second_mark && outcome.is_ok() {
             // Every node deletes what this replica's view leaves out.
@@ -209,7 +209,7 @@ impl LedgerService {
         let deadline = Instant::now() + notice + SALVAGE_WAIT;
         while Instant::now() < deadline {
             ensure!(self.status().leading.is_some(), Unavailable, "the ledger's leader has changed");
-            let is_over = |ledger: &crate::Ledger| {
+            let is_over = |ledger: &cairn_ledger::Ledger| {
                 let mut unsettled = writers.iter().filter_map(|&id| ledger.writer(id));
                 unsettled.all(|writer| writer.closed.is_none() && !self.liveness.lock().is_doubted(writer.id))
             };
@@ -235,7 +235,7 @@ impl LedgerService {
         let mut status = self.status_as_reported();
         // "Healthy" tells an operator that the next disk may go, so it mustn't rest on a dead process's last report.
         if status.is_healthy() {
-            let ask = async |node: &crate::Node| {
+            let ask = async |node: &cairn_ledger::Node| {
                 let report = timeout(REPORT_LIFE, self.env.call(&node.endpoint(), &GetReport)).await;
                 Some((node.id, report.ok()?.ok()?))
             };
@@ -258,7 +258,8 @@ impl LedgerService {
         let mut summary = Summary::of(&ledger);
         summary.collecting |= self.replica.is_collecting();
         let liveness = self.liveness.lock();
-        let latest = |node: &crate::Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?.clone()));
+        let latest =
+            |node: &cairn_ledger::Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?.clone()));
         let reports = ledger.map().members().filter_map(latest).collect();
         let (map, growth) = (ledger.map().clone(), ledger.growth().bytes_per_day());
         Status { summary, map, leader: self.settings.node, voters, is_seated, reports, growth }

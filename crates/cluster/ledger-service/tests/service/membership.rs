@@ -4,8 +4,8 @@ use cairn_core::{ErrorKind, LedgerId, NodeId, WriterId};
 use cairn_ledger::{
     Command, Ledger, NodeSpec, Settings,
     messages::{GetStatus, Routed, Status, Succeed, ToLeader},
-    service,
 };
+use cairn_ledger_service as service;
 use tokio::time::sleep;
 
 use crate::{
@@ -153,7 +153,8 @@ fn nodes_and_clients_of_another_ledger_are_refused() {
     for_each_seed(5, async |world| {
         let mut cluster = Cluster::found(world, 5).await;
         let other =
-            service::genesis(LedgerId(8), Settings::default(), cluster.ids().map(spec).collect()).unwrap();
+            cairn_ledger::genesis(LedgerId(8), Settings::default(), cluster.ids().map(spec).collect())
+                .unwrap();
         let stray = NodeId(5);
         cluster.node(stray).process.crash();
         service::found(cluster.node(stray).drive.mount(), &other, stray).unwrap();

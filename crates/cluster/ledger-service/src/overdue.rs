@@ -10,14 +10,14 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{LedgerService, liveness::Overdue};
+use crate::{LedgerService, liveness::Overdue};
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct NoteOverdue(Overdue);
+pub(crate) struct NoteOverdue(Overdue);
 rpc!(NoteOverdue, "ledger.note_overdue", Nodes, ());
 
 impl LedgerService {
-    pub(super) async fn keep_sharing_overdue(&self) {
+    pub(crate) async fn keep_sharing_overdue(&self) {
         loop {
             let (voters, settings) = (self.status().voters, self.replica.read().settings().clone());
             let note = NoteOverdue(self.liveness.lock().overdue(&settings));
@@ -31,7 +31,7 @@ impl LedgerService {
         }
     }
 
-    pub(super) async fn note_overdue(self: Arc<Self>, _: Principal, note: NoteOverdue) -> Result<()> {
+    pub(crate) async fn note_overdue(self: Arc<Self>, _: Principal, note: NoteOverdue) -> Result<()> {
         *self.overdue.lock() = note.0;
         Ok(())
     }
