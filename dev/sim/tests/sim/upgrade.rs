@@ -1,10 +1,14 @@
 //! Power cuts at each write of an upgrade, on the disks that the first release left in the fixture `racks`.
 
 use std::{
-    fs,
+    fs, iter,
     path::Path,
     process::Command,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
     time::Duration,
 };
 
@@ -19,6 +23,7 @@ use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
 const NODES: u32 = 9;
+const MOST_THREADS: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(600);
 
 struct Fixture {
@@ -168,21 +173,17 @@ fn copy(folder: &Path, disk: &dyn Disk) {
     }
 }
 
-fn cut_every(stride: usize) {
-    let fixture = Fixture::unpack();
-    // The first node is a voter, so it writes the ledger as well as its shelf.
-    let cuts = (0..).step_by(stride).take_while(|&changes| fixture.upgrade_with_cut(1, changes)).count();
-    println!("{cuts} power cuts");
-    assert!(cuts * stride > 100);
-}
-
 #[test]
-fn power_cuts_during_the_upgrade_lose_nothing() {
-    cut_every(37);
-}
-
-#[test]
-#[ignore = "takes minutes"]
 fn a_power_cut_at_any_write_of_the_upgrade_loses_nothing() {
-    cut_every(1);
+    let (fixture, next) = (Fixture::unpack(), AtomicUsize::new(0));
+    // The first node is a voter, so it writes the ledger as well as its shelf.
+    let cut_next = || fixture.upgrade_with_cut(1, next.fetch_add(1, Relaxed));
+    let cuts: usize = thread::scope(|scope| {
+        let cut_all = || iter::repeat_with(cut_next).take_while(|&was_cut| was_cut).count();
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
+        let threads: Vec<_> = (0..threads).map(|_| scope.spawn(cut_all)).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a cut lost something")).sum()
+    });
+    println!("{cuts} power cuts");
+    assert!(cuts > 100);
 }

@@ -1,4 +1,4 @@
-//! Clusters that the first release wrote. `tests/fixtures/make-level1.py` makes them, and says what each has been through.
+//! Clusters that released builds wrote. The scripts in `tests/fixtures` make them, and say what each has been through.
 
 use std::{collections::BTreeMap, fs, net::UdpSocket, path::PathBuf, process::Command};
 
@@ -28,8 +28,15 @@ impl Released {
         let mut cluster = crate::start(ClusterSpec::nodes(1))?;
         cluster.kill_all()?;
         fs::remove_dir_all(cluster.path("cluster"))?;
-        let archive = format!("{}/tests/fixtures/level1-{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        let archive = format!("{}/tests/fixtures/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         Process::run(Command::new("tar").args(["-xpf", &archive, "-C"]).arg(cluster.path("")))?.ok()?;
+        // A node's disks are named by their whole paths.
+        for node in fs::read_dir(cluster.path("cluster"))? {
+            let path = node?.path().join("node.toml");
+            if let Ok(settings) = fs::read_to_string(&path) {
+                fs::write(path, settings.replace("FIXTURE/", crate::text(&cluster.path(""))))?;
+            }
+        }
         let first: toml::Table = fs::read_to_string(cluster.path("cluster/node1/node.toml"))?.parse()?;
         let address = first["address"].as_str().unwrap_or_default();
         let _turn = wait_for(address, || Ok(UdpSocket::bind(address).ok()))?;
@@ -72,10 +79,14 @@ impl Released {
         let snapshot = self.host.snapshot(&fresh)?;
         admin.run(&["forget", &old.id])?.ok()?;
         admin.run(&["gc", "--grace", "0s"])?.ok()?;
-        admin.wait_healthy()?;
+        let members = admin.wait_healthy()?["nodes"].as_array().cloned().unwrap_or_default();
         self.cluster.kill_all()?;
         // A node whose drain has ended is switched off.
-        let _ = fs::remove_dir_all(self.cluster.path("cluster/node9"));
+        for node in 0..self.cluster.node_count() {
+            if !members.iter().any(|member| member["name"] == self.cluster.node_name(node)) {
+                fs::remove_dir_all(self.cluster.node_dir(node))?;
+            }
+        }
         self.cluster.reopen()?;
         admin.run(&["check", "--read-data"])?.ok()?;
         self.host.expect_restores(&snapshot, &fresh)?;
@@ -85,7 +96,7 @@ impl Released {
 
 #[test]
 fn racks_keep_their_data_and_their_loss_and_finish_a_drain_and_a_salvage() -> Result<()> {
-    let mut released = Released::open("racks")?;
+    let mut released = Released::open("level1-racks")?;
     released.expect_restores(&[])?;
     let status = released.cluster.admin().wait_for_status("the salvage and the drain", |status| {
         status["unsettled_writers"] == 0 && status["nodes"].as_array().is_some_and(|nodes| nodes.len() == 8)
@@ -96,7 +107,7 @@ fn racks_keep_their_data_and_their_loss_and_finish_a_drain_and_a_salvage() -> Re
 
 #[test]
 fn a_recovered_cluster_keeps_its_large_shards_and_shows_its_new_level_and_versions() -> Result<()> {
-    let mut released = Released::open("recovered")?;
+    let mut released = Released::open("level1-recovered")?;
     released.expect_restores(&[])?;
     let admin = released.cluster.admin().clone();
     admin.wait_for_status("both levels to rise", |status| {
@@ -111,9 +122,22 @@ fn a_recovered_cluster_keeps_its_large_shards_and_shows_its_new_level_and_versio
 
 #[test]
 fn a_halted_ledger_stays_halted_and_is_recovered_with_the_same_ids() -> Result<()> {
-    let mut released = Released::open("halted")?;
+    let mut released = Released::open("level1-halted")?;
     assert_eq!(released.cluster.admin().json(&["status"])?["halted"], true);
     released.cluster.admin().run(&["recover", "--yes"])?.ok()?;
     released.expect_restores(&[])?;
     released.expect_lives_on("only")
+}
+
+#[test]
+fn many_disks_keep_their_patches_amendments_and_private_files_and_finish_a_move() -> Result<()> {
+    let mut released = Released::open("level2-moving")?;
+    released.expect_restores(&[])?;
+    released.cluster.admin().wait_for_status("the salvage, the drain and the new level", |status| {
+        status["unsettled_writers"] == 0
+            && status["nodes"].as_array().is_some_and(|nodes| nodes.len() == 4)
+            && status["client_level"] == cairn_core::Level::NEWEST.0
+    })?;
+    // The later nights' patches and amendments rest on this one's chunks.
+    released.expect_lives_on("night0")
 }

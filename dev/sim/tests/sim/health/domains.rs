@@ -68,7 +68,7 @@ fn rack(number: usize) -> [u32; 3] {
 /// has a crowded group of its own.
 #[test]
 fn whatever_was_stored_before_or_during_an_outage_of_one_rack_survives_the_loss_of_another_once_healthy() {
-    each_seed(10, async |world| {
+    each_seed(30, async |world| {
         let cluster = TestCluster::start(&world, nine_in_three_racks()).await;
         sleep(ms(5000)).await;
         let (host, away) = (cluster.enrol("web1").await, world.dice().below(3));
@@ -94,7 +94,7 @@ fn whatever_was_stored_before_or_during_an_outage_of_one_rack_survives_the_loss_
 
 #[test]
 fn data_that_was_written_while_a_rack_was_full_is_not_called_healthy_until_it_is_spread() {
-    each_seed(1, async |world| {
+    each_seed(3, async |world| {
         let (mut blueprint, is_full) = (nine_in_three_racks(), Arc::new(Mutex::new(true)));
         let (place, still_full) = (blueprint.configure.clone(), is_full.clone());
         blueprint.configure = Arc::new(move |config| {

@@ -35,7 +35,7 @@ async fn until_removed(cluster: &TestCluster, nodes: &[NodeId]) {
 
 #[test]
 fn once_the_dead_are_given_up_the_next_backup_heals_the_old_snapshot_too() {
-    each_seed(8, async |world| {
+    each_seed(20, async |world| {
         let tree = Tree::of(0..20);
         let (cluster, host) = backed_up(&world, &tree).await;
         let (old, dead) =
@@ -58,7 +58,7 @@ fn once_the_dead_are_given_up_the_next_backup_heals_the_old_snapshot_too() {
 
 #[test]
 fn a_machine_that_was_given_up_brings_back_what_was_lost_and_then_leaves() {
-    each_seed(8, async |world| {
+    each_seed(20, async |world| {
         let tree = Tree::of(0..20);
         let (cluster, host) = backed_up(&world, &tree).await;
         let (old, dead) =
@@ -114,7 +114,7 @@ fn collection_says_soon_that_it_needs_nodes_that_are_down() {
 
 #[test]
 fn a_drain_ends_while_a_backup_waits_for_its_source_and_that_backup_keeps_its_redundancy() {
-    each_seed(8, async |world| {
+    each_seed(30, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(7)).await;
         let (host, tree) = (cluster.enrol("stuck").await, Tree::of(0..12));
         let slow = Backup {
