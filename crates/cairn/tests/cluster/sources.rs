@@ -32,11 +32,13 @@ fn a_nodes_shards_and_every_cache_are_left_out() -> Result<()> {
     let (host, source) = (cluster.host("web")?, cluster.path("source"));
     write(&source.join("volumes/file"), &noise(1, 100_000))?;
     host.backup(&source)?;
-    cluster.host("other")?.backup(&source)?;
+    let other = cluster.host("other")?;
+    other.backup(&source)?;
+    assert!(other.cache.starts_with(cluster.path("")));
     host.run(&["backup", text(&cluster.path(""))])?;
     let listed = String::from_utf8(host.command(&["ls", "latest"]).output()?.stdout)?;
     assert!(listed.contains("source/volumes/file") && listed.contains("/label"), "{listed}");
-    assert!(!listed.contains(".volume") && !listed.contains("cairn-backup-cache"), "{listed}");
+    assert!(!listed.contains(".volume") && !listed.contains(&format!("{}/", text(&other.cache))), "{listed}");
     Ok(())
 }
 

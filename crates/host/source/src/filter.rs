@@ -36,7 +36,9 @@ pub fn is_cairns_own(directory: BorrowedFd, name: &[u8], file_type: FileType) ->
             begins_with(directory, b"label", b"CDSK")
         }
         (FileType::Directory, _) => name == CACHE_FOLDER_NAME.as_bytes(),
-        (FileType::RegularFile, _) => name.starts_with(b"nodes-") && begins_with(directory, name, b"CRNK"),
+        // These notes of the cluster lie beside a cache's folder.
+        (FileType::RegularFile, _) if name.starts_with(b"nodes-") => begins_with(directory, name, b"CRNK"),
+        (FileType::RegularFile, _) if name.starts_with(b"ledger-") => begins_with(directory, name, b"CRNE"),
         _ => false,
     }
 }

@@ -140,3 +140,19 @@ fn a_device_is_read_past_its_page_cache() {
     assert!(outcome.unwrap().flaws.is_empty());
     assert!(rig.host.content(&rig.host.entry(&device)) == noise(2, 1_000_448));
 }
+
+/// The kernel tells such a user that every page is cached, which would rule a direct write out.
+#[test]
+fn a_user_who_may_only_read_a_new_file_gives_it_no_stamp() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let Some(mut rig) = rig_on("ext4") else { return };
+    rig.run("unmount; mount image $M; chmod 644 $M/file; rmdir $M/lost+found");
+    fs::set_permissions(&rig.host.cache, fs::Permissions::from_mode(0o777)).unwrap();
+    let as_nobody = || {
+        rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534)).unwrap();
+        assert!(rig.host.back_up().flaws.is_empty());
+    };
+    thread::scope(|scope| drop(scope.spawn(as_nobody)));
+    assert_eq!(rig.host.entry(&rig.host.path("file")).stamp, None);
+}

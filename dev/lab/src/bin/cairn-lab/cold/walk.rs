@@ -37,7 +37,9 @@ pub fn run(args: &Args) -> Result<()> {
     Process::run(Command::new("cp").arg("-a").arg(&args.tree).arg(source.path))?.ok()?;
     let mut tools = Vec::new();
     for (number, label) in args.selection.tools.iter().enumerate() {
-        let tool = args.selection.start(label, &root.path().join(number.to_string()))?;
+        let mut tool = args.selection.start(label, &root.path().join(number.to_string()))?;
+        // The disk is mounted anew only to empty the caches, which would otherwise count as a crash.
+        tool.trust_timestamps(true);
         tool.enrol(&[source.host])?;
         tool.backup(source, 0)?;
         tools.push((label, tool, Vec::new(), Default::default()));
