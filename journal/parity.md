@@ -33,3 +33,22 @@ With only `k` shards on nodes that are up, repair and collection go on unchecked
 copies a wrong *data* shard as it is, unless a reuse or a check has rejected the pack first.
 
 The simulation draws wrong parity after the storm, not in it: it spends redundancy unseen, and the storm may take any number of nodes down.
+
+## A forged copy after a loss
+
+The assessment took any other copy of a lost chunk for a survivor. If that copy was forged, the snapshot stayed whole, and every later backup
+inherited the chunk from it without a look. Even a host that did look took the index's word for its parent's chunks.
+
+| Option | Why not |
+|---|---|
+| A survivor counts only if it is newer than the lost copy | A forger can upload second, and collection reorders copies |
+| It counts only if the same host wrote it, or it came after the loss | Honest duplicates are common, and their snapshots would be called damaged for good. Collection would launder a forgery |
+| Every host looks again after any loss | One lost pack would cost the whole fleet a pass |
+
+Only a key can tell, so the assessment now names the snapshots that rely on such a survivor, and their hosts' next backups don't trust them as parents. Those
+read their sources again, compare digests, and upload a chunk whose copy is wrong, which heals the older snapshots too. Until then `status` doesn't count
+such a snapshot as damaged; `check --read-data` tells at once.
+
+The first version had every backup with a damaged parent download the copies that its cache didn't know. A test caught it: the cache has
+only 32,768 entries, so that is nearly all of a host. Only the first assessment of a loss distrusts, or the first host to heal a popular chunk
+would make all the others read everything. So a forgery that is planted *after* the loss still counts, until `check --read-data` finds it.

@@ -174,7 +174,7 @@ fn describe(redundancy: &Redundancy, space: &Space, outlook: &Outlook, hosts: Op
         line(
             "Lost",
             format!(
-                "{packs} packs, which no snapshot is known to need; run `cairn check`, and then `cairn gc`"
+                "{packs} packs, which no snapshot is known to need; run `cairn check --read-data`, and then `cairn gc`"
             ),
         );
     } else if summary.lost_packs > 0 {

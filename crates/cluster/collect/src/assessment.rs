@@ -5,7 +5,7 @@ mod blame;
 use std::time::Duration;
 
 use cairn_client::Cluster;
-use cairn_core::{Result, SnapshotId};
+use cairn_core::{Level, Result, SnapshotId};
 use cairn_ledger::{Command, Lease, Ledger, Replica, Role, View};
 use cairn_mark::{Coordinator, Enlistment};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -65,14 +65,34 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica) {
 }
 
 async fn assess(cluster: &Cluster, replica: &Replica, enlistment: &mut Enlistment) -> Result<()> {
+    let is_new_loss = {
+        let ledger = replica.read();
+        ledger.level() >= Level::THIRD && ledger.snapshots().assessed_loss() < ledger.snapshots().last_loss()
+    };
     let (lease, view, mut coordinator) = trace(cluster, replica, enlistment).await?;
     blame::find_missing(&mut coordinator, &view).await?;
     let damaged = blame::blame(&mut coordinator, &view).await?;
     if !damaged.is_empty() {
         tracing::error!(snapshots = damaged.len(), "snapshots lack chunks; `cairn check` names them");
     }
+    // This comes before the verdict, so that no backup takes such a snapshot for whole in between. Copies that arrive
+    // later are the healing backups' own, and distrusting those would have every host that shares them read everything.
+    let has_survivors = is_new_loss && blame::find_survivors(&mut coordinator, &view).await?;
+    drop(coordinator);
+    if has_survivors {
+        distrust_survivors(cluster, replica, enlistment).await?;
+    }
     cluster.ledger.submit(Command::Assess { loss: view.last_loss, damaged }).await?;
     cluster.env.step("collect.assessed").await;
+    lease.close().await
+}
+
+/// A node can't tell whether the copy that outlasted a loss is forged, so the hosts that need it must verify it. This
+/// takes a mark of its own, since the first one's hits include what is plainly missing.
+async fn distrust_survivors(cluster: &Cluster, replica: &Replica, enlistment: &mut Enlistment) -> Result<()> {
+    let (lease, view, mut coordinator) = trace(cluster, replica, enlistment).await?;
+    blame::find_survivors(&mut coordinator, &view).await?;
+    cluster.ledger.submit(Command::Distrust(blame::blame(&mut coordinator, &view).await?)).await?;
     lease.close().await
 }
 

@@ -142,8 +142,9 @@ pub struct Losses {
 impl Query for GetLosses {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Losses> {
         let snapshots = ledger.snapshots();
-        let wholeness =
-            |id| snapshots.get_kept(id).map_or(Wholeness::Damaged, |parent| snapshots.wholeness(parent));
+        let wholeness = |id| {
+            snapshots.get_kept(id).map_or(Wholeness::Damaged, |parent| snapshots.wholeness_as_parent(parent))
+        };
         let parent = self.parent.map_or(Wholeness::Whole, wholeness);
         Ok(Losses { last_loss: snapshots.last_loss(), packs: ledger.packs().lost().clone(), parent })
     }

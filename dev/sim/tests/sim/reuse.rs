@@ -104,3 +104,39 @@ fn a_copy_is_read_if_its_node_is_frozen_or_its_disk_hangs() {
         });
     }
 }
+
+#[test]
+fn after_a_loss_a_forged_copy_is_no_survivor_and_the_next_backup_replaces_it() {
+    for is_forged_first in [true, false] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (forger, tree) = (cluster.enrol("forger").await, Tree::of([8]));
+            let mut forgery = [sealed(&forger, 8)];
+            forgery[0].1[100] ^= 1;
+            let back_up = async || {
+                let backup = cairn_sim::Backup { verify_reuse: true, ..tree.clone().into() };
+                host.start_backup(backup).1.await.expect("nothing kills it")
+            };
+            if is_forged_first {
+                plant(cluster, &forger, &forgery).await?;
+            }
+            let good = plant(cluster, &host, &[sealed(&host, 8)]).await?;
+            let first = back_up().await?;
+            if !is_forged_first {
+                plant(cluster, &forger, &forgery).await?;
+            }
+            cluster.admin.ledger.submit(cairn_ledger::Command::Reject(vec![good])).await?;
+            crate::collection::damage::until_damaged_are(cluster, &[]).await;
+            cluster.collect().await?;
+            assert!(!cluster.ledger().packs().is_live(good));
+
+            assert!(host.restore(first, &tree).await.is_err());
+            let (_process, connection) = host.connect();
+            let source = cluster.ledger().snapshots().get(first).expect("it is listed").record.source;
+            let session = Session::open(&connection, host.keys, Options::new(source)).await?;
+            assert_eq!(session.holds(&[Tree::file(&host.keys, 8).reference]).await?, [false]);
+            session.abandon().await?;
+            host.restore(back_up().await?, &tree).await?;
+            host.restore(first, &tree).await
+        });
+    }
+}

@@ -1,9 +1,15 @@
 //! The climb back up from missing chunks to the snapshots that need them. Like the walk down, it costs in
 //! proportion to distinct chunks.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
-use cairn_core::{Result, SnapshotId};
+use cairn_core::{Entry, Result, SnapshotId};
 use cairn_env::sorter::Sorter;
 use cairn_ledger::View;
 use cairn_mark::{
@@ -65,13 +71,19 @@ impl Job for Assessment {
 }
 
 pub fn steps() -> Steps<Assessment> {
-    Steps::default().with::<FindMissing>().with::<Climb>().with::<WhichHit>()
+    Steps::default().with::<FindMissing>().with::<FindSurvivors>().with::<Climb>().with::<WhichHit>()
 }
 
 /// Counts every marked chunk that is only in lost packs, or in none, as a hit.
 pub async fn find_missing(coordinator: &mut Coordinator<Assessment>, view: &View) -> Result<()> {
     let join = Join { view: Arc::new(view.clone()), stretches: coordinator.stretches(), budget: ENDLESS };
     coordinator.perform(&FindMissing(join)).await.map(drop)
+}
+
+/// Counts every marked chunk that has a copy in a lost pack and one elsewhere as a hit. Says whether there was any.
+pub async fn find_survivors(coordinator: &mut Coordinator<Assessment>, view: &View) -> Result<bool> {
+    let join = Join { view: Arc::new(view.clone()), stretches: coordinator.stretches(), budget: ENDLESS };
+    Ok(coordinator.perform(&FindSurvivors(join)).await?.contains(&true))
 }
 
 /// The view's snapshots that reach a hit, which every unreadable tree is.
@@ -101,6 +113,31 @@ impl Step<Assessment> for FindMissing {
             share.job.hits.arrived.lock().add(&missing)
         };
         self.0.for_each_slice(&share, find).await.map(drop)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FindSurvivors(Join);
+
+impl Step<Assessment> for FindSurvivors {
+    const NAME: &'static str = "find surviving copies";
+    type Report = bool;
+
+    async fn run(self, share: Arc<Share<Assessment>>) -> Result<bool> {
+        share.compute(Share::absorb_new_marks).await?;
+        let (view, any) = (self.0.view.clone(), Arc::new(AtomicBool::new(false)));
+        let found = any.clone();
+        let find = move |share: &Share<Assessment>, slice: Slice, _: &mut [_]| {
+            let is_lost = |entry: &Entry| view.packs.lost().contains(&entry.place.pack.id);
+            let marks = slice.marks_in(&share.marks.read())?;
+            let survivors = slice.chunks(&marks).filter(|(copies, is_marked)| {
+                *is_marked && copies.iter().any(is_lost) && !copies.iter().all(is_lost)
+            });
+            let survivors: Vec<u64> = survivors.map(|(copies, _)| copies[0].chunk.prefix()).collect();
+            found.fetch_or(!survivors.is_empty(), Relaxed);
+            share.job.hits.arrived.lock().add(&survivors)
+        };
+        self.0.for_each_slice(&share, find).await.map(|_| any.load(Relaxed))
     }
 }
 

@@ -220,6 +220,9 @@ pub enum Command {
         packs: Vec<ObjectId>,
         seen: Timestamp,
     },
+    /// Rule 18: these snapshots need chunks of which one copy was lost, and no node can tell whether the others are forged.
+    /// Their hosts' next backups verify every chunk again, unless they were checked against the last loss.
+    Distrust(Vec<SnapshotId>),
 }
 
 impl Command {
@@ -322,6 +325,9 @@ pub struct Opened {
 pub struct Parent {
     pub snapshot: Snapshot,
     pub wholeness: Wholeness,
+    /// Some chunk of it is left only in copies that this host has never verified, and the index can't say which.
+    #[serde(default)]
+    pub is_distrusted: bool,
 }
 
 /// The ledger at one position. Its segments stay readable while the writer that asked stays open.

@@ -199,6 +199,7 @@ impl Ledger {
             Command::Recoded(code) => self.end_recoding(code),
             Command::Dissolve(groups) => self.dissolve(&groups),
             Command::NoteStored(bytes) => self.growth.note(time, bytes),
+            Command::Distrust(snapshots) => self.snapshots.distrust(snapshots),
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }

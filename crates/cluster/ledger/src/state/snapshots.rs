@@ -61,6 +61,9 @@ pub struct Snapshots {
     last_loss: Epoch,
     assessed_loss: Epoch,
     damaged: BTreeSet<SnapshotId>,
+    /// Snapshots that are whole unless a host has forged a copy. They stay so after the lost packs have been retired.
+    #[serde(default)]
+    distrusted: BTreeSet<SnapshotId>,
 }
 
 impl Snapshots {
@@ -160,6 +163,22 @@ impl Snapshots {
         } else {
             Wholeness::Whole
         }
+    }
+
+    /// What a backup may assume of its parent. Only a host has the keys to verify the copies that outlasted a loss.
+    pub fn wholeness_as_parent(&self, snapshot: &Snapshot) -> Wholeness {
+        if self.is_distrusted(snapshot.id) { Wholeness::Damaged } else { self.wholeness(snapshot) }
+    }
+
+    pub fn is_distrusted(&self, snapshot: SnapshotId) -> bool {
+        self.distrusted.contains(&snapshot)
+    }
+
+    pub(super) fn distrust(&mut self, mut snapshots: Vec<SnapshotId>) {
+        snapshots
+            .retain(|&id| self.get_kept(id).is_some_and(|snapshot| snapshot.checked_loss < self.last_loss));
+        let earlier = self.distrusted.iter().copied().filter(|&id| self.get_kept(id).is_some());
+        self.distrusted = earlier.chain(snapshots).collect();
     }
 
     pub(super) fn keeps_record(&self, id: ObjectId) -> bool {

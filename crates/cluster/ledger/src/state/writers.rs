@@ -162,7 +162,8 @@ impl Ledger {
             grant,
             parent: parent.map(|snapshot| Parent {
                 snapshot: snapshot.clone(),
-                wholeness: self.snapshots.wholeness(snapshot),
+                wholeness: self.snapshots.wholeness_as_parent(snapshot),
+                is_distrusted: self.snapshots.is_distrusted(snapshot.id),
             }),
             predecessors: self.writers.values().filter(is_predecessor).map(|other| other.id).collect(),
         })))

@@ -73,6 +73,10 @@ impl Shared {
     }
 
     pub(super) async fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
+        // The source is then read again, and only with a chunk's content can its copy be verified without a download.
+        if self.parent.as_ref().is_some_and(|parent| parent.is_distrusted) {
+            return Ok(vec![false; chunks.len()]);
+        }
         let verdicts = self.ask_indexes(chunks.iter().map(|chunk| chunk.id).collect(), false, None).await?;
         Ok(verdicts.into_iter().map(|verdict| verdict.pack().is_some()).collect())
     }

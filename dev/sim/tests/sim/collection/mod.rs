@@ -1,7 +1,7 @@
 //! Collection in a whole simulated cluster, one scenario at a time.
 
 mod copies;
-mod damage;
+pub mod damage;
 mod erasure;
 mod full_nodes;
 mod lifetimes;
