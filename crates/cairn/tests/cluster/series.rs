@@ -165,6 +165,10 @@ fn a_job_that_cannot_begin_shows_until_it_is_dismissed_but_a_typo_does_not() -> 
 
 #[test]
 fn a_disk_below_the_named_path_is_missed_when_it_is_no_longer_mounted() -> Result<()> {
+    ["source", "link"].into_iter().try_for_each(lose_a_disk_below)
+}
+
+fn lose_a_disk_below(name: &str) -> Result<()> {
     let in_namespace = |script: &str| {
         let mut command = Command::new("unshare");
         command.args(["--map-root-user", "--mount", "sh", "-ec", script, "sh"]);
@@ -178,8 +182,10 @@ fn a_disk_below_the_named_path_is_missed_when_it_is_no_longer_mounted() -> Resul
     let source = cluster.path("source");
     // A stray file on the bare mount point doesn't hide it.
     fill(&source.join("disk"))?;
+    std::os::unix::fs::symlink(&source, cluster.path("link"))?;
+    let named = cluster.path(name);
     let run = |script: &str| {
-        let backup = host.command(&["backup", "--json", "--machine", "one", text(&source)]);
+        let backup = host.command(&["backup", "--json", "--machine", "one", text(&named)]);
         let mut command = in_namespace(&format!("{script}; exec \"$@\""));
         command.arg(backup.get_program()).args(backup.get_args()).current_dir(&source);
         Process::run(command.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?)))))

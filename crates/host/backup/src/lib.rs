@@ -7,6 +7,7 @@
 mod access;
 mod cut;
 mod folder;
+mod mount_points;
 mod read;
 mod report;
 pub mod series;
@@ -78,6 +79,8 @@ struct Files {
     selection: Selection,
     filter: Filter,
     mounts: Arc<Mounts>,
+    /// See [`mount_points::as_saved`].
+    mount_points: Vec<(PathBuf, bool)>,
 }
 
 impl Files {
@@ -93,8 +96,14 @@ impl Source {
 
     fn files_among(mounts: Mounts, paths: &[PathBuf], filter: Filter) -> Result<Self> {
         let (selection, paths) = Selection::of(paths, &mounts)?;
+        let mount_points = mount_points::as_saved(&mounts, &paths);
         Ok(Self {
-            kind: SourceKind::Files(Box::new(Files { selection, filter, mounts: mounts.into() })),
+            kind: SourceKind::Files(Box::new(Files {
+                selection,
+                filter,
+                mounts: mounts.into(),
+                mount_points,
+            })),
             paths,
         })
     }
@@ -116,9 +125,8 @@ impl Source {
         self.paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect()
     }
 
-    /// The mount points at, above and below the paths, each with whether its coming and going is no loss.
-    fn mounts(&self) -> Vec<(PathBuf, bool)> {
-        self.roles().into_iter().map(|(point, role)| (point, role != Role::Data)).collect()
+    fn mount_points(&self) -> &[(PathBuf, bool)] {
+        if let SourceKind::Files(files) = &self.kind { &files.mount_points } else { &[] }
     }
 
     fn roles(&self) -> Vec<(PathBuf, Role)> {
@@ -296,7 +304,7 @@ impl passes::Source for Reading<'_> {
         let trust = Trust::new(self.request.trusted_devices.clone(), &uptime);
         let pipes = self.pipes.clone();
         let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
-        let mut survey = self.request.series.survey(&keys, &self.request.job, &source.mounts(), pinned);
+        let mut survey = self.request.series.survey(&keys, &self.request.job, source.mount_points(), pinned);
         let day = |milliseconds: u64| (milliseconds / 86_400_000) as u32;
         let days = Days { today: day(self.cluster.env.wall_clock().0), of_parent: day(taken) };
         let has_patches = map.client_level >= Level::SECOND && base_cache_bytes != Some(0);
