@@ -54,6 +54,11 @@ within three days of its run. Losses forgive any date, since a wildcard drops th
 Tags count under `--job` too, because `--job vms --tag vm101` is the same loop as without the name. That left no way to mark a
 version, so `--label` is new. The audit tags each backup at random, and was the first to need it.
 
+## Size
+
+I meant the code for series to shrink, and it grew from 689 lines to 789. The second walk, its mount table and the test of ctimes
+went. Counting trees, recognising dates and carrying on the series of earlier releases took their place.
+
 ## The check
 
 `series/tests/months.rs` plays 160 nights of seven jobs under each of the 15 sets of rules, through the real trees, records and

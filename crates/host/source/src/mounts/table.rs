@@ -17,8 +17,8 @@ const KERNEL_TYPES: &[&str] = &[
     "sysfs", "tracefs",
 ];
 const PASSING_TYPES: &[&str] = &["autofs", "devtmpfs", "overlay", "squashfs"];
-/// A tmpfs here is expected to start empty. Elsewhere it may be somebody's only copy.
-const SCRATCH_FOLDERS: [&str; 3] = ["/dev", "/run", "/tmp"];
+/// A tmpfs in these, or at `/tmp` itself, is expected to start empty. Elsewhere it may be somebody's only copy.
+const SCRATCH_FOLDERS: [&str; 2] = ["/dev", "/run"];
 const DISK_TYPES: &[&str] = &["btrfs", "ext2", "ext3", "ext4", "f2fs", "xfs"];
 /// These, disks and the kernel's own wait for no server. Any other is asked first.
 const OTHER_LOCAL_TYPES: &[&str] =
@@ -102,8 +102,9 @@ impl Row {
 
     /// Its role, unless it is a view.
     pub fn role(&self) -> Role {
-        let is_scratch =
-            self.kind == "tmpfs" && SCRATCH_FOLDERS.iter().any(|folder| self.point.starts_with(folder));
+        let is_scratch = self.kind == "tmpfs"
+            && (self.point == Path::new("/tmp")
+                || SCRATCH_FOLDERS.iter().any(|folder| self.point.starts_with(folder)));
         if self.is_any(KERNEL_TYPES) {
             Role::Kernel
         } else if self.kind.starts_with("fuse") && self.source.starts_with(b"cairn:") {
