@@ -278,12 +278,13 @@ fn a_check_raises_no_alarm_while_backups_expire_and_collection_runs() -> Result<
 
 #[test]
 fn the_loss_of_a_file_that_only_an_amendments_base_names_damages_no_snapshot() -> Result<()> {
-    let (scene, content) = (Scene::new()?, noise(1, 10_000));
-    scene.write("deleted", &content)?;
+    let (scene, content) = (Scene::new()?, noise(1, 1000));
+    scene.write("1", &content)?;
     scene.cluster.host("other")?.snapshot(&scene.source)?;
     (2..60).try_for_each(|number| scene.write(&number.to_string(), &noise(number, 900)))?;
     let first = scene.back_up()?;
-    fs::remove_file(scene.source.join("deleted"))?;
+    // A base keeps a shared chunk only as the old version of a file that is still there.
+    scene.write("1", &noise(100, 300))?;
     let last = scene.back_up()?;
     scene.cluster.admin().run(&["forget", &first])?.ok()?;
     rot_chunk(&scene, &content)?;
