@@ -69,6 +69,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has a disk out of service. `cairn status` names it."
+      - alert: CairnDiskWorn
+        expr: delta(cairn_node_rotten_shards[1h]) > 0 or delta(cairn_node_disk_errors[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has a disk that spoils data. `cairn status` names it."
       - alert: CairnDiskErrors
         # A counter appears with its first failure, and `increase` misses that step. The second half catches it.
         expr: |

@@ -135,6 +135,18 @@ tests:
           - exp_labels: { severity: warning, instance: n1 }
             exp_annotations:
               summary: n1 has a disk out of service. `cairn status` names it.
+  - name: a disk rots
+    interval: 1m
+    input_series:
+      - { series: 'cairn_node_rotten_shards{instance="n1"}', values: 0x9 3x90 }
+    alert_rule_test:
+      - { eval_time: 90m, alertname: CairnDiskWorn, exp_alerts: [] }
+      - eval_time: 15m
+        alertname: CairnDiskWorn
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1 }
+            exp_annotations:
+              summary: n1 has a disk that spoils data. `cairn status` names it.
   - name: the first burst of errors creates the counter
     interval: 1m
     input_series:

@@ -55,6 +55,7 @@ pub struct Machine {
     pub disks: Vec<Drive>,
     pub process: Process,
     listed: watch::Sender<Vec<DiskFolder>>,
+    retired: Arc<Mutex<Vec<usize>>>,
     node: Arc<OnceLock<Replica>>,
 }
 
@@ -66,6 +67,12 @@ impl Machine {
         self.listed.send_replace(
             self.disks.iter().enumerate().filter(|(number, _)| is_listed(*number)).map(folder).collect(),
         );
+    }
+
+    /// Takes a drive out of the node's settings for good.
+    pub fn retire_disk(&self, number: usize) {
+        self.retired.lock().push(number);
+        self.list_disks(|number| !self.retired.lock().contains(&number));
     }
 
     /// `None` until this life has loaded its log.
@@ -131,8 +138,15 @@ impl TestCluster {
         (self.blueprint.configure)(&mut config);
         let listed = watch::Sender::default();
         config.store.disks = listed.subscribe();
-        let machine = Machine { id, drive, disks, process: process.clone(), listed, node: Arc::default() };
-        machine.list_disks(|_| true);
+        let retired = machines.get(id.0 as usize - 1).map(|old| old.retired.clone()).unwrap_or_default();
+        let machine =
+            Machine { id, drive, disks, process: process.clone(), listed, retired, node: Arc::default() };
+        machine.list_disks(|number| !machine.retired.lock().contains(&number));
+        let site = machine.clone();
+        config.store.site.folder_at = Some(Arc::new(move |path| {
+            let drive = site.disks.get(path.strip_prefix("disk")?.parse::<usize>().ok()?)?;
+            Some(site.process.mount(drive))
+        }));
         match machines.get_mut(id.0 as usize - 1) {
             Some(old) => *old = machine.clone(),
             None => machines.push(machine.clone()),

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -65,6 +66,8 @@ pub fn configure(
     let hash = blake3::hash(authority.as_bytes());
     store.cluster = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
     store.home_path = dir.join("data").join(STORE_FOLDER).to_string_lossy().into_owned();
+    store.site.notes = Some(OsDisk::named(&dir));
+    store.site.folder_at = Some(Arc::new(|path| Some(OsDisk::named(path))));
     let listed = watch::Sender::new(folders(&dir, &settings.disks));
     store.disks = listed.subscribe();
     env.spawn(follow(env.clone(), dir, settings.disks.clone(), listed))

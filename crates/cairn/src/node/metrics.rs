@@ -169,6 +169,12 @@ impl Metrics {
         );
         let failed_disks = report.disks.iter().filter(|disk| disk.problem.is_some()).count();
         gauge("node_failed_disks", "Its disks that are out of service", failed_disks as u64);
+        let (rotten, errors) = report
+            .disks
+            .iter()
+            .fold((0, 0), |(rotten, errors), disk| (rotten + disk.rotten_shards, errors + disk.io_errors));
+        gauge("node_rotten_shards", "Shards that have failed a checksum or a read since it started", rotten);
+        gauge("node_disk_errors", "Other operations that its disks have failed since it started", errors);
         if let Some(shards) = report.missing_shards {
             gauge("node_missing_shards", "Shards that it has yet to rebuild", shards);
         }

@@ -228,6 +228,12 @@ pub struct DiskReport {
     pub free_bytes: u64,
     /// Why it has failed.
     pub problem: Option<String>,
+    /// How many of its shards have failed a checksum or a read, since the node started.
+    #[serde(default)]
+    pub rotten_shards: u64,
+    /// How many writes and syncs have failed since then, and reads while it was loaded.
+    #[serde(default)]
+    pub io_errors: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

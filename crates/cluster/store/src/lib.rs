@@ -14,7 +14,7 @@ mod shard;
 mod shelf;
 
 pub use client::{Listing, ObjectWriter, Objects, Redundancy, SMALL_OBJECT_BYTES, Scattered};
-pub use disks::{DiskFolder, Disks};
+pub use disks::{DiskFolder, DiskSite, Disks};
 pub use node::{Options, Store};
 pub use ranges::Ranges;
 pub use shard::{MAX_OBJECT_BYTES, ShardHeader};

@@ -1,39 +1,33 @@
-//! A bay is a path at which the node expects a disk. Its task loads the disk that is there, watches it, takes it out
-//! of service when it fails, and loads it or its replacement once the path works again.
+//! A bay is a path at which the node expects a disk. Its task loads the disk that is there, looks at it twice a second,
+//! and loads it or its replacement anew when that is due. [`Health`] judges what it sees.
 
 use std::{
     any::Any,
     collections::BTreeMap,
+    convert::Infallible,
     pin::pin,
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
-    time::Duration,
 };
 
-use cairn_core::{Result, ensure, error};
+use cairn_core::{Result, ensure};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::{
-    Condition, DiskFolder, Disks, LoadedDisk,
-    label::{DiskId, Label, Mount},
-    loaded::Service,
+    DiskFolder, Disks, LoadedDisk,
+    admission::Admission,
+    health::{Condition, Event, Health, LOOK_EVERY, LOOKS_TO_STALL},
+    label::{DiskId, Label},
     probe::{Fault, probe},
     scrub::scrub,
 };
 
-/// Time is counted in looks, so that a process that was frozen blames no disk. A look reads only from the cache.
-const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// A disk that has stored no shard for this many looks is made to write something.
+/// A disk that has stored no shard for this many looks is made to write something. Half way there, its files are closed.
 const LOOKS_PER_WRITE: u32 = 20;
-/// A disk fails once this many looks in a row have failed, or this many writes of shards.
-const FAILURES_BORNE: u32 = 6;
-/// It hangs once a look has taken this many times [`LOOK_EVERY`], and no shard was stored meanwhile.
-const HUNG_LOOKS: u32 = 40;
-/// A failed disk is loaded again after this many good looks. That doubles with each failure up to the second number,
-/// since each return costs a load and a pass of repair.
-const LOOKS_TO_RETURN: (u32, u32) = (4, 2048);
-/// The most looks between two attempts to load a disk that can't be.
-const LOOKS_TO_RETRY: u32 = 120;
+/// The fewest and the most looks between two attempts to load a disk that can't be.
+const LOOKS_TO_RETRY: (u32, u32) = (4, 120);
+/// The same, for what a load couldn't read. A bad sector may hold up the whole disk for half a minute each time.
+const LOOKS_TO_REREAD: (u32, u32) = (2, 2048);
 
 /// The disks that a shelf is open on. A disk has one at most, or each would delete what the other has listed.
 #[derive(Default)]
@@ -54,166 +48,117 @@ impl Claims {
 }
 
 pub struct Bay {
-    pub disks: Arc<Disks>,
-    pub place: DiskFolder,
-    pub is_home: bool,
+    disks: Arc<Disks>,
+    place: DiskFolder,
+    is_home: bool,
+    health: Health,
+    disk: Option<Arc<LoadedDisk>>,
 }
 
 impl Bay {
+    pub fn new(disks: Arc<Disks>, place: DiskFolder, is_home: bool) -> Self {
+        Self { disks, place, is_home, health: Health::default(), disk: None }
+    }
+
     /// Ends once the path has left the node's settings, and its shards are no longer needed.
-    pub async fn tend(self) {
-        let (least, most) = LOOKS_TO_RETURN;
-        let (mut looks_to_return, mut looks_to_retry) = (least, least);
-        while !self.disks.drop_if_unlisted(&self.place.path) {
-            match self.identify().await {
-                Err(error) => self.set(None, Condition::Failed(error)),
-                Ok(mount) => match self.load(mount).await {
-                    Err(error) => {
-                        self.set(None, Condition::Failed(error));
-                        looks_to_retry = (looks_to_retry * 2).min(LOOKS_TO_RETRY);
-                    }
-                    Ok(disk) => {
-                        self.serve(&disk).await;
-                        looks_to_retry = least;
-                        if self.until_it_works(disk, looks_to_return).await {
-                            looks_to_return = (looks_to_return * 2).min(most);
-                            continue;
-                        }
-                        looks_to_return = least;
-                    }
-                },
+    pub async fn tend(mut self) {
+        let (least, most) = LOOKS_TO_RETRY;
+        let (mut looks_to_retry, mut is_spare) = (least, false);
+        while !self.try_to_leave(std::mem::take(&mut is_spare)).await {
+            let identified = self.identify().await;
+            // Reading a label costs nothing, but a load may.
+            looks_to_retry = if identified.is_ok() { (looks_to_retry * 2).min(most) } else { least };
+            let loaded = match identified {
+                Ok(id) => self.load(id).await,
+                Err(error) => Err(error),
+            };
+            match loaded {
+                Ok(disk) => {
+                    is_spare = self.serve(disk).await;
+                    looks_to_retry = least;
+                }
+                Err(error) => {
+                    self.note(if self.is_listed() { Event::Broke(error) } else { Event::Unlisted });
+                    sleep(LOOK_EVERY * looks_to_retry).await;
+                }
             }
-            sleep(LOOK_EVERY * looks_to_retry).await;
         }
     }
 
-    /// Finds out whether the node may use what is at the path, and labels it if it is new.
-    async fn identify(&self) -> Result<Mount> {
-        let (disks, is_home) = (self.disks.clone(), self.is_home);
-        let new =
-            Label { cluster: disks.options.cluster, node: disks.replica.node(), disk: disks.env.random() };
-        let examine = |may_label: bool| {
-            let (mounts, DiskFolder { path, folder }) = (disks.mounts.clone(), self.place.clone());
-            disks.env.blocking(move || {
-                let (point, label) = (folder.mount_point()?, Label::read(&*folder)?);
-                label.map_or(Ok(()), |label| label.check_owner(new.cluster, new.node))?;
-                let mut mount = Mount { path, point, disk: label.map(|label| label.disk) };
-                if !is_home {
-                    mounts.check_mounted(&mount)?;
-                }
-                // The shards of a disk that is too full for a label must still be served, and swept.
-                if mount.disk.is_none() && may_label && new.write(&*folder).is_ok() {
-                    mount.disk = Some(new.disk);
-                }
-                if !is_home && let Err(error) = mounts.note(&mount) {
-                    tracing::warn!(%error, path = mount.path, "can't note where a disk is mounted");
-                }
-                Result::<Mount>::Ok(mount)
-            })
-        };
-        let mount = self.patiently(None, examine(false)).await?;
-        if mount.disk.is_some() {
-            return Ok(mount);
+    /// `is_spare` says that the disk was found not to be needed while it was loaded.
+    async fn try_to_leave(&mut self, is_spare: bool) -> bool {
+        if self.is_listed() || !(is_spare || self.disks.can_do_without(None)) {
+            return false;
         }
-        let _turn = timeout(LOOK_EVERY * HUNG_LOOKS, disks.claims.labelling.lock()).await;
-        self.patiently(None, examine(true)).await
+        let (mounts, path) = (self.disks.mounts.clone(), self.place.path.clone());
+        // A note that stays only makes the next start look at the path once more.
+        let _ = self.disks.env.blocking(move || mounts.forget(&path)).await;
+        self.disks.drop_if_unlisted(&self.place.path)
     }
 
-    async fn load(&self, Mount { point, disk: id, .. }: Mount) -> Result<Arc<LoadedDisk>> {
-        let (disks, claim) = (&self.disks, Arc::new(()));
+    async fn load(&mut self, id: Option<DiskId>) -> Result<Arc<LoadedDisk>> {
+        let (disks, claim) = (self.disks.clone(), Arc::new(()));
         id.map_or(Ok(()), |id| disks.claims.claim(id, Arc::downgrade(&claim) as _))?;
-        self.set(None, Condition::Loading);
-        let (env, folder) = (disks.env.clone(), self.place.folder.clone());
+        self.note(Event::Loading);
+        let load =
+            LoadedDisk::load(disks.env.clone(), self.place.folder.clone(), id, disks.rot_found.clone());
         // A large disk may take minutes, so it is the looks that tell whether it hangs.
         let watch = async {
             loop {
                 sleep(LOOK_EVERY * LOOKS_PER_WRITE).await;
-                let _ = self.look(None, true).await;
+                let _ = self.look(self.is_listed()).await;
+                self.note(Event::Progress);
             }
         };
         let disk = tokio::select! {
             biased;
-            loaded = LoadedDisk::load(env, folder, id, point, disks.rot_found.clone()) => loaded?,
+            loaded = load => loaded?,
             () = watch => unreachable!("the looks never end"),
         };
         disks.claims.holders.lock().extend(id.map(|id| (id, Arc::downgrade(&disk.shelf) as _)));
         Ok(disk)
     }
 
-    /// Keeps the disk in service until it fails or leaves the settings.
-    async fn serve(&self, disk: &Arc<LoadedDisk>) {
-        let (period, draw) = (self.disks.options.scrub_period, self.disks.env.random());
-        let ending = tokio::select! {
-            biased;
-            ending = self.watch(disk) => ending,
-            never = scrub(disk, period, draw) => match never {},
+    /// Finds out whether the node may use what is at the path, and labels it if it is new.
+    async fn identify(&mut self) -> Result<Option<DiskId>> {
+        let disks = self.disks.clone();
+        let admission = Admission {
+            place: self.place.clone(),
+            new: Label {
+                cluster: disks.options.cluster,
+                node: disks.replica.node(),
+                disk: disks.env.random(),
+            },
+            mounts: (!self.is_home).then(|| disks.mounts.clone()),
+            listed: disks.options.disks.borrow().clone(),
         };
-        match ending {
-            Some(Fault::Failing(error)) => {
-                self.set(Some((disk, Service::ReadOnly)), Condition::Failed(error))
-            }
-            Some(Fault::Gone) => self.note_gone(),
-            Some(Fault::Hung) => {}
-            None => self.set(Some((disk, Service::ReadOnly)), Condition::Leaving),
+        let examine = |may_label| {
+            let admission = admission.clone();
+            disks.env.blocking(move || admission.examine(may_label))
+        };
+        if let Some(id) = self.patiently(examine(false)).await? {
+            return Ok(Some(id));
         }
-        disk.shelf.close();
+        let _turn = timeout(LOOK_EVERY * LOOKS_TO_STALL, disks.claims.labelling.lock()).await;
+        self.patiently(examine(true)).await
     }
 
-    /// The disk enters service only once it has taken a write.
-    async fn watch(&self, disk: &Arc<LoadedDisk>) -> Option<Fault> {
+    /// Returns once the disk must be loaded again, or else says that it is no longer needed.
+    async fn serve(&mut self, disk: Arc<LoadedDisk>) -> bool {
+        self.health.note(Event::Progress);
         if let Some(error) = disk.shelf.load_failure() {
-            return Some(Fault::Failing(error.clone()));
+            self.health.note(Event::Broke(error.clone()));
         }
-        let (mut has_entered, mut failures, mut idle_looks, mut writes) = (false, 0, LOOKS_PER_WRITE, 0);
-        while self.disks.is_listed(&self.place.path) {
-            disk.shelf.note_level(self.disks.replica.read().level());
-            let failed_writes = disk.failed_writes.load(Relaxed);
-            if failed_writes >= FAILURES_BORNE {
-                return Some(Fault::Failing(error!(
-                    Io,
-                    "{failed_writes} shards in a row couldn't be written"
-                )));
-            }
-            if idle_looks == LOOKS_PER_WRITE / 2 {
-                disk.shelf.rest();
-            }
-            let must_write =
-                idle_looks >= LOOKS_PER_WRITE || failures > 0 || disk.is_suspect.swap(false, Relaxed);
-            match self.look(Some(disk), must_write).await {
-                Err(Fault::Failing(_)) if failures + 1 < FAILURES_BORNE => failures += 1,
-                Err(fault) => return Some(fault),
-                Ok(()) => {
-                    if !std::mem::replace(&mut has_entered, true) {
-                        self.set(Some((disk, Service::Full)), Condition::Working);
-                    }
-                    let has_written = std::mem::replace(&mut writes, disk.writes.load(Relaxed)) < writes;
-                    (failures, idle_looks) = (0, if must_write || has_written { 0 } else { idle_looks + 1 });
-                }
-            }
-            sleep(LOOK_EVERY).await;
-        }
-        None
-    }
-
-    /// Keeps a disk that is out of service readable, and then lets go of it. Says whether it has worked again.
-    async fn until_it_works(&self, disk: Arc<LoadedDisk>, looks: u32) -> bool {
-        let mut good_looks = 0;
-        while good_looks < looks {
-            let is_listed = self.disks.is_listed(&self.place.path);
-            let is_rebuilt = self.disks.replica.report(|report| report.missing_shards == Some(0));
-            match self.look(Some(&disk), is_listed).await {
-                Err(Fault::Gone) => break,
-                _ if !is_listed && is_rebuilt => break,
-                Ok(()) if is_listed => good_looks += 1,
-                _ => good_looks = 0,
-            }
-            sleep(LOOK_EVERY).await;
-        }
-        if good_looks < looks {
-            self.note_gone();
-            return false;
-        }
-        self.set(None, Condition::Loading);
+        self.disk = Some(disk.clone());
+        let (period, draw) = (self.disks.options.scrub_period, self.disks.env.random());
+        let is_spare = tokio::select! {
+            biased;
+            is_spare = self.watch(&disk) => is_spare,
+            never = scrub(&disk, period, draw) => match never {},
+            never = reread(&disk) => match never {},
+        };
+        self.disk = None;
+        self.note(if self.is_listed() { Event::Loading } else { Event::Unlisted });
         let shelf = Arc::downgrade(&disk.shelf);
         drop(disk);
         let closed = async {
@@ -221,46 +166,93 @@ impl Bay {
                 sleep(LOOK_EVERY / 10).await;
             }
         };
-        self.patiently(None, closed).await;
-        true
+        // The disk can't be claimed again before that, but a swapped one mustn't wait for the old one's calls.
+        let _ = timeout(LOOK_EVERY * LOOKS_TO_RETRY.0, closed).await;
+        is_spare
     }
 
-    async fn look(&self, disk: Option<&Arc<LoadedDisk>>, must_write: bool) -> Result<(), Fault> {
-        let (folder, loaded) = (self.place.folder.clone(), disk.cloned());
-        let look = self.disks.env.blocking(move || probe(&*folder, loaded, must_write));
-        self.patiently(disk, look).await?;
-        if disk.is_some_and(|disk| *disk.service.borrow() == Service::None) {
-            // It hung, and has come back. Until it is loaded again, it can at least be read.
-            self.set(disk.map(|disk| (disk, Service::ReadOnly)), Condition::Failed(error!(Io, "it hung")));
-            return Err(Fault::Hung);
+    async fn watch(&mut self, disk: &Arc<LoadedDisk>) -> bool {
+        let (mut idle_looks, mut writes, mut was_spare) = (0, 0, false);
+        loop {
+            if !self.is_listed() {
+                self.note(Event::Unlisted);
+                // Twice, since the replica may hear of a lost pack a moment after repair has given it up.
+                let is_spare = self.disks.can_do_without(Some(disk));
+                if std::mem::replace(&mut was_spare, is_spare) && is_spare {
+                    return true;
+                }
+            } else if self.health.condition() == Condition::Leaving || self.health.has_recovered() {
+                return false;
+            }
+            disk.shelf.note_level(self.disks.replica.read().level());
+            self.health.note_failed_writes(disk.failed_writes.load(Relaxed));
+            if !disk.is_in_service() {
+                disk.shelf.close();
+            } else if idle_looks == LOOKS_PER_WRITE / 2 {
+                disk.shelf.rest();
+            }
+            let is_due = idle_looks >= LOOKS_PER_WRITE || disk.is_suspect.swap(false, Relaxed);
+            let must_write = self.health.is_in_doubt() || (is_due && self.is_listed());
+            match self.look(must_write).await {
+                Err(Fault::Changed(cause)) => {
+                    tracing::warn!(
+                        path = self.place.path,
+                        cause,
+                        "a disk has changed, so it is loaded again"
+                    );
+                    return false;
+                }
+                Err(Fault::Failing(error)) => {
+                    disk.note_error(&error);
+                    self.note(Event::Failed(error));
+                }
+                // Writes that were given up on may still add shards, which the next life must find listed.
+                Ok(()) if self.health.is_silent() && !disk.shelf.is_idle() => self.note(Event::Silence),
+                Ok(()) => self.note(Event::Passed),
+            }
+            let has_written = std::mem::replace(&mut writes, disk.writes.load(Relaxed)) < writes;
+            idle_looks = if is_due || has_written { 0 } else { idle_looks + 1 };
+            sleep(LOOK_EVERY).await;
         }
-        Ok(())
     }
 
-    /// Waits for `work` however long it takes, so that a hung disk ties up one thread and no more. Meanwhile it takes
-    /// the disk out of service if it hangs.
-    async fn patiently<T>(&self, disk: Option<&Arc<LoadedDisk>>, work: impl Future<Output = T>) -> T {
-        let writes = || disk.map(|disk| disk.writes.load(Relaxed));
-        let (mut work, mut waited_looks) = (pin!(work), 0);
+    async fn look(&mut self, must_write: bool) -> Result<(), Fault> {
+        let (folder, loaded) = (self.place.folder.clone(), self.disk.clone());
+        let look = self.disks.env.blocking(move || probe(&*folder, loaded, must_write));
+        self.patiently(look).await
+    }
+
+    /// Waits for `work` however long it takes, so that a hung disk ties up one thread and no more.
+    async fn patiently<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let (mut work, disk) = (pin!(work), self.disk.clone());
+        let writes = || disk.as_ref().map(|disk| disk.writes.load(Relaxed));
         loop {
             let before = writes();
             if let Ok(done) = timeout(LOOK_EVERY, &mut work).await {
                 return done;
             }
-            waited_looks = if writes() == before { waited_looks + 1 } else { 0 };
-            if waited_looks == HUNG_LOOKS {
-                let cause = error!(Io, "it hasn't answered for {} s", (LOOK_EVERY * HUNG_LOOKS).as_secs());
-                self.set(disk.map(|disk| (disk, Service::None)), Condition::Failed(cause));
-            }
+            self.note(if writes() == before { Event::Silence } else { Event::Progress });
         }
     }
 
-    fn note_gone(&self) {
-        let gone = Condition::Failed(error!(NotFound, "it has been unmounted, emptied or swapped"));
-        self.set(None, if self.disks.is_listed(&self.place.path) { gone } else { Condition::Leaving });
+    fn is_listed(&self) -> bool {
+        self.disks.is_listed(&self.place.path)
     }
 
-    fn set(&self, disk: Option<(&Arc<LoadedDisk>, Service)>, condition: Condition) {
-        self.disks.set(&self.place.path, disk, condition);
+    fn note(&mut self, event: Event) {
+        self.health.note(event);
+        let disk = self.disk.as_ref().map(|disk| (disk, self.health.service()));
+        self.disks.set(&self.place.path, disk, self.health.condition());
     }
+}
+
+/// Keeps trying what the load couldn't read. Once that works, the next look has the disk loaded again.
+async fn reread(disk: &LoadedDisk) -> Infallible {
+    let (mut pause, longest) = (LOOK_EVERY * LOOKS_TO_REREAD.0, LOOK_EVERY * LOOKS_TO_REREAD.1);
+    while disk.shelf.unread_count() > 0 {
+        sleep(pause).await;
+        disk.shelf.retry_unread().await;
+        pause = (pause * 2).min(longest);
+    }
+    std::future::pending().await
 }

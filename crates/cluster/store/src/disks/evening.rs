@@ -26,16 +26,16 @@ pub struct Shift {
     pub shards: Vec<ShardHeader>,
 }
 
-/// How far each disk, by its mount point, has been gone through.
+/// How far each disk, by its file system, has been gone through.
 #[derive(Default)]
-pub struct Cursors(BTreeMap<String, ObjectId>);
+pub struct Cursors(BTreeMap<u64, ObjectId>);
 
 impl Disks {
     /// The next batch, if the disks are uneven and the emptiest has room.
     pub(crate) fn next_shift(&self, cursors: &mut Cursors) -> Option<Shift> {
         let disks: Vec<_> = working(stores(&self.entries.read())).cloned().collect();
         // Folders on one file system have no fill of their own.
-        if disks.iter().map(|disk| &disk.mount_point).collect::<BTreeSet<_>>().len() < disks.len() {
+        if disks.iter().map(|disk| disk.file_system).collect::<BTreeSet<_>>().len() < disks.len() {
             return None;
         }
         let (capacity_bytes, allowed_bytes) = self.capacity();
@@ -55,9 +55,9 @@ impl Disks {
             return None;
         }
 
-        let start = cursors.0.remove(&from.mount_point).map_or(Bound::Unbounded, Bound::Excluded);
+        let start = cursors.0.remove(&from.file_system).map_or(Bound::Unbounded, Bound::Excluded);
         let mut shards = from.shelf.list((start, Bound::Unbounded), MAX_BATCH);
-        cursors.0.extend(shards.get(MAX_BATCH - 1).map(|last| (from.mount_point.clone(), last.object.id)));
+        cursors.0.extend(shards.get(MAX_BATCH - 1).map(|last| (from.file_system, last.object.id)));
         // Taking only a share of each page keeps one host's restore from falling on the new disk alone.
         let share = shards.len().div_ceil(disks.len());
         shards.sort_by_key(|header| Reverse(affinity(to.id, header.object.id)));

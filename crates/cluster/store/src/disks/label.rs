@@ -1,6 +1,6 @@
 //! Telling disks apart: the label on each, and the node's notes of where each was mounted. Every call blocks.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeSet, io, path::Path, sync::Arc};
 
 use cairn_core::{
     NodeId, Result, ensure,
@@ -9,7 +9,7 @@ use cairn_core::{
 use cairn_env::Disk;
 use serde::{Deserialize, Serialize};
 
-use crate::shelf::unless_damaged;
+use crate::shelf::{from_io, unless_damaged};
 
 const LABEL: Envelope = Envelope { name: "disk label", magic: *b"CDSK", version: 1 };
 const LABEL_FILE: &str = "label";
@@ -29,7 +29,10 @@ pub struct Label {
 impl Label {
     /// A label that is damaged counts as none, so that it costs no shard.
     pub fn read(folder: &dyn Disk) -> Result<Option<Self>> {
-        folder.read(LABEL_FILE)?.map_or(Ok(None), |bytes| unless_damaged(LABEL.decode(&bytes)))
+        folder
+            .read(LABEL_FILE)
+            .map_err(from_io)?
+            .map_or(Ok(None), |bytes| unless_damaged(LABEL.decode(&bytes)))
     }
 
     pub fn write(&self, folder: &dyn Disk) -> Result<()> {
@@ -53,43 +56,82 @@ pub struct Mount {
     pub disk: Option<DiskId>,
 }
 
-/// The notes, a file for each path.
+impl Mount {
+    /// Whether another disk was mounted at this path, and only the file system above it is left.
+    pub fn is_beneath(&self, last: &Self) -> bool {
+        let has_gone_up = last.point != self.point && Path::new(&last.point).starts_with(&self.point);
+        has_gone_up && (self.disk.is_none() || self.disk != last.disk)
+    }
+}
+
+/// The notes, a file for each path that is in the node's settings or still leaving. They are kept in each of these
+/// folders, so that they outlast a new `data/`. The first that has one counts.
 #[derive(Clone)]
-pub struct Mounts(pub Arc<dyn Disk>);
+pub struct Mounts(pub Vec<Arc<dyn Disk>>);
 
 impl Mounts {
-    /// Fails if another disk was mounted at this path, and only the file system above it is left.
-    pub fn check_mounted(&self, now: &Mount) -> Result<()> {
-        let Some(last) = self.last(&now.path)? else { return Ok(()) };
-        let has_gone_up = last.point != now.point && Path::new(&last.point).starts_with(&now.point);
-        let is_same_disk = now.disk.is_some() && now.disk == last.disk;
-        ensure!(is_same_disk || !has_gone_up, NotFound, "nothing is mounted on {}", last.point);
-        Ok(())
+    /// Where the root's and the node's own file systems are mounted.
+    pub fn system_points(&self) -> Vec<String> {
+        self.0.iter().filter_map(|place| place.mount_point().ok()).chain(["/".to_owned()]).collect()
     }
 
+    /// Fails if the first folder doesn't take it. The others may be read-only.
     pub fn note(&self, now: &Mount) -> Result<()> {
-        if self.last(&now.path)?.as_ref() != Some(now) {
-            self.0.folder(MOUNTS_FOLDER)?.replace(&file_name(&now.path), &MOUNT.encode(now))?;
+        let name = file_name(&now.path);
+        let note = |place: &Arc<dyn Disk>| {
+            let folder = place.folder(MOUNTS_FOLDER)?;
+            if read(&*folder, &name)?.as_ref() != Some(now) {
+                folder.replace(&name, &MOUNT.encode(now))?;
+            }
+            Ok(())
+        };
+        Vec::from_iter(self.0.iter().map(note)).remove(0)
+    }
+
+    pub fn forget(&self, path: &str) {
+        for folder in self.folders() {
+            let _ = folder.and_then(|folder| folder.remove(&file_name(path)));
         }
-        Ok(())
     }
 
-    /// Forgets the paths that are no longer in the node's settings.
-    pub fn keep_only(&self, paths: &[String]) -> Result<()> {
-        let (folder, kept) = (self.0.folder(MOUNTS_FOLDER)?, paths.iter().map(|path| file_name(path)));
-        let kept: Vec<_> = kept.collect();
-        Ok(folder
-            .list()?
+    pub fn last(&self, path: &str) -> Result<Option<Mount>> {
+        for folder in self.folders() {
+            if let Some(noted) = read(&*folder.map_err(from_io)?, &file_name(path))? {
+                return Ok(Some(noted).filter(|noted| noted.path == path));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The paths that have notes.
+    pub fn paths(&self) -> Result<BTreeSet<String>> {
+        let mut paths = BTreeSet::new();
+        for folder in self.folders() {
+            let folder = folder?;
+            for name in folder.list()? {
+                paths.extend(
+                    read(&*folder, &name)?.map(|noted| noted.path).filter(|path| file_name(path) == name),
+                );
+            }
+        }
+        Ok(paths)
+    }
+
+    /// A place that is too full for the folder, or may not be written to, has no notes.
+    fn folders(&self) -> impl Iterator<Item = io::Result<Arc<dyn Disk>>> {
+        use io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+        let is_absent = |error: &io::Error| {
+            matches!(error.kind(), PermissionDenied | QuotaExceeded | ReadOnlyFilesystem | StorageFull)
+        };
+        self.0
             .iter()
-            .filter(|name| !kept.contains(name))
-            .try_for_each(|name| folder.remove(name))?)
+            .map(|place| place.folder(MOUNTS_FOLDER))
+            .filter(move |it| !it.as_ref().is_err_and(is_absent))
     }
+}
 
-    fn last(&self, path: &str) -> Result<Option<Mount>> {
-        let bytes = self.0.folder(MOUNTS_FOLDER)?.read(&file_name(path))?;
-        let noted = bytes.map_or(Ok(None), |bytes| unless_damaged(MOUNT.decode::<Mount>(&bytes)))?;
-        Ok(noted.filter(|noted| noted.path == path))
-    }
+fn read(folder: &dyn Disk, name: &str) -> Result<Option<Mount>> {
+    folder.read(name).map_err(from_io)?.map_or(Ok(None), |bytes| unless_damaged(MOUNT.decode(&bytes)))
 }
 
 fn file_name(path: &str) -> String {

@@ -6,12 +6,16 @@ use std::sync::{
 };
 
 use bytes::Bytes;
-use cairn_core::{ErrorKind, ObjectId, Result, error};
+use cairn_core::{Error, ErrorKind, ObjectId, Result, error};
 use cairn_env::{Disk, Env, Space};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 
 use super::{
+    health::{LOOK_EVERY, LOOKS_TO_GIVE_UP, Service},
     label::DiskId,
     schedule::{Purpose, Schedule, Turn, Work},
     space::{Promised, Room},
@@ -22,14 +26,22 @@ use crate::{Ranges, ShardHeader, Shelf};
 const TABLE_SEEKS: usize = 8;
 const REMOVALS_A_SEEK: usize = 4;
 
-/// A disk never returns to service. If it works again, it is loaded anew.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Service {
-    Full,
-    /// Its shards don't count and are rebuilt, but it may yet have the only copy of a block.
-    ReadOnly,
-    /// It hangs or has gone, so no call waits for it.
-    None,
+/// The signs that a disk is going bad.
+#[derive(Clone, Copy, Default)]
+pub struct Wear {
+    pub rotten_shards: u64,
+    pub io_errors: u64,
+}
+
+impl Wear {
+    #[must_use]
+    pub fn with_that_of(self, disk: Option<&Arc<LoadedDisk>>) -> Self {
+        let more = disk.map(|disk| disk.wear()).unwrap_or_default();
+        Self {
+            rotten_shards: self.rotten_shards + more.rotten_shards,
+            io_errors: self.io_errors + more.io_errors,
+        }
+    }
 }
 
 pub struct LoadedDisk {
@@ -37,7 +49,9 @@ pub struct LoadedDisk {
     folder: Arc<dyn Disk>,
     /// `None` if the disk had no label, and couldn't take one.
     pub id: Option<DiskId>,
-    pub mount_point: String,
+    /// Disks with the same number share their free space.
+    pub file_system: u64,
+    loaded_at: Instant,
     pub shelf: Arc<Shelf>,
     schedule: Schedule,
     pub promised: Promised,
@@ -50,6 +64,8 @@ pub struct LoadedDisk {
     pub failed_writes: AtomicU32,
     /// A write has failed since the disk was last looked at.
     pub is_suspect: AtomicBool,
+    errors: AtomicU64,
+    is_too_full_to_tidy: AtomicBool,
     rot_found: Arc<Notify>,
 }
 
@@ -58,11 +74,15 @@ impl LoadedDisk {
         env: Env,
         folder: Arc<dyn Disk>,
         id: Option<DiskId>,
-        mount_point: String,
         rot_found: Arc<Notify>,
     ) -> Result<Arc<Self>> {
+        let (shelf, asked) = (Shelf::open(&env, folder.clone()).await?, folder.clone());
         let disk = Arc::new(Self {
-            shelf: Shelf::open(&env, folder.clone()).await?,
+            file_system: env.blocking(move || asked.file_system()).await?,
+            loaded_at: Instant::now(),
+            errors: (shelf.unread_count() as u64).into(),
+            is_too_full_to_tidy: false.into(),
+            shelf,
             schedule: Schedule::default(),
             promised: Promised::default(),
             service: watch::Sender::new(Service::Full),
@@ -73,7 +93,6 @@ impl LoadedDisk {
             env,
             folder,
             id,
-            mount_point,
             rot_found,
         });
         disk.measure().await?;
@@ -82,6 +101,26 @@ impl LoadedDisk {
 
     pub fn is_in_service(&self) -> bool {
         *self.service.borrow() == Service::Full
+    }
+
+    pub async fn until_in_service(&self) {
+        let _ = self.service.subscribe().wait_for(|&service| service == Service::Full).await;
+    }
+
+    /// Whether it may yet turn out to have shards that it doesn't list. Failed reads get the patience that a hang gets.
+    pub fn may_hold_more(&self) -> bool {
+        self.shelf.unread_count() > 0 && self.loaded_at.elapsed() < LOOK_EVERY * LOOKS_TO_GIVE_UP
+    }
+
+    /// Counts a failure, and says whether it is the disk's fault. Being full or short of descriptors isn't.
+    pub fn note_error(&self, error: &Error) -> bool {
+        let is_fault = !error.is(ErrorKind::Full) && !error.is(ErrorKind::Unavailable);
+        self.errors.fetch_add(is_fault.into(), Relaxed);
+        is_fault
+    }
+
+    pub fn wear(&self) -> Wear {
+        Wear { rotten_shards: self.shelf.rot_findings(), io_errors: self.errors.load(Relaxed) }
     }
 
     /// The shard, and whether it counts.
@@ -106,7 +145,11 @@ impl LoadedDisk {
                 }
                 Err(error) => {
                     self.is_suspect.store(true, Relaxed);
-                    self.failed_writes.fetch_add((!error.is(ErrorKind::Full)).into(), Relaxed);
+                    self.failed_writes.fetch_add(self.note_error(error).into(), Relaxed);
+                    // Another program may have filled it. The next shards mustn't be sent here on old news.
+                    if error.is(ErrorKind::Full) {
+                        let _ = self.measure().await;
+                    }
                 }
             }
             stored
@@ -164,7 +207,16 @@ impl LoadedDisk {
             if self.shelf.rot_findings() > rot_findings {
                 self.rot_found.notify_one();
             }
-            removed?;
+            // The shards are unlisted all the same. Each later sweep tries again, and none is held up meanwhile.
+            let is_too_full = removed.as_ref().is_err_and(|error| error.is(ErrorKind::Full));
+            let was_too_full = self.is_too_full_to_tidy.swap(is_too_full, Relaxed);
+            match removed {
+                Err(error) if is_too_full && !was_too_full => {
+                    tracing::warn!(%error, "a disk is too full to give back all the space of removed shards");
+                }
+                Err(error) if !is_too_full => return Err(error),
+                _ => {}
+            }
             self.measure().await.map(|()| true)
         };
         self.until(|service| service != Service::Full, remove).await.unwrap_or(Ok(false))
@@ -207,8 +259,7 @@ fn a_shard_that_is_wanted_again_while_its_removal_waits_is_kept() {
     cairn_world::World::run(0, async |world| {
         let (process, shard) = (world.start("node", cairn_core::Principal::Admin), header(1, 0, 100));
         let folder = process.mount(&world.drive());
-        let disk =
-            LoadedDisk::load(process.env(), folder, None, String::new(), Arc::default()).await.unwrap();
+        let disk = LoadedDisk::load(process.env(), folder, None, Arc::default()).await.unwrap();
         disk.shelf.put(shard, shard.frame(&content(100))).await.unwrap();
         let backup = disk.wait_for_turn(Purpose::Backup, 1).await.unwrap();
         drop(disk.wait_for_turn(Purpose::Collection, 64 << 20).await);

@@ -3,8 +3,10 @@
 //! The ledger knows nothing of them. To the rest of the cluster, a node that loses a disk looks like one that has
 //! restarted with some shards missing. So each such change begins a new *life* of the store (rule 5 and rule 19).
 
+mod admission;
 mod bay;
 mod evening;
+mod health;
 mod label;
 mod loaded;
 mod probe;
@@ -20,16 +22,17 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::SeqCst},
 };
 
-use cairn_core::{Context, Error, ErrorKind, Result, WriterId};
+use cairn_core::{Context, ErrorKind, ObjectId, Result, WriterId};
 use cairn_env::{Disk, Env};
-use cairn_ledger::Replica;
+use cairn_ledger::{Group, Replica};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 
 use self::{
     bay::{Bay, Claims},
+    health::{Condition, Service},
     label::Mounts,
-    loaded::Service,
+    loaded::Wear,
 };
 pub(crate) use self::{
     evening::{Cursors, Shift},
@@ -53,13 +56,21 @@ impl std::fmt::Debug for DiskFolder {
     }
 }
 
-#[derive(Clone, PartialEq)]
-enum Condition {
-    Loading,
-    Working,
-    Failed(Error),
-    /// It has left the node's settings, and is read until its shards have been rebuilt.
-    Leaving,
+type FolderAt = dyn Fn(&str) -> Option<Arc<dyn Disk>> + Send + Sync;
+
+/// What the store needs of its machine to keep track of disks across restarts.
+#[derive(Clone, Default)]
+pub struct DiskSite {
+    /// A folder that outlasts the store's own, for a second copy of the notes of where disks were mounted.
+    pub notes: Option<Arc<dyn Disk>>,
+    /// Finds a disk by its [`DiskFolder::path`], once that is no longer in the node's settings.
+    pub folder_at: Option<Arc<FolderAt>>,
+}
+
+impl std::fmt::Debug for DiskSite {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("DiskSite").finish_non_exhaustive()
+    }
 }
 
 /// What is known of one bay.
@@ -69,6 +80,8 @@ struct Entry {
     is_listed: bool,
     condition: Condition,
     disk: Option<Arc<LoadedDisk>>,
+    /// Of the disks that this process had loaded here before.
+    earlier_wear: Wear,
 }
 
 pub struct Disks {
@@ -103,8 +116,8 @@ impl Disks {
         let disks = Arc::new(Self {
             env,
             replica,
+            mounts: Mounts([home.folder.clone()].into_iter().chain(options.site.notes.clone()).collect()),
             options,
-            mounts: Mounts(home.folder.clone()),
             claims: Claims::default(),
             entries: RwLock::default(),
             changing: Mutex::default(),
@@ -118,6 +131,9 @@ impl Disks {
         disks.add_bay(home, true);
         disks.until_loaded().await?;
         disks.follow(listed.borrow_and_update().clone());
+        disks.until_loaded().await?;
+        // These come last, since a disk that has only moved to another path belongs to that one.
+        disks.find_leaving().await;
         disks.until_loaded().await?;
         let following = disks.clone();
         let follow = async move {
@@ -148,26 +164,55 @@ impl Disks {
     fn follow(self: &Arc<Self>, listed: Vec<DiskFolder>) {
         let paths: Vec<String> = listed.iter().map(|place| place.path.clone()).collect();
         // In this order, so that the home takes no shards between one list and the next.
-        listed.into_iter().for_each(|place| self.add_bay(place, false));
+        listed.into_iter().for_each(|place| self.add_bay(place, true));
         self.entries.write()[1..].iter_mut().for_each(|entry| entry.is_listed = paths.contains(&entry.path));
-        let mounts = self.mounts.clone();
-        // A note that stays does no harm until its path is listed again.
-        self.env.blocking(move || drop(mounts.keep_only(&paths))).detach();
     }
 
-    fn add_bay(self: &Arc<Self>, place: DiskFolder, is_home: bool) {
+    /// Gives a bay to each disk that has left the settings, and that the last process had not finished with.
+    async fn find_leaving(self: &Arc<Self>) {
+        let (mounts, Some(folder_at)) = (self.mounts.clone(), &self.options.site.folder_at) else { return };
+        let paths = self.env.blocking(move || mounts.paths()).await;
+        let paths =
+            paths.inspect_err(|error| tracing::warn!(%error, "can't tell whether a disk was leaving"));
+        for path in paths.into_iter().flatten() {
+            if let Some(folder) = folder_at(&path) {
+                self.add_bay(DiskFolder { path, folder }, false);
+            }
+        }
+    }
+
+    /// The first is the home.
+    fn add_bay(self: &Arc<Self>, place: DiskFolder, is_listed: bool) {
         let mut entries = self.entries.write();
         if let Some(entry) = entries.iter_mut().find(|entry| entry.path == place.path) {
-            entry.is_listed = true;
+            entry.is_listed |= is_listed;
             return;
         }
+        let (path, is_home) = (place.path.clone(), entries.is_empty());
         entries.push(Entry {
-            path: place.path.clone(),
-            is_listed: true,
+            path,
+            is_listed,
             condition: Condition::Loading,
             disk: None,
+            earlier_wear: Wear::default(),
         });
-        self.env.spawn(Bay { disks: self.clone(), place, is_home }.tend()).detach();
+        self.env.spawn(Bay::new(self.clone(), place, is_home).tend()).detach();
+    }
+
+    /// Whether nothing needs the shards of a disk that is leaving. If it isn't loaded, it might hold any.
+    fn can_do_without(&self, disk: Option<&Arc<LoadedDisk>>) -> bool {
+        let (is_rebuilt, node) =
+            (self.replica.report(|report| report.missing_shards == Some(0)), self.replica.node());
+        let (is_handing_over, lost) = {
+            let ledger = self.replica.read();
+            let is_left =
+                |group: &Group| group.slot_of(node).is_some_and(|slot| group.slots[slot].node != node);
+            (ledger.map().groups.iter().any(is_left), ledger.packs().lost().clone())
+        };
+        let may_hold = |id: &ObjectId| {
+            disk.is_none_or(|disk| disk.shelf.unread_count() > 0 || disk.shelf.find(*id).is_some())
+        };
+        is_rebuilt && !is_handing_over && !lost.iter().any(may_hold)
     }
 
     fn is_listed(&self, path: &str) -> bool {
@@ -186,12 +231,15 @@ impl Disks {
         let changing = self.changing.lock();
         let old = self.entries.read().iter().find(|entry| entry.path == path).cloned();
         let old = old.expect("a bay has an entry until it ends");
-        match &condition {
-            same if *same == old.condition => {}
-            Condition::Failed(error) => tracing::error!(path, %error, "a disk is out of service"),
-            Condition::Working => tracing::info!(path, "a disk is in service"),
-            Condition::Leaving => tracing::info!(path, "a disk is leaving, so its shards are rebuilt"),
-            Condition::Loading => {}
+        let is_same_disk = old.disk.as_ref().map(Arc::as_ptr) == disk.map(|(disk, _)| Arc::as_ptr(disk));
+        let is_same_service = disk.is_none_or(|(disk, service)| *disk.service.borrow() == service);
+        match (&condition, condition.problem()) {
+            (same, _) if *same == old.condition && is_same_disk && is_same_service => return,
+            (same, _) if *same == old.condition => {}
+            (_, Some(error)) => tracing::error!(path, error, "a disk is out of service"),
+            (Condition::Working, _) => tracing::info!(path, "a disk is in service"),
+            (Condition::Leaving, _) => tracing::info!(path, "a disk is leaving, so its shards are rebuilt"),
+            _ => {}
         }
         let was_working = old.condition == Condition::Working;
         let is_new_life = was_working != (condition == Condition::Working);
@@ -204,6 +252,7 @@ impl Disks {
             }
             let mut entries = self.entries.write();
             let entry = entries.iter_mut().find(|entry| entry.path == path).expect("only its bay drops it");
+            entry.earlier_wear = entry.earlier_wear.with_that_of(old.disk.as_ref().filter(|_| !is_same_disk));
             (entry.disk, entry.condition) = (disk.map(|(disk, _)| disk.clone()), condition);
         };
         // Before the first life, the replica may be behind, and no request is served.

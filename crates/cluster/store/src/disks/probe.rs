@@ -6,15 +6,15 @@ use cairn_core::{Context, Error, ErrorKind, Result, ensure};
 use cairn_env::Disk;
 
 use super::{LoadedDisk, label::Label};
+use crate::shelf::from_io;
 
 const PROBE_FILE: &str = "probe";
 /// A disk that refuses a write for want of room although this much is free isn't merely full.
 const AMPLE_BYTES: u64 = 64 << 20;
 
 pub enum Fault {
-    /// The disk that was loaded is no longer at this path.
-    Gone,
-    Hung,
+    /// What is at this path is no longer the disk as it was loaded.
+    Changed(String),
     Failing(Error),
 }
 
@@ -23,12 +23,15 @@ pub fn probe(folder: &dyn Disk, loaded: Option<Arc<LoadedDisk>>, must_write: boo
     let found = Label::read(folder).map_err(Fault::Failing)?.map(|label| label.disk);
     // This comes first, so that nothing is written to a disk that isn't the node's.
     if loaded.as_ref().is_some_and(|disk| disk.id != found) {
-        return Err(Fault::Gone);
+        return Err(Fault::Changed("it has been unmounted, emptied or swapped".into()));
     }
     if let Some(disk) = &loaded
         && let Err(error) = disk.shelf.call_roll()
     {
-        return Err(if disk.shelf.outdated().is_some() { Fault::Gone } else { Fault::Failing(error) });
+        return Err(disk
+            .shelf
+            .outdated()
+            .map_or(Fault::Failing(error), |cause| Fault::Changed(cause.into())));
     }
     let check = || {
         let space = folder.space()?;
@@ -46,6 +49,7 @@ pub fn probe(folder: &dyn Disk, loaded: Option<Arc<LoadedDisk>>, must_write: boo
 
 /// It writes in place, which costs a spinning disk least.
 fn write(folder: &dyn Disk) -> Result<()> {
-    let file = folder.open_or_create(PROBE_FILE).context(|| "it takes no writes")?;
-    file.write_at(b"cairn", 0).and_then(|()| file.sync()).context(|| "it takes no writes")
+    let file = folder.open_or_create(PROBE_FILE);
+    let written = file.and_then(|file| file.write_at(b"cairn", 0).and_then(|()| file.sync()));
+    written.map_err(from_io).context(|| "it takes no writes")
 }

@@ -7,7 +7,7 @@ use cairn_ledger::messages::{DiskReport, DiskState};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Condition, Disks, Entry,
+    Condition, Disks, Entry, Wear,
     routing::{stores, working},
 };
 use crate::messages::MAX_BATCH;
@@ -69,7 +69,7 @@ impl Disks {
         let (capacity_bytes, allowed_bytes) = self.capacity();
         // Folders on one file system share its free space.
         let rooms: BTreeMap<_, _> = working(stores(&entries))
-            .map(|disk| (&disk.mount_point, disk.room(capacity_bytes).at_most(allowed_bytes)))
+            .map(|disk| (disk.file_system, disk.room(capacity_bytes).at_most(allowed_bytes)))
             .collect();
         let is_full = !rooms.is_empty() && rooms.values().all(|room| room.is_full());
         let free_bytes = rooms.values().map(|room| room.free_bytes).sum::<u64>().min(allowed_bytes);
@@ -79,19 +79,22 @@ impl Disks {
         let usable_bytes = (used_bytes + all_free_bytes.sum::<u64>())
             .saturating_sub(reserves.clone().sum())
             .min(capacity_bytes.saturating_sub(reserves.max().unwrap_or(0)));
-        let is_loading = entries.iter().any(|entry| entry.condition == Condition::Loading);
+        // A disk that has only stalled mustn't make the leader move slots away for want of room.
+        let is_loading =
+            entries.iter().any(|entry| matches!(entry.condition, Condition::Loading | Condition::Stalled));
         let disks = entries.iter().filter_map(|entry| {
             let is_store = stores(&entries).any(|store| store.path == entry.path);
             let report = describe(entry, capacity_bytes, allowed_bytes);
             match entry.is_listed {
                 true if is_store => Some(report),
                 // The home of a node with other disks shows only while there is something to say of it.
-                true => (report.used_bytes > 0 || report.problem.is_some())
+                true => (report.used_bytes > 0 || report.problem.is_some() || report.io_errors > 0)
                     .then_some(DiskReport { free_bytes: 0, ..report }),
-                false => entry.disk.is_some().then_some(DiskReport { state: DiskState::Leaving, ..report }),
+                false => (entry.disk.is_some() || !self.can_do_without(None))
+                    .then_some(DiskReport { state: DiskState::Leaving, ..report }),
             }
         });
-        let (disks, failure) = (disks.collect(), failure(&entries));
+        let (disks, failure) = (disks.collect(), failure(&entries, |_| true));
         self.replica.report(|report| {
             (report.used_bytes, report.free_bytes, report.full) = (used_bytes, free_bytes, is_full);
             (report.disks, report.store_failure) = (disks, failure);
@@ -99,32 +102,43 @@ impl Disks {
         });
         is_full
     }
+
+    /// Whether the node has failed, other than by a hang. That is waited out, as a node that is down is.
+    pub(crate) fn has_failed_outright(&self) -> bool {
+        failure(&self.entries.read(), |condition| matches!(condition, Condition::Failed(_))).is_some()
+    }
 }
 
 fn describe(entry: &Entry, capacity_bytes: u64, allowed_bytes: u64) -> DiskReport {
     let room =
         working([entry].into_iter()).next().map(|disk| disk.room(capacity_bytes).at_most(allowed_bytes));
-    let (state, problem) = match &entry.condition {
-        Condition::Working if room.is_some_and(|room| room.is_full()) => (DiskState::Full, None),
-        Condition::Working => (DiskState::Up, None),
-        Condition::Loading => (DiskState::Loading, None),
-        Condition::Leaving => (DiskState::Leaving, None),
-        Condition::Failed(error) => (DiskState::Failed, Some(error.message.clone())),
+    let state = match &entry.condition {
+        Condition::Working if room.is_some_and(|room| room.is_full()) => DiskState::Full,
+        Condition::Working => DiskState::Up,
+        Condition::Loading => DiskState::Loading,
+        Condition::Leaving => DiskState::Leaving,
+        Condition::Stalled | Condition::Hung | Condition::Failed(_) => DiskState::Failed,
     };
+    let Wear { rotten_shards, io_errors } = entry.earlier_wear.with_that_of(entry.disk.as_ref());
     DiskReport {
         path: entry.path.clone(),
         state,
         used_bytes: entry.disk.as_ref().map_or(0, |disk| disk.shelf.used_bytes()),
         free_bytes: room.map_or(0, |room| room.free_bytes),
-        problem,
+        problem: entry.condition.problem(),
+        rotten_shards,
+        io_errors,
     }
 }
 
 /// A node has failed if its home has, since the ledger and the index lie beside it, or if every disk for shards has.
-fn failure(entries: &[Entry]) -> Option<String> {
-    let problem = |entry: &Entry| match &entry.condition {
-        Condition::Failed(error) => Some(format!("{}: {error}", entry.path)),
-        _ => None,
+fn failure(entries: &[Entry], counts: fn(&Condition) -> bool) -> Option<String> {
+    let problem = |entry: &Entry| {
+        entry
+            .condition
+            .problem()
+            .filter(|_| counts(&entry.condition))
+            .map(|it| format!("{}: {it}", entry.path))
     };
     let of_all = || stores(entries).map(problem).collect::<Option<Vec<_>>>()?.into_iter().next();
     problem(entries.first()?).or_else(of_all)

@@ -11,11 +11,12 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use cairn_core::{ErrorKind, ObjectId, Result, ensure, error};
 use futures::future::join_all;
 
 use super::{
-    Condition, Disks, Entry, LoadedDisk,
+    Condition, Disks, Entry, LoadedDisk, Turn,
     label::DiskId,
     space::{Promise, Room},
 };
@@ -34,12 +35,14 @@ pub(super) fn affinity(disk: Option<DiskId>, id: ObjectId) -> u64 {
 /// Room for one write, on one disk.
 pub struct Berth {
     pub disk: Arc<LoadedDisk>,
+    /// Whether the write is for maintenance. `None` if no other disk will do.
+    may_move: Option<bool>,
     _promise: Promise,
 }
 
 impl Berth {
     pub fn on(disk: Arc<LoadedDisk>, bytes: u64) -> Self {
-        Self { _promise: disk.promised.add(bytes), disk }
+        Self { _promise: disk.promised.add(bytes), may_move: None, disk }
     }
 }
 
@@ -110,7 +113,10 @@ impl Disks {
         let entries = self.entries.read();
         let is_unread = |entry: &Entry| match &entry.condition {
             Condition::Failed(error) => error.is(ErrorKind::Newer),
-            condition => *condition == Condition::Loading,
+            Condition::Loading => true,
+            _ => {
+                entry.disk.as_ref().map_or(entry.condition == Condition::Stalled, |disk| disk.may_hold_more())
+            }
         };
         let node = self.replica.node();
         ensure!(!entries.iter().any(is_unread), Unavailable, "node {node} is loading a disk");
@@ -120,15 +126,51 @@ impl Disks {
 
     /// Whether [`Self::list`] covers every disk in the node's settings.
     pub fn are_all_loaded(&self) -> bool {
-        self.entries.read().iter().all(|entry| entry.disk.is_some() || !entry.is_listed)
+        self.entries
+            .read()
+            .iter()
+            .all(|entry| entry.disk.as_ref().map_or(!entry.is_listed, |disk| !disk.may_hold_more()))
     }
 
+    /// Whether repair should rebuild now. It waits for a disk that is likely to bring its shards back within minutes.
     pub(crate) fn can_store(&self) -> bool {
-        working(stores(&self.entries.read())).next().is_some()
+        let entries = self.entries.read();
+        let is_awaited = |entry: &Entry| matches!(entry.condition, Condition::Loading | Condition::Stalled);
+        working(stores(&entries)).next().is_some() && !entries.iter().any(is_awaited)
     }
 
     /// Sets room aside for a shard, on whichever of its first disks has the shortest queue of writes, or is emptiest.
     pub(crate) fn place(&self, header: &ShardHeader, is_maintenance: bool) -> Result<Berth> {
+        self.place_avoiding(&[], header, is_maintenance)
+    }
+
+    /// Stores a verified shard durably. If its disk turns out to be full, another takes it.
+    pub(crate) async fn put(
+        &self,
+        mut berth: Berth,
+        mut turn: Turn,
+        header: ShardHeader,
+        body: Bytes,
+    ) -> Result<()> {
+        let (purpose, mut full) = (turn.purpose(), Vec::new());
+        loop {
+            let stored = berth.disk.put(turn, header, body.clone()).await;
+            let is_full = stored.as_ref().is_err_and(|error| error.is(ErrorKind::Full));
+            let Some(is_maintenance) = berth.may_move.filter(|_| is_full) else { return stored };
+            full.push(berth.disk.clone());
+            drop(berth);
+            let Ok(other) = self.place_avoiding(&full, &header, is_maintenance) else { return stored };
+            turn = other.disk.wait_for_turn(purpose, body.len()).await?;
+            berth = other;
+        }
+    }
+
+    fn place_avoiding(
+        &self,
+        full: &[Arc<LoadedDisk>],
+        header: &ShardHeader,
+        is_maintenance: bool,
+    ) -> Result<Berth> {
         let (bytes, held) = (header.stored_bytes(), self.locate(header.object.id));
         let mut disks: Vec<_> = working(stores(&self.entries.read())).cloned().collect();
         ensure!(!disks.is_empty(), Unavailable, "its disk has failed");
@@ -144,6 +186,7 @@ impl Disks {
         if let Some((disk, Held { rotten: false, .. })) = &held {
             disks = vec![disk.clone()];
         }
+        disks.retain(|disk| !full.iter().any(|full| Arc::ptr_eq(full, disk)));
         let is_elsewhere =
             |disk: &Arc<LoadedDisk>| held.as_ref().is_some_and(|(holder, _)| !Arc::ptr_eq(holder, disk));
         disks.sort_by_key(|disk| (is_elsewhere(disk), Reverse(affinity(disk.id, header.object.id))));
@@ -154,7 +197,7 @@ impl Disks {
         };
         let fitting = disks.into_iter().filter(|disk| room(disk).fits(bytes, is_maintenance));
         let disk = fitting.take(CHOICES).min_by_key(rank).ok_or_else(|| error!(Full, "its disk is full"))?;
-        Ok(Berth::on(disk, bytes))
+        Ok(Berth { may_move: Some(is_maintenance), ..Berth::on(disk, bytes) })
     }
 
     /// Sets room aside in the store's own folder, for the beginning of a shard.

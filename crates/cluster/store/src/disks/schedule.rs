@@ -106,6 +106,12 @@ pub struct Turn {
     _place: OwnedSemaphorePermit,
 }
 
+impl Turn {
+    pub fn purpose(&self) -> Purpose {
+        self.purpose
+    }
+}
+
 impl Default for Schedule {
     fn default() -> Self {
         let lane = |_| Lane {

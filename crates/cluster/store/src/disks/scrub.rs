@@ -20,6 +20,7 @@ pub async fn scrub(disk: &LoadedDisk, period: Duration, draw: u64) -> Infallible
         if owed >= SHORTEST_PAUSE {
             sleep(std::mem::take(&mut owed)).await;
         }
+        disk.until_in_service().await;
         let Some(header) = disk.shelf.list((after, Bound::Unbounded), 1).pop() else {
             (after, owed) = (Bound::Unbounded, SHORTEST_PAUSE.max(period.mul_f64(LONGEST_PAUSE_SHARE)));
             continue;

@@ -18,7 +18,7 @@ impl Store {
     pub(super) async fn evacuate_if_failed(self: Arc<Self>) {
         let (node, mut looks) = (self.replica.node(), 0);
         let pause = self.options.evacuate_after / LOOKS / FAILED_HASTE;
-        let has_failed = || self.replica.report(|report| report.store_failure.is_some());
+        let has_failed = || self.disks.has_failed_outright();
         // After a reboot its disks may just be slow to appear, so it gets as long as a node that is down.
         while has_failed() {
             sleep(pause).await;

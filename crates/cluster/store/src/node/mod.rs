@@ -23,7 +23,7 @@ use tokio::sync::watch;
 use self::{
     copies::Copies, digests::Digests, parity::Verifier, queues::Queues, staging::Staging, sweep::Sweeper,
 };
-use crate::{DiskFolder, Disks, Objects};
+use crate::{DiskFolder, DiskSite, Disks, Objects};
 
 /// How long a request waits for the replica. A node that lags further is as good as down.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(3);
@@ -32,6 +32,7 @@ const REPLICA_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Options {
     /// The folders for shards, which may change while the node runs. With none, shards go to the store's own folder.
     pub disks: watch::Receiver<Vec<DiskFolder>>,
+    pub site: DiskSite,
     /// What the admin calls the store's own folder.
     pub home_path: String,
     /// Tells this cluster's disks from another's. Unlike the ledger's id, it outlasts a recovery.
@@ -50,6 +51,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             disks: watch::channel(Vec::new()).1,
+            site: DiskSite::default(),
             home_path: "data/store".into(),
             cluster: 0,
             capacity_bytes: None,

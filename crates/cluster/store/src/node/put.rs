@@ -125,8 +125,8 @@ impl Store {
         // The caller may hang up, but the sweeper must still hear of the shard.
         let ((reply, kept), store) = (oneshot::channel(), self.clone());
         let keep = async move {
-            let stored = berth.disk.put(turn, header, body).await;
-            drop((berth, guard));
+            let stored = store.disks.put(berth, turn, header, body).await;
+            drop(guard);
             store.digests.forget(header.object.id);
             if stored.is_ok() {
                 store.env.step("store.shard_synced").await;

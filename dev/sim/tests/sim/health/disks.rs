@@ -10,12 +10,14 @@ use cairn_ledger::{
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
 use cairn_store::ObjectWriter;
 use cairn_world::{Drive, Image};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{MINUTE, each_seed, first};
 use crate::salvage::Casualty;
 
 const NODE: NodeId = NodeId(6);
+/// The node of a cluster of one, where no repair hides a loss.
+const LONE: NodeId = NodeId(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 /// A cluster with snapshots on every disk.
@@ -50,7 +52,11 @@ impl Filled {
     }
 
     async fn report(&self) -> NodeReport {
-        self.cluster.admin.ledger.ask(GetStatus).await.unwrap().reports[&NODE].clone()
+        self.report_of(NODE).await
+    }
+
+    async fn report_of(&self, node: NodeId) -> NodeReport {
+        self.cluster.admin.ledger.ask(GetStatus).await.unwrap().reports[&node].clone()
     }
 
     async fn until_disks_are(&self, states: &[DiskState]) {
@@ -81,6 +87,10 @@ fn volume_bytes(drive: &Drive) -> u64 {
     drive.files().iter().filter(|(path, _)| path.ends_with(".volume")).map(|(_, size)| size).sum()
 }
 
+fn volumes(drive: &Drive) -> Vec<String> {
+    drive.files().into_iter().map(|(path, _)| path).filter(|path| path.ends_with(".volume")).collect()
+}
+
 fn has_failed(node: NodeId) -> impl Fn(&Status) -> bool {
     move |status| {
         let says_so = status.reports.get(&node).is_some_and(|report| report.failure().is_some());
@@ -90,19 +100,26 @@ fn has_failed(node: NodeId) -> impl Fn(&Status) -> bool {
 
 #[test]
 fn an_idle_node_whose_disk_fails_shows_as_failed_and_is_rebuilt_around() {
-    let faults: [fn(&cairn_sim::Machine); 4] = [
-        |machine| machine.drive.die(),
-        |machine| machine.drive.fail_syncs(usize::MAX),
-        |machine| machine.drive.run_out_of_inodes(),
-        |machine| machine.process.set_work_delay(MINUTE * 1_000_000),
+    // A hang gets the patience that an absence gets.
+    type Fault = fn(&cairn_sim::Machine);
+    let faults: [(Fault, u32); 4] = [
+        (|machine| machine.drive.die(), 0),
+        (|machine| machine.drive.fail_syncs(usize::MAX), 0),
+        (|machine| machine.drive.run_out_of_inodes(), 0),
+        (|machine| machine.process.set_work_delay(MINUTE * 1_000_000), 30),
     ];
-    for fault in faults {
+    for (fault, minutes) in faults {
         each_seed(2, async |world| {
             let mut filled = Filled::new(&world, 7, 0).await;
             fault(&filled.cluster.machine(NODE));
             assert!(first(&filled.cluster, SECOND * 35, has_failed(NODE)).await.is_some());
             let is_spared =
                 |status: &Status| status.map.groups.iter().all(|group| group.slot_of(NODE).is_none());
+            if minutes > 0 {
+                sleep(MINUTE * (minutes - 1)).await;
+                assert!(first(&filled.cluster, SECOND, is_spared).await.is_none());
+                sleep(MINUTE * 3).await;
+            }
             assert!(first(&filled.cluster, MINUTE * 2, is_spared).await.is_some());
             filled.back_up(1).await;
             filled.assert_complete().await;
@@ -146,7 +163,11 @@ fn nodes_that_all_run_out_of_inodes_lose_nothing_and_return_once_mended() {
 
 #[test]
 fn a_spare_whose_disk_fails_or_is_wholly_full_holds_up_no_change_of_voters() {
-    let faults: [fn(&Drive); 2] = [|drive| drive.fail_syncs(usize::MAX), |drive| drive.set_capacity(Some(0))];
+    let faults: [fn(&Drive); 3] = [
+        |drive| drive.fail_syncs(usize::MAX),
+        |drive| drive.fail_syncs_for_space(usize::MAX),
+        |drive| drive.set_capacity(Some(0)),
+    ];
     for fault in faults {
         each_seed(2, async |world| {
             // Node 6 shares the rack of node 1, and node 7 that of node 2. So node 6 is the best successor of node 1.
@@ -315,5 +336,133 @@ fn disks_are_added_to_and_taken_from_a_running_node() {
         filled.until_disks_are(&[DiskState::Up; 2]).await;
         added[0].die();
         filled.assert_complete().await;
+    });
+}
+
+#[test]
+fn a_deleted_volume_or_an_older_copy_of_a_disk_is_noticed_and_mended() {
+    let mishaps: [fn(&Drive, &Image); 3] = [
+        |drive, _| volumes(drive).iter().for_each(|path| drive.lose_file(path)),
+        |drive, old| volumes(drive).iter().for_each(|path| _ = drive.put_back(path, old)),
+        Drive::swap_for,
+    ];
+    for mishap in mishaps {
+        each_seed(2, async |world| {
+            let mut filled = Filled::new(&world, 6, 1).await;
+            let (disk, old) = (filled.disk(NODE, 0), filled.disk(NODE, 0).image());
+            filled.back_up(2).await;
+            mishap(&disk, &old);
+            filled.back_up(2).await;
+            filled.until_disks_are(&[DiskState::Up]).await;
+            // The files alone must have it all. A read would have made the node look.
+            filled.cluster.restart(NODE);
+            let mut stop = world.stop_at("store.counted_missing");
+            assert!(tokio::time::timeout(MINUTE, stop.reached()).await.is_err());
+            filled.assert_complete().await;
+        });
+    }
+}
+
+#[test]
+fn read_errors_at_a_start_cost_no_shard() {
+    each_seed(2, async |world| {
+        let filled = Filled::new(&world, 1, 1).await;
+        let disk = filled.disk(LONE, 0);
+        let before = Vec::from_iter(volumes(&disk).into_iter().map(|path| (disk.filled_bytes(&path), path)));
+        disk.set_unreadable(&[".volume", ".table"]);
+        filled.cluster.restart(LONE);
+        sleep(SECOND * 30).await;
+        before.iter().for_each(|(bytes, path)| assert_eq!(disk.filled_bytes(path), *bytes));
+        assert!(filled.report_of(LONE).await.disks[0].io_errors > 0);
+        disk.mend();
+        sleep(MINUTE).await;
+        filled.cluster.until_healthy().await;
+        filled.assert_restores().await;
+    });
+}
+
+#[test]
+fn a_disk_is_still_leaving_after_a_restart_even_if_it_is_mounted_late() {
+    each_seed(2, async |world| {
+        let filled = Filled::new(&world, 1, 2).await;
+        let (disk, states) = (filled.disk(LONE, 0), async || {
+            Vec::from_iter(filled.report_of(LONE).await.disks.iter().map(|disk| disk.state))
+        });
+        filled.cluster.machine(LONE).process.crash();
+        filled.cluster.machine(LONE).retire_disk(0);
+        disk.set_mounted(false);
+        filled.cluster.restart(LONE);
+        sleep(MINUTE).await;
+        assert_eq!((states().await, disk.files()), (vec![DiskState::Up, DiskState::Leaving], vec![]));
+        disk.set_mounted(true);
+        filled.cluster.until("the disk has left", async || states().await == [DiskState::Up]).await;
+        disk.die();
+        filled.assert_restores().await;
+    });
+}
+
+#[test]
+fn a_bare_mount_point_is_not_taken_for_a_new_disk_unless_it_is_marked() {
+    each_seed(2, async |world| {
+        let filled = Filled::new(&world, 6, 1).await;
+        let early = filled.cluster.add_disk(NODE);
+        early.set_mounted(false);
+        filled.until_disks_are(&[DiskState::Up, DiskState::Failed]).await;
+        assert_eq!(early.files(), []);
+        early.mount().replace("cairn-disk", b"").unwrap();
+        filled.until_disks_are(&[DiskState::Up; 2]).await;
+    });
+}
+
+#[test]
+fn a_node_whose_disks_stall_for_minutes_keeps_its_slots_and_rebuilds_nothing() {
+    each_seed(2, async |world| {
+        let filled = Filled::new(&world, 7, 2).await;
+        let held = || [0, 1].map(|number| volume_bytes(&filled.disk(NODE, number)));
+        let (groups, before) = (filled.cluster.ledger().map().groups.clone(), held());
+        filled.disk(NODE, 0).hang_until(Instant::now() + MINUTE * 3);
+        assert!(first(&filled.cluster, SECOND * 35, has_failed(NODE)).await.is_some());
+        sleep(MINUTE * 3).await;
+        filled.until_disks_are(&[DiskState::Up; 2]).await;
+        assert!(filled.cluster.ledger().map().groups.starts_with(&groups) && held() == before);
+    });
+}
+
+#[test]
+fn running_out_of_descriptors_takes_no_disk_out_of_service() {
+    each_seed(2, async |world| {
+        let filled = Filled::new(&world, 6, 2).await;
+        filled.disk(NODE, 0).set_out_of_descriptors(true);
+        let _ = filled.host.back_up(&Tree::of(500..600)).await;
+        let is_out = |status: &Status| status.reports[&NODE].disks[0].state != DiskState::Up;
+        assert!(first(&filled.cluster, SECOND * 30, is_out).await.is_none());
+        assert_eq!(filled.report().await.disks[0].io_errors, 0);
+    });
+}
+
+/// With one node, the writer has no other group to turn to.
+#[test]
+fn a_disk_that_turns_out_to_be_full_passes_its_shards_to_its_neighbour() {
+    for fault in [Drive::fill, |drive: &Drive| drive.fail_syncs_for_space(1)] {
+        each_seed(4, async |world| {
+            let mut filled = Filled::new(&world, 1, 3).await;
+            (0..2).for_each(|number| fault(&filled.disk(LONE, number)));
+            filled.back_up(2).await;
+            filled.assert_restores().await;
+        });
+    }
+}
+
+#[test]
+fn rot_is_reported_even_after_it_is_mended() {
+    each_seed(2, async |world| {
+        let filled = Filled::new(&world, 6, 1).await;
+        let disk = filled.disk(NODE, 0);
+        (0..volume_bytes(&disk) / 2).step_by(1000).for_each(|offset| disk.rot(&volumes(&disk)[0], offset));
+        let kept: Vec<_> = filled.cluster.ledger().packs().iter().collect();
+        filled.cluster.admin.objects.survey(&kept, true).await.unwrap();
+        sleep(MINUTE).await;
+        filled.until_disks_are(&[DiskState::Up]).await;
+        assert!(filled.report().await.disks[0].rotten_shards > 0);
     });
 }

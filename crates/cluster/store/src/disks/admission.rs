@@ -1,0 +1,73 @@
+//! Whether the node may take a folder for a disk. A bare mount point looks just like a new disk, and shards that went
+//! there would fill the file system beneath. Every call blocks.
+
+use cairn_core::{Result, ensure};
+
+use super::{
+    DiskFolder,
+    label::{DiskId, Label, Mount, Mounts},
+};
+
+/// With a file of this name, an admin says that a folder is meant for shards although nothing is mounted on it.
+const MARKER_FILE: &str = "cairn-disk";
+
+#[derive(Clone)]
+pub struct Admission {
+    pub place: DiskFolder,
+    /// The label that it gets if it has none.
+    pub new: Label,
+    /// `None` for the store's own folder, which is always taken.
+    pub mounts: Option<Mounts>,
+    /// The disks in the node's settings.
+    pub listed: Vec<DiskFolder>,
+}
+
+impl Admission {
+    /// The disk's id. `None` if it has no label, and may not or can't be given one.
+    pub fn examine(&self, may_label: bool) -> Result<Option<DiskId>> {
+        let DiskFolder { path, folder } = &self.place;
+        let (point, label) = (folder.mount_point()?, Label::read(&**folder)?);
+        label.map_or(Ok(()), |label| label.check_owner(self.new.cluster, self.new.node))?;
+        let mut mount = Mount { path: path.clone(), point, disk: label.map(|label| label.disk) };
+        if let Some(mounts) = &self.mounts {
+            if !self.listed.iter().any(|place| place.path == *path) {
+                let is_same =
+                    mount.disk.is_some() && mounts.last(path)?.is_some_and(|last| last.disk == mount.disk);
+                ensure!(is_same, NotFound, "the disk that is leaving isn't there");
+                return Ok(mount.disk);
+            }
+            if folder.size_of(MARKER_FILE).is_err() {
+                self.check_mounted(mounts, &mount)?;
+            }
+        }
+        // The shards of a disk that is too full for a label must still be served, and swept.
+        if mount.disk.is_none() && may_label && self.new.write(&**folder).is_ok() {
+            mount.disk = Some(self.new.disk);
+        }
+        if let Some(Err(error)) = self.mounts.as_ref().map(|mounts| mounts.note(&mount)) {
+            tracing::warn!(%error, path, "can't note where a disk is mounted");
+        }
+        Ok(mount.disk)
+    }
+
+    /// Naming a plain folder is enough only on a node that shows no sign of using mounts.
+    fn check_mounted(&self, mounts: &Mounts, now: &Mount) -> Result<()> {
+        let advice =
+            format!("mount the disk, or make a file called {MARKER_FILE} there to use the folder as it is");
+        if let Some(last) = mounts.last(&now.path)? {
+            ensure!(!now.is_beneath(&last), NotFound, "nothing is mounted on {}; {advice}", last.point);
+        }
+        if now.disk.is_none() {
+            let system = mounts.system_points();
+            let is_own_mount =
+                |place: &DiskFolder| place.folder.mount_point().is_ok_and(|it| !system.contains(&it));
+            let is_bare = system.contains(&now.point) && self.listed.iter().any(is_own_mount);
+            ensure!(
+                !is_bare,
+                NotFound,
+                "nothing is mounted there, unlike at the node's other disks; {advice}"
+            );
+        }
+        Ok(())
+    }
+}
