@@ -252,6 +252,12 @@ impl Drive {
         self.state.lock().hangs_until = Some(end);
     }
 
+    /// Whether it hangs, or can't be opened for want of descriptors.
+    pub fn is_held_up(&self) -> bool {
+        let state = self.state.lock();
+        state.is_out_of_descriptors || state.hangs_until.is_some_and(|end| end > Instant::now())
+    }
+
     /// It tells processes that holes free no space, as on Btrfs.
     pub fn make_holes_useless(&self) {
         self.state.lock().holes_are_useless = true;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cairn_core::NodeId;
 use cairn_ledger::Replica;
 use cairn_world::{Drive, Image};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{
     audit::is_sound,
@@ -101,6 +101,18 @@ impl Storm {
         self.cut(&links, (Instant::now() + time).min(self.run.storm_ends)).await;
     }
 
+    /// Gives a node the time that it may take to see what has happened to its disk.
+    async fn until_noticed(&self, node: NodeId) {
+        let mut running = Duration::ZERO;
+        while running < NOTICE {
+            sleep(POLL_INTERVAL).await;
+            let machine = self.run.cluster.machine(node);
+            let can_look = !machine.process.is_paused() && !drives(&machine).iter().any(Drive::is_held_up);
+            running += POLL_INTERVAL * u32::from(can_look);
+        }
+        self.run.judge.set_harm_hidden(false);
+    }
+
     /// The disk fails under a running node. Later it returns as it was, or is replaced. The storm's end revives it.
     async fn kill_disk(&self, node: NodeId, drive: &Drive, is_for_shards: bool) {
         let (run, dice) = (&self.run, &self.run.dice);
@@ -110,12 +122,7 @@ impl Storm {
         } else {
             drive.die()
         }
-        let mut running = Duration::ZERO;
-        while running < NOTICE {
-            sleep(POLL_INTERVAL).await;
-            running += POLL_INTERVAL * u32::from(!run.cluster.machine(node).process.is_paused());
-        }
-        run.judge.set_harm_hidden(false);
+        self.until_noticed(node).await;
         sleep(dice.up_to(SECOND * 5)).await;
         if dice.chance(0.4) {
             drive.revive();
@@ -129,7 +136,7 @@ impl Storm {
         drive.swap_for(&Image::default());
     }
 
-    /// Returns whether the damage is rot.
+    /// Returns whether only reading may find the damage.
     async fn destroy(&self, machine: &Machine, images: &[Image]) -> bool {
         let (run, dice, cluster) = (&self.run, &self.run.dice, &self.run.cluster);
         let note = |name| {
@@ -137,8 +144,10 @@ impl Storm {
             run.count(name);
         };
         let Machine { id, process, .. } = machine;
-        let (kind, number) = (dice.below(7), dice.below(images.len()));
+        let (kind, number) = (dice.below(10), dice.below(images.len()));
         let (drive, old) = (&drives(machine)[number], &images[number]);
+        let volumes =
+            drive.files().into_iter().map(|(path, _)| path).filter(|path| path.ends_with(".volume"));
         match kind {
             0 => {
                 note("fault: old disk");
@@ -173,6 +182,31 @@ impl Storm {
                 note("fault: dying disk");
                 let _ = timeout_at(run.storm_ends, self.kill_disk(*id, drive, number > 0)).await;
             }
+            7 => {
+                note("fault: volumes deleted under a running node");
+                run.judge.set_harm_hidden(true);
+                volumes.filter(|_| dice.chance(0.7)).for_each(|path| drive.lose_file(&path));
+                let _ = timeout_at(run.storm_ends, self.until_noticed(*id)).await;
+            }
+            // A node that is down meanwhile may find this only by reading, like rot.
+            8 => {
+                note("fault: stale volumes under a running node");
+                run.judge.set_harm_hidden(true);
+                if number > 0 && dice.chance(0.5) {
+                    drive.swap_for(old);
+                } else {
+                    volumes.for_each(|path| _ = drive.put_back(&path, old));
+                }
+            }
+            9 => {
+                note("fault: passing read errors");
+                drive.set_unreadable(&[".volume", ".table"]);
+                if dice.chance(0.7) {
+                    process.crash();
+                }
+                sleep_until(run.fault_end()).await;
+                drive.set_unreadable(&[]);
+            }
             _ => {
                 // Three voters can't restart after losing one (rule 20), so there a node is only ever drained.
                 if kind == 3 && run.scenario.nodes >= 5 {
@@ -187,6 +221,6 @@ impl Storm {
                 run.destroy_node(*id);
             }
         }
-        kind == 2
+        matches!(kind, 2 | 8)
     }
 }

@@ -31,6 +31,8 @@ enum Fault {
     FullDisk,
     FailedSync,
     OutOfInodes,
+    OutOfDescriptors,
+    HungDisk,
     ClientKill,
     ClientPause,
     ClientCutOff,
@@ -39,7 +41,7 @@ enum Fault {
     SplitRanges,
 }
 
-const FAULTS: [(Fault, &str); 20] = [
+const FAULTS: [(Fault, &str); 22] = [
     (Fault::Kill, "fault: node killed"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::PowerLossInMidWrite, "fault: power loss in mid-write"),
@@ -54,6 +56,8 @@ const FAULTS: [(Fault, &str); 20] = [
     (Fault::FullDisk, "fault: full disk"),
     (Fault::FailedSync, "fault: failed sync"),
     (Fault::OutOfInodes, "fault: out of inodes"),
+    (Fault::OutOfDescriptors, "fault: out of descriptors"),
+    (Fault::HungDisk, "fault: hung disk"),
     (Fault::ClientKill, "fault: client killed"),
     (Fault::ClientPause, "fault: client paused"),
     (Fault::ClientCutOff, "fault: client cut off"),
@@ -227,10 +231,18 @@ impl Storm {
                 drive.set_capacity(None);
             }
             (Fault::FailedSync, _) if dice.chance(0.2) => drive.fail_folder_syncs(1 + dice.below(4)),
+            (Fault::FailedSync, _) if dice.chance(0.3) => drive.fail_syncs_for_space(1 + dice.below(4)),
             (Fault::FailedSync, _) => drive.fail_syncs(1 + dice.below(4)),
             // It lasts until the storm ends, since mending the drive would also revive it if it is dead.
             (Fault::OutOfInodes, _) if end + SECOND * 10 > run.storm_ends => drive.run_out_of_inodes(),
             (Fault::OutOfInodes, _) => {}
+            (Fault::OutOfDescriptors, _) => {
+                drive.set_out_of_descriptors(true);
+                sleep_until(end).await;
+                drive.set_out_of_descriptors(false);
+            }
+            // Only the rest of a long storm is enough for the node to take the disk out of service.
+            (Fault::HungDisk, _) => drive.hang_until(if dice.chance(0.2) { run.storm_ends } else { end }),
             (Fault::ClientKill, Some(client)) => client.lose_power(),
             (Fault::ClientPause, Some(client)) => pause(&client, end).await,
             (Fault::ClientCutOff, Some(client)) => {
