@@ -81,7 +81,7 @@ impl Census {
         let mut copies = Vec::new();
         for machine in machines {
             let stores =
-                Store::all_of(machine).into_iter().filter(|store| store.drive.mount().list().is_ok());
+                Store::all_of(machine).into_iter().filter(|store| store.drive.mount().space().is_ok());
             copies.extend(stores.map(|store| (machine.id, store.copy())));
         }
         let env = env.clone();
