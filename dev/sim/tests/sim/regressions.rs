@@ -158,9 +158,12 @@ fn a_segment_that_alone_has_lost_every_copy_is_rebuilt() {
         let mut segments = ledger.segments().iter().map(|segment| segment.object);
         let segment =
             segments.find(|segment| ledger.packs().groups().all(|group| group != segment.group)).unwrap();
-        for node in ledger.map().group(segment.group).unwrap().nodes() {
-            cluster.machine(node).disks[0].swap_for(&Default::default());
-        }
+        let holders = ledger.map().group(segment.group).unwrap().nodes();
+        let disks = Vec::from_iter(holders.map(|node| cluster.machine(node).disks[0].clone()));
+        // Both are pulled first. Otherwise the first node to notice would get the segment back from the other's SSD.
+        disks.iter().for_each(|disk| disk.set_mounted(false));
+        sleep(MINUTE / 6).await;
+        disks.iter().for_each(|disk| disk.swap_for(&Default::default()));
         cluster.until("it is replaced", async || cluster.ledger().segments().get(segment.id).is_none()).await;
         cluster.until_healthy().await;
         assert!(cluster.ledger().packs().lost().is_empty());
