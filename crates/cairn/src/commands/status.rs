@@ -168,6 +168,15 @@ fn describe(redundancy: &Redundancy, space: &Space, outlook: &Outlook, hosts: Op
         for problem in report.disks.iter().filter_map(of_disk).chain(report.log_failure.clone()) {
             line("FAILED", output::escape(format!("{}, {problem}", node.spec.name)));
         }
+        for DiskReport { path, rotten_shards, io_errors, problem, .. } in &report.disks {
+            if problem.is_none() && (*rotten_shards > 0 || *io_errors > 0) {
+                let signs = format!("{rotten_shards} rotten shards and {io_errors} I/O errors");
+                line(
+                    "Worn",
+                    output::escape(format!("{}, {path}: {signs}; check its SMART data", node.spec.name)),
+                );
+            }
+        }
     }
     if summary.lost_packs > 0 && summary.damaged_snapshots == 0 {
         let packs = summary.lost_packs;
