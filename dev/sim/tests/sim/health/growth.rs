@@ -25,19 +25,25 @@ fn small_nodes(nodes: usize, domain: fn(u32) -> String) -> Blueprint {
 }
 
 /// A host whose every backup brings new files.
-struct Customer {
-    host: Host,
-    snapshots: Vec<(SnapshotId, Tree)>,
-    next_file: u64,
-    files_a_backup: u64,
+pub struct Customer {
+    pub host: Host,
+    pub snapshots: Vec<(SnapshotId, Tree)>,
+    pub next_file: u64,
+    pub files_a_backup: u64,
 }
 
 impl Customer {
-    async fn enrol(cluster: &TestCluster) -> Self {
+    pub async fn enrol(cluster: &TestCluster) -> Self {
         Self { host: cluster.enrol("web1").await, snapshots: Vec::new(), next_file: 0, files_a_backup: 8 }
     }
 
-    async fn back_up(&mut self) -> cairn_core::Result<()> {
+    /// One of several, whose files differ from all the others'.
+    pub async fn numbered(cluster: &TestCluster, number: u64) -> Self {
+        let host = cluster.enrol(&format!("db{number}")).await;
+        Self { host, snapshots: Vec::new(), next_file: number << 20, files_a_backup: 8 }
+    }
+
+    pub async fn back_up(&mut self) -> cairn_core::Result<()> {
         let tree = Tree::of(self.next_file..self.next_file + self.files_a_backup);
         self.next_file += self.files_a_backup;
         self.snapshots.push((self.host.back_up(&tree).await?, tree));
@@ -45,7 +51,7 @@ impl Customer {
         Ok(())
     }
 
-    async fn fill(&mut self) {
+    pub async fn fill(&mut self) {
         loop {
             if let Err(error) = self.back_up().await {
                 return assert!(error.is(ErrorKind::Full), "{error}");
@@ -65,14 +71,14 @@ impl Customer {
         until_settled(cluster, members).await;
     }
 
-    async fn restore_all(&self) {
+    pub async fn restore_all(&self) {
         for (snapshot, tree) in &self.snapshots {
             self.host.restore(*snapshot, tree).await.unwrap();
         }
     }
 }
 
-fn is_settled(status: &Status, members: usize) -> bool {
+pub fn is_settled(status: &Status, members: usize) -> bool {
     status.is_healthy()
         && status.map.members().count() == members
         && !status.map.is_recoding
@@ -80,7 +86,7 @@ fn is_settled(status: &Status, members: usize) -> bool {
         && Plan::of(&status.map, &status.usage(), |_| true).next_batch().is_empty()
 }
 
-async fn until_settled(cluster: &TestCluster, members: usize) {
+pub async fn until_settled(cluster: &TestCluster, members: usize) {
     let is_over =
         async || cluster.admin.ledger.ask(GetStatus).await.is_ok_and(|status| is_settled(&status, members));
     cluster.until(&format!("{members} nodes are at rest"), is_over).await;
@@ -100,7 +106,7 @@ fn givers(status: &Status) -> impl Iterator<Item = NodeId> {
     status.map.groups.iter().flat_map(|group| &group.slots).flat_map(|slot| &slot.previous).copied()
 }
 
-async fn until_moving(cluster: &TestCluster) -> Status {
+pub async fn until_moving(cluster: &TestCluster) -> Status {
     first(cluster, MINUTE, |status| givers(status).next().is_some()).await.expect("a move begins")
 }
 

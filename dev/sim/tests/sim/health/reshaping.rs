@@ -1,0 +1,366 @@
+//! Drains and changes of the code, on nodes of unequal size. What is accepted must end, and redundancy must return.
+
+use std::{
+    cell::{Cell, RefCell},
+    sync::Arc,
+};
+
+use cairn_core::{ErrorKind, NodeId, Result};
+use cairn_ledger::{Command, NodeState, Policy, messages::Status};
+use cairn_sim::{Blueprint, Machine, TestCluster, World};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    MINUTE, each_seed, first,
+    growth::{Customer, is_settled, until_moving, until_settled},
+    ms,
+    unreadable::switch_off,
+};
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// `bytes` gives each node's size by its number. Nothing that a refused backup stored is spared.
+async fn start(
+    world: &World,
+    nodes: usize,
+    code: &str,
+    bytes: impl Fn(u32) -> u64 + Send + Sync + 'static,
+    adjust: fn(&mut cairn_node::Config),
+) -> TestCluster {
+    let configure = move |config: &mut cairn_node::Config| {
+        config.store.capacity_bytes = Some(bytes(config.ledger.node.0));
+        adjust(config);
+    };
+    let mut blueprint = Blueprint { configure: Arc::new(configure), ..Blueprint::new(nodes) };
+    blueprint.settings.code = code.parse().unwrap();
+    blueprint.settings.policy = Policy { grace: Some(ms(0)), ..Policy::default() };
+    TestCluster::start(world, blueprint).await
+}
+
+async fn submit(cluster: &TestCluster, command: Command) -> Result<()> {
+    cluster.admin.ledger.submit(command).await.map(drop)
+}
+
+async fn set_code(cluster: &TestCluster, code: &str) -> Result<()> {
+    submit(cluster, Command::SetCode(code.parse().unwrap())).await
+}
+
+async fn status(cluster: &TestCluster) -> Status {
+    first(cluster, MINUTE * 5, |_| true).await.expect("the ledger answers")
+}
+
+/// Returns once the leader knows its size.
+async fn add_node(cluster: &TestCluster) -> NodeId {
+    let id = cluster.add_node().await.unwrap();
+    let is_known = |status: &Status| status.usage().node(id).is_some();
+    first(cluster, MINUTE * 5, is_known).await.expect("the node joins");
+    sleep(ms(1000)).await;
+    id
+}
+
+async fn store(cluster: &TestCluster, backups: usize) -> Customer {
+    let mut customer = Customer::enrol(cluster).await;
+    for _ in 0..backups {
+        customer.back_up().await.unwrap();
+    }
+    sleep(ms(3000)).await;
+    customer
+}
+
+/// Asks the nodes, and so doesn't take the word of `status` for it.
+async fn assert_full_redundancy(cluster: &TestCluster) {
+    let (packs, code): (Vec<_>, _) =
+        (cluster.ledger().packs().iter().collect(), cluster.ledger().settings().code);
+    cluster.admin.ledger.refresh_map().await.unwrap();
+    for pack in cluster.admin.objects.survey(&packs, true).await.unwrap() {
+        assert!(pack.is_complete() && pack.code.parity >= code.parity, "{pack:?} under {code}");
+    }
+}
+
+#[test]
+fn a_drain_or_a_code_that_cannot_fit_is_refused_until_there_is_room() {
+    each_seed(1, async |world| {
+        let size = |node| if node == 7 { 256 * KIB } else { 2 * MIB };
+        let cluster = start(&world, 7, "4+2", size, |_| {}).await;
+        let customer = store(&cluster, 50).await;
+        until_settled(&cluster, 7).await;
+        assert!(submit(&cluster, Command::Drain(NodeId(6))).await.unwrap_err().is(ErrorKind::Full));
+        assert!(set_code(&cluster, "1+2").await.unwrap_err().is(ErrorKind::Full));
+        add_node(&cluster).await;
+        submit(&cluster, Command::Drain(NodeId(6))).await.unwrap();
+        until_settled(&cluster, 7).await;
+        customer.restore_all().await;
+    });
+}
+
+#[test]
+fn slots_that_a_small_replacement_cannot_hold_go_to_nodes_that_join_later() {
+    each_seed(2, async |world| {
+        let size = |node| if node == 7 { 256 * KIB } else { 4 * MIB };
+        let cluster = start(&world, 6, "4+2", size, |_| {}).await;
+        let customer = store(&cluster, 40).await;
+        switch_off(&cluster, &[NodeId(6)]).await;
+        add_node(&cluster).await;
+        submit(&cluster, Command::Drain(NodeId(6))).await.unwrap();
+        submit(&cluster, Command::GiveUp(NodeId(6))).await.unwrap();
+        assert!(first(&cluster, MINUTE, Status::is_healthy).await.is_none(), "the replacement is too small");
+        add_node(&cluster).await;
+        until_settled(&cluster, 7).await;
+        assert_full_redundancy(&cluster).await;
+        customer.restore_all().await;
+    });
+}
+
+#[test]
+fn a_cancelled_drain_leaves_the_node_its_shards() {
+    each_seed(2, async |world| {
+        let slowly = |config: &mut cairn_node::Config| config.store.repair_bytes_per_second = 4 * KIB;
+        let cluster = start(&world, 4, "1+2", |_| 16 * MIB, slowly).await;
+        let (mut customer, node) = (store(&cluster, 10).await, NodeId(2));
+        until_settled(&cluster, 4).await;
+        let held = status(&cluster).await.reports[&node].used_bytes;
+        submit(&cluster, Command::Drain(node)).await.unwrap();
+        sleep(ms(3000)).await;
+        assert!(cluster.ledger().map().has_moves());
+        submit(&cluster, Command::CancelDrain(node)).await.unwrap();
+        let status =
+            first(&cluster, MINUTE / 2, |status| is_settled(status, 4)).await.expect("nothing is copied");
+        assert!(status.map.is_active(node) && status.reports[&node].used_bytes > held * 3 / 4);
+        customer.back_up().await.unwrap();
+        assert_full_redundancy(&cluster).await;
+        customer.restore_all().await;
+    });
+}
+
+#[test]
+fn a_cluster_shrinks_to_the_width_of_a_narrower_code_as_soon_as_recoding_has_ended() {
+    each_seed(1, async |world| {
+        let cluster = start(&world, 6, "3+3", |_| 16 * MIB, |_| {}).await;
+        let customer = store(&cluster, 4).await;
+        set_code(&cluster, "1+2").await.unwrap();
+        first(&cluster, MINUTE * 5, |status| !status.map.is_recoding).await.expect("it ends");
+        for members in (3..6).rev() {
+            submit(&cluster, Command::Drain(NodeId(members as u32 + 1))).await.unwrap();
+            until_settled(&cluster, members).await;
+        }
+        assert_full_redundancy(&cluster).await;
+        customer.restore_all().await;
+    });
+}
+
+#[test]
+fn recoding_lasts_until_slow_moves_have_made_room_and_the_old_packs_are_gone() {
+    each_seed(1, async |world| {
+        let slowly = |config: &mut cairn_node::Config| config.store.repair_bytes_per_second = 4 * KIB;
+        let cluster = start(&world, 3, "1+2", |_| 2 * MIB, slowly).await;
+        let mut customer = Customer::enrol(&cluster).await;
+        customer.fill().await;
+        let used = |status: &Status| status.reports.values().map(|report| report.used_bytes).sum::<u64>();
+        let before = used(&status(&cluster).await);
+        for _ in 0..3 {
+            add_node(&cluster).await;
+        }
+        set_code(&cluster, "4+2").await.unwrap();
+        first(&cluster, MINUTE * 30, |status| !status.map.is_recoding).await.expect("it ends");
+        let packs: Vec<_> = cluster.ledger().packs().iter().collect();
+        for pack in cluster.admin.objects.survey(&packs, false).await.unwrap() {
+            let is_small = pack.header.unwrap().object.len as usize <= cairn_store::SMALL_OBJECT_BYTES;
+            assert!(pack.code.data == 4 || is_small, "{pack:?}");
+        }
+        until_settled(&cluster, 6).await;
+        assert!(used(&status(&cluster).await) < before * 3 / 4);
+        customer.restore_all().await;
+    });
+}
+
+#[test]
+fn a_backup_waits_for_room_however_slowly_it_is_made_and_keeps_the_whole_code() {
+    each_seed(1, async |world| {
+        let slowly = |config: &mut cairn_node::Config| config.store.repair_bytes_per_second = 200;
+        let cluster = start(&world, 6, "4+2", |_| 2 * MIB, slowly).await;
+        let mut customer = Customer::enrol(&cluster).await;
+        customer.fill().await;
+        sleep(ms(5000)).await;
+        let refused = status(&cluster).await;
+        assert_eq!(refused.margin().unwrap().nodes, 2, "a refused backup leaves no narrow group behind");
+        cluster.add_node().await.unwrap();
+        until_moving(&cluster).await;
+        let (began, groups) = (Instant::now(), cluster.ledger().map().groups.len());
+        customer.back_up().await.unwrap();
+        assert!(began.elapsed() > MINUTE * 5, "it outlasts a writer's usual patience");
+        assert!(
+            cluster.ledger().map().groups[groups..].iter().all(|group| [3, 6].contains(&group.slots.len()))
+        );
+    });
+}
+
+/// Hosts that back up side by side until `story` ends. A backup may be refused only while `may_be_full`.
+async fn under_load(cluster: &TestCluster, may_be_full: &Cell<bool>, story: impl Future<Output = ()>) {
+    let is_over = Cell::new(false);
+    let host = async |number: u64| {
+        let mut customer = Customer::numbered(cluster, number).await;
+        while !is_over.get() {
+            let was_full = may_be_full.get();
+            if let Err(error) = customer.back_up().await {
+                assert!(error.is(ErrorKind::Full) && (was_full || may_be_full.get()), "{error}");
+            }
+            sleep(cluster.world.dice().up_to(MINUTE / 3)).await;
+        }
+        customer
+    };
+    let told = async {
+        story.await;
+        is_over.set(true);
+    };
+    let (customers, ()) = tokio::join!(biased; join_all((1..=4).map(host)), told);
+    for customer in customers {
+        assert!(customer.snapshots.len() > 1);
+        customer.restore_all().await;
+    }
+}
+
+#[test]
+fn under_a_fleets_load_a_cluster_grows_fills_grows_by_one_loses_a_rack_and_shrinks() {
+    each_seed(1, async |world| {
+        let in_racks = |config: &mut cairn_node::Config| {
+            let node = config.ledger.node.0;
+            config.spec.domain = format!("rack{}", if node == 13 { 4 } else { node % 4 });
+        };
+        let cluster = start(&world, 3, "1+2", |_| 6 * MIB, in_racks).await;
+        let may_be_full = Cell::new(false);
+        let story = async {
+            for (members, code) in [(6, "4+2"), (12, "8+3")] {
+                while cluster.machines().len() < members {
+                    add_node(&cluster).await;
+                }
+                set_code(&cluster, code).await.unwrap();
+                until_settled(&cluster, members).await;
+            }
+            may_be_full.set(true);
+            let mut filler = Customer { files_a_backup: 32, ..Customer::enrol(&cluster).await };
+            filler.fill().await;
+            add_node(&cluster).await;
+            may_be_full.set(false);
+            until_settled(&cluster, 13).await;
+            filler.restore_all().await;
+            cluster.forget(filler.snapshots.iter().map(|(snapshot, _)| *snapshot).collect()).await.unwrap();
+            cluster.collect().await.unwrap();
+            until_settled(&cluster, 13).await;
+
+            // The rack never comes back, so the code has to be narrower before its nodes can be let go.
+            let lost = [1, 5, 9].map(NodeId);
+            switch_off(&cluster, &lost).await;
+            set_code(&cluster, "4+2").await.unwrap();
+            first(&cluster, MINUTE * 10, |status| !status.map.is_recoding).await.expect("it ends");
+            for node in lost {
+                submit(&cluster, Command::Drain(node)).await.unwrap();
+                submit(&cluster, Command::GiveUp(node)).await.unwrap();
+            }
+            until_settled(&cluster, 10).await;
+            for (members, node) in [(9, 12), (8, 11), (7, 10)] {
+                submit(&cluster, Command::Drain(NodeId(node))).await.unwrap();
+                until_settled(&cluster, members).await;
+            }
+        };
+        under_load(&cluster, &may_be_full, story).await;
+        assert_full_redundancy(&cluster).await;
+    });
+}
+
+/// Asks for one change, which may be refused. Returns its name if it wasn't.
+async fn change(cluster: &TestCluster) -> Option<&'static str> {
+    let (dice, map) = (cluster.world.dice(), status(cluster).await.map);
+    let leaving = dice.pick(map.members().filter(|node| node.state == NodeState::Draining));
+    let (name, command) = match (dice.below(5), leaving) {
+        (0, _) => {
+            add_node(cluster).await;
+            return Some("add");
+        }
+        (1 | 2, Some(node)) => ("cancel", Command::CancelDrain(node.id)),
+        (1..=3, _) => ("drain", Command::Drain(dice.pick(map.active())?.id)),
+        _ => ("code", Command::SetCode(dice.pick(["1+2", "2+2", "4+2", "3+3"])?.parse().unwrap())),
+    };
+    match submit(cluster, command).await {
+        Ok(()) => Some(name),
+        Err(error) => {
+            assert!(error.is(ErrorKind::Invalid) || error.is(ErrorKind::Full), "{error}");
+            None
+        }
+    }
+}
+
+/// Kills, freezes or empties a node, best one that is giving or taking a slot. Returns the fault's name if it was.
+async fn strike(cluster: &TestCluster) -> Option<&'static str> {
+    let (dice, status) = (cluster.world.dice(), status(cluster).await);
+    let slots = status.map.groups.iter().flat_map(|group| &group.slots);
+    let moving = dice.pick(slots.filter(|slot| slot.filling.is_some()).flat_map(|slot| slot.holders()));
+    let Machine { id, process, drive, .. } = cluster.machine(moving.unwrap_or(status.leader));
+    let may_empty = status.margin().is_some_and(|margin| margin.nodes > 0)
+        && status.ledger_margin().is_some_and(|margin| margin.nodes > 0);
+    let name = match dice.below(3) {
+        0 => {
+            process.pause();
+            sleep(dice.up_to(ms(8000))).await;
+            process.resume();
+            "freeze"
+        }
+        kind => {
+            process.lose_power();
+            let is_emptied = kind == 1 && may_empty;
+            if is_emptied {
+                drive.wipe();
+            }
+            sleep(dice.up_to(ms(2000))).await;
+            cluster.restart(id);
+            if is_emptied { "empty" } else { "kill" }
+        }
+    };
+    // A second voter that restarts before the first has caught up would stop the ledger (rule 20).
+    let is_back = |status: &Status| {
+        status.map.members().all(|node| status.reports.get(&node.id).is_some_and(|report| report.caught_up))
+    };
+    sleep(ms(1500)).await;
+    first(cluster, MINUTE * 5, is_back).await.expect("the node returns");
+    moving.map(|_| name)
+}
+
+#[test]
+fn whatever_is_asked_of_unequal_nodes_under_faults_the_planner_comes_to_rest_with_full_redundancy() {
+    let seen = RefCell::new(std::collections::BTreeSet::new());
+    each_seed(6, async |world| {
+        let sizes: Vec<u64> =
+            (0..8).map(|_| [512 * KIB, 4 * MIB, 8 * MIB, 32 * MIB][world.dice().below(4)]).collect();
+        let size = move |node: u32| {
+            if node <= 3 { 16 * MIB } else { *sizes.get(node as usize - 4).unwrap_or(&(32 * MIB)) }
+        };
+        let slowly = |config: &mut cairn_node::Config| config.store.repair_bytes_per_second = 64 * KIB;
+        let cluster = start(&world, 7, "4+2", size, slowly).await;
+        let customer = store(&cluster, 15).await;
+        let story = async {
+            for _ in 0..10 {
+                let changed = change(&cluster).await;
+                sleep(world.dice().up_to(ms(500))).await;
+                let struck = strike(&cluster).await;
+                seen.borrow_mut().extend([changed, struck].into_iter().flatten());
+            }
+        };
+        under_load(&cluster, &Cell::new(true), story).await;
+        // Backups may have filled the small nodes since a change was accepted. The admin adds as many large ones as
+        // the code needs.
+        let large = |status: &Status| {
+            let sizes = status.map.active().filter_map(|node| status.reports.get(&node.id)?.usable_bytes);
+            sizes.filter(|&bytes| bytes > 5 * MIB).count()
+        };
+        while large(&status(&cluster).await) < cluster.ledger().settings().code.width() {
+            add_node(&cluster).await;
+        }
+        until_settled(&cluster, cluster.ledger().map().active().count()).await;
+        let moving = first(&cluster, MINUTE / 2, |status| status.map.has_moves()).await;
+        assert!(moving.is_none(), "the planner is at rest");
+        assert_full_redundancy(&cluster).await;
+        customer.restore_all().await;
+    });
+    assert_eq!(Vec::from_iter(seen.take()), ["add", "cancel", "code", "drain", "empty", "freeze", "kill"]);
+}
