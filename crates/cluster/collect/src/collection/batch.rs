@@ -27,6 +27,7 @@ impl Round<'_> {
         let room_bytes = if is_cramped { 0 } else { room::bytes(&status, self.notes.nominate.target) };
         // A node may have filled up since the victims were chosen.
         victims::spare_unless_wider(&mut self.notes.victims, room::data_shards(&status));
+        room::spare_what_would_grow(&mut self.notes.victims, &status, self.notes.nominate.target);
         let victims = victims::next_batch(&mut self.notes.victims, room_bytes);
         self.notes.batch = Batch { victims, ..Batch::default() };
         self.coordinator.perform(&BeginBatch).await?;

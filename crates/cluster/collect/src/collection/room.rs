@@ -3,6 +3,8 @@
 use cairn_core::Code;
 use cairn_ledger::{ClusterMap, messages::Status, policy::groups};
 
+use super::victims::{Candidate, Condition};
+
 /// A batch's copies may take this share of the free space. Backups go on meanwhile, and need the rest.
 const ROOM_DIVISOR: u64 = 4;
 /// Space comes back at least this often, however much is free.
@@ -11,6 +13,18 @@ const MAX_BATCH_BYTES: u64 = 1 << 40;
 /// Of the code that can be written without any node's reserve.
 pub fn data_shards(status: &Status) -> u8 {
     groups::grant(&map_as_reported(status), 0, &[], false).map_or(0, |layouts| layouts[0].data_shards)
+}
+
+/// Has a change of the code stop short of the nodes' reserves, without which nothing could be collected again.
+pub fn spare_what_would_grow(victims: &mut Vec<Candidate>, status: &Status, target: Code) {
+    let map = map_as_reported(status);
+    if map.nodes.iter().filter(|node| node.takes_writes()).count() < target.width() {
+        let on_disk = |bytes: u64, code: Code| bytes * code.width() as u64 / u64::from(code.data);
+        victims.retain(|victim| {
+            victim.condition != Condition::TooWide
+                || on_disk(victim.live_bytes, target) <= on_disk(victim.pack.len.into(), victim.code)
+        });
+    }
 }
 
 /// How many bytes of chunks the next batch may copy. A node that gets none of them doesn't limit it.

@@ -8,7 +8,7 @@ use cairn_ledger::{
     messages::{GetStatus, Status},
     policy::balance::Plan,
 };
-use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
+use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree, World};
 use tokio::time::sleep;
 
 use super::{MINUTE, each_seed, first, ms, unreadable::switch_off};
@@ -143,6 +143,20 @@ fn backups_resume_when_one_node_joins_a_full_cluster_whatever_befalls_the_moves(
             cluster.ledger().map().groups[groups..].iter().all(|group| [3, 6].contains(&group.slots.len()))
         );
         customer.restore_all().await;
+    });
+}
+
+#[test]
+fn a_store_that_is_one_large_backup_evens_out_over_a_new_node() {
+    each_seed(1, async |world| {
+        let cluster = TestCluster::start(&world, small_nodes(6, |node| format!("node{node}"))).await;
+        // Each folder becomes a pack, whose shards are 3% of a node.
+        let (host, tree) = (cluster.enrol("files").await, Tree::of((0..100).map(|file| file * 24 + 8)));
+        let (_, done) = host.start_backup(Backup { flushes: true, ..tree.clone().into() });
+        let snapshot = done.await.unwrap().unwrap();
+        cluster.add_node().await.unwrap();
+        assert_even(&cluster, 7).await;
+        host.restore(snapshot, &tree).await.unwrap();
     });
 }
 

@@ -2,7 +2,10 @@
 
 use std::{
     cell::{Cell, RefCell},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use cairn_core::{ErrorKind, NodeId, Result};
@@ -171,6 +174,29 @@ fn recoding_lasts_until_slow_moves_have_made_room_and_the_old_packs_are_gone() {
         }
         until_settled(&cluster, 6).await;
         assert!(used(&status(&cluster).await) < before * 3 / 4);
+        customer.restore_all().await;
+    });
+}
+
+#[test]
+fn recoding_stops_short_of_the_reserves_if_the_room_that_it_counted_on_has_gone() {
+    each_seed(1, async |world| {
+        let node_bytes = Arc::new(AtomicU64::new(16 * MIB));
+        let size = node_bytes.clone();
+        let cluster = start(&world, 6, "4+2", move |_| size.load(Relaxed), |_| {}).await;
+        let customer = store(&cluster, 50).await;
+        let mut stop = world.stop_at("collect.marked");
+        set_code(&cluster, "1+2").await.unwrap();
+        stop.reached().await.crash();
+        drop(stop);
+        node_bytes.store(2 * MIB, Relaxed);
+        cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
+        sleep(MINUTE * 10).await;
+        let status = status(&cluster).await;
+        assert!(status.map.is_recoding && status.map.members().any(|node| node.full));
+        // A quarter of such a small node is its reserve, and the last batch may have taken some of it.
+        let free: Vec<_> = status.reports.values().map(|report| report.free_bytes).collect();
+        assert!(free.iter().all(|&bytes| bytes > MIB / 4), "{free:?}");
         customer.restore_all().await;
     });
 }

@@ -82,7 +82,7 @@ impl Store {
             duties.add_uncommitted(unsettled.lacking().chain(rotten.iter().copied().map(Duty::from)));
             let pending = duties.count(|duty| self.needs_mending(&duties, duty)).await;
             let rest = (began.elapsed() * REST_PER_SCAN).clamp(SHORTEST_PAUSE, LONGEST_PAUSE * REST_PER_SCAN);
-            let outcome = Pass {
+            let pass = Pass {
                 store: &self,
                 life,
                 pace: &pace,
@@ -90,9 +90,17 @@ impl Store {
                 unsettled: &mut unsettled,
                 pending,
                 gone: BTreeSet::new(),
-            }
-            .run()
-            .await;
+            };
+            // A pass can take days. It mustn't go on copying a slot that has since been given to another node.
+            let has_moved_on = |ledger: &Ledger| {
+                let is_here = |group: &Group| group.nodes().any(|node| node == self.replica.node());
+                prompt.filling.iter().any(|&(id, _)| !ledger.map().group(id).is_some_and(is_here))
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = pass.run() => outcome,
+                () = self.replica.until(has_moved_on) => Ok(false),
+            };
             let tidied = self.disks.remove_spare_copies(&mut spares).await;
             let tidied = tidied.and(self.remove_replaced_copies(&rotten).await);
             let may_search = tidied.is_ok();
