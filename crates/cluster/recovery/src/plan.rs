@@ -150,7 +150,8 @@ fn regroup(map: &mut ClusterMap, id: GroupId, remembered: Option<&Group>, mut cl
         let node = node.unwrap_or_else(|| add_forgotten_node(map));
         let claimants = claims.iter().filter(|claim| usize::from(claim.holding.slot) == slot);
         let others: BTreeSet<_> = claimants.map(|claim| claim.node).filter(|&other| other != node).collect();
-        Slot { node, filling: (!others.is_empty()).then_some(Position(0)), previous: Vec::from_iter(others) }
+        let filling = (!others.is_empty()).then_some(Position(0));
+        Slot { previous: Vec::from_iter(others), ..Slot::new(node, filling) }
     };
     Group { id, data_shards: code.data, slots: holders.into_iter().enumerate().map(slot).collect() }
 }

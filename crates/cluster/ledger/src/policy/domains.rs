@@ -194,7 +194,7 @@ mod tests {
             for (turn, away) in (0..).zip(outages) {
                 let away: Vec<_> = away.into_iter().map(NodeId).collect();
                 for layout in groups::grant(&map, turn, &away, false).unwrap_or_default() {
-                    let slots = layout.nodes.iter().map(|&node| Slot { node, filling: None, previous: vec![] });
+                    let slots = layout.nodes.iter().map(|&node| Slot::new(node, None));
                     let (id, data_shards) = (GroupId(map.groups.len() as u32), layout.data_shards);
                     map.groups.push(Group { id, data_shards, slots: slots.collect() });
                 }

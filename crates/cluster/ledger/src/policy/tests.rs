@@ -231,6 +231,19 @@ fn a_backup_is_given_no_group_that_full_nodes_leave_short() {
 }
 
 #[test]
+fn added_parity_that_moves_on_unfilled_does_not_count() {
+    let mut model = Model::apart("1+1", vec![TB; 4]);
+    let group = model
+        .map
+        .group_for(&crate::Layout { data_shards: 1, nodes: vec![NodeId(1), NodeId(2)], first: GroupId(0) })
+        .id;
+    for (from, to) in [(None, 3), (Some(NodeId(3)), 4)] {
+        model.map.move_slots(&[SlotMove { group, slot: 2, from, to: NodeId(to) }], Position(1));
+        assert!(model.map.groups[0].slots[2].keepers().is_none());
+    }
+}
+
+#[test]
 fn servers_count_where_racks_are_too_few() {
     let nodes = (0..9).map(|number| (format!("rack1/server{}", number / 3), 20 * TB));
     let mut model = Model::new("4+2", nodes);

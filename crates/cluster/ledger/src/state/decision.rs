@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{Code, GroupId, NodeId, Position, Result, ensure};
+use cairn_core::{Code, GroupId, Level, NodeId, Position, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, Group, Ledger, NodeSpec, NodeState, Slot};
@@ -72,7 +72,7 @@ impl ClusterMap {
         {
             return group.clone();
         }
-        let slots = nodes.iter().map(|&node| Slot { node, filling: None, previous: Vec::new() }).collect();
+        let slots = nodes.iter().map(|&node| Slot::new(node, None)).collect();
         let group = Group { id: GroupId(self.groups.len() as u32), data_shards, slots };
         self.groups.push(group.clone());
         self.version += 1;
@@ -91,13 +91,13 @@ impl ClusterMap {
             let may_grow = !group.is_dissolved() && slot == group.slots.len() && slot < Code::MAX_WIDTH;
             match (from, group.slots.get_mut(slot)) {
                 (Some(from), Some(slot)) if slot.node == from => {
+                    slot.was_never_filled |=
+                        self.level >= Level::THIRD && slot.filling.is_some() && slot.previous.is_empty();
                     slot.previous.retain(|&holder| holder != to);
                     slot.previous.insert(0, from);
                     (slot.node, slot.filling) = (to, Some(at));
                 }
-                (None, None) if may_grow => {
-                    group.slots.push(Slot { node: to, filling: Some(at), previous: Vec::new() })
-                }
+                (None, None) if may_grow => group.slots.push(Slot::new(to, Some(at))),
                 _ => continue,
             }
             self.version += 1;

@@ -68,7 +68,7 @@ impl ClusterMap {
             while self.groups[index].code().parity < self.settings.code.parity
                 && let Some(node) = self.recruit(&self.groups[index], None)
             {
-                self.groups[index].slots.push(Slot { node, filling: Some(at), previous: Vec::new() });
+                self.groups[index].slots.push(Slot::new(node, Some(at)));
                 self.version += 1;
             }
         }

@@ -94,9 +94,16 @@ pub struct Slot {
     pub filling: Option<Position>,
     /// Nodes that held the slot before. They keep and serve its shards until it is filled.
     pub previous: Vec<NodeId>,
+    /// It was added as parity, and moved on before it was ever filled. So its previous holders lack shards too.
+    #[serde(default)]
+    pub was_never_filled: bool,
 }
 
 impl Slot {
+    pub fn new(node: NodeId, filling: Option<Position>) -> Self {
+        Self { node, filling, previous: Vec::new(), was_never_filled: false }
+    }
+
     /// The nodes that may have this slot's shard, likeliest first.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> {
         std::iter::once(self.node).chain(self.previous.iter().copied())

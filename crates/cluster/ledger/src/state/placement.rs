@@ -97,6 +97,7 @@ impl Ledger {
                 if slot.filling.take_if(|since| *since <= as_of).is_some() {
                     // Nothing was copied from a node that is gone, so it mustn't delete its shards if it returns.
                     slot.previous.retain(|holder| gone.contains(holder));
+                    slot.was_never_filled = false;
                     self.map.version += 1;
                 }
             }

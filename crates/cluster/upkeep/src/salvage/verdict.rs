@@ -86,7 +86,7 @@ mod tests {
     /// One letter for each node of a 4+2 group: `H` holds the pack's shard, `L` lacks it, `-` is silent.
     /// Capitals are witnesses.
     fn judge_nodes(nodes: &str) -> Option<Plan> {
-        let slots = (0..6).map(|node| Slot { node: NodeId(node), filling: None, previous: vec![] }).collect();
+        let slots = (0..6).map(|node| Slot::new(NodeId(node), None)).collect();
         let group = Group { id: PACK.group, data_shards: 4, slots };
         let listing = |(slot, letter): (u8, char)| {
             let header = ShardHeader {
