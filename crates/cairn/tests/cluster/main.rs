@@ -1,6 +1,7 @@
 //! Tests that run the `cairn` binary against clusters of real processes.
 
 mod backup;
+mod client_cache;
 mod client_crashes;
 mod client_limits;
 mod client_memory;

@@ -308,6 +308,8 @@ impl passes::Source for Reading<'_> {
         let day = |milliseconds: u64| (milliseconds / 86_400_000) as u32;
         let days = Days { today: day(self.cluster.env.wall_clock().0), of_parent: day(taken) };
         let has_patches = map.client_level >= Level::SECOND && base_cache_bytes != Some(0);
+        // Counting the totals brings the parent's listings into the cache, even if nothing is taken from them.
+        let must_clean = reread || (parent.is_some() && days.is_cleaning_due());
         let pass = move || -> Result<_> {
             let cache = FileCache::of(&folder, source_id).ok();
             let bases = BaseCache::new(&folder, base_cache_bytes, dry_run);
@@ -322,7 +324,7 @@ impl passes::Source for Reading<'_> {
                 bases.tidy();
             }
             if let Some(Err(error)) =
-                cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root, days.is_cleaning_due()))
+                cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root, must_clean))
             {
                 tracing::debug!(%error, "the file cache wasn't compacted");
             }

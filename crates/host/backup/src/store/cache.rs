@@ -236,8 +236,7 @@ impl FileCache {
             remove_logs(self.folder(), |entry| entry.path() != self.path && is_abandoned(entry)).ok();
         }
         let size = self.file.metadata()?.len();
-        let most_bytes = if is_due { self.live_bytes } else { self.live_bytes * 2 + SLACK_BYTES };
-        if self.began_empty() || size <= most_bytes {
+        if !is_due && (self.began_empty() || size <= self.live_bytes * 2 + SLACK_BYTES) {
             return Ok(());
         }
         let mut log = Self::open(self.path.clone())?;
