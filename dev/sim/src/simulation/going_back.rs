@@ -1,5 +1,6 @@
 //! A host that keeps going back to an image of its memory, in mid-backup (rule 26).
 
+use cairn_core::SnapshotId;
 use tokio::time::{Instant, sleep};
 
 use super::{Run, faults::SECOND, workload::Saved};
@@ -14,23 +15,14 @@ pub async fn keep_going_back(run: &Run, host: usize) {
     let dice = &run.dice;
     for first in (FIRST_FILE..).step_by(4).take_while(|_| run.is_stormy()) {
         let [lasting, dropped, before, after] = [0, 1, 2, 3].map(|number| first + number);
-        // This leaves a file that the host's cache knows, in a pack that only a forgotten snapshot needs.
+        // This leaves a file that the host's cache knows, in a pack that only the older snapshot needs.
         let older = back_up(run, host, dropped).await;
         back_up(run, host, lasting).await;
-        if let Some(snapshot) = older.filter(|_| run.scenario.collects) {
-            run.backups
-                .lock()
-                .iter_mut()
-                .for_each(|saved| saved.forgotten |= saved.snapshot == Some(snapshot));
-            if let Err(error) = run.cluster.forget(vec![snapshot]).await {
-                run.bear("forgetting", &error);
-            }
-        }
 
         // The second time one file is the same, or other bytes of the same length, or the dropped file.
-        let (again, place) = ([before, after, dropped][dice.below(3)], dice.below(2));
+        let (again, place) = ([before, after, dropped, dropped][dice.below(4)], dice.below(2));
         let folder_time = dice.up_to(SECOND * 2);
-        let checkpoint_interval = if dice.chance(0.5) { SECOND / 2 } else { SECOND * 30 };
+        let checkpoint_interval = if dice.chance(0.3) { SECOND / 2 } else { SECOND * 30 };
         let (flushes, limit_bytes_per_second) = (dice.chance(0.5), dice.chance(0.15).then_some(200_000));
         let shared = dice.below(16) as u64;
         let backups = [before, again].map(|file| {
@@ -60,7 +52,13 @@ pub async fn keep_going_back(run: &Run, host: usize) {
         let (twins, outcome) = run.hosts[host].start_imaged_backup(backups);
         sleep(until_image).await;
         twins.take_image();
-        run.expose((twins.processes[0].clone(), sleep(until_return))).await;
+        let meanwhile = async {
+            match older.filter(|_| run.scenario.collects && again == dropped) {
+                Some(snapshot) => collect(run, snapshot).await,
+                None => sleep(until_return).await,
+            }
+        };
+        run.expose((twins.processes[0].clone(), meanwhile)).await;
         run.note("fault: host gone back");
         twins.go_back();
         match run.expose((twins.processes[1].clone(), outcome)).await {
@@ -77,7 +75,15 @@ pub async fn keep_going_back(run: &Run, host: usize) {
     }
 }
 
-async fn back_up(run: &Run, host: usize, file: u64) -> Option<cairn_core::SnapshotId> {
+async fn back_up(run: &Run, host: usize, file: u64) -> Option<SnapshotId> {
     let outcome = run.back_up(host, Tree::of([file]).into()).await?;
     outcome.inspect_err(|error| run.bear("a backup", error)).ok()
+}
+
+async fn collect(run: &Run, snapshot: SnapshotId) {
+    run.backups.lock().iter_mut().for_each(|saved| saved.forgotten |= saved.snapshot == Some(snapshot));
+    let collected = async { run.cluster.forget(vec![snapshot]).await.and(run.cluster.collect().await) };
+    if let Err(error) = collected.await {
+        run.bear("a collection", &error);
+    }
 }
