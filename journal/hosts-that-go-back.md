@@ -41,6 +41,10 @@ A running task can't be copied, and replaying a recording would have to reproduc
 with the same random numbers, whose calls are merged with the original's until it is paused. If the two drift apart they are
 clones, which is only a harsher fault.
 
+With nodes that don't compare, seed 30 failed. The planted dropped pin at first got past some 190 seeds, since a collection had to
+fall by chance between the image and the return. Once the host's story ran one itself, 2 of 98 seeds caught it. The model finds each within
+30,000 states, and has 5.7 million with one return and no bug.
+
 A wrong guess: the model first reported a breach of P3. The undone life had stored a pack, and the other life finished without it.
 Nobody is owed that pack, so the model now forgets the promise with the memory.
 
