@@ -8,6 +8,7 @@ mod disaster;
 mod faults;
 mod going_back;
 mod good_news;
+mod mid_round;
 mod recovery;
 mod watch;
 mod workload;
@@ -257,7 +258,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
         });
         let story = async {
             run.judged(async {
-                tokio::join!(biased; faults::storm(&run), workload::work(&run), watch::index(&run));
+                tokio::join!(biased; faults::storm(&run), workload::work(&run), watch::index(&run), mid_round::interfere(&run));
                 audit::end_storm(&run).await;
                 match scenario.finale {
                     Some(Finale::RackLoss) => catastrophe::lose_a_rack(&run).await,
@@ -269,6 +270,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
             .await;
             let run = Run { cluster: run.cluster.reconnected(), ..Run::clone(&run) };
             run.judged(audit::audit(&run)).await;
+            mid_round::until_jobs_end(&run).await;
         };
         tokio::select! {
             biased;
