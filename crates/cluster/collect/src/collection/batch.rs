@@ -27,7 +27,10 @@ impl Round<'_> {
         let room_bytes = if is_cramped { 0 } else { room::bytes(&status, self.notes.nominate.target) };
         // A node may have filled up since the victims were chosen.
         victims::spare_unless_wider(&mut self.notes.victims, room::data_shards(&status));
+        let due = victims::count_due(&self.notes.victims);
         room::spare_what_would_grow(&mut self.notes.victims, &status, self.notes.nominate.target);
+        let deferred = due - victims::count_due(&self.notes.victims);
+        self.progress.send_modify(|progress| progress.packs_deferred += deferred);
         let victims = victims::next_batch(&mut self.notes.victims, room_bytes);
         self.notes.batch = Batch { victims, ..Batch::default() };
         self.coordinator.perform(&BeginBatch).await?;

@@ -57,6 +57,10 @@ impl Candidate {
     }
 }
 
+pub fn count_due(packs: &[Candidate]) -> u64 {
+    packs.iter().filter(|pack| pack.is_due).count() as u64
+}
+
 fn on_disk(bytes: u64, code: Code) -> u64 {
     bytes * code.width() as u64 / u64::from(code.data)
 }
@@ -74,7 +78,6 @@ pub struct Nominees {
 impl Nominees {
     /// `target` is the code that copies get.
     pub fn new(mut packs: Vec<Candidate>, live_bytes: u64, target: Code) -> Self {
-        let count_due = |packs: &[Candidate]| packs.iter().filter(|pack| pack.is_due).count() as u64;
         let due = count_due(&packs);
         packs.retain(|pack| {
             pack.live_bytes == 0
