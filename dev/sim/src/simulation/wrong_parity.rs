@@ -3,7 +3,11 @@
 use cairn_core::ObjectId;
 use cairn_ledger::Ledger;
 
-use super::{Run, audit::until_sound, faults::drives};
+use super::{
+    Run,
+    audit::{until_settled, until_sound},
+    faults::drives,
+};
 use crate::{Backup, Tree};
 
 /// Files that no host has met in the storm, and that are large enough to be erasure-coded.
@@ -36,6 +40,8 @@ pub async fn rely_on_it(run: &Run) {
     let backup = second.start_backup(Backup { verify_reuse: true, ..tree.clone().into() }).1;
     let snapshot = backup.await.expect("nothing kills it").expect("a healed cluster takes backups");
     cluster.forget(vec![first]).await.expect("a healed cluster forgets");
+    // The assessment of a rejected pack pins every snapshot, the forgotten one too, until it ends.
+    until_settled(cluster).await;
     cluster.collect().await.expect("a healed cluster collects");
     until_sound(run).await;
 
