@@ -13,4 +13,5 @@ pub mod mounts;
 pub mod page_cache;
 pub mod patterns;
 pub mod selection;
+pub mod spindle;
 pub mod trust;

@@ -171,24 +171,21 @@ impl<'a> OpenFile<'a> {
         Ok(section.finish().into())
     }
 
-    /// `parts` cover the file, in order. `None` if it was unreadable.
-    pub fn finish(&self, outbox: &mut Outbox<'a>, parts: io::Result<Vec<Part>>) -> Option<Entry> {
-        let flaw = |flaw| self.reader.report.flaw(&self.folder.path_of(&self.name), flaw);
+    /// `parts` cover the file, in order. The caller counts the file and reports its flaw, if it keeps the entry.
+    pub fn finish(&self, outbox: &mut Outbox<'a>, parts: &[Part]) -> io::Result<(Entry, Option<Flaw>)> {
         let xattrs = inspect::xattrs_of(self.file.as_fd());
-        let judged = parts.and_then(|parts| self.judge(outbox, &parts));
-        let (content, verdict) = judged.map_err(|cause| flaw(cause.into())).ok()?;
+        let (content, verdict) = self.judge(outbox, parts)?;
         let stamped = verdict == Verdict::Untouched && content.size() == self.size && xattrs.is_ok();
-        match (verdict, &xattrs) {
-            (Verdict::Torn, _) => flaw(Flaw::ChangedWhileRead),
-            (_, &Err(cause)) => flaw(Flaw::XattrsUnreadable(cause.into())),
-            _ => {}
-        }
-        self.reader.report.count(1, 0);
+        let flaw = match (verdict, &xattrs) {
+            (Verdict::Torn, _) => Some(Flaw::ChangedWhileRead),
+            (_, &Err(cause)) => Some(Flaw::XattrsUnreadable(cause.into())),
+            _ => None,
+        };
         // Any other content wasn't made of this file's sections, or of all of them.
         let digest = self.cut.digest().filter(|_| content.extent().is_some_and(|all| all.len == self.size));
         let entry =
             self.status.entry(self.name.clone(), Kind::File(content), xattrs.unwrap_or_default(), stamped);
-        Some(entry.with_link_digest(digest))
+        Ok((entry.with_link_digest(digest), flaw))
     }
 
     fn judge(&self, outbox: &mut Outbox<'a>, parts: &[Part]) -> io::Result<(Content, Verdict)> {

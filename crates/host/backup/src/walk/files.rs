@@ -59,12 +59,15 @@ impl<'a> Worker<'_, 'a> {
     }
 
     fn finish(&mut self, found: &Found, file: &OpenFile<'a>, parts: io::Result<Vec<Part>>) -> Option<Entry> {
-        let entry = file.finish(&mut self.outbox, parts);
-        match &entry {
-            Some(entry) => self.note_saved(&found.folder, file.status(), entry),
-            None => drop(self.moves.note_flaw(&found.folder, &found.name)),
+        let Found { folder, name, .. } = found;
+        let finished = parts.and_then(|parts| file.finish(&mut self.outbox, &parts));
+        let (entry, flaw) = finished.map_err(|cause| self.flaw(folder, name, cause.into())).ok()?;
+        if let Some(flaw) = flaw {
+            self.stages.report.flaw(&folder.path_of(name), flaw);
         }
-        entry
+        self.stages.report.count(1, 0);
+        self.note_saved(folder, file.status(), &entry);
+        Some(entry)
     }
 
     fn open_file(&self, found: &Found) -> Option<OpenFile<'a>> {

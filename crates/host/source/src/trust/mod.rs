@@ -24,6 +24,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use rustix::{fs::OFlags, thread::CapabilitySet};
 
+pub(crate) use self::volume::btrfs_uuid;
 pub use self::{clock::Clock, file_system::FileSystem};
 use self::{restart::Lives, settle::DirectWriters};
 use super::inspect::{self, Status};

@@ -54,7 +54,7 @@ pub fn mount_of(file: BorrowedFd) -> Option<u64> {
 }
 
 /// The low half of the id that `btrfs_statfs` gives is the UUID's first word, xor its third.
-fn btrfs_uuid(file: BorrowedFd) -> Option<String> {
+pub fn btrfs_uuid(file: BorrowedFd) -> Option<String> {
     let wanted = fstatvfs(file).ok()?.f_fsid as u32;
     let fold =
         |name: &str| u128::from_str_radix(&name.replace('-', ""), 16).map(|id| (id >> 96 ^ id >> 32) as u32);
