@@ -62,6 +62,9 @@ that is one more commit for a backup. The node furthest from the mean went from 
 ## What the tests found
 
 - After a cancelled drain the heirs went on copying, since a pass of repair works from a copy of the map. It now ends when a slot moves on.
+- Seed 35 of the test with random changes lost a pack, though it empties a node only while `bears` allows. We first suspected a restore that raced a collection, but repair
+  had marked the pack lost. A node that lacks only shards of moving slots counted as whole, even after it had been emptied, and what was written since the move began lay only
+  on it. Such a node now asks whether the others have what it lacks. The seed no longer replays, so that this was its cause is an inference; a scripted test shows the fault.
 - By reading: a slot of parity that moved before it was ever filled had a previous holder, and so counted toward `bears`. From level 3 the map says so.
 
 ## Known limits

@@ -138,6 +138,27 @@ fn a_cancelled_drain_leaves_the_node_its_shards() {
 }
 
 #[test]
+fn a_taker_that_comes_back_empty_does_not_count_for_what_was_written_since_the_move_began() {
+    each_seed(2, async |world| {
+        let slowly = |config: &mut cairn_node::Config| config.store.repair_bytes_per_second = 200;
+        let cluster = start(&world, 3, "1+2", |_| 1024 * MIB, slowly).await;
+        // These make a group for each turn. The taker has the giver's place in the turns, so later backups reuse them.
+        let mut customer = store(&cluster, 12).await;
+        let taker = add_node(&cluster).await;
+        submit(&cluster, Command::Drain(NodeId(3))).await.unwrap();
+        customer.back_up().await.unwrap();
+        cluster.machine(taker).process.lose_power();
+        cluster.machine(taker).drive.wipe();
+        cluster.restart(taker);
+        sleep(MINUTE / 2).await;
+        let packs: Vec<_> = cluster.ledger().packs().iter().collect();
+        let states = cluster.admin.objects.survey(&packs, false).await.unwrap();
+        assert!(states.iter().any(|pack| pack.sound == 2), "some shards lay only on the taker");
+        assert_eq!(status(&cluster).await.margin().unwrap().nodes, 1);
+    });
+}
+
+#[test]
 fn a_cluster_shrinks_to_the_width_of_a_narrower_code_as_soon_as_recoding_has_ended() {
     each_seed(1, async |world| {
         let cluster = start(&world, 6, "3+3", |_| 16 * MIB, |_| {}).await;

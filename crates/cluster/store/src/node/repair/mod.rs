@@ -52,6 +52,8 @@ struct Pass<'a> {
     life: u64,
     pace: &'a Pace,
     duties: Duties,
+    /// The groups whose slots were already moving here when this life began.
+    earlier_moves: &'a BTreeSet<GroupId>,
     unsettled: &'a mut Unsettled,
     /// How many shards may yet be rebuilt.
     pending: u64,
@@ -67,6 +69,8 @@ impl Store {
         let mut unsettled = Unsettled::at_start(&self.replica.read(), self.replica.node());
         // Until a recovery has adopted everything, this node would count too few duties, and call its slots filled.
         self.replica.until(|ledger| ledger.check_not_adopting().is_ok()).await;
+        let filling = self.prompt(&self.replica.read()).filling;
+        let earlier_moves: BTreeSet<GroupId> = filling.into_iter().map(|(group, _)| group).collect();
         // A disk that returns may bring any number of spare copies.
         let mut spares = self.disks.search_for_spares(..);
         let (mut cursors, mut even_at) = (Cursors::default(), Instant::now());
@@ -87,6 +91,7 @@ impl Store {
                 life,
                 pace: &pace,
                 duties,
+                earlier_moves: &earlier_moves,
                 unsettled: &mut unsettled,
                 pending,
                 gone: BTreeSet::new(),
@@ -174,7 +179,7 @@ impl Pass<'_> {
                     && !store.holds(duties, duty)
                     && !duties.packs.lost().contains(&duty.id)
             };
-            let is_only_filling = duties.count(is_gap).await == 0;
+            let is_only_filling = duties.count(is_gap).await == 0 && self.givers_have_the_rest().await;
             store.replica.report(|report| report.is_only_filling = is_only_filling);
             self.report();
             store.env.step("store.counted_missing").await;
@@ -208,10 +213,32 @@ impl Pass<'_> {
             && !lost.iter().any(|&id| self.duties.packs.may_be_found(id)))
     }
 
+    /// Whether all that this node lacks of its moving slots is still on the nodes that had them. What was written since
+    /// a move began came only here, and may have gone with a disk.
+    async fn givers_have_the_rest(&self) -> bool {
+        let (store, duties) = (self.store, &self.duties);
+        let is_in_doubt = |duty: &Duty| {
+            self.earlier_moves.contains(&duty.group)
+                && !store.holds(duties, *duty)
+                && !duties.packs.lost().contains(&duty.id)
+        };
+        let mut lacking = duties.iter().filter(is_in_doubt);
+        while let page =
+            lacking.by_ref().take(MAX_BATCH).map(|duty| (duty.id, duty.group)).collect::<Vec<_>>()
+            && !page.is_empty()
+        {
+            let states = store.objects.survey(&page, false).await;
+            if !states.is_ok_and(|states| states.iter().all(Redundancy::is_complete)) {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Mends the objects that could bear to lose `spares` more shards. Returns the fewest that any
     /// better protected one could. Asking again in each round is cheap beside rebuilding, and needs no queue.
     async fn round(&mut self, spares: RangeInclusive<usize>) -> Result<Option<usize>> {
-        let Self { store, life, pace, duties, unsettled, pending, gone } = self;
+        let Self { store, life, pace, duties, unsettled, pending, gone, .. } = self;
         let (store, pace, duties) = (*store, *pace, &*duties);
         let spare = |shards: usize, state: &Redundancy| shards.saturating_sub(state.code.data.into());
         let mut needy = duties.iter().filter(|&duty| store.needs_mending(duties, duty));
