@@ -32,8 +32,18 @@ the unit takes the note away at each boot, and hands on a *life*: the first moun
 drafts of the unit showed what else it needs. Pulled in by the timer, it would miss boots in which the timer was off, so it is always on.
 Writing the note on any stop, it would vouch for a boot that had yet to crash, so it asks systemd whether the machine is stopping.
 
-Known limits: a crash of another system that had the disk mounted, and an overwrite in the moment between the note and the unmount
-that a power cut then interrupts. The unit's logic is tested with loop devices; no real reboot was at hand.
+The note alone had two holes: a power cut between it and the unmount, and another system that mounts the disk and crashes. So the file
+system must now give evidence of its own.
+
+| File system | Evidence | What it still misses |
+|---|---|---|
+| ext4 | The count of mounts has risen by one, with no full `fsck`. The superblock's total of kilobytes written has reached the noted figure: 5,424 against 5,422 after an unmount, 5,424 against 10,558 after a crash, and 5,441 against 10,565 after a crash and `fsck` | A power cut after the note, if the hourly update of that total fell just then |
+| XFS | Only a mount replays its log, so the kernel's log is reliable here. It must be whole, say "Ending clean mount", and show no recovery | A crash that another system has already recovered from |
+| Btrfs, F2FS | None. An overwrite whose transaction was lost leaves Btrfs's generation as an idle unmount does | Nothing: no note covers them, and they are read after each restart |
+
+ext4's `s_state` and its flag for recovery are no evidence, since `fsck` and the mount have reset them before any unit runs.
+
+The unit's logic is tested with loop devices; no real reboot was at hand.
 
 ## Direct writes
 

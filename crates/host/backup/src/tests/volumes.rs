@@ -32,18 +32,28 @@ fn each_new_mount_has_every_file_read_once() {
 
 #[test]
 fn only_an_unbroken_run_of_clean_restarts_spares_the_reading() {
-    for mut rig in FILE_SYSTEMS.into_iter().filter_map(rig_on) {
+    // Whether a note is left, and what happens between it and the next boot.
+    type Restart = (bool, &'static str);
+    const CLEAN: Restart = (true, "unmount");
+    const UNNOTED: Restart = (false, "unmount");
+    const POWER_CUT: Restart = (true, "crash");
+    const CUT_AND_CHECKED: Restart = (true, "crash; fsck -p $D || true");
+    const OTHER_SYSTEM: Restart = (true, "unmount; mount $D $M; touch $M; sync -f $M; crash");
+    for kind in FILE_SYSTEMS {
+        let Some(mut rig) = Rig::with("xfs_io").and_then(|_| rig_on(kind)) else { continue };
         let device = rig.run("unmount; losetup --find --show image");
         rig.run(&format!("mount {device} $M; warm"));
         let [note, lives] = ["note", "lives"].map(|name| rig.work.path().join(name));
         // Only this test's own file system is opened and synced.
         let table = |rig: &Rig| Table::parse(rig.run("grep \" $M \" /proc/self/mountinfo").as_bytes());
-        let mut reads_after = |restarts: &[bool]| {
-            for &is_clean in restarts {
-                if is_clean {
+        let mut reads_after = |restarts: &[Restart]| {
+            for &(is_noted, end) in restarts {
+                rig.run("head -c 1M /dev/zero >$M/log; sync -f $M; rm $M/log");
+                if is_noted {
                     note_shutdown(&table(&rig), &note, &lives).unwrap();
                 }
-                rig.run(&format!("unmount; rm -f lives; mount {device} $M; warm"));
+                let crash = "crash() { xfs_io -x -c shutdown $M || true; unmount; }";
+                rig.run(&format!("D={device}; {crash}; {end}; rm -f lives; mount $D $M; warm"));
                 note_boot(&table(&rig), &note, &lives).unwrap();
             }
             let mut trust = Trust::new(Vec::new(), &rig.host.uptime);
@@ -51,11 +61,23 @@ fn only_an_unbroken_run_of_clean_restarts_spares_the_reading() {
             rig.host.trust = Some(trust);
             rig.host.back_up().read.len()
         };
-        let histories: [&[bool]; 7] =
-            [&[], &[true], &[true, true], &[false], &[true], &[true, false, true], &[]];
-        let reads = histories.map(&mut reads_after);
+        let clean = usize::from(kind == "btrfs");
+        let histories: [(&[Restart], usize); 11] = [
+            (&[], 1),
+            (&[CLEAN], clean),
+            (&[CLEAN, CLEAN], clean),
+            (&[UNNOTED], 1),
+            (&[CLEAN], clean),
+            (&[CLEAN, UNNOTED, CLEAN], 1),
+            (&[], 0),
+            (&[POWER_CUT], 1),
+            (&[CUT_AND_CHECKED], 1),
+            (&[OTHER_SYSTEM], 1),
+            (&[CLEAN], clean),
+        ];
+        let reads = histories.map(|(restarts, _)| reads_after(restarts));
         rig.run(&format!("losetup --detach {device}"));
-        assert_eq!(reads, [1, 0, 0, 1, 0, 1, 0]);
+        assert_eq!(reads, histories.map(|(_, expected)| expected), "{kind}");
     }
 }
 

@@ -8,7 +8,8 @@ mod clock;
 mod file_system;
 pub mod restart;
 mod settle;
-mod volume;
+mod unmount;
+pub(crate) mod volume;
 
 use std::{
     collections::BTreeMap,

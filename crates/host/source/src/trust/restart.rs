@@ -1,5 +1,6 @@
 //! Evidence that a restart was clean. A unit leaves a note at shutdown, and takes it away early in the next boot.
 //! So a boot that finds a note follows a clean shutdown, and one that follows a crash finds none.
+//! Each file system must also show that nothing came between the two.
 
 use std::{
     collections::BTreeMap,
@@ -10,8 +11,9 @@ use std::{
 };
 
 use cairn_core::envelope::Envelope;
+use serde::{Serialize, de::DeserializeOwned};
 
-use super::volume;
+use super::{unmount::Before, volume};
 use crate::mounts::Table;
 
 /// It must outlast a restart.
@@ -38,14 +40,18 @@ impl Lives {
 pub fn note_shutdown(table: &Table, note: &Path, lives: &Path) -> io::Result<()> {
     let lives = Lives::read(lives);
     let synced = mounted(table).filter(|(root, ..)| rustix::fs::syncfs(root).is_ok());
-    write(note, synced.map(|(_, name, mount)| (name, lives.of(mount))).collect())
+    let ended = synced.filter_map(|(root, name, mount)| Some((name, (lives.of(mount), Before::of(&root)?))));
+    write(note, ended.collect())
 }
 
 pub fn note_boot(table: &Table, note: &Path, lives: &Path) -> io::Result<()> {
-    let ended = read(note);
-    write(note, BTreeMap::new())?;
+    let ended = read::<(u64, Before)>(note);
+    write::<()>(note, BTreeMap::new())?;
     let mut known = read(lives);
-    known.extend(mounted(table).filter_map(|(_, name, mount)| Some((mount, *ended.get(&name)?))));
+    known.extend(mounted(table).filter_map(|(root, name, mount)| {
+        let (life, before) = ended.get(&name)?;
+        before.was_followed_by_clean_unmount(&root).then_some((mount, *life))
+    }));
     write(lives, known)
 }
 
@@ -60,12 +66,12 @@ fn mounted(table: &Table) -> impl Iterator<Item = (File, u64, u64)> {
     })
 }
 
-fn read(path: &Path) -> BTreeMap<u64, u64> {
+fn read<T: DeserializeOwned>(path: &Path) -> BTreeMap<u64, T> {
     fs::read(path).ok().and_then(|bytes| FORMAT.decode(&bytes).ok()).unwrap_or_default()
 }
 
 /// A torn write fails its checksum, and so claims nothing.
-fn write(path: &Path, pairs: BTreeMap<u64, u64>) -> io::Result<()> {
+fn write<T: Serialize>(path: &Path, pairs: BTreeMap<u64, T>) -> io::Result<()> {
     let mut file = File::create(path)?;
     file.write_all(&FORMAT.encode(&pairs))?;
     file.sync_all()

@@ -79,6 +79,6 @@ fn mount_id(file: BorrowedFd, which: StatxFlags) -> Option<u64> {
     (found.stx_mask & which.bits() != 0).then_some(found.stx_mnt_id)
 }
 
-fn boot() -> Option<String> {
+pub fn boot() -> Option<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
 }
