@@ -2,8 +2,10 @@
 
 #![allow(unsafe_code)]
 
+pub mod btrfs;
 mod descriptors;
 mod extents;
+pub mod file_map;
 mod pages;
 pub mod probe;
 

@@ -24,6 +24,7 @@ mod recover;
 mod restore;
 mod snapshots;
 mod status;
+mod watch_writes;
 
 use cairn_core::Result;
 
@@ -80,6 +81,8 @@ pub enum Command {
     Demo(demo::Args),
     /// Print a completion script for a shell
     Completions(completions::Args),
+    /// Record which sectors are written, so that backups read only the changed parts of large files
+    WatchWrites(watch_writes::Args),
     /// Keep evidence of a clean restart, for cairn-mounts.service
     #[command(subcommand, hide = true)]
     NoteMounts(note_mounts::Args),
@@ -113,6 +116,7 @@ impl Command {
             Self::Dev(args) => dev::run(args).await,
             Self::Demo(args) => demo::run(args, context).await,
             Self::Completions(args) => completions::run(args),
+            Self::WatchWrites(args) => watch_writes::run(args).await,
             Self::NoteMounts(args) => note_mounts::run(args),
         }
     }

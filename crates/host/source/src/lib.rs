@@ -2,7 +2,8 @@
 //! the cluster.
 //!
 //! A [`selection`] of paths and a [`filter`] say what is wanted, [`mounts`] says what is mounted below those paths,
-//! and [`trust`] says whether a file that looks unchanged need be read.
+//! and [`trust`] says whether a file that looks unchanged need be read. Of one that has changed, [`unchanged`] finds the
+//! ranges that needn't be, on some file systems with the help of a service that keeps [`watch`].
 
 #![forbid(unsafe_code)]
 
@@ -15,3 +16,5 @@ pub mod patterns;
 pub mod selection;
 pub mod spindle;
 pub mod trust;
+pub mod unchanged;
+pub mod watch;

@@ -1,0 +1,207 @@
+//! Finds the ranges of a changed file that are as in its last version, without reading them (rule 30).
+//!
+//! Each version that is saved leaves a [`list`] of where its bytes lay. A range is unchanged if, in the same mount, it
+//! lies there still, and that place can't have been overwritten. [`btrfs`] never overwrites. On ext4 and XFS, the service
+//! in [`crate::watch`] must have seen no write to those [`sectors`]. See `journal/changed-extents.md`.
+
+mod btrfs;
+pub mod list;
+pub mod saved;
+mod sectors;
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    ops::Range,
+    os::fd::AsFd,
+    path::{Path, PathBuf},
+    sync::OnceLock,
+};
+
+use cairn_core::{SourceId, envelope};
+use cairn_format::tree::Extent;
+use parking_lot::Mutex;
+
+use self::{
+    list::List,
+    saved::{Key, Saved},
+};
+use crate::{
+    inspect::Status,
+    trust::{FileSystem, volume},
+    watch::{self, Mark},
+};
+
+/// Each version rereads one of this many slices, so that no miss could last for more versions than that.
+pub const SLICES: u64 = 28;
+
+/// The lists of one series' large files, for one pass.
+pub struct Lists {
+    folder: PathBuf,
+    /// While this file exists, no list is used.
+    refusal: PathBuf,
+    is_refused: OnceLock<bool>,
+    socket: PathBuf,
+    source: SourceId,
+    is_dry_run: bool,
+    /// For each mount. It is found once in a pass, so what is written during a pass is read by the next one too.
+    ways: Mutex<BTreeMap<u64, Option<Way>>>,
+}
+
+#[derive(Clone, Copy)]
+enum Way {
+    Items { committed: u64 },
+    Sectors { mark: Mark },
+}
+
+/// One open file, beside its last version.
+pub struct Comparison<'a> {
+    lists: &'a Lists,
+    way: Way,
+    status: Status,
+    /// The mount, the inode and the time of its birth.
+    subject: u64,
+    old: Option<Saved>,
+    new: Mutex<List>,
+    /// In order, with gaps between them.
+    pub unchanged: Vec<Range<u64>>,
+}
+
+impl Lists {
+    /// `cache` is the host's cache folder, and `socket` is where the service listens if it runs.
+    pub fn new(cache: &Path, socket: PathBuf, source: SourceId, is_dry_run: bool) -> Self {
+        let (folder, refusal) = (cache.join("extents"), cache.join("extents-missed"));
+        Self {
+            folder,
+            refusal,
+            is_refused: OnceLock::new(),
+            socket,
+            source,
+            is_dry_run,
+            ways: Mutex::default(),
+        }
+    }
+
+    /// Ask before the file's first read. `None` if nothing can be known about its changes, now or next time.
+    pub fn compare(&self, file: &File, status: &Status, old: Option<Extent>) -> Option<Comparison<'_>> {
+        let FileSystem::Local(kind @ ("btrfs" | "ext4" | "xfs")) = FileSystem::of(file.as_fd()) else {
+            return None;
+        };
+        // An unmounted disk can be written by another machine, or be put back to an earlier image.
+        let mount = volume::mount_of(file.as_fd())?;
+        let way = (*self.ways.lock().entry(mount).or_insert_with(|| self.way(file, kind, status)))?;
+        if *self.is_refused.get_or_init(|| self.refusal.exists())
+            || (kind != "btrfs" && !sectors::is_written_in_place(file, kind, status.device)?)
+        {
+            return None;
+        }
+        let subject = volume::hash((mount, status.stamp.inode, file.metadata().ok()?.created().ok()));
+        let (new, unchanged) = Default::default();
+        let mut comparison =
+            Comparison { lists: self, way, status: *status, subject, old: None, new, unchanged };
+        comparison.old = old.and_then(|old| Saved::load(&self.folder, &comparison.key(old)));
+        let new = comparison.list(file, true)?;
+        comparison.unchanged = comparison.unchanged_in(&new).unwrap_or_default();
+        comparison.new = new.into();
+        Some(comparison)
+    }
+
+    fn way(&self, file: &File, kind: &str, status: &Status) -> Option<Way> {
+        if kind != "btrfs" {
+            return Some(Way::Sectors { mark: watch::mark(&self.socket, status.device)? });
+        }
+        let may_search = rustix::process::geteuid().is_root() && btrfs::is_kernel_recent();
+        (may_search && sync(file)).then_some(())?;
+        Some(Way::Items { committed: cairn_sys::btrfs::commit(file.as_fd()).ok()? })
+    }
+
+    /// For after a miss. No list is used from now on, until somebody removes the file that this returns.
+    pub fn refuse(&self, reason: &str) -> &Path {
+        self.ways.lock().values_mut().for_each(|way| *way = None);
+        // If the note can't be written, it is all the more important that the lists go.
+        let _ = fs::remove_dir_all(&self.folder);
+        let _ = fs::write(&self.refusal, reason);
+        &self.refusal
+    }
+
+    pub fn remove_abandoned(&self) {
+        if !self.is_dry_run {
+            saved::remove_abandoned(&self.folder);
+        }
+    }
+}
+
+/// Afterwards the file's places hold all that was written to it before.
+fn sync(file: &File) -> bool {
+    cairn_sys::extents::<0>(file.as_fd(), 1, cairn_sys::SYNC_FIRST).is_ok()
+}
+
+impl Comparison<'_> {
+    fn key(&self, version: Extent) -> Key {
+        let named = (self.lists.source, self.subject, version.len, version.chunk.map(|chunk| chunk.id.0));
+        blake3::hash(&envelope::encode(&named)).into()
+    }
+
+    fn list(&self, file: &File, with_shared: bool) -> Option<List> {
+        sync(file).then_some(())?;
+        match self.way {
+            Way::Items { committed } => btrfs::list(file, self.status.stamp.inode, committed),
+            Way::Sectors { .. } => sectors::list(file, with_shared),
+        }
+    }
+
+    /// The service is asked after the listing, so it knows of every write before that.
+    fn unchanged_in(&self, new: &List) -> Option<Vec<Range<u64>>> {
+        let old = self.old.as_ref()?;
+        let common = old.list.common(new);
+        if let Way::Sectors { .. } = self.way {
+            return sectors::unwritten(&self.lists.socket, self.status.device, old.mark?, common);
+        }
+        let mut unchanged = Vec::new();
+        common.for_each(|place| list::append(&mut unchanged, place.start..place.end()));
+        Some(unchanged)
+    }
+
+    /// The slice that must be read this time, whatever the lists say.
+    pub fn slice_to_check(&self) -> Range<u64> {
+        let turn = self.old.as_ref().map_or(0, |old| u64::from(old.turn));
+        let (number, len) = ((turn + self.subject % SLICES) % SLICES, self.status.size.div_ceil(SLICES));
+        number * len..((number + 1) * len).min(self.status.size)
+    }
+
+    /// The ranges that are unchanged even now.
+    pub fn unchanged_now(&self, file: &File) -> Vec<Range<u64>> {
+        self.list(file, true).and_then(|list| self.unchanged_in(&list)).unwrap_or_default()
+    }
+
+    /// Call this after the last read, if the file may have been written to meanwhile. What was read of a stretch
+    /// that has moved, or that may have moved to a clone's extent and back, says nothing about its first place.
+    pub fn forget_what_moved(&self, file: &File) {
+        let (now, mut new) = (self.list(file, false).unwrap_or_default(), self.new.lock());
+        let stayed = new.common(&now).collect();
+        *new = stayed;
+    }
+
+    /// `version` is what was made of the whole file.
+    pub fn save(&self, version: Extent) -> io::Result<()> {
+        let Lists { folder, is_dry_run, .. } = self.lists;
+        if *is_dry_run || version.len != self.status.size {
+            return Ok(());
+        }
+        let mark = if let Way::Sectors { mark } = self.way { Some(mark) } else { None };
+        let (key, old) = (self.key(version), self.old.as_ref());
+        old.and_then(|old| old.replaces).inspect(|spent| saved::remove(folder, spent));
+        // Blocks reach past the end of the file, and what lies there is no part of this version.
+        let (new, size) = (self.new.lock(), version.len);
+        let places = new.places().take_while(|place| place.start < size);
+        let list =
+            places.map(|place| list::Place { len: place.len.min(size - place.start), ..place }).collect();
+        let replaces = old.map(|old| old.key).filter(|old| *old != key);
+        Saved { key, replaces, mark, turn: old.map_or(0, |old| old.turn.wrapping_add(1)), list }.store(folder)
+    }
+
+    pub fn lists(&self) -> &Lists {
+        self.lists
+    }
+}
