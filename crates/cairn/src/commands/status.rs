@@ -67,6 +67,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         "packs": summary.packs,
         "lost_packs": summary.lost_packs,
         "damaged_snapshots": summary.damaged_snapshots,
+        "unverified_snapshots": summary.unverified_snapshots,
         "deltas": summary.deltas,
         "index_entries": summary.index_entries,
         "recovering": summary.recovering,
@@ -178,7 +179,12 @@ fn describe(redundancy: &Redundancy, space: &Space, outlook: &Outlook, hosts: Op
             }
         }
     }
-    if summary.lost_packs > 0 && summary.damaged_snapshots == 0 {
+    if summary.lost_packs > 0 && summary.is_assessing {
+        line(
+            "Lost",
+            format!("{} packs; the cluster is working out which snapshots need them", summary.lost_packs),
+        );
+    } else if summary.lost_packs > 0 && summary.damaged_snapshots == 0 {
         let packs = summary.lost_packs;
         line(
             "Lost",
@@ -191,6 +197,15 @@ fn describe(redundancy: &Redundancy, space: &Space, outlook: &Outlook, hosts: Op
         line(
             "DAMAGE",
             format!("{packs} packs lost, {snapshots} snapshots hit; `cairn check` names the files"),
+        );
+    }
+    if let count @ 1.. = summary.unverified_snapshots {
+        line(
+            "UNVERIFIED",
+            format!(
+                "{count} snapshots have lost a copy of some data, and nobody has verified the copy that is left; \
+                 `cairn check --read-data`, as the admin, tells whether they are whole"
+            ),
         );
     }
     line(

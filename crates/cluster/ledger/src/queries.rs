@@ -89,7 +89,7 @@ impl ListSnapshots {
             && let Some(snapshot) = matching.next()
         {
             bytes += size_of::<Snapshot>() + snapshot.record.sealed.len();
-            page.push((snapshot.clone(), snapshots.wholeness(snapshot)));
+            page.push((snapshot.clone(), snapshots.wholeness_as_listed(snapshot)));
         }
         Ok(SnapshotPage { snapshots: page, next: matching.next().map(|snapshot| snapshot.id) })
     }
@@ -237,6 +237,12 @@ pub struct Summary {
     /// The ledger has gone back in time, and serves no backup or restore. It counts as recovering too.
     pub halted: bool,
     pub last_collected: Option<Timestamp>,
+    /// After a loss they rest on copies that no host has verified, and that may be forged.
+    #[serde(default)]
+    pub unverified_snapshots: u64,
+    /// Nobody has yet worked out which snapshots the last loss has hit.
+    #[serde(default)]
+    pub is_assessing: bool,
 }
 
 impl Summary {
@@ -267,6 +273,8 @@ impl Summary {
             halted: ledger.is_halted(),
             collecting: ledger.collection().is_some(),
             last_collected: ledger.last_collected(),
+            unverified_snapshots: snapshots.unverified().count() as u64,
+            is_assessing: snapshots.assessed_loss() < snapshots.last_loss(),
         }
     }
 }

@@ -8,12 +8,12 @@ use std::{
 };
 
 use cairn_core::{
-    Code, ErrorKind, GroupId, LedgerId, NodeId, ObjectId, Principal, Result, SnapshotId, WriterId, ensure,
-    error,
+    Code, ErrorKind, GroupId, LedgerId, NodeId, ObjectId, ObjectKind, Principal, Result, SnapshotId,
+    WriterId, ensure, error,
 };
 use cairn_env::{Endpoint, Env, Router, Rpc, rpc};
 use cairn_ledger::{
-    Inventory, Jobs, Ledger, NodeSpec, Packs, Remnant, Replica,
+    Inventory, Ledger, NodeSpec, Remnant, Replica,
     messages::Routed,
     queries::{ListSnapshots, SnapshotPage},
 };
@@ -47,10 +47,10 @@ rpc!(ListShards, "recovery.list_shards", Admin, Vec<ShardHeader>);
 struct RecallSnapshots(LedgerId, SnapshotId);
 rpc!(RecallSnapshots, "recovery.recall_snapshots", Admin, SnapshotPage);
 
-/// The rest of the [`Inventory`].
+/// The [`Inventory`] without its snapshots.
 #[derive(Serialize, Deserialize)]
-struct RecallPacksAndJobs(LedgerId);
-rpc!(RecallPacksAndJobs, "recovery.recall_packs_and_jobs", Admin, Routed<(Packs, Jobs)>);
+struct RecallInventory(LedgerId);
+rpc!(RecallInventory, "recovery.recall_inventory", Admin, Routed<Inventory>);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Testimony {
@@ -79,6 +79,9 @@ pub(super) struct Holding {
 pub(super) struct Tally {
     pub shards: u64,
     pub last_writer: WriterId,
+    /// How many of the shards are of snapshots' records.
+    #[serde(default)]
+    pub records: u64,
 }
 
 /// A node's side.
@@ -107,9 +110,8 @@ impl Witness {
             let all = ListSnapshots { host: None, ids: first..=SnapshotId(u64::MAX) };
             witness.recall(id, |ledger| all.page_of(ledger, peer))?
         });
-        router.on(&witness, async |witness: Arc<Self>, peer, RecallPacksAndJobs(id)| {
-            let rest =
-                witness.recall(id, |ledger| (ledger.pack_provenance(), ledger.hosts().jobs().clone()))?;
+        router.on(&witness, async |witness: Arc<Self>, peer, RecallInventory(id)| {
+            let rest = witness.recall(id, Ledger::inventory_without_snapshots)?;
             Ok(witness.service.whole_or_in_parts(peer, rest))
         });
         witness
@@ -141,9 +143,10 @@ impl Witness {
             && let Some(last) = page.last()
         {
             after = Bound::Excluded(last.object.id);
-            for ShardHeader { ledger, object, code, slot, .. } in page {
+            for ShardHeader { ledger, object, kind, code, slot, .. } in page {
                 let tally = holdings.entry(Holding { ledger, group: object.group, code, slot }).or_default();
-                *tally = Tally { shards: tally.shards + 1, last_writer: object.id.writer() };
+                let records = tally.records + u64::from(kind == ObjectKind::SnapshotRecord);
+                *tally = Tally { shards: tally.shards + 1, last_writer: object.id.writer(), records };
             }
             tokio::task::yield_now().await;
         }
@@ -218,9 +221,8 @@ async fn fetch_inventory(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -
     // A ledger that still works may have committed more since. Those may name hosts and groups that the remnant
     // lacks, and their records are found on the disks.
     snapshots.retain(|snapshot| snapshot.committed <= newest.position);
-    let rest = env.call(&node, &RecallPacksAndJobs(newest.map.ledger)).await?;
-    let (packs, jobs) = rest.fetch(env, &node, RecallPacksAndJobs::METHOD).await?;
-    Ok(Inventory { snapshots, packs, jobs })
+    let rest = env.call(&node, &RecallInventory(newest.map.ledger)).await?;
+    Ok(Inventory { snapshots, ..rest.fetch(env, &node, RecallInventory::METHOD).await? })
 }
 
 /// Returns what the nodes say, and those that are loading.

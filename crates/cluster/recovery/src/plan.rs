@@ -26,6 +26,16 @@ struct Claim {
     node: NodeId,
     holding: Holding,
     shards: u64,
+    /// They are all copies of snapshots' records, which outlast the narrowing of their group with their old headers.
+    may_be_narrowed: bool,
+}
+
+impl Claim {
+    /// How many slots its group must have, if the cluster keeps this many `copies` of a record.
+    fn width(&self, copies: usize) -> usize {
+        let Holding { code, slot, .. } = self.holding;
+        if self.may_be_narrowed { code.width().min(copies).max(usize::from(slot) + 1) } else { code.width() }
+    }
 }
 
 impl Plan {
@@ -56,14 +66,15 @@ impl Plan {
             for (&holding, tally) in
                 said.holdings.iter().filter(|(held, _)| predecessors.contains(&held.ledger))
             {
-                let claim = Claim { node: said.node, holding, shards: tally.shards };
+                let may_be_narrowed = holding.code.data == 1 && tally.records == tally.shards;
+                let claim = Claim { node: said.node, holding, shards: tally.shards, may_be_narrowed };
                 claims.entry(holding.group).or_default().push(claim);
             }
         }
         ensure!(map.members().any(|node| node.up), Invalid, "only removed nodes answer; start the others");
         if newest.is_none() {
-            let widest =
-                claims.values().flatten().map(|claim| claim.holding.code).max_by_key(|code| code.width());
+            let telling = |claim: &&Claim| (!claim.may_be_narrowed, claim.holding.code.width());
+            let widest = claims.values().flatten().max_by_key(telling).map(|claim| claim.holding.code);
             map.settings.code = widest.unwrap_or(Code::default_for(inquest.testimonies.len()));
             // The disks may hold data of any level, and only the newest can list all of it.
             (map.level, map.client_level) = (Level::NEWEST, Level::NEWEST);
@@ -129,8 +140,8 @@ fn regroup(map: &mut ClusterMap, id: GroupId, remembered: Option<&Group>, mut cl
         claims.first().map(|claim| claim.holding.code).or(remembered.map(Group::code)).unwrap_or(copies);
     claims.retain(|claim| claim.holding.code.data == code.data);
     let remembered = remembered.filter(|group| group.data_shards == code.data);
-    let widths = claims.iter().map(|claim| claim.holding.code.width());
-    let width = widths.chain(remembered.map(|group| group.slots.len())).fold(code.width(), usize::max);
+    let widths = claims.iter().map(|claim| claim.width(copies.width()));
+    let width = widths.chain(remembered.map(|group| group.slots.len())).max().unwrap_or(code.width());
 
     let (mut holders, mut seated) = (vec![None; width], BTreeSet::new());
     let claimed = claims.iter().map(|claim| (usize::from(claim.holding.slot), claim.node));
@@ -151,7 +162,9 @@ fn regroup(map: &mut ClusterMap, id: GroupId, remembered: Option<&Group>, mut cl
         let claimants = claims.iter().filter(|claim| usize::from(claim.holding.slot) == slot);
         let others: BTreeSet<_> = claimants.map(|claim| claim.node).filter(|&other| other != node).collect();
         let filling = (!others.is_empty()).then_some(Position(0));
-        Slot { previous: Vec::from_iter(others), ..Slot::new(node, filling) }
+        let was_never_filled = filling.is_some()
+            && remembered.and_then(|group| group.slots.get(slot)).is_some_and(|old| old.was_never_filled);
+        Slot { previous: Vec::from_iter(others), was_never_filled, ..Slot::new(node, filling) }
     };
     Group { id, data_shards: code.data, slots: holders.into_iter().enumerate().map(slot).collect() }
 }

@@ -141,6 +141,7 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, lease: &Lease) -> Res
     report.damaged_snapshots.extend(damage::without_roots(&check));
     report.unchecked_snapshots = damage::trace(&check, &mut sets, gaps.silent, Vec::new()).await?;
     if faults.is_empty() && report.is_clean() {
+        check.note_verified(&report).await?;
         return Ok(report);
     }
 
@@ -191,10 +192,28 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, lease: &Lease) -> Res
         culprits: Vec::new(),
         is_marked_lost: true,
     }));
+    check.note_verified(&report).await?;
     Ok(report)
 }
 
 impl<'a> Check<'a> {
+    /// Tells the ledger which snapshots have been read in full, so that it stops doubting the copies that outlasted a loss.
+    async fn note_verified(&self, report: &Report) -> Result<()> {
+        let has_read_all = self.options.is_admin
+            && self.options.read_share >= 1.0
+            && report.index_error.is_none()
+            && report.unchecked_packs == 0;
+        let ledger = &self.cluster.ledger;
+        if !has_read_all || self.view.last_loss.0 == 0 || ledger.map().await?.level < Level::THIRD {
+            return Ok(());
+        }
+        let flawed = report.damaged_snapshots.iter().chain(&report.unchecked_snapshots);
+        let flawed: std::collections::BTreeSet<_> = flawed.map(|snapshot| snapshot.id).collect();
+        let all = self.subjects.iter().map(|subject| subject.snapshot.id);
+        let snapshots = all.filter(|id| !flawed.contains(id)).collect();
+        ledger.submit(Command::Verified { loss: self.view.last_loss, snapshots }).await.map(drop)
+    }
+
     async fn begin(cluster: &'a Cluster, options: &'a Options<'a>, lease: &Lease) -> Result<Self> {
         let view = lease.pin(true).await?;
         let listed = cluster.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;

@@ -2,13 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, HostId, NodeId, SnapshotId};
-use cairn_ledger::{Command, Ledger, WriterPacks};
+use cairn_core::{ErrorKind, HostId, NodeId, SnapshotId, Timestamp};
+use cairn_ledger::{Command, Ledger, Wholeness, WriterPacks, messages::GetStatus, queries::GetLosses};
 use cairn_node::LEDGER_FOLDER;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::{sleep, timeout};
 
-use crate::health::unreadable::{backed_up, one_too_many, switch_off};
+use crate::{
+    collection::{plant, scenario, sealed},
+    health::unreadable::{backed_up, one_too_many, switch_off},
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -197,5 +200,41 @@ fn a_recovery_keeps_jobs_that_take_many_messages() {
         cluster.recover(true).await.unwrap();
         assert!(world.net().calls()["ledger.part"] > 1);
         assert!(cluster.ledger().hosts().jobs() == old.hosts().jobs());
+    });
+}
+
+#[test]
+fn a_snapshot_on_unverified_copies_is_not_called_whole_before_or_after_a_recovery_and_garbage_keeps_its_date()
+{
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let lost = plant(cluster, &host, &[sealed(&host, 8)]).await?;
+        let snapshot = host.back_up(&Tree::of([8])).await?;
+        plant(cluster, &host, &[sealed(&host, 8), sealed(&host, 16)]).await?;
+        let admin = &cluster.admin.ledger;
+        admin.submit(Command::Reject(vec![lost])).await?;
+        let first_loss = admin.ask(GetLosses { parent: None }).await?.last_loss;
+        let unverified = async |cluster: &TestCluster| {
+            let summary = async || cluster.admin.ledger.ask(GetStatus).await.unwrap().summary;
+            cluster.until("the loss is assessed", async || !summary().await.is_assessing).await;
+            summary().await.unverified_snapshots
+        };
+        assert_eq!(unverified(cluster).await, 1);
+        assert_eq!(admin.snapshots(None, snapshot..=snapshot).await?[0].1, Wholeness::Unassessed);
+        // The lost pack goes, and with it all that would show a later assessment that there is a doubt.
+        cluster.collect().await?;
+        sleep(SECOND * 30).await;
+        assert!(!cluster.ledger().packs().is_live(lost));
+        let (dated, _) = cluster.ledger().packs().iter().next().unwrap();
+        admin.submit(Command::NoteGarbage { packs: vec![dated], seen: Timestamp(7) }).await?;
+
+        cluster.recover(true).await?;
+        let cluster = &cluster.reconnected();
+        assert_eq!(unverified(cluster).await, 1);
+        assert_eq!(cluster.ledger().garbage().since(dated), Some(Timestamp(7)));
+        for (loss, left) in [(first_loss, 1), (cluster.ledger().snapshots().last_loss(), 0)] {
+            cluster.admin.ledger.submit(Command::Verified { loss, snapshots: vec![snapshot] }).await?;
+            assert_eq!(unverified(cluster).await, left);
+        }
+        Ok(())
     });
 }

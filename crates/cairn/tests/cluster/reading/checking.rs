@@ -312,3 +312,19 @@ fn a_check_waits_for_nodes_that_are_away_and_blames_no_pack() -> Result<()> {
     check.wait()?.ok()?;
     admin.wait_for_status("its end", |status| status["data"] == "readable").map(drop)
 }
+
+/// No node can tell that the copy which outlasts the rejected one is the honest one.
+#[test]
+fn status_doubts_a_snapshot_on_a_surviving_copy_until_a_check_has_read_it() -> Result<()> {
+    let scene = poisoned_scene()?;
+    let admin = scene.cluster.admin();
+    scene.back_up()?;
+    failed_check(admin, &["--read-data"])?;
+    admin.wait_for_status("the snapshot is in doubt", |status| status["unverified_snapshots"] == 1)?;
+    admin.run(&["check"])?;
+    let text = admin.run(&["status"])?.ok()?.stdout;
+    assert!(text.contains("UNVERIFIED  1 snapshots") && text.contains("check --read-data"), "{text}");
+    admin.run(&["check", "--read-data"])?;
+    assert_eq!(admin.json(&["status"])?["unverified_snapshots"], 0);
+    Ok(())
+}

@@ -223,6 +223,11 @@ pub enum Command {
     /// Rule 18: these snapshots need chunks of which one copy was lost, and no node can tell whether the others are forged.
     /// Their hosts' next backups verify every chunk again, unless they were checked against the last loss.
     Distrust(Vec<SnapshotId>),
+    /// Undoes `Distrust`: a check has read all of these snapshots' chunks, when `loss` was the last loss.
+    Verified {
+        loss: Epoch,
+        snapshots: Vec<SnapshotId>,
+    },
 }
 
 impl Command {

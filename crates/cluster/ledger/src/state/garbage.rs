@@ -27,6 +27,13 @@ impl Garbage {
         }
     }
 
+    pub(super) fn retain(&mut self, is_kept: impl Fn(ObjectId) -> bool) {
+        for (writer, noted) in self.0.clone() {
+            let packs = noted.iter().flat_map(|(_, packs)| packs).map(|n| ObjectId::new(writer, n));
+            packs.filter(|&pack| !is_kept(pack)).for_each(|pack| self.remove(pack));
+        }
+    }
+
     pub(super) fn remove(&mut self, pack: ObjectId) {
         let Some(noted) = self.0.get_mut(&pack.writer()) else { return };
         noted.retain_mut(|(_, packs)| {

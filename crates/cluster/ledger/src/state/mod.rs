@@ -200,6 +200,7 @@ impl Ledger {
             Command::Dissolve(groups) => self.dissolve(&groups),
             Command::NoteStored(bytes) => self.growth.note(time, bytes),
             Command::Distrust(snapshots) => self.snapshots.distrust(snapshots),
+            Command::Verified { loss, snapshots } => self.snapshots.note_verified(loss, &snapshots),
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }

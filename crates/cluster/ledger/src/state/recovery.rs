@@ -13,7 +13,7 @@ use cairn_core::{
 use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, ClusterMap, Hosts, Jobs, Ledger, Packs, Snapshot, Tombstones, WriterPacks};
+use super::{Batch, ClusterMap, Garbage, Hosts, Jobs, Ledger, Packs, Snapshot, Tombstones, WriterPacks};
 
 const WRITER_BITS: u32 = 32;
 const POSITION_BITS: u32 = 40;
@@ -61,7 +61,7 @@ pub struct Remnant {
 }
 
 /// The part of a lost ledger's state that is too large to fetch from every node.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
     /// Its successor lists these from the start, whether or not their records are found. One that lacks chunks is
     /// then named by every check, and holds up deletion, until it is mended or forgotten.
@@ -69,6 +69,10 @@ pub struct Inventory {
     /// See [`Ledger::pack_provenance`].
     pub packs: Packs,
     pub jobs: Jobs,
+    /// Without these dates a recovery would put off erasure by up to a month.
+    pub garbage: Garbage,
+    /// The packs whose loss made these so are not adopted, so no later assessment would find them again.
+    pub distrusted: BTreeSet<SnapshotId>,
 }
 
 impl Remnant {
@@ -102,6 +106,7 @@ impl Ledger {
             // The inventory has these.
             snapshots,
             packs: _,
+            garbage: _,
             // A successor finds these on the disks, or starts them afresh.
             epoch: _,
             last_writer: _,
@@ -113,7 +118,6 @@ impl Ledger {
             last_removal: _,
             recovery: _,
             growth: _,
-            garbage: _,
         } = self;
         let mut tombstones = tombstones.clone();
         tombstones.retain(|&id| snapshots.get(id).is_none());
@@ -138,8 +142,17 @@ impl Ledger {
     pub fn inventory(&self) -> Inventory {
         Inventory {
             snapshots: self.snapshots.iter().cloned().collect(),
+            ..self.inventory_without_snapshots()
+        }
+    }
+
+    pub fn inventory_without_snapshots(&self) -> Inventory {
+        Inventory {
+            snapshots: Vec::new(),
             packs: self.pack_provenance(),
             jobs: self.hosts.jobs.clone(),
+            garbage: self.garbage.clone(),
+            distrusted: self.snapshots.distrusted().collect(),
         }
     }
 
@@ -171,6 +184,7 @@ impl Ledger {
         let mut ledger = Self {
             position,
             packs: inventory.packs.provenance(),
+            garbage: inventory.garbage.clone(),
             tombstones,
             epoch: Epoch(first),
             last_writer: WriterId(first),
@@ -184,6 +198,7 @@ impl Ledger {
             let committed = order_of(&snapshot.object);
             ledger.snapshots.list(Snapshot { committed, checked_loss: Epoch(0), ..snapshot.clone() });
         }
+        ledger.snapshots.inherit_distrust(inventory.distrusted.clone());
         Ok(ledger)
     }
 
@@ -254,6 +269,7 @@ impl Ledger {
         self.recovery = Some(next.map_or(Recovery::AwaitingCheck, |next| Recovery::Adopting { next }));
         if next.is_none() {
             self.packs.end_adoption();
+            self.garbage.retain(|pack| self.packs.is_live(pack));
             // As after any loss, no snapshot serves as a parent until it has been assessed (rule 18).
             self.epoch.0 += 1;
             self.snapshots.note_loss(self.epoch);

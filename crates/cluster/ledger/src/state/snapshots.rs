@@ -174,6 +174,36 @@ impl Snapshots {
         self.distrusted.contains(&snapshot)
     }
 
+    /// The listed snapshots that are whole only if copies which nobody has verified are right.
+    pub fn unverified(&self) -> impl Iterator<Item = &Snapshot> {
+        self.distrusted().filter(|id| !self.damaged.contains(id)).filter_map(|id| self.get(id))
+    }
+
+    /// What a listing says. Retention holds a whole series for a snapshot that is unassessed, so it loses no older one
+    /// for the sake of an unverified one. The next backup is verified, and ends that.
+    pub fn wholeness_as_listed(&self, snapshot: &Snapshot) -> Wholeness {
+        let is_last = || self.last_begun(snapshot.host, snapshot.record.source) == Some(snapshot);
+        match self.wholeness(snapshot) {
+            Wholeness::Whole if self.is_distrusted(snapshot.id) && is_last() => Wholeness::Unassessed,
+            wholeness => wholeness,
+        }
+    }
+
+    pub(super) fn distrusted(&self) -> impl Iterator<Item = SnapshotId> {
+        self.distrusted.iter().copied()
+    }
+
+    pub(super) fn inherit_distrust(&mut self, snapshots: BTreeSet<SnapshotId>) {
+        self.distrusted = snapshots;
+    }
+
+    /// A later loss may have taken the very copies that were read.
+    pub(super) fn note_verified(&mut self, loss: Epoch, snapshots: &[SnapshotId]) {
+        if loss == self.last_loss {
+            snapshots.iter().for_each(|id| _ = self.distrusted.remove(id));
+        }
+    }
+
     pub(super) fn distrust(&mut self, mut snapshots: Vec<SnapshotId>) {
         snapshots
             .retain(|&id| self.get_kept(id).is_some_and(|snapshot| snapshot.checked_loss < self.last_loss));

@@ -174,6 +174,36 @@ fn a_cluster_shrinks_to_the_width_of_a_narrower_code_as_soon_as_recoding_has_end
     });
 }
 
+/// The records' headers still have the old width.
+#[test]
+fn a_recovery_after_shrinking_invents_no_node_whether_or_not_the_ledger_is_remembered() {
+    for is_remembered in [true, false] {
+        each_seed(1, async |world| {
+            let cluster = start(&world, 4, "1+3", |_| 16 * MIB, |_| {}).await;
+            store(&cluster, 4).await;
+            set_code(&cluster, "1+2").await.unwrap();
+            first(&cluster, MINUTE * 5, |status| !status.map.is_recoding).await.expect("it ends");
+            submit(&cluster, Command::Drain(NodeId(4))).await.unwrap();
+            until_settled(&cluster, 3).await;
+            sleep(MINUTE).await;
+            cluster.machine(NodeId(4)).process.crash();
+            for machine in cluster.machines().iter().take(3).filter(|_| !is_remembered) {
+                machine.process.crash();
+                let paths = machine.drive.files().into_iter().map(|(path, _)| path);
+                paths
+                    .filter(|path| path.starts_with(cairn_node::LEDGER_FOLDER))
+                    .for_each(|path| machine.drive.lose_file(&path));
+            }
+            (1..=3).for_each(|node| cluster.restart(NodeId(node)));
+            assert_eq!(cluster.recover(true).await, Ok(vec![]));
+            let ledger = cluster.ledger();
+            assert_eq!((ledger.map().members().count(), ledger.snapshots().count()), (3, 4));
+            assert_eq!(ledger.settings().code.to_string(), "1+2");
+            cluster.reconnected().until_healthy().await;
+        });
+    }
+}
+
 #[test]
 fn recoding_lasts_until_slow_moves_have_made_room_and_the_old_packs_are_gone() {
     each_seed(1, async |world| {
