@@ -13,7 +13,9 @@ mod ranges;
 mod shard;
 mod shelf;
 
-pub use client::{Listing, ObjectWriter, Objects, Redundancy, SMALL_OBJECT_BYTES, Scattered};
+pub use client::{
+    Compared, Listing, ObjectWriter, Objects, Redundancy, SMALL_OBJECT_BYTES, Scattered, Scrutiny,
+};
 pub use disks::{DiskFolder, DiskSite, Disks};
 pub use node::{Options, Store};
 pub use ranges::Ranges;

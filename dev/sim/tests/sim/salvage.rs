@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use cairn_client::ChunkReader;
-use cairn_core::{ChunkId, HostId, NodeId, ObjectKind, ObjectRef, Principal, SourceId, WriterId};
+use cairn_core::{ChunkId, HostId, NodeId, ObjectId, ObjectKind, ObjectRef, Principal, SourceId, WriterId};
 use cairn_format::pack::PackBuilder;
 use cairn_ledger::{Lease, Role};
 use cairn_sim::{Blueprint, TestCluster, World};
-use cairn_store::ObjectWriter;
+use cairn_store::{ObjectWriter, ShardHeader, messages::Put};
 use tokio::time::sleep;
 
 /// A backup that stored a small and a large pack, and was killed before any checkpoint.
@@ -142,5 +142,51 @@ fn the_salvager_may_lose_power_or_freeze_at_any_step() {
                 casualty.assert_salvaged(cluster).await;
             });
         }
+    }
+}
+
+/// Two lives of a host that went back in time have each sent some shards of a pack with one name and length.
+#[test]
+fn a_mixture_of_two_packs_is_never_indexed() {
+    for sent in [4, 5, 6] {
+        on_six_nodes(async |cluster| {
+            let (process, connection) = cluster.enrol("web").await.connect();
+            let lease = Lease::open(&connection.ledger, Role::Backup { source: SourceId(1) }).await.unwrap();
+            let (chunk, mut builder) = (ChunkId([1; 32]), PackBuilder::default());
+            builder.push(chunk, &cluster.world.dice().bytes(200_000), HostId(0));
+            let (len, pack) = (builder.len(), builder.finish());
+            let output = ObjectWriter::new(&connection.objects, &lease, None);
+            let whole = output.put(ObjectKind::Pack, len, |id| pack.encode(id)).await.unwrap();
+
+            let (ledger, object) =
+                (cluster.ledger(), ObjectRef { id: ObjectId::new(lease.writer(), 9), ..whole });
+            let (group, mut bytes) =
+                (ledger.map().group(object.group).unwrap(), pack.encode(object.id).concat());
+            for (slot, node) in (0..sent).zip(group.nodes()) {
+                let header = ShardHeader {
+                    ledger: ledger.id(),
+                    object,
+                    kind: ObjectKind::Pack,
+                    code: group.code(),
+                    slot,
+                };
+                let shard_len = header.payload_len() as usize;
+                bytes.resize(shard_len * 4, 0);
+                // The later life's shards hold the header, and the others are the earlier life's.
+                let payload = match slot {
+                    1..4 => bytes[usize::from(slot) * shard_len..][..shard_len].to_vec(),
+                    _ => cluster.world.dice().bytes(shard_len),
+                };
+                let put = Put { header, staged: 0, trees_from: None, staged_digest: None };
+                let to = ledger.map().node(node).unwrap().endpoint();
+                connection.env.call_bulk(&to, &put, header.frame(&payload)).await.unwrap();
+            }
+            process.crash();
+            cluster
+                .until("the writer is settled", async || cluster.ledger().is_settled(lease.writer()))
+                .await;
+            let places = crate::collection::places(cluster, chunk).await.unwrap();
+            assert_eq!(Vec::from_iter(places.iter().map(|place| place.pack)), [whole], "with {sent} shards");
+        });
     }
 }

@@ -2,6 +2,7 @@
 
 mod batches;
 mod compare;
+mod compared;
 mod gather;
 mod health;
 mod laggards;
@@ -14,11 +15,12 @@ mod spread;
 mod survey;
 mod writer;
 
-pub(crate) use self::{gather::Located, parity::Stripe};
 pub use self::{
+    compared::{Compared, Scrutiny},
     objects::Objects,
     scattered::Scattered,
     seal::Listing,
     survey::Redundancy,
     writer::{ObjectWriter, SMALL_OBJECT_BYTES},
 };
+pub(crate) use self::{gather::Located, parity::Stripe};

@@ -138,7 +138,12 @@ impl Objects {
     }
 
     /// The map to try again with, if a read's failure may only mean that the group's slots have moved.
-    async fn map_after(&self, failure: Error, used: &ClusterMap, group: GroupId) -> Result<Arc<ClusterMap>> {
+    pub(super) async fn map_after(
+        &self,
+        failure: Error,
+        used: &ClusterMap,
+        group: GroupId,
+    ) -> Result<Arc<ClusterMap>> {
         if failure.is(ErrorKind::Denied) {
             return Err(failure);
         }

@@ -106,8 +106,18 @@ impl Objects {
 
     /// Reads `ranges` from every slot that has a node up.
     pub(crate) async fn read_stripe(&self, at: Located<'_>, ranges: &Ranges, is_in_a_hurry: bool) -> Stripe {
-        let (code, began) = (at.group.code(), Instant::now());
-        let mut silent: Vec<u8> = (0..code.width() as u8).collect();
+        self.read_slots(at, (0..at.group.code().width() as u8).collect(), ranges, is_in_a_hurry).await
+    }
+
+    /// The same, from these slots only.
+    pub(super) async fn read_slots(
+        &self,
+        at: Located<'_>,
+        slots: Vec<u8>,
+        ranges: &Ranges,
+        is_in_a_hurry: bool,
+    ) -> Stripe {
+        let (code, began, mut silent) = (at.group.code(), Instant::now(), slots);
         let fetch = async |slot| {
             (slot, self.fetch(at, Piece { object: at.object, slot, ranges: ranges.clone() }).await)
         };

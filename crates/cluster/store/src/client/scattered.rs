@@ -18,6 +18,17 @@ impl Scattered {
         Self(ranges.iter().map(|range| (range.start, bytes.split_to(range.len()))).collect())
     }
 
+    /// `shards` are the same `columns` of each data shard.
+    pub(super) fn of_columns(columns: &Ranges, shard_len: u32, shards: Vec<Bytes>) -> Self {
+        let in_object = |(slot, bytes): (u32, Bytes)| {
+            Self::of(columns, bytes)
+                .0
+                .into_iter()
+                .map(move |(offset, part)| (slot * shard_len + offset, part))
+        };
+        Self((0..).zip(shards).flat_map(in_object).collect())
+    }
+
     /// `range` must be among what was asked for. It is copied only if it came in several parts.
     pub fn get(&self, range: Range<u32>) -> Bytes {
         let (mut parts, mut at) = (Vec::new(), range.start);

@@ -6,10 +6,10 @@ mod verdict;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectKind, ObjectRef, Result, WriterId, error};
+use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectKind, ObjectRef, Result, WriterId, ensure, error};
 use cairn_format::pack::{self, PackBuilder};
 use cairn_ledger::{Batch, Command, Group, Lease, Ledger, LedgerClient, NodeState, Replica, Role, Writer};
-use cairn_store::{Listing, ObjectWriter, Objects};
+use cairn_store::{Listing, ObjectWriter, Objects, Scrutiny};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{sync::Semaphore, time::sleep};
 
@@ -28,6 +28,15 @@ struct Salvager {
     replica: Replica,
     ledger: LedgerClient,
     turns: Semaphore,
+}
+
+/// What the nodes' listings allow for a pack.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Adopt,
+    Copy,
+    /// It was never acknowledged.
+    CopyIfConfirmed,
 }
 
 /// A pack that is to become live, with its index entries.
@@ -89,10 +98,11 @@ impl Salvager {
 
         let lease = Lease::open(&self.ledger, Role::Maintenance).await?;
         let output = ObjectWriter::new(&self.objects, &lease, None);
-        let adopted = plan.adopt.into_iter().map(|pack| (pack, false));
-        let packs = adopted.chain(plan.copy.into_iter().chain(plan.copy_if_room).map(|pack| (pack, true)));
+        let packs =
+            [(plan.adopt, Way::Adopt), (plan.copy, Way::Copy), (plan.copy_if_room, Way::CopyIfConfirmed)];
+        let packs = packs.into_iter().flat_map(|(packs, way)| packs.into_iter().map(move |pack| (pack, way)));
         let saves = stream::iter(packs.collect::<Vec<_>>())
-            .map(|(pack, must_copy)| self.save(pack, must_copy, writer.owner.host(), &output));
+            .map(|(pack, way)| self.save(pack, way, writer.owner.host(), &output));
         let saved: Vec<Option<Saved>> = saves.buffered(PACKS_AT_ONCE).try_collect().await?;
         let (packs, entries): (Vec<_>, Vec<_>) = saved.into_iter().flatten().unzip();
         let segments = cairn_index::write_segments(&output, entries.concat(), IdRange::ALL).await?;
@@ -130,16 +140,15 @@ impl Salvager {
         Ok(plan)
     }
 
-    /// `None` if the pack holds nothing, or is damaged beyond reading.
+    /// `None` if the pack holds nothing, is damaged beyond reading, or may be a mixture.
     async fn save(
         &self,
         pack: ObjectRef,
-        must_copy: bool,
+        way: Way,
         host: HostId,
         output: &ObjectWriter,
     ) -> Result<Option<Saved>> {
-        let saved = if must_copy { self.copy(pack, host, output).await } else { self.adopt(pack).await };
-        match saved {
+        match self.adopt_or_copy(pack, way, host, output).await {
             Err(error)
                 if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Corrupt | ErrorKind::Invalid) =>
             {
@@ -150,14 +159,27 @@ impl Salvager {
         }
     }
 
-    async fn adopt(&self, pack: ObjectRef) -> Result<Saved> {
-        Ok((pack, self.objects.read_pack_header(pack).await?.iter().map(|listed| listed.entry).collect()))
-    }
-
-    async fn copy(&self, pack: ObjectRef, host: HostId, output: &ObjectWriter) -> Result<Saved> {
-        let bytes = self.objects.read(pack, 0..pack.len).await?;
-        let mut builder = PackBuilder::default();
+    /// A host that went back in time may have sent some shards of one pack, and then others of another with the same name
+    /// and length (rule 26). The header would then list chunks whose bytes are the other pack's.
+    async fn adopt_or_copy(
+        &self,
+        pack: ObjectRef,
+        way: Way,
+        host: HostId,
+        output: &ObjectWriter,
+    ) -> Result<Saved> {
+        let compared = self.objects.read_compared(pack, &(0..pack.len).into(), Scrutiny::AllShards).await?;
+        ensure!(
+            compared.is_confirmed || way != Way::CopyIfConfirmed,
+            Invalid,
+            "it was never acknowledged, and has too few shards to show that they belong together"
+        );
+        let bytes = compared.bytes.get(0..pack.len);
         let listed = self.ledger.judge_newer(pack::decode_header(pack, &bytes)).await?;
+        if way == Way::Adopt && compared.is_unanimous {
+            return Ok((pack, listed.iter().map(|listed| listed.entry).collect()));
+        }
+        let mut builder = PackBuilder::default();
         for Entry { chunk, place } in listed.iter().map(|listed| listed.entry) {
             builder.push(chunk, &bytes[place.offset as usize..place.range().end as usize], host);
         }
