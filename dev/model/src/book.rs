@@ -71,6 +71,7 @@ pub struct SnapshotSummary {
 pub struct Listing {
     pub live: Slots,
     pub condemned: Slots,
+    pub withdrawn: Slots,
     pub lost: Slots,
     pub segments: Slots,
 }
@@ -80,6 +81,7 @@ impl Listing {
         Self {
             live: slots(packs.iter().map(|(id, _)| id)),
             condemned: pack_slots(packs.condemned()),
+            withdrawn: slots(packs.iter().map(|(id, _)| id).filter(|&id| packs.is_withdrawn(id))),
             lost: pack_slots(packs.lost()),
             segments: slots(segments.map(|segment| segment.object.id)),
         }
@@ -90,7 +92,7 @@ impl Listing {
     }
 
     pub fn offered(&self) -> Slots {
-        self.live & !self.condemned & !self.lost
+        self.live & !self.condemned & !self.withdrawn & !self.lost
     }
 }
 

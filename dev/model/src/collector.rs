@@ -205,7 +205,7 @@ fn mark(state: &State, fence: &Fence, view: &View, visited: Chunks) -> Option<Ch
 
 /// The packs whose chunks count as copies.
 fn copies(fence: &Fence, listing: Listing) -> Slots {
-    if fence.keeps(Rule::IgnoreLostCopies) { listing } else { Listing { lost: 0, ..listing } }.offered()
+    listing.live & !if fence.keeps(Rule::IgnoreLostCopies) { listing.lost } else { 0 }
 }
 
 /// Copies the victims' marked chunks that have no other copy in the view, and commits them.
@@ -219,7 +219,7 @@ fn copy_out(
     let view = std::mem::take(&mut round.view);
     let indexed = state.indexed(view) & view.live;
     let doomed = round.victims & !round.spared & indexed;
-    let mut survivors = indexed & !round.victims & copies(fence, Listing { condemned: 0, ..view });
+    let mut survivors = indexed & !round.victims & copies(fence, view);
     if !fence.keeps(Rule::SurviveOutsideVictims) {
         survivors |= doomed & doomed.wrapping_sub(1);
     }

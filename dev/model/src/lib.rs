@@ -65,7 +65,7 @@ pub enum Rule {
     PinReused,
     /// 14: walk the roots that are new since the first mark
     MarkNewRoots,
-    /// 14: at the second mark, the copies that the first relied on must still be offered
+    /// 14: at the second mark, the copies that the first relied on must still be live, and not lost
     CheckSurvivors,
     /// 14: a round that resumes checks the copies that earlier attempts relied on, too
     InheritSurvivors,

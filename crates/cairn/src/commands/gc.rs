@@ -63,6 +63,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         "packs_pinned": done.packs_pinned,
         "packs_unreadable": done.packs_unreadable,
         "packs_deferred": done.packs_deferred,
+        "snapshots_pinned": done.snapshots_pinned,
         "bytes_freed": done.bytes_freed,
         "bytes_copied": done.bytes_copied,
         "bytes_live": done.bytes_live,
@@ -71,8 +72,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         "backups_evicted": done.backups_evicted,
     });
     context.print(&report, || summarise(&done, args.dry_run))?;
-    let packs_left = done.packs_pinned + done.packs_unreadable + done.packs_deferred;
-    Ok(if args.purge && !args.dry_run && packs_left > 0 { Exit::Incomplete } else { Exit::Complete })
+    Ok(if args.purge && !args.dry_run && !done.is_thorough() { Exit::Incomplete } else { Exit::Complete })
 }
 
 fn describe(progress: &Progress, waits: &[String]) -> String {
@@ -101,6 +101,10 @@ fn summarise(done: &Progress, dry_run: bool) -> String {
         (done.packs_pinned, "packs are in use by running backups, and wait for the next round"),
         (done.packs_unreadable, "packs stay, since needed chunks in them can't be read; see `cairn check`"),
         (done.packs_deferred, "packs have chunks to erase, and wait for a later round"),
+        (
+            done.snapshots_pinned,
+            "forgotten snapshots stay until the backup, restore, check or assessment of a loss that uses them ends",
+        ),
         (done.backups_evicted, "silent backups were evicted; any that are alive go on by themselves"),
     ];
     for (count, remark) in remarks.into_iter().filter(|(count, _)| *count > 0) {

@@ -150,3 +150,25 @@ fn collection_carries_no_bytes_forward_from_wrong_parity() {
         });
     }
 }
+
+#[test]
+fn collection_keeps_and_rejects_a_pack_with_a_wrong_data_shard() {
+    for (nodes, code, slot) in [(6, "4+2", 0), (3, "2+1", 0)] {
+        let mut blueprint = Blueprint::new(nodes);
+        blueprint.settings.code = code.parse().unwrap();
+        scenario(blueprint, async |cluster, host| {
+            let (old, pack) = miscode(cluster, &host, slot).await?;
+            let mut files = Vec::new();
+            for file in FILES {
+                files.push((places(cluster, Tree::file(&host.keys, file).id()).await?[0].offset, file));
+            }
+            let tree = Tree::of(files.into_iter().min().map(|(_, first)| first));
+            let snapshot = host.back_up(&tree).await?;
+            cluster.forget(vec![old]).await?;
+            assert!(cluster.collect().await?.packs_unreadable > 0);
+            let packs = cluster.ledger().packs().clone();
+            assert!(packs.is_live(pack.id) && !packs.is_offered(pack.id));
+            host.restore(snapshot, &tree).await
+        });
+    }
+}

@@ -109,15 +109,15 @@ async fn rules_for(
     let Settings { code, policy, .. } = *ledger.settings();
     let grace = options.grace.or(policy.grace).unwrap_or(Options::DEFAULT_GRACE);
     let unsettled: Vec<_> = ledger.writers().map(|writer| writer.id).collect();
-    let awaiting_salvage =
-        ledger.writers().filter(|writer| writer.closed.is_some()).map(|writer| writer.id).collect();
+    let settling = ledger.writers().filter(|writer| writer.closed.is_some() || !writer.is_backup());
+    let settling = settling.map(|writer| writer.id).collect();
     let notes_garbage = !options.dry_run && ledger.level() >= Level::THIRD;
     let mut spared = cluster.env.compute(move || grace::spared_writers(&ledger, now, grace)).await;
     spared.extend(unsettled);
     Ok(Nominate {
         collector: lease.writer(),
         spared,
-        awaiting_salvage,
+        settling,
         erasure: Erasure::new(now, policy.collect_every, options.purge),
         note_garbage_as_of: notes_garbage.then_some(now),
         target: lease.opened().grant.as_ref().map_or(code, |grant| grant.wide.code()),
@@ -158,7 +158,12 @@ impl Round<'_> {
         let Some(notes) = self.coordinator.load().await? else {
             self.replica.reach(self.view.position).await;
             let (snapshots, view) = (self.replica.read().snapshots().clone(), self.view.clone());
-            let newest = self.cluster.env.compute(move || fading::newest_roots(&snapshots, &view)).await;
+            let look = move || {
+                let forgotten = view.roots.iter().filter(|&&(id, _)| snapshots.get(id).is_none());
+                (fading::newest_roots(&snapshots, &view), forgotten.count() as u64)
+            };
+            let (newest, forgotten) = self.cluster.env.compute(look).await;
+            self.progress.send_modify(|progress| progress.snapshots_pinned = forgotten);
             return self.coordinator.add_roots(&newest).await;
         };
         self.notes = notes;

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use cairn_client::ChunkReader;
-use cairn_core::{Entry, HostId, ObjectId, ObjectRef, Place, Position, Result};
+use cairn_core::{Entry, ErrorKind, HostId, ObjectId, ObjectRef, Place, Position, Result};
 use cairn_env::Task;
 use cairn_format::{
     chunk::is_tree,
@@ -16,8 +16,8 @@ use cairn_format::{
 };
 use cairn_ledger::{Batch, Command, Lease, PackSet, Role};
 use cairn_mark::{Budget, Share, Step, Wave};
-use cairn_store::ObjectWriter;
-use futures::{StreamExt, stream};
+use cairn_store::{ObjectWriter, Ranges, Scattered, Scrutiny};
+use futures::{StreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
 
 use super::{copies::Fate, job::Collection, moves::Move};
@@ -131,18 +131,30 @@ async fn fetch(share: &Share<Collection>, reader: &ChunkReader, moves: Vec<Move>
     // A header that is needed comes in the same read as its chunks.
     let tails = hosts.iter().filter(|(_, host)| host.is_none()).map(|&(pack, _)| likely_header(pack));
     let (mut places, mut fetched) = (Vec::from_iter(tails), Vec::with_capacity(moves.len()));
-    let tail_count = places.len();
-    places.extend(moves.iter().map(sources).flat_map(|(own, other)| [own, other]).flatten());
-    let mut bytes = reader.read_places(&places).await.into_iter().map(Result::ok);
+    let (tail_count, mut comparisons) = (places.len(), Vec::new());
+    for (same_pack, &(pack, host)) in victims.iter().zip(&hosts) {
+        let sources = same_pack.iter().map(sources);
+        places.extend(
+            sources.clone().flat_map(|(own, other)| [own.filter(|_| host.is_none()), other]).flatten(),
+        );
+        let owns = sources.filter_map(|(own, _)| own.filter(|_| host.is_some()));
+        comparisons.push(read_compared(share, pack, owns.map(|place| place.range()).collect()));
+    }
+    let (bytes, compared) = tokio::join!(reader.read_places(&places), join_all(comparisons));
+    let mut bytes = bytes.into_iter().map(Result::ok);
     let mut tails = Vec::from_iter(bytes.by_ref().take(tail_count)).into_iter();
-    for (same_pack, (pack, host)) in victims.into_iter().zip(hosts) {
+    for ((same_pack, (pack, host)), compared) in victims.into_iter().zip(hosts).zip(compared) {
         let listed =
             if host.is_none() { origins(share, pack, tails.next().flatten()).await } else { BTreeMap::new() };
         let origin = |place: Place| host.or_else(|| listed.get(&place.offset).copied());
         for step in same_pack {
             let ((own, other), entry) = (sources(step), step.entry());
             let (is_lost, origin) = (own.is_none(), origin(entry.place));
-            let own = own.and_then(|_| bytes.next()?).filter(|_| origin.is_some());
+            let read = |own: Place| match host {
+                Some(_) => Some(compared.as_ref()?.get(own.range())),
+                None => bytes.next()?,
+            };
+            let own = own.and_then(read).filter(|_| origin.is_some());
             let other = other.and_then(|place| Some((place, bytes.next()??)));
             fetched.push(Fetched {
                 entry,
@@ -155,6 +167,21 @@ async fn fetch(share: &Share<Collection>, reader: &ChunkReader, moves: Vec<Move>
         }
     }
     fetched
+}
+
+/// Reads from a pack that a host wrote. If one of its data shards is wrong, the right bytes are only in its parity, and
+/// a copy would bury the fault under new parity. Such a pack is rejected, and stays for a reader who has the key.
+async fn read_compared(share: &Share<Collection>, pack: ObjectRef, ranges: Ranges) -> Option<Scattered> {
+    if ranges.is_empty() {
+        return None;
+    }
+    let objects = &share.cluster.objects;
+    let compared = objects.read_compared(pack, &ranges, Scrutiny::OneSpare).await;
+    if compared.as_ref().is_err_and(|error| error.is(ErrorKind::Corrupt)) {
+        // Should this fail, the next round meets the pack again.
+        let _ = objects.verify_parity(pack, true).await;
+    }
+    compared.ok().map(|compared| compared.bytes)
 }
 
 /// The end of a pack, which holds its header unless its chunks are tiny.

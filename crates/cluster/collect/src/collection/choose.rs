@@ -54,7 +54,7 @@ impl Round<'_> {
         let nominate = &self.notes.nominate;
         let nominees = self.coordinator.perform(nominate).await?;
         let bytes_live = nominees.iter().map(|part| part.live_bytes).sum();
-        let packs_deferred = nominees.iter().map(|part| part.deferred).sum();
+        let mut packs_deferred = nominees.iter().map(|part| part.deferred).sum();
         let target = nominate.target;
         let mut victims = self.cluster.env.compute(move || victims::choose(nominees, target)).await;
         victims::spare_unless_wider(
@@ -65,7 +65,13 @@ impl Round<'_> {
         let losses = {
             let ledger = self.replica.read();
             self.notes.chosen_after_loss = ledger.snapshots().last_loss();
-            nominate.needless_losses(&ledger)
+            let losses = nominate.needless_losses(&ledger);
+            // Nobody can say what garbage a pack holds while the index has omitted it.
+            if nominate.erasure.is_due(None) {
+                let is_going = |pack| losses.binary_search_by_key(&pack, |loss| loss.pack.id).is_ok();
+                packs_deferred += ledger.packs().omitted().filter(|&pack| !is_going(pack)).count() as u64;
+            }
+            losses
         };
         victims.splice(..0, losses.into_iter().filter(|loss| !chosen.contains(&loss.pack.id)));
         self.progress.send_modify(|progress| {

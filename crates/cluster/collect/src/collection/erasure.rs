@@ -17,10 +17,10 @@ pub struct Erasure {
 }
 
 impl Erasure {
-    /// Garbage may be one `interval` old when a round first sees it, and may fall due just after another. One more day
-    /// lets that round end. Rounds that aren't scheduled are taken to be daily.
+    /// Garbage may be one `interval` old when a round first sees it, may fall due just after another, and may be pinned
+    /// in a third. Half a day more lets the last round end. Rounds that aren't scheduled are taken to be daily.
     pub fn new(now: Timestamp, interval: Option<Duration>, is_purge: bool) -> Self {
-        let slack = interval.unwrap_or(DAY).max(DAY).saturating_mul(2).saturating_add(DAY);
+        let slack = interval.unwrap_or(DAY).max(DAY).saturating_mul(3).saturating_add(DAY / 2);
         Self { now, wait: if is_purge { Duration::ZERO } else { ERASE_WITHIN.saturating_sub(slack) } }
     }
 
@@ -39,7 +39,10 @@ fn garbage_goes_within_thirty_days_at_any_interval_and_no_sooner_than_that_needs
         // The snapshot goes just after the round of day 0, so the next is the first to see its chunks as garbage.
         let is_due = |now| Erasure::new(day(now), Some(DAY * interval), false).is_due(Some(day(interval)));
         let erased = (1..).map(|round| round * interval).find(|&now| is_due(now)).unwrap();
-        assert!(erased < 30 && erased + interval >= 29, "on day {erased}, with a round every {interval}");
+        assert!(
+            (erased + interval < 30 || erased == interval) && erased + 2 * interval >= 29,
+            "on day {erased}, with a round every {interval}"
+        );
     }
     assert!(Erasure::new(day(0), None, true).is_due(None));
     assert!(Erasure::new(day(0), None, false).is_due(Some(day(365))));

@@ -46,7 +46,7 @@ impl<'a> Fence<'a> {
     /// relying on one of our victims.
     pub fn check(&self, view: &View, relied_on: &PackSet) -> Result<()> {
         ensure!(
-            relied_on.iter().all(|&pack| view.packs.is_offered(pack) || self.victims.contains(&pack)),
+            relied_on.iter().all(|&pack| view.packs.is_sound(pack) || self.victims.contains(&pack)),
             Stale,
             "a pack that held the surviving copy of a chunk has been lost or retired"
         );

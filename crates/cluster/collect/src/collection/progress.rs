@@ -70,12 +70,20 @@ pub struct Progress {
     pub bytes_copied: u64,
     pub backups_evicted: u64,
     /// Packs whose garbage is due to be erased, and that the round couldn't choose: there were too many, or they are
-    /// lost, or their writer awaits salvage.
+    /// lost, or their writer is yet to be settled.
     #[serde(default)]
     pub packs_deferred: u64,
+    /// Snapshots that were forgotten before the round began, and whose chunks it kept for a writer that pins them.
+    #[serde(default)]
+    pub snapshots_pinned: u64,
 }
 
 impl Progress {
+    /// Whether the round left nothing behind that it was to erase.
+    pub fn is_thorough(&self) -> bool {
+        self.packs_pinned + self.packs_unreadable + self.packs_deferred + self.snapshots_pinned == 0
+    }
+
     /// Adds what an attempt that was cut short had got done.
     #[must_use]
     pub fn after(mut self, earlier: &Self) -> Self {

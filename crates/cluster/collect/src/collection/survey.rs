@@ -72,8 +72,8 @@ pub struct Nominate {
     pub collector: WriterId,
     /// The writers that weren't settled, and those in grace.
     pub spared: BTreeSet<WriterId>,
-    /// Those of them that had crashed.
-    pub awaiting_salvage: BTreeSet<WriterId>,
+    /// The unsettled ones that will make no snapshot: crashed backups, and the copiers of an interrupted round.
+    pub settling: BTreeSet<WriterId>,
     pub erasure: Erasure,
     /// `None` for a dry run, and below level 3.
     pub note_garbage_as_of: Option<Timestamp>,
@@ -126,7 +126,8 @@ impl Nominate {
     }
 
     fn is_due(&self, ledger: &Ledger, usage: &Usage) -> bool {
-        usage.has_garbage && self.erasure.is_due(ledger.garbage().since(usage.pack.id))
+        ledger.packs().is_withdrawn(usage.pack.id)
+            || (usage.has_garbage && self.erasure.is_due(ledger.garbage().since(usage.pack.id)))
     }
 }
 
@@ -151,9 +152,8 @@ impl Step<Collection> for Nominate {
                 .collect();
             news.sort();
             let mut nominees = Nominees::new(candidates, live_bytes, self.target);
-            let unsalvaged =
-                tallied().filter(|usage| self.awaiting_salvage.contains(&usage.pack.id.writer()));
-            nominees.deferred += unsalvaged.filter(|usage| self.is_due(&ledger, usage)).count() as u64;
+            let unsettled = tallied().filter(|usage| self.settling.contains(&usage.pack.id.writer()));
+            nominees.deferred += unsettled.filter(|usage| self.is_due(&ledger, usage)).count() as u64;
             Ok((nominees, news))
         };
         let (nominees, news) = share.compute(nominate).await?;

@@ -1,6 +1,6 @@
 //! The fence of collection: condemn, drain, mark, retire (rules 12-15), and loss (rule 18).
 
-use cairn_core::{Epoch, ObjectId, Principal, Result, Timestamp, WriterId, ensure, error};
+use cairn_core::{Epoch, Level, ObjectId, Principal, Result, Timestamp, WriterId, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use super::{Garbage, Ledger, PackSet, View, Writer};
@@ -108,6 +108,9 @@ impl Ledger {
         for &pack in &retired {
             self.packs.retire(pack);
             self.garbage.remove(pack);
+        }
+        if self.level() >= Level::THIRD {
+            self.packs.withdraw(&marked.spared);
         }
         self.collection = None;
         self.last_collected = Some(time);

@@ -35,6 +35,10 @@ pub struct Packs {
     /// Packs that were lost while a segment was rebuilt, so that the index may lack their entries, and when that
     /// last happened.
     omitted: BTreeMap<ObjectId, Position>,
+    /// From level 3, the victims that a backup's pin kept from being retired. They are never offered again, or the
+    /// next night's backups would pin them in turn, and their garbage would stay for ever.
+    #[serde(default)]
+    withdrawn: Arc<PackSet>,
 }
 
 impl WriterPacks {
@@ -95,7 +99,17 @@ impl Packs {
 
     /// Whether a backup may be told that this pack's chunks are present.
     pub fn is_offered(&self, pack: ObjectId) -> bool {
-        self.is_live(pack) && !self.condemned.contains(&pack) && !self.lost.contains(&pack)
+        self.is_sound(pack) && !self.condemned.contains(&pack) && !self.is_withdrawn(pack)
+    }
+
+    /// Whether the pack is live, and not lost.
+    pub fn is_sound(&self, pack: ObjectId) -> bool {
+        self.is_live(pack) && !self.lost.contains(&pack)
+    }
+
+    /// Whether the pack waits to be retired by the next round, since a backup pinned it in an earlier one.
+    pub fn is_withdrawn(&self, pack: ObjectId) -> bool {
+        self.withdrawn.contains(&pack)
     }
 
     pub fn condemned(&self) -> &PackSet {
@@ -114,6 +128,10 @@ impl Packs {
     /// Whether the index may lack some of this pack's entries.
     pub fn is_omitted(&self, pack: ObjectId) -> bool {
         self.omitted.contains_key(&pack)
+    }
+
+    pub fn omitted(&self) -> impl Iterator<Item = ObjectId> {
+        self.omitted.keys().copied()
     }
 
     /// The packs that have been found again, and whose entries are yet to be put back in the index.
@@ -182,7 +200,14 @@ impl Packs {
         Arc::unwrap_or_clone(std::mem::replace(&mut self.condemned, victims.into()))
     }
 
+    pub(super) fn withdraw(&mut self, packs: &PackSet) {
+        Arc::make_mut(&mut self.withdrawn).extend(packs);
+    }
+
     pub(super) fn retire(&mut self, pack: ObjectId) {
+        if self.is_withdrawn(pack) {
+            Arc::make_mut(&mut self.withdrawn).remove(&pack);
+        }
         self.lost.remove(&pack);
         self.rejected.remove(&pack);
         self.omitted.remove(&pack);

@@ -1,5 +1,7 @@
 //! Garbage goes in the end, however little of it there is, and an unfinished backup's uploads stay.
 
+use cairn_ledger::Acknowledgement;
+
 use super::*;
 
 const DAY_MS: i64 = 86_400_000;
@@ -84,5 +86,54 @@ fn a_backup_of_many_nights_keeps_its_uploads_until_it_is_given_up() {
         gc(cluster, Options::default()).await?;
         assert_eq!(stored().await?, 0);
         Ok(())
+    });
+}
+
+#[test]
+fn a_purge_is_not_thorough_while_a_writer_pins_a_forgotten_snapshot() {
+    for is_assessment in [false, true] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let old = host.back_up(&Tree::of([1, SECRET])).await?;
+            let role = if is_assessment { Role::Maintenance } else { Role::Reader { snapshot: Some(old) } };
+            let lease = Lease::open(&cluster.admin.ledger, role).await?;
+            lease.pin(is_assessment).await?;
+            cluster.forget(vec![old]).await?;
+            let purge = Options { purge: true, ..Options::default() };
+            let done = gc(cluster, purge).await?;
+            assert!(done.snapshots_pinned == 1 && !done.is_thorough());
+            assert_eq!(places_of_file(cluster, &host, SECRET).await?.len(), 1);
+            lease.close().await?;
+            assert!(gc(cluster, purge).await?.is_thorough());
+            assert!(places_of_file(cluster, &host, SECRET).await?.is_empty());
+            Ok(())
+        });
+    }
+}
+
+/// Each backup wants only the pack's live chunks, and would go on using it for as long as it is offered.
+#[test]
+fn a_pack_goes_though_a_backup_that_wants_it_runs_during_every_round() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let (kept, tree) = delete_a_secret(cluster, &host).await?;
+        let pack = places_of_file(cluster, &host, SECRET).await?[0].pack.id;
+        for pinned in [1, 0] {
+            let (_process, connection) = host.connect();
+            let lease = Lease::open(&connection.ledger, Role::Backup { source: SourceId(1) }).await?;
+            let pins = cluster.ledger().packs().is_offered(pack).then_some(pack).into_iter().collect();
+            let mut stop = cluster.world.stop_at("collect.condemned");
+            let backup = async {
+                stop.reached().await;
+                let acknowledge = Some(Acknowledgement { epoch: cluster.ledger().epoch(), pins });
+                let checkpoint =
+                    Command::Checkpoint { writer: lease.writer(), batch: Batch::default(), acknowledge };
+                connection.ledger.submit(checkpoint).await.map(|_| drop(stop))
+            };
+            let (done, ()) =
+                tokio::try_join!(gc(cluster, Options { purge: true, ..Options::default() }), backup)?;
+            assert_eq!(done.packs_pinned, pinned);
+            lease.close().await?;
+        }
+        assert!(places_of_file(cluster, &host, SECRET).await?.is_empty());
+        host.restore(kept, &tree).await
     });
 }
