@@ -12,7 +12,7 @@ pub mod probe;
 pub use self::{
     descriptors::inherited,
     extents::{SYNC_FIRST, extents},
-    pages::{start_write_back, uncached},
+    pages::{cached_or_evicted_bytes, start_write_back, uncached},
 };
 
 /// What this process has had the disks read.

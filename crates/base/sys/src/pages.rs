@@ -29,6 +29,20 @@ pub fn uncached(file: &File, range: Range<u64>) -> Vec<Range<u64>> {
     runs.flatten().collect()
 }
 
+/// How many of a file's bytes are cached, or were until memory ran short. The kernel leaves a note in place of each page
+/// that it evicts, and removes both pages and notes before a direct write.
+///
+/// `None` before Linux 6.5. Later kernels refuse whoever may not write the file. An overlay's files always give 0.
+pub fn cached_or_evicted_bytes(file: &File, size: u64) -> Option<u64> {
+    const SYS_CACHESTAT: libc::c_long = 451;
+    let (range, mut pages) = ([0, size], [0u64; 5]);
+    // SAFETY: those arrays have the layouts of `cachestat_range` and `cachestat`, and only the second is written.
+    let outcome =
+        unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), range.as_ptr(), pages.as_mut_ptr(), 0) };
+    let [cached, _dirty, _being_written, evicted, _] = pages;
+    (outcome == 0).then(|| (cached + evicted) * page_size() as u64)
+}
+
 /// For file systems that can't list extents. It passes over pages that are being written already, so it suits
 /// only files that have long been idle. Waiting as well would collect the file's write errors.
 pub fn start_write_back(file: &File) -> bool {

@@ -49,7 +49,7 @@ use parking_lot::Mutex;
 pub use self::report::{Counters, Flaw, LeftOut, Observer};
 use self::{
     cut::{BaseCache, Days},
-    read::Pipes,
+    read::{Limits, Pipes},
     stages::{Setup, Stages},
     store::{
         Remote,
@@ -211,6 +211,8 @@ pub struct Request {
     pub base_cache_bytes: Option<u64>,
     pub checkpoint_interval: Duration,
     pub limit_bytes_per_second: Option<u64>,
+    /// Counts all that is read of the source, whether it is cached or not.
+    pub read_bytes_per_second: Option<u64>,
     /// Reads the source and asks the index, but writes nothing to the cluster.
     pub dry_run: bool,
     /// See [`Options::verify_reuse`].
@@ -288,7 +290,7 @@ impl passes::Source for Reading<'_> {
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {
-        let Request { keys, dry_run, reread, base_cache_bytes, .. } = *self.request;
+        let Request { keys, dry_run, reread, base_cache_bytes, read_bytes_per_second, .. } = *self.request;
         let remote = Arc::new(Remote::new(attempt.clone()));
         let parent = attempt.parent().filter(|_| !reread);
         let map = self.cluster.ledger.map().await?;
@@ -317,7 +319,7 @@ impl passes::Source for Reading<'_> {
             (setup.destination, setup.parent, setup.cache) =
                 (Some(&*destination as _), parent, cache.as_ref());
             (setup.trust, setup.pipes) = (trust, pipes);
-            setup.level = level;
+            (setup.level, setup.limits) = (level, Limits { cores, bytes_per_second: read_bytes_per_second });
             (setup.bases, setup.days) = (has_patches.then_some(&bases), days);
             let root = setup.run(|stages| source.read(stages, Some(&folder), cores, &mut survey))?;
             if days.today != days.of_parent || !has_patches {

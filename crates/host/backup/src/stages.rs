@@ -8,7 +8,7 @@ use cairn_format::keys::HostKeys;
 
 use crate::{
     cut::{BaseCache, Chunker, Cutter, Days},
-    read::{Pipes, Reader},
+    read::{Limits, Pipes, Reader},
     report::{Observer, Report},
     store::{Destination, Inventory, Outboxes, ParentSnapshot, cache::FileCache},
 };
@@ -22,6 +22,7 @@ pub struct Setup<'a> {
     pub level: Level,
     pub trust: Trust,
     pub pipes: Arc<Pipes>,
+    pub limits: Limits,
     /// Without one, the pass only counts files and bytes.
     pub destination: Option<&'a dyn Destination>,
     pub parent: Option<Parent>,
@@ -56,8 +57,21 @@ impl Stages<'_> {
 impl<'a> Setup<'a> {
     pub fn new(keys: HostKeys, chunk_bytes: u32, observer: &'a dyn Observer) -> Self {
         let (trust, pipes, destination, parent, cache, bases, days) = Default::default();
-        let level = Level::NEWEST;
-        Self { keys, chunk_bytes, level, trust, pipes, destination, parent, cache, bases, days, observer }
+        let (level, limits) = (Level::NEWEST, Limits { cores: 2, bytes_per_second: None });
+        Self {
+            keys,
+            chunk_bytes,
+            level,
+            trust,
+            pipes,
+            limits,
+            destination,
+            parent,
+            cache,
+            bases,
+            days,
+            observer,
+        }
     }
 
     pub fn run<T>(&self, pass: impl for<'s> FnOnce(&'s Stages<'s>) -> T) -> T {
@@ -69,7 +83,7 @@ impl<'a> Setup<'a> {
         let (max_chunk_bytes, spares) = (chunker.max_bytes(), Spares::default());
         let outboxes = &Outboxes { destination, cache, inventory, report, max_chunk_bytes, spares };
         let cutter = &Cutter { keys, chunker, level, bases, days, parent, report };
-        let reader = &Reader { trust, cutter, report };
+        let reader = &Reader::new(trust, cutter, self.limits);
         pass(&Stages { keys, level, trust, report, parent, inventory, outboxes, cutter, reader, pipes })
     }
 }

@@ -27,7 +27,7 @@ pub struct Status {
     gid: u32,
     mtime: Time,
     pub has_other_names: bool,
-    represented_device: u64,
+    pub represented_device: u64,
 }
 
 impl Status {

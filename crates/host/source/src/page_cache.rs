@@ -6,19 +6,22 @@ use std::{
     io::{self, IoSliceMut},
     num::NonZeroU64,
     ops::{Deref, Range},
-    os::unix::fs::FileExt,
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    sync::OnceLock,
 };
 
 use cairn_sys::uncached;
 use rustix::{
-    fs::{Advice, FileType, OFlags, fadvise, fcntl_setfl, ioctl_blksszget},
+    fs::{Advice, CWD, FileType, OFlags, fadvise, fcntl_setfl, ioctl_blksszget},
     io::{Errno, ReadWriteFlags, preadv2},
 };
 
-use crate::inspect::Status;
+use crate::inspect::{self, Status};
 
 /// The most of a file that is looked at in one go. It takes a byte of memory for each page.
 const WINDOW_BYTES: u64 = 1 << 30;
+/// A window takes a few milliseconds, and a sparse file can have millions.
+const MOST_WINDOWS: u64 = 64;
 /// From Linux 6.14, on some file systems. The read drops the pages that it had to bring in.
 const DONT_CACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
 /// A direct read needs memory that is aligned, though never to more than this.
@@ -28,11 +31,13 @@ const LEAST_ALIGNMENT: usize = 4096;
 pub struct Medium {
     file: File,
     way: Way,
+    /// The same file, opened for direct reads when the first is due.
+    direct: OnceLock<Option<File>>,
 }
 
 #[derive(Clone, Copy)]
 enum Way {
-    /// A [`Visit`] cleans up afterwards.
+    /// The reader calls [`Medium::evict`] afterwards.
     Cached,
     /// For a file whose cached pages the kernel may keep secret.
     Uncached,
@@ -51,7 +56,57 @@ impl Medium {
         } else {
             Way::Uncached
         };
-        Ok(Self { file, way })
+        Ok(Self { file, way, direct: OnceLock::new() })
+    }
+
+    /// What the offset, the length and the memory of [`Self::read_direct`] must be multiples of.
+    pub fn alignment(&self) -> u64 {
+        if let Way::Direct { alignment } = self.way { alignment as u64 } else { LEAST_ALIGNMENT as u64 }
+    }
+
+    /// Whether the kernel says which pages are cached, and those may be read.
+    pub fn shows_cache(&self) -> bool {
+        matches!(self.way, Way::Cached)
+    }
+
+    /// The pages of `range` that would have to come from the disk.
+    pub fn missing(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        // A longer range is a run of holes.
+        let range = range.start..range.end.min(range.start + WINDOW_BYTES);
+        if self.shows_cache() { uncached(&self.file, range) } else { vec![range] }
+    }
+
+    /// Reads past the page cache, which saves the processor a copy and the making and freeing of each page. A file
+    /// system that can't do so reads as usual.
+    pub fn read_direct(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let reopen = || {
+            let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+            Some(inspect::open(CWD, path.as_bytes(), OFlags::DIRECT).ok()?.into())
+        };
+        let direct = match self.way {
+            Way::Direct { .. } => Some(&self.file),
+            Way::Cached | Way::Uncached => self.direct.get_or_init(reopen).as_ref(),
+        };
+        match direct.map(|direct| direct.read_at(buffer, offset)) {
+            Some(Err(cause)) if cause.kind() == io::ErrorKind::InvalidInput => self.read_at(buffer, offset),
+            Some(read) => read,
+            None => self.read_at(buffer, offset),
+        }
+    }
+
+    /// Has the kernel read only what is asked for. Pages that it read ahead would pass for the host's own, and stay.
+    pub fn forgo_read_ahead(&self) {
+        // It is only advice.
+        let _ = fadvise(&self.file, 0, None, Advice::Random);
+    }
+
+    /// Drops these pages from the cache.
+    pub fn evict(&self, pages: &[Range<u64>]) {
+        for range in pages.iter().filter(|_| self.shows_cache()) {
+            // It is only advice.
+            let _ =
+                fadvise(&self.file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed);
+        }
     }
 
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
@@ -84,38 +139,23 @@ impl Deref for Medium {
     }
 }
 
-/// When this is dropped, so are those pages of a range that weren't cached when it was made.
-pub struct Visit<'f> {
-    file: &'f File,
-    uncached: Vec<Range<u64>>,
-}
-
-impl<'f> Visit<'f> {
-    pub fn new(file: &'f File, range: &Range<u64>) -> Self {
-        // A longer range is a run of holes.
-        Self { file, uncached: uncached(file, range.start..range.end.min(range.start + WINDOW_BYTES)) }
-    }
-}
-
-impl Drop for Visit<'_> {
-    fn drop(&mut self) {
-        for range in &self.uncached {
-            // It is only advice.
-            let _ =
-                fadvise(self.file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed);
-        }
-    }
-}
-
-/// How many of a file's first bytes are known to be cached. It looks at one window only, so a long file seems uncached.
-pub fn cached_bytes(file: &File, size: u64) -> u64 {
+/// How many of a file's bytes have been in the cache since any direct write to them began, as far as the kernel says.
+pub fn bytes_seen_by_cache(file: &File, size: u64) -> u64 {
     // To a user who may not write the file, the kernel calls every page cached, even one far past the end.
     const FAR_BYTES: u64 = 4 << 20;
-    let end = size.min(WINDOW_BYTES);
     if is_cached(file, size.saturating_add(FAR_BYTES)) {
         return 0;
     }
-    end - uncached(file, 0..end).iter().map(|range| range.end.min(end) - range.start).sum::<u64>()
+    cairn_sys::cached_or_evicted_bytes(file, size).filter(|&bytes| bytes > 0).unwrap_or_else(|| {
+        let windows = (0..size.min(MOST_WINDOWS * WINDOW_BYTES)).step_by(WINDOW_BYTES as usize);
+        let cached = |start: u64| {
+            let end = size.min(start + WINDOW_BYTES);
+            let missing =
+                uncached(file, start..end).into_iter().map(|range| range.end.min(end) - range.start);
+            end - start - missing.sum::<u64>()
+        };
+        windows.map(cached).sum()
+    })
 }
 
 pub fn is_cached(file: &File, offset: u64) -> bool {

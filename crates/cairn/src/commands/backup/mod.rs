@@ -93,6 +93,9 @@ pub struct Args {
     /// Send no more than this each second, parity included
     #[arg(long, value_name = "BYTES_A_SECOND", value_parser = parse_limit)]
     limit_upload: Option<u64>,
+    /// Read no more than this each second, to leave the disk to the host's own programs
+    #[arg(long, value_name = "BYTES_A_SECOND", value_parser = parse_limit)]
+    limit_read: Option<u64>,
     /// Room in the cache for the chunks that changed files are patched against; 0 makes no patches [default: a tenth of the free space]
     #[arg(long, value_name = "BYTES", env = "CAIRN_BASE_CACHE", value_parser = units::parse_bytes)]
     base_cache: Option<u64>,
@@ -177,6 +180,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         checkpoint_interval: args.checkpoint_interval.unwrap_or(Options::DEFAULT_CHECKPOINT_INTERVAL),
         base_cache_bytes: args.base_cache,
         limit_bytes_per_second: args.limit_upload,
+        read_bytes_per_second: args.limit_read,
         dry_run: args.dry_run,
         reread: args.force,
         trusted_devices,

@@ -17,7 +17,10 @@ use rustix::{
     io::Errno,
 };
 
-use super::reader::{Reader, Wanted};
+use super::{
+    content::{FileContent, Span},
+    reader::{Reader, Wanted},
+};
 use crate::{
     access,
     cut::{self, FileCut},
@@ -26,8 +29,9 @@ use crate::{
     store::Outbox,
 };
 use cairn_source::{
+    device::Writes,
     inspect::{self, Status},
-    page_cache::{Medium, Visit},
+    page_cache::Medium,
     trust::Assurance,
 };
 
@@ -37,11 +41,13 @@ const INLINE_BYTES: u64 = 256;
 const REREAD_BYTES: u64 = 256 << 10;
 /// The kernel's limit on a path, with its NUL.
 const PATH_MAX: usize = 4096;
+/// Databases and disk images have whole sectors, and logs don't.
+const SECTOR_BYTES: u64 = 512;
 
 /// A regular file, or a block device.
 pub struct OpenFile<'a> {
     reader: &'a Reader<'a>,
-    file: Medium,
+    content: FileContent<'a>,
     name: Vec<u8>,
     folder: Arc<Folder>,
     /// From before the first read.
@@ -49,6 +55,8 @@ pub struct OpenFile<'a> {
     /// Only this many bytes are saved, however the file grows.
     size: u64,
     assurance: Assurance,
+    /// To a device, from before the first read.
+    writes: Option<Writes>,
     old: Option<Extent>,
     cut: FileCut<'a>,
 }
@@ -75,9 +83,10 @@ impl<'a> OpenFile<'a> {
         reader.report.observer.reading(&|| folder.path_of(&name));
         let file = Medium::new(file.into(), &status)?;
         let (size, assurance) = match file_type {
-            FileType::BlockDevice => {
-                (seek(&*file, SeekFrom::End(0))?, Assurance { size: true, ..Assurance::default() })
-            }
+            FileType::BlockDevice => (
+                seek(&*file, SeekFrom::End(0))?,
+                Assurance { size: true, is_local: true, ..Assurance::default() },
+            ),
             _ => (status.size, reader.trust.settle(&file, &status)),
         };
         if assurance.is_generated && !status.is_readable_by_all() {
@@ -91,7 +100,10 @@ impl<'a> OpenFile<'a> {
                 && (!follows_symlink || access::is_own_name(&folder, &name, &status));
         let privacy = reader.cutter.privacy_of_file(size, is_public);
         let cut = FileCut::new(reader.cutter, old, privacy).with_other_names(status.has_other_names);
-        Ok(Self { reader, file, name, folder, status, size, assurance, old, cut })
+        let writes =
+            (file_type == FileType::BlockDevice).then(|| Writes::to(status.represented_device)).flatten();
+        let content = FileContent::new(reader, file, &status, size, assurance.is_local);
+        Ok(Self { reader, content, name, folder, status, size, assurance, writes, old, cut })
     }
 
     pub fn status(&self) -> &Status {
@@ -114,13 +126,13 @@ impl<'a> OpenFile<'a> {
         if !self.assurance.holes || !self.status.may_have_holes() {
             return range;
         }
-        let start = match seek(&*self.file, SeekFrom::Data(range.start)) {
+        let start = match seek(&*self.content.file, SeekFrom::Data(range.start)) {
             Ok(start) if start < range.end => start.max(range.start),
             Ok(_) | Err(Errno::NXIO) => return range.end..range.end,
             Err(_) => return range,
         };
         start
-            ..seek(&*self.file, SeekFrom::Hole(start))
+            ..seek(&*self.content.file, SeekFrom::Hole(start))
                 .map_or(range.end, |end| end.clamp(start + 1, range.end))
     }
 
@@ -137,32 +149,42 @@ impl<'a> OpenFile<'a> {
     pub fn read(&self, outbox: &mut Outbox<'a>, buffer: &mut Vec<u8>, range: Range<u64>) -> io::Result<Part> {
         let holes = if self.size <= INLINE_BYTES { Vec::new() } else { self.holes_in(&range) };
         let mut sum = Digest::new(CrcAlgorithm::Crc64Nvme);
-        let content = self.read_around(outbox, buffer, &range, &holes, &mut sum)?;
+        let cut =
+            |bytes: &mut dyn Read| self.cut_around(outbox, buffer, &range, &holes, Summed(bytes, &mut sum));
+        let content = self.content.read(&between(&range, &holes), || self.seems_to_grow(), cut)?;
         Ok(Part { range, content, checksum: sum.finalize(), holes })
     }
 
-    fn read_around(
+    /// Whether it is likely to be a log in use, which only a second look can tell from a file that was overwritten.
+    fn seems_to_grow(&self) -> bool {
+        let has_just_grown = self.reader.trust.clock.is_recent(self.status.stamp.ctime)
+            && self.old.is_none_or(|old| old.len != self.size)
+            && !self.size.is_multiple_of(SECTOR_BYTES);
+        has_just_grown || Status::of(self.content.file.as_fd()).is_ok_and(|now| now.size > self.size)
+    }
+
+    /// `bytes` are those between the holes.
+    fn cut_around(
         &self,
         outbox: &mut Outbox<'a>,
         buffer: &mut Vec<u8>,
         range: &Range<u64>,
         holes: &[Range<u64>],
-        sum: &mut Digest,
+        mut bytes: impl Read,
     ) -> io::Result<Content> {
-        let _visit = (!range.is_empty()).then(|| Visit::new(&self.file, range));
         if self.size <= INLINE_BYTES {
-            let mut bytes = vec![0; self.size as usize];
-            let read = cut::fill(Summed(Span(&self.file, range.clone()), sum), &mut bytes)?;
+            let mut all = vec![0; self.size as usize];
+            let read = cut::fill(bytes, &mut all)?;
             self.reader.report.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
-            bytes.truncate(read);
-            return Ok(Content::Inline(bytes));
+            all.truncate(read);
+            return Ok(Content::Inline(all));
         }
         let mut section = self.cut.section(outbox, range);
         let can_reopen = self.folder.path_bytes + self.name.len() < PATH_MAX;
         section.source = can_reopen.then(|| Arc::new(FilePath(self.folder.path_of(&self.name))) as _);
         section.zeros_are_holes = !self.assurance.holes && self.status.allocated_bytes < self.size;
         for hole in holes.iter().chain([&(range.end..range.end)]) {
-            section.add_data(Summed(Span(&self.file, section.offset..hole.start), sum), buffer)?;
+            section.add_data(bytes.by_ref().take(hole.start - section.offset), buffer)?;
             if section.offset < hole.start {
                 break;
             }
@@ -173,7 +195,7 @@ impl<'a> OpenFile<'a> {
 
     /// `parts` cover the file, in order. The caller counts the file and reports its flaw, if it keeps the entry.
     pub fn finish(&self, outbox: &mut Outbox<'a>, parts: &[Part]) -> io::Result<(Entry, Option<Flaw>)> {
-        let xattrs = inspect::xattrs_of(self.file.as_fd());
+        let xattrs = inspect::xattrs_of(self.content.file.as_fd());
         let (content, verdict) = self.judge(outbox, parts)?;
         let stamped = verdict == Verdict::Untouched && content.size() == self.size && xattrs.is_ok();
         let flaw = match (verdict, &xattrs) {
@@ -190,15 +212,16 @@ impl<'a> OpenFile<'a> {
 
     fn judge(&self, outbox: &mut Outbox<'a>, parts: &[Part]) -> io::Result<(Content, Verdict)> {
         let has_more = self.assurance.is_generated
-            || (!self.assurance.size && self.file.read_at(&mut [0], self.size).is_ok_and(|read| read > 0));
-        let after = Status::of(self.file.as_fd())?;
+            || (!self.assurance.size
+                && self.content.file.read_at(&mut [0], self.size).is_ok_and(|read| read > 0));
+        let after = Status::of(self.content.file.as_fd())?;
         if has_more && after.size == self.status.size {
             // It didn't grow, so its size is made up, and so is its content at each read.
             let content = cut::read_to_end(
                 self.reader.cutter,
                 outbox,
                 self.old,
-                &mut Span(&self.file, 0..u64::MAX),
+                &mut Span::of(&self.content.file, 0..u64::MAX),
                 false,
             );
             return Ok((content?, Verdict::Consistent));
@@ -211,14 +234,23 @@ impl<'a> OpenFile<'a> {
             if self.assurance.writes_show {
                 return Ok((content, Verdict::Untouched));
             }
+            let is_idle_device =
+                || self.writes.is_some() && self.writes == Writes::to(after.represented_device);
             // The last backup's read serves as the other one.
-            if self.old.is_some() && self.old == content.extent() {
+            let is_as_before = self.old.is_some() && self.old == content.extent();
+            if self.assurance.later_writes_show || is_as_before || is_idle_device() {
                 return Ok((content, Verdict::Consistent));
             }
         }
         // If a second read finds the same bytes, the file held them all at once, between the two reads.
+        // For a large file that was surely overwritten, the chance of that isn't worth the disk's time.
+        let is_overwritten = after.file_type == FileType::RegularFile
+            && after.size == self.status.size
+            && after.mtime() != self.status.mtime();
         for part in parts {
-            if after.size < self.status.size || !self.still_holds(part)? {
+            let is_cold = || !self.content.missing(&between(&part.range, &part.holes)).is_empty();
+            let is_futile = is_overwritten && self.content.is_large && is_cold();
+            if after.size < self.status.size || is_futile || !self.still_holds(part)? {
                 return Ok((content, Verdict::Torn));
             }
         }
@@ -227,30 +259,36 @@ impl<'a> OpenFile<'a> {
 
     fn still_holds(&self, part: &Part) -> io::Result<bool> {
         let Part { range, holes, .. } = part;
-        let _visit = (!range.is_empty()).then(|| Visit::new(&self.file, range));
         let mut block = vec![0; (range.end - range.start).min(REREAD_BYTES) as usize];
         for hole in holes {
             let mut data = self.next_data(hole.clone());
             while !data.is_empty() {
-                let read = cut::fill(Span(&self.file, data.clone()), &mut block)?;
+                let read = cut::fill(Span::of(&self.content.file, data.clone()), &mut block)?;
                 if read == 0 || !cut::is_zero(&block[..read]) {
                     return Ok(false);
                 }
                 data = self.next_data(data.start + read as u64..hole.end);
             }
         }
-        let (mut sum, mut offset) = (Digest::new(CrcAlgorithm::Crc64Nvme), range.start);
-        for hole in holes.iter().chain([&(range.end..range.end)]) {
-            let mut data = Summed(Span(&self.file, offset..hole.start), &mut sum);
+        let mut sum = Digest::new(CrcAlgorithm::Crc64Nvme);
+        let add_up = |bytes: &mut dyn Read| {
             while !self.reader.report.is_stopped()
-                && let read @ 1.. = cut::fill(&mut data, &mut block)?
+                && let read @ 1.. = cut::fill(Summed(bytes, &mut sum), &mut block)?
             {
                 self.reader.report.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
             }
-            offset = hole.end;
-        }
+            Ok(())
+        };
+        self.content.read(&between(range, holes), || false, add_up)?;
         Ok(sum.finalize() == part.checksum)
     }
+}
+
+/// What is left of `range` without the sorted `gaps`.
+fn between(range: &Range<u64>, gaps: &[Range<u64>]) -> Vec<Range<u64>> {
+    let starts = [range.start].into_iter().chain(gaps.iter().map(|gap| gap.end));
+    let ends = gaps.iter().map(|gap| gap.start).chain([range.end]);
+    starts.zip(ends).map(|(start, end)| start..end).filter(|stretch| !stretch.is_empty()).collect()
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -261,21 +299,8 @@ enum Verdict {
     Torn,
 }
 
-/// Reads a range without moving the file's position, which threads share.
-struct Span<'f>(&'f Medium, Range<u64>);
-
-impl Read for Span<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Self(file, range) = self;
-        let len = (range.end - range.start).min(buffer.len() as u64) as usize;
-        let read = if len == 0 { 0 } else { file.read_at(&mut buffer[..len], range.start)? };
-        range.start += read as u64;
-        Ok(read)
-    }
-}
-
 /// Adds all that is read to a checksum.
-struct Summed<'s>(Span<'s>, &'s mut Digest);
+struct Summed<'s>(&'s mut dyn Read, &'s mut Digest);
 
 impl Read for Summed<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -291,6 +316,6 @@ impl Reread for FilePath {
         let file = inspect::open_file(rustix::fs::CWD, self.0.as_os_str().as_bytes(), true).ok()?;
         let status = Status::of(file.as_fd()).ok()?;
         let (file, mut bytes) = (Medium::new(file.into(), &status).ok()?, vec![0; len]);
-        Span(&file, offset..offset + len as u64).read_exact(&mut bytes).ok().map(|()| bytes.into())
+        Span::of(&file, offset..offset + len as u64).read_exact(&mut bytes).ok().map(|()| bytes.into())
     }
 }

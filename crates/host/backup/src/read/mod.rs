@@ -3,12 +3,17 @@
 //! It takes a [`Wanted`] file from the walk, and gives back its entry. It knows where holes are, and whether a file held
 //! still. It knows nothing of listings, chunks or patches.
 
+mod blocks;
+mod content;
+mod fetch;
 mod file;
+mod pace;
 mod pipe;
 mod reader;
+mod stream;
 
 pub use self::{
     file::{OpenFile, Part},
     pipe::Pipes,
-    reader::{Reader, Wanted},
+    reader::{Limits, Reader, Wanted},
 };

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::reader::{Reader, Wanted};
-use crate::{cut, report::Report, store::Outbox};
+use crate::{report::Report, store::Outbox};
 use cairn_source::inspect::{self, Status};
 
 /// How often a wait for the writer looks whether the backup was stopped.
@@ -44,13 +44,7 @@ impl Pipes {
         }
         begun.push(identity);
         drop(begun);
-        cut::read_to_end(
-            reader.cutter,
-            outbox,
-            old,
-            &mut Pipe { file, is_socket, report: reader.report },
-            true,
-        )
+        reader.read_stream(outbox, old, &mut Pipe { file, is_socket, report: reader.report }, true)
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cairn_format::tree::Extent;
 use rustix::fs::FileType;
 
+use super::{content::Allowance, fetch::Fetcher, pace::Pace};
 use crate::{cut::Cutter, folder::Folder, report::Report};
 use cairn_source::trust::Trust;
 
@@ -12,6 +13,26 @@ pub struct Reader<'a> {
     pub trust: &'a Trust,
     pub cutter: &'a Cutter<'a>,
     pub report: &'a Report<'a>,
+    pub(super) fetcher: Fetcher,
+    pub(super) pace: Pace<'a>,
+    pub(super) allowance: Allowance,
+}
+
+/// How hard a pass may read.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub cores: usize,
+    pub bytes_per_second: Option<u64>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(trust: &'a Trust, cutter: &'a Cutter<'a>, limits: Limits) -> Self {
+        let report = cutter.report;
+        // What is fetched ahead is paid for only when it is cut, so under a limit little may be.
+        let fetcher = Fetcher::new(if limits.bytes_per_second.is_some() { 1 } else { limits.cores });
+        let pace = Pace::new(limits.bytes_per_second, report);
+        Self { trust, cutter, report, fetcher, pace, allowance: Allowance::default() }
+    }
 }
 
 /// A name whose content must be read.

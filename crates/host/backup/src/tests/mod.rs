@@ -8,6 +8,7 @@ mod moving;
 mod patching;
 mod pinned;
 mod privacy;
+mod reading;
 mod renaming;
 mod rig;
 mod selecting;
@@ -45,10 +46,13 @@ struct Store {
     offered_data: AtomicU64,
     fetches: AtomicU64,
     refusal: Option<Error>,
+    /// Runs before each batch is taken.
+    on_store: Mutex<Option<Hook>>,
 }
 
 impl Destination for Store {
     fn store(&self, offers: Vec<Offer>) -> Result<()> {
+        self.on_store.lock().iter_mut().for_each(|hook| hook());
         self.refusal.clone().map_or(Ok(()), Err)?;
         self.offered.fetch_add(offers.len() as u64, Relaxed);
         let data = offers.iter().filter(|offer| offer.chunk.reference.kind == ChunkKind::Data);
@@ -112,6 +116,7 @@ struct Outcome {
     fetches: u64,
     /// The files and bytes that the snapshot's record would claim.
     totals: (u64, u64),
+    bytes_read: u64,
 }
 
 struct Host {
@@ -124,6 +129,8 @@ struct Host {
     trust: Option<Trust>,
     uptime: Vec<u8>,
     level: Level,
+    chunk_bytes: u32,
+    read_bytes_per_second: Option<u64>,
     base_cache_bytes: u64,
     days: Days,
 }
@@ -140,6 +147,8 @@ impl Host {
             trust: None,
             uptime: Vec::new(),
             level: Level::NEWEST,
+            chunk_bytes: CHUNK_BYTES,
+            read_bytes_per_second: None,
             base_cache_bytes: 1 << 30,
             days: Days::default(),
         }
@@ -152,6 +161,10 @@ impl Host {
     fn write(&self, name: &str, bytes: impl AsRef<[u8]>) {
         fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
         fs::write(self.path(name), bytes).unwrap();
+    }
+
+    fn on_store(&self, hook: impl FnMut() + Send + 'static) {
+        *self.store.on_store.lock() = Some(Box::new(hook));
     }
 
     fn back_up(&mut self) -> Outcome {
@@ -167,7 +180,8 @@ impl Host {
         let record = Record { on_open: Mutex::new(self.on_open.take()), ..Record::default() };
         let cache = FileCache::of(self.cache.path(), SourceId(1)).ok();
         let bases = BaseCache::new(self.cache.path(), Some(self.base_cache_bytes), false);
-        let mut setup = Setup::new(KEYS, CHUNK_BYTES, &record);
+        let mut setup = Setup::new(KEYS, self.chunk_bytes, &record);
+        setup.limits.bytes_per_second = self.read_bytes_per_second;
         (setup.bases, setup.days) = (Some(&bases), self.days);
         (setup.destination, setup.parent, setup.cache) =
             (Some(&self.store as _), self.parent, cache.as_ref());
@@ -185,6 +199,7 @@ impl Host {
         let totals = (record.counters.files.load(Relaxed), record.counters.bytes.load(Relaxed));
         Ok(Outcome {
             totals,
+            bytes_read: record.counters.bytes_read.load(Relaxed),
             read,
             flaws: record.flaws.into_inner(),
             left_out: record.left_out.into_inner(),

@@ -200,16 +200,13 @@ fn the_page_cache_keeps_what_it_had_and_nothing_that_the_backup_read() {
     });
     cold.sync_all().unwrap();
     fadvise(&cold, 0, None, Advice::DontNeed).unwrap();
-    // Sections are far shorter here than the kernel reads ahead, so this looks at one long section.
-    let visits = [&cold, &warm].map(|file| page_cache::Visit::new(file, &(0..LEN)));
     host.back_up();
-    drop(visits);
-    assert!(page_cache::cached_bytes(&cold, LEN) < LEN / 8);
-    assert!(page_cache::cached_bytes(&warm, LEN) > LEN / 2);
+    assert!(page_cache::bytes_seen_by_cache(&cold, LEN) < LEN / 8);
+    assert!(page_cache::bytes_seen_by_cache(&warm, LEN) > LEN / 2);
     host.write("short", noise(2, 400_000));
     let short = fs::File::open(host.path("short")).unwrap();
     short.sync_all().unwrap();
     fadvise(&short, 0, None, Advice::DontNeed).unwrap();
     assert!(host.back_up().read.contains(&"short".into()));
-    assert!(page_cache::cached_bytes(&short, 400_000) < 100_000);
+    assert!(page_cache::bytes_seen_by_cache(&short, 400_000) < 100_000);
 }

@@ -10,13 +10,15 @@ use cairn_format::{
 use rustix::process::{getegid, geteuid};
 
 use super::old::{OldListing, OldTrees};
-use crate::{cut, stages::Stages};
+use crate::stages::Stages;
 
 /// Returns the listing of `/`, below which the absolute `path` holds what `stream` gave.
-pub fn save_stream(stages: &Stages, path: &Path, stream: &mut dyn Read) -> Result<ChunkRef> {
+pub fn save_stream(stages: &Stages, path: &Path, stream: &mut (dyn Read + Send)) -> Result<ChunkRef> {
     let names: Vec<&[u8]> = path.iter().skip(1).map(OsStrExt::as_bytes).collect();
     let mut outbox = stages.outboxes.open();
-    let content = cut::read_to_end(stages.cutter, &mut outbox, old_file(stages, &names), stream, false)
+    let content = stages
+        .reader
+        .read_stream(&mut outbox, old_file(stages, &names), stream, false)
         .context(|| "no snapshot was saved")?;
     let mut kind = Kind::File(content);
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

@@ -38,6 +38,11 @@ const MOST_VOLUMES: usize = 2000;
 pub struct Assurance {
     /// Every write from now on moves the ctime. Otherwise the file gets no stamp, and is read again next time.
     pub writes_show: bool,
+    /// Every write that begins from now on moves the ctime, though a direct one may be on its way already. Nobody has
+    /// been told that such a write is done, so a read that it overlaps finds what a power cut could have left.
+    pub later_writes_show: bool,
+    /// It lies on a disk of this machine.
+    pub is_local: bool,
     /// What `SEEK_DATA` passes over is zeros.
     pub holes: bool,
     /// Reading ends where its size says.
@@ -157,11 +162,20 @@ impl Trust {
         let is_exact = is_local || kind == FileSystem::Memory;
         Assurance {
             writes_show,
+            later_writes_show: writes_show || (is_local && tick_is_over),
+            is_local,
             holes: is_exact,
             size: is_exact,
             is_generated: kind == FileSystem::Generated,
         }
     }
+}
+
+/// Whether every write that begins from now on will move this file's ctime.
+pub(crate) fn settle_local(file: &File) -> bool {
+    matches!(FileSystem::of(file.as_fd()), FileSystem::Local(_))
+        && settle::write_back(file)
+        && Status::of(file.as_fd()).is_ok_and(|status| Clock::default().has_left(status.stamp.ctime))
 }
 
 impl Ground {

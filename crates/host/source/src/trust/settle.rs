@@ -52,7 +52,8 @@ type Identities = Vec<(u64, u64)>;
 impl DirectWriters {
     pub fn may_be_writing(&self, file: &File, status: &Status, clock: &Clock) -> bool {
         let Status { size, allocated_bytes, stamp, .. } = *status;
-        let is_cached = || page_cache::cached_bytes(file, size) >= size.min(allocated_bytes / 512 * 511);
+        let is_cached =
+            || page_cache::bytes_seen_by_cache(file, size) >= size.min(allocated_bytes / 512 * 511);
         if size < SECTOR_BYTES || !clock.is_recent(stamp.ctime) || is_cached() {
             return false;
         }

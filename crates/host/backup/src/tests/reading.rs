@@ -1,0 +1,131 @@
+//! Large files and devices are read once, and are named unless they were shown to have held still.
+
+use std::{
+    io::Write,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+};
+
+use cairn_source::page_cache::bytes_seen_by_cache;
+use rustix::fs::{Advice, fadvise};
+
+use super::{rig::Rig, *};
+
+const LEN: usize = 5 << 20;
+
+fn make_cold(path: &Path) -> fs::File {
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    file.sync_all().unwrap();
+    fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+    file
+}
+
+#[test]
+fn cold_files_of_any_shape_are_saved_exactly() {
+    let (mut host, mut dice) = (Host::new(), fastrand::Rng::with_seed(1));
+    // A section is then longer than a block.
+    host.chunk_bytes = 8192;
+    for (name, len) in [("odd", 2 * LEN + 77), ("even", 4 << 20), ("past", (4 << 20) + 1)] {
+        host.write(name, noise(1, len));
+        let mut warm = vec![0; 300_000];
+        make_cold(&host.path(name)).read_exact_at(&mut warm, 1 << 20).unwrap();
+    }
+    let sparse = fs::File::create(host.path("sparse")).unwrap();
+    for seed in 0..200 {
+        sparse.write_all_at(&noise(seed, dice.usize(1..90_000)), dice.u64(..20 << 20)).unwrap();
+    }
+    make_cold(&host.path("sparse"));
+    assert!(host.back_up().flaws.is_empty());
+    host.assert_saved();
+}
+
+#[test]
+fn an_idle_database_that_is_open_for_direct_writes_is_read_once() {
+    let mut host = Host::new();
+    host.write("table", noise(1, LEN));
+    make_cold(&host.path("table"));
+    let _open =
+        fs::File::options().write(true).custom_flags(libc::O_DIRECT).open(host.path("table")).unwrap();
+    let outcome = host.back_up();
+    assert_eq!((outcome.bytes_read, outcome.flaws.len()), (LEN as u64, 0));
+    assert_eq!(host.entry(&host.path("table")).stamp, None);
+}
+
+#[test]
+fn a_cold_file_that_is_overwritten_is_named_and_not_read_again() {
+    let mut host = Host::new();
+    host.write("table", noise(1, LEN));
+    let table = make_cold(&host.path("table"));
+    std::thread::sleep(Duration::from_millis(20));
+    host.on_open = Some(Box::new(move || table.write_all_at(b"row", 4 << 20).unwrap()));
+    let outcome = host.back_up();
+    assert_eq!(outcome.flaws, ["table: changed while it was read"]);
+    assert_eq!(outcome.bytes_read, LEN as u64);
+}
+
+#[test]
+fn a_cold_log_that_grows_comes_from_the_disk_once_and_does_not_stay_cached() {
+    let Some(mut rig) = Rig::with("mkfs.ext4 findmnt") else { return };
+    rig.run("mkfs.ext4 -b 4096 -E lazy_itable_init=0 image 32M; mount image $M");
+    rig.host.write("log", noise(1, LEN + 1));
+    let cold = make_cold(&rig.host.path("log"));
+    let mut log = fs::File::options().append(true).open(rig.host.path("log")).unwrap();
+    rig.host.on_open = Some(Box::new(move || log.write_all(b"more").unwrap()));
+    let sectors = |rig: &Rig| -> usize {
+        rig.run("awk '{ print $3 }' /sys/block/$(basename $(findmnt -no SOURCE $M))/stat").parse().unwrap()
+    };
+    let before = sectors(&rig);
+    assert!(rig.host.back_up().flaws.is_empty());
+    assert!((sectors(&rig) - before) * 512 < LEN * 3 / 2);
+    assert!(bytes_seen_by_cache(&cold, LEN as u64) < LEN as u64 / 2);
+    assert!(rig.host.content(&rig.host.entry(&rig.host.path("log"))) == noise(1, LEN + 1));
+}
+
+#[test]
+fn a_device_is_read_once_unless_it_or_its_image_was_written_to() {
+    let Some(mut rig) = Rig::with("losetup") else { return };
+    let image = rig.work.path().join("image");
+    fs::write(&image, noise(1, LEN)).unwrap();
+    let device = PathBuf::from(rig.run("losetup --find --show image"));
+    let source = Source::files(std::slice::from_ref(&device), Filter::default()).unwrap();
+    let mut times_read = |written: Option<&Path>| {
+        let file = written.map(|path| fs::File::options().write(true).open(path).unwrap());
+        rig.host.on_store(move || {
+            file.iter().for_each(|file| file.write_all_at(&noise(1, 4096), 0).and(file.sync_all()).unwrap())
+        });
+        rig.host.parent = None;
+        rig.host.try_back_up(&source).map(|outcome| outcome.bytes_read / LEN as u64).ok()
+    };
+    let times = [None, Some(&*device), Some(&*image)].map(&mut times_read);
+    rig.run(&format!("losetup --detach {}", device.display()));
+    assert_eq!(times, [1, 2, 2].map(Some));
+}
+
+#[test]
+fn a_fresh_file_that_the_kernel_has_evicted_gets_a_stamp() {
+    let mut host = Host::new();
+    host.write("file", noise(1, LEN));
+    let file = fs::File::open(host.path("file")).unwrap();
+    file.sync_all().unwrap();
+    if cairn_sys::cached_or_evicted_bytes(&file, 1).is_none_or(|bytes| bytes == 0) {
+        return eprintln!("skipped: it takes Linux 6.5, and no overlay");
+    }
+    super::mapping::evict(&file, LEN);
+    assert!(!cairn_sys::uncached(&file, 0..LEN as u64).is_empty());
+    host.back_up();
+    assert!(host.entry(&host.path("file")).stamp.is_some());
+    // A direct write takes away the kernel's note of that page.
+    let direct =
+        fs::File::options().write(true).custom_flags(libc::O_DIRECT).open(host.path("file")).unwrap();
+    direct.write_all_at(&memmap2::MmapMut::map_anon(4096).unwrap(), 8192).unwrap();
+    assert!(bytes_seen_by_cache(&file, LEN as u64) < LEN as u64);
+}
+
+#[test]
+fn a_limit_on_reading_holds_for_all_threads_together() {
+    let mut host = Host::new();
+    (0..4).for_each(|number| host.write(&format!("{number}/file"), noise(number, 1 << 20)));
+    host.read_bytes_per_second = Some(8 << 20);
+    let start = std::time::Instant::now();
+    host.back_up();
+    assert!(start.elapsed() >= Duration::from_millis(500));
+}
