@@ -10,6 +10,7 @@ mod folder;
 mod mount_points;
 mod read;
 mod report;
+mod resume;
 pub mod series;
 mod stages;
 mod store;
@@ -50,6 +51,7 @@ pub use self::report::{Counters, Flaw, LeftOut, Observer};
 use self::{
     cut::{BaseCache, Days},
     read::{Limits, Pipes},
+    resume::Progress,
     stages::{Setup, Stages},
     store::{
         Remote,
@@ -241,7 +243,12 @@ pub async fn backup(
     let cache_disk = OsDisk::at(&cache_folder)
         .inspect_err(|error| tracing::warn!(%error, folder = ?cache_folder, "going on without a cache"))
         .ok();
+    let progress = (!request.dry_run && matches!(request.source.kind, SourceKind::Files(_)))
+        .then(|| Arc::new(Progress::new(&cache_folder, request.series.source, &request.keys)));
     let options = Options {
+        receipts: progress
+            .clone()
+            .map(|progress| Arc::new(move |copies: &[_]| progress.add_receipts(copies)) as _),
         checkpoint_interval: request.checkpoint_interval,
         limit_bytes_per_second: request.limit_bytes_per_second,
         cache: cache_disk.map(|disk| disk as _),
@@ -258,8 +265,11 @@ pub async fn backup(
         survey: Mutex::default(),
         cache_folder,
         pipes: Arc::default(),
+        progress,
     };
-    passes::back_up(cluster, request.keys, options, &reading, interrupt).await
+    let summary = passes::back_up(cluster, request.keys, options, &reading, interrupt).await;
+    reading.progress.inspect(|progress| if summary.is_ok() { progress.discard() } else { progress.save() });
+    summary
 }
 
 /// What stays the same from one pass to the next.
@@ -273,6 +283,7 @@ struct Reading<'a> {
     survey: Mutex<Survey>,
     cache_folder: PathBuf,
     pipes: Arc<Pipes>,
+    progress: Option<Arc<Progress>>,
 }
 
 impl passes::Source for Reading<'_> {
@@ -304,7 +315,7 @@ impl passes::Source for Reading<'_> {
             attempt.session.parent().and_then(|parent| parent.snapshot.record.open_all(&keys).ok()?.1);
         let uptime = earlier.unwrap_or_default().uptime;
         let trust = Trust::new(self.request.trusted_devices.clone(), &uptime);
-        let pipes = self.pipes.clone();
+        let (pipes, progress) = (self.pipes.clone(), self.progress.clone());
         let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
         let mut survey = self.request.series.survey(&keys, &self.request.job, source.mount_points(), pinned);
         let day = |milliseconds: u64| (milliseconds / 86_400_000) as u32;
@@ -319,6 +330,8 @@ impl passes::Source for Reading<'_> {
             (setup.destination, setup.parent, setup.cache) =
                 (Some(&*destination as _), parent, cache.as_ref());
             (setup.trust, setup.pipes) = (trust, pipes);
+            // This takes up what an earlier pass of this run had read.
+            setup.progress = progress.as_deref().inspect(|progress| progress.save());
             (setup.level, setup.limits) = (level, Limits { cores, bytes_per_second: read_bytes_per_second });
             (setup.bases, setup.days) = (has_patches.then_some(&bases), days);
             let root = setup.run(|stages| source.read(stages, Some(&folder), cores, &mut survey))?;

@@ -10,6 +10,7 @@ use crate::{
     cut::{BaseCache, Chunker, Cutter, Days},
     read::{Limits, Pipes, Reader},
     report::{Observer, Report},
+    resume::{Progress, Resumption},
     store::{Destination, Inventory, Outboxes, ParentSnapshot, cache::FileCache},
 };
 use cairn_source::trust::Trust;
@@ -23,6 +24,8 @@ pub struct Setup<'a> {
     pub trust: Trust,
     pub pipes: Arc<Pipes>,
     pub limits: Limits,
+    /// Without it, nothing is taken over from a backup that was stopped, or left for the next.
+    pub progress: Option<&'a Progress>,
     /// Without one, the pass only counts files and bytes.
     pub destination: Option<&'a dyn Destination>,
     pub parent: Option<Parent>,
@@ -65,6 +68,7 @@ impl<'a> Setup<'a> {
             trust,
             pipes,
             limits,
+            progress: None,
             destination,
             parent,
             cache,
@@ -83,7 +87,8 @@ impl<'a> Setup<'a> {
         let (max_chunk_bytes, spares) = (chunker.max_bytes(), Spares::default());
         let outboxes = &Outboxes { destination, cache, inventory, report, max_chunk_bytes, spares };
         let cutter = &Cutter { keys, chunker, level, bases, days, parent, report };
-        let reader = &Reader::new(trust, cutter, self.limits);
+        let resumption = self.progress.map(|progress| Resumption::new(progress, parent, inventory));
+        let reader = &Reader::new(trust, cutter, self.limits, resumption);
         pass(&Stages { keys, level, trust, report, parent, inventory, outboxes, cutter, reader, pipes })
     }
 }

@@ -26,6 +26,7 @@ use crate::{
     cut::{self, FileCut},
     folder::Folder,
     report::Flaw,
+    resume::Version,
     store::Outbox,
 };
 use cairn_source::{
@@ -57,6 +58,8 @@ pub struct OpenFile<'a> {
     assurance: Assurance,
     /// To a device, from before the first read.
     writes: Option<Writes>,
+    /// `None` if nothing could tell a later backup that it is still the same.
+    version: Option<Version>,
     old: Option<Extent>,
     cut: FileCut<'a>,
 }
@@ -70,6 +73,8 @@ pub struct Part {
     /// What the file system said were holes. Space that is allocated but unwritten counts as a hole only until
     /// it is cached, so a second read that asked again would sum other bytes.
     holes: Vec<Range<u64>>,
+    /// It was read by a backup that was stopped.
+    is_recalled: bool,
 }
 
 impl<'a> OpenFile<'a> {
@@ -102,8 +107,17 @@ impl<'a> OpenFile<'a> {
         let cut = FileCut::new(reader.cutter, old, privacy).with_other_names(status.has_other_names);
         let writes =
             (file_type == FileType::BlockDevice).then(|| Writes::to(status.represented_device)).flatten();
+        let version = assurance
+            .stamp_scope
+            .filter(|_| reader.resumption.is_some() && size > INLINE_BYTES)
+            .map(|scope| {
+                let (path, times) = (folder.path_of(&name), [status.stamp.ctime, status.mtime()]);
+                let times = times.map(|time| (time.seconds, time.nanoseconds));
+                let naming = (is_public, reader.cutter.level);
+                Version::of(&(path.as_os_str().as_bytes(), scope, status.stamp.inode, times, size, naming))
+            });
         let content = FileContent::new(reader, file, &status, size, assurance.is_local);
-        Ok(Self { reader, content, name, folder, status, size, assurance, writes, old, cut })
+        Ok(Self { reader, content, name, folder, status, size, assurance, writes, version, old, cut })
     }
 
     pub fn status(&self) -> &Status {
@@ -148,11 +162,24 @@ impl<'a> OpenFile<'a> {
 
     pub fn read(&self, outbox: &mut Outbox<'a>, buffer: &mut Vec<u8>, range: Range<u64>) -> io::Result<Part> {
         let holes = if self.size <= INLINE_BYTES { Vec::new() } else { self.holes_in(&range) };
+        if let Some((extent, checksum)) = self.recall(&range) {
+            return Ok(Part { range, content: Content::Extent(extent), checksum, holes, is_recalled: true });
+        }
         let mut sum = Digest::new(CrcAlgorithm::Crc64Nvme);
         let cut =
             |bytes: &mut dyn Read| self.cut_around(outbox, buffer, &range, &holes, Summed(bytes, &mut sum));
         let content = self.content.read(&between(&range, &holes), || self.seems_to_grow(), cut)?;
-        Ok(Part { range, content, checksum: sum.finalize(), holes })
+        let checksum = sum.finalize();
+        if let Some(resumption) = &self.reader.resumption {
+            // If the file is written to from its opening on, it won't have this version again.
+            let version = self.version.as_ref().filter(|_| self.assurance.writes_show);
+            resumption.note(version, &range, content.extent(), checksum);
+        }
+        Ok(Part { range, content, checksum, holes, is_recalled: false })
+    }
+
+    fn recall(&self, range: &Range<u64>) -> Option<(Extent, u64)> {
+        self.reader.resumption.as_ref()?.recall(self.version.as_ref()?, range)
     }
 
     /// Whether it is likely to be a log in use, which only a second look can tell from a file that was overwritten.
@@ -205,6 +232,7 @@ impl<'a> OpenFile<'a> {
         };
         // Any other content wasn't made of this file's sections, or of all of them.
         let digest = self.cut.digest().filter(|_| content.extent().is_some_and(|all| all.len == self.size));
+        let digest = digest.filter(|_| !parts.iter().any(|part| part.is_recalled));
         let entry =
             self.status.entry(self.name.clone(), Kind::File(content), xattrs.unwrap_or_default(), stamped);
         Ok((entry.with_link_digest(digest), flaw))

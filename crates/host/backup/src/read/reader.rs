@@ -6,13 +6,14 @@ use cairn_format::tree::Extent;
 use rustix::fs::FileType;
 
 use super::{content::Allowance, fetch::Fetcher, pace::Pace};
-use crate::{cut::Cutter, folder::Folder, report::Report};
+use crate::{cut::Cutter, folder::Folder, report::Report, resume::Resumption};
 use cairn_source::trust::Trust;
 
 pub struct Reader<'a> {
     pub trust: &'a Trust,
     pub cutter: &'a Cutter<'a>,
     pub report: &'a Report<'a>,
+    pub(super) resumption: Option<Resumption<'a>>,
     pub(super) fetcher: Fetcher,
     pub(super) pace: Pace<'a>,
     pub(super) allowance: Allowance,
@@ -26,12 +27,17 @@ pub struct Limits {
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(trust: &'a Trust, cutter: &'a Cutter<'a>, limits: Limits) -> Self {
+    pub fn new(
+        trust: &'a Trust,
+        cutter: &'a Cutter<'a>,
+        limits: Limits,
+        resumption: Option<Resumption<'a>>,
+    ) -> Self {
         let report = cutter.report;
         // What is fetched ahead is paid for only when it is cut, so under a limit little may be.
         let fetcher = Fetcher::new(if limits.bytes_per_second.is_some() { 1 } else { limits.cores });
         let pace = Pace::new(limits.bytes_per_second, report);
-        Self { trust, cutter, report, fetcher, pace, allowance: Allowance::default() }
+        Self { trust, cutter, report, resumption, fetcher, pace, allowance: Allowance::default() }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cairn_client::{Offer, passes::Attempt};
-use cairn_core::Result;
+use cairn_core::{ObjectId, Result};
 use cairn_format::chunk::{Chunk, ChunkRef};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -17,6 +17,8 @@ pub trait Destination: Sync {
     }
     /// See [`cairn_client::Session::holds`].
     fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>>;
+    /// See [`cairn_client::Session::locate`].
+    fn locate(&self, chunks: &[ChunkRef]) -> Result<Vec<Option<ObjectId>>>;
     /// Those of the parent's tree chunks that can be read.
     fn fetch(&self, references: &[ChunkRef]) -> Vec<Chunk>;
 }
@@ -57,6 +59,10 @@ impl Destination for Remote {
 
     fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
         self.runtime.block_on(self.attempt.session.holds(chunks))
+    }
+
+    fn locate(&self, chunks: &[ChunkRef]) -> Result<Vec<Option<ObjectId>>> {
+        self.runtime.block_on(self.attempt.session.locate(chunks))
     }
 
     fn fetch(&self, references: &[ChunkRef]) -> Vec<Chunk> {

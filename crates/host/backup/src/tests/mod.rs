@@ -10,6 +10,7 @@ mod pinned;
 mod privacy;
 mod reading;
 mod renaming;
+mod resuming;
 mod rig;
 mod selecting;
 mod shapes;
@@ -23,7 +24,7 @@ use std::{
 };
 
 use cairn_client::{Offer, passes::Parent};
-use cairn_core::{ChunkId, Error, ErrorKind, SourceId};
+use cairn_core::{ChunkId, Error, ErrorKind, ObjectId, SourceId};
 use cairn_format::{
     chunk::{Chunk, ChunkKind},
     tree::{Content, DirectoryNode, Entry, Kind, Region},
@@ -46,6 +47,11 @@ struct Store {
     offered_data: AtomicU64,
     fetches: AtomicU64,
     refusal: Option<Error>,
+    /// It is full once it has been offered this many chunks.
+    room: Option<u64>,
+    /// The one pack that holds everything.
+    pack: u64,
+    progress: Option<Arc<Progress>>,
     /// Runs before each batch is taken.
     on_store: Mutex<Option<Hook>>,
 }
@@ -54,6 +60,9 @@ impl Destination for Store {
     fn store(&self, offers: Vec<Offer>) -> Result<()> {
         self.on_store.lock().iter_mut().for_each(|hook| hook());
         self.refusal.clone().map_or(Ok(()), Err)?;
+        ensure!(self.room.is_none_or(|room| self.offered.load(Relaxed) < room), Full, "no room");
+        let copies = Vec::from_iter(offers.iter().map(|offer| (offer.chunk.id(), ObjectId(self.pack))));
+        self.progress.iter().for_each(|progress| progress.add_receipts(&copies));
         self.offered.fetch_add(offers.len() as u64, Relaxed);
         let data = offers.iter().filter(|offer| offer.chunk.reference.kind == ChunkKind::Data);
         self.offered_data.fetch_add(data.count() as u64, Relaxed);
@@ -65,6 +74,10 @@ impl Destination for Store {
 
     fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
         Ok(chunks.iter().map(|chunk| self.chunks.lock().contains_key(&chunk.id)).collect())
+    }
+
+    fn locate(&self, chunks: &[ChunkRef]) -> Result<Vec<Option<ObjectId>>> {
+        Ok(self.holds(chunks)?.into_iter().map(|is_held| is_held.then_some(ObjectId(self.pack))).collect())
     }
 
     fn fetch(&self, references: &[ChunkRef]) -> Vec<Chunk> {
@@ -186,7 +199,7 @@ impl Host {
         (setup.destination, setup.parent, setup.cache) =
             (Some(&self.store as _), self.parent, cache.as_ref());
         setup.trust = self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime));
-        setup.level = self.level;
+        (setup.level, setup.progress) = (self.level, self.store.progress.as_deref());
         let root =
             setup.run(|stages| source.read(stages, Some(self.cache.path()), 8, &mut Default::default()))?;
         self.uptime = setup.trust.record().encode();

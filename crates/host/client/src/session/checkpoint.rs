@@ -116,7 +116,9 @@ impl Shared {
     /// Only committed packs enter the cache, so it never offers one that might yet be garbage.
     async fn remember(&self, committed: &[Entry], snapshot: Option<SnapshotId>) {
         let epoch = self.reuse.lock().epoch();
-        self.cache.note(epoch, committed.iter().map(|entry| (entry.chunk, entry.place.pack.id)));
+        let copies = committed.iter().map(|entry| (entry.chunk, entry.place.pack.id));
+        self.cache.note(epoch, copies.clone());
+        self.give_receipts(copies.filter(|_| snapshot.is_none()));
         self.cache.save(snapshot).await;
     }
 

@@ -72,13 +72,13 @@ impl Shared {
         Ok(())
     }
 
-    pub(super) async fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
+    pub(super) async fn locate(&self, chunks: &[ChunkRef]) -> Result<Vec<Option<ObjectId>>> {
         // The source is then read again, and only with a chunk's content can its copy be verified without a download.
         if self.parent.as_ref().is_some_and(|parent| parent.is_distrusted) {
-            return Ok(vec![false; chunks.len()]);
+            return Ok(vec![None; chunks.len()]);
         }
         let verdicts = self.ask_indexes(chunks.iter().map(|chunk| chunk.id).collect(), false, None).await?;
-        Ok(verdicts.into_iter().map(|verdict| verdict.pack().is_some()).collect())
+        Ok(verdicts.into_iter().map(Verdict::pack).collect())
     }
 
     /// For chunks that the parent doesn't vouch for.
@@ -135,8 +135,12 @@ impl Shared {
                 {
                     verdicts[at] = Verdict::Missing;
                 }
-                self.cache
-                    .note(epoch, found.iter().filter_map(|&(at, _)| Some((ids[at], verdicts[at].pack()?))));
+                // A copy that is remembered isn't verified again, so it must have been now.
+                if verify.is_some() {
+                    let copy = |at: usize| Some((ids[at], verdicts[at].pack()?));
+                    self.cache.note(epoch, found.iter().filter_map(|&(at, _)| copy(at)));
+                    self.give_receipts((0..ids.len()).filter_map(copy));
+                }
                 return Ok(verdicts);
             }
         }

@@ -19,7 +19,7 @@ mod work;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{ChunkId, Result, SnapshotId, SourceId, error};
+use cairn_core::{ChunkId, ObjectId, Result, SnapshotId, SourceId, error};
 use cairn_env::Disk;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
@@ -58,7 +58,11 @@ pub struct Options {
     pub verify_reuse: bool,
     /// Counts what would be uploaded, and writes nothing.
     pub dry_run: bool,
+    /// Is told of each copy that the session has committed or verified, by its pack. It must not block.
+    pub receipts: Option<Receipts>,
 }
+
+pub type Receipts = Arc<dyn Fn(&[(ChunkId, ObjectId)]) + Send + Sync>;
 
 impl Options {
     pub const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
@@ -75,6 +79,7 @@ impl Options {
             honour_claims: true,
             verify_reuse: false,
             dry_run: false,
+            receipts: None,
         }
     }
 }
@@ -254,7 +259,13 @@ impl Session {
     /// Which of these chunks of the parent the snapshot may refer to without storing them. It reads none of them,
     /// just as a whole parent's aren't read. A tree chunk being held says nothing about its children (rule 6).
     pub async fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
-        self.0.work.unless_failed(self.0.holds(chunks)).await
+        Ok(self.locate(chunks).await?.iter().map(Option::is_some).collect())
+    }
+
+    /// For each chunk, an offered pack with a copy, which stays until the commit. The copy isn't verified, so the caller
+    /// must have its own reason to trust it.
+    pub async fn locate(&self, chunks: &[ChunkRef]) -> Result<Vec<Option<ObjectId>>> {
+        self.0.work.unless_failed(self.0.locate(chunks)).await
     }
 
     /// Says that the stored copies of a chunk were found unreadable. If it is offered, it is uploaded.
@@ -312,6 +323,12 @@ impl Shared {
     /// The parent, if the snapshot may refer to its chunks without looking them up.
     fn trusted_parent(&self) -> Option<&Parent> {
         self.parent.as_ref().filter(|parent| parent.wholeness == Wholeness::Whole)
+    }
+
+    fn give_receipts(&self, copies: impl Iterator<Item = (ChunkId, ObjectId)>) {
+        if let Some(receipts) = &self.options.receipts {
+            receipts(&Vec::from_iter(copies));
+        }
     }
 
     async fn flush(self: &Arc<Self>) -> Result<()> {

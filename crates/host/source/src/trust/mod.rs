@@ -41,6 +41,8 @@ pub struct Assurance {
     /// Every write that begins from now on moves the ctime, though a direct one may be on its way already. Nobody has
     /// been told that such a write is done, so a read that it overlaps finds what a power cut could have left.
     pub later_writes_show: bool,
+    /// A stamp that was taken under the same value counts. This is for what isn't in the parent snapshot.
+    pub stamp_scope: Option<[u64; 2]>,
     /// It lies on a disk of this machine.
     pub is_local: bool,
     /// What `SEEK_DATA` passes over is zeros.
@@ -143,7 +145,7 @@ impl Trust {
 
     /// Ask before the first read of a regular file. `status` is the file's.
     pub fn settle(&self, file: &File, status: &Status) -> Assurance {
-        let Known { kind, is_vouched_for, .. } = self.learn(status.device, file.as_fd());
+        let Known { kind, is_vouched_for, volume } = self.learn(status.device, file.as_fd());
         let ctime = status.stamp.ctime;
         let tick_is_over = kind != FileSystem::Generated && self.clock.has_left(ctime);
         let is_local = matches!(kind, FileSystem::Local(_) | FileSystem::Overlay)
@@ -159,10 +161,18 @@ impl Trust {
                     && cairn_sys::start_write_back(file)
             }
         };
+        // This follows `is_unchanged`.
+        let place = match (is_vouched_for, ctime.nanoseconds) {
+            (true, _) => Some(0),
+            _ if volume == Volume::default() => None,
+            (false, 0) => Some(volume.mount),
+            (false, _) => Some(volume.life),
+        };
         let is_exact = is_local || kind == FileSystem::Memory;
         Assurance {
             writes_show,
             later_writes_show: writes_show || (is_local && tick_is_over),
+            stamp_scope: place.map(|place| [self.privileges, place]),
             is_local,
             holes: is_exact,
             size: is_exact,
