@@ -23,6 +23,9 @@ pub struct Extent {
     pub chunk: Option<ChunkRef>,
 }
 
+/// After a hole that is shorter than this, a file's later small holes may be saved as zeros inside its chunks.
+pub const SMALL_HOLE_BYTES: u64 = 64 << 10;
+
 impl Extent {
     pub(super) fn checked(len: u64, chunk: Option<ChunkRef>) -> Option<Self> {
         let is_data = chunk.is_some_and(|chunk| chunk.kind == ChunkKind::Data);

@@ -18,7 +18,7 @@ pub use amendment::{Amendment, OldLeaf};
 use cairn_core::{Result, ensure, envelope};
 pub use directory::{Branch, DirectoryBuilder, DirectoryNode};
 pub use entry::{Content, Entry, HardLink, Kind, Special, Stamp, Time, Xattr};
-pub use extent::{Extent, FileBuilder};
+pub use extent::{Extent, FileBuilder, SMALL_HOLE_BYTES};
 pub use patch::{History, MAX_BASES, Match, Patch, Region, apply as apply_patch, encode_patch};
 use serde::{Deserialize, Serialize};
 

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, Read},
+    mem,
     ops::Range,
     os::{fd::AsFd, unix::ffi::OsStrExt},
     path::PathBuf,
@@ -10,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use cairn_client::Reread;
-use cairn_format::tree::{Content, Entry, Extent, Kind};
+use cairn_format::tree::{Content, Entry, Extent, Kind, SMALL_HOLE_BYTES};
 use crc_fast::{CrcAlgorithm, Digest};
 use rustix::{
     fs::{FileType, SeekFrom, seek},
@@ -150,11 +151,20 @@ impl<'a> OpenFile<'a> {
                 .map_or(range.end, |end| end.clamp(start + 1, range.end))
     }
 
+    /// The holes to save as such. Each ends a chunk, and a table with compressed pages has one in every page. So only
+    /// the first small one is listed, which tells a restore to make holes of the zeros that stand for the others.
     fn holes_in(&self, range: &Range<u64>) -> Vec<Range<u64>> {
-        let (mut holes, mut offset) = (Vec::new(), range.start);
+        let (mut holes, mut offset, mut has_small_hole) = (Vec::new(), range.start, false);
+        let small_bytes = SMALL_HOLE_BYTES.min(self.reader.cutter.chunker.mean_bytes() as u64);
         while offset < range.end {
             let data = self.next_data(offset..range.end);
-            holes.extend(Some(offset..data.start).filter(|hole| !hole.is_empty()));
+            let hole = offset..data.start;
+            // One at either end may go on in the next section.
+            let is_small =
+                hole.end - hole.start < small_bytes && range.start < hole.start && hole.end < range.end;
+            if !(hole.is_empty() || is_small && mem::replace(&mut has_small_hole, true)) {
+                holes.push(hole);
+            }
             offset = data.end;
         }
         holes

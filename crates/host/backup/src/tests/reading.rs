@@ -129,3 +129,19 @@ fn a_limit_on_reading_holds_for_all_threads_together() {
     host.back_up();
     assert!(start.elapsed() >= Duration::from_millis(500));
 }
+
+#[test]
+fn small_holes_do_not_end_chunks() {
+    const PAGES: u64 = 512;
+    let mut host = Host::new();
+    host.chunk_bytes = 64 << 10;
+    let table = fs::File::create(host.path("table")).unwrap();
+    (0..PAGES).for_each(|page| table.write_all_at(&noise(page, 4096), page << 14).unwrap());
+    table.set_len(PAGES << 15).unwrap();
+    host.back_up();
+    host.assert_saved();
+    let regions = host.extents(host.entry(&host.path("table")).kind.extent().unwrap());
+    let holes = Vec::from_iter(regions.iter().filter(|region| region.chunk.is_none()).map(|hole| hole.len));
+    assert_eq!(holes, [12_288, 12_288 + (PAGES << 14)]);
+    assert!(regions.len() < PAGES as usize / 2);
+}

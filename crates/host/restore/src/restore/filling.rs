@@ -11,6 +11,9 @@ use cairn_format::chunk::Chunk;
 
 use super::plan::Piece;
 
+/// The usual block of a file system, and so its smallest hole.
+const BLOCK_BYTES: usize = 4096;
+
 /// The bytes for a stretch of a file.
 pub struct Filling {
     /// Runs of bytes without a gap, each with its offset.
@@ -23,23 +26,36 @@ pub struct Filling {
 impl Filling {
     pub fn gather(start: u64, pieces: Vec<Piece>, chunks: &mut impl Iterator<Item = Result<Chunk>>) -> Self {
         let mut filling = Self { runs: Vec::new(), len: 0, damage: None };
-        let mut ends_in_gap = false;
+        let mut run_end = None;
         for piece in pieces {
+            let is_porous = matches!(piece, Piece::Porous(_));
             let (len, bytes) = match piece {
-                Piece::Hole(len) => (len, None),
-                Piece::Lost(len, error) => (len, Some(Err(error))),
-                Piece::Data(region) => (region.len, Some(region.bytes(chunks))),
+                Piece::Hole(len) => (len, Ok(Bytes::new())),
+                Piece::Lost(len, error) => (len, Err(error)),
+                Piece::Data(region) | Piece::Porous(region) => (region.len, region.bytes(chunks)),
             };
-            let follows_gap = std::mem::replace(&mut ends_in_gap, !matches!(bytes, Some(Ok(_))));
-            match (bytes, filling.runs.last_mut()) {
-                (Some(Ok(bytes)), Some((_, run))) if !follows_gap => run.push(bytes),
-                (Some(Ok(bytes)), _) => filling.runs.push((start + filling.len, vec![bytes])),
-                (Some(Err(error)), _) => filling.damage.get_or_insert((error, 0)).1 += len,
-                (None, _) => {}
+            let offset = start + filling.len;
+            match bytes {
+                Ok(bytes) if is_porous => solid_blocks(offset, &bytes)
+                    .for_each(|(offset, block)| filling.add(offset, block, &mut run_end)),
+                Ok(bytes) => filling.add(offset, bytes, &mut run_end),
+                Err(error) => filling.damage.get_or_insert((error, 0)).1 += len,
             }
             filling.len += len;
         }
         filling
+    }
+
+    /// `run_end` is where the last run ends.
+    fn add(&mut self, offset: u64, bytes: Bytes, run_end: &mut Option<u64>) {
+        if bytes.is_empty() {
+            return;
+        }
+        let goes_on = run_end.replace(offset + bytes.len() as u64) == Some(offset);
+        match self.runs.last_mut() {
+            Some((_, run)) if goes_on => run.push(bytes),
+            _ => self.runs.push((offset, vec![bytes])),
+        }
     }
 
     pub fn data_bytes(&self) -> u64 {
@@ -61,4 +77,24 @@ impl Filling {
         }
         Ok(())
     }
+}
+
+/// Splits the `bytes` at `offset` where the file's blocks end, and leaves out the parts that are all zeros.
+fn solid_blocks(offset: u64, bytes: &Bytes) -> impl Iterator<Item = (u64, Bytes)> {
+    let (lead, rest) = bytes.split_at((offset.wrapping_neg() as usize % BLOCK_BYTES).min(bytes.len()));
+    let blocks = [lead].into_iter().chain(rest.chunks(BLOCK_BYTES));
+    let placed =
+        blocks.scan(offset, |at, block| Some((std::mem::replace(at, *at + block.len() as u64), block)));
+    placed
+        .filter(|(_, block)| **block != [0; BLOCK_BYTES][..block.len()])
+        .map(|(at, block)| (at, bytes.slice_ref(block)))
+}
+
+#[test]
+fn only_blocks_of_zeros_are_left_out_wherever_a_chunk_begins() {
+    let mut file = vec![0; 5 * BLOCK_BYTES];
+    (file[4095], file[3 * BLOCK_BYTES]) = (1, 1);
+    let bytes = Bytes::from(file).slice(4000..20_000);
+    let blocks = Vec::from_iter(solid_blocks(4000, &bytes).map(|(offset, block)| (offset, block.len())));
+    assert_eq!(blocks, [(4000, 96), (12_288, 4096)]);
 }

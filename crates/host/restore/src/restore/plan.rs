@@ -12,7 +12,7 @@ use cairn_client::Wants;
 use cairn_core::{ChunkId, Error};
 use cairn_format::{
     chunk::ChunkRef,
-    tree::{Entry, Kind, Region},
+    tree::{Entry, Kind, Region, SMALL_HOLE_BYTES},
 };
 use parking_lot::Mutex;
 
@@ -84,6 +84,8 @@ pub enum Piece {
     Hole(u64),
     /// Takes the next of the batch's chunks, as many as it needs.
     Data(Region),
+    /// The same, but its blocks of zeros become holes. See [`SMALL_HOLE_BYTES`].
+    Porous(Region),
     Lost(u64, Error),
 }
 
@@ -137,6 +139,7 @@ struct Current {
     write: Option<Write>,
     offset: u64,
     size: u64,
+    has_small_hole: bool,
 }
 
 pub struct Planner {
@@ -173,6 +176,9 @@ impl Planner {
             }
             Step::Piece(hole @ Region { chunk: None, .. }) => {
                 self.push_piece(hole.len, Piece::Hole(hole.len))
+            }
+            Step::Piece(data) if self.current.as_ref().is_some_and(|file| file.has_small_hole) => {
+                self.push_piece(data.len, Piece::Porous(data))
             }
             Step::Piece(data) => self.push_piece(data.len, Piece::Data(data)),
             Step::LostPiece(len, error) => self.push_piece(len, Piece::Lost(len, error)),
@@ -235,13 +241,14 @@ impl Planner {
             None if size <= WHOLE_FILE_BYTES => Some(Write::Whole(destination, Vec::new())),
             None => Some(Write::Part(Arc::new(Draft::new(destination)), 0, Vec::new())),
         };
-        self.advance(Current { write, offset: 0, size });
+        self.advance(Current { write, offset: 0, size, has_small_hole: false });
     }
 
     fn push_piece(&mut self, len: u64, piece: Piece) {
         let mut current = self.current.take().expect("a walk's pieces follow their file");
+        current.has_small_hole |= matches!(piece, Piece::Hole(..SMALL_HOLE_BYTES));
         if let Some(Write::Whole(_, pieces) | Write::Part(_, _, pieces)) = &mut current.write {
-            if let Piece::Data(region) = &piece {
+            if let Piece::Data(region) | Piece::Porous(region) = &piece {
                 self.batch.chunks.extend(region.chunks());
                 self.batch.content_bytes += len;
             }
