@@ -15,6 +15,7 @@ mod outlook;
 mod output;
 mod progress;
 mod redundancy;
+mod running;
 mod runtime;
 mod seen_ledger;
 mod settings_file;

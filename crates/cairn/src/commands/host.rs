@@ -19,7 +19,7 @@ use crate::{
     context::Context,
     credential::Credential,
     fleet::{OLD_AFTER, describe},
-    output, settings_file, units,
+    output, running, settings_file, units,
 };
 
 #[derive(clap::Args)]
@@ -50,6 +50,8 @@ enum Action {
     List,
     /// Refuse every credential that a host has been given. Its snapshots stay
     Revoke { name: String },
+    /// Stop a host's running and waiting backups. Its next backup reuses what they uploaded
+    Stop { name: String },
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
@@ -64,6 +66,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             enrol(context, names.into_iter().map(with_file).collect()).await?;
         }
         Action::List => list(context).await?,
+        Action::Stop { name } => running::stop(context, name).await?,
         Action::Revoke { name } => {
             context.ledger()?.submit(Command::RevokeHost(name.clone())).await?;
             context.print(&json!({ "revoked": name }), || format!("revoked {name}"))?;

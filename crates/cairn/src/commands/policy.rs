@@ -37,6 +37,9 @@ enum Action {
         /// How long to spare the uploads of a crashed backup [default: 24h]
         #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
         grace: Option<Duration>,
+        /// Let at most N backups run at once. The others wait their turn [default: 0, no limit]
+        #[arg(long, value_name = "N")]
+        max_backups: Option<u32>,
     },
     /// Stop expiring and collecting
     Clear,
@@ -78,8 +81,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let stored = ledger.map().await?.settings.policy;
     let policy = match args.action {
         None | Some(Action::Show) => stored,
-        Some(Action::Clear) => Policy::default(),
-        Some(Action::Set { rules, collect_every, grace }) => {
+        Some(Action::Clear) => Policy { max_backups: stored.max_backups, ..Policy::default() },
+        Some(Action::Set { rules, collect_every, grace, max_backups }) => {
             ensure!(
                 collect_every.is_none_or(|every| every >= SHORTEST_INTERVAL),
                 Invalid,
@@ -90,6 +93,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             Policy {
                 collect_every: collect_every.or(stored.collect_every).or(implied),
                 grace: grace.or(stored.grace),
+                max_backups: max_backups.unwrap_or(stored.max_backups),
                 ..policy
             }
         }
@@ -112,6 +116,7 @@ fn show(context: &Context, policy: &Policy) -> Result<()> {
         "keep_monthly": keep_monthly,
         "collect_every": every,
         "grace": grace,
+        "max_backups": policy.max_backups,
     });
     context.print(&report, || {
         let keep = match retention::has_rules(policy) {
@@ -121,6 +126,10 @@ fn show(context: &Context, policy: &Policy) -> Result<()> {
             false => "every snapshot".into(),
         };
         let collect = every.map_or("only by `cairn gc`".into(), |every| format!("every {every}"));
-        format!("keep     {keep}\ncollect  {collect}\ngrace    {grace}")
+        let backups = match policy.max_backups {
+            0 => "any number at once".into(),
+            count => format!("at most {count} at once"),
+        };
+        format!("keep     {keep}\ncollect  {collect}\ngrace    {grace}\nbackups  {backups}")
     })
 }

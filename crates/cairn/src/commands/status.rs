@@ -33,11 +33,17 @@ pub struct Args {
     /// Call a host's last backup old after this long [default: 26h]
     #[arg(long, value_parser = units::parse_duration, value_name = "DURATION")]
     old_after: Option<Duration>,
+    /// List the backups that run or wait for their turn, and what each waits for
+    #[arg(long, conflicts_with = "old_after")]
+    running: bool,
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let ledger = context.ledger()?;
     let status = fetch(&ledger).await?;
+    if args.running {
+        return crate::running::list(context, &ledger).await.map(|()| Exit::Complete);
+    }
     let hosts = match context.credential()?.admin() {
         Ok(_) => {
             let age = Age { now: ledger.env().wall_clock(), old_after: args.old_after.unwrap_or(OLD_AFTER) };
@@ -58,6 +64,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         "segments": summary.segments,
         "snapshots": summary.snapshots,
         "unsettled_writers": summary.open_backups + summary.awaiting_salvage,
+        "waiting_backups": summary.waiting_backups,
         "leader": status.map.node(status.leader).map(|node| &node.spec.name),
         "code": status.map.settings.code.to_string(),
         "used_bytes": space.used_bytes,
@@ -216,9 +223,13 @@ fn describe(redundancy: &Redundancy, space: &Space, outlook: &Outlook, hosts: Op
     let ratio =
         space.dedup_ratio.map(|ratio| format!(", {ratio:.1} times what one copy takes")).unwrap_or_default();
     line("Snapshots", format!("{}, of {}{ratio}", summary.snapshots, units::bytes(summary.snapshot_bytes)));
+    let waiting = match status.map.settings.policy.max_backups {
+        0 => String::new(),
+        most => format!(" of at most {most}, {} waiting", summary.waiting_backups),
+    };
     line(
         "Backups",
-        format!("{} running, {} awaiting salvage", summary.open_backups, summary.awaiting_salvage),
+        format!("{} running{waiting}, {} awaiting salvage", summary.open_backups, summary.awaiting_salvage),
     );
     let (entries, segments, deltas) = (summary.index_entries, summary.segments, summary.deltas);
     line("Index", format!("{entries} entries in {segments} segments, {deltas} awaiting consolidation"));

@@ -1,5 +1,6 @@
 //! Tests that run the `cairn` binary against clusters of real processes.
 
+mod admission;
 mod backup;
 mod client_cache;
 mod client_crashes;

@@ -65,11 +65,12 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica) {
 }
 
 async fn assess(cluster: &Cluster, replica: &Replica, enlistment: &mut Enlistment) -> Result<()> {
+    let (lease, view, mut coordinator) = trace(cluster, replica, enlistment).await?;
+    // It goes by the view, which may have a loss that came after this assessment began.
     let is_new_loss = {
         let ledger = replica.read();
-        ledger.level() >= Level::THIRD && ledger.snapshots().assessed_loss() < ledger.snapshots().last_loss()
+        ledger.level() >= Level::THIRD && ledger.snapshots().assessed_loss() < view.last_loss
     };
-    let (lease, view, mut coordinator) = trace(cluster, replica, enlistment).await?;
     blame::find_missing(&mut coordinator, &view).await?;
     let damaged = blame::blame(&mut coordinator, &view).await?;
     if !damaged.is_empty() {

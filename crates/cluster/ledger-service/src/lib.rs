@@ -1,5 +1,6 @@
 //! Serves the ledger over Raft. Every node runs a [`LedgerService`], whether it votes or not.
 
+mod admitting;
 mod balancing;
 mod comparing;
 mod doubts;
@@ -10,6 +11,7 @@ mod long_replies;
 mod machine;
 mod overdue;
 mod proposing;
+mod queue;
 mod requests;
 mod succession;
 mod supervision;

@@ -5,6 +5,12 @@ use std::{collections::BTreeMap, time::Duration};
 use cairn_core::{NodeId, WriterId};
 use cairn_ledger::{Ledger, Settings, messages::NodeReport};
 
+use cairn_ledger::admission::Activity;
+
+use crate::queue::Queue;
+
+/// A backup that the admin has stopped gets this long for its last checkpoint.
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
 /// After the leader was out of touch or has changed, every writer has this many heartbeats' time to be heard.
 const HEARTBEATS_OF_GRACE: u32 = 3;
 
@@ -19,6 +25,8 @@ pub struct Liveness {
     nodes: BTreeMap<NodeId, Heard>,
     /// When the leader last gave everyone the benefit of the doubt.
     amnesty: Duration,
+    pub activities: BTreeMap<WriterId, Activity>,
+    pub queue: Queue,
 }
 
 struct Deadline {
@@ -77,6 +85,10 @@ impl Liveness {
     /// The open writers whose leases have run out. A writer's first lease begins when this first sees it.
     pub fn expired(&mut self, ledger: &Ledger) -> Vec<WriterId> {
         self.deadlines.retain(|&writer, _| ledger.writer(writer).is_some());
+        self.activities.retain(|&writer, _| ledger.writer(writer).is_some());
+        for writer in ledger.running_backups().filter(|writer| ledger.is_stopped(writer.id)) {
+            self.doubt(writer.id, STOP_PATIENCE);
+        }
         let (now, lease) = (self.now, ledger.settings().lease);
         let first = || Deadline { at: now + lease, is_doubted: false };
         let open = ledger.writers().filter(|writer| writer.closed.is_none()).map(|writer| writer.id);

@@ -49,6 +49,10 @@ impl LedgerService {
         self.on_leader(router, Self::compare);
         self.on_leader(router, Self::submit);
         self.on_leader(router, Self::heartbeat);
+        self.on_leader(router, Self::report_activity);
+        self.on_leader(router, Self::ask_turn);
+        self.on_leader(router, Self::list_running);
+        self.on_leader(router, Self::stop_backups);
         self.on_leader(router, Self::supersede);
         self.on_leader(router, Self::report);
         self.on_leader(router, Self::get_status);
@@ -155,7 +159,11 @@ impl LedgerService {
         }
         self.note_build(peer, request.build).await?;
         let is_second_mark = matches!(request.command, cairn_ledger::Command::Mark { .. });
+        let nonce = if let Command::OpenBackup { nonce, .. } = request.command { Some(nonce) } else { None };
         let outcome = self.propose_linked(peer, request.command, request.link).await?;
+        if let Some(nonce) = nonce {
+            self.liveness.lock().queue.leave((peer.host(), nonce));
+        }
         if is_second_mark && outcome.is_ok() {
             // Every node deletes what this replica's view leaves out.
             self.replica.confirm().await?;
@@ -184,14 +192,21 @@ impl LedgerService {
     }
 
     /// It needs no quorum: a deposed leader can only renew a lease that no longer counts.
-    async fn heartbeat(self: Arc<Self>, peer: Principal, Heartbeat(writer): Heartbeat) -> Result<Pulse> {
+    pub(crate) async fn heartbeat(
+        self: Arc<Self>,
+        peer: Principal,
+        Heartbeat(writer): Heartbeat,
+    ) -> Result<Pulse> {
         if !self.replica.read().has_issued(writer) {
             self.raft.confirm().await?;
         }
         let ledger = self.replica.read();
         ledger.open_writer(peer, writer)?;
-        self.liveness.lock().renew(writer, ledger.settings().lease);
-        Ok(Pulse { epoch: ledger.epoch(), map_version: ledger.map().version })
+        let is_stopped = ledger.is_stopped(writer);
+        if !is_stopped {
+            self.liveness.lock().renew(writer, ledger.settings().lease);
+        }
+        Ok(Pulse { epoch: ledger.epoch(), map_version: ledger.map().version, is_stopped })
     }
 
     async fn supersede(
@@ -257,6 +272,7 @@ impl LedgerService {
         let voters = voters.nodes().collect();
         let mut summary = Summary::of(&ledger);
         summary.collecting |= self.replica.is_collecting();
+        summary.waiting_backups = self.liveness.lock().queue.in_order().len() as u64;
         let liveness = self.liveness.lock();
         let latest =
             |node: &cairn_ledger::Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?.clone()));

@@ -2,13 +2,13 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
 };
 
-use cairn_core::{Epoch, Error, ErrorKind, NodeId, Result, SourceId, WriterId, error};
+use cairn_core::{Epoch, Error, ErrorKind, Level, NodeId, Result, SourceId, WriterId, error};
 use cairn_env::Task;
 use tokio::{
     sync::{oneshot, watch},
@@ -17,6 +17,7 @@ use tokio::{
 
 use crate::{
     Command, Grant, Group, History, Intent, LedgerClient, Link, Opened, Outcome, Role, Settings, View,
+    admission::{Activity, ReportActivity},
     messages::Heartbeat,
 };
 
@@ -37,8 +38,16 @@ struct Shared {
     /// The newest epoch heard of, or why the writer is no longer open.
     news: watch::Receiver<Result<Epoch>>,
     ended: AtomicBool,
+    backup: Arc<BackupNews>,
     history: tokio::sync::Mutex<History>,
     _heartbeats: Task<()>,
+}
+
+/// What a backup's heartbeats carry besides, each way.
+#[derive(Default)]
+struct BackupNews {
+    activity: OnceLock<Box<dyn Fn() -> Activity + Send + Sync>>,
+    is_stopped: watch::Sender<bool>,
 }
 
 impl Lease {
@@ -46,8 +55,14 @@ impl Lease {
         Self::open_by(ledger, Command::Open { nonce: ledger.env().random(), role }).await
     }
 
-    pub async fn open_backup(ledger: &LedgerClient, source: SourceId, intent: Intent) -> Result<Self> {
-        Self::open_by(ledger, Command::OpenBackup { nonce: ledger.env().random(), source, intent }).await
+    /// `nonce` must be random. It fails as `Stale` if the backup can wait, and no place is free.
+    pub async fn open_backup(
+        ledger: &LedgerClient,
+        nonce: u64,
+        source: SourceId,
+        intent: Intent,
+    ) -> Result<Self> {
+        Self::open_by(ledger, Command::OpenBackup { nonce, source, intent }).await
     }
 
     async fn open_by(ledger: &LedgerClient, command: Command) -> Result<Self> {
@@ -62,17 +77,22 @@ impl Lease {
     }
 
     async fn commit_open(ledger: &LedgerClient, command: Command) -> Result<Self> {
-        let Outcome::Opened(opened) = ledger.submit(command).await? else {
-            return Err(unexpected());
+        let opened = match ledger.submit(command).await? {
+            Outcome::Opened(opened) => opened,
+            Outcome::NoPlace => return Err(error!(Stale, "as many backups run as the policy allows")),
+            _ => return Err(unexpected()),
         };
         let interval = ledger.map().await?.settings.heartbeat_interval();
         let (tell, news) = watch::channel(Ok(opened.epoch));
-        let heartbeats = ledger.env().spawn(beat(ledger.clone(), opened.writer, interval, tell));
+        let backup = Arc::<BackupNews>::default();
+        let heartbeats =
+            ledger.env().spawn(beat(ledger.clone(), opened.writer, interval, tell, backup.clone()));
         let shared = Shared {
             ledger: ledger.clone(),
             opened: *opened,
             news,
             ended: false.into(),
+            backup,
             history: Default::default(),
             _heartbeats: heartbeats,
         };
@@ -106,6 +126,16 @@ impl Lease {
     /// Waits to hear that the writer is closed.
     pub async fn lost(&self) -> Error {
         self.epoch_after(Epoch(u64::MAX)).await.expect_err("no epoch follows the last")
+    }
+
+    /// Has each heartbeat say how the backup is going. Only the first call counts.
+    pub fn report_activity(&self, activity: impl Fn() -> Activity + Send + Sync + 'static) {
+        self.0.backup.activity.get_or_init(|| Box::new(activity));
+    }
+
+    /// Waits to hear that the admin wants the backup to end. The writer stays open for a last checkpoint.
+    pub async fn until_stopped(&self) {
+        let _ = self.0.backup.is_stopped.subscribe().wait_for(|&is_stopped| is_stopped).await;
     }
 
     /// Commits a command that must follow from all those that came this way before (rule 26). If it is cancelled or
@@ -169,11 +199,20 @@ async fn beat(
     writer: WriterId,
     interval: Duration,
     tell: watch::Sender<Result<Epoch>>,
+    backup: Arc<BackupNews>,
 ) {
     loop {
         sleep(interval).await;
-        match ledger.ask(Heartbeat(writer)).await {
+        let is_understood = ledger.known_map().is_some_and(|map| map.level >= Level::THIRD);
+        let answer = match backup.activity.get().filter(|_| is_understood) {
+            Some(activity) => ledger.ask(ReportActivity(writer, activity())).await,
+            None => ledger.ask(Heartbeat(writer)).await,
+        };
+        match answer {
             Ok(pulse) => {
+                if pulse.is_stopped {
+                    backup.is_stopped.send_replace(true);
+                }
                 if tell.borrow().as_ref().is_ok_and(|&epoch| epoch < pulse.epoch) {
                     tell.send_modify(|news| *news = Ok(pulse.epoch));
                 }

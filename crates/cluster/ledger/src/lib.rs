@@ -3,6 +3,7 @@
 //! [`Ledger`] is a pure state machine. Each node keeps a [`Replica`] of it. Everyone changes it through a
 //! [`LedgerClient`], most often on behalf of a writer that a [`Lease`] keeps open.
 
+pub mod admission;
 mod client;
 mod condition;
 pub mod digests;

@@ -164,6 +164,9 @@ leader_rpc!(Heartbeat, "ledger.heartbeat", Members, Pulse);
 pub struct Pulse {
     pub epoch: Epoch,
     pub map_version: u64,
+    /// The admin wants this backup to end.
+    #[serde(default)]
+    pub is_stopped: bool,
 }
 
 /// Says that the caller has started again, and that these writers of its own have probably crashed. The

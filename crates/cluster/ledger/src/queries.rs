@@ -96,7 +96,7 @@ impl ListSnapshots {
 }
 
 /// The host that a question is about. `None` is all of them, which only the admin and the nodes may mean.
-pub(crate) fn host_meant(ledger: &Ledger, peer: Principal, name: Option<&str>) -> Result<Option<HostId>> {
+pub fn host_meant(ledger: &Ledger, peer: Principal, name: Option<&str>) -> Result<Option<HostId>> {
     Ok(match name {
         Some(name) if !peer.is_trusted() => {
             let own = ledger.hosts().name_of(peer.host());
@@ -243,6 +243,9 @@ pub struct Summary {
     /// Nobody has yet worked out which snapshots the last loss has hit.
     #[serde(default)]
     pub is_assessing: bool,
+    /// For their turn. Only the leader knows of them.
+    #[serde(default)]
+    pub waiting_backups: u64,
 }
 
 impl Summary {
@@ -274,6 +277,7 @@ impl Summary {
             collecting: ledger.collection().is_some(),
             last_collected: ledger.last_collected(),
             unverified_snapshots: snapshots.unverified().count() as u64,
+            waiting_backups: 0,
             is_assessing: snapshots.assessed_loss() < snapshots.last_loss(),
         }
     }

@@ -2,6 +2,7 @@ use cairn_env::{Endpoint, Env};
 use cairn_index::IndexClient;
 use cairn_ledger::LedgerClient;
 use cairn_store::Objects;
+use tokio::sync::watch;
 
 /// A handle on each of a cluster's three services. Cheap to clone.
 #[derive(Clone)]
@@ -10,6 +11,8 @@ pub struct Cluster {
     pub ledger: LedgerClient,
     pub objects: Objects,
     pub index: IndexClient,
+    /// How many backups are ahead of this process's. It is sent each time that the backup is told to wait for its turn.
+    pub queued_behind: watch::Sender<u64>,
 }
 
 impl Cluster {
@@ -23,6 +26,7 @@ impl Cluster {
         Self {
             objects: Objects::new(env.clone(), ledger.clone()),
             index: IndexClient::new(env.clone(), ledger.clone()),
+            queued_behind: watch::Sender::default(),
             env,
             ledger,
         }

@@ -11,7 +11,8 @@ use cairn_format::{
     keys::HostKeys,
     snapshot::{Details, Private, Public, Uploaded, seal_note},
 };
-use cairn_ledger::{Command, LedgerClient, Wholeness};
+use cairn_ledger::{Command, LedgerClient, Wholeness, messages::Heartbeat, stopped};
+use futures::FutureExt;
 
 use crate::{ChunkReader, Cluster, Options, Session, Totals};
 
@@ -149,11 +150,19 @@ async fn make_passes(
     writer: &mut Option<WriterId>,
 ) -> Result<Summary> {
     let mut interrupt = pin!(interrupt);
+    options.can_be_read_again = source.can_be_read_again();
     let (mut totals, mut passes) = (Totals::default(), 0);
     loop {
         let attempt = Arc::new(unless(&mut interrupt, Attempt::open(cluster, keys, options.clone())).await?);
         *writer = Some(attempt.session.lease().writer());
-        let saved = unless(&mut interrupt, attempt.save(source, &options, totals.uploaded)).await;
+        let saving = async {
+            tokio::select! {
+                biased;
+                () = attempt.session.lease().until_stopped() => Err(stopped()),
+                saved = attempt.save(source, &options, totals.uploaded) => saved,
+            }
+        };
+        let saved = unless(&mut interrupt, saving).await;
         if !matches!(saved, Ok(Some(_))) {
             // If this fails, the lease runs out and salvage does the same.
             let _ = tokio::time::timeout(ABANDON_PATIENCE, attempt.session.abandon()).await;
@@ -173,6 +182,12 @@ async fn make_passes(
                 return Err(error!(Fenced, "gave up after {passes} attempts: {cause}; see `cairn status`"));
             }
             Err(cause) => tracing::info!(%cause, "checking the source again, as a new writer"),
+        }
+        // A node may have refused the writer before the ledger could say why it was closed.
+        let heartbeat = cluster.ledger.ask(Heartbeat(attempt.session.lease().writer()));
+        let answer = unless(&mut interrupt, heartbeat.map(Ok)).await?;
+        if answer.map_or_else(|error| error == stopped(), |pulse| pulse.is_stopped) {
+            return Err(stopped());
         }
         totals.retries += 1;
         options.honour_claims = false;

@@ -1,5 +1,6 @@
 //! The quick share of the simulation. `docs/testing.md` says how to run more.
 
+mod admission;
 mod collection;
 mod cut_off;
 mod going_back;

@@ -198,7 +198,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     };
     let cluster = context.cluster()?;
     let display = watcher.show_progress(&cluster.env, &request.source);
-    let _reporting = systemd::report_progress(&cluster.env, watcher.clone());
+    let _reporting = systemd::report_progress(&cluster, watcher.clone());
+    let _explaining = (!args.quiet).then(|| crate::running::explain_wait(&cluster));
     let summary = cairn_backup::backup(&cluster, &request, watcher.clone(), interrupted).await;
     drop(display);
 

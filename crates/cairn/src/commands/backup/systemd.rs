@@ -15,25 +15,30 @@ use std::{
 };
 
 use cairn_backup::Observer;
-use cairn_env::{Env, Task};
+use cairn_client::Cluster;
+use cairn_env::Task;
+use tokio::sync::watch;
 
 const INTERVAL: Duration = Duration::from_secs(60);
 /// Asks for two more hours, which is the unit's `TimeoutStartSec`. See sd_notify(3).
 const EXTENSION: &[u8] = b"EXTEND_TIMEOUT_USEC=7200000000";
 
 /// Reports until the task is dropped. Outside a unit it does nothing.
-pub fn report_progress(env: &Env, observer: Arc<dyn Observer>) -> Option<Task<()>> {
+pub fn report_progress(cluster: &Cluster, observer: Arc<dyn Observer>) -> Option<Task<()>> {
     let socket = std::env::var_os("NOTIFY_SOCKET")?;
-    Some(env.spawn(async move { extend_while_moving(&socket, &*observer).await }))
+    let queued = cluster.queued_behind.subscribe();
+    Some(cluster.env.spawn(async move { extend_while_moving(&socket, &*observer, queued).await }))
 }
 
-async fn extend_while_moving(socket: &OsStr, observer: &dyn Observer) {
+/// A backup that the cluster tells to wait for its turn doesn't hang.
+async fn extend_while_moving(socket: &OsStr, observer: &dyn Observer, mut queued: watch::Receiver<u64>) {
     let counters = observer.counters();
     let mut before = [0; 3];
     loop {
         tokio::time::sleep(INTERVAL).await;
         let now = [&counters.files, &counters.bytes, &counters.bytes_read].map(|count| count.load(Relaxed));
-        if std::mem::replace(&mut before, now) != now
+        let is_queued = queued.borrow_and_update().has_changed();
+        if (std::mem::replace(&mut before, now) != now || is_queued)
             && let Err(error) = extend(socket)
         {
             tracing::debug!(%error, "systemd wasn't told of the progress");
@@ -58,8 +63,11 @@ async fn the_timeout_is_extended_only_while_the_backup_moves() -> io::Result<()>
     let listener = UnixDatagram::bind(&path)?;
     listener.set_nonblocking(true)?;
     let counters = cairn_backup::Counters::default();
-    let three_minutes_of_work_and_a_hang = async {
+    let (queue, queued) = watch::channel(0);
+    let a_wait_three_minutes_of_work_and_a_hang = async {
         tokio::time::sleep(INTERVAL / 2).await;
+        queue.send_replace(0);
+        tokio::time::sleep(INTERVAL).await;
         for _ in 0..3 {
             counters.bytes_read.fetch_add(1, Relaxed);
             tokio::time::sleep(INTERVAL).await;
@@ -67,9 +75,9 @@ async fn the_timeout_is_extended_only_while_the_backup_moves() -> io::Result<()>
         tokio::time::sleep(INTERVAL * 5).await;
     };
     tokio::select! {
-        () = extend_while_moving(path.as_os_str(), &counters) => {}
-        () = three_minutes_of_work_and_a_hang => {}
+        () = extend_while_moving(path.as_os_str(), &counters, queued) => {}
+        () = a_wait_three_minutes_of_work_and_a_hang => {}
     }
-    assert_eq!(std::iter::from_fn(|| listener.recv(&mut [0; 64]).ok()).count(), 3);
+    assert_eq!(std::iter::from_fn(|| listener.recv(&mut [0; 64]).ok()).count(), 4);
     Ok(())
 }

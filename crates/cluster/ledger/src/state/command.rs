@@ -223,6 +223,8 @@ pub enum Command {
     /// Rule 18: these snapshots need chunks of which one copy was lost, and no node can tell whether the others are forged.
     /// Their hosts' next backups verify every chunk again, unless they were checked against the last loss.
     Distrust(Vec<SnapshotId>),
+    /// Tells these backups to end. They do so themselves, with a last checkpoint, or else are evicted.
+    Stop(Vec<WriterId>),
     /// Undoes `Distrust`: a check has read all of these snapshots' chunks, when `loss` was the last loss.
     Verified {
         loss: Epoch,
@@ -231,6 +233,10 @@ pub enum Command {
 }
 
 impl Command {
+    /// For a `Release` from level 3, where its writer's history tells a late repeat. Each release raises the map's
+    /// version, so of all that name one at the same time, only the first could succeed.
+    pub const ANY_MAP_VERSION: u64 = 0;
+
     pub fn check_access(&self, by: Principal) -> Result<()> {
         ensure!(self.access().admits(by), Denied, "this credential may not do that; use the admin's");
         Ok(())
@@ -293,6 +299,8 @@ pub enum Outcome {
     Epoch(Epoch),
     Retired(PackSet),
     Groups(Vec<Group>),
+    /// Nothing was opened, since as many backups run as the policy allows.
+    NoPlace,
 }
 
 impl Outcome {

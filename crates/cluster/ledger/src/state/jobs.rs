@@ -56,6 +56,9 @@ pub struct Intent {
     pub label: Bytes,
     /// About how large its record will be, so that a refusal comes before the upload.
     pub record_bytes: u64,
+    /// From level 3. An older host can't wait, so it takes a place whether or not one is free.
+    #[serde(default)]
+    pub can_wait: bool,
 }
 
 impl Job {
@@ -129,6 +132,9 @@ impl Ledger {
         intent: Intent,
         decision: Option<&Decision>,
     ) -> Result<Outcome> {
+        if intent.can_wait && self.free_places() == 0 && self.opened_with(by, nonce).is_none() {
+            return Ok(Outcome::NoPlace);
+        }
         // Rule 7: only a listed snapshot can be pinned.
         let is_own = |id: &SnapshotId| self.snapshots.get(*id).is_some_and(|listed| listed.host == by.host());
         let parent = intent.parent.filter(is_own);

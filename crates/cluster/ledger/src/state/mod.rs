@@ -2,6 +2,7 @@
 //!
 //! A command that is refused changes nothing but the position.
 
+mod admission;
 mod collection;
 mod command;
 mod decision;
@@ -30,7 +31,7 @@ mod tombstones;
 mod view;
 mod writers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
     Epoch, LedgerId, Level, ObjectId, ObjectKind, Position, Principal, Result, Timestamp, WriterId, ensure,
@@ -38,6 +39,7 @@ use cairn_core::{
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    admission::stopped,
     collection::Collection,
     command::{Acknowledgement, Batch, Command, Grant, Opened, Outcome, Parent, Proposal, Role, View},
     decision::{Decision, Layout, SlotMove},
@@ -84,6 +86,9 @@ pub struct Ledger {
     growth: Growth,
     #[serde(default)]
     garbage: Garbage,
+    /// The backups that the admin has stopped lately.
+    #[serde(default)]
+    stopped: BTreeSet<WriterId>,
 }
 
 impl Ledger {
@@ -201,6 +206,7 @@ impl Ledger {
             Command::NoteStored(bytes) => self.growth.note(time, bytes),
             Command::Distrust(snapshots) => self.snapshots.distrust(snapshots),
             Command::Verified { loss, snapshots } => self.snapshots.note_verified(loss, &snapshots),
+            Command::Stop(writers) => self.stop(&writers),
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }

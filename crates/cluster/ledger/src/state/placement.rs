@@ -1,8 +1,8 @@
 //! How a slot that has moved comes to count, and a drained node to leave.
 
-use cairn_core::{GroupId, NodeId, Position, Principal, Result, WriterId, ensure};
+use cairn_core::{GroupId, Level, NodeId, Position, Principal, Result, WriterId, ensure};
 
-use super::{ClusterMap, Group, Ledger, NodeState, Slot, Writer};
+use super::{ClusterMap, Command, Group, Ledger, NodeState, Slot, Writer};
 
 impl ClusterMap {
     /// Whether the group has gained or changed a node since `granted` was copied from it.
@@ -109,7 +109,12 @@ impl Ledger {
         let granted = self.open_writer(by, id)?.groups.clone();
         // Releasing changes the version. So this also refuses a late repeat, after which the writer may have
         // uncommitted objects again.
-        ensure!(map_version == self.map.version, Stale, "the map has changed since version {map_version}");
+        let is_any = map_version == Command::ANY_MAP_VERSION && self.level() >= Level::THIRD;
+        ensure!(
+            is_any || map_version == self.map.version,
+            Stale,
+            "the map has changed since version {map_version}"
+        );
         granted.iter().for_each(|group| self.map.note_last_write(group, self.position));
         let mut ids: Vec<GroupId> = granted.iter().map(|group| group.id).collect();
         ids.sort();

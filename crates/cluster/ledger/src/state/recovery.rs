@@ -118,6 +118,7 @@ impl Ledger {
             last_removal: _,
             recovery: _,
             growth: _,
+            stopped: _,
         } = self;
         let mut tombstones = tombstones.clone();
         tombstones.retain(|&id| snapshots.get(id).is_none());

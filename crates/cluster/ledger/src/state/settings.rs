@@ -45,7 +45,7 @@ impl Settings {
     }
 }
 
-/// What the cluster expires and collects by itself. The default does neither.
+/// What the cluster expires and collects by itself, and how many backups it admits. The default does none of that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     pub keep_last: u32,
@@ -55,4 +55,7 @@ pub struct Policy {
     pub collect_every: Option<Duration>,
     /// `None` is the default grace period.
     pub grace: Option<Duration>,
+    /// From level 3, how many backups may run at once. Zero is no limit.
+    #[serde(default)]
+    pub max_backups: u32,
 }

@@ -114,10 +114,18 @@ impl Ledger {
     /// The fence (rule 4): the writer, if it is open and `by` owns it.
     pub fn open_writer(&self, by: Principal, id: WriterId) -> Result<&Writer> {
         let writer = self.writers.get(&id).filter(|writer| writer.closed.is_none());
-        let writer = writer
-            .ok_or_else(|| error!(Fenced, "writer {id} was closed, most likely after a long silence"))?;
+        let writer = writer.ok_or_else(|| match self.is_stopped(id) {
+            true => super::stopped(),
+            false => error!(Fenced, "writer {id} was closed, most likely after a long silence"),
+        })?;
         ensure!(writer.owner == by, Denied, "writer {id} belongs to someone else");
         Ok(writer)
+    }
+
+    /// The open writer that an earlier request with this nonce got.
+    pub(super) fn opened_with(&self, by: Principal, nonce: u64) -> Option<WriterId> {
+        let is_it = |writer: &&Writer| writer.owner == by && writer.nonce == nonce && writer.closed.is_none();
+        self.writers().find(is_it).map(|writer| writer.id)
     }
 
     fn writer_mut(&mut self, id: WriterId) -> &mut Writer {
@@ -135,12 +143,12 @@ impl Ledger {
         decision: Option<&Decision>,
     ) -> Result<Outcome> {
         decision.map_or(Ok(()), |decision| self.map.check_layouts(&decision.groups))?;
-        let siblings: Vec<&Writer> = self.writers.values().filter(|writer| writer.owner == by).collect();
-        let id = match siblings.iter().find(|writer| writer.nonce == nonce && writer.closed.is_none()) {
-            Some(writer) => writer.id,
+        let id = match self.opened_with(by, nonce) {
+            Some(id) => id,
             None => {
+                let siblings = self.writers().filter(|writer| writer.owner == by).count();
                 ensure!(
-                    by.is_trusted() || siblings.len() < MAX_WRITERS_PER_HOST,
+                    by.is_trusted() || siblings < MAX_WRITERS_PER_HOST,
                     Invalid,
                     "this host already has {MAX_WRITERS_PER_HOST} backups and restores under way; let some end"
                 );

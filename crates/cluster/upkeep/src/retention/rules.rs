@@ -169,6 +169,7 @@ mod tests {
         keep_monthly: 3,
         collect_every: None,
         grace: None,
+        max_backups: 0,
     };
 
     fn night(id: u64, day: u64) -> Dated {

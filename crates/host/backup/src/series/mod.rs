@@ -112,7 +112,8 @@ impl Job {
         SnapshotRecord::check_size(record.version(), record_bytes)?;
         let name = self.name.as_deref().unwrap_or_default();
         let label = seal_note(keys, 0, &format!("{name}\n{}\n{}", self.machine, summary(&self.paths)));
-        Ok(Some(Intent { parent: series.parent.as_ref().map(|parent| parent.id), label, record_bytes }))
+        let parent = series.parent.as_ref().map(|parent| parent.id);
+        Ok(Some(Intent { parent, label, record_bytes, ..Intent::default() }))
     }
 }
 

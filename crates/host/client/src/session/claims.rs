@@ -42,6 +42,12 @@ struct Queue {
     waiting: usize,
 }
 
+impl Claims {
+    pub(super) fn any_put_off(&self) -> bool {
+        self.queue.lock().waiting > 0
+    }
+}
+
 struct PutOff {
     chunk: Met,
     len: usize,

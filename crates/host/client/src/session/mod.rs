@@ -5,18 +5,23 @@
 //! books that make collection safe meanwhile. [`reach`] keeps it from relying on packs whose nodes are away,
 //! and [`moves`] from holding up a drain.
 
+mod activity;
 mod cache;
 mod checkpoint;
 mod claims;
 mod dedup;
 mod moves;
+mod opening;
 mod packer;
 mod reach;
 mod reuse;
 mod verify;
 mod work;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cairn_core::{ChunkId, ObjectId, Result, SnapshotId, SourceId, error};
@@ -27,7 +32,7 @@ use cairn_format::{
     snapshot::{Details, Private, Public, Uploaded},
 };
 use cairn_ledger::{
-    Intent, Lease, LedgerClient, Parent, Role, Wholeness,
+    Intent, Lease, Parent, Wholeness,
     messages::{GetDoubts, Supersede},
 };
 use cairn_store::ObjectWriter;
@@ -36,8 +41,8 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
 use self::{
-    cache::CachedIndex, checkpoint::Checkpoints, claims::Claims, packer::Packer, reach::Reach, reuse::Reuse,
-    work::Work,
+    activity::Gauges, cache::CachedIndex, checkpoint::Checkpoints, claims::Claims, opening::open_lease,
+    packer::Packer, reach::Reach, reuse::Reuse, work::Work,
 };
 use crate::{ChunkReader, Cluster};
 
@@ -60,6 +65,8 @@ pub struct Options {
     pub dry_run: bool,
     /// Is told of each copy that the session has committed or verified, by its pack. It must not block.
     pub receipts: Option<Receipts>,
+    /// A stream can't be, so another pass is no cure for it.
+    pub can_be_read_again: bool,
 }
 
 pub type Receipts = Arc<dyn Fn(&[(ChunkId, ObjectId)]) + Send + Sync>;
@@ -80,6 +87,7 @@ impl Options {
             verify_reuse: false,
             dry_run: false,
             receipts: None,
+            can_be_read_again: true,
         }
     }
 }
@@ -179,6 +187,7 @@ struct Shared {
     packer: Packer,
     checkpoints: Checkpoints,
     totals: Mutex<Totals>,
+    gauges: Gauges,
 }
 
 /// Content in memory, for each core and in all. It must cover a lookup's round trip at full speed, and stay
@@ -192,15 +201,20 @@ const VERIFY_PATIENCE: Duration = Duration::from_secs(10);
 impl Session {
     pub async fn open(cluster: &Cluster, keys: HostKeys, options: Options) -> Result<Self> {
         let ledger = &cluster.ledger;
-        let (lease, doubts) =
-            futures::future::try_join(open_lease(ledger, &options), ledger.ask(GetDoubts(Vec::new())))
+        let (lease, mut doubts) =
+            futures::future::try_join(open_lease(cluster, &options), ledger.ask(GetDoubts(Vec::new())))
                 .await?;
+        if ledger.map().await?.settings.policy.max_backups > 0 {
+            // It may have waited for hours since.
+            doubts = ledger.ask(GetDoubts(Vec::new())).await?;
+        }
         let opened = lease.opened();
         let mut parent = opened.parent.clone();
         if let Some(parent) = parent.as_mut().filter(|_| doubts.touch_stored_data) {
             parent.wholeness = Wholeness::Unassessed;
         }
-        if !opened.predecessors.is_empty() {
+        // The job's earlier run may only have paused. If that is a stream too, an eviction would be the end of it.
+        if !opened.predecessors.is_empty() && options.can_be_read_again {
             // Waiting for the salvage of a crashed run is cheaper than sending its packs again.
             ledger.learn_position(ledger.ask(Supersede(opened.predecessors.clone())).await?);
         }
@@ -226,11 +240,13 @@ impl Session {
             packer: Packer::new(cluster.env.cores(), map.settings.code, options.limit_bytes_per_second),
             checkpoints: Checkpoints::default(),
             totals: Mutex::default(),
+            gauges: Gauges::default(),
             cluster: cluster.clone(),
             keys,
             options,
             lease,
         });
+        shared.report_activity();
         shared.work.watch(shared.clone().follow_epochs());
         shared.work.watch(shared.clone().follow_doubts());
         shared.work.watch(shared.clone().follow_moves());
@@ -253,6 +269,8 @@ impl Session {
     /// Sees to it that these chunks are stored by the time of the commit. It returns once there is room for
     /// them in memory. Batches of a megabyte or two make the best use of round trips and cores.
     pub async fn store(&self, offers: Vec<Offer>) -> Result<()> {
+        let bytes = offers.iter().map(|offer| offer.chunk.content.len() as u64).sum();
+        self.0.gauges.offered_bytes.fetch_add(bytes, Relaxed);
         self.0.work.unless_failed(self.0.accept(offers)).await
     }
 
@@ -336,24 +354,4 @@ impl Shared {
         self.upload_open_pack();
         self.work.finished().await
     }
-}
-
-async fn open_lease(ledger: &LedgerClient, options: &Options) -> Result<Lease> {
-    let source = options.source;
-    match (options.intent.clone(), options.dry_run) {
-        (Some(intent), false) => Lease::open_backup(ledger, source, intent).await,
-        (Some(intent), true) => Lease::open(ledger, Role::Reader { snapshot: intent.parent }).await,
-        (None, false) => Lease::open(ledger, Role::Backup { source }).await,
-        (None, true) => {
-            Lease::open(ledger, Role::Reader { snapshot: newest_snapshot(ledger, source).await? }).await
-        }
-    }
-}
-
-async fn newest_snapshot(ledger: &LedgerClient, source: SourceId) -> Result<Option<SnapshotId>> {
-    let snapshots = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
-    Ok(snapshots
-        .iter()
-        .rfind(|(snapshot, _)| snapshot.record.source == source)
-        .map(|(snapshot, _)| snapshot.id))
 }

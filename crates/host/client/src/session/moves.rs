@@ -34,6 +34,8 @@ impl Shared {
         let _turn = self.checkpoints.turn.lock().await;
         self.publish().await?;
         while let Some(map_version) = ledger.ask(HoldsUpMoves(writer)).await? {
+            let is_linked = ledger.map().await?.level >= Level::THIRD;
+            let map_version = if is_linked { Command::ANY_MAP_VERSION } else { map_version };
             match self.lease.commit(Command::Release { writer, map_version }).await {
                 Err(error) if !error.is(ErrorKind::Stale) => return Err(error),
                 _ => self.cluster.env.step("backup.released").await,

@@ -67,8 +67,11 @@ impl Packer {
 
     /// Whether any data chunk is packed but not yet durable.
     pub(super) fn has_work(&self) -> bool {
-        self.open.lock().0[..TREES].iter().any(|pack| !pack.is_empty())
-            || self.uploads.available_permits() < self.max_uploads
+        self.open.lock().0[..TREES].iter().any(|pack| !pack.is_empty()) || self.is_uploading()
+    }
+
+    pub(super) fn is_uploading(&self) -> bool {
+        self.uploads.available_permits() < self.max_uploads
     }
 
     /// Waits for the uploads under way. No other starts until the result is dropped.

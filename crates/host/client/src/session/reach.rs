@@ -10,7 +10,7 @@ use std::{
 };
 
 use cairn_core::{GroupId, ObjectId, ObjectRef, Result, ensure};
-use cairn_ledger::{PackCondition, PackSet, messages::GetDoubts};
+use cairn_ledger::{PackCondition, PackSet, admission::WaitsFor, messages::GetDoubts};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -88,6 +88,7 @@ impl Shared {
                 Stale,
                 "too many nodes are down or repairing to read all that this backup refers to"
             );
+            *self.gauges.commit_waits_for.lock() = Some(WaitsFor::Nodes);
             sleep(POLL_INTERVAL).await;
         }
         Ok(())

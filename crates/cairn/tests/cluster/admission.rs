@@ -1,0 +1,66 @@
+//! Backups that take turns, and that the admin watches and stops.
+
+use anyhow::Result;
+use cairn_lab::harness::{Client, ClusterSpec, Process, wait_for};
+use rustix::process::Signal;
+use serde_json::Value;
+
+/// A dump that writes 3 MB, and then lasts until the file `gate` exists.
+fn start_dump(host: &Client, gate: &std::path::Path) -> Result<Process> {
+    let script = r#"head -c 3000000 /dev/urandom; until [ -e "$0" ]; do sleep .1; done"#;
+    Process::start(&mut host.command(&[
+        "backup",
+        "--stdin-from-command",
+        "--",
+        "sh",
+        "-c",
+        script,
+        crate::text(gate),
+    ]))
+}
+
+fn await_running(admin: &Client, condition: impl Fn(&[Value]) -> bool) -> Result<Vec<Value>> {
+    wait_for("the list of backups is as expected", || {
+        let listed = admin.json(&["status", "--running"])?.as_array().cloned();
+        Ok(listed.filter(|listed| condition(listed)))
+    })
+}
+
+#[test]
+fn a_backup_waits_its_turn_until_the_admin_stops_the_dump_ahead_of_it() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, db, web) = (cluster.admin(), cluster.host("db")?, cluster.host("web")?);
+    assert_eq!(admin.json(&["policy", "set", "--max-backups", "1"])?["max_backups"], 1);
+    assert_eq!(admin.json(&["policy", "clear"])?["max_backups"], 1);
+    let dump = start_dump(&db, &cluster.path("never"))?;
+    await_running(admin, |listed| listed.first().is_some_and(|dump| dump["waits_for"] == "source"))?;
+    let waiting = start_dump(&web, &cluster.path(""))?;
+    let listed = await_running(admin, |listed| listed.len() == 2)?;
+    assert_eq!(["host", "state", "waits_for"].map(|key| &listed[1][key]), ["web", "waiting", "turn"]);
+    assert!(admin.run(&["status"])?.stdout.contains("1 running of at most 1, 1 waiting"));
+    assert!(admin.run(&["status", "--running"])?.stdout.contains("its turn"));
+
+    for (client, name, cause) in [(&web, "db", "admin"), (admin, "dv", "no host is called")] {
+        let refused = client.run(&["host", "stop", name])?;
+        assert!(refused.code == Some(1) && refused.stderr.contains(cause), "{}", refused.stderr);
+    }
+    assert_eq!(admin.json(&["host", "stop", "db"])?["stopped"], 1);
+    let dump = dump.wait()?;
+    assert!(dump.code == Some(1) && dump.stderr.contains("cairn host stop"), "{}", dump.stderr);
+    assert!(waiting.wait()?.ok()?.stderr.contains("waiting, with 0 ahead"));
+    Ok(())
+}
+
+#[test]
+fn the_next_run_of_its_job_does_not_evict_a_dump_that_has_paused() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1).lease("10m"))?;
+    let (admin, db, gate) = (cluster.admin(), cluster.host("db")?, cluster.path("gate"));
+    let first = start_dump(&db, &gate)?;
+    await_running(admin, |listed| listed.len() == 1)?;
+    first.signal(Signal::STOP);
+    let second = start_dump(&db, &gate)?;
+    await_running(admin, |listed| listed.last().is_some_and(|last| last["age_seconds"].as_u64() > Some(3)))?;
+    first.signal(Signal::CONT);
+    std::fs::write(gate, "")?;
+    first.wait()?.ok().and(second.wait()?.ok()).map(drop)
+}

@@ -1,0 +1,96 @@
+//! The handlers of [`cairn_ledger::admission`].
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::{Principal, Result, Timestamp};
+use cairn_ledger::{
+    Command, Ledger, Writer,
+    admission::{Activity, AskTurn, ListRunning, ReportActivity, Running, StopBackups, Turn, WaitsFor},
+    messages::{Heartbeat, Pulse},
+    queries::host_meant,
+};
+
+use crate::{LedgerService, queue::Places};
+
+/// A host that is this many heartbeats late with asking again, or with taking its place, has left the queue.
+const HEARTBEATS_OF_SLACK: u32 = 3;
+
+fn places(ledger: &Ledger, now: Timestamp) -> Places {
+    let total = match ledger.settings().policy.max_backups {
+        0 => usize::MAX,
+        total => total as usize,
+    };
+    let running = ledger.running_backups().count();
+    let firsts = ledger.running_backups().filter(|writer| writer.parent.is_none()).count();
+    let ages: Duration = ledger.running_backups().map(|writer| now.since(writer.opened_time)).sum();
+    Places { total, running, firsts, mean_age: ages / running.max(1) as u32 }
+}
+
+impl LedgerService {
+    /// It needs no quorum, since the ledger has the last word when the backup opens.
+    pub(crate) async fn ask_turn(self: Arc<Self>, peer: Principal, request: AskTurn) -> Result<Turn> {
+        let (ledger, host) = (self.replica.read(), peer.host());
+        let snapshots = ledger.snapshots();
+        let named = request.parent.and_then(|id| snapshots.get(id)).filter(|parent| parent.host == host);
+        let parent = named.or_else(|| snapshots.newest(host, request.source)).map(|parent| parent.committed);
+        let slack = ledger.settings().heartbeat_interval() * HEARTBEATS_OF_SLACK;
+        let places = places(&ledger, self.env.wall_clock());
+        self.liveness.lock().queue.ask((host, request.nonce), parent, request.waited, places, slack)
+    }
+
+    pub(crate) async fn report_activity(
+        self: Arc<Self>,
+        peer: Principal,
+        ReportActivity(writer, activity): ReportActivity,
+    ) -> Result<Pulse> {
+        let pulse = self.clone().heartbeat(peer, Heartbeat(writer)).await?;
+        self.liveness.lock().activities.insert(writer, activity);
+        Ok(pulse)
+    }
+
+    pub(crate) async fn list_running(self: Arc<Self>, _: Principal, _: ListRunning) -> Result<Vec<Running>> {
+        self.raft.confirm().await?;
+        let (ledger, now) = (self.replica.read(), self.env.wall_clock());
+        let mut liveness = self.liveness.lock();
+        let running = ledger.running_backups().map(|writer| Running {
+            host: ledger.hosts().name_of(writer.owner.host()).into(),
+            writer: Some(writer.id),
+            age: now.since(writer.opened_time),
+            is_first: writer.parent.is_none(),
+            is_stopping: ledger.is_stopped(writer.id),
+            activity: liveness.activities.get(&writer.id).copied(),
+        });
+        let mut all: Vec<_> = running.collect();
+        all.extend(liveness.queue.in_order().into_iter().map(|(host, waiter)| Running {
+            host: ledger.hosts().name_of(host).into(),
+            writer: None,
+            age: waiter.since.elapsed(),
+            is_first: waiter.parent.is_none(),
+            is_stopping: waiter.is_stopped,
+            activity: Some(Activity { waits_for: WaitsFor::Turn, ..Activity::default() }),
+        }));
+        Ok(all)
+    }
+
+    pub(crate) async fn stop_backups(
+        self: Arc<Self>,
+        peer: Principal,
+        StopBackups(name): StopBackups,
+    ) -> Result<u64> {
+        self.raft.confirm().await?;
+        let (count, unaware) = {
+            let ledger = self.replica.read();
+            let host = host_meant(&ledger, peer, Some(&name))?.expect("a host was named");
+            let is_its = |writer: &&Writer| writer.owner.host() == host;
+            let mut running: Vec<_> =
+                ledger.running_backups().filter(is_its).map(|writer| writer.id).collect();
+            let count = running.len() + self.liveness.lock().queue.stop(host);
+            running.retain(|&writer| !ledger.is_stopped(writer));
+            (count, running)
+        };
+        if !unaware.is_empty() {
+            self.propose(peer, Command::Stop(unaware)).await??;
+        }
+        Ok(count as u64)
+    }
+}
