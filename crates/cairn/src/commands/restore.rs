@@ -74,7 +74,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         let stop = stop_signal()?;
         let wind_down = async {
             stop.await;
-            progress.is_interrupted.store(true, Relaxed);
+            progress.interrupt();
             tokio::time::sleep(WIND_DOWN).await;
         };
         tokio::select! {

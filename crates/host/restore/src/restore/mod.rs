@@ -15,6 +15,7 @@ mod names;
 mod place;
 mod plan;
 mod pool;
+mod rounds;
 mod source;
 mod target;
 #[cfg(test)]
@@ -23,13 +24,11 @@ mod write;
 
 use std::{
     path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
-    },
+    sync::{Arc, atomic::AtomicU64},
 };
 
 use cairn_core::{Context, Error, ErrorKind, Result, ensure, error};
+use tokio::sync::watch;
 
 use self::{durable::Kernel, pool::Pool, target::Target};
 use crate::read::{Depth, Scope, SnapshotPath, Tree, View, Walk};
@@ -52,13 +51,21 @@ pub struct Progress {
     /// Everything but folders.
     pub files: AtomicU64,
     pub bytes: AtomicU64,
-    /// Set this to have the restore finish the files that it is writing, remove its drafts, and fail.
-    pub is_interrupted: AtomicBool,
+    is_interrupted: watch::Sender<bool>,
 }
 
 impl Progress {
+    /// Has the restore finish the files that it is writing, remove its drafts, and fail.
+    pub fn interrupt(&self) {
+        self.is_interrupted.send_replace(true);
+    }
+
+    async fn until_interrupted(&self) {
+        let _ = self.is_interrupted.subscribe().wait_for(|&is_interrupted| is_interrupted).await;
+    }
+
     pub fn ensure_wanted(&self) -> Result<()> {
-        ensure!(!self.is_interrupted.load(Ordering::Relaxed), Io, "interrupted; the restore is incomplete");
+        ensure!(!*self.is_interrupted.borrow(), Io, "interrupted; the restore is incomplete");
         Ok(())
     }
 }

@@ -22,6 +22,7 @@ use super::{
     folder::Folder,
     place::Place,
     plan::{Batch, Closing, Folders, Link, Planner},
+    rounds::Rounds,
     source::{Batches, Source, Steps},
     target::Target,
     write::{Done, Tools, Worker},
@@ -44,6 +45,7 @@ pub struct Pool<S> {
     /// Counts the batches that hold content. It is closed when the restore has failed, so that no more begin.
     in_flight: Arc<Semaphore>,
     writers: Semaphore,
+    rounds: Rounds,
 }
 
 type Writing = Task<Result<Vec<Problem>>>;
@@ -67,6 +69,8 @@ impl<S: Source> Pool<S> {
             root,
             in_flight: Semaphore::new(writers + BATCHES_IN_RESERVE).into(),
             writers: Semaphore::new(writers),
+            // One round is written while the one before is synced.
+            rounds: Rounds::new(PLANNED_BYTES / 2),
             source,
         }))
     }
@@ -79,7 +83,12 @@ impl<S: Source> Pool<S> {
         mut report: impl FnMut(Problem),
     ) -> Result<()> {
         let (send, mut batches) = mpsc::unbounded_channel();
-        let starting = self.source.env().spawn(self.clone().start_batches(steps, scope, send));
+        let pool = self.clone();
+        let starting = self.source.env().spawn(async move {
+            let started = pool.clone().start_batches(steps, scope, send).await;
+            pool.rounds.finish();
+            started
+        });
         let mut outcome = Ok(());
         while let Some(Started { writing, problems, links, closings, _planned }) = batches.recv().await {
             // After a failure this only waits for the batches under way, so that each removes its drafts.
@@ -101,6 +110,7 @@ impl<S: Source> Pool<S> {
             }
             if outcome.is_err() {
                 self.in_flight.close();
+                self.rounds.finish();
                 batches.close();
             }
         }
@@ -129,8 +139,11 @@ impl<S: Source> Pool<S> {
                 next = fetched.try_next() => next?,
             };
             let Some((mut batch, stored)) = next else { return Ok(()) };
-            let room =
-                planned.clone().acquire_many_owned(batch.memory_bytes().min(PLANNED_BYTES) as u32).await;
+            let memory_bytes = batch.memory_bytes().min(PLANNED_BYTES);
+            let hurry = (planned.available_permits() < memory_bytes).then(|| self.rounds.hurry());
+            let room = planned.clone().acquire_many_owned(memory_bytes as u32).await;
+            drop(hurry);
+            self.rounds.add(memory_bytes);
             let (links, closings) = (mem::take(&mut batch.links), mem::take(&mut batch.closings));
             let problems = entered.recv().await.expect("each batch's folders are entered")?;
             let (writing, _planned) =
@@ -174,13 +187,21 @@ impl<S: Source> Pool<S> {
         stored: Vec<Result<Bytes>>,
         room: OwnedSemaphorePermit,
     ) -> Result<Vec<Problem>> {
-        let Done { mut problems, ready, .. } = self.write_drafts(batch, stored).await?;
+        let written = self.write_drafts(batch, stored).await;
+        let Done { mut problems, ready, .. } = written.inspect_err(|_| self.rounds.finish())?;
         drop(room);
         // The batch holds no content now, so later ones are written while the disk is waited for.
         let waiting = ready.iter().filter(|(_, ready)| !ready.is_durable);
         let mut file_systems: Vec<_> =
             waiting.filter_map(|(to, _)| Some(to.folder.entered.get()?.file_system.clone())).collect();
         file_systems.dedup_by(|a, b| Arc::ptr_eq(a, b));
+        if !file_systems.is_empty() {
+            tokio::select! {
+                biased;
+                () = self.tools.progress.until_interrupted() => self.tools.progress.ensure_wanted()?,
+                () = self.rounds.until_round_ends() => {}
+            }
+        }
         for file_system in file_systems {
             file_system.sync_all(self.source.env()).await?;
         }
@@ -212,7 +233,8 @@ impl<S: Source> Pool<S> {
             let (copies, others) =
                 copies.partition(|link| is_last_try || seen.insert(Arc::as_ptr(&link.original).addr()));
             links = others;
-            let mut writing = VecDeque::new();
+            let (mut writing, _hurry) =
+                (VecDeque::new(), (!Vec::is_empty(&copies)).then(|| self.rounds.hurry()));
             let mut outcome = self.start_copies(copies, &mut writing, report).await;
             for batch in writing {
                 outcome =

@@ -132,7 +132,9 @@ impl Scene {
         let mut source = Scripted::new(Arc::new(Explored), self.script.clone());
         let (progress, opened) = (source.progress.clone(), AtomicU64::new(0));
         source.before_open = Box::new(move || {
-            progress.is_interrupted.fetch_or(Some(opened.fetch_add(1, SeqCst)) == interrupted_at, SeqCst);
+            if Some(opened.fetch_add(1, SeqCst)) == interrupted_at {
+                progress.interrupt();
+            }
             shuttle::thread::yield_now();
         });
         let outcome = shuttle::future::block_on(source.restore(root, Scope::new(&[], &[]), disk.clone()));
