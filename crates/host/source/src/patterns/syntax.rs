@@ -61,7 +61,16 @@ fn refuse_mistakes(text: &str) -> Result<(), &'static str> {
         _ if starts(&["sh:", "fm:", "re:", "pp:", "pf:"]) => {
             "it begins with one of borg's styles; write a glob"
         }
-        _ if is_quoted('"') || is_quoted('\'') => "the quotes would be part of the name; remove them",
+        _ if is_quoted('"') || is_quoted('\'') || text.starts_with(['“', '”', '„', '‘']) => {
+            "the quotes would be part of the name; remove them"
+        }
+        _ if starts(&["^", "--exclude"]) => {
+            "it is a regular expression or an option; write a glob, or put a backslash before its first character"
+        }
+        // Another tool's keyword or sign stands before a whole path.
+        Some((first, _)) if matches!(first, "-" | "+") || first.ends_with([' ', '\t', '=']) => {
+            "what stands before its first slash would be a folder's name; remove it, or begin with **/"
+        }
         Some((first, rest)) if is_variable(first) && !rest.is_empty() => {
             "variables aren't expanded; write the path out, or put a backslash before the $"
         }

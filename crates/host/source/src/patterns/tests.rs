@@ -72,6 +72,7 @@ fn patterns_that_can_never_match_are_refused() {
         "", "!", "/", "./build", "~/tmp", "[a", "a\0b\0", "- /src/keys", "+ /src", "/src//keys", "/src/./keys",
         "/src/../keys", "keys//", "{a,/b/.}", "$HOME/.cache", "${HOME}/x", "sh:/home/*", "\"/my files\"", "a\\",
         "*.tmp  # scratch", "[z-a]", "[[:digit:]]", "{a", "a}", &long_name, &many_choices,
+        "exclude\t/src", "exclude /src", "--exclude=/src", "“/src”", "^/src/keys$", "-/src",
     ];
     for pattern in refused {
         assert!(patterns(&[pattern]).is_err(), "{pattern:?}");
