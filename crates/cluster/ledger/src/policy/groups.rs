@@ -80,7 +80,7 @@ impl Placer<'_> {
 
     fn wide_among(&self, turn: u64, use_reserve: bool) -> Result<Vec<NodeId>> {
         let (map, count) = (self.map, self.map.nodes.len().max(1) as u64);
-        let is_usable = |node: &&Node| !self.avoid.contains(&node.id) && (use_reserve || !node.full);
+        let is_usable = |node: &&Node| !self.avoid.contains(&node.id) && (use_reserve || !self.is_full(node));
         let mut queue: Vec<&Node> = in_turn(map, turn).filter(is_usable).collect();
         queue.sort_by_cached_key(|node| self.reluctance(node.id, turn / count));
         let mut nodes = Vec::new();
@@ -91,9 +91,17 @@ impl Placer<'_> {
             let best = apart.or_else(|| (0..queue.len()).min_by_key(crowding));
             nodes.extend(best.map(|at| queue.remove(at).id));
         }
-        let is_full = |node: &&Node| !use_reserve && node.up && node.full;
+        let is_full = |node: &&Node| !use_reserve && node.up && self.is_full(node);
         self.check_width(nodes.len(), map.active().filter(is_full).count())?;
         Ok(nodes)
+    }
+
+    /// A pack that one node refuses leaves its other shards behind as garbage. A backup that took each scrap of room as
+    /// the moves made it would so waste most of that room.
+    fn is_full(&self, node: &Node) -> bool {
+        let has_only_a_scrap =
+            self.usage.node(node.id).is_some_and(|said| said.room_bytes < pack::TARGET_BYTES as u64);
+        node.full || (self.usage.is_making_room && has_only_a_scrap)
     }
 
     /// Whether to write to only `width` nodes, when `full` more would take part if they had room.

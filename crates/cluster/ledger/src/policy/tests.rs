@@ -231,6 +231,21 @@ fn a_backup_is_given_no_group_that_full_nodes_leave_short() {
 }
 
 #[test]
+fn a_backup_that_waits_for_room_is_given_no_scraps() {
+    let model = Model::apart("4+2", vec![TB; 6]);
+    let width = |room_bytes: u64, is_making_room| {
+        let report =
+            NodeReport { usable_bytes: Some(TB), used_bytes: TB - room_bytes, ..NodeReport::default() };
+        let mut usage = Usage::of(&model.map, model.map.nodes.iter().map(|node| (node.id, &report)));
+        usage.is_making_room = is_making_room;
+        let granted = Placer { map: &model.map, usage: &usage, avoid: &[], use_reserve: false }.grant(0);
+        granted.map(|layouts| layouts[0].nodes.len()).map_err(|error| error.kind)
+    };
+    let widths = [width(1 << 20, true), width(1 << 30, true), width(1 << 20, false)];
+    assert_eq!(widths, [Err(cairn_core::ErrorKind::Stale), Ok(6), Ok(6)]);
+}
+
+#[test]
 fn added_parity_that_moves_on_unfilled_does_not_count() {
     let mut model = Model::apart("1+1", vec![TB; 4]);
     let group = model

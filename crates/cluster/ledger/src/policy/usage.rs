@@ -34,6 +34,8 @@ pub struct NodeUsage {
     pub free_bytes: u64,
     /// It has all that the map says it has.
     pub is_whole: bool,
+    /// What backups may still write to it.
+    pub room_bytes: u64,
 }
 
 impl Usage {
@@ -50,7 +52,8 @@ impl Usage {
             }
             if let Some(usable_bytes) = report.usable_bytes.filter(|_| report.failure().is_none()) {
                 let (free_bytes, is_whole) = (report.free_bytes, report.is_whole());
-                usage.nodes.insert(node, NodeUsage { usable_bytes, free_bytes, is_whole });
+                let room_bytes = usable_bytes.saturating_sub(report.used_bytes);
+                usage.nodes.insert(node, NodeUsage { usable_bytes, free_bytes, is_whole, room_bytes });
             }
         }
         usage.weights = usage.weigh(map);
