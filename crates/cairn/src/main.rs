@@ -8,7 +8,6 @@ mod credential;
 mod fleet;
 mod forecast;
 mod known_nodes;
-mod limits;
 mod logging;
 mod node;
 mod outlook;

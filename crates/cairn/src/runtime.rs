@@ -5,10 +5,10 @@
 use std::{sync::RwLock, thread, time::Duration};
 
 use cairn_core::{Context, Result};
-use cairn_env::OsRuntime;
+use cairn_env::{OsRuntime, limits::Limits};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{allocator, limits::Limits};
+use crate::allocator;
 
 /// A client's tasks only move bytes through TLS; its heavy work has threads of its own. More workers would
 /// only slow the start of every backup.

@@ -5,6 +5,7 @@
 
 mod direct;
 mod disk;
+pub mod limits;
 mod os;
 mod outage;
 mod rpc;

@@ -8,6 +8,7 @@ mod extents;
 pub mod file_map;
 mod pages;
 pub mod probe;
+pub mod xfs;
 
 pub use self::{
     descriptors::inherited,
@@ -17,10 +18,18 @@ pub use self::{
 
 /// What this process has had the disks read.
 pub fn sectors_read() -> i64 {
+    sectors_read_by(libc::RUSAGE_SELF)
+}
+
+pub fn sectors_read_by_thread() -> i64 {
+    sectors_read_by(libc::RUSAGE_THREAD)
+}
+
+fn sectors_read_by(who: libc::c_int) -> i64 {
     // SAFETY: zeros are a valid `rusage`, and the call writes only that.
     unsafe {
         let mut usage: libc::rusage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+        libc::getrusage(who, &mut usage);
         usage.ru_inblock as _
     }
 }

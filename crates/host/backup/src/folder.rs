@@ -7,16 +7,17 @@ use std::{
     iter,
     os::{
         fd::{AsFd, BorrowedFd, OwnedFd},
-        unix::ffi::OsStrExt,
+        unix::ffi::{OsStrExt, OsStringExt},
     },
     path::PathBuf,
     sync::{Arc, OnceLock, Weak},
 };
 
+use cairn_format::tree::Xattr;
 use cairn_source::trust::Ground;
 use parking_lot::Mutex;
 use rustix::{
-    fs::OFlags,
+    fs::{Mode, OFlags, ResolveFlags, openat2},
     io::{Errno, Result},
 };
 
@@ -42,6 +43,8 @@ pub struct Folder {
     /// It is set as soon as the folder is open.
     pub ground: OnceLock<Ground>,
     descriptor: Mutex<Option<Arc<OwnedFd>>>,
+    /// See [`Folder::close_when_idle`].
+    while_in_use: OnceLock<Mutex<Weak<OwnedFd>>>,
     /// The open deep folders of this walk, the oldest first.
     deep: Arc<Mutex<VecDeque<Weak<Folder>>>>,
 }
@@ -72,6 +75,7 @@ impl Folder {
             public_before: OnceLock::new(),
             ground: OnceLock::new(),
             descriptor: Mutex::default(),
+            while_in_use: OnceLock::new(),
             deep: parent.map(|parent| parent.deep.clone()).unwrap_or_default(),
         });
         folder.keep(Arc::new(descriptor));
@@ -80,6 +84,12 @@ impl Folder {
 
     /// Fails with `ESTALE` if the directory had to be opened again, and its path no longer leads to it.
     pub fn descriptor(self: &Arc<Self>) -> Result<Arc<OwnedFd>> {
+        if let Some(in_use) = self.while_in_use.get() {
+            let mut in_use = in_use.lock();
+            let descriptor = in_use.upgrade().map_or_else(|| self.open_by_path(), Ok)?;
+            *in_use = Arc::downgrade(&descriptor);
+            return Ok(descriptor);
+        }
         let mut closed = Vec::new();
         let mut folder = self;
         let mut descriptor = loop {
@@ -93,6 +103,39 @@ impl Folder {
             descriptor = folder.reopen(descriptor.as_fd(), &folder.name)?;
         }
         Ok(descriptor)
+    }
+
+    /// From now on it is open only while someone holds its descriptor, so that any number of folders can be kept. Its
+    /// name must be no symlink and no mount point.
+    pub fn close_when_idle(&self) {
+        let descriptor = self.descriptor.lock().take();
+        self.while_in_use
+            .get_or_init(|| Mutex::new(descriptor.as_ref().map(Arc::downgrade).unwrap_or_default()));
+    }
+
+    /// Takes one call from the nearest folder that stays open.
+    fn open_by_path(self: &Arc<Self>) -> Result<Arc<OwnedFd>> {
+        let idle = self.chain().take_while(|folder| folder.while_in_use.get().is_some());
+        let mut names: Vec<_> = idle.map(Self::name).collect();
+        names.reverse();
+        let start = self.ancestor(names.len()).expect("the root stays open").descriptor()?;
+        let (path, flags) = (names.join(&b'/'), OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC);
+        let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+        let descriptor = match openat2(&start, &path[..], flags, Mode::empty(), rules) {
+            // It takes Linux 5.6, and some containers forbid it.
+            Err(Errno::NOSYS | Errno::PERM) => inspect::open(start.as_fd(), &path, flags),
+            opened => opened,
+        }?;
+        let is_same = Status::of(descriptor.as_fd())?.identity() == self.status.identity();
+        if is_same { Ok(descriptor.into()) } else { Err(Errno::STALE) }
+    }
+
+    pub fn xattrs(self: &Arc<Self>) -> Result<Vec<Xattr>> {
+        let (descriptor, full_path) = (self.descriptor()?, || self.path_of(b".").into_os_string().into_vec());
+        match self.flags.contains(OFlags::PATH) {
+            true => inspect::xattrs_at(descriptor.as_fd(), b".", full_path),
+            false => inspect::xattrs_of(descriptor.as_fd()),
+        }
     }
 
     fn reopen(self: &Arc<Self>, from: BorrowedFd, name: &[u8]) -> Result<Arc<OwnedFd>> {

@@ -61,8 +61,6 @@ use self::{
 };
 use crate::series::{Job, Series, Survey};
 
-/// Each walking thread holds about 2 MB of buffers.
-const MOST_THREADS: usize = 16;
 /// Every node keeps a snapshot's record in memory. Any further views are restored as copies.
 const MOST_VIEWS_BYTES: usize = 512 << 10;
 
@@ -191,8 +189,7 @@ impl Source {
             SourceKind::Files(files) => {
                 let own_cache =
                     cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
-                let most_threads = cores.clamp(2, MOST_THREADS) as u32;
-                walk::walk(stages, &files.scope(own_cache), most_threads, survey)
+                walk::walk(stages, &files.scope(own_cache), cores, survey)
             }
             SourceKind::Stream(stream) => {
                 let root = walk::save_stream(stages, &self.paths[0], &mut **stream.lock())?;

@@ -13,6 +13,7 @@ pub mod inspect;
 pub mod mounts;
 pub mod page_cache;
 pub mod patterns;
+pub mod prefetch;
 pub mod selection;
 pub mod spindle;
 pub mod trust;

@@ -34,6 +34,7 @@ use cairn_source::{
     device::Writes,
     inspect::{self, Status},
     page_cache::Medium,
+    prefetch::Prefetch,
     trust::Assurance,
 };
 
@@ -123,6 +124,12 @@ impl<'a> OpenFile<'a> {
 
     pub fn status(&self) -> &Status {
         &self.status
+    }
+
+    /// Has the disk begin on a small file, unless a stopped backup has read it. Its pages go when the result does.
+    pub fn prefetch(&self) -> Option<Prefetch> {
+        let is_wanted = self.size > 0 && self.recall(&(0..self.size)).is_none();
+        is_wanted.then(|| Prefetch::new(&self.content.file, self.size))?
     }
 
     pub fn size(&self) -> u64 {

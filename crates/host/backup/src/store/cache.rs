@@ -23,13 +23,14 @@ use bytes::Bytes;
 use cairn_core::{ChunkId, SourceId, envelope::Envelope};
 use cairn_env::{
     OsDisk,
+    limits::spare_memory_bytes,
     sorter::{Record, Sorter},
 };
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::Key,
 };
-use cairn_source::filter::CACHE_FOLDER_NAME;
+use cairn_source::{filter::CACHE_FOLDER_NAME, prefetch};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
@@ -124,18 +125,21 @@ fn holds_only_a_cache(folder: &Path) -> io::Result<bool> {
 
 impl FileCache {
     pub fn of(folder: &Path, source: SourceId) -> io::Result<Self> {
-        let cache = Self::open(folder.join(format!("{NAME_PREFIX}{source}")))?;
+        let path = folder.join(format!("{NAME_PREFIX}{source}"));
+        let file = open(&path)?;
+        // The walk reads the nodes in the order of their names, and each night has added some at the end. On a spinning
+        // disk, a seek for each takes far longer than reading them all.
+        let size = file.metadata()?.len();
+        prefetch::request(
+            &file,
+            0..if size < SLACK_BYTES { size } else { size.min(spare_memory_bytes() / 4) },
+        );
+        let cache = Self::load(path, file)?;
         if cache.file.metadata()?.len() > cache.sound_bytes {
             // What this run appends would be out of reach behind the damage.
             cache.file.set_len(cache.sound_bytes)?;
         }
         Ok(cache)
-    }
-
-    /// The log holds names and keys in the clear, so only its owner may read it.
-    fn open(path: PathBuf) -> io::Result<Self> {
-        let file = File::options().read(true).append(true).create(true).mode(0o600).open(&path)?;
-        Self::load(path, file)
     }
 
     /// Another view of the log, which has what was appended since this one was opened.
@@ -160,7 +164,7 @@ impl FileCache {
         self.sound_bytes == 0
     }
 
-    fn folder(&self) -> &Path {
+    pub fn folder(&self) -> &Path {
         self.path.parent().expect("a log is inside a folder")
     }
 
@@ -239,7 +243,7 @@ impl FileCache {
         if !is_due && (self.began_empty() || size <= self.live_bytes * 2 + SLACK_BYTES) {
             return Ok(());
         }
-        let mut log = Self::open(self.path.clone())?;
+        let mut log = Self::load(self.path.clone(), open(&self.path)?)?;
         let draft = tempfile::Builder::new().prefix(NAME_PREFIX).tempfile_in(self.folder())?;
         let (mut block, mut wanted) = (Block::default(), vec![root]);
         while let Some(reference) = wanted.pop() {
@@ -254,6 +258,11 @@ impl FileCache {
         block.write(draft.as_file(), true)?;
         Ok(draft.persist(&self.path).map(drop)?)
     }
+}
+
+/// The log holds names and keys in the clear, so only its owner may read it.
+fn open(path: &Path) -> io::Result<File> {
+    File::options().read(true).append(true).create(true).mode(0o600).open(path)
 }
 
 /// Removes the log of every source, since any may list a file that is to be erased. Their keys go with them, so the

@@ -8,10 +8,12 @@ mod destination;
 mod inventory;
 mod outbox;
 mod parent;
+mod spool;
 
 pub use self::{
     destination::{Destination, Remote},
     inventory::{Inventory, Namesake},
     outbox::{Outbox, Outboxes},
     parent::ParentSnapshot,
+    spool::Spool,
 };

@@ -54,15 +54,46 @@ fn a_new_name_is_joined_to_a_file_that_was_patched_or_has_grown() {
         host.write("log", &log);
         host.back_up();
     }
-    // Without the cache, as without a stamp, the new name is cut as if the file were new.
+    let outside = tempfile::tempdir().unwrap();
+    let names = ["table", "log"];
+    names.iter().for_each(|name| fs::hard_link(host.path(name), outside.path().join(name)).unwrap());
+    host.back_up();
+    // A pass reads a file once for all its names, so the new name gets a first backup of its own.
+    let old = names.map(|name| unstamped(&host.entry(&host.path(name))));
     fs::remove_dir_all(host.cache.path()).unwrap();
-    for name in ["table", "log"] {
-        fs::hard_link(host.path(name), host.path(&format!("new-{name}"))).unwrap();
-    }
+    host.parent = None;
+    names.iter().for_each(|name| fs::rename(host.path(name), host.path(&format!("new-{name}"))).unwrap());
     host.back_up();
     host.assert_saved();
-    for name in ["table", "log"] {
-        let [old, new] = [name, &format!("new-{name}")].map(|name| unstamped(&host.entry(&host.path(name))));
+    for (name, old) in names.into_iter().zip(old) {
+        let new = unstamped(&host.entry(&host.path(&format!("new-{name}"))));
         assert!(old.kind != new.kind && are_joined(&old, &new), "{name}");
     }
+}
+
+#[test]
+fn a_file_is_read_once_for_all_its_names_unless_it_changes_in_between() {
+    let mut host = Host::new();
+    for (name, len) in [("small", 5000), ("large", 600 << 10), ("rewritten", 5000)] {
+        host.write(&format!("{name}0"), noise(1, len));
+        let link = |copy| fs::hard_link(host.path(&format!("{name}0")), host.path(&format!("{name}{copy}")));
+        (1..3).try_for_each(link).unwrap();
+    }
+    host.write("rewritten1-trigger", "");
+    // The names of one folder are examined in order, and then its large files are read.
+    let (path, mut opened) = (host.path("rewritten0"), 0);
+    host.on_open = Some(Box::new(move || {
+        opened += 1;
+        (opened == 2).then(|| fs::write(&path, noise(2, 5000)).unwrap());
+    }));
+    std::thread::sleep(Duration::from_millis(20));
+    let mut outcome = host.back_up();
+    // Two threads may come to a large file's names at once.
+    outcome.read.retain(|name| !name.starts_with("large"));
+    assert_eq!(outcome.read, ["rewritten0", "rewritten1-trigger", "rewritten2", "small0"]);
+    assert_eq!(outcome.totals, (10, 3 * (10_000 + (600 << 10))));
+    let contents = ["rewritten1", "rewritten2"].map(|name| host.content(&host.entry(&host.path(name))));
+    assert_eq!(contents, [noise(1, 5000), noise(2, 5000)]);
+    host.back_up();
+    host.assert_saved();
 }

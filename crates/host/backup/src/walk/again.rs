@@ -47,7 +47,7 @@ impl<'a> Worker<'_, 'a> {
             let sight = (!self.moves.is_flawed(folder, name)).then(|| self.see(site, name, hint));
             return match sight {
                 Some(Sight::Seen(seen)) => self.judge_arrival(site, name, seen),
-                Some(Sight::MountPoint(entry)) => Verdict::Settled(Some(entry)),
+                Some(Sight::MountPoint) => Verdict::Settled(Some(self.mount_point(site, name))),
                 Some(Sight::Gone) => {
                     self.moves.note_escape(folder, name, hint.inode);
                     Verdict::Settled(None)
@@ -72,7 +72,7 @@ impl<'a> Worker<'_, 'a> {
                 return Verdict::Settled(self.judge_departure(folder, old, old_inode));
             }
             Sight::Gone => return self.keep_for_now(site, old),
-            Sight::LeftOut | Sight::Own | Sight::MountPoint(_) => return Verdict::Settled(Some(old)),
+            Sight::LeftOut | Sight::Own | Sight::MountPoint => return Verdict::Settled(Some(old)),
         };
         match self.is_the_same(&old, old_inode, &seen.status) {
             true if way.is_some_and(|must| must || self.moves.has_changed(&seen.status)) => {

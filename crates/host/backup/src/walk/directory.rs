@@ -1,16 +1,9 @@
 //! Jobs that list a directory, and compare its names with the parent snapshot or with the last look.
 
-use std::{
-    io,
-    os::{fd::AsFd, unix::ffi::OsStringExt},
-    sync::Arc,
-};
+use std::{io, os::fd::AsFd, sync::Arc};
 
 use cairn_format::{chunk::ChunkRef, tree::Entry};
-use rustix::{
-    fs::{FileType, OFlags},
-    io::Errno,
-};
+use rustix::{fs::FileType, io::Errno};
 
 use super::{
     again::Verdict,
@@ -23,15 +16,12 @@ use super::{
     names::Page,
     old::OldListing,
     scope::Standing,
-    sight::{Seen, Sight, Site},
+    scout::Territory,
+    sight::{self, Seen, Sight, Site},
     worker::Worker,
 };
 use crate::{access, folder::Folder, report::LeftOut};
-use cairn_source::{
-    filter::CACHE_TAG_NAME,
-    inspect::{self, Status},
-    patterns::Progress,
-};
+use cairn_source::{filter::CACHE_TAG_NAME, inspect::Status, patterns::Progress, spindle::Spindle};
 
 /// The rough cost of a name with a warm page cache, by which the pool grows.
 const NAME_NANOSECONDS: u64 = 1200;
@@ -62,9 +52,6 @@ impl<'a> Worker<'_, 'a> {
         has_old: bool,
     ) -> io::Result<Opened> {
         let Seen { standing, status: before } = *seen;
-        // A directory on the way to a path need only be searchable.
-        let access = if standing.is_wanted { OFlags::RDONLY } else { OFlags::PATH };
-        let flags = if standing.follows_symlink { access } else { access | OFlags::NOFOLLOW };
         let was_saved = has_old && self.moves.look != Look::First;
         let must_list = !was_saved || self.moves.has_changed(&before);
         let ctime = before.stamp.ctime;
@@ -72,7 +59,7 @@ impl<'a> Worker<'_, 'a> {
         let changes_show = must_list
             && standing.is_wanted
             && (self.stages.trust.clock.has_left(ctime) || Moment::now().is_far_before(ctime));
-        let (folder, (names, is_listed)) = Folder::open(above, name, flags, |directory| {
+        let (folder, (names, is_listed)) = Folder::open(above, name, standing.folder_flags(), |directory| {
             Ok(match must_list.then(|| self.scope.chosen_names(directory, standing)) {
                 Some(None) => {
                     self.read_ahead.before_listing(directory, before.device);
@@ -105,7 +92,7 @@ impl<'a> Worker<'_, 'a> {
     }
 
     pub fn enter(&mut self, slot: Slot<'a>, found: Found<'a>, progress: Progress) {
-        let old_top = self.old_listing(&found);
+        let old_top = self.forerunners().old_listing(&found);
         let Found { folder: above, name, status, old, standing, .. } = found;
         let opened =
             match self.open_folder(Some(&above), &name, &Seen { standing, status }, old_top.is_some()) {
@@ -125,13 +112,7 @@ impl<'a> Worker<'_, 'a> {
         let is_unchanged = |old: &Entry| self.stages.trust.is_unchanged(&folder.ground(), &status, old);
         let (xattrs, stamped) = match old.filter(is_unchanged) {
             Some(old) => (old.xattrs, true),
-            None => self.read_xattrs(&above, &name, &status, standing.is_wanted, || {
-                let full_path = || folder.path_of(b".").into_os_string().into_vec();
-                match standing.is_wanted {
-                    true => inspect::xattrs_of(folder.descriptor()?.as_fd()),
-                    false => inspect::xattrs_at(folder.descriptor()?.as_fd(), b".", full_path),
-                }
-            }),
+            None => self.read_xattrs(&above, &name, &status, standing.is_wanted, || folder.xattrs()),
         };
         folder
             .public
@@ -185,7 +166,16 @@ impl<'a> Worker<'_, 'a> {
         old: Option<ChunkRef>,
         target: Target<Box<Listing<'a>>>,
     ) {
+        if folder.chain().nth(1).is_none_or(|above| above.status.device != folder.status.device) {
+            let may_scout = self.moves.look == Look::First && !self.stages.only_counts();
+            let open = folder.descriptor().ok().filter(|_| may_scout);
+            let spindle = open.and_then(|open| Spindle::under(open.as_fd(), folder.status.device));
+            let territory =
+                |spindle| Territory::new(spindle, folder.clone(), standing, progress.clone(), old);
+            self.territory = spindle.map(territory).map(Arc::new);
+        }
         self.take_run(Box::new(Listing {
+            territory: self.territory.clone(),
             folder,
             standing,
             progress,
@@ -201,6 +191,8 @@ impl<'a> Worker<'_, 'a> {
     pub fn take_run(&mut self, mut listing: Box<Listing<'a>>) {
         let Listing { standing, is_listed, was_saved, .. } = *listing;
         let (folder, progress) = (listing.folder.clone(), listing.progress.clone());
+        self.territory.clone_from(&listing.territory);
+        self.note_waits(&folder);
         let descriptor = folder.descriptor().and_then(|open| listing.names.turn(open.as_fd()).map(|()| open));
         let descriptor = descriptor.map_err(|cause| self.lost_folder(&folder, cause.into())).ok();
         if descriptor.is_none() {
@@ -211,6 +203,7 @@ impl<'a> Worker<'_, 'a> {
         }
         let (names, mut run, has_more) = listing.deal(self.old_trees);
         self.hand.expect(names.len() as u64 * NAME_NANOSECONDS);
+        self.territory.as_ref().inspect(|territory| territory.note_walked(names.len()));
         if has_more && let Some(listing) = listing.assembly.clone().pace(listing.next_run, listing) {
             self.hand.push(Job::Run(listing));
         }
@@ -235,7 +228,6 @@ impl<'a> Worker<'_, 'a> {
         self.stages.parent.doubt_lost_files(names.iter_mut().filter_map(|name| name.old.as_mut()));
         let (mut jobs, mut unread_files, mut unread_bytes) = (Vec::new(), 0, 0);
         self.read_ahead.before_examining(site.folder.status.device, names.iter().map(|name| name.hint.inode));
-        let (trust, above) = (self.stages.trust, site.folder.ground());
         for Name { name, hint, old, similar } in names {
             let seen = match self.see(site, &name, hint) {
                 Sight::Seen(seen) => seen,
@@ -248,26 +240,20 @@ impl<'a> Worker<'_, 'a> {
                     self.note_left_out(site.folder, &name, old.as_ref().and_then(listing_of), LeftOut::Own);
                     continue;
                 }
-                Sight::MountPoint(entry) => {
+                Sight::MountPoint => {
                     self.note_left_out(
                         site.folder,
                         &name,
                         old.as_ref().and_then(listing_of),
                         LeftOut::Mounted,
                     );
-                    run.push(Some(entry));
+                    run.push(Some(self.mount_point(site, &name)));
                     continue;
                 }
             };
             let status = &seen.status;
-            let is_file = status.file_type == FileType::RegularFile || is_stream(&seen);
-            // A new file's volume must be recorded too.
-            let ground = (status.file_type != FileType::Directory && !is_stream(&seen))
-                .then(|| trust.file(&above, &name, site.directory, status));
-            let is_unchanged = old.as_ref().zip(ground).is_some_and(|(old, ground)| {
-                let access = || access::of_unchanged(site.folder, old, status, seen.standing.follows_symlink);
-                trust.is_unchanged(&ground, status, old) && !self.stages.cutter.must_cut_again(old, access())
-            });
+            let is_file = status.file_type == FileType::RegularFile || seen.is_stream();
+            let is_unchanged = sight::is_unchanged(self.stages, site, &name, &seen, old.as_ref());
             if is_unchanged || (is_file && self.stages.only_counts()) {
                 unread_files += u64::from(is_file);
                 unread_bytes += if is_file { status.size } else { 0 };
@@ -310,13 +296,26 @@ impl<'a> Worker<'_, 'a> {
         (old, similar): (Option<Entry>, Option<Box<Entry>>),
         run: &mut Run<'a>,
     ) -> Option<Job<'a>> {
-        let (is_stream, Seen { standing, status }) = (is_stream(&seen), seen);
+        let (is_stream, Seen { standing, status }) = (seen.is_stream(), seen);
         let found = Found { folder: site.folder.clone(), name, status, old, similar, standing };
+        if status.file_type == FileType::RegularFile {
+            self.note_waits(site.folder);
+            if let Some(entry) = self.read_before(&found) {
+                run.push(Some(entry));
+                return None;
+            }
+        }
         let entry = match status.file_type {
             FileType::Directory => {
                 let patterns = self.scope.filter.patterns.as_ref();
                 let progress = patterns.map(|patterns| patterns.enter(site.progress, &found.name));
-                return Some(Job::Directory(run.reserve(), Box::new(found), progress.unwrap_or_default()));
+                let territory = self.territory.clone();
+                return Some(Job::Directory(
+                    run.reserve(),
+                    Box::new(found),
+                    progress.unwrap_or_default(),
+                    territory,
+                ));
             }
             FileType::Fifo | FileType::Socket if is_stream => {
                 return Some(Job::Pipe(run.reserve(), Box::new(found)));
@@ -333,10 +332,3 @@ impl<'a> Worker<'_, 'a> {
 }
 
 type Run<'a> = OpenRun<Box<Listing<'a>>>;
-
-/// Whoever names a volume or a pipe means its content.
-fn is_stream(Seen { standing, status }: &Seen) -> bool {
-    standing.is_named()
-        && (matches!(status.file_type, FileType::BlockDevice | FileType::Fifo)
-            || inspect::inherited_socket(status).is_some())
-}

@@ -64,9 +64,19 @@ impl<'a> Worker<'_, 'a> {
         let (entry, flaw) = finished.map_err(|cause| self.flaw(folder, name, cause.into())).ok()?;
         if let Some(flaw) = flaw {
             self.stages.report.flaw(&folder.path_of(name), flaw);
+        } else if file.status().has_other_names && !found.standing.follows_symlink {
+            self.readings.keep(folder, file.status(), &entry);
         }
         self.stages.report.count(1, 0);
         self.note_saved(folder, file.status(), &entry);
+        Some(entry)
+    }
+
+    /// The entry of a file that this pass has read already. What a symlink leads to may have to be more private.
+    pub fn read_before(&self, Found { folder, name, status, standing, .. }: &Found) -> Option<Entry> {
+        let entry = (!standing.follows_symlink).then(|| self.readings.take(folder, name, status))??;
+        self.stages.report.count(1, entry.size());
+        self.note_saved(folder, status, &entry);
         Some(entry)
     }
 
@@ -75,7 +85,7 @@ impl<'a> Worker<'_, 'a> {
             return None;
         }
         let Found { folder, name, status, standing, .. } = found;
-        let file = OpenFile::open(self.stages.reader, wanted(found, self.old_extent(found)));
+        let file = OpenFile::open(self.stages.reader, wanted(found, self.forerunners().old_extent(found)));
         let file = file.map_err(|cause| self.unreadable(folder, name, *standing, status, cause)).ok()?;
         if file.status().stamp.inode != status.stamp.inode {
             self.moves.note_escape(folder, name, status.stamp.inode);
@@ -107,6 +117,10 @@ impl<'a> Worker<'_, 'a> {
     }
 
     pub fn open_big_file(&mut self, slot: Slot<'a>, found: Found<'a>) {
+        // Another of its names may have been read since the job was made.
+        if let Some(entry) = self.read_before(&found) {
+            return self.with_tools(|tools| slot.fill(Some(entry), tools));
+        }
         let Some(file) = self.open_file(&found) else {
             return self.with_tools(|tools| slot.fill(None, tools));
         };

@@ -18,15 +18,21 @@ use rustix::{
     io::Errno,
 };
 
-use super::{job::Found, looks::Look, worker::Worker};
-use crate::{folder::Folder, store::Namesake};
+use super::job::Found;
+use crate::{folder::Folder, stages::Stages, store::Namesake};
 use cairn_source::inspect::Status;
 
 pub fn listing_of(entry: &Entry) -> Option<ChunkRef> {
     if let Kind::Directory(listing) = entry.kind { Some(listing) } else { None }
 }
 
-impl Worker<'_, '_> {
+pub struct Forerunners<'a> {
+    pub stages: &'a Stages<'a>,
+    /// A later look compares with the look before it, in which names haven't moved far.
+    pub is_first_look: bool,
+}
+
+impl Forerunners<'_> {
     /// The parent's content that a file most likely resembles.
     pub fn old_extent(&self, found: &Found) -> Option<Extent> {
         let size = found.status.size;
@@ -54,7 +60,7 @@ impl Worker<'_, '_> {
             })
         });
         moved.or(by_name).or_else(|| {
-            let similar = found.similar.as_deref().filter(|_| self.moves.look == Look::First)?;
+            let similar = found.similar.as_deref().filter(|_| self.is_first_look)?;
             listing_of(similar).filter(|_| stays_in_mount(above, &similar.name))
         })
     }
@@ -63,7 +69,7 @@ impl Worker<'_, '_> {
     fn renamed(&self, Found { folder, name, status, old, .. }: &Found) -> Vec<Namesake> {
         let inode = status.stamp.inode;
         let has_stayed = old.as_ref().is_some_and(|old| old.stamp.is_none_or(|stamp| stamp.inode == inode));
-        if has_stayed || self.moves.look != Look::First {
+        if has_stayed || !self.is_first_look {
             return Vec::new();
         }
         let mut namesakes = self.stages.inventory.namesakes(inode);

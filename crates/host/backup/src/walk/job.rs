@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use cairn_format::tree::Entry;
 use parking_lot::Mutex;
 
-use super::{assembly, listing::Listing, scope::Standing};
+use super::{assembly, listing::Listing, scope::Standing, scout::Territory};
 use crate::{
     folder::Folder,
     read::{OpenFile, Part},
@@ -21,7 +21,7 @@ pub enum Job<'a> {
     Root,
     /// Takes the next run of a directory's names.
     Run(Box<Listing<'a>>),
-    Directory(Slot<'a>, Box<Found<'a>>, Progress),
+    Directory(Slot<'a>, Box<Found<'a>>, Progress, Option<Arc<Territory<'a>>>),
     BigFile(Slot<'a>, Box<Found<'a>>),
     Pipe(Slot<'a>, Box<Found<'a>>),
     /// Reads the section at this offset.

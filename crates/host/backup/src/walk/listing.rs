@@ -9,6 +9,7 @@ use super::{
     names::{Hint, Page},
     old::{OldListing, OldTrees},
     scope::Standing,
+    scout::Territory,
 };
 use crate::folder::Folder;
 use cairn_source::patterns::Progress;
@@ -21,6 +22,7 @@ pub struct Listing<'a> {
     pub folder: Arc<Folder>,
     pub standing: Standing<'a>,
     pub progress: Progress,
+    pub territory: Option<Arc<Territory<'a>>>,
     pub names: Page,
     /// If not, `names` is empty, or holds only those on the way to the paths asked for.
     pub is_listed: bool,

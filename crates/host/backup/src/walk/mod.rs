@@ -1,6 +1,8 @@
 //! The Scan and Build stages, which are one walk: a [`pool`] of threads runs jobs that list a [`directory`] or read its [`files`],
 //! and their results meet in the [`assembly`] of each directory.
 //!
+//! On a cold spinning disk a [`scout`] goes ahead of it.
+//!
 //! If folders changed meanwhile, more [`looks`] follow. Each goes over the tree that the last one built, and
 //! judges the changed folders' names [`again`], with what the pass remembers of [`moves`].
 
@@ -19,9 +21,11 @@ mod neighbours;
 mod old;
 mod pool;
 mod read_ahead;
+mod readings;
 #[cfg(test)]
 mod schedules;
 mod scope;
+mod scout;
 mod sight;
 mod stream;
 mod threads;
@@ -43,8 +47,10 @@ use self::{
     looks::{Look, Next, Schedule},
     moves::Moves,
     old::OldTrees,
-    pool::Pool,
+    pool::{Limits, Pool},
     read_ahead::ReadAhead,
+    readings::Readings,
+    scout::Scout,
     worker::Worker,
 };
 pub use self::{scope::Scope, stream::save_stream};
@@ -54,19 +60,26 @@ use crate::{
     stages::Stages,
 };
 
+/// Each walking thread holds about 2 MB of buffers.
+const MOST_THREADS: usize = 16;
+/// As many requests as a SATA disk sorts. The scout's threads hold no buffers while they wait.
+const DISK_QUEUE: usize = 32;
+
 /// Returns the listing of `/`. Every chunk that it needs has been given to the pass's destination, and
 /// `survey` has its totals.
 pub fn walk<'a>(
     stages: &'a Stages<'a>,
     scope: &'a Scope<'a>,
-    most_threads: u32,
+    cores: usize,
     survey: &mut Survey,
 ) -> Result<ChunkRef> {
+    let moves = Moves::new();
     let mut walk = Walk {
         stages,
         scope,
-        most_threads,
-        moves: Moves::new(),
+        cores,
+        readings: Readings::new(moves.pass_start, stages.parent.cache),
+        moves,
         read_ahead: ReadAhead::default(),
         old_trees: OldTrees::new(stages),
     };
@@ -99,20 +112,37 @@ pub fn walk<'a>(
 struct Walk<'a> {
     stages: &'a Stages<'a>,
     scope: &'a Scope<'a>,
-    most_threads: u32,
+    cores: usize,
     moves: Moves,
+    readings: Readings,
     read_ahead: ReadAhead,
     old_trees: OldTrees<'a>,
 }
 
 impl Walk<'_> {
     fn look(&self, old: Option<ChunkRef>) -> Result<ChunkRef> {
-        let Self { stages, scope, moves, read_ahead, old_trees, .. } = self;
+        let Self { stages, scope, moves, read_ahead, old_trees, readings, cores } = self;
         let (root, fallen_mounts) = (Arc::new(OnceLock::new()), scope.mounts.fallen());
-        Pool::run(Job::Root, self.most_threads, |hand| {
-            let (outbox, buffer) = (stages.outboxes.open(), Vec::new());
-            let mut worker =
-                Worker { stages, scope, moves, read_ahead, old_trees, hand: &hand, outbox, buffer };
+        // A single core may stand for a tight limit on memory or on tasks.
+        let (busy_threads, waiting_threads) =
+            ((*cores).clamp(2, MOST_THREADS), if *cores == 1 { 4 } else { DISK_QUEUE });
+        let limits = Limits { busy: busy_threads as u32, waiting: waiting_threads.min(MOST_THREADS) as u32 };
+        let scout = Scout { stages, scope, old_trees, read_ahead, readings, busy_threads, waiting_threads };
+        Pool::run(Job::Root, limits, |hand| {
+            let mut worker = Worker {
+                stages,
+                scope,
+                moves,
+                read_ahead,
+                old_trees,
+                readings,
+                scout,
+                territory: None,
+                sectors_read: cairn_sys::sectors_read_by_thread(),
+                hand: &hand,
+                outbox: stages.outboxes.open(),
+                buffer: Vec::new(),
+            };
             while let Some(job) = hand.pop() {
                 if scope.mounts.fallen() != fallen_mounts {
                     stages.report.fail(error!(Stale, "a file system has stopped answering"));
@@ -123,7 +153,10 @@ impl Walk<'_> {
                         entered.context(|| "can't read /").unwrap_or_else(|error| stages.report.fail(error));
                     }
                     Job::Run(listing) => worker.take_run(listing),
-                    Job::Directory(slot, found, progress) => worker.enter(slot, *found, progress),
+                    Job::Directory(slot, found, progress, territory) => {
+                        worker.territory = territory;
+                        worker.enter(slot, *found, progress);
+                    }
                     Job::BigFile(slot, found) => worker.open_big_file(slot, *found),
                     Job::Pipe(slot, found) => worker.read_pipe(slot, *found),
                     Job::Section(file, offset) => worker.read_section(file, offset),

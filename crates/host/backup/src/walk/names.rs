@@ -36,6 +36,7 @@ pub struct Page {
     spans: Vec<(u32, u32)>,
     /// The first name that didn't fit.
     next: Option<Vec<u8>>,
+    most_bytes: usize,
 }
 
 impl Page {
@@ -47,7 +48,11 @@ impl Page {
 
     /// `directory` must be freshly opened.
     pub fn first(directory: BorrowedFd) -> Result<Self> {
-        Self::read(directory, &[], PAGE_BYTES)
+        Self::first_of(directory, PAGE_BYTES)
+    }
+
+    pub fn first_of(directory: BorrowedFd, page_bytes: usize) -> Result<Self> {
+        Self::read(directory, &[], page_bytes)
     }
 
     pub fn len(&self) -> usize {
@@ -61,9 +66,9 @@ impl Page {
     /// Reads the next page, if all of this one was taken.
     pub fn turn(&mut self, directory: BorrowedFd) -> Result<()> {
         if let Some(from) = self.next.take_if(|_| self.spans.is_empty()) {
-            *self = Self::default();
+            let page_bytes = std::mem::take(self).most_bytes;
             rustix::fs::seek(directory, SeekFrom::Start(0))?;
-            *self = Self::read(directory, &from, PAGE_BYTES)?;
+            *self = Self::read(directory, &from, page_bytes)?;
         }
         Ok(())
     }
@@ -78,15 +83,23 @@ impl Page {
         self.spans.last().map(|&span| name(&self.bytes, span))
     }
 
-    pub fn pop(&mut self) -> Option<(Vec<u8>, Hint)> {
-        let (start, len) = self.spans.pop()?;
-        let [inode @ .., kind] = *self.bytes[(start + len) as usize..].first_chunk::<HINT_BYTES>()?;
+    /// Any of the names that are left. `number` is below [`Self::len`].
+    pub fn get(&self, number: usize) -> (&[u8], Hint) {
+        let (start, len) = self.spans[number];
+        let hint = self.bytes[(start + len) as usize..].first_chunk::<HINT_BYTES>();
+        let [inode @ .., kind] = *hint.expect("a hint follows each name");
         let file_type = FileType::from_raw_mode(u32::from(kind) << 12);
-        Some((name(&self.bytes, (start, len)).to_vec(), Hint { inode: u64::from_le_bytes(inode), file_type }))
+        (name(&self.bytes, (start, len)), Hint { inode: u64::from_le_bytes(inode), file_type })
+    }
+
+    pub fn pop(&mut self) -> Option<(Vec<u8>, Hint)> {
+        let (name, hint) = self.get(self.len().checked_sub(1)?);
+        let name = name.to_vec();
+        self.spans.pop().map(|_| (name, hint))
     }
 
     fn read(directory: BorrowedFd, from: &[u8], page_bytes: usize) -> Result<Self> {
-        let mut page = Self::default();
+        let mut page = Self { most_bytes: page_bytes, ..Self::default() };
         let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
         let mut reader = RawDir::new(directory, &mut buffer);
         while let Some(entry) = reader.next() {

@@ -3,7 +3,7 @@
 //! Most nightly backups take a few milliseconds, and hundreds may share a machine, so they stay on one thread.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -13,11 +13,21 @@ use super::threads::{self, Condvar, Mutex, Scope};
 const WORK_PER_THREAD: Duration = Duration::from_millis(2);
 /// Estimates assume a warm page cache. A slow source shows only on the clock.
 const WAIT_PER_THREAD: Duration = Duration::from_millis(200);
+/// Threads that only wait need no core. Each is started after this many waits for a disk or a server.
+const WAITS_PER_THREAD: u32 = 4;
+
+/// How many threads may compute, and how many there may be if they wait for the source.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub busy: u32,
+    pub waiting: u32,
+}
 
 pub struct Pool<J> {
     state: Mutex<State<J>>,
     wake: Condvar,
-    most_threads: u32,
+    limits: Limits,
+    waits: AtomicU32,
     started: Instant,
     work_nanoseconds: AtomicU64,
 }
@@ -37,11 +47,12 @@ pub struct Hand<'a, J> {
 
 impl<J: Send> Pool<J> {
     /// Runs `worker` on this thread and on any that are started, and returns when all have.
-    pub fn run(first: J, most_threads: u32, worker: impl Fn(Hand<J>) + Sync) {
+    pub fn run(first: J, limits: Limits, worker: impl Fn(Hand<J>) + Sync) {
         let pool = Self {
             state: Mutex::new(State { jobs: vec![first], threads: 1, idle: 0 }),
             wake: Condvar::new(),
-            most_threads,
+            limits,
+            waits: AtomicU32::new(0),
             started: Instant::now(),
             work_nanoseconds: AtomicU64::new(0),
         };
@@ -58,7 +69,23 @@ impl<J: Send> Pool<J> {
     }
 }
 
+impl<J> Pool<J> {
+    fn wants_more_than(&self, threads: u32) -> bool {
+        let is_busy = || {
+            Duration::from_nanos(self.work_nanoseconds.load(Relaxed)) >= WORK_PER_THREAD * threads
+                || self.started.elapsed() >= WAIT_PER_THREAD * threads
+        };
+        threads < self.limits.busy && is_busy()
+            || threads < self.limits.waiting && self.waits.load(Relaxed) / WAITS_PER_THREAD >= threads
+    }
+}
+
 impl<J> Hand<'_, J> {
+    /// Notes that this thread has waited for a source that could serve more threads at once.
+    pub fn note_wait(&self) {
+        self.pool.waits.fetch_add(1, Relaxed);
+    }
+
     /// Notes about how long the work that this thread is starting will take.
     pub fn expect(&self, nanoseconds: u64) {
         self.pool.work_nanoseconds.fetch_add(nanoseconds, Relaxed);
@@ -71,10 +98,7 @@ impl<J> Hand<'_, J> {
         if state.idle > 0 {
             drop(state);
             pool.wake.notify_one();
-        } else if state.threads < pool.most_threads
-            && (Duration::from_nanos(pool.work_nanoseconds.load(Relaxed)) >= WORK_PER_THREAD * state.threads
-                || pool.started.elapsed() >= WAIT_PER_THREAD * state.threads)
-        {
+        } else if pool.wants_more_than(state.threads) {
             state.threads += 1;
             drop(state);
             (self.start_thread)();

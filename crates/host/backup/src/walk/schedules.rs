@@ -21,7 +21,7 @@ use cairn_format::{
 
 use self::{
     assembly::{Assembly, Slot, Target, Tools},
-    pool::{Hand, Pool},
+    pool::{Hand, Limits, Pool},
 };
 
 mod threads {
@@ -123,9 +123,10 @@ fn take_run(mut listing: Listing, hand: &Hand<Job>, tools: &mut Tools<Listing>) 
 fn walk() {
     let (root, stored) = (Arc::new(OnceLock::new()), parking_lot::Mutex::new(HashSet::new()));
     let listing = |depth, target| Listing { depth, next_run: 0, assembly: Assembly::new(target) };
-    Pool::run(Job::Run(listing(0, Target::Root(root.clone()))), 3, |hand| {
+    Pool::run(Job::Run(listing(0, Target::Root(root.clone()))), Limits { busy: 3, waiting: 3 }, |hand| {
         // With this much work in sight, starting a thread never depends on the clock.
         hand.expect(1 << 40);
+        hand.note_wait();
         let mut store = |nodes: Vec<Chunk>| stored.lock().extend(nodes.iter().map(Chunk::id));
         let tools =
             &mut Tools { keys: &KEYS, store: &mut store, resume: &|listing| hand.push(Job::Run(listing)) };

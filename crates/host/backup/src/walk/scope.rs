@@ -2,6 +2,8 @@
 
 use std::os::fd::BorrowedFd;
 
+use rustix::fs::OFlags;
+
 use super::names::Page;
 use cairn_source::{
     filter::{self, CACHE_TAG_NAME, Filter},
@@ -36,6 +38,12 @@ impl<'a> Standing<'a> {
         let selection = self.selection.and_then(|selection| selection.children.get(name));
         let is_wanted = self.is_wanted || selection.is_none_or(|selection| selection.named);
         Self { selection, is_wanted, follows_symlink: selection.is_some() && !self.is_wanted }
+    }
+
+    pub fn folder_flags(self) -> OFlags {
+        // A directory on the way to a path need only be searchable.
+        let access = if self.is_wanted { OFlags::RDONLY } else { OFlags::PATH };
+        if self.follows_symlink { access } else { access | OFlags::NOFOLLOW }
     }
 
     /// What is left of a name that a filter rejects: only the way to named paths.

@@ -10,9 +10,17 @@ use std::{
 use cairn_format::tree::{DirectoryBuilder, Entry, Kind, Time};
 use rustix::fs::FileType;
 
-use super::{names::Hint, scope::Standing, worker::Worker};
-use crate::folder::Folder;
-use cairn_source::{filter::is_cairns_own, inspect::Status, patterns::Progress};
+use super::{
+    names::Hint,
+    scope::{Scope, Standing},
+    worker::Worker,
+};
+use crate::{access, folder::Folder, stages::Stages};
+use cairn_source::{
+    filter::is_cairns_own,
+    inspect::{self, Status},
+    patterns::Progress,
+};
 
 const BTRFS_MAGIC: u32 = 0x9123_683e;
 /// The inode of a subvolume's root, and that of the empty folder which stands for one in a snapshot.
@@ -36,8 +44,8 @@ pub enum Sight<'a> {
     /// It is a cache of Cairn's, or holds a node's shards.
     Own,
     Gone,
-    /// The empty folder that stands for a mount which isn't entered.
-    MountPoint(Entry),
+    /// A mount that isn't entered.
+    MountPoint,
 }
 
 pub struct Seen<'a> {
@@ -45,26 +53,30 @@ pub struct Seen<'a> {
     pub status: Status,
 }
 
-impl<'a> Worker<'_, 'a> {
-    pub fn see(&mut self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
-        let standing = site.standing.child(name);
-        self.try_to_see(site, name, hint, standing).unwrap_or_else(|cause| {
-            if self.report_unless_gone(site.folder, name, standing, cause) {
-                Sight::LeftOut
-            } else {
-                Sight::Gone
-            }
-        })
+impl Seen<'_> {
+    /// Whoever names a volume or a pipe means its content.
+    pub fn is_stream(&self) -> bool {
+        self.standing.is_named()
+            && (matches!(self.status.file_type, FileType::BlockDevice | FileType::Fifo)
+                || inspect::inherited_socket(&self.status).is_some())
     }
+}
 
-    fn try_to_see(
-        &mut self,
-        site: &Site<'_, 'a>,
-        name: &[u8],
-        hint: Hint,
-        mut standing: Standing<'a>,
-    ) -> io::Result<Sight<'a>> {
-        let (filter, mounts) = (self.scope.filter, self.scope.mounts);
+/// Whether `old`, the parent's entry for this name, still has its content and xattrs. A folder's never does.
+pub fn is_unchanged(stages: &Stages, site: &Site, name: &[u8], seen: &Seen, old: Option<&Entry>) -> bool {
+    let Seen { status, standing } = seen;
+    // A new file's volume must be recorded too.
+    let ground = (status.file_type != FileType::Directory && !seen.is_stream())
+        .then(|| stages.trust.file(&site.folder.ground(), name, site.directory, status));
+    old.zip(ground).is_some_and(|(old, ground)| {
+        let access = || access::of_unchanged(site.folder, old, status, standing.follows_symlink);
+        stages.trust.is_unchanged(&ground, status, old) && !stages.cutter.must_cut_again(old, access())
+    })
+}
+
+impl<'a> Scope<'a> {
+    pub(super) fn see(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> io::Result<Sight<'a>> {
+        let (filter, mounts, mut standing) = (self.filter, self.mounts, site.standing.child(name));
         let rules =
             filter.patterns.as_ref().map(|patterns| patterns.rules(site.progress, name)).unwrap_or_default();
         let is_optional = standing.selection.is_none();
@@ -80,12 +92,11 @@ impl<'a> Worker<'_, 'a> {
         }
         let is_kept_out = mount.as_ref().is_some_and(|mount| mount.is_left_out);
         if is_optional && is_kept_out {
-            let entry = (is_folder == Some(true)).then(|| self.mount_point(site, name));
-            return Ok(entry.map_or(Sight::LeftOut, Sight::MountPoint));
+            return Ok(if is_folder == Some(true) { Sight::MountPoint } else { Sight::LeftOut });
         }
         if let Some(mount) = mount.as_ref().filter(|mount| mount.has_server) {
             if is_optional && filter.one_file_system && is_folder == Some(true) {
-                return Ok(Sight::MountPoint(self.mount_point(site, name)));
+                return Ok(Sight::MountPoint);
             }
             mounts.ensure_answers(site.directory, name, &mount.path)?;
         } else if standing.follows_symlink
@@ -99,7 +110,7 @@ impl<'a> Worker<'_, 'a> {
             status => status?,
         };
         let is_folder = status.file_type == FileType::Directory;
-        let is_own = self.scope.own_cache == Some(status.identity())
+        let is_own = self.own_cache == Some(status.identity())
             || is_cairns_own(site.directory, name, status.file_type);
         if rules.exclude(is_folder) || is_own || is_kept_out {
             if is_optional {
@@ -115,18 +126,34 @@ impl<'a> Worker<'_, 'a> {
         {
             standing = standing.excluded();
         }
-        // An overlay may list other inodes than its files have, so the folder must have changed too.
-        if hint.inode != 0
-            && hint.inode != status.stamp.inode
-            && self.moves.may_have_moved(status.stamp.ctime)
-            && Status::of(site.directory)?.stamp != site.folder.status.stamp
-        {
-            self.moves.note_disturbed(site.folder);
-        }
         Ok(Sight::Seen(Seen { standing, status }))
     }
+}
 
-    fn mount_point(&mut self, site: &Site, name: &[u8]) -> Entry {
+impl<'a> Worker<'_, 'a> {
+    pub fn see(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
+        let sight = self.scope.see(site, name, hint).and_then(|sight| {
+            // An overlay may list other inodes than its files have, so the folder must have changed too.
+            if let Sight::Seen(Seen { status, .. }) = &sight
+                && hint.inode != 0
+                && hint.inode != status.stamp.inode
+                && self.moves.may_have_moved(status.stamp.ctime)
+                && Status::of(site.directory)?.stamp != site.folder.status.stamp
+            {
+                self.moves.note_disturbed(site.folder);
+            }
+            Ok(sight)
+        });
+        sight.unwrap_or_else(|cause| {
+            match self.report_unless_gone(site.folder, name, site.standing.child(name), cause) {
+                true => Sight::LeftOut,
+                false => Sight::Gone,
+            }
+        })
+    }
+
+    /// The empty folder that stands for a mount which isn't entered.
+    pub fn mount_point(&mut self, site: &Site, name: &[u8]) -> Entry {
         let mut nodes = Vec::new();
         let kind = Kind::Directory(DirectoryBuilder::default().finish(&self.stages.keys, &mut nodes));
         self.with_tools(|tools| (tools.store)(nodes));

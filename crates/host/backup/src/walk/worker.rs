@@ -1,12 +1,13 @@
 //! What each thread of the walk holds, and how it reports trouble.
 
-use std::io;
+use std::{io, mem, sync::Arc};
 
 use cairn_format::{chunk::Chunk, tree::Xattr};
 use rustix::io::Errno;
 
 use super::{
     assembly::Tools,
+    forerunner::Forerunners,
     job::Job,
     listing::Listing,
     looks::Look,
@@ -14,7 +15,9 @@ use super::{
     old::OldTrees,
     pool::Hand,
     read_ahead::ReadAhead,
+    readings::Readings,
     scope::{Scope, Standing},
+    scout::{Scout, Territory},
 };
 use crate::{folder::Folder, report::Flaw, stages::Stages, store::Outbox};
 use cairn_source::inspect::Status;
@@ -25,6 +28,12 @@ pub struct Worker<'w, 'a> {
     pub moves: &'w Moves,
     pub read_ahead: &'w ReadAhead,
     pub old_trees: &'w OldTrees<'a>,
+    pub readings: &'w Readings,
+    pub scout: Scout<'w, 'a>,
+    /// That of the folder in hand, if it lies on a spinning disk.
+    pub territory: Option<Arc<Territory<'a>>>,
+    /// What this thread had read from disks when it last looked.
+    pub sectors_read: i64,
     pub hand: &'w Hand<'w, Job<'a>>,
     pub outbox: Outbox<'a>,
     pub buffer: Vec<u8>,
@@ -38,6 +47,24 @@ impl<'a> Worker<'_, 'a> {
             self.outbox.push_nodes(nodes, |_| false);
         };
         act(&mut Tools { keys: &self.stages.keys, store: &mut store, resume: &resume });
+    }
+
+    pub fn forerunners(&self) -> Forerunners<'a> {
+        Forerunners { stages: self.stages, is_first_look: self.moves.look == Look::First }
+    }
+
+    /// Call between the steps in a folder. If they wait for a spinning disk, the scout takes over. Any other source can
+    /// serve more threads at once.
+    pub fn note_waits(&mut self, folder: &Folder) {
+        let before = mem::replace(&mut self.sectors_read, cairn_sys::sectors_read_by_thread());
+        let has_waited = self.sectors_read != before;
+        match &self.territory {
+            Some(territory) if territory.give_way(self.scout, has_waited) => {
+                self.sectors_read = cairn_sys::sectors_read_by_thread();
+            }
+            None if has_waited || folder.ground().has_foreign_clock() => self.hand.note_wait(),
+            _ => {}
+        }
     }
 
     /// Reports each name once, however many looks meet it.

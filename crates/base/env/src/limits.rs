@@ -21,8 +21,7 @@ impl Limits {
     /// Any number of spare threads from `enough_threads` on is the same to the caller.
     pub fn read(enough_threads: u64) -> Self {
         let limit = |resource| getrlimit(resource).current.unwrap_or(u64::MAX);
-        let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-        let of_groups = Self::of_groups(Path::new("/sys/fs/cgroup"), &groups);
+        let of_groups = Self::of_own_groups();
         Self {
             spare_threads: of_groups
                 .spare_threads
@@ -30,6 +29,11 @@ impl Limits {
             memory_bytes: of_groups.memory_bytes.min(limit(Resource::Data)),
             address_bytes: limit(Resource::As),
         }
+    }
+
+    fn of_own_groups() -> Self {
+        let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+        Self::of_groups(Path::new("/sys/fs/cgroup"), &groups)
     }
 
     /// The tightest limits of the control groups that `groups` lists, of either version, and of those above them.
@@ -55,6 +59,16 @@ impl Limits {
         }
         limits
     }
+}
+
+/// How much the kernel could cache for this process without swapping. A group's limit covers its caches too.
+pub fn spare_memory_bytes() -> u64 {
+    const UNKNOWN_KIBIBYTES: u64 = 1 << 20;
+    let about = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let line = about.lines().find_map(|line| line.strip_prefix("MemAvailable:"));
+    let kibibytes =
+        line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(UNKNOWN_KIBIBYTES);
+    kibibytes.saturating_mul(1024).min(Limits::of_own_groups().memory_bytes / 2)
 }
 
 /// `None` also for `max`.

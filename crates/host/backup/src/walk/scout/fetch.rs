@@ -1,0 +1,184 @@
+//! Reads a batch of changed small files in the order of their addresses.
+
+use std::{collections::VecDeque, os::fd::AsFd, sync::Arc};
+
+use cairn_format::{chunk::ChunkRef, tree::Extent};
+use parking_lot::Mutex;
+use rustix::{
+    fs::FileType,
+    process::{Resource, getrlimit},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Scout, together};
+use crate::{
+    folder::Folder,
+    read::{OpenFile, Wanted},
+    store::{Spool, cache::FileCache},
+    walk::{job::Found, readings::Subject, sight::Site},
+};
+use cairn_source::{device, inspect, page_cache::Medium, prefetch::Prefetch};
+
+/// A larger file takes longer to read than to reach, and waits for its own turn at the head.
+const LARGEST_FILE_BYTES: u64 = 2 << 20;
+/// What a batch may keep in memory: 16 MB for its files, and 24 MB for their folders.
+const MOST_FILES: usize = if cfg!(test) { 300 } else { 1_000_000 };
+const MOST_FOLDERS: usize = 60_000;
+/// How far the requests run ahead of the cutting. The kernel queues 64, and the disk picks the nearest of 32.
+const FILES_AHEAD: u64 = 128;
+const BYTES_AHEAD: u64 = 16 << 20;
+/// A thread's buffers are repaid by about this many files.
+const FILES_PER_THREAD: usize = 100;
+
+/// The files of a batch.
+pub struct Changes {
+    /// Each one's address, its folder's number and where the rest of it is spooled.
+    files: Vec<(u64, u32, u32)>,
+    folders: Vec<Arc<Folder>>,
+    spool: Spool,
+    /// How many more readings could be kept.
+    room: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Change {
+    name: Vec<u8>,
+    subject: Subject,
+    old: Option<(u64, Option<ChunkRef>)>,
+}
+
+impl Changes {
+    pub fn new(cache: Option<&FileCache>, room: usize) -> Self {
+        Self { files: Vec::new(), folders: Vec::new(), spool: Spool::new(cache.map(FileCache::folder)), room }
+    }
+
+    pub fn len(&self) -> usize {
+        self.files.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.room == 0 || self.files.len() >= MOST_FILES || self.folders.len() >= MOST_FOLDERS
+    }
+
+    fn push(&mut self, address: u64, folder: &Arc<Folder>, change: &Change) {
+        let Some(offset) = (self.room > 0).then(|| self.spool.push(change)).flatten() else {
+            self.room = 0;
+            return;
+        };
+        // Each of the scout's threads is at one folder, so it is among the last few if it is there at all.
+        let known = self.folders.iter().enumerate().rev().take(64).find(|(_, it)| Arc::ptr_eq(it, folder));
+        let number = known.map_or(self.folders.len(), |(number, _)| number);
+        self.folders.extend((number == self.folders.len()).then(|| folder.clone()));
+        self.files.push((address, number as u32, offset));
+        self.room -= 1;
+    }
+}
+
+/// A file whose blocks the disk has been asked for.
+struct Requested<'a> {
+    folder: Arc<Folder>,
+    file: OpenFile<'a>,
+    _pages: Option<Prefetch>,
+}
+
+struct Queue<'a> {
+    /// Sorted, the lowest address last.
+    changes: Changes,
+    requested: VecDeque<Requested<'a>>,
+    requested_bytes: u64,
+    most_files: usize,
+    /// The last address, and what was requested there. The names of one file come one after the other.
+    last: (u64, Vec<Subject>),
+}
+
+impl<'a> Scout<'_, 'a> {
+    fn largest_bytes(&self) -> u64 {
+        LARGEST_FILE_BYTES.min(self.stages.cutter.chunker.section_bytes())
+    }
+
+    /// A file that is cached is left to the walk, and so is anything that isn't a small file.
+    pub(super) fn note_change(&self, site: &Site, found: &Found, changes: &Mutex<Changes>) {
+        let Found { folder, name, status, standing, .. } = found;
+        if status.file_type != FileType::RegularFile
+            || !(1..=self.largest_bytes()).contains(&status.size)
+            || standing.follows_symlink
+        {
+            return;
+        }
+        let subject = Subject::of(folder, name, status);
+        if status.has_other_names && self.readings.has(subject) {
+            return;
+        }
+        let Ok(file) = inspect::open_file(site.directory, name, false) else { return };
+        let Ok(file) = Medium::new(file.into(), status) else { return };
+        let first = device::extents::<1>(file.as_fd(), status.size, 0).map(|mut extents| extents.next());
+        if matches!(first, Ok(None)) || file.missing(&(0..status.size)).is_empty() {
+            return;
+        }
+        let address = first.ok().flatten().map_or(status.stamp.inode, |extent| extent.start);
+        let old = self.forerunners().old_extent(found).map(|old| (old.len, old.chunk));
+        changes.lock().push(address, folder, &Change { name: name.clone(), subject, old });
+    }
+
+    pub(super) fn fetch(&self, mut changes: Changes) {
+        changes.files.sort_unstable_by(|a, b| b.cmp(a));
+        let threads = self.busy_threads.min(changes.len().div_ceil(FILES_PER_THREAD));
+        // Each takes two descriptors.
+        let most_files =
+            FILES_AHEAD.min(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8).max(1) as usize;
+        let (requested, requested_bytes, last) = Default::default();
+        let queue = Mutex::new(Queue { changes, requested, requested_bytes, most_files, last });
+        together(threads, || {
+            let (mut outbox, mut buffer) = (self.stages.outboxes.open(), Vec::new());
+            while let Some(Requested { folder, file, _pages }) = self.next_file(&queue) {
+                let part = file.read(&mut outbox, &mut buffer, 0..file.size());
+                if let Ok((entry, None)) = part.and_then(|part| file.finish(&mut outbox, &[part]))
+                    && !self.readings.keep(&folder, file.status(), &entry)
+                {
+                    queue.lock().changes.files.clear();
+                }
+            }
+        });
+    }
+
+    fn next_file(&self, queue: &Mutex<Queue<'a>>) -> Option<Requested<'a>> {
+        let queue = &mut *queue.lock();
+        while queue.requested.len() < queue.most_files
+            && queue.requested_bytes < BYTES_AHEAD
+            && !self.stages.report.is_stopped()
+            && let Some(next) = queue.changes.files.pop()
+        {
+            let requested = self.request(queue, next);
+            queue.requested_bytes += requested.as_ref().map_or(0, |requested| requested.file.size());
+            queue.requested.extend(requested);
+        }
+        let next = queue.requested.pop_front().filter(|_| !self.stages.report.is_stopped())?;
+        queue.requested_bytes -= next.file.size();
+        Some(next)
+    }
+
+    fn request(
+        &self,
+        queue: &mut Queue,
+        (address, folder, offset): (u64, u32, u32),
+    ) -> Option<Requested<'a>> {
+        let Change { name, subject, old } = queue.changes.spool.get(offset)?;
+        if queue.last.0 != address || queue.last.1.len() > 8 {
+            queue.last = (address, Vec::new());
+        }
+        (!queue.last.1.contains(&subject)).then(|| queue.last.1.push(subject))?;
+        let (folder, old) =
+            (queue.changes.folders[folder as usize].clone(), old.map(|(len, chunk)| Extent { len, chunk }));
+        let wanted = Wanted {
+            folder: folder.clone(),
+            name,
+            file_type: FileType::RegularFile,
+            follows_symlink: false,
+            old,
+        };
+        let file = OpenFile::open(self.stages.reader, wanted).ok()?;
+        // It may have grown, and a large file would wait for the turn that the scout holds.
+        let _pages = (file.size() <= self.largest_bytes()).then(|| file.prefetch())?;
+        Some(Requested { folder, file, _pages })
+    }
+}

@@ -1,0 +1,40 @@
+//! Asks a disk for many pages at once, so that it can read them in its own order.
+
+use std::{fs::File, num::NonZeroU64, ops::Range};
+
+use rustix::fs::{Advice, fadvise};
+
+/// The kernel cuts each piece of advice to the device's window for reading ahead, which is at least this by default.
+const PIECE_BYTES: u64 = 128 << 10;
+
+/// Has the disk read the pages of a small file that aren't cached. They are dropped with this.
+pub struct Prefetch {
+    file: File,
+    uncached: Vec<Range<u64>>,
+}
+
+impl Prefetch {
+    pub fn new(file: &File, size: u64) -> Option<Self> {
+        let prefetch = Self { uncached: cairn_sys::uncached(file, 0..size), file: file.try_clone().ok()? };
+        prefetch.uncached.iter().for_each(|range| request(file, range.clone()));
+        Some(prefetch)
+    }
+}
+
+impl Drop for Prefetch {
+    fn drop(&mut self) {
+        self.uncached.iter().for_each(|range| advise(&self.file, range.clone(), Advice::DontNeed));
+    }
+}
+
+/// Has the disk read a range into the cache. It waits only for room in the disk's queue.
+pub fn request(file: &File, range: Range<u64>) {
+    for start in range.clone().step_by(PIECE_BYTES as usize) {
+        advise(file, start..range.end.min(start + PIECE_BYTES), Advice::WillNeed);
+    }
+}
+
+fn advise(file: &File, range: Range<u64>, advice: Advice) {
+    // It is only advice.
+    let _ = fadvise(file, range.start, NonZeroU64::new(range.end - range.start), advice);
+}
