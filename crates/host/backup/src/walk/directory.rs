@@ -82,7 +82,11 @@ impl<'a> Worker<'_, 'a> {
             }
         }
         if is_listed {
-            self.moves.note_listed(&folder, changes_show && folder.status.stamp == before.stamp);
+            self.moves.note_listed(
+                &folder,
+                changes_show && folder.status.stamp == before.stamp,
+                names.is_last(),
+            );
             let asked_for = standing.selection.iter().flat_map(|selection| selection.children.keys());
             for name in asked_for.filter(|name| self.moves.look == Look::First && names.lacks(name)) {
                 self.flaw(&folder, name, Errno::NOENT.into());

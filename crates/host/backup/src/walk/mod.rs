@@ -8,6 +8,7 @@
 
 mod again;
 mod assembly;
+mod departures;
 mod directory;
 mod files;
 mod forerunner;

@@ -7,7 +7,9 @@ use std::{
     collections::hash_map,
     hash::{BuildHasher, Hash, RandomState},
     mem,
+    os::fd::AsFd,
     path::PathBuf,
+    sync::Arc,
 };
 
 use cairn_format::tree::{Stamp, Time};
@@ -15,6 +17,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
+    departures::Departures,
     looks::{Look, Outcome},
     moment::Moment,
 };
@@ -68,6 +71,7 @@ struct State {
     fugitives: Table<Identity, Option<(u32, PathBuf)>>,
     /// Has the next look list every changed folder, also those that have been still since the last.
     must_list_again: bool,
+    departures: Departures,
     outcome: Outcome,
     /// Where this look met trouble.
     restless: Table<Place, PathBuf>,
@@ -119,6 +123,7 @@ impl Moves {
             state.changed.rows.values_mut().for_each(|stamp| *stamp = None);
         }
         state.restless = Table::default();
+        state.departures.begin_look();
         let knows_the_way = !state.ways.has_overflowed;
         self.look = if knows_the_way { look } else { Look::Sweep };
         (self.number, self.look_start) = (self.number + 1, Moment::now());
@@ -178,20 +183,30 @@ impl Moves {
     }
 
     /// `held_still` says that the listing is sure to be whole, and that any later change will move the ctime.
-    pub fn note_listed(&self, folder: &Folder, held_still: bool) {
+    /// `is_whole` says that no page of it is still to be read.
+    pub fn note_listed(&self, folder: &Arc<Folder>, held_still: bool, is_whole: bool) {
         let Stamp { ctime, .. } = folder.status.stamp;
         if folder.ground().has_foreign_clock() && self.note_served(folder) {
             if self.look != Look::First || !held_still {
                 self.note_change(folder, held_still.then_some(folder.status.stamp), true);
             }
         } else if self.pass_start.may_precede(ctime) || !held_still {
-            let is_disturbing = !held_still || self.look_start.may_precede(ctime);
+            let is_disturbing = (!held_still || self.look_start.may_precede(ctime))
+                && !self.has_only_gained(folder, is_whole);
             self.note_change(folder, held_still.then_some(folder.status.stamp), is_disturbing);
         } else if self.look != Look::First
             && let Some(stamp) = self.state.lock().changed.rows.get_mut(&folder.status.identity())
         {
             *stamp = Some(folder.status.stamp);
         }
+    }
+
+    /// Whether every name that the folder had when this look began was still there when its listing ended.
+    fn has_only_gained(&self, folder: &Arc<Folder>, is_whole: bool) -> bool {
+        let descriptor = folder.descriptor().ok().filter(|_| folder.ground().shows_all_changes());
+        let (identity, departures) = (folder.status.identity(), &mut self.state.lock().departures);
+        descriptor.inspect(|open| departures.watch(identity, open.as_fd(), self.number));
+        is_whole && departures.has_kept_all_names(identity, self.number)
     }
 
     /// A name in the folder is no longer what its listing said.
@@ -355,10 +370,10 @@ fn a_servers_folder_is_compared_with_itself_and_not_with_our_clock() {
     sleep(Duration::from_millis(30));
     // By our clock, both states now date from before the pass.
     let (after, mut moves) = (open(), Moves::new());
-    moves.note_listed(&before, true);
+    moves.note_listed(&before, true, true);
     assert!(moves.outcome().was_disturbed);
     moves.begin(Look::Sweep);
     assert!(!moves.has_changed(&before.status) && moves.has_changed(&after.status));
-    moves.note_listed(&after, true);
+    moves.note_listed(&after, true, true);
     assert!(moves.outcome().was_disturbed && !moves.has_changed(&after.status));
 }

@@ -63,6 +63,10 @@ impl Page {
         self.spans.is_empty() && self.next.is_none()
     }
 
+    pub fn is_last(&self) -> bool {
+        self.next.is_none()
+    }
+
     /// Reads the next page, if all of this one was taken.
     pub fn turn(&mut self, directory: BorrowedFd) -> Result<()> {
         if let Some(from) = self.next.take_if(|_| self.spans.is_empty()) {

@@ -189,6 +189,11 @@ pub(crate) fn settle_local(file: &File) -> bool {
 }
 
 impl Ground {
+    /// Whether every change of a name passes through this kernel, and this very file system.
+    pub fn shows_all_changes(&self) -> bool {
+        matches!(self.known.kind, FileSystem::Local(_) | FileSystem::Zfs | FileSystem::Memory)
+    }
+
     /// Whether its timestamps may come from another machine's clock.
     pub fn has_foreign_clock(&self) -> bool {
         self.known.kind == FileSystem::Unknown
