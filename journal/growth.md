@@ -105,3 +105,10 @@ adds a fifth to what the cluster holds, and two add a half in all. No placement 
 - The groups of level 1 can't be split.
 - A cluster isn't `healthy` while it evens out, though its redundancy is whole.
 - A node that is still being filled gets no more slots, so one hung move stalls that node's part of the plan until the node is down or drained.
+
+## Scraps of room
+
+A backup that waited for moves still failed in half the runs of a small cluster. Two guesses were wrong: that the leader didn't know of nodes that only the
+writer had found full, and that the writer's own groups held up the balancing. Mending each left 2 of 4 and 4 of 8 runs failing, so both were taken out.
+Sampling the nodes' fill showed that they really were full: each try on a scrap of room left the shards of a refused pack behind, 40 MiB in all.
+While room is being made, a node now counts as full until it has room for a pack. 8 of 8 runs pass.

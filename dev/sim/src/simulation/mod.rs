@@ -157,6 +157,8 @@ struct Notes {
     /// Nodes that are never to come back.
     destroyed: Mutex<Vec<NodeId>>,
     is_ruined: AtomicBool,
+    /// From the first step against the old ledger until a recovery has exited 0, and the backups beside it have ended.
+    is_recovering: AtomicBool,
     /// The chunks of packs that lay beyond the code's reach during a recovery, which may have gone on without them.
     out_of_recovery: Mutex<BTreeSet<ChunkId>>,
     /// Each volume table that was rotted, with what it held afterwards.
@@ -250,6 +252,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
                 backups: Mutex::default(),
                 destroyed: Mutex::default(),
                 is_ruined: false.into(),
+                is_recovering: false.into(),
                 out_of_recovery: Mutex::default(),
                 rotten_tables: Mutex::default(),
                 judge: Judge::new(&world),

@@ -1,6 +1,6 @@
 //! The ledger is replaced after the storm, by recoveries that are killed at any moment, while nodes restart or are away.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::atomic::Ordering};
 
 use cairn_core::{ErrorKind, NodeId, SnapshotId};
 use cairn_node::LEDGER_FOLDER;
@@ -62,11 +62,13 @@ pub async fn lose_the_ledger(run: &Run) {
         away.iter().for_each(|&node| cluster.restart(node));
         finish(run).await;
     };
+    run.is_recovering.store(true, Ordering::Relaxed);
     if away.len() > parity {
         story.await
     } else {
         with_backups(run, story).await
     }
+    run.is_recovering.store(false, Ordering::Relaxed);
     check_listing(run, &forgotten, true).await;
 }
 

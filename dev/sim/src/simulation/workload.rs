@@ -1,6 +1,6 @@
 //! What hosts and the admin do during the storm, and what each may be told.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 
 use cairn_client::{ChunkReader, Options, Session};
 use cairn_core::{Error, ErrorKind, Level, Result, SnapshotId, SourceId};
@@ -8,7 +8,7 @@ use cairn_world::Process;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Finale, Run, going_back::keep_going_back};
+use super::{Run, going_back::keep_going_back};
 use crate::{Backup, Tree, cluster::PATIENCE};
 
 /// Few enough that hosts keep meeting each other's files, and files that were just collected.
@@ -42,7 +42,7 @@ impl Run {
         use ErrorKind::{Corrupt, Denied, Fenced, Full, Invalid, Io, NotFound, Stale, Unavailable};
         let is_excused = matches!(error.kind, Unavailable | Fenced | Stale | Full | Io)
             || self.is_ruined() && matches!(error.kind, NotFound | Corrupt | Invalid)
-            || self.scenario.finale == Some(Finale::Recovery)
+            || self.is_recovering.load(Ordering::Relaxed)
                 && error.is(Denied)
                 && ["`cairn recover`", "another ledger"].iter().any(|cause| error.message.contains(cause));
         assert!(is_excused && self.scenario.fault_gap.is_some(), "{what} failed: {error:?}");
