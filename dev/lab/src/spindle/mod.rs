@@ -54,6 +54,8 @@ pub struct Work {
 /// The disk runs at full speed, except within [`Spindle::modelled`].
 pub struct Spindle {
     pub folder: PathBuf,
+    /// Has [`Spindle::remount`] keep the mount. Inodes, with their lists of extents, then stay in memory.
+    pub keeps_mount: bool,
     device: String,
     server: Option<Process>,
     /// A loop device keeps its queue's settings for its next user, so these are put back.
@@ -63,6 +65,18 @@ pub struct Spindle {
 
 fn run(command: &mut Command) -> Result<String> {
     Ok(Process::run(command)?.ok()?.stdout.trim().into())
+}
+
+fn evict_below(folder: &Path) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let (path, kind) = entry.and_then(|entry| Ok((entry.path(), entry.file_type()?)))?;
+        if kind.is_dir() {
+            evict_below(&path)?;
+        } else if kind.is_file() {
+            rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+    }
+    Ok(())
 }
 
 impl Spindle {
@@ -85,7 +99,8 @@ impl Spindle {
         [&served, &folder].into_iter().try_for_each(fs::create_dir)?;
         let server = Process::start(Command::new(program).arg("-r").args([&reads, &image, &served]))?;
         let (device, former_settings) = Default::default();
-        let mut disk = Self { folder, device, server: Some(server), former_settings, home };
+        let mut disk =
+            Self { folder, keeps_mount: false, device, server: Some(server), former_settings, home };
         wait_for("the modelled disk", || Ok(served.join("disk").exists().then_some(())))?;
         let mut attach = Command::new("losetup");
         disk.device = run(attach.args(["--find", "--show", "--direct-io=on"]).arg(served.join("disk")))?;
@@ -118,6 +133,13 @@ impl Spindle {
 
     /// Empties the kernel's caches of the disk's files, folders and inodes. Nothing on it may be open.
     pub fn remount(&self) -> Result<()> {
+        if self.keeps_mount {
+            for state in ["remount,ro", "remount,rw"] {
+                run(Command::new("mount").args(["-o", state]).arg(&self.folder))?;
+            }
+            evict_below(&self.folder)?;
+            return run(Command::new("blockdev").args(["--flushbufs", &self.device])).map(drop);
+        }
         wait_for("the disk to be idle", || Ok(run(Command::new("umount").arg(&self.folder)).ok()))?;
         self.mount()
     }

@@ -56,6 +56,10 @@ pub struct Args {
     /// The timed nights, in turn
     #[arg(long, value_delimiter = ',', default_value = "cold,cold,cold")]
     nights: Vec<Night>,
+    /// Run `cairn watch-writes`, for ext4 or XFS. Its record ends with the mount, so the caches are emptied without a new
+    /// one, and every tool and floor finds the inodes in memory. Use it with `--files 0`
+    #[arg(long)]
+    watch_writes: bool,
     /// Also time a restore of the last night onto an empty disk
     #[arg(long)]
     restore: bool,
@@ -84,18 +88,22 @@ pub fn run(args: &Args) -> Result<()> {
     fs::set_permissions(scratch.path(), PermissionsExt::from_mode(0o755))?;
     let large_bytes = args.large_megabytes * 1_000_000;
     let disk_bytes = (ROOM_FACTOR * (args.files as u64 * MEAN_FILE_BYTES + large_bytes as u64)).max(32 << 30);
-    let disk = Spindle::new(scratch.path(), disk_bytes.next_multiple_of(1 << 30), args.file_system)?;
+    let mut disk = Spindle::new(scratch.path(), disk_bytes.next_multiple_of(1 << 30), args.file_system)?;
+    disk.keeps_mount = args.watch_writes;
     let (root, seed) = (disk.folder.join("server"), args.seed.unwrap_or_else(|| fastrand::u64(..1 << 32)));
     let mut server = Hosting::new(&root, scratch.path(), seed, args.files, args.large, large_bytes);
     let source = Source { host: "server", path: &root };
     let mut tools = Vec::new();
     for (number, label) in args.selection.tools.iter().enumerate() {
-        let tool = args.selection.start(label, &scratch.path().join(number.to_string()))?;
+        let mut tool = args.selection.start(label, &scratch.path().join(number.to_string()))?;
         let cache = disk.folder.join(format!("cache{number}"));
         fs::create_dir(&cache)?;
         let _ = fs::remove_dir(tool.caches());
         symlink(cache, tool.caches())?;
         tool.enrol(&[source.host])?;
+        if args.watch_writes {
+            tool.watch_writes()?;
+        }
         tools.push((label, tool));
     }
     let mut state = State::default();

@@ -12,21 +12,32 @@ use cairn_lab::{
     manifest::Detail,
 };
 
-use super::{Backup, Reading, Source, Tool};
+use super::{Backup, Reading, Source, Tool, watcher::Watcher};
 
 pub struct Cairn {
     admin: Client,
     cluster: Option<LocalCluster>,
     trusts_timestamps: bool,
+    watcher: Option<Watcher>,
 }
 
 impl Cairn {
     pub fn local(cluster: LocalCluster) -> Self {
-        Self { admin: cluster.admin().clone(), cluster: Some(cluster), trusts_timestamps: false }
+        Self {
+            admin: cluster.admin().clone(),
+            cluster: Some(cluster),
+            trusts_timestamps: false,
+            watcher: None,
+        }
     }
 
     pub fn remote(binary: &Path, config: &Path, folder: &Path) -> Self {
-        Self { admin: Client::new(binary, config, folder), cluster: None, trusts_timestamps: false }
+        Self {
+            admin: Client::new(binary, config, folder),
+            cluster: None,
+            trusts_timestamps: false,
+            watcher: None,
+        }
     }
 
     fn host(&self, name: &str) -> Client {
@@ -81,10 +92,19 @@ impl Tool for Cairn {
         self.trusts_timestamps = trusts;
     }
 
+    fn watch_writes(&mut self) -> Result<()> {
+        if self.admin.run(&["--help"])?.stdout.contains("watch-writes") {
+            self.watcher = Some(Watcher::start(&self.admin.binary, &self.admin.scratch)?);
+        }
+        Ok(())
+    }
+
     fn backup(&self, source: Source, _: u64) -> Result<Backup> {
         let trust = ["--trust-timestamps", source.path.to_str().context("the source's path isn't UTF-8")?];
         let options = if self.trusts_timestamps { &trust[..] } else { &[] };
-        let process = self.host(source.host).start_backup(source.path, options)?.wait()?.ok()?;
+        let mut backup = self.host(source.host).command(&["backup", "--json"]);
+        backup.envs(self.watcher.iter().map(|watcher| ("CAIRN_WRITES_SOCKET", &watcher.socket)));
+        let process = Process::run(backup.arg(source.path).args(options))?.ok()?;
         let snapshot =
             process.json()?["snapshot"].as_str().context("the backup named no snapshot")?.to_owned();
         Ok(Backup { snapshot, process })

@@ -3,6 +3,7 @@
 mod bupstash;
 mod cairn;
 mod restic;
+mod watcher;
 
 use std::{
     path::{Path, PathBuf},
@@ -83,6 +84,11 @@ pub trait Tool: Send + Sync {
 
     /// Whether later backups are told that the source's timestamps hold. The peers always assume so.
     fn trust_timestamps(&mut self, _trusts: bool) {}
+
+    /// Starts the service that records written sectors, if the tool has one.
+    fn watch_writes(&mut self) -> Result<()> {
+        Ok(())
+    }
 
     fn backup(&self, source: Source, night: u64) -> Result<Backup>;
 
