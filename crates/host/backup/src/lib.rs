@@ -44,6 +44,8 @@ use cairn_source::{
     mounts::{self, Mounts, Role},
     selection::Selection,
     trust::Trust,
+    unchanged::Lists,
+    watch,
 };
 use parking_lot::Mutex;
 
@@ -331,6 +333,10 @@ impl passes::Source for Reading<'_> {
             setup.progress = progress.as_deref().inspect(|progress| progress.save());
             (setup.level, setup.limits) = (level, Limits { cores, bytes_per_second: read_bytes_per_second });
             (setup.bases, setup.days) = (has_patches.then_some(&bases), days);
+            let lists = setup.lists.insert(Lists::new(&folder, watch::socket(), source_id, dry_run));
+            if must_clean {
+                lists.remove_abandoned();
+            }
             let root = setup.run(|stages| source.read(stages, Some(&folder), cores, &mut survey))?;
             if days.today != days.of_parent || !has_patches {
                 bases.tidy();

@@ -27,6 +27,8 @@ pub enum Flaw {
     XattrsUnreadable(io::Error),
     /// It, or something in it, may be left out.
     KeptMoving,
+    /// It is saved whole, but the record of changed ranges was wrong about it. That isn't used while this file exists.
+    ChangeMissed(PathBuf),
 }
 
 impl<E: Into<io::Error>> From<E> for Flaw {
@@ -40,6 +42,11 @@ impl fmt::Display for Flaw {
         match self {
             Self::Unreadable(cause) => write!(f, "can't be read: {cause}"),
             Self::KeptMoving => f.write_str("it or its files kept being renamed, so some may be missing"),
+            Self::ChangeMissed(note) => write!(
+                f,
+                "part of it changed without the file system showing that, so recent snapshots of large files may hold old \
+                 bytes; back up with --force, and check the disk. Large files are read whole until you remove {note:?}"
+            ),
             Self::ChangedWhileRead => f.write_str("changed while it was read"),
             Self::XattrsUnreadable(cause) => write!(f, "its extended attributes can't be read: {cause}"),
         }

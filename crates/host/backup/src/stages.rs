@@ -13,7 +13,7 @@ use crate::{
     resume::{Progress, Resumption},
     store::{Destination, Inventory, Outboxes, ParentSnapshot, cache::FileCache},
 };
-use cairn_source::trust::Trust;
+use cairn_source::{trust::Trust, unchanged::Lists};
 
 /// What a pass starts from.
 pub struct Setup<'a> {
@@ -26,6 +26,7 @@ pub struct Setup<'a> {
     pub limits: Limits,
     /// Without it, nothing is taken over from a backup that was stopped, or left for the next.
     pub progress: Option<&'a Progress>,
+    pub lists: Option<Lists>,
     /// Without one, the pass only counts files and bytes.
     pub destination: Option<&'a dyn Destination>,
     pub parent: Option<Parent>,
@@ -69,6 +70,7 @@ impl<'a> Setup<'a> {
             pipes,
             limits,
             progress: None,
+            lists: None,
             destination,
             parent,
             cache,
@@ -88,7 +90,7 @@ impl<'a> Setup<'a> {
         let outboxes = &Outboxes { destination, cache, inventory, report, max_chunk_bytes, spares };
         let cutter = &Cutter { keys, chunker, level, bases, days, parent, report };
         let resumption = self.progress.map(|progress| Resumption::new(progress, parent, inventory));
-        let reader = &Reader::new(trust, cutter, self.limits, resumption);
+        let reader = &Reader::new(trust, cutter, self.limits, resumption, self.lists.as_ref());
         pass(&Stages { keys, level, trust, report, parent, inventory, outboxes, cutter, reader, pipes })
     }
 }

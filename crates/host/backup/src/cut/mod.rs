@@ -22,6 +22,6 @@ pub use self::{
     cutter::Cutter,
     days::Days,
     file::FileCut,
-    section::{fill, is_zero},
+    section::{Section, fill, is_zero},
     stream::read_to_end,
 };

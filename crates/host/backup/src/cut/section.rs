@@ -8,6 +8,7 @@ use std::{
 };
 
 use cairn_client::{Life, Nature, Origin, Reread};
+use cairn_core::ChunkId;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     tree::{Extent, FileBuilder, Region},
@@ -82,6 +83,22 @@ impl<'s, 'a> Section<'s, 'a> {
     pub fn add_hole(&mut self, len: u64) {
         self.hole += len;
         self.offset += len;
+    }
+
+    /// The parent's regions within `range` that may stay if their bytes have, with the ids of those bytes.
+    pub fn keepable(&self, range: &Range<u64>) -> Vec<(Range<u64>, ChunkId)> {
+        let regions = self.old.overlapping(range).filter_map(|&(offset, ref region)| {
+            let content = region.content_id().filter(|content| self.old.find(content, offset).is_some())?;
+            Some((offset..offset + region.len, content))
+        });
+        regions.filter(|(region, _)| range.start <= region.start && region.end <= range.end).collect()
+    }
+
+    /// Adds the [`Self::keepable`] region that begins here, without its bytes.
+    pub fn add_kept(&mut self) {
+        let content = self.old.at(self.offset).and_then(Region::content_id);
+        let (_, region) = content.and_then(|id| self.old.find(&id, self.offset)).expect("it is keepable");
+        self.add(region.clone());
     }
 
     /// Adds all that `reader` gives. `buffer` is scratch space, which a thread keeps from file to file.

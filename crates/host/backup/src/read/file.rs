@@ -21,10 +21,11 @@ use rustix::{
 use super::{
     content::{FileContent, Span},
     reader::{Reader, Wanted},
+    unchanged::{self, Kept, Unchanged},
 };
 use crate::{
     access,
-    cut::{self, FileCut},
+    cut::{self, FileCut, Section},
     folder::Folder,
     report::Flaw,
     resume::Version,
@@ -63,6 +64,7 @@ pub struct OpenFile<'a> {
     /// `None` if nothing could tell a later backup that it is still the same.
     version: Option<Version>,
     old: Option<Extent>,
+    unchanged: Option<Unchanged<'a>>,
     cut: FileCut<'a>,
 }
 
@@ -70,13 +72,15 @@ pub struct OpenFile<'a> {
 pub struct Part {
     pub range: Range<u64>,
     pub content: Content,
-    /// Of the bytes around the holes. How those are cut depends on what the cluster holds just then.
+    /// Of the bytes that were read. How those are cut depends on what the cluster holds just then.
     checksum: u64,
     /// What the file system said were holes. Space that is allocated but unwritten counts as a hole only until
     /// it is cached, so a second read that asked again would sum other bytes.
     holes: Vec<Range<u64>>,
     /// It was read by a backup that was stopped.
     is_recalled: bool,
+    /// What was kept of the last version without being read.
+    unread: Vec<Range<u64>>,
 }
 
 impl<'a> OpenFile<'a> {
@@ -118,8 +122,22 @@ impl<'a> OpenFile<'a> {
                 let naming = (is_public, reader.cutter.level);
                 Version::of(&(path.as_os_str().as_bytes(), scope, status.stamp.inode, times, size, naming))
             });
+        let unchanged = Unchanged::of(reader, &file, &status, old);
         let content = FileContent::new(reader, file, &status, size, assurance.is_local);
-        Ok(Self { reader, content, name, folder, status, size, assurance, writes, version, old, cut })
+        Ok(Self {
+            reader,
+            content,
+            name,
+            folder,
+            status,
+            size,
+            assurance,
+            writes,
+            version,
+            old,
+            unchanged,
+            cut,
+        })
     }
 
     pub fn status(&self) -> &Status {
@@ -180,19 +198,53 @@ impl<'a> OpenFile<'a> {
     pub fn read(&self, outbox: &mut Outbox<'a>, buffer: &mut Vec<u8>, range: Range<u64>) -> io::Result<Part> {
         let holes = if self.size <= INLINE_BYTES { Vec::new() } else { self.holes_in(&range) };
         if let Some((extent, checksum)) = self.recall(&range) {
-            return Ok(Part { range, content: Content::Extent(extent), checksum, holes, is_recalled: true });
+            let content = Content::Extent(extent);
+            return Ok(Part { range, content, checksum, holes, unread: Vec::new(), is_recalled: true });
         }
         let mut sum = Digest::new(CrcAlgorithm::Crc64Nvme);
-        let cut =
-            |bytes: &mut dyn Read| self.cut_around(outbox, buffer, &range, &holes, Summed(bytes, &mut sum));
-        let content = self.content.read(&between(&range, &holes), || self.seems_to_grow(), cut)?;
+        let (content, unread) = match self.size {
+            ..=INLINE_BYTES => (self.read_inline(&mut sum)?, Vec::new()),
+            _ => self.read_section(outbox, buffer, &range, &holes, &mut sum)?,
+        };
         let checksum = sum.finalize();
         if let Some(resumption) = &self.reader.resumption {
             // If the file is written to from its opening on, it won't have this version again.
-            let version = self.version.as_ref().filter(|_| self.assurance.writes_show);
+            let version = self.version.as_ref().filter(|_| self.assurance.writes_show && unread.is_empty());
             resumption.note(version, &range, content.extent(), checksum);
         }
-        Ok(Part { range, content, checksum, holes, is_recalled: false })
+        Ok(Part { range, content, checksum, holes, unread, is_recalled: false })
+    }
+
+    fn read_inline(&self, sum: &mut Digest) -> io::Result<Content> {
+        let mut all = vec![0; self.size as usize];
+        let fill = |bytes: &mut dyn Read| cut::fill(Summed(bytes, sum), &mut all);
+        let read = self.content.read(&between(&(0..self.size), &[]), || false, fill)?;
+        self.reader.report.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
+        all.truncate(read);
+        Ok(Content::Inline(all))
+    }
+
+    /// Also returns what it kept of the last version without reading it.
+    fn read_section(
+        &self,
+        outbox: &mut Outbox<'a>,
+        buffer: &mut Vec<u8>,
+        range: &Range<u64>,
+        holes: &[Range<u64>],
+        sum: &mut Digest,
+    ) -> io::Result<(Content, Vec<Range<u64>>)> {
+        let mut section = self.cut.section(outbox, range);
+        let can_reopen = self.folder.path_bytes + self.name.len() < PATH_MAX;
+        section.source = can_reopen.then(|| Arc::new(FilePath(self.folder.path_of(&self.name))) as _);
+        section.zeros_are_holes = !self.assurance.holes && self.status.allocated_bytes < self.size;
+        let plan = |unchanged: &Unchanged| unchanged.plan(&section, &between(range, holes));
+        let kept = self.unchanged.as_ref().map(plan).unwrap_or_default();
+        let unread = unchanged::unread(&kept);
+        let cut = |bytes: &mut dyn Read| {
+            self.cut_around(&mut section, buffer, range.end, holes, &kept, Summed(bytes, sum))
+        };
+        self.content.read(&stretches(range, holes, &unread), || self.seems_to_grow(), cut)?;
+        Ok((section.finish().into(), unread))
     }
 
     fn recall(&self, range: &Range<u64>) -> Option<(Extent, u64)> {
@@ -207,40 +259,52 @@ impl<'a> OpenFile<'a> {
         has_just_grown || Status::of(self.content.file.as_fd()).is_ok_and(|now| now.size > self.size)
     }
 
-    /// `bytes` are those between the holes.
+    /// `bytes` are those that are read, up to `end`.
     fn cut_around(
         &self,
-        outbox: &mut Outbox<'a>,
+        section: &mut Section,
         buffer: &mut Vec<u8>,
-        range: &Range<u64>,
+        end: u64,
         holes: &[Range<u64>],
+        mut kept: &[Kept],
         mut bytes: impl Read,
-    ) -> io::Result<Content> {
-        if self.size <= INLINE_BYTES {
-            let mut all = vec![0; self.size as usize];
-            let read = cut::fill(bytes, &mut all)?;
-            self.reader.report.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
-            all.truncate(read);
-            return Ok(Content::Inline(all));
-        }
-        let mut section = self.cut.section(outbox, range);
-        let can_reopen = self.folder.path_bytes + self.name.len() < PATH_MAX;
-        section.source = can_reopen.then(|| Arc::new(FilePath(self.folder.path_of(&self.name))) as _);
-        section.zeros_are_holes = !self.assurance.holes && self.status.allocated_bytes < self.size;
-        for hole in holes.iter().chain([&(range.end..range.end)]) {
+    ) -> io::Result<()> {
+        for hole in holes.iter().chain([&(end..end)]) {
+            if let Some(unchanged) = &self.unchanged {
+                unchanged.add(section, &mut kept, hole.start, &mut bytes, buffer)?;
+            }
             section.add_data(bytes.by_ref().take(hole.start - section.offset), buffer)?;
             if section.offset < hole.start {
                 break;
             }
             section.add_hole(hole.end - hole.start);
         }
-        Ok(section.finish().into())
+        Ok(())
+    }
+
+    /// After a miss, nothing that was kept of the file can be believed.
+    fn read_whole(&self, outbox: &mut Outbox<'a>) -> io::Result<Vec<Part>> {
+        let (mut parts, mut buffer) = (Vec::<Part>::new(), Vec::new());
+        while let start = parts.last().map_or(0, |last| last.range.end)
+            && start < self.size
+        {
+            parts.push(self.read(outbox, &mut buffer, self.range_from(start))?);
+        }
+        Ok(parts)
     }
 
     /// `parts` cover the file, in order. The caller counts the file and reports its flaw, if it keeps the entry.
     pub fn finish(&self, outbox: &mut Outbox<'a>, parts: &[Part]) -> io::Result<(Entry, Option<Flaw>)> {
         let xattrs = inspect::xattrs_of(self.content.file.as_fd());
-        let (content, verdict) = self.judge(outbox, parts)?;
+        let find_miss = |unchanged: &Unchanged| {
+            unchanged.find_miss(&self.content.file, || self.folder.path_of(&self.name))
+        };
+        let miss = self.unchanged.as_ref().and_then(find_miss);
+        let whole = miss.as_ref().map(|_| self.read_whole(outbox)).transpose()?;
+        let (content, verdict) = self.judge(outbox, whole.as_deref().unwrap_or(parts))?;
+        // What an earlier backup read may be older than a write that came just before the comparison.
+        let is_current = verdict == Verdict::Untouched || !parts.iter().any(|part| part.is_recalled);
+        self.unchanged.as_ref().filter(|_| is_current).inspect(|unchanged| unchanged.save(content.extent()));
         let stamped = verdict == Verdict::Untouched && content.size() == self.size && xattrs.is_ok();
         let flaw = match (verdict, &xattrs) {
             (Verdict::Torn, _) => Some(Flaw::ChangedWhileRead),
@@ -252,7 +316,7 @@ impl<'a> OpenFile<'a> {
         let digest = digest.filter(|_| !parts.iter().any(|part| part.is_recalled));
         let entry =
             self.status.entry(self.name.clone(), Kind::File(content), xattrs.unwrap_or_default(), stamped);
-        Ok((entry.with_link_digest(digest), flaw))
+        Ok((entry.with_link_digest(digest), miss.or(flaw)))
     }
 
     fn judge(&self, outbox: &mut Outbox<'a>, parts: &[Part]) -> io::Result<(Content, Verdict)> {
@@ -275,10 +339,15 @@ impl<'a> OpenFile<'a> {
             [whole] if self.size <= INLINE_BYTES => whole.content.clone(),
             _ => self.cut.finish(outbox, parts.iter().filter_map(|part| part.content.extent())),
         };
+        if after.is_unchanged_since(&self.status) && self.assurance.writes_show {
+            return Ok((content, Verdict::Untouched));
+        }
+        let unread = parts.iter().flat_map(|part| &part.unread);
+        if self.unchanged.as_ref().is_some_and(|unchanged| !unchanged.still_holds(&self.content.file, unread))
+        {
+            return Ok((content, Verdict::Torn));
+        }
         if after.is_unchanged_since(&self.status) {
-            if self.assurance.writes_show {
-                return Ok((content, Verdict::Untouched));
-            }
             let is_idle_device =
                 || self.writes.is_some() && self.writes == Writes::to(after.represented_device);
             // The last backup's read serves as the other one.
@@ -293,7 +362,8 @@ impl<'a> OpenFile<'a> {
             && after.size == self.status.size
             && after.mtime() != self.status.mtime();
         for part in parts {
-            let is_cold = || !self.content.missing(&between(&part.range, &part.holes)).is_empty();
+            let is_cold =
+                || !self.content.missing(&stretches(&part.range, &part.holes, &part.unread)).is_empty();
             let is_futile = is_overwritten && self.content.is_large && is_cold();
             if after.size < self.status.size || is_futile || !self.still_holds(part)? {
                 return Ok((content, Verdict::Torn));
@@ -303,7 +373,7 @@ impl<'a> OpenFile<'a> {
     }
 
     fn still_holds(&self, part: &Part) -> io::Result<bool> {
-        let Part { range, holes, .. } = part;
+        let Part { range, holes, unread, .. } = part;
         let mut block = vec![0; (range.end - range.start).min(REREAD_BYTES) as usize];
         for hole in holes {
             let mut data = self.next_data(hole.clone());
@@ -324,9 +394,16 @@ impl<'a> OpenFile<'a> {
             }
             Ok(())
         };
-        self.content.read(&between(range, holes), || false, add_up)?;
+        self.content.read(&stretches(range, holes, unread), || false, add_up)?;
         Ok(sum.finalize() == part.checksum)
     }
+}
+
+/// What is read of `range`.
+fn stretches(range: &Range<u64>, holes: &[Range<u64>], unread: &[Range<u64>]) -> Vec<Range<u64>> {
+    let mut gaps = [holes, unread].concat();
+    gaps.sort_by_key(|gap| gap.start);
+    between(range, &gaps)
 }
 
 /// What is left of `range` without the sorted `gaps`.

@@ -7,13 +7,15 @@ use rustix::fs::FileType;
 
 use super::{content::Allowance, fetch::Fetcher, pace::Pace};
 use crate::{cut::Cutter, folder::Folder, report::Report, resume::Resumption};
-use cairn_source::trust::Trust;
+use cairn_source::{trust::Trust, unchanged::Lists};
 
 pub struct Reader<'a> {
     pub trust: &'a Trust,
     pub cutter: &'a Cutter<'a>,
     pub report: &'a Report<'a>,
     pub(super) resumption: Option<Resumption<'a>>,
+    /// Without them every changed file is read whole.
+    pub(super) lists: Option<&'a Lists>,
     pub(super) fetcher: Fetcher,
     pub(super) pace: Pace<'a>,
     pub(super) allowance: Allowance,
@@ -32,12 +34,13 @@ impl<'a> Reader<'a> {
         cutter: &'a Cutter<'a>,
         limits: Limits,
         resumption: Option<Resumption<'a>>,
+        lists: Option<&'a Lists>,
     ) -> Self {
         let report = cutter.report;
         // What is fetched ahead is paid for only when it is cut, so under a limit little may be.
         let fetcher = Fetcher::new(if limits.bytes_per_second.is_some() { 1 } else { limits.cores });
         let pace = Pace::new(limits.bytes_per_second, report);
-        Self { trust, cutter, report, resumption, fetcher, pace, allowance: Allowance::default() }
+        Self { trust, cutter, report, resumption, lists, fetcher, pace, allowance: Allowance::default() }
     }
 }
 

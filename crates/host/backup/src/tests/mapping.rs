@@ -19,10 +19,10 @@ use super::*;
 use cairn_source::{inspect::Status, trust::Clock};
 
 /// The first page of a file. Its descriptor is closed.
-struct Page(*mut u8);
+pub struct Page(*mut u8);
 
 impl Page {
-    fn of(host: &Host) -> Self {
+    pub fn of(host: &Host) -> Self {
         let file = fs::File::options().read(true).write(true).open(host.path("file")).unwrap();
         let access = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: it is a new mapping of a file that only this test has.
@@ -30,7 +30,7 @@ impl Page {
     }
 
     /// It reads first, which on tmpfs spares even the first write a fault.
-    fn change(&self) {
+    pub fn change(&self) {
         // SAFETY: the page is mapped until this is dropped.
         unsafe { self.0.write_volatile(self.0.read_volatile() + 1) }
     }

@@ -15,6 +15,7 @@ mod rig;
 mod selecting;
 mod shapes;
 mod trusting;
+mod unchanged;
 mod volumes;
 
 use std::{
@@ -141,6 +142,8 @@ struct Host {
     /// For the next pass, in place of what the last one recorded.
     trust: Option<Trust>,
     uptime: Vec<u8>,
+    /// Where the service that records writes would listen.
+    socket: PathBuf,
     level: Level,
     chunk_bytes: u32,
     read_bytes_per_second: Option<u64>,
@@ -159,6 +162,7 @@ impl Host {
             on_open: None,
             trust: None,
             uptime: Vec::new(),
+            socket: PathBuf::new(),
             level: Level::NEWEST,
             chunk_bytes: CHUNK_BYTES,
             read_bytes_per_second: None,
@@ -200,6 +204,7 @@ impl Host {
             (Some(&self.store as _), self.parent, cache.as_ref());
         setup.trust = self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime));
         (setup.level, setup.progress) = (self.level, self.store.progress.as_deref());
+        setup.lists = Some(Lists::new(self.cache.path(), self.socket.clone(), SourceId(1), false));
         let root =
             setup.run(|stages| source.read(stages, Some(self.cache.path()), 8, &mut Default::default()))?;
         self.uptime = setup.trust.record().encode();

@@ -9,6 +9,7 @@ use super::*;
 /// Runs a shell script in `folder`, and returns its output.
 pub fn shell(folder: &Path, script: &str) -> Option<String> {
     let output = Command::new("sh").args(["-ec", script]).current_dir(folder).output().unwrap();
+    eprint!("{}", String::from_utf8_lossy(&output.stderr));
     output.status.success().then(|| String::from_utf8(output.stdout).unwrap().trim().into())
 }
 

@@ -143,6 +143,10 @@ impl Trust {
             && (is_vouched_for || (is_same && now != Volume::default()))
     }
 
+    pub fn is_vouched_for(&self, device: u64) -> bool {
+        self.vouched_for.contains(&device)
+    }
+
     /// Ask before the first read of a regular file. `status` is the file's.
     pub fn settle(&self, file: &File, status: &Status) -> Assurance {
         let Known { kind, is_vouched_for, volume } = self.learn(status.device, file.as_fd());

@@ -33,9 +33,6 @@ use crate::{
     watch::{self, Mark},
 };
 
-/// Each version rereads one of this many slices, so that no miss could last for more versions than that.
-pub const SLICES: u64 = 28;
-
 /// The lists of one series' large files, for one pass.
 pub struct Lists {
     folder: PathBuf,
@@ -84,19 +81,29 @@ impl Lists {
     }
 
     /// Ask before the file's first read. `None` if nothing can be known about its changes, now or next time.
-    pub fn compare(&self, file: &File, status: &Status, old: Option<Extent>) -> Option<Comparison<'_>> {
+    /// `is_vouched_for` says that the user trusts its file system across mounts.
+    pub fn compare(
+        &self,
+        file: &File,
+        status: &Status,
+        old: Option<Extent>,
+        is_vouched_for: bool,
+    ) -> Option<Comparison<'_>> {
         let FileSystem::Local(kind @ ("btrfs" | "ext4" | "xfs")) = FileSystem::of(file.as_fd()) else {
             return None;
         };
         // An unmounted disk can be written by another machine, or be put back to an earlier image.
         let mount = volume::mount_of(file.as_fd())?;
         let way = (*self.ways.lock().entry(mount).or_insert_with(|| self.way(file, kind, status)))?;
-        if *self.is_refused.get_or_init(|| self.refusal.exists())
+        if *self.is_refused.get_or_init(|| self.read_refusal())
             || (kind != "btrfs" && !sectors::is_written_in_place(file, kind, status.device)?)
         {
             return None;
         }
-        let subject = volume::hash((mount, status.stamp.inode, file.metadata().ok()?.created().ok()));
+        // Only Btrfs can tell what was written while it was away.
+        let uuid = (is_vouched_for && kind == "btrfs").then(|| volume::btrfs_uuid(file.as_fd())).flatten();
+        let subject =
+            volume::hash((uuid.ok_or(mount), status.stamp.inode, file.metadata().ok()?.created().ok()));
         let (new, unchanged) = Default::default();
         let mut comparison =
             Comparison { lists: self, way, status: *status, subject, old: None, new, unchanged };
@@ -107,12 +114,21 @@ impl Lists {
         Some(comparison)
     }
 
+    fn read_refusal(&self) -> bool {
+        let is_refused = self.refusal.exists();
+        if is_refused {
+            tracing::warn!(note = ?self.refusal, "large files are read whole, since a change was once missed");
+        }
+        is_refused
+    }
+
     fn way(&self, file: &File, kind: &str, status: &Status) -> Option<Way> {
+        sync(file).then_some(())?;
         if kind != "btrfs" {
             return Some(Way::Sectors { mark: watch::mark(&self.socket, status.device)? });
         }
         let may_search = rustix::process::geteuid().is_root() && btrfs::is_kernel_recent();
-        (may_search && sync(file)).then_some(())?;
+        may_search.then_some(())?;
         Some(Way::Items { committed: cairn_sys::btrfs::commit(file.as_fd()).ok()? })
     }
 
@@ -163,11 +179,9 @@ impl Comparison<'_> {
         Some(unchanged)
     }
 
-    /// The slice that must be read this time, whatever the lists say.
-    pub fn slice_to_check(&self) -> Range<u64> {
-        let turn = self.old.as_ref().map_or(0, |old| u64::from(old.turn));
-        let (number, len) = ((turn + self.subject % SLICES) % SLICES, self.status.size.div_ceil(SLICES));
-        number * len..((number + 1) * len).min(self.status.size)
+    /// It rises by one with each version that is compared with the last, and begins at another number for each file.
+    pub fn turn(&self) -> u64 {
+        u64::from(self.subject as u32) + self.old.as_ref().map_or(0, |old| u64::from(old.turn))
     }
 
     /// The ranges that are unchanged even now.
@@ -175,12 +189,12 @@ impl Comparison<'_> {
         self.list(file, true).and_then(|list| self.unchanged_in(&list)).unwrap_or_default()
     }
 
-    /// Call this after the last read, if the file may have been written to meanwhile. What was read of a stretch
-    /// that has moved, or that may have moved to a clone's extent and back, says nothing about its first place.
-    pub fn forget_what_moved(&self, file: &File) {
+    /// The same, for after the reading of a file that may have been written to meanwhile. What was read of a stretch that
+    /// has moved, or that may have moved from a clone's extent and back, says nothing of its first place. So that is forgotten.
+    pub fn look_again(&self, file: &File) -> Vec<Range<u64>> {
         let (now, mut new) = (self.list(file, false).unwrap_or_default(), self.new.lock());
-        let stayed = new.common(&now).collect();
-        *new = stayed;
+        *new = new.common(&now).collect();
+        self.unchanged_now(file)
     }
 
     /// `version` is what was made of the whole file.
@@ -199,9 +213,5 @@ impl Comparison<'_> {
             places.map(|place| list::Place { len: place.len.min(size - place.start), ..place }).collect();
         let replaces = old.map(|old| old.key).filter(|old| *old != key);
         Saved { key, replaces, mark, turn: old.map_or(0, |old| old.turn.wrapping_add(1)), list }.store(folder)
-    }
-
-    pub fn lists(&self) -> &Lists {
-        self.lists
     }
 }

@@ -18,7 +18,7 @@ use cairn_core::{Context, Result, envelope, error};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::{Answer, Question, Request, disk::Disk, receive, watched::Watched};
+use super::{Answer, Question, Request, disk::Disk, receive, trace, watched::Watched};
 use crate::trust::volume;
 
 /// A core would have to complete 400,000 writes a second to fill its buffer in this time.
@@ -28,9 +28,8 @@ const PAUSES_BETWEEN_LOOKS: u64 = 100;
 
 pub struct Service {
     listener: UnixListener,
-    _lock: File,
+    lock: File,
     instances: PathBuf,
-    /// How the names of its trace buffers begin.
     prefix: String,
     disks: Mutex<BTreeMap<PathBuf, Watched>>,
 }
@@ -42,8 +41,7 @@ impl Service {
         fs::create_dir_all(socket.with_file_name("")).context(cannot_listen)?;
         let lock = File::create(socket.with_added_extension("lock")).context(cannot_listen)?;
         lock.try_lock().map_err(|_| error!(Invalid, "another service listens at {}", socket.display()))?;
-        let (instances, prefix) =
-            (tracing.join("instances"), format!("cairn-{:016x}-", volume::hash(socket)));
+        let (instances, prefix) = (tracing.join("instances"), Self::prefix(socket));
         let found = fs::read_dir(&instances).context(|| {
             format!("can't trace; run this as root, with tracefs mounted at {}", tracing.display())
         })?;
@@ -51,12 +49,17 @@ impl Service {
         for instance in
             found.flatten().filter(|found| found.file_name().to_string_lossy().starts_with(&prefix))
         {
-            let _ = fs::remove_dir(instance.path());
+            trace::remove(&instance.path());
         }
         let _ = fs::remove_file(socket);
         let listener = UnixListener::bind(socket).context(cannot_listen)?;
         fs::set_permissions(socket, Permissions::from_mode(0o600)).context(cannot_listen)?;
-        Ok(Self { listener, _lock: lock, instances, prefix, disks: Mutex::default() })
+        Ok(Self { listener, lock, instances, prefix, disks: Mutex::default() })
+    }
+
+    /// How the names of its trace buffers begin.
+    pub fn prefix(socket: &Path) -> String {
+        format!("cairn-{:016x}-", volume::hash(socket))
     }
 
     /// Returns soon after `stop` is set.
@@ -81,6 +84,8 @@ impl Service {
                 }
             }
         });
+        self.disks.lock().clear();
+        let _ = self.lock.unlock();
     }
 
     fn serve(&self, mut backup: UnixStream) {

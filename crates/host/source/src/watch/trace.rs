@@ -6,6 +6,8 @@ use std::{
     ops::Range,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 const EVENT: &str = "events/block/block_rq_complete";
@@ -28,7 +30,18 @@ struct Instance(PathBuf);
 
 impl Drop for Instance {
     fn drop(&mut self) {
-        let _ = fs::remove_dir(&self.0);
+        remove(&self.0);
+    }
+}
+
+/// A process that is being started has a copy of the pipe for a moment, and the kernel removes no instance in use.
+pub fn remove(instance: &Path) {
+    let _ = fs::write(instance.join(EVENT).join("enable"), "0");
+    for _ in 0..500 {
+        match fs::remove_dir(instance) {
+            Err(cause) if cause.kind() == ErrorKind::ResourceBusy => thread::sleep(Duration::from_millis(10)),
+            _ => return,
+        }
     }
 }
 
