@@ -9,6 +9,8 @@ use crate::Level;
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 const FIRST_RELEASE: &str = "still runs Cairn 0.1.0, and must be upgraded";
+const CROWDED: &str =
+    "has as many connections as it may have open files; raise its limit, such as LimitNOFILE";
 
 /// Kinds are split by what the caller should do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,6 +79,15 @@ impl Error {
     /// Says that a node can't be reached because it has yet to be upgraded. To all but a recovery it is simply down.
     pub fn from_first_release(address: &str) -> Self {
         Self::new(ErrorKind::Unavailable, format!("{address} {FIRST_RELEASE}"))
+    }
+
+    /// Says that a node is well, but that this host must wait for its turn.
+    pub fn crowded() -> Self {
+        Self::new(ErrorKind::Unavailable, format!("a node {CROWDED}"))
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.message.contains(CROWDED)
     }
 
     pub fn is_from_first_release(&self) -> bool {

@@ -10,11 +10,12 @@ mod os;
 mod outage;
 mod rpc;
 mod runtime;
+pub mod serving;
 pub mod sorter;
 pub mod wire;
 
 pub use disk::{Disk, File, Space, is_shortage};
 pub use os::{OsDisk, OsRuntime};
 pub use outage::Outage;
-pub use rpc::{Access, Endpoint, Handler, Network, Payload, Router, Rpc};
+pub use rpc::{Access, Endpoint, Handler, Intake, Network, Payload, Router, Rpc};
 pub use runtime::{Env, Runtime, Task};

@@ -1,6 +1,6 @@
 //! Typed requests, and their dispatch. Each crate declares its own messages.
 
-use std::{collections::BTreeMap, future::Future, sync::Arc};
+use std::{collections::BTreeMap, future::Future, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{NodeId, Principal, Result, envelope, error};
@@ -112,6 +112,18 @@ pub trait Network: Send + Sync {
         method: &'static str,
         request: Payload,
     ) -> BoxFuture<'static, Result<Payload>>;
+
+    fn intake(&self) -> Intake {
+        Intake::default()
+    }
+}
+
+/// The bytes of large requests that a process has received so far, and the sum of the times for which it awaited each
+/// one's. A request that waits for the process to make room doesn't count meanwhile.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Intake {
+    pub bytes: u64,
+    pub time: Duration,
 }
 
 /// The serving side of a [`Network`].

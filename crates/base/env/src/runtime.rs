@@ -18,7 +18,7 @@ use futures::{
 };
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::{Endpoint, Network, Payload, Rpc, rpc};
+use crate::{Endpoint, Intake, Network, Payload, Rpc, rpc};
 
 /// What a process runs on.
 pub trait Runtime: Send + Sync {
@@ -106,6 +106,10 @@ impl Env {
         let reply = self.network.call(to, R::METHOD, Payload { head, bulk }).await?;
         self.bytes_received.fetch_add(reply.size() as u64, Relaxed);
         Ok((rpc::decode::<R, _>(&reply.head)?, reply.bulk))
+    }
+
+    pub fn intake(&self) -> Intake {
+        self.network.intake()
     }
 
     /// In the replies to all calls so far.

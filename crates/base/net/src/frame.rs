@@ -2,7 +2,7 @@
 
 use std::{io, time::Duration};
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, buf::Limit};
 use cairn_env::Payload;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -99,22 +99,57 @@ pub(crate) async fn read_header(stream: &mut (impl AsyncRead + Unpin)) -> io::Re
     Header::decode(&bytes)
 }
 
-/// Reads the method and payload that follow a header, and calls `on_progress` whenever some of it arrives.
+/// The method and payload that follow a header, as far as they have arrived.
+pub(crate) struct Body {
+    header: Header,
+    bytes: Limit<Vec<u8>>,
+}
+
+impl Body {
+    pub fn new(header: Header) -> Self {
+        let len = usize::from(header.method_bytes) + header.payload_bytes();
+        Self { header, bytes: Vec::with_capacity(len).limit(len) }
+    }
+
+    pub fn filled_bytes(&self) -> usize {
+        self.bytes.get_ref().len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        !self.bytes.has_remaining_mut()
+    }
+
+    /// Reads the rest, and tells `on_progress` of each lot of bytes. Cancelling this loses no bytes.
+    pub async fn fill(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+        mut on_progress: impl FnMut(usize),
+    ) -> io::Result<()> {
+        while !self.is_full() {
+            let before = self.filled_bytes();
+            advance(STALL_LIMIT, stream.read_buf(&mut self.bytes)).await?;
+            on_progress(self.filled_bytes() - before);
+        }
+        Ok(())
+    }
+
+    /// Call it once the body is filled.
+    pub fn split(self) -> (Bytes, Payload) {
+        let mut bulk = Bytes::from(self.bytes.into_inner());
+        let method = bulk.split_to(self.header.method_bytes.into());
+        let head = bulk.split_to(self.header.head_bytes as usize);
+        (method, Payload { head, bulk })
+    }
+}
+
 pub(crate) async fn read_body(
     stream: &mut (impl AsyncRead + Unpin),
     header: Header,
     on_progress: impl Fn(),
 ) -> io::Result<(Bytes, Payload)> {
-    let len = usize::from(header.method_bytes) + header.payload_bytes();
-    let mut body = Vec::with_capacity(len).limit(len);
-    while body.has_remaining_mut() {
-        advance(STALL_LIMIT, stream.read_buf(&mut body)).await?;
-        on_progress();
-    }
-    let mut bulk = Bytes::from(body.into_inner());
-    let method = bulk.split_to(header.method_bytes.into());
-    let head = bulk.split_to(header.head_bytes as usize);
-    Ok((method, Payload { head, bulk }))
+    let mut body = Body::new(header);
+    body.fill(stream, |_| on_progress()).await?;
+    Ok(body.split())
 }
 
 pub(crate) struct FrameWriter<W> {

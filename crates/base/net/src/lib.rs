@@ -11,6 +11,8 @@ mod first_release;
 mod frame;
 mod identity;
 mod network;
+mod places;
+mod refusal;
 mod server;
 mod serving;
 mod tls;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use cairn_core::{Result, ensure};
-use cairn_env::{Endpoint, Network, Payload};
+use cairn_env::{Endpoint, Intake, Network, Payload};
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -47,6 +47,7 @@ pub struct TcpNetwork {
     connector: TlsConnector,
     delays: Arc<Delays>,
     state: Mutex<State>,
+    pub(crate) intake: Arc<Mutex<Intake>>,
 }
 
 #[derive(Default)]
@@ -97,6 +98,7 @@ impl TcpNetwork {
             connector,
             delays: Arc::default(),
             state: Mutex::default(),
+            intake: Arc::default(),
         })
     }
 
@@ -164,6 +166,10 @@ impl TcpNetwork {
 }
 
 impl Network for TcpNetwork {
+    fn intake(&self) -> Intake {
+        *self.intake.lock()
+    }
+
     fn call(
         &self,
         to: &Endpoint,

@@ -2,8 +2,10 @@
 
 use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use cairn_core::{Context, Principal, Result};
-use cairn_env::Handler;
+use cairn_core::{Context, Error, Principal, Result};
+use cairn_env::{Handler, Intake};
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -12,10 +14,16 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::{Identity, addresses, budget::ServerBudget, first_release::Refusal, serving, tls};
+use crate::{
+    Identity, TcpNetwork, addresses, budget::ServerBudget, first_release::Refusal, places::Places, refusal,
+    serving, tls,
+};
 
 /// Nine each for 3,000 hosts at their busiest, and five for 1,000 nodes. Further callers wait in the backlog.
 const MAX_CONNECTIONS: usize = 32_768;
+/// Disks, the ledger and calls to other nodes get a quarter of the open files, and at least this many.
+const FEWEST_OWN_FILES: u64 = 64;
+const FEWEST_CONNECTIONS: usize = 16;
 /// A whole fleet may connect in the same instant, and a dropped SYN costs a second.
 const BACKLOG: i32 = 4096;
 /// How long a peer may stay without proving who it is.
@@ -28,6 +36,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub struct Server {
     listener: TcpListener,
     acceptor: TlsAcceptor,
+    most_connections: usize,
+    intake: Arc<Mutex<Intake>>,
 }
 
 impl Server {
@@ -38,7 +48,23 @@ impl Server {
         let socket = SockRef::from(&listener);
         socket.listen(BACKLOG)?;
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-        Ok(Self { listener, acceptor })
+        let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Ok(Self { listener, acceptor, most_connections: 0, intake: Arc::default() }
+            .with_open_files(open_files))
+    }
+
+    /// Takes this for the process's limit on open files.
+    #[must_use]
+    pub fn with_open_files(self, limit: u64) -> Self {
+        let spare =
+            usize::try_from(limit.saturating_sub(FEWEST_OWN_FILES.max(limit / 4))).unwrap_or(usize::MAX);
+        Self { most_connections: spare.clamp(FEWEST_CONNECTIONS, MAX_CONNECTIONS), ..self }
+    }
+
+    /// Has `network` tell what this server takes in.
+    #[must_use]
+    pub fn beside(self, network: &TcpNetwork) -> Self {
+        Self { intake: network.intake.clone(), ..self }
     }
 
     pub fn address(&self) -> Result<SocketAddr> {
@@ -48,16 +74,24 @@ impl Server {
     /// Serves for ever. Dropping the future closes every connection.
     pub async fn serve(self, handler: Arc<dyn Handler>) -> Infallible {
         let budget = Arc::new(ServerBudget::new());
+        // The rest are for nodes, the admin, and callers that have yet to say who they are.
+        let places = Places::new(self.most_connections - self.most_connections / 4);
         let mut connections = JoinSet::new();
         loop {
             while connections.try_join_next().is_some() {}
-            if connections.len() >= MAX_CONNECTIONS {
+            if connections.len() >= self.most_connections {
                 connections.join_next().await;
             }
             match self.listener.accept().await {
                 Ok((socket, address)) => {
-                    let serving =
-                        serve_socket(socket, self.acceptor.clone(), handler.clone(), budget.clone());
+                    let serving = serve_socket(
+                        socket,
+                        self.acceptor.clone(),
+                        handler.clone(),
+                        budget.clone(),
+                        places.clone(),
+                        self.intake.clone(),
+                    );
                     connections.spawn(async move {
                         let Err(error) = serving.await;
                         tracing::debug!(%address, %error, "connection ended");
@@ -77,9 +111,21 @@ async fn serve_socket(
     acceptor: TlsAcceptor,
     handler: Arc<dyn Handler>,
     budget: Arc<ServerBudget>,
+    places: Arc<Places>,
+    intake: Arc<Mutex<Intake>>,
 ) -> io::Result<Infallible> {
     let (stream, peer) = timeout(STRANGER_LIMIT, tls::accept(&acceptor, socket)).await??;
     let handler = if tls::is_first_release(&stream) { Arc::new(Refusal) } else { handler };
-    let serving = serving::serve(stream, peer, handler, budget.for_peer(peer));
-    if peer == Principal::Stranger { timeout(STRANGER_LIMIT, serving).await? } else { serving.await }
+    let serve = |stream| serving::serve(stream, peer, handler, budget.for_peer(peer), intake);
+    match peer {
+        Principal::Admin | Principal::Node(_) => serve(stream).await,
+        Principal::Stranger => timeout(STRANGER_LIMIT, serve(stream)).await?,
+        Principal::Host { id, .. } => match places.take(id) {
+            None => refusal::refuse(stream, &Error::crowded()).await,
+            Some(mut place) => tokio::select! {
+                ended = serve(stream) => ended,
+                () = place.lost() => Err(io::Error::other("another host needs its place")),
+            },
+        },
+    }
 }

@@ -10,19 +10,21 @@ use std::{
 };
 
 use cairn_core::{Principal, Result, envelope, error};
-use cairn_env::{Handler, Payload};
+use cairn_env::{Handler, Intake, Payload, serving};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::{Notify, mpsc, watch},
     task::AbortHandle,
+    time::{Instant, timeout},
 };
 
 use crate::{
-    budget::{ConnectionBudget, Lane, Reservation},
+    budget::{ConnectionBudget, Flow, Lane, PROMPT_FRAME, Reservation},
     delays::Trickle,
-    frame::{self, ALIVE_INTERVAL, FrameWriter, Kind, STALL_LIMIT},
+    frame::{self, ALIVE_INTERVAL, Body, FrameWriter, Header, Kind, STALL_LIMIT},
     tls::Stream,
 };
 
@@ -33,7 +35,26 @@ struct Outgoing {
     kind: Kind,
     call: u64,
     payload: Payload,
-    _reservation: Option<Reservation>,
+    exchange: Option<Arc<Exchange>>,
+    made: Instant,
+}
+
+/// One request, and the memory that it holds until its reply is written.
+struct Exchange {
+    _request_room: Reservation,
+    replies: Arc<Flow>,
+    reply_room: Mutex<Option<Reservation>>,
+}
+
+impl serving::Exchange for Exchange {
+    fn reserve_reply(&self, bytes: usize) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            // Handlers that waited for more room while they held some could all wait for each other.
+            drop(self.reply_room.lock().take());
+            let room = self.replies.reserve(Lane::of(bytes), bytes).await;
+            *self.reply_room.lock() = Some(room);
+        })
+    }
 }
 
 /// Frames on their way to the writer. Each reply keeps its reservation until written, which bounds the queue.
@@ -44,7 +65,7 @@ struct Outbox {
 }
 
 impl Outbox {
-    fn reply(&self, call: u64, reply: Result<Payload>, reservation: Reservation) {
+    fn reply(&self, call: u64, reply: Result<Payload>, exchange: Arc<Exchange>) {
         let failure =
             |error| (Kind::Failure, Payload { head: envelope::encode(&error).into(), bulk: "".into() });
         let (kind, payload) = match reply {
@@ -53,7 +74,13 @@ impl Outbox {
             Err(error) => failure(error),
         };
         self.unsent_bytes.send_modify(|bytes| *bytes += payload.size());
-        let _ = self.frames.send(Outgoing { kind, call, payload, _reservation: Some(reservation) });
+        let _ = self.frames.send(Outgoing {
+            kind,
+            call,
+            payload,
+            exchange: Some(exchange),
+            made: Instant::now(),
+        });
     }
 }
 
@@ -61,6 +88,7 @@ struct Serving {
     peer: Principal,
     handler: Arc<dyn Handler>,
     budget: ConnectionBudget,
+    intake: Arc<Mutex<Intake>>,
     outbox: Outbox,
     /// The reader and the writer share one task, so a call is listed here before its reply is written.
     running: Mutex<FxHashMap<u64, AbortHandle>>,
@@ -78,12 +106,14 @@ pub(crate) async fn serve(
     peer: Principal,
     handler: Arc<dyn Handler>,
     budget: ConnectionBudget,
+    intake: Arc<Mutex<Intake>>,
 ) -> io::Result<Infallible> {
     let (frames, queue) = mpsc::unbounded_channel();
     let serving = Serving {
         peer,
         handler,
         budget,
+        intake,
         outbox: Outbox { frames, unsent_bytes: watch::Sender::new(0) },
         running: Mutex::default(),
         receiving: false.into(),
@@ -117,22 +147,60 @@ impl Serving {
                 _ => return Err(frame::malformed("a reply to a server")),
             }
             drop(unsent_bytes.wait_for(|&bytes| bytes < UNSENT_BYTES).await);
-            let reservation =
-                self.budget.reserve(Lane::of(header.bulk_bytes()), header.payload_bytes()).await;
-            let reservation = reservation.ok_or_else(|| frame::malformed("an oversized request"))?;
-            let (method, request) =
-                frame::read_body(&mut stream, header, || self.trickle.note_progress()).await?;
-            self.trickle.note_end();
+            let (body, exchange) = self.receive(&mut stream, header).await?;
+            let (method, request) = body.split();
             let (handler, peer, outbox) = (self.handler.clone(), self.peer, self.outbox.clone());
             let task = tokio::spawn(async move {
                 let method = String::from_utf8_lossy(&method).into_owned();
-                outbox.reply(header.call, handler.handle(peer, &method, request).await, reservation);
+                let handling = async { handler.handle(peer, &method, request).await };
+                outbox.reply(header.call, serving::within(exchange.clone(), handling).await, exchange);
             });
             if let Some(earlier) = self.running.lock().insert(header.call, task.abort_handle()) {
                 earlier.abort();
                 return Err(frame::malformed("two requests with one number"));
             }
         }
+    }
+
+    /// Waits for room for a request, and reads it.
+    async fn receive(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+        header: Header,
+    ) -> io::Result<(Body, Arc<Exchange>)> {
+        let (ConnectionBudget { requests, replies, largest_request_bytes }, bytes) =
+            (&self.budget, header.payload_bytes());
+        if bytes > *largest_request_bytes {
+            return Err(frame::malformed("an oversized request"));
+        }
+        let lane = Lane::of(header.bulk_bytes());
+        let mut room = requests.reserve(lane, bytes).await;
+        let (mut body, mut began) = (Body::new(header), Instant::now());
+        let mut last_progress = began;
+        let mut on_progress = |arrived_bytes: usize| {
+            self.trickle.note_progress();
+            if lane == Lane::Bulk {
+                let (mut intake, now) = (self.intake.lock(), Instant::now());
+                // A long gap is a host that was paused, or a wait for room, and says little of our link.
+                intake.time += (now - std::mem::replace(&mut last_progress, now)).min(PROMPT_FRAME);
+                intake.bytes += arrived_bytes as u64;
+            }
+        };
+        while room.is_prompt() && !body.is_full() {
+            if let Ok(filled) = timeout(PROMPT_FRAME / 4, body.fill(stream, &mut on_progress)).await {
+                filled?;
+            } else if began.elapsed() > PROMPT_FRAME.mul_f64(body.filled_bytes() as f64 / bytes as f64) {
+                let paused = Instant::now();
+                requests.demote(&mut room, body.filled_bytes()).await;
+                began += paused.elapsed();
+            }
+        }
+        body.fill(stream, on_progress).await?;
+        self.trickle.note_end();
+        requests.note_crossed(&room, began.elapsed());
+        let exchange =
+            Exchange { _request_room: room, replies: replies.clone(), reply_room: Mutex::default() };
+        Ok((body, Arc::new(exchange)))
     }
 
     async fn write_replies(
@@ -149,6 +217,9 @@ impl Serving {
             self.owes_answer.store(false, Relaxed);
             let sent_bytes = outgoing.payload.size();
             writer.write(outgoing.kind, outgoing.call, "", outgoing.payload).await?;
+            if let Some(room) = outgoing.exchange.and_then(|exchange| exchange.reply_room.lock().take()) {
+                self.budget.replies.note_crossed(&room, outgoing.made.elapsed());
+            }
             self.outbox.unsent_bytes.send_if_modified(|bytes| {
                 *bytes -= sent_bytes;
                 *bytes + sent_bytes >= UNSENT_BYTES
@@ -173,7 +244,8 @@ impl Serving {
                     kind: Kind::Alive,
                     call: self.trickle.check().into(),
                     payload: Payload::default(),
-                    _reservation: None,
+                    exchange: None,
+                    made: Instant::now(),
                 };
                 let _ = self.outbox.frames.send(alive);
             }

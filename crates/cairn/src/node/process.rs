@@ -32,7 +32,8 @@ pub async fn run(dir: &Path) -> Result<()> {
     let listen = settings.listen.as_ref().unwrap_or(&settings.address);
     let server = take_over(async || Server::bind(&listen.0, &settings.identity).await).await?;
 
-    let env = Env::new(OsRuntime::current(), TcpNetwork::new(&settings.identity)?);
+    let network = TcpNetwork::new(&settings.identity)?;
+    let (server, env) = (server.beside(&network), Env::new(OsRuntime::current(), network));
     let id = settings.id()?;
     let known = KnownNodes(dir.join("known-nodes"));
     let seeds = known.before(settings.nodes.iter().map(Address::endpoint).collect());

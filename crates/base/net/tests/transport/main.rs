@@ -1,5 +1,6 @@
 //! The transport, over real loopback sockets.
 
+mod crowds;
 mod flow;
 mod silence;
 mod trust;
@@ -28,7 +29,8 @@ fn bulk(len: usize) -> Payload {
     Payload { head: Bytes::new(), bulk: vec![len as u8; len].into() }
 }
 
-/// `echo` returns the request, `who` the caller, and `hold` waits until `open` is set.
+/// `echo` returns the request, `who` the caller, and `hold` waits until `open` is set. So does `read`, with room
+/// for a reply of 8 MiB.
 #[derive(Default)]
 struct Service {
     open: watch::Sender<bool>,
@@ -51,7 +53,10 @@ impl Handler for Service {
             match &*method {
                 "echo" => Ok(request),
                 "who" => Ok(Payload { head: envelope::encode(&peer).into(), bulk: Bytes::new() }),
-                "hold" => {
+                "hold" | "read" => {
+                    if method == "read" {
+                        cairn_env::serving::reserve_reply(8 << 20).await;
+                    }
                     held.send_modify(|held| *held += 1);
                     let _held = Held(held);
                     open.wait_for(|&open| open).await.unwrap();

@@ -51,6 +51,7 @@ impl Store {
         self.admit(peer)?;
         let bytes: usize = pieces.iter().map(|piece| piece.ranges.span().len()).sum();
         ensure!(pieces.len() <= MAX_BATCH && bytes <= MAX_OBJECT_BYTES, Invalid, "too much in one read");
+        cairn_env::serving::reserve_reply(bytes).await;
         let found: Vec<_> = pieces.into_iter().map(|piece| self.find(peer, piece)).collect();
         let numbered = found.iter().enumerate().filter_map(|(number, found)| {
             found
