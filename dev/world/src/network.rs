@@ -12,7 +12,7 @@ use std::{
 };
 
 use cairn_core::{Principal, Result, ensure, error};
-use cairn_env::{Endpoint, Payload, Runtime};
+use cairn_env::{Endpoint, Intake, Payload, Runtime};
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
@@ -59,6 +59,8 @@ pub struct Link {
 
 /// Messages take turns on a link, this much at a time.
 const TURN_BYTES: usize = 16 << 10;
+/// A smaller message doesn't count towards an [`Intake`].
+const LARGE_BYTES: usize = 64 << 10;
 
 struct Shaped {
     link: Link,
@@ -73,6 +75,8 @@ struct State {
     processes: BTreeMap<Arc<str>, Process>,
     cuts: BTreeSet<(Arc<str>, Arc<str>)>,
     isolated: BTreeSet<Arc<str>>,
+    without_ledger: BTreeSet<Arc<str>>,
+    intakes: BTreeMap<Arc<str>, Intake>,
     weather: Weather,
     calls: BTreeMap<&'static str, usize>,
 }
@@ -139,11 +143,18 @@ impl Net {
         self.state.lock().isolated.insert(name.into());
     }
 
+    /// Loses a process's requests to the ledger, whichever node they go to, and no others.
+    pub fn set_without_ledger(&self, name: &str, is_without: bool) {
+        let names = &mut self.state.lock().without_ledger;
+        let _ = if is_without { names.insert(name.into()) } else { names.remove(name) };
+    }
+
     /// Mends every link. The weather stays.
     pub fn heal(&self) {
         let mut state = self.state.lock();
         state.cuts.clear();
         state.isolated.clear();
+        state.without_ledger.clear();
     }
 
     /// How many calls of each method have been made.
@@ -167,8 +178,21 @@ impl Net {
             && self.process(to).is_some_and(|peer| !peer.is_paused())
     }
 
-    async fn cross_link(&self, name: &str, direction: usize, bytes: usize) {
-        let Some(link) = self.state.lock().links.get(name).map(|shaped| shaped.link) else { return };
+    pub(crate) fn intake(&self, name: &str) -> Intake {
+        self.state.lock().intakes.get(name).copied().unwrap_or_default()
+    }
+
+    async fn cross_link(&self, name: &Arc<str>, direction: usize, bytes: usize) {
+        let note = |crossed: usize, time| {
+            if direction == 1 && bytes >= LARGE_BYTES {
+                let mut state = self.state.lock();
+                let intake = state.intakes.entry(name.clone()).or_default();
+                *intake = Intake { bytes: intake.bytes + crossed as u64, time: intake.time + time };
+            }
+        };
+        let Some(link) = self.state.lock().links.get(name).map(|shaped| shaped.link) else {
+            return note(bytes, Duration::ZERO);
+        };
         for start in (0..bytes).step_by(TURN_BYTES) {
             let turn = (bytes - start).min(TURN_BYTES) as u64;
             let done = {
@@ -180,7 +204,9 @@ impl Net {
                     + Duration::from_nanos(turn * 1_000_000_000 / link.bytes_per_second);
                 *free_at
             };
+            let time = done - Instant::now();
             sleep_until(done).await;
+            note(turn as usize, time);
         }
         wait(link.delay).await;
     }
@@ -215,7 +241,9 @@ impl Flight {
     async fn fly(self, cancelled: impl Future<Output = ()> + Send + 'static) -> Option<Result<Payload>> {
         let Self { caller, to, method, request } = self;
         let net = caller.world().net();
-        if !net.carry(caller.name(), &to.address, request.size()).await {
+        let is_barred =
+            method.starts_with("ledger.") && net.state.lock().without_ledger.contains(caller.name());
+        if is_barred || !net.carry(caller.name(), &to.address, request.size()).await {
             return None;
         }
         let peer = net.process(&to.address);

@@ -239,6 +239,10 @@ impl Runtime for Process {
 }
 
 impl Network for Process {
+    fn intake(&self) -> cairn_env::Intake {
+        self.world().net().intake(self.name())
+    }
+
     fn call(
         &self,
         to: &Endpoint,

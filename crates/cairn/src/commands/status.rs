@@ -8,6 +8,7 @@ use cairn_ledger::{
     fleet::{Age, GetFleet},
     messages::{DiskReport, GetStatus, Status},
     queries::ListAwaited,
+    slowness::Part,
 };
 use cairn_node::RollCall;
 use serde::Serialize;
@@ -167,6 +168,16 @@ fn describe(redundancy: &Redundancy, space: &Space, outlook: &Outlook, hosts: Op
         );
     }
     redundancy.lines().into_iter().for_each(|(label, value)| line(label, value));
+    for (node, part) in status.map.members().filter_map(|node| Some((node, node.slow.filter(|_| node.up)?))) {
+        let sign = match part {
+            Part::Processor => "waits far longer for its processor",
+            Part::Link => "takes in data far more slowly",
+            Part::Disks => "writes to its disks far more slowly",
+            Part::Ssd => "reads its index from the SSD far more slowly",
+        };
+        let name = output::escape(&node.spec.name);
+        line("SLOW", format!("{name} {sign} than the other nodes, so it is used only where it must be"));
+    }
     if !status.is_seated && status.map.members().all(|node| node.up) {
         line("Voters", "the ledger is moving to other voters; keep every node running until it has".into());
     }
@@ -274,6 +285,7 @@ pub struct NodeRow<'a> {
     missing_shards: Option<u64>,
     version: Option<&'a str>,
     ledger_differs: bool,
+    slow: Option<Part>,
     /// Empty while the node is down.
     disks: &'a [DiskReport],
 }
@@ -319,6 +331,7 @@ impl<'a> NodeRow<'a> {
             missing_shards: report.and_then(|report| report.missing_shards),
             version: report.map(|report| &*report.version),
             ledger_differs: report.is_some_and(|report| report.differs),
+            slow: node.slow.filter(|_| node.up),
             disks: report.map_or(&[], |report| &report.disks),
         }
     }

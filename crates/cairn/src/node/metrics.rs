@@ -189,6 +189,11 @@ impl Metrics {
             let version = host.build.as_ref().map_or("unknown", |build| &build.version);
             versions.get_or_create(&[("version", version.into())]).inc();
         }
+        let slow = Family::<[(&str, String); 2], Gauge>::default();
+        for (node, part) in nodes().filter_map(|node| Some((node, node.slow.filter(|_| node.up)?))) {
+            slow.get_or_create(&[("node", node.spec.name.clone()), ("part", part.name().into())]).set(1);
+        }
+        registry.register("slow_node", "A node that is far slower than its peers, and why", slow);
         registry.register("hosts_by_version", "Hosts, by the release that they last ran", versions);
         let mut gauge =
             |name: &str, help: &str, value: u64| registry.register(name, help, ConstGauge::new(value));

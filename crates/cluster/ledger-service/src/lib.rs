@@ -10,9 +10,11 @@ mod liveness;
 mod long_replies;
 mod machine;
 mod overdue;
+mod passing_on;
 mod proposing;
 mod queue;
 mod requests;
+mod slowness;
 mod succession;
 mod supervision;
 mod voters;
@@ -153,6 +155,7 @@ impl LedgerService {
         service.route(router);
         service.env.spawn(service.clone().keep_supervising()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();
+        service.env.spawn(service.clone().keep_metering()).detach();
         service.env.spawn(service.clone().keep_comparing()).detach();
         service.env.spawn(service.clone().halt_once_contradicted()).detach();
         Ok(service)
@@ -201,7 +204,9 @@ impl LedgerService {
                 let ledger = self.replica.read();
                 (Some(ledger.id()), ledger.position())
             };
+            let readings = self.replica.meters().read();
             let report = self.replica.report(|report| {
+                report.readings = readings;
                 (report.position, report.caught_up) = (position, !status.is_sidelined);
                 report.log_failure = log_failure.map(|error| error.message);
                 report.clone()

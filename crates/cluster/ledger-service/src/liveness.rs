@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cairn_core::{NodeId, WriterId};
-use cairn_ledger::{Ledger, Settings, messages::NodeReport};
+use cairn_ledger::{Ledger, Settings, messages::NodeReport, slowness::Judge};
 
 use cairn_ledger::admission::Activity;
 
@@ -27,6 +27,7 @@ pub struct Liveness {
     amnesty: Duration,
     pub activities: BTreeMap<WriterId, Activity>,
     pub queue: Queue,
+    pub judge: Judge,
 }
 
 struct Deadline {
@@ -98,6 +99,7 @@ impl Liveness {
     /// A report that others have overtaken is passed over. It might call a node full that no longer is.
     pub fn hear(&mut self, node: NodeId, report: NodeReport) {
         if self.nodes.get(&node).is_none_or(|heard| heard.report.position <= report.position) {
+            self.judge.hear(node, &report.readings);
             self.nodes.insert(node, Heard { at: self.now, report, is_outdated: false });
         }
     }

@@ -20,7 +20,7 @@ use cairn_ledger::{
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
-use crate::{LedgerService, long_replies::LongReplies, supervision::SUSPICIOUS_SILENCE};
+use crate::{LedgerService, long_replies::LongReplies, passing_on, supervision::SUSPICIOUS_SILENCE};
 
 /// How long a request waits at a node that knows no leader, or is about to lead. Most elections end sooner.
 const ELECTION_WAIT: Duration = Duration::from_millis(200);
@@ -70,7 +70,7 @@ impl LedgerService {
         self.on_leader(router, Self::list_awaited);
     }
 
-    /// Serves `R` while this node leads, and otherwise redirects.
+    /// Serves `R` while this node leads, and otherwise redirects the caller or passes the request on.
     fn on_leader<R: LeaderRpc, F: Future<Output = Result<R::Reply>> + Send + 'static>(
         self: &Arc<Self>,
         router: &mut Router,
@@ -81,8 +81,9 @@ impl LedgerService {
                 let node = service.settings.node;
                 return Err(error!(Unavailable, "node {node} belongs to a ledger that has been replaced"));
             }
+            let (caller, peer) = (peer, passing_on::sender(peer, &call)?);
             if !service.is_leading().await {
-                return service.redirect();
+                return service.pass_on(peer, call).await.unwrap_or_else(|| service.redirect());
             }
             // By then it has halted a ledger that it knows to have gone back.
             service.caught_up().await;
@@ -99,7 +100,7 @@ impl LedgerService {
                 Err(error) if error.is(ErrorKind::Unavailable) && !service.is_leading().await => {
                     service.redirect()
                 }
-                served => served.map(|reply| service.whole_or_in_parts(peer, reply)),
+                served => served.map(|reply| service.whole_or_in_parts(caller, reply)),
             }
         });
     }

@@ -51,6 +51,7 @@ impl LedgerService {
                 biased;
                 _ = self.raft.status().until(|status| status.leading != term) => {}
                 () = self.supervise(), if term.is_some() => {}
+                () = self.keep_judging(), if term.is_some() => {}
                 () = self.keep_balancing(), if term.is_some() => {}
                 () = self.keep_sharing_overdue(), if term.is_some() => {}
             }

@@ -35,6 +35,8 @@ pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
             (
                 seats.absent.contains(&node.id) && !node.up,
                 crowding,
+                // Every commit waits for the leader, so a slow one gives its seat to a node that has none.
+                node.slow.is_some() && (!is_seated(node) || seats.leader == Some(node.id)),
                 !is_seated(node),
                 !node.up,
                 // It may have no room even for the log, and the move would wait for it.

@@ -22,6 +22,10 @@ const OUTAGE_PATIENCE: Duration = Duration::from_secs(300);
 const FIRST_DOUBT: Duration = Duration::from_millis(250);
 /// The longest pause between attempts. It bounds what a change of leader costs beyond the election.
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+/// How long requests go through another node after the leader couldn't be reached. Trying it again takes seconds.
+const DETOUR: Duration = Duration::from_secs(60);
+/// The pause after a node has said that it has no room for another connection. Each attempt costs it a handshake.
+const CROWDED_PAUSE: Duration = Duration::from_secs(1);
 
 /// Finds the leader, retries through elections and outages, and keeps the newest map seen. Cheap to clone.
 #[derive(Clone)]
@@ -32,23 +36,30 @@ pub struct LedgerClient {
 
 struct Known {
     seeds: Vec<Endpoint>,
+    /// The leader, or a node that passes requests on to it.
     leader: Option<Endpoint>,
+    /// The last leader that couldn't be reached, and when.
+    unreachable: Option<(Arc<str>, Instant)>,
     map: Option<Arc<ClusterMap>>,
     position: Position,
     /// By earlier processes.
     seen_before: Seen,
     has_answered: bool,
+    /// Whom to ask while no leader is known. Requests that start together ask the same node.
     turn: usize,
 }
 
 impl Known {
-    /// The next node to ask: each seed in turn, then each node that is up.
-    fn next_contact(&mut self) -> Endpoint {
+    fn unreachable(&self) -> Option<Arc<str>> {
+        self.unreachable.clone().filter(|(_, since)| since.elapsed() < DETOUR).map(|(address, _)| address)
+    }
+
+    /// The node to ask in this turn: each seed, and then each node that is up.
+    fn contact(&self, turn: usize) -> Endpoint {
         let members = self.map.iter().flat_map(|map| map.members().filter(|node| node.up));
         let mut contacts: Vec<_> =
             self.seeds.iter().cloned().chain(members.map(|node| node.endpoint())).collect();
-        self.turn += 1;
-        contacts.swap_remove((self.turn - 1) % contacts.len())
+        contacts.swap_remove(turn % contacts.len())
     }
 }
 
@@ -59,6 +70,7 @@ impl LedgerClient {
         let known = Known {
             seeds,
             leader: None,
+            unreachable: None,
             map: None,
             position: Position(0),
             seen_before: Seen::default(),
@@ -171,21 +183,24 @@ impl LedgerClient {
 
     /// Sends a request to the leader, again and again until one serves or refuses it.
     pub async fn ask<R: LeaderRpc>(&self, request: R) -> Result<R::Reply> {
-        let request = ToLeader { ledger: self.known_map().map(|map| map.ledger), request, seen: self.seen() };
+        let ledger = self.known_map().map(|map| map.ledger);
+        let mut request = ToLeader { seen: self.seen(), ..ToLeader::new(ledger, request) };
         let (mut waited, mut failures, mut was_redirected) = (Duration::ZERO, 0, false);
         loop {
             let began = Instant::now();
-            let target = {
-                let mut known = self.known.lock();
-                known.leader.clone().unwrap_or_else(|| known.next_contact())
+            let (target, turn) = {
+                let known = self.known.lock();
+                request.unreachable = known.unreachable();
+                (known.leader.clone().unwrap_or_else(|| known.contact(known.turn)), known.turn)
             };
             let reply = tokio::select! {
                 biased;
                 reply = self.call(&target, &request) => reply,
-                leader = self.hear_of_leader_other_than(&target) => Ok(Routed::Redirect(Some(leader))),
+                leader = self.hear_of_leader_other_than(&target, request.unreachable.as_deref()) => Ok(Routed::Redirect(Some(leader))),
             };
             let (leader, cause) = match reply {
                 Ok(Routed::Served(reply)) => {
+                    self.known.lock().unreachable.take_if(|(address, _)| *address == target.address);
                     self.note_answer(Some(target));
                     return Ok(reply);
                 }
@@ -194,12 +209,27 @@ impl LedgerClient {
                     self.note_answer(leader.clone());
                     (leader, "it has no leader, so too few of its voters are up".to_owned())
                 }
+                // It is the leader that makes a crowd of hosts take turns, so they don't go round it.
+                Err(error) if error.is_crowded() => {
+                    self.note_answer(None);
+                    sleep(CROWDED_PAUSE).await;
+                    (None, error.message)
+                }
                 Err(error) if error.is(ErrorKind::Unavailable) => {
-                    self.known.lock().leader.take_if(|leader| *leader == target);
+                    let mut known = self.known.lock();
+                    if known.leader.take_if(|leader| *leader == target).is_some() {
+                        known.unreachable = Some((target.address.clone(), Instant::now()));
+                    }
                     (None, error.message)
                 }
                 Err(error) => return Err(error),
             };
+            {
+                let mut known = self.known.lock();
+                if known.contact(turn) == target {
+                    known.turn = known.turn.max(turn + 1);
+                }
+            }
             // One redirect is the usual way to the leader. Two in a row may be going round in circles.
             if std::mem::replace(&mut was_redirected, leader.is_some()) || leader.is_none() {
                 // A node holds a request during an election, and that counts towards the pause.
@@ -241,19 +271,22 @@ impl LedgerClient {
 
     /// Asks other nodes, ever less often, until one names another leader. A frozen node then costs a moment,
     /// not the time that the network takes to give up on it.
-    async fn hear_of_leader_other_than(&self, target: &Endpoint) -> Endpoint {
+    async fn hear_of_leader_other_than(&self, target: &Endpoint, unreachable: Option<&str>) -> Endpoint {
+        let is_news =
+            |leader: &Endpoint| leader.address != target.address && Some(&*leader.address) != unreachable;
         let mut asked = FuturesUnordered::new();
-        let mut doubt = FIRST_DOUBT;
+        let (mut doubt, mut turn) = (FIRST_DOUBT, self.known.lock().turn);
         let mut timer = std::pin::pin!(sleep(doubt));
         loop {
             tokio::select! {
                 biased;
                 Some(answer) = asked.next() => match answer {
-                    Ok(Some(Endpoint { address, node })) if address != target.address => return Endpoint { address, node },
+                    Ok(Some(leader)) if is_news(&leader) => return leader,
                     _ => {}
                 },
                 () = &mut timer => {
-                    let contact = self.known.lock().next_contact();
+                    turn += 1;
+                    let contact = self.known.lock().contact(turn);
                     if contact.address != target.address {
                         asked.push(async move { self.env.call(&contact, &WhoLeads).await });
                     }

@@ -71,6 +71,10 @@ impl ClusterMap {
         self.node(node).is_some_and(|node| node.up)
     }
 
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.node(node).is_some_and(|node| node.slow.is_some())
+    }
+
     /// `report` is the node's latest, if that is recent.
     pub fn condition_of_node(&self, node: NodeId, report: Option<&NodeReport>) -> NodeCondition {
         match self.is_up(node) {

@@ -16,6 +16,7 @@ pub mod messages;
 pub mod policy;
 pub mod queries;
 mod replica;
+pub mod slowness;
 mod state;
 pub mod waits;
 

@@ -1,9 +1,12 @@
 //! Requests to the ledger. [`crate::queries`] has those that only read its state.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cairn_core::{
-    Build, Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Result, WriterId, ensure, error,
+    Build, Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Principal, Result, WriterId, ensure, error,
 };
 use cairn_env::{Access, Endpoint, Env, Rpc, rpc, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -19,6 +22,11 @@ pub trait LeaderRpc: Clone + Serialize + DeserializeOwned + Send + Sync + 'stati
     const METHOD: &'static str;
     const ACCESS: Access;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Who may make this very request.
+    fn access(&self) -> Access {
+        Self::ACCESS
+    }
 }
 
 /// Declares a request to the leader, as [`cairn_env::rpc`] does for any node.
@@ -40,11 +48,17 @@ pub struct ToLeader<R> {
     pub request: R,
     #[serde(default)]
     pub seen: Seen,
+    /// An address that the caller can't reach. If that is the leader's, the node passes the request on.
+    #[serde(default)]
+    pub unreachable: Option<Arc<str>>,
+    /// Set by the node that passes it on.
+    #[serde(default)]
+    pub passed_on_for: Option<Principal>,
 }
 
 impl<R> ToLeader<R> {
     pub fn new(ledger: Option<LedgerId>, request: R) -> Self {
-        Self { ledger, request, seen: Seen::default() }
+        Self { ledger, request, seen: Seen::default(), unreachable: None, passed_on_for: None }
     }
 
     /// Call it on the leader. Trying again would not help the caller, whose writers and tickets went with its ledger.
@@ -143,7 +157,16 @@ pub struct Submit {
     #[serde(default)]
     pub link: Option<Link>,
 }
-leader_rpc!(Submit, "ledger.submit", Members, Submitted);
+
+impl LeaderRpc for Submit {
+    const METHOD: &'static str = "ledger.submit";
+    const ACCESS: Access = Access::Members;
+    type Reply = Submitted;
+
+    fn access(&self) -> Access {
+        self.command.access()
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Submitted {
@@ -220,6 +243,8 @@ pub struct NodeReport {
     pub group_bytes: Vec<(GroupId, u64)>,
     /// How fast it has lately been getting the shards that it lacks, in bytes a second.
     pub repair_rate: Option<u64>,
+    #[serde(default)]
+    pub readings: crate::slowness::Readings,
 }
 
 /// One of a node's folders for shards. The ledger itself knows nothing of them.

@@ -10,6 +10,7 @@ use crate::{
     Ledger, NodeState,
     digests::Digests,
     messages::NodeReport,
+    slowness::Meters,
     waits::{Purpose, Waits},
 };
 
@@ -31,6 +32,7 @@ struct Shared {
     /// Each round of collection that this node is running holds a clone.
     rounds: Arc<()>,
     waits: Waits,
+    meters: Meters,
 }
 
 impl Replica {
@@ -45,12 +47,17 @@ impl Replica {
             digests: Digests::default(),
             rounds: Arc::default(),
             waits: Waits::default(),
+            meters: Meters::default(),
         }))
     }
 
     /// The node that this replica is on.
     pub fn node(&self) -> NodeId {
         self.0.node
+    }
+
+    pub fn meters(&self) -> &Meters {
+        &self.0.meters
     }
 
     /// Hold the guard briefly, and never take a second one meanwhile: commits wait for it.

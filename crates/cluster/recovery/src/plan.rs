@@ -124,7 +124,7 @@ fn add_forgotten_node(map: &mut ClusterMap) -> NodeId {
     let id = NodeId(map.nodes.len() as u32 + 1);
     let name = format!("forgotten-{id}");
     let spec = NodeSpec { domain: name.clone(), name, address: NO_ADDRESS.into() };
-    map.nodes.push(Node { id, spec, state: NodeState::Active, up: false, full: false });
+    map.nodes.push(Node { id, spec, state: NodeState::Active, up: false, full: false, slow: None });
     id
 }
 

@@ -246,8 +246,13 @@ impl Storm {
             (Fault::ClientKill, Some(client)) => client.lose_power(),
             (Fault::ClientPause, Some(client)) => pause(&client, end).await,
             (Fault::ClientCutOff, Some(client)) => {
-                // From the leader alone, it still stores packs that it can't commit.
-                let leader = run.cluster.leader().filter(|_| dice.chance(0.5));
+                let leader = run.cluster.leader().filter(|_| dice.chance(0.6));
+                if leader.is_some() && dice.chance(0.7) {
+                    // It still stores packs, which it can't commit.
+                    net.set_without_ledger(client.name(), true);
+                    sleep_until(end).await;
+                    return net.set_without_ledger(client.name(), false);
+                }
                 let peers = names
                     .iter()
                     .filter(|&name| leader.as_ref().is_none_or(|leader| leader.process.name() == name));

@@ -27,7 +27,7 @@ fn a_client_cut_off_from_the_ledger_and_then_killed_sends_no_stored_chunk_again(
             let host = cluster.enrol("web").await;
             let (process, connection) = host.connect();
             let first = process.env().spawn(store(connection, host.keys, 20)).await;
-            world.net().partition(&[process.name()], &[cluster.leader().unwrap().process.name()]);
+            world.net().set_without_ledger(process.name(), true);
             tokio::time::sleep(Duration::from_secs(seconds)).await;
             assert!(seconds > 60 || cluster.ledger().segments().count() == 0);
             process.crash();

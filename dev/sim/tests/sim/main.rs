@@ -13,6 +13,7 @@ mod recovery;
 mod regressions;
 mod reuse;
 mod salvage;
+mod slow;
 mod uncommitted;
 mod upgrade;
 

@@ -77,7 +77,7 @@ impl Stakes {
 
 /// While both servers are up, every map lists them in the same order. So all writers have the same one decide.
 fn second_server(map: &ClusterMap, range: IdRange) -> Vec<&Node> {
-    map.index_servers(range).into_iter().skip(1).filter(|node| node.up).collect()
+    map.index_servers(range).into_iter().skip(1).filter(|node| node.up && node.slow.is_none()).collect()
 }
 
 /// It asks only about claims, so the server need not catch up with the ledger first.
@@ -95,10 +95,11 @@ impl IndexClient {
     /// [`Lookups::contended`] for a writer that has nothing to look up. It also keeps its claims in force.
     pub async fn is_contended(&self, writer: WriterId) -> bool {
         let Some(map) = self.ledger.known_map() else { return false };
-        let depth = if self.stakes.lock().of(writer).may_have_shared() { usize::MAX } else { 1 };
-        let servers = IdRange::ALL
-            .split(map.range_bits)
-            .flat_map(|range| map.index_servers(range).into_iter().take(depth));
+        let may_have_shared = self.stakes.lock().of(writer).may_have_shared();
+        let servers = IdRange::ALL.split(map.range_bits).flat_map(|range| {
+            let second = if may_have_shared { second_server(&map, range) } else { Vec::new() };
+            map.index_servers(range).into_iter().take(1).chain(second)
+        });
         let servers: BTreeSet<_> = servers.map(Node::endpoint).collect();
         let request = claiming(writer, Vec::new());
         let calls = join_all(servers.iter().map(|server| self.env.call(server, &request)));

@@ -147,7 +147,7 @@ impl IndexClient {
     async fn search(&self, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
         let (map, request) = (self.ledger.map().await?, Search(ids.to_vec()));
         let mut nodes: Vec<_> = map.members().collect();
-        nodes.sort_by_cached_key(|node| (!node.up, self.env.random()));
+        nodes.sort_by_cached_key(|node| (!node.up, node.slow.is_some(), self.env.random()));
         let mut failure = error!(Unavailable, "no node can search the index");
         for node in nodes {
             match self.env.call(&node.endpoint(), &request).await {

@@ -112,7 +112,10 @@ impl Routing {
             servers.retain(|node| !tried.contains(&node.id) && !shunned.contains_key(&node.id));
             if let Some((first, others)) = servers.split_first() {
                 tried.push(first.id);
-                routes.entry((first.id, !others.iter().any(|node| node.up))).or_default().extend(asked);
+                routes
+                    .entry((first.id, !others.iter().any(|node| node.up && node.slow.is_none())))
+                    .or_default()
+                    .extend(asked);
             }
         }
         routes

@@ -14,7 +14,7 @@ use std::{cmp::Reverse, collections::BTreeSet, ops::Range, sync::Arc, time::Dura
 
 use cairn_core::{ErrorKind, Place, Position, Principal, Result, ensure};
 use cairn_env::{Disk, Router};
-use cairn_ledger::{LedgerClient, Replica};
+use cairn_ledger::{LedgerClient, Replica, slowness::Part};
 use cairn_store::Objects;
 use parking_lot::{Mutex, RwLock};
 use tokio::{
@@ -44,6 +44,8 @@ const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 const LOCATE_PATIENCE: Duration = Duration::from_secs(5);
 /// Bounds the memory that searches of the segments take.
 const SEARCHES_AT_ONCE: usize = 4;
+/// A batch must wait for a thread, which on a busy machine takes as long as this many reads of a slow SSD.
+const BATCH_OVERHEAD_BLOCKS: u64 = 8;
 
 #[derive(Default)]
 struct State {
@@ -256,8 +258,10 @@ impl IndexServer {
         if to_read.is_empty() {
             return Ok(Findings { searched, places: found });
         }
+        let (busy, blocks) = (self.replica.meters().begin(Part::Ssd, 0), to_read.len());
         match reads::read_all(&self.segments.env, keys, to_read).await {
             Ok(places) => {
+                busy.finish(blocks as u64 + BATCH_OVERHEAD_BLOCKS);
                 found.extend(places);
                 Ok(Findings { searched, places: found })
             }

@@ -78,7 +78,30 @@ impl Placer<'_> {
         Ok(roomy.ok().filter(is_enough).unwrap_or(widest))
     }
 
+    /// Going round a slow node is worth a narrower code, but not redundancy, nor the cost of plain copies.
     fn wide_among(&self, turn: u64, use_reserve: bool) -> Result<Vec<NodeId>> {
+        let any = self.choose(turn, use_reserve)?;
+        if !any.iter().any(|&node| self.map.is_slow(node)) {
+            return Ok(any);
+        }
+        let slow = self.map.members().filter(|node| node.slow.is_some()).map(|node| node.id);
+        let avoid: Vec<NodeId> = slow.chain(self.avoid.iter().copied()).collect();
+        let is_as_safe = |quick: &Vec<NodeId>| {
+            let (quick_shares, shares) = (self.largest_shares(quick), self.largest_shares(&any));
+            quick.len() >= any.len().min(self.parity() + 2)
+                && quick_shares.into_iter().zip(shares).all(|(quick, any)| quick <= any.max(self.parity()))
+        };
+        Ok(Placer { avoid: &avoid, ..*self }.choose(turn, use_reserve).ok().filter(is_as_safe).unwrap_or(any))
+    }
+
+    /// The most of these nodes that share a rack, and a server.
+    fn largest_shares(&self, nodes: &[NodeId]) -> [usize; 2] {
+        let shares =
+            nodes.iter().filter_map(|&id| self.map.node(id)).map(|node| crowding(self.map, nodes, node));
+        shares.fold([0, 0], |[racks, servers], (rack, server)| [racks.max(rack), servers.max(server)])
+    }
+
+    fn choose(&self, turn: u64, use_reserve: bool) -> Result<Vec<NodeId>> {
         let (map, count) = (self.map, self.map.nodes.len().max(1) as u64);
         let is_usable = |node: &&Node| !self.avoid.contains(&node.id) && (use_reserve || !self.is_full(node));
         let mut queue: Vec<&Node> = in_turn(map, turn).filter(is_usable).collect();

@@ -230,6 +230,11 @@ pub enum Command {
         loss: Epoch,
         snapshots: Vec<SnapshotId>,
     },
+    /// Records the leader's verdict on a node's speed. It changes only which nodes are preferred.
+    SetSlow {
+        node: NodeId,
+        part: Option<crate::slowness::Part>,
+    },
 }
 
 impl Command {

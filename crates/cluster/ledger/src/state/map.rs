@@ -7,6 +7,7 @@ use cairn_env::Endpoint;
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
+use crate::slowness::Part;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -66,6 +67,9 @@ pub struct Node {
     pub state: NodeState,
     pub up: bool,
     pub full: bool,
+    /// Why it is far slower than its peers. It is used only where no other node will do (rule 31).
+    #[serde(default)]
+    pub slow: Option<Part>,
 }
 
 impl Node {
@@ -223,7 +227,7 @@ impl ClusterMap {
             return Ok(node.id);
         }
         let id = NodeId(self.nodes.len() as u32 + 1);
-        self.nodes.push(Node { id, spec, state: NodeState::Invited, up: false, full: false });
+        self.nodes.push(Node { id, spec, state: NodeState::Invited, up: false, full: false, slow: None });
         self.version += 1;
         Ok(id)
     }
@@ -267,6 +271,11 @@ impl ClusterMap {
                 return Err(error!(Invalid, "{name} isn't a member; see `cairn node invite`"));
             }
         }
+        Ok(())
+    }
+
+    pub(crate) fn set_slow(&mut self, id: NodeId, part: Option<Part>) -> Result<()> {
+        self.node_mut(id)?.slow = part;
         Ok(())
     }
 

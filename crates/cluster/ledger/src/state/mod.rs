@@ -207,6 +207,7 @@ impl Ledger {
             Command::Distrust(snapshots) => self.snapshots.distrust(snapshots),
             Command::Verified { loss, snapshots } => self.snapshots.note_verified(loss, &snapshots),
             Command::Stop(writers) => self.stop(&writers),
+            Command::SetSlow { node, part } => self.map.set_slow(node, part)?,
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }

@@ -23,7 +23,7 @@ impl ClusterMap {
             servers
                 .extend(after.iter().chain(before).find(|node| node.up && node.state == NodeState::Active));
         }
-        servers.sort_by_key(|node| !node.up);
+        servers.sort_by_key(|node| (!node.up, node.slow.is_some()));
         servers
     }
 

@@ -83,7 +83,7 @@ impl Default for Health {
 impl Health {
     pub fn is_suspect(&self, map: &ClusterMap, node: NodeId) -> bool {
         let known = self.0.lock();
-        !map.node(node).is_some_and(|node| node.up)
+        !map.node(node).is_some_and(|node| node.up && node.slow.is_none())
             || is_recent(&known.failed, node)
             || (is_recent(&known.lagging, node) && known.budget_bytes > 0)
     }

@@ -7,8 +7,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cairn_core::{Error, NodeId, ObjectId, Result, error};
-use cairn_env::Env;
-use cairn_ledger::ClusterMap;
+use cairn_ledger::{ClusterMap, LedgerClient};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -37,7 +36,7 @@ pub type Failures = Vec<(NodeId, Error)>;
 
 /// One attempt to write an object.
 pub struct Watch<'a> {
-    pub env: &'a Env,
+    pub ledger: &'a LedgerClient,
     pub map: &'a ClusterMap,
     pub object: ObjectId,
     /// What the shortest times are multiplied by. `None` waits for as long as the nodes are alive.
@@ -74,8 +73,12 @@ impl Watch<'_> {
     async fn until_at_fault(&self, node: NodeId, began: Instant, usual: Duration, leniency: u32) -> NodeId {
         sleep_until(began + SHORTEST_LAG * leniency + 4 * usual).await;
         let mut last_busy = Instant::now();
-        while began.elapsed() < LONGEST_LAG + 16 * usual {
-            let ask = async { self.env.call(&endpoint(self.map, node)?, &AskProgress(self.object)).await };
+        // A node that was known to be slow is in the group because no other would do.
+        let is_newly_slow =
+            || !self.map.is_slow(node) && self.ledger.known_map().is_some_and(|map| map.is_slow(node));
+        while began.elapsed() < LONGEST_LAG + 16 * usual && !is_newly_slow() {
+            let ask =
+                async { self.ledger.env().call(&endpoint(self.map, node)?, &AskProgress(self.object)).await };
             match timeout(SHORTEST_ANSWER * leniency + 4 * usual, ask).await {
                 Ok(Ok(Some(progress))) if is_sound(progress, leniency) => last_busy = Instant::now(),
                 Ok(Ok(None)) if last_busy.elapsed() < ARRIVAL * leniency + 16 * usual => {}

@@ -136,6 +136,11 @@ impl Objects {
             pieces[usize::from(slot)] = piece.ok();
             if is_in_a_hurry && pieces.iter().flatten().count() >= code.data.into() {
                 deadline.get_or_insert(Instant::now() + LAGGARD_PATIENCE + began.elapsed() * LAGGARD_FACTOR);
+                // With a shard to spare, those that have come can be compared with each other.
+                let is_slow = |&slot: &u8| at.map.is_slow(at.group.slots[usize::from(slot)].node);
+                if pieces.iter().flatten().count() > code.data.into() && silent.iter().all(is_slow) {
+                    return Stripe { code, pieces, silent };
+                }
             }
         }
     }

@@ -171,9 +171,11 @@ fn is_ideal(granted: &Group, map: &ClusterMap) -> bool {
     granted.code() == map.settings.code && is_well(granted, map)
 }
 
-/// Whether all its nodes still have their slots, and can take shards.
+/// Whether all its nodes still have their slots, and can take shards promptly.
 fn is_well(granted: &Group, map: &ClusterMap) -> bool {
-    granted.nodes().all(|node| map.node(node).is_some_and(|node| node.up && !node.full))
+    granted
+        .nodes()
+        .all(|node| map.node(node).is_some_and(|node| node.up && !node.full && node.slow.is_none()))
         && !map.has_moved_since(granted)
 }
 

@@ -246,7 +246,7 @@ impl Shared {
         let has_spare_node =
             map.members().filter(|node| node.up).count() > usize::from(map.settings.code.parity) + 1;
         let leniency = (has_spare_node && attempt < 2).then_some(1 + 3 * attempt);
-        let watch = Watch { env: &self.env, map, object: header.object.id, leniency };
+        let watch = Watch { ledger: self.lease.ledger(), map, object: header.object.id, leniency };
         let (mut offset, needs_confirming) = (0, &AtomicBool::new(false));
         loop {
             let end = len.min(offset + step);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_core::{Error, NodeId, ObjectId, Principal, Result, WriterId, ensure, error};
-use cairn_ledger::{Ledger, Role};
+use cairn_ledger::{Ledger, Role, slowness::Part};
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{REPLICA_PATIENCE, Store};
@@ -13,6 +13,9 @@ use crate::{
     disks::{Berth, Purpose, Turn},
     messages::{ListWritten, MAX_BATCH, Put, Seal, Sealed, Stage, Stored},
 };
+
+/// A shard costs its disk about this much more than its bytes.
+const SHARD_OVERHEAD_BYTES: usize = 64 << 10;
 
 impl Store {
     pub(super) async fn put(
@@ -29,6 +32,7 @@ impl Store {
         if !self.holds_already(&request, &body, purpose(role)).await? {
             let berth = self.disks.place(&header, role == Role::Maintenance)?;
             let ticket = self.queues.join(&berth.disk, id);
+            let busy = self.replica.meters().begin(Part::Disks, berth.disk.id.unwrap_or(0));
             let turn = berth.disk.wait_for_turn(purpose(role), header.body_len()).await?;
             if staged > 0 {
                 body = self.staging.complete(id, staged, body).await?;
@@ -38,6 +42,7 @@ impl Store {
             header.verify(&body)?;
             self.keep_holding(arrival, berth, turn, header, body.clone()).await?;
             ticket.note_stored();
+            busy.finish((body.len() + SHARD_OVERHEAD_BYTES) as u64);
             self.copies.note_stored(header, body, trees_from).await;
         }
         // The seal. The shard is listed by now, and the writer is still open. So a salvager, who is answered

@@ -1,0 +1,100 @@
+use std::time::Duration;
+
+use cairn_core::{Code, LedgerId, NodeId};
+
+use super::{Judge, Part, Readings, Total};
+use crate::{ClusterMap, NodeSpec};
+
+const STEP: Duration = Duration::from_millis(250);
+const MIB: u64 = 1 << 20;
+
+/// Eight nodes that report four times a second.
+struct Court {
+    judge: Judge,
+    map: ClusterMap,
+    readings: Vec<Readings>,
+    now: Duration,
+}
+
+impl Court {
+    fn new() -> Self {
+        let mut map = ClusterMap::default();
+        (map.ledger, map.settings.code) = (LedgerId(1), Code { data: 4, parity: 2 });
+        for name in (1..=8).map(|number| format!("n{number}")) {
+            let spec = NodeSpec { address: name.as_str().into(), domain: name.clone(), name };
+            map.admit_node(spec).unwrap();
+        }
+        let readings = vec![Readings { uptime: Duration::ZERO, totals: vec![Total::default(); 4] }; 8];
+        Self { judge: Judge::default(), map, readings, now: Duration::ZERO }
+    }
+
+    /// `step` gives the milliseconds and the work of a node's `part` in each step. Returns the slow nodes at the end.
+    fn run(&mut self, seconds: u32, part: Part, step: impl Fn(u32) -> (u64, u64)) -> Vec<(u32, Part)> {
+        for _ in 0..seconds * 4 {
+            self.now += STEP;
+            for (node, readings) in (1..).zip(&mut self.readings) {
+                let ((millis, work), total) = (step(node), &mut readings.totals[part as usize]);
+                (total.time, total.work) = (total.time + Duration::from_millis(millis), total.work + work);
+                readings.uptime += STEP;
+                self.judge.hear(NodeId(node), readings);
+            }
+            for (node, part) in self.judge.judge(&self.map, self.now) {
+                self.map.set_slow(node, part).unwrap();
+            }
+        }
+        self.map.members().filter_map(|node| Some((node.id.0, node.slow?))).collect()
+    }
+}
+
+fn third(slow: (u64, u64), others: (u64, u64)) -> impl Fn(u32) -> (u64, u64) {
+    move |node| if node == 3 { slow } else { others }
+}
+
+#[test]
+fn a_part_at_a_tenth_of_its_peers_pace_is_named_within_ten_seconds() {
+    for (part, sound, slow, held_back) in [
+        (Part::Processor, (1, 1), (150, 1), (1, 1)),
+        (Part::Link, (250, 30 * MIB), (5000, 3 * MIB), (25, 3 * MIB)),
+        (Part::Disks, (250, 40 * MIB), (250, 4 * MIB), (25, 4 * MIB)),
+        (Part::Ssd, (100, 1000), (250, 25), (0, 0)),
+    ] {
+        let mut court = Court::new();
+        assert_eq!(court.run(10, part, |_| sound), []);
+        assert_eq!(court.run(10, part, third(slow, held_back)), [(3, part)]);
+    }
+}
+
+#[test]
+fn load_and_shared_causes_condemn_nobody() {
+    let calm = |part, step: &dyn Fn(u32) -> (u64, u64)| {
+        let mut court = Court::new();
+        (0..60).all(|_| court.run(1, part, step).is_empty())
+    };
+    // The backlog gathers at one full link, and at one disk that is a little slower.
+    assert!(calm(Part::Link, &third((20_000, 30 * MIB), (250, 30 * MIB))));
+    assert!(calm(Part::Disks, &third((250, 3 * MIB), (125, 3 * MIB))));
+    // A disk that keeps up holds nobody back.
+    assert!(calm(Part::Disks, &third((100, MIB), (1, MIB))));
+    // Every machine is starved, or the three behind one switch.
+    assert!(calm(Part::Processor, &|node| (100 + u64::from(node) * 10, 1)));
+    assert!(calm(Part::Processor, &|node| (if node <= 3 { 200 } else { 1 }, 1)));
+}
+
+#[test]
+fn a_slow_node_is_tried_again_ever_more_seldom() {
+    let (mut court, idle) = (Court::new(), third((0, 0), (25, 4 * MIB)));
+    for probation in [60, 120, 240] {
+        assert_eq!(court.run(10, Part::Disks, third((250, MIB), (25, 4 * MIB))), [(3, Part::Disks)]);
+        assert_eq!(court.run(probation - 5, Part::Disks, &idle), [(3, Part::Disks)]);
+        assert_eq!(court.run(10, Part::Disks, &idle), []);
+    }
+}
+
+#[test]
+fn no_more_nodes_are_slow_at_once_than_the_code_can_go_round() {
+    let mut court = Court::new();
+    for slow in 1..=3 {
+        court.run(12, Part::Processor, |node| (if node == slow { 200 } else { 1 }, 1));
+    }
+    assert_eq!(court.run(1, Part::Processor, |_| (1, 1)), [(1, Part::Processor), (2, Part::Processor)]);
+}

@@ -1,0 +1,135 @@
+//! Rule 31: a node that is slow, or that hosts can't reach, costs about as much as a dead one. Time is simulated.
+
+use std::time::Duration;
+
+use cairn_core::{Code, ErrorKind, IdRange, NodeId, Principal};
+use cairn_ledger::{
+    Command,
+    messages::{GetStatus, Submit, ToLeader},
+    slowness::Part,
+};
+use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
+use cairn_world::{Link, Process};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn start(world: &World) -> (TestCluster, Vec<Host>) {
+    let mut blueprint = Blueprint::new(8);
+    blueprint.settings.code = Code { data: 4, parity: 2 };
+    let cluster = TestCluster::start(world, blueprint).await;
+    let hosts = join_all((0..8).map(async |number| cluster.enrol(&format!("host{number}")).await)).await;
+    (cluster, hosts)
+}
+
+/// How long all hosts take to back up `files` large files each. The backups must restore.
+async fn window(hosts: &[Host], night: u64, files: u64) -> Duration {
+    let tree = |host: u64| Tree::of((0..files).map(|file| ((night * 8 + host) * files + file) * 8));
+    let began = Instant::now();
+    let snapshots =
+        join_all(hosts.iter().zip(0..).map(async |(host, at)| host.back_up(&tree(at)).await)).await;
+    let took = began.elapsed();
+    hosts[0].restore(snapshots[0].clone().unwrap(), &tree(0)).await.unwrap();
+    assert!(snapshots.iter().all(Result::is_ok));
+    took
+}
+
+fn slow_nodes(cluster: &TestCluster) -> Vec<(NodeId, Part)> {
+    cluster.ledger().map().members().filter_map(|node| Some((node.id, node.slow?))).collect()
+}
+
+async fn starve(process: Process) {
+    loop {
+        process.pause();
+        sleep(Duration::from_millis(390)).await;
+        process.resume();
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[test]
+fn a_starved_node_is_named_and_gone_round_even_if_it_leads() {
+    for leads in [false, true] {
+        World::run(1, async |world| {
+            let (cluster, hosts) = start(&world).await;
+            let (sound, leader) = (window(&hosts, 0, 8).await, cluster.leader().unwrap().id);
+            let servers = cluster
+                .ledger()
+                .map()
+                .index_servers(IdRange::ALL)
+                .iter()
+                .map(|node| node.id)
+                .collect::<Vec<_>>();
+            let victim =
+                if leads { leader } else { servers.into_iter().find(|&node| node != leader).unwrap() };
+            let starving = tokio::spawn(starve(cluster.machine(victim).process));
+            sleep(SECOND * 20).await;
+            assert_eq!(slow_nodes(&cluster), [(victim, Part::Processor)]);
+            let slowed = window(&hosts, 1, 8).await;
+            // These hosts remember no leader, and may spend a quarter of a second on the first node that they ask.
+            assert!(slowed < sound * 2 + SECOND / 4, "{sound:?}, then {slowed:?}");
+
+            starving.abort();
+            cluster.machine(victim).process.resume();
+            sleep(SECOND * 70).await;
+            assert_eq!(slow_nodes(&cluster), []);
+        });
+    }
+}
+
+#[test]
+fn a_node_whose_link_has_fallen_is_named_and_full_links_are_not() {
+    World::run(1, async |world| {
+        let (cluster, hosts) = start(&world).await;
+        let set_link = |process: &Process, bytes_per_second| {
+            world.net().set_link(process.name(), Link { bytes_per_second, delay: Duration::ZERO })
+        };
+        cluster.machines().iter().for_each(|machine| set_link(&machine.process, 1_000_000));
+        window(&hosts, 0, 40).await;
+        let sound = window(&hosts, 1, 40).await;
+        assert_eq!(slow_nodes(&cluster), []);
+
+        let leader = cluster.leader().unwrap().id;
+        let victim = cluster.machines().into_iter().find(|machine| machine.id != leader).unwrap();
+        set_link(&victim.process, 150_000);
+        window(&hosts, 2, 40).await;
+        window(&hosts, 3, 40).await;
+        assert_eq!(slow_nodes(&cluster), [(victim.id, Part::Link)]);
+        let slowed = window(&hosts, 4, 40).await;
+        assert!(slowed < sound.mul_f64(1.5), "{sound:?}, then {slowed:?}");
+    });
+}
+
+#[test]
+fn a_host_that_cannot_reach_the_leader_backs_up_and_gains_no_rights() {
+    World::run(1, async |world| {
+        let (cluster, hosts) = start(&world).await;
+        let (leader, tree) = (cluster.leader().unwrap(), Tree::of(0..20));
+        let cut_off = |process: &Process| world.net().partition(&[process.name()], &[leader.process.name()]);
+        let (process, saved) = hosts[0].start_backup(tree.clone().into());
+        cut_off(&process);
+        let snapshot = timeout(SECOND * 20, saved).await.unwrap().unwrap().unwrap();
+        hosts[0].restore(snapshot, &tree).await.unwrap();
+
+        let (process, connection) = hosts[0].connect();
+        cut_off(&process);
+        let refusal = connection.ledger.submit(Command::Forget(vec![snapshot])).await.unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::Denied);
+
+        // Only a node may speak for another, and not with more rights than its own.
+        let for_admin = Some(Principal::Admin);
+        let request = ToLeader { passed_on_for: for_admin, ..ToLeader::new(None, GetStatus) };
+        let answer = hosts[0].connect().0.env().call(&leader.process.endpoint(), &request).await;
+        assert!(answer.is_err_and(|error| error.is(ErrorKind::Denied)));
+        let submit = Submit {
+            command: Command::EndRecovery,
+            map_version: 0,
+            build: cairn_core::Build::this(),
+            link: None,
+        };
+        let request = ToLeader { passed_on_for: for_admin, ..ToLeader::new(None, submit) };
+        let answer = leader.process.env().call(&leader.process.endpoint(), &request).await;
+        assert!(answer.is_err_and(|error| error.is(ErrorKind::Denied)));
+    });
+}
