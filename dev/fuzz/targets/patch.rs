@@ -5,7 +5,7 @@ use bytes::Bytes;
 use cairn_core::ChunkId;
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
-    keys::Key,
+    keys::{HostKeys, Key},
     tree::{Extent, MAX_BASES, apply_patch},
 };
 
@@ -21,6 +21,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, [u8; 2], &[u8], &[u8])| {
         assert!(apply_patch(patch, &bases, len).is_none_or(|content| content.len() as u64 == len));
     }
 
+    let keys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
     let patch = chunk(ChunkKind::Data, patch);
     let mut node = chunk(ChunkKind::Tree, &[b"\x01P", rows].concat());
     node.children = vec![patch.reference; children.into()];
@@ -28,7 +29,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, [u8; 2], &[u8], &[u8])| {
     for region in whole.parts(&node).into_iter().flatten().filter(|region| region.patch.is_some()) {
         assert!((2..=1 + MAX_BASES).contains(&region.chunks().count()));
         let bases = bases.iter().cycle().map(|base| chunk(ChunkKind::Data, base));
-        let content = region.bytes(&mut [patch.clone()].into_iter().chain(bases).map(Ok));
+        let content = region.bytes(&keys, &mut [patch.clone()].into_iter().chain(bases).map(Ok));
         assert!(content.is_err() || content.is_ok_and(|content| content.len() as u64 == region.len));
     }
 });

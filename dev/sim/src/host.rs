@@ -324,7 +324,10 @@ async fn compare(connection: &Cluster, lease: &Lease, keys: &HostKeys, tree: &Tr
             Some((_, content)) => {
                 let region =
                     Extent { len: content.len() as u64, chunk: Some(file.reference) }.parts(&file)?.remove(0);
-                (region.bytes(&mut read(region.chunks().collect()).await?.into_iter().map(Ok))?, content)
+                (
+                    region.bytes(keys, &mut read(region.chunks().collect()).await?.into_iter().map(Ok))?,
+                    content,
+                )
             }
         };
         assert!(restored == saved, "P1: a restore gave wrong bytes");

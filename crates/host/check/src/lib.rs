@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! trees   visit each tree chunk once, and note each chunk that it names
+//! patches meanwhile, if data is to be read, apply each patch and check what it gives
 //! packs   sort those chunks' copies and the index's entries by pack, and examine each pack once
 //! damage  read each chunk that has a doubtful copy, and trace the failures up to snapshots and files
 //! ```
@@ -11,6 +12,7 @@
 
 mod damage;
 mod packs;
+mod patches;
 mod records;
 mod trees;
 

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use cairn_core::{HostId, Result};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
-    tree::Amendment,
+    tree::{Amendment, Region},
 };
 use cairn_restore::read::{Listed, Node, read_nodes};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -13,6 +13,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use super::{
     Check,
     damage::Gaps,
+    patches::Patches,
     records::{Edge, Need, Sets, fingerprint},
 };
 
@@ -31,6 +32,7 @@ pub async fn visit(check: &Check<'_>, sets: &mut Sets, gaps: &mut Gaps) -> Resul
         }
     }
     let (mut visited, mut reads) = (HashSet::new(), FuturesUnordered::new());
+    let mut patches = Patches::default();
     loop {
         while reads.len() < BATCHES_AT_ONCE && !stack.is_empty() {
             if visited.len() > REMEMBERED_NODES {
@@ -54,10 +56,10 @@ pub async fn visit(check: &Check<'_>, sets: &mut Sets, gaps: &mut Gaps) -> Resul
                     .spawn(async move { (read_nodes(&reader, nodes, |_| true, expand).await, batch) }),
             );
         }
-        let Some((expanded, batch)) = reads.next().await else { return Ok(()) };
+        let Some((expanded, batch)) = reads.next().await else { return patches.verify(check, gaps).await };
         for (&(host, node), expanded) in batch.iter().zip(expanded?).rev() {
             let parent = fingerprint(&node.reference());
-            let (below, children) = match expanded {
+            let (below, children, patched) = match expanded {
                 Ok(expanded) => expanded.expect("every node is wanted"),
                 Err(error) => {
                     gaps.note(parent, &error);
@@ -65,17 +67,23 @@ pub async fn visit(check: &Check<'_>, sets: &mut Sets, gaps: &mut Gaps) -> Resul
                 }
             };
             stack.extend(below.into_iter().map(|node| (host, node)));
+            patches.add(check, host, patched);
             for child in &children {
                 sets.needs.add(&[Need::new(child, host)])?;
                 sets.edges.add(&[Edge { child: fingerprint(child), parent }])?;
             }
         }
+        if patches.has_enough() {
+            patches.verify(check, gaps).await?;
+        }
     }
 }
 
-/// The nodes to visit next, and all children. A base is visited like any leaf, as collection keeps all that it lists.
-fn expand(chunk: &Chunk, listed: Listed) -> (Vec<Node>, Vec<ChunkRef>) {
+/// The nodes to visit next, all children, and the regions that are patches.
+/// A base is visited like any leaf, as collection keeps all that it lists.
+fn expand(chunk: &Chunk, listed: Listed) -> (Vec<Node>, Vec<ChunkRef>, Vec<Region>) {
     let mut below = listed.nodes();
     below.extend(Amendment::of(chunk).map(|leaf| Node::Listing(leaf.base())));
-    (below, chunk.children.clone())
+    let regions = if let Listed::Extents(regions) = listed { regions } else { Vec::new() };
+    (below, chunk.children.clone(), regions.into_iter().filter(|region| region.patch.is_some()).collect())
 }

@@ -10,7 +10,10 @@ use cairn_core::{ChunkId, Result, ensure, envelope, error};
 use serde::{Deserialize, Serialize};
 
 use super::Extent;
-use crate::chunk::{Chunk, ChunkKind, ChunkRef, MAX_CONTENT_BYTES};
+use crate::{
+    chunk::{Chunk, ChunkKind, ChunkRef, MAX_CONTENT_BYTES, Sharing},
+    keys::HostKeys,
+};
 
 /// It bounds the chunks that one region makes a reader fetch.
 pub const MAX_BASES: usize = 4;
@@ -27,11 +30,21 @@ pub struct Region {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Patch {
-    /// The id that the region's bytes would have as a whole chunk. The next backup recognises them by it.
+    /// The id that the region's bytes would have as a whole chunk. The next backup recognises them by it, and
+    /// readers check them against it, since a patch is made without its bases and so can't be tried first.
     pub content: ChunkId,
     /// One to [`MAX_BASES`] data chunks.
     pub bases: Vec<ChunkRef>,
     pub history: History,
+}
+
+impl Patch {
+    /// The id doesn't say whether it is private, but it mostly is if the first base is.
+    fn names(&self, keys: &HostKeys, content: &[u8]) -> bool {
+        let mut ways = [Sharing::Fleet, Sharing::Private];
+        ways.rotate_left(self.bases.first().is_some_and(ChunkRef::is_private).into());
+        ways.iter().any(|way| way.name(keys, content).id == self.content)
+    }
 }
 
 /// What a region's patches have cost since it was last stored whole. Only backups read it.
@@ -78,15 +91,21 @@ impl Region {
 
     /// The bytes of a region that is neither a hole nor a list. It takes one item of `read` for each of
     /// [`Region::chunks`], also if it fails.
-    pub fn bytes(&self, read: &mut impl Iterator<Item = Result<Chunk>>) -> Result<Bytes> {
+    pub fn bytes(&self, keys: &HostKeys, read: &mut impl Iterator<Item = Result<Chunk>>) -> Result<Bytes> {
         let mut next = || read.next().expect("each of a region's chunks was asked for");
         let (own, len) = (next(), self.len);
         let bases: Vec<_> = self.chunks().skip(1).map(|_| next().map(|base| base.content)).collect();
         let (own, bases) = (own?, bases.into_iter().collect::<Result<Vec<_>>>()?);
         let id = own.id();
-        if self.patch.is_some() {
-            return apply(&own.content, &bases, len)
-                .ok_or_else(|| error!(Corrupt, "chunk {id} is not a patch that gives {len} bytes"));
+        if let Some(patch) = &self.patch {
+            let bytes = apply(&own.content, &bases, len)
+                .ok_or_else(|| error!(Corrupt, "chunk {id} is not a patch that gives {len} bytes"))?;
+            ensure!(
+                patch.names(keys, &bytes),
+                Corrupt,
+                "patch {id} gives other bytes than were backed up; test that host's memory, and run `cairn backup --force` there"
+            );
+            return Ok(bytes);
         }
         ensure!(
             own.content.len() as u64 == len,
@@ -180,10 +199,7 @@ fn copy_from(bases: &[Bytes], mut start: usize, len: usize) -> Option<&[u8]> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        keys::{HostKeys, Key},
-        tree::FileBuilder,
-    };
+    use crate::{keys::Key, tree::FileBuilder};
 
     const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
     const NEW: &[u8] = b"0123x567 defgh!";
@@ -208,22 +224,34 @@ mod tests {
         let script = patch_against(&bases);
         assert_eq!(script.content[16..], *b"\x03\x00\x00\x04\x01\x00\x03\x01\x08\x05\x03x !");
         let history = History { first_day: 5, patches: 2, stored_bytes: 9, is_due: true };
-        let patch = Patch {
-            content: ChunkId([7; 32]),
-            bases: bases.iter().map(|base| base.reference).collect(),
-            history,
-        };
+        let content = ChunkRef::of_data(&KEYS, NEW).id;
+        let patch = Patch { content, bases: bases.iter().map(|base| base.reference).collect(), history };
         let region = Region { len: 15, chunk: Some(script.reference), patch: Some(Arc::new(patch)) };
         let (mut builder, mut nodes) = (FileBuilder::default(), Vec::new());
         builder.push(&KEYS, region.clone(), &mut nodes);
         let (file, mut node) = (builder.finish(&KEYS, &mut nodes).unwrap(), nodes.remove(0));
-        assert_eq!(node.content, [&b"\x01P\x01\x0f\x02"[..], &[7; 32], b"\x02\x05\x02\x09\x01"].concat());
-        assert_eq!(region.bytes(&mut [script].into_iter().chain(bases).map(Ok)).unwrap(), NEW);
+        assert_eq!(node.content, [&b"\x01P\x01\x0f\x02"[..], &content.0, b"\x02\x05\x02\x09\x01"].concat());
+        assert_eq!(region.bytes(&KEYS, &mut [script].into_iter().chain(bases).map(Ok)).unwrap(), NEW);
         assert_eq!(file.parts(&node).unwrap(), [region]);
         node.children[2].kind = ChunkKind::Tree;
         assert!(file.parts(&node).is_err());
         node.children.pop();
         assert!(file.parts(&node).is_err());
+    }
+
+    #[test]
+    fn a_patch_that_gives_other_bytes_than_its_row_names_is_an_error() {
+        for sharing in [Sharing::Fleet, Sharing::Private] {
+            let read = |bases: [Chunk; 2]| {
+                let (script, content) = (patch_against(&bases), sharing.name(&KEYS, NEW).id);
+                let names = bases.iter().map(|base| base.reference).collect();
+                let patch = Some(Arc::new(Patch { content, bases: names, history: History::default() }));
+                let region = Region { len: 15, chunk: Some(script.reference), patch };
+                region.bytes(&KEYS, &mut [script].into_iter().chain(bases).map(Ok))
+            };
+            assert_eq!(read(bases(b"ABCdefgh")).unwrap(), NEW);
+            assert!(read(bases(b"abcdEfgh")).unwrap_err().is(cairn_core::ErrorKind::Corrupt));
+        }
     }
 
     #[test]

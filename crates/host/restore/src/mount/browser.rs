@@ -89,7 +89,7 @@ impl Browser {
         let mut chunks = self.tree.read(&wanted).await?.into_iter();
         let mut bytes = vec![0; (range.end - range.start) as usize];
         for (offset, piece) in &pieces {
-            copy_overlap(&piece.bytes(&mut chunks)?, *offset, &mut bytes, range.start);
+            copy_overlap(&piece.bytes(&self.tree.keys, &mut chunks)?, *offset, &mut bytes, range.start);
         }
         Ok(bytes.into())
     }

@@ -223,7 +223,7 @@ fn decode(tree: &Tree, batch: Batch, stored: Vec<Result<Bytes>>) -> Result<Vec<P
     let mut chunks = references.into_iter().zip(stored).map(|(chunk, stored)| tree.open(chunk, &stored?));
     for part in &mut parts {
         if let Part::Unread(piece, path) = part {
-            *part = Part::Bytes(piece.bytes(&mut chunks).context(|| path)?);
+            *part = Part::Bytes(piece.bytes(&tree.keys, &mut chunks).context(|| path)?);
         }
     }
     Ok(parts)

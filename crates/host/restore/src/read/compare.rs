@@ -101,7 +101,7 @@ impl<'a> Rest<'a> {
             Some((last, bytes)) if last == region => bytes,
             _ => {
                 let wanted: Vec<_> = region.chunks().collect();
-                region.bytes(&mut self.tree.read(&wanted).await?.into_iter())?
+                region.bytes(&self.tree.keys, &mut self.tree.read(&wanted).await?.into_iter())?
             }
         };
         self.last_read = Some((region, bytes.clone()));

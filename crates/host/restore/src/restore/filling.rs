@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use cairn_core::{Error, Result};
-use cairn_format::chunk::Chunk;
+use cairn_format::{chunk::Chunk, keys::HostKeys};
 
 use super::plan::Piece;
 
@@ -24,7 +24,12 @@ pub struct Filling {
 }
 
 impl Filling {
-    pub fn gather(start: u64, pieces: Vec<Piece>, chunks: &mut impl Iterator<Item = Result<Chunk>>) -> Self {
+    pub fn gather(
+        keys: &HostKeys,
+        start: u64,
+        pieces: Vec<Piece>,
+        chunks: &mut impl Iterator<Item = Result<Chunk>>,
+    ) -> Self {
         let mut filling = Self { runs: Vec::new(), len: 0, damage: None };
         let mut run_end = None;
         for piece in pieces {
@@ -32,7 +37,7 @@ impl Filling {
             let (len, bytes) = match piece {
                 Piece::Hole(len) => (len, Ok(Bytes::new())),
                 Piece::Lost(len, error) => (len, Err(error)),
-                Piece::Data(region) | Piece::Porous(region) => (region.len, region.bytes(chunks)),
+                Piece::Data(region) | Piece::Porous(region) => (region.len, region.bytes(keys, chunks)),
             };
             let offset = start + filling.len;
             match bytes {

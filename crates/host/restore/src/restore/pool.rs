@@ -215,10 +215,10 @@ impl<S: Source> Pool<S> {
     async fn write_drafts(self: &Arc<Self>, batch: Batch, stored: Vec<Result<Bytes>>) -> Result<Done> {
         let Batch { chunks, writes, .. } = batch;
         let _turn = self.writers.acquire().await;
-        let pool = self.clone();
+        let (pool, keys) = (self.clone(), *self.source.keys());
         let opened =
             chunks.into_iter().zip(stored).map(move |(chunk, stored)| pool.source.open(chunk, &stored?));
-        self.work(|worker| worker.write(writes, opened)).await
+        self.work(move |worker| worker.write(&keys, writes, opened)).await
     }
 
     /// Where a file's names can't be linked, the first is restored as a copy, and the others are tried against that.

@@ -5,6 +5,7 @@ use cairn_core::Result;
 use cairn_env::Env;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
+    keys::HostKeys,
     tree::Entry,
 };
 use futures::{
@@ -23,6 +24,7 @@ pub type Fetched = BoxStream<'static, Result<(Batch, Vec<Result<Bytes>>)>>;
 
 pub trait Source: Send + Sync + 'static {
     fn env(&self) -> &Env;
+    fn keys(&self) -> &HostKeys;
     /// The file's entry, and its pieces.
     fn steps_of(&self, file: Entry) -> Steps;
     /// It keeps the order of the batches.
@@ -39,6 +41,10 @@ pub fn steps(walk: Walk) -> Steps {
 impl Source for Tree {
     fn env(&self) -> &Env {
         &self.env
+    }
+
+    fn keys(&self) -> &HostKeys {
+        &self.keys
     }
 
     fn steps_of(&self, file: Entry) -> Steps {

@@ -10,6 +10,7 @@ use std::{
 use cairn_core::{Context, Error, ErrorKind, Result, error};
 use cairn_format::{
     chunk::Chunk,
+    keys::HostKeys,
     tree::{Content, Entry, Kind, Special},
 };
 use rustix::{
@@ -82,12 +83,13 @@ impl<'a> Worker<'a> {
 
     pub fn write(
         &mut self,
+        keys: &HostKeys,
         writes: Vec<Write>,
         mut chunks: impl Iterator<Item = Result<Chunk>>,
     ) -> Result<()> {
         writes.into_iter().try_for_each(|write| match write {
             Write::Whole(destination, pieces) => {
-                let filling = Filling::gather(0, pieces, &mut chunks);
+                let filling = Filling::gather(keys, 0, pieces, &mut chunks);
                 if filling.damage.is_some() || !destination.folder.is_entered() {
                     return self.write_part(&Draft::new(destination), filling);
                 }
@@ -95,7 +97,7 @@ impl<'a> Worker<'a> {
                 self.note_ready(destination, written)
             }
             Write::Part(draft, offset, pieces) => {
-                self.write_part(&draft, Filling::gather(offset, pieces, &mut chunks))
+                self.write_part(&draft, Filling::gather(keys, offset, pieces, &mut chunks))
             }
         })
     }

@@ -114,6 +114,10 @@ impl Source for Scripted {
         &self.env
     }
 
+    fn keys(&self) -> &HostKeys {
+        &KEYS
+    }
+
     fn steps_of(&self, file: Entry) -> Steps {
         self.script.steps(&[Some(file)])
     }

@@ -4,7 +4,7 @@ use std::iter;
 
 use cairn_format::tree::{Content, Entry, Extent, Kind};
 
-use super::{Scope, Target, entry};
+use super::{KEYS, Scope, Target, entry};
 use crate::{
     read::Step,
     restore::{
@@ -55,7 +55,10 @@ fn only_one_write_may_finish_a_draft() {
         original: None,
     });
     let finishes = |offset, pieces| {
-        draft.write(Ok(&folder), Filling::gather(offset, pieces, &mut iter::empty())).unwrap().is_some()
+        draft
+            .write(Ok(&folder), Filling::gather(&KEYS, offset, pieces, &mut iter::empty()))
+            .unwrap()
+            .is_some()
     };
     assert!(!finishes(HALF.len, vec![Piece::Hole(HALF.len)]));
     assert!(finishes(0, vec![Piece::Hole(HALF.len)]));
