@@ -49,9 +49,12 @@ use cairn_source::{
 };
 use parking_lot::Mutex;
 
-pub use self::report::{Counters, Flaw, LeftOut, Observer};
+pub use self::report::{Counters, Flaw, LeftOut, Observer, Shortage};
 use self::{
-    cut::{BaseCache, Days},
+    cut::{
+        Days,
+        signatures::{self, Signatures},
+    },
     read::{Limits, Pipes},
     resume::Progress,
     stages::{Setup, Stages},
@@ -208,7 +211,7 @@ pub struct Request {
     pub job: Job,
     pub series: Series,
     pub cache_dir: PathBuf,
-    /// The most that the bases of patches may take there. `None` is a share of the free space.
+    /// The most that the signatures of large files may take there. `None` is a share of the free space.
     pub base_cache_bytes: Option<u64>,
     pub checkpoint_interval: Duration,
     pub limit_bytes_per_second: Option<u64>,
@@ -235,7 +238,7 @@ pub async fn backup(
     let cache_folder = cache::folder_in(&request.cache_dir);
     if request.reread
         && !request.dry_run
-        && let Err(error) = cache::erase(&cache_folder)
+        && let Err(error) = cache::erase(&cache_folder).and(signatures::erase(&cache_folder))
     {
         tracing::warn!(%error, folder = ?cache_folder, "the cache may still hold deleted files; remove it");
     }
@@ -320,11 +323,25 @@ impl passes::Source for Reading<'_> {
         let day = |milliseconds: u64| (milliseconds / 86_400_000) as u32;
         let days = Days { today: day(self.cluster.env.wall_clock().0), of_parent: day(taken) };
         let has_patches = map.client_level >= Level::SECOND && base_cache_bytes != Some(0);
+        let parent_source = pinned.map(|parent| parent.record.source);
         // Counting the totals brings the parent's listings into the cache, even if nothing is taken from them.
         let must_clean = reread || (parent.is_some() && days.is_cleaning_due());
         let pass = move || -> Result<_> {
             let cache = FileCache::of(&folder, source_id).ok();
-            let bases = BaseCache::new(&folder, base_cache_bytes, dry_run);
+            let options = signatures::Options {
+                cache_folder: &folder,
+                source: source_id,
+                parent_source,
+                limit_bytes: base_cache_bytes,
+                chunk_bytes,
+                is_read_only: dry_run,
+            };
+            let signatures = has_patches.then(|| Signatures::open(&keys, options)).and_then(|opened| {
+                opened.inspect_err(|error| tracing::debug!(%error, "no patches are made")).ok()
+            });
+            if base_cache_bytes == Some(0) && !dry_run {
+                signatures::erase(&folder).ok();
+            }
             let mut setup = Setup::new(keys, chunk_bytes, &*observer);
             (setup.destination, setup.parent, setup.cache) =
                 (Some(&*destination as _), parent, cache.as_ref());
@@ -332,15 +349,12 @@ impl passes::Source for Reading<'_> {
             // This takes up what an earlier pass of this run had read.
             setup.progress = progress.as_deref().inspect(|progress| progress.save());
             (setup.level, setup.limits) = (level, Limits { cores, bytes_per_second: read_bytes_per_second });
-            (setup.bases, setup.days) = (has_patches.then_some(&bases), days);
+            (setup.signatures, setup.days) = (signatures.as_ref(), days);
             let lists = setup.lists.insert(Lists::new(&folder, watch::socket(), source_id, dry_run));
             if must_clean {
                 lists.remove_abandoned();
             }
             let root = setup.run(|stages| source.read(stages, Some(&folder), cores, &mut survey))?;
-            if days.today != days.of_parent || !has_patches {
-                bases.tidy();
-            }
             if let Some(Err(error)) =
                 cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root, must_clean))
             {

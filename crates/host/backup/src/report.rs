@@ -71,6 +71,18 @@ impl fmt::Display for LeftOut {
     }
 }
 
+/// Why patches are larger than they could be.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Shortage {
+    /// What this job's signatures may take.
+    pub room_bytes: u64,
+    /// About what they would take with the finest blocks.
+    pub wanted_bytes: u64,
+    pub block_bytes: usize,
+    /// Whether some files have no signatures at all.
+    pub is_full: bool,
+}
+
 /// Follows a backup, from any of its threads.
 pub trait Observer: Send + Sync + 'static {
     fn counters(&self) -> &Counters;
@@ -80,6 +92,8 @@ pub trait Observer: Send + Sync + 'static {
     fn left_out(&self, _path: &Path, _reason: LeftOut) {}
     /// A new or changed file is about to be read. Its path is built only on demand, as it may be very long.
     fn reading(&self, _path: &dyn Fn() -> PathBuf) {}
+    /// The cache has too little room for the signatures of large files. That costs bytes, and is no flaw.
+    fn short_of_cache(&self, _shortage: &Shortage) {}
     /// The first of the flaws so far, for the snapshot's record.
     fn first_flaws(&self) -> Vec<FlawedFile> {
         Vec::new()

@@ -7,7 +7,7 @@ use cairn_core::{Level, Spares};
 use cairn_format::keys::HostKeys;
 
 use crate::{
-    cut::{BaseCache, Chunker, Cutter, Days},
+    cut::{Chunker, Cutter, Days, signatures::Signatures},
     read::{Limits, Pipes, Reader},
     report::{Observer, Report},
     resume::{Progress, Resumption},
@@ -32,7 +32,7 @@ pub struct Setup<'a> {
     pub parent: Option<Parent>,
     pub cache: Option<&'a FileCache>,
     /// Without it no patches are made.
-    pub bases: Option<&'a BaseCache>,
+    pub signatures: Option<&'a Signatures>,
     pub days: Days,
     pub observer: &'a dyn Observer,
 }
@@ -60,7 +60,7 @@ impl Stages<'_> {
 
 impl<'a> Setup<'a> {
     pub fn new(keys: HostKeys, chunk_bytes: u32, observer: &'a dyn Observer) -> Self {
-        let (trust, pipes, destination, parent, cache, bases, days) = Default::default();
+        let (trust, pipes, destination, parent, cache, signatures, days) = Default::default();
         let (level, limits) = (Level::NEWEST, Limits { cores: 2, bytes_per_second: None });
         Self {
             keys,
@@ -74,23 +74,36 @@ impl<'a> Setup<'a> {
             destination,
             parent,
             cache,
-            bases,
+            signatures,
             days,
             observer,
         }
     }
 
     pub fn run<T>(&self, pass: impl for<'s> FnOnce(&'s Stages<'s>) -> T) -> T {
-        let Self { keys, level, ref trust, ref pipes, destination, cache, bases, days, .. } = *self;
+        let Self { keys, level, ref trust, ref pipes, destination, cache, signatures, days, .. } = *self;
         let report = &Report::new(self.observer);
         let parent = &ParentSnapshot { parent: self.parent, destination, cache, report };
+        if let Some(signatures) = signatures {
+            let must_clean = self.parent.is_some() && days.is_cleaning_due();
+            signatures.prepare(
+                self.parent.map(|parent| parent.root),
+                |node| parent.old_node(node),
+                must_clean,
+            );
+        }
         let inventory = &Inventory::of(parent);
         let chunker = Chunker::new(&keys, self.chunk_bytes);
         let (max_chunk_bytes, spares) = (chunker.max_bytes(), Spares::default());
         let outboxes = &Outboxes { destination, cache, inventory, report, max_chunk_bytes, spares };
-        let cutter = &Cutter { keys, chunker, level, bases, days, parent, report };
+        let cutter = &Cutter { keys, chunker, level, signatures, days, parent, report };
         let resumption = self.progress.map(|progress| Resumption::new(progress, parent, inventory));
         let reader = &Reader::new(trust, cutter, self.limits, resumption, self.lists.as_ref());
-        pass(&Stages { keys, level, trust, report, parent, inventory, outboxes, cutter, reader, pipes })
+        let outcome =
+            pass(&Stages { keys, level, trust, report, parent, inventory, outboxes, cutter, reader, pipes });
+        if let Some(shortage) = signatures.and_then(|signatures| signatures.finish(!report.is_stopped())) {
+            self.observer.short_of_cache(&shortage);
+        }
+        outcome
     }
 }

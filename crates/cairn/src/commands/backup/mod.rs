@@ -96,7 +96,7 @@ pub struct Args {
     /// Read no more than this each second, to leave the disk to the host's own programs
     #[arg(long, value_name = "BYTES_A_SECOND", value_parser = parse_limit)]
     limit_read: Option<u64>,
-    /// Room in the cache for the chunks that changed files are patched against; 0 makes no patches [default: a tenth of the free space]
+    /// Room in the cache for the signatures by which large files are patched; 0 makes no patches [default: a tenth of the free space]
     #[arg(long, value_name = "BYTES", env = "CAIRN_BASE_CACHE", value_parser = units::parse_bytes)]
     base_cache: Option<u64>,
 }

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_backup::{Counters, Flaw, LeftOut, Observer, Source};
+use cairn_backup::{Counters, Flaw, LeftOut, Observer, Shortage, Source};
 use cairn_env::{Env, Task};
 use cairn_format::series::{FlawedFile, Loss};
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ use serde::Serialize;
 use crate::{
     output,
     progress::{Meter, Shown},
+    units,
 };
 
 /// How many flaws the JSON lists. Standard error names them all.
@@ -95,6 +96,20 @@ impl Observer for Watcher {
         if flaws.len() < MAX_LISTED_FLAWS {
             flaws.insert(path.into(), flaw.to_string());
         }
+    }
+
+    fn short_of_cache(&self, shortage: &Shortage) {
+        let Shortage { room_bytes, wanted_bytes, block_bytes, is_full } = *shortage;
+        let effect = match is_full {
+            true => "some get no patches".to_owned(),
+            false => format!("each change costs {block_bytes} bytes or more"),
+        };
+        self.meter.note(&format!(
+            "warning: the cache has only {} for the signatures of large files, so {effect}; \
+             to send less, give it {} with --base-cache, and a --cache-dir with that room",
+            units::bytes(room_bytes),
+            units::bytes(wanted_bytes.max(2 * room_bytes)),
+        ));
     }
 
     fn left_out(&self, path: &Path, reason: LeftOut) {

@@ -1,9 +1,9 @@
 //! What the Cut stage knows for a whole pass.
 
 use cairn_core::Level;
-use cairn_format::{keys::HostKeys, tree::Extent};
+use cairn_format::keys::HostKeys;
 
-use super::{base_cache::BaseCache, chunker::Chunker, days::Days, sharing::Privacy};
+use super::{chunker::Chunker, days::Days, sharing::Privacy, signatures::Signatures};
 use crate::{report::Report, store::ParentSnapshot};
 
 /// A file of fewer mean chunks isn't patched: what it could save doesn't repay the longer restore.
@@ -15,7 +15,7 @@ pub struct Cutter<'a> {
     /// The format level that hosts may write.
     pub level: Level,
     /// Without it no patches are made.
-    pub bases: Option<&'a BaseCache>,
+    pub signatures: Option<&'a Signatures>,
     pub days: Days,
     pub parent: &'a ParentSnapshot<'a>,
     pub report: &'a Report<'a>,
@@ -35,7 +35,8 @@ impl Cutter<'_> {
         if self.level < Level::SECOND { Privacy::Nothing } else { Privacy::Everything }
     }
 
-    pub fn may_have_patches(&self, file: &Extent) -> bool {
-        file.node().is_some() && file.len >= LEAST_CHUNKS * self.chunker.mean_bytes() as u64
+    /// Whether a file of this size is signed, and may then be patched.
+    pub fn is_large(&self, size: u64) -> bool {
+        size >= LEAST_CHUNKS * self.chunker.mean_bytes() as u64
     }
 }

@@ -12,7 +12,7 @@ pub struct FileCut<'a> {
     cutter: &'a Cutter<'a>,
     old: Option<Extent>,
     privacy: Privacy,
-    patches: Option<FilePatches>,
+    patches: FilePatches,
     digest: Option<FileDigest>,
 }
 
@@ -37,7 +37,7 @@ impl<'a> FileCut<'a> {
 
     pub fn section<'s>(&'s self, outbox: &'s mut Outbox<'a>, range: &Range<u64>) -> Section<'s, 'a> {
         let digest = self.digest.as_ref();
-        Section::new(self.cutter, outbox, self.old, range, self.privacy, self.patches.as_ref(), digest)
+        Section::new(self.cutter, outbox, self.old, range, self.privacy, &self.patches, digest)
     }
 
     /// Joins the file's sections, which must come in order.
@@ -46,7 +46,7 @@ impl<'a> FileCut<'a> {
         sections.into_iter().for_each(|section| builder.push(&self.cutter.keys, section, &mut nodes));
         let content = builder.finish(&self.cutter.keys, &mut nodes).into();
         outbox.push_nodes(nodes, |_| false);
-        self.patches.as_ref().inspect(|patches| patches.finish(self.cutter, &content));
+        self.patches.finish(self.cutter, &content);
         content
     }
 }

@@ -2,9 +2,8 @@
 //!
 //! It knows the bytes, the file's last version and who may read the file. It knows nothing of paths or file systems.
 //! A [`FileCut`] gives a [`section`] for each range, which any thread may fill. The [`chunker`] says where chunks end,
-//! [`sharing`] says how they are named, and changed ones may become [`patches`].
+//! [`sharing`] says how they are named, and changed ones may become [`patches`], by the [`signatures`] of the old ones.
 
-mod base_cache;
 mod chunker;
 mod cutter;
 mod days;
@@ -14,10 +13,10 @@ mod old_content;
 mod patches;
 mod section;
 pub mod sharing;
+pub mod signatures;
 mod stream;
 
 pub use self::{
-    base_cache::BaseCache,
     chunker::Chunker,
     cutter::Cutter,
     days::Days,

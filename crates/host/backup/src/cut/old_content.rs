@@ -15,6 +15,10 @@ use crate::access::Access;
 /// What the parent holds of a changed file, in and around one section.
 #[derive(Default)]
 pub struct OldContent {
+    /// The part of the file that it describes.
+    range: Range<u64>,
+    /// The ids of the sections' own nodes or chunks, with their ranges, in order.
+    sections: Vec<(Range<u64>, ChunkId)>,
     /// The chunks that the new snapshot may refer to without storing them.
     pub reusable: FxHashSet<ChunkId>,
     /// The data chunks and patches with their offsets, in order.
@@ -24,6 +28,14 @@ pub struct OldContent {
 }
 
 impl OldContent {
+    pub fn covers(&self, range: &Range<u64>) -> bool {
+        self.range.start <= range.start && range.end <= self.range.end
+    }
+
+    pub fn section_at(&self, offset: u64) -> Option<ChunkId> {
+        self.sections.iter().find(|(range, _)| range.contains(&offset)).map(|(_, id)| *id)
+    }
+
     pub fn at(&self, offset: u64) -> Option<&Region> {
         let number = self.regions.binary_search_by_key(&offset, |(offset, _)| *offset).ok()?;
         Some(&self.regions[number].1)
@@ -48,16 +60,20 @@ impl Cutter<'_> {
         let Some(old) = old else { return content };
         let mut chunks = Vec::new();
         // An insertion or deletion moves chunks in from the neighbouring sections.
-        let margin = self.chunker.section_bytes() / 16;
-        self.parent.visit_extents(
-            old,
-            section.start.saturating_sub(margin)..section.end + margin,
-            |offset, extent| {
-                let Some(chunk) = extent.chunk else { return };
-                chunks.extend(extent.chunks());
-                content.regions.extend((chunk.kind == ChunkKind::Data).then(|| (offset, extent.clone())));
-            },
-        );
+        let (section_bytes, margin) = (self.chunker.section_bytes(), self.chunker.section_bytes() / 16);
+        content.range = section.start.saturating_sub(margin)..section.end + margin;
+        self.parent.visit_extents(old, content.range.clone(), |offset, extent| {
+            let Some(chunk) = extent.chunk else { return };
+            // A node is visited before its parts, so the first that fits in a section is the whole of it.
+            if offset.is_multiple_of(section_bytes)
+                && extent.len <= section_bytes
+                && content.section_at(offset).is_none()
+            {
+                content.sections.push((offset..offset + extent.len, chunk.id));
+            }
+            chunks.extend(extent.chunks());
+            content.regions.extend((chunk.kind == ChunkKind::Data).then(|| (offset, extent.clone())));
+        });
         content.reusable.extend(self.parent.reusable(chunks));
         for (number, (_, region)) in content.regions.iter().enumerate() {
             if self.may_keep(region, privacy)

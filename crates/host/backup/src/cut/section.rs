@@ -4,6 +4,7 @@ use std::{
     io::{self, Read},
     mem,
     ops::Range,
+    rc::Rc,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -30,7 +31,7 @@ const LARGE_FILE_BYTES: u64 = 2 << 20;
 
 pub struct Section<'s, 'a> {
     cutter: &'a Cutter<'a>,
-    old: OldContent,
+    old: Rc<OldContent>,
     outbox: &'s mut Outbox<'a>,
     pub source: Option<Arc<dyn Reread>>,
     /// In the file, of the next byte.
@@ -55,12 +56,11 @@ impl<'s, 'a> Section<'s, 'a> {
         old: Option<Extent>,
         range: &Range<u64>,
         privacy: Privacy,
-        patches: Option<&'s FilePatches>,
+        patches: &'s FilePatches,
         file_digest: Option<&'s FileDigest>,
     ) -> Self {
-        let old_content = cutter.old_content(old, range, privacy);
-        let longest = range.start..range.start + cutter.chunker.section_bytes();
-        let patcher = patches.and_then(|file| Patcher::new(cutter, file, &old_content, &longest));
+        let old_content = Rc::new(cutter.old_content(old, range, privacy));
+        let patcher = Patcher::new(cutter, patches, &old_content, range);
         Self {
             cutter,
             old: old_content,
@@ -98,6 +98,9 @@ impl<'s, 'a> Section<'s, 'a> {
     pub fn add_kept(&mut self) {
         let content = self.old.at(self.offset).and_then(Region::content_id);
         let (_, region) = content.and_then(|id| self.old.find(&id, self.offset)).expect("it is keepable");
+        if let Some(patcher) = &mut self.patcher {
+            patcher.keep_unread(self.offset, region);
+        }
         self.add(region.clone());
     }
 
@@ -199,11 +202,11 @@ impl<'s, 'a> Section<'s, 'a> {
         let mut nodes = Vec::new();
         self.end_hole(&mut nodes);
         self.hashing.as_ref().inspect(|(digest, offset, hasher)| digest.add(*offset, hasher.finalize()));
-        if let Some(patcher) = self.patcher.take() {
-            patcher.finish();
-        }
         let whole = mem::take(&mut self.builder).finish(&self.cutter.keys, &mut nodes);
         self.save(nodes);
+        if let Some(patcher) = self.patcher {
+            patcher.finish(whole, self.offset);
+        }
         whole
     }
 

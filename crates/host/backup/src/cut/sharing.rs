@@ -5,7 +5,7 @@
 //! See `journal/private-files.md`.
 
 use cairn_format::{
-    chunk::{Chunk, ChunkKind, ChunkRef, Sharing},
+    chunk::{ChunkKind, ChunkRef, Sharing},
     keys::HostKeys,
     tree::Region,
 };
@@ -32,7 +32,8 @@ impl Privacy {
     }
 
     pub fn name_chunk(self, keys: &HostKeys, content: &[u8]) -> ChunkRef {
-        let sharing = if self.may_share(content) { Sharing::Fleet } else { Sharing::Private };
+        let sharing =
+            if self.may_share(|| unpadded_bytes(content)) { Sharing::Fleet } else { Sharing::Private };
         sharing.name(keys, content)
     }
 
@@ -42,8 +43,8 @@ impl Privacy {
     }
 
     /// A patch keeps its bases in the store, so they must obey the same rule as the file's own chunks.
-    pub fn allows_base(self, base: &Chunk) -> bool {
-        base.reference.is_private() || self.may_share(&base.content)
+    pub fn allows_base(self, base: &ChunkRef, unpadded_bytes: usize) -> bool {
+        base.is_private() || self.may_share(|| unpadded_bytes)
     }
 
     /// Whether the file may keep a region of its last version, as far as the tree shows.
@@ -60,17 +61,17 @@ impl Privacy {
         }
     }
 
-    fn may_share(self, content: &[u8]) -> bool {
+    fn may_share(self, unpadded_bytes: impl FnOnce() -> usize) -> bool {
         match self {
             Self::Nothing => true,
-            Self::Below(bytes) => without_padding(content).len() >= bytes,
+            Self::Below(bytes) => unpadded_bytes() >= bytes,
             Self::Everything => false,
         }
     }
 }
 
 /// The zeros around one record in a preallocated log are as easy to guess as a hole.
-fn without_padding(content: &[u8]) -> &[u8] {
+pub fn unpadded_bytes(content: &[u8]) -> usize {
     // Whole blocks go first, which is many times faster for the long runs in a disk image.
     const ZEROS: [u8; 256] = [0; 256];
     let mut rest = content;
@@ -79,5 +80,5 @@ fn without_padding(content: &[u8]) -> &[u8] {
             rest = shorter;
         }
     }
-    rest
+    rest.len()
 }

@@ -265,8 +265,8 @@ fn open(path: &Path) -> io::Result<File> {
     File::options().read(true).append(true).create(true).mode(0o600).open(path)
 }
 
-/// Removes the log of every source, since any may list a file that is to be erased. Their keys go with them, so the
-/// cached bases can't be read either. Each source's next backup fetches what its parent still has.
+/// Removes the log of every source, since any may list a file that is to be erased.
+/// Each source's next backup fetches what its parent still has.
 pub fn erase(folder: &Path) -> io::Result<()> {
     remove_logs(folder, |_| true)
 }

@@ -14,7 +14,7 @@ fn backed_up_host() -> Host {
 }
 
 fn cache_log(host: &Host) -> PathBuf {
-    fs::read_dir(host.cache.path()).unwrap().next().unwrap().unwrap().path()
+    host.cache.path().join(format!("trees-{}", SourceId(1)))
 }
 
 fn edit(path: &Path, offset: u64, bytes: &[u8]) {

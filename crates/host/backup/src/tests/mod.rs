@@ -93,6 +93,7 @@ struct Record {
     flaws: Mutex<Vec<String>>,
     left_out: Mutex<Vec<String>>,
     read: Mutex<Vec<String>>,
+    shortage: Mutex<Option<Shortage>>,
     /// Runs after a file's `stat`, and before its first read.
     on_open: Mutex<Option<Hook>>,
 }
@@ -114,6 +115,10 @@ impl Observer for Record {
         self.left_out.lock().push(file_name(path));
     }
 
+    fn short_of_cache(&self, shortage: &Shortage) {
+        *self.shortage.lock() = Some(*shortage);
+    }
+
     fn reading(&self, path: &dyn Fn() -> PathBuf) {
         self.read.lock().push(file_name(&path()));
         self.on_open.lock().iter_mut().for_each(|hook| hook());
@@ -128,6 +133,7 @@ struct Outcome {
     left_out: Vec<String>,
     offered: u64,
     fetches: u64,
+    shortage: Option<Shortage>,
     /// The files and bytes that the snapshot's record would claim.
     totals: (u64, u64),
     bytes_read: u64,
@@ -148,6 +154,9 @@ struct Host {
     chunk_bytes: u32,
     read_bytes_per_second: Option<u64>,
     base_cache_bytes: u64,
+    /// They name the logs of signatures.
+    series: SourceId,
+    parent_series: Option<SourceId>,
     days: Days,
 }
 
@@ -167,6 +176,8 @@ impl Host {
             chunk_bytes: CHUNK_BYTES,
             read_bytes_per_second: None,
             base_cache_bytes: 1 << 30,
+            series: SourceId(1),
+            parent_series: None,
             days: Days::default(),
         }
     }
@@ -196,10 +207,18 @@ impl Host {
     fn try_back_up(&mut self, source: &Source) -> Result<Outcome> {
         let record = Record { on_open: Mutex::new(self.on_open.take()), ..Record::default() };
         let cache = FileCache::of(self.cache.path(), SourceId(1)).ok();
-        let bases = BaseCache::new(self.cache.path(), Some(self.base_cache_bytes), false);
+        let options = signatures::Options {
+            cache_folder: self.cache.path(),
+            source: self.series,
+            parent_source: self.parent_series.replace(self.series),
+            limit_bytes: Some(self.base_cache_bytes),
+            chunk_bytes: self.chunk_bytes,
+            is_read_only: false,
+        };
+        let signatures = Signatures::open(&KEYS, options).ok();
         let mut setup = Setup::new(KEYS, self.chunk_bytes, &record);
         setup.limits.bytes_per_second = self.read_bytes_per_second;
-        (setup.bases, setup.days) = (Some(&bases), self.days);
+        (setup.signatures, setup.days) = (signatures.as_ref(), self.days);
         (setup.destination, setup.parent, setup.cache) =
             (Some(&self.store as _), self.parent, cache.as_ref());
         setup.trust = self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime));
@@ -223,6 +242,7 @@ impl Host {
             left_out: record.left_out.into_inner(),
             offered,
             fetches,
+            shortage: record.shortage.into_inner(),
         })
     }
 
@@ -258,7 +278,9 @@ impl Host {
 
     fn content(&self, entry: &Entry) -> Vec<u8> {
         let bytes = |part: Region| match part.chunk {
-            Some(_) => part.bytes(&mut part.chunks().map(|chunk| Ok(self.chunk(chunk)))).unwrap().into(),
+            Some(_) => {
+                part.bytes(&KEYS, &mut part.chunks().map(|chunk| Ok(self.chunk(chunk)))).unwrap().into()
+            }
             None => vec![0; part.len as usize],
         };
         match &entry.kind {

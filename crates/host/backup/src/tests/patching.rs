@@ -8,8 +8,11 @@ use super::*;
 
 /// Three sections.
 const FILE_BYTES: usize = 1200 << 10;
+/// The cost of a night on which every changed chunk is a patch, and of one on which none is.
+const PATCHED_BYTES: usize = FILE_BYTES / 3;
+const WHOLE_BYTES: usize = FILE_BYTES / 2;
 
-/// A file in which nearly every chunk changes each night.
+/// A file in which most chunks change each night.
 struct Table {
     host: Host,
     bytes: Vec<u8>,
@@ -17,19 +20,18 @@ struct Table {
 }
 
 impl Table {
-    /// After a first backup, and the first change, which fills the cache.
-    fn warm() -> Self {
+    /// After its first backup.
+    fn saved() -> Self {
         let mut table = Self { host: Host::new(), bytes: noise(1, FILE_BYTES), night: 0 };
         table.save("table");
-        table.update();
-        assert!(table.save("table") > FILE_BYTES / 2);
         table
     }
 
+    /// Each night's changes lie a little beyond the last ones, so patches grow.
     fn update(&mut self) {
         self.night += 1;
-        for row in self.bytes.chunks_exact_mut(701) {
-            row[self.night * 37 % 701] ^= 0xff;
+        for row in self.bytes.chunks_exact_mut(1301) {
+            row[self.night * 37 % 1301] ^= 0xff;
         }
     }
 
@@ -41,6 +43,11 @@ impl Table {
         self.host.store.data_bytes.swap(0, Relaxed) as usize
     }
 
+    fn next_night(&mut self) -> usize {
+        self.update();
+        self.save("table")
+    }
+
     fn regions(&self) -> Vec<Region> {
         self.host.extents(self.host.entry(&self.host.path("table")).kind.extent().unwrap())
     }
@@ -48,97 +55,134 @@ impl Table {
     fn patches(&self) -> Vec<Region> {
         self.regions().into_iter().filter(|region| region.patch.is_some()).collect()
     }
+}
 
-    fn cached(&self) -> Vec<PathBuf> {
-        let files = fs::read_dir(self.host.cache.path().join("bases")).into_iter().flatten();
-        files.map(|file| file.unwrap().path()).collect()
+impl Host {
+    fn log(&self) -> PathBuf {
+        self.cache.path().join("signatures").join(self.series.to_string())
+    }
+
+    fn log_bytes(&self) -> usize {
+        self.log().metadata().map_or(0, |found| found.len() as usize)
     }
 }
 
 #[test]
-fn weeks_of_small_changes_cost_a_fraction_and_leave_the_cache_no_larger() {
-    let mut table = Table::warm();
-    let night = |_| {
-        table.update();
-        table.save("table")
-    };
-    let costs: Vec<_> = (0..40).map(night).collect();
-    assert!(costs.iter().sum::<usize>() < 40 * FILE_BYTES / 4, "{costs:?}");
-    // A section's bases are replaced on one night, so that they lie together and die together.
-    assert!(costs.iter().any(|&cost| cost > FILE_BYTES / 3), "{costs:?}");
-    assert!(costs[25..].iter().any(|&cost| cost < FILE_BYTES / 8), "{costs:?}");
-    assert!(table.cached().len() < table.regions().len() * 3 / 2);
+fn weeks_of_small_changes_cost_a_fraction_from_the_first_and_leave_the_cache_in_bounds() {
+    let mut table = Table::saved();
+    let first_bytes = table.host.log_bytes();
+    let costs: Vec<_> = (0..40).map(|_| table.next_night()).collect();
+    assert!(costs[0] < FILE_BYTES / 5 && costs.iter().sum::<usize>() < 40 * PATCHED_BYTES, "{costs:?}");
+    assert!(costs[25..].iter().any(|&cost| cost < FILE_BYTES / 4), "{costs:?}");
+    assert!(table.host.log_bytes() < 5 * first_bytes);
 }
 
 #[test]
-fn an_unchanged_patch_is_recognised_without_its_base() {
-    let mut table = Table::warm();
-    table.update();
+fn a_night_that_stores_only_patches_writes_no_signatures() {
+    let mut table = Table::saved();
+    let before = fs::read(table.host.log()).unwrap();
+    let long = table.regions().into_iter().scan(0, |end, region| {
+        *end += region.len as usize;
+        Some((*end - region.len as usize, region.len))
+    });
+    long.filter(|(_, len)| *len > 1000).for_each(|(start, _)| table.bytes[start + 9] ^= 1);
     table.save("table");
+    assert!(table.patches().len() > 300);
+    let after = fs::read(table.host.log()).unwrap();
+    // Only the landmarks are new.
+    assert!(after.starts_with(&before) && after.len() < before.len() + before.len() / 10);
+}
+
+#[test]
+fn an_unchanged_patch_is_recognised_without_signatures_and_whole_chunks_are_signed_anew() {
+    let mut table = Table::saved();
+    table.next_night();
     let before = table.regions();
     assert!(table.patches().len() > before.len() / 2);
-    fs::remove_dir_all(table.host.cache.path().join("bases")).unwrap();
+    signatures::erase(table.host.cache.path()).unwrap();
     assert!(table.save("table") < 100);
     assert_eq!(table.regions(), before);
+
+    // An earlier release left such a parent.
+    let mut table = Table::saved();
+    signatures::erase(table.host.cache.path()).unwrap();
+    fs::create_dir(table.host.cache.path().join("bases")).unwrap();
+    fs::write(table.host.cache.path().join("bases/0123456789abcdef"), "a chunk").unwrap();
+    assert!(table.next_night() > WHOLE_BYTES);
+    assert!(table.next_night() < FILE_BYTES / 5);
+    assert!(!table.host.cache.path().join("bases").exists());
 }
 
 #[test]
 fn a_dump_with_a_new_name_finds_its_bases_after_shifting_by_sections() {
-    let mut table = Table { host: Host::new(), bytes: noise(1, FILE_BYTES), night: 0 };
-    let mut dump = |night: usize, inserted: usize| {
-        table.update();
-        table.bytes.splice(100_000..100_000, noise(2 + night as u64, inserted));
-        let path = PathBuf::from(format!("/shop-{night}.sql"));
-        let source = Source::stream(&path, Box::new(Cursor::new(table.bytes.clone()))).unwrap();
-        table.host.try_back_up(&source).unwrap();
-        assert!(table.host.content(&table.host.entry(&path)) == table.bytes);
-        table.host.store.data_bytes.swap(0, Relaxed) as usize - inserted
-    };
-    let costs = [dump(0, 0), dump(1, 0), dump(2, 700_000), dump(3, 0), dump(4, 0)];
-    assert!(costs[1] > FILE_BYTES / 2 && costs[2] < FILE_BYTES / 5, "{costs:?}");
-    // What was inserted enters the cache with its own first change.
-    assert!(costs[3] < 700_000 + FILE_BYTES / 5 && costs[4] < FILE_BYTES / 5, "{costs:?}");
+    for has_new_series in [false, true] {
+        let mut table = Table { host: Host::new(), bytes: noise(1, FILE_BYTES), night: 0 };
+        let mut dump = |night: u64, inserted: usize| {
+            table.update();
+            table.bytes.splice(100_000..100_000, noise(2 + night, inserted));
+            table.host.series = SourceId(if has_new_series { night } else { 0 });
+            let path = PathBuf::from(format!("/shop-{night}.sql"));
+            let source = Source::stream(&path, Box::new(Cursor::new(table.bytes.clone()))).unwrap();
+            table.host.try_back_up(&source).unwrap();
+            assert!(table.host.content(&table.host.entry(&path)) == table.bytes);
+            (table.host.store.data_bytes.swap(0, Relaxed) as usize - inserted) * 100 / table.bytes.len()
+        };
+        let percents = [dump(0, 0), dump(1, 0), dump(2, 700_000), dump(3, 0), dump(4, 5), dump(5, 5)];
+        assert!(percents[1..].iter().all(|&percent| percent < 33), "{percents:?}");
+        assert_eq!(fs::read_dir(table.host.log().parent().unwrap()).unwrap().count(), 2);
+        assert!(table.host.log_bytes() < table.bytes.len() / 2);
+    }
 }
 
 #[test]
-fn a_lost_base_is_stored_again_from_the_cache_or_else_done_without() {
-    for has_cache in [true, false] {
-        let mut table = Table::warm();
-        table.update();
-        table.save("table");
-        let patches = table.patches();
-        let (base, patch) = (patches[10].chunks().nth(1).unwrap(), patches[50].chunk.unwrap());
-        table.host.store.chunks.lock().retain(|id, _| ![base.id, patch.id].contains(id));
-        table.host.parent.as_mut().unwrap().is_whole = false;
-        if !has_cache {
-            fs::remove_dir_all(table.host.cache.path().join("bases")).unwrap();
+fn a_lost_base_is_done_without() {
+    let mut table = Table::saved();
+    table.next_night();
+    let patches = table.patches();
+    let (base, patch) = (patches[10].chunks().nth(1).unwrap(), patches[50].chunk.unwrap());
+    table.host.store.chunks.lock().retain(|id, _| ![base.id, patch.id].contains(id));
+    table.host.parent.as_mut().unwrap().is_whole = false;
+    assert_eq!(table.host.back_up().read, ["table"]);
+    table.host.assert_saved();
+}
+
+#[test]
+fn a_snapshot_that_is_never_committed_leaves_the_signatures_of_use() {
+    let mut table = Table::saved();
+    let committed = table.host.parent;
+    for _ in 0..3 {
+        table.host.parent = committed;
+        assert!(table.next_night() < PATCHED_BYTES);
+    }
+}
+
+#[test]
+fn a_damaged_or_stale_log_or_index_costs_only_bytes() {
+    let (mut table, mut rng) = (Table::saved(), fastrand::Rng::with_seed(1));
+    let paths = [table.host.log(), table.host.log().with_extension("index")];
+    let mut versions: [Vec<Vec<u8>>; 2] = Default::default();
+    for night in 0..24 {
+        (0..2).for_each(|file| versions[file].push(fs::read(&paths[file]).unwrap()));
+        let mut bytes = rng.choice(&versions[night % 2]).unwrap().clone();
+        let (len, at) = (bytes.len(), rng.usize(..bytes.len()));
+        match night / 2 % 4 {
+            0 => {}
+            1 => (0..len / 300 + 1).for_each(|_| bytes[rng.usize(..len)] ^= 1 << rng.u8(..8)),
+            2 => bytes.truncate(at),
+            _ => bytes.copy_within(..at / 2, at / 2),
         }
-        assert_eq!(table.host.back_up().read, ["table"]);
-        table.host.assert_saved();
-        assert_eq!(table.host.store.chunks.lock().contains_key(&base.id), has_cache);
+        fs::write(&paths[night % 2], bytes).unwrap();
+        table.next_night();
     }
-}
-
-#[test]
-fn a_damaged_cache_costs_only_bytes() {
-    let mut table = Table::warm();
-    for (number, path) in table.cached().iter().enumerate() {
-        let mut bytes = fs::read(path).unwrap();
-        bytes[20] ^= 1;
-        fs::write(path, &bytes[..if number % 2 == 0 { bytes.len() } else { number % 20 }]).unwrap();
-    }
-    table.update();
-    assert!(table.save("table") > FILE_BYTES / 2);
-    table.update();
-    assert!(table.save("table") < FILE_BYTES / 5);
+    let costs = [(); 3].map(|()| table.next_night());
+    assert!(costs.iter().any(|&cost| cost < PATCHED_BYTES), "{costs:?}");
 }
 
 #[test]
 fn no_base_is_kept_for_sixty_days_whether_or_not_its_file_changes() {
     for keeps_changing in [false, true] {
-        let mut table = Table::warm();
-        table.update();
-        table.save("table");
+        let mut table = Table::saved();
+        table.next_night();
         let bases: Vec<_> = table.patches().iter().flat_map(|patch| patch.patch.clone()).collect();
         let is_kept = |table: &Table| {
             let held: FxHashSet<_> = table.patches().iter().flat_map(Region::chunks).collect();
@@ -148,8 +192,7 @@ fn no_base_is_kept_for_sixty_days_whether_or_not_its_file_changes() {
             assert!(today > 54 || is_kept(&table));
             table.host.days = Days { today, of_parent: table.host.days.today };
             if keeps_changing {
-                table.update();
-                table.save("table");
+                table.next_night();
             } else {
                 table.host.back_up();
             }
@@ -164,8 +207,7 @@ fn a_file_that_has_shrunk_keeps_its_bases_no_longer() {
     let mut table = Table { host: Host::open_to_all(), bytes: noise(1, FILE_BYTES / 2), night: 0 };
     table.host.write_public("table", 0);
     for _ in 0..2 {
-        table.update();
-        table.save("table");
+        table.next_night();
     }
     table.update();
     table.bytes.truncate(5000);
@@ -177,45 +219,76 @@ fn a_file_that_has_shrunk_keeps_its_bases_no_longer() {
 }
 
 #[test]
-fn the_cache_keeps_to_its_limit_and_what_fits_goes_on_serving() {
-    let mut table = Table::warm();
-    table.host.base_cache_bytes = 600 * 4096;
-    for _ in 0..4 {
-        table.update();
-        table.save("table");
-        assert!(table.cached().len() <= 608);
-    }
-    assert!(table.patches().len() > 200);
+fn the_signatures_of_a_deleted_file_go_within_four_weeks_and_those_of_an_idle_one_stay() {
+    let mut table = Table::saved();
+    let one_bytes = table.host.log_bytes();
+    table.host.write("other", noise(2, FILE_BYTES / 8));
+    table.host.back_up();
+    assert!(table.host.log_bytes() > one_bytes);
+    fs::remove_file(table.host.path("other")).unwrap();
+    table.host.back_up();
+    table.host.days.today = 28;
+    table.host.back_up();
+    assert_eq!(table.host.log_bytes(), one_bytes);
+    table.host.store.data_bytes.store(0, Relaxed);
+    assert!(table.next_night() < FILE_BYTES / 5);
 }
 
 #[test]
-fn logs_and_hopeless_files_take_little_or_no_room() {
-    let mut table = Table { host: Host::new(), bytes: noise(1, FILE_BYTES), night: 0 };
-    for night in 0..3 {
-        table.bytes.extend(noise(night, 50_000));
-        table.save("table");
+fn blocks_double_until_a_first_backup_fits_and_every_file_gains_from_its_first_change() {
+    let (mut host, room_bytes) = (Host::new(), 8 * FILE_BYTES / 10);
+    host.base_cache_bytes = room_bytes as u64;
+    let mut tables: Vec<_> = (0..8).map(|seed| noise(seed, FILE_BYTES)).collect();
+    let mut night = |host: &mut Host, night: usize| {
+        for (number, table) in tables.iter_mut().enumerate() {
+            table.iter_mut().skip(night).step_by(20_011).for_each(|byte| *byte ^= 1);
+            host.write(&format!("table-{}", char::from(b'a' + number as u8)), table);
+        }
+        let shortage = host.back_up().shortage;
+        host.assert_saved();
+        assert!(host.log_bytes() as u64 <= host.base_cache_bytes);
+        shortage
+    };
+    let shortage = night(&mut host, 0).unwrap();
+    assert!(!shortage.is_full && shortage.block_bytes > 128 && shortage.wanted_bytes > room_bytes as u64);
+    night(&mut host, 1);
+    for entry in host.saved().values() {
+        let regions = host.extents(entry.kind.extent().unwrap());
+        assert!(regions.iter().filter(|region| region.patch.is_some()).count() > 25);
     }
-    assert_eq!(table.cached().len(), 0);
 
-    for night in 10..15 {
+    host.base_cache_bytes = 100_000;
+    assert!(night(&mut host, 2).unwrap().is_full);
+    host.base_cache_bytes = 1 << 30;
+    assert_eq!(night(&mut host, 3), None);
+    host.store.data_bytes.store(0, Relaxed);
+    night(&mut host, 4000);
+    assert!(host.store.data_bytes.load(Relaxed) < 8 * 60 * 400);
+}
+
+#[test]
+fn files_that_are_new_each_night_leave_no_signatures_behind() {
+    let mut table = Table::saved();
+    let one_bytes = table.host.log_bytes();
+    for night in 10..22 {
         table.bytes = noise(night, FILE_BYTES);
         table.save("table");
-        table.bytes = noise(night + 10, FILE_BYTES / 8);
-        table.save(&format!("photo-{night}.jpg"));
+        assert!(table.host.log_bytes() < 9 * one_bytes / 2);
     }
-    assert_eq!(table.cached().len(), 0);
+}
 
-    // Its first bytes are always the same, so it takes a night to find out.
-    for night in 20..25 {
-        table.bytes = [noise(1, 10_000), noise(night, FILE_BYTES)].concat();
-        table.save("table");
-    }
-    assert!(table.cached().len() < table.regions().len() / 3);
+#[test]
+fn a_second_backup_of_the_same_job_goes_without_signatures() {
+    let mut table = Table::saved();
+    let (before, running) = (fs::read(table.host.log()).unwrap(), fs::File::open(table.host.log()).unwrap());
+    running.lock().unwrap();
+    assert!(table.next_night() > WHOLE_BYTES);
+    assert_eq!(fs::read(table.host.log()).unwrap(), before);
 }
 
 #[test]
 fn a_second_read_agrees_with_a_first_that_made_patches() {
-    let mut table = Table::warm();
+    let mut table = Table::saved();
     table.update();
     table.host.write("table", &table.bytes);
     let path = table.host.path("table");

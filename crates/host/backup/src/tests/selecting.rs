@@ -99,6 +99,8 @@ fn the_backups_own_cache_is_left_out() {
 fn a_folder_of_the_users_is_never_taken_for_the_cache_and_a_former_cache_is_taken_over() {
     let mut host = host_with(&["users/backup/index", "users/backup/trees-of-ours.txt"]);
     host.back_up();
+    // Version 0.1 kept none.
+    signatures::erase(host.cache.path()).unwrap();
     fs::create_dir(host.path("former")).unwrap();
     fs::rename(host.cache.path(), host.path("former/backup")).unwrap();
     let [users, former] = ["users", "former"].map(|name| cache::folder_in(&host.path(name)));

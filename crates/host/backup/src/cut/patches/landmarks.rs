@@ -1,35 +1,37 @@
 //! Where a file's cuts were in its last version. A dump may have changed in every chunk and shifted by gigabytes, but
 //! the bytes just before a cut, which chose it, are mostly still the same.
 
-use cairn_core::{ChunkId, envelope::Envelope};
+use cairn_core::envelope::Envelope;
+use cairn_format::keys::Key;
 use serde::{Deserialize, Serialize};
 
-const ENVELOPE: Envelope = Envelope { name: "list of landmarks", magic: *b"CRNA", version: 1 };
+const ENVELOPE: Envelope = Envelope { name: "list of landmarks", magic: *b"CRNA", version: 2 };
 /// The chunker's hash depends on no more than these.
 const TAIL_BYTES: usize = 64;
 /// A larger file notes only some of its cuts, which keeps its list near a megabyte.
-const USUAL_COUNT: u64 = 1 << 16;
+const MOST_MARKS: usize = 1 << 17;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Landmarks {
-    /// The top node of the version before. Its landmarks stay in the cache, in case this one is never committed.
-    pub previous: Option<ChunkId>,
+    /// Only marks that end in so many zero bits are noted.
+    zero_bits: u32,
     /// With their offsets in the file, sorted.
     marks: Vec<(u32, u64)>,
 }
 
-/// The mark of a chunk's end, if a file of about `chunk_count` chunks notes it.
-pub fn mark_of(content: &[u8], chunk_count: u64) -> Option<u32> {
-    let hash = blake3::hash(&content[content.len().saturating_sub(TAIL_BYTES)..]);
-    let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk()?);
-    (hash >> 32).is_multiple_of((chunk_count / USUAL_COUNT).next_power_of_two()).then_some(hash as u32)
+/// The mark of a chunk's end. Without the key it would let a reader of the cache test guesses at those bytes.
+pub fn mark_of(key: &Key, content: &[u8]) -> u32 {
+    let hash = blake3::keyed_hash(&key.0, &content[content.len().saturating_sub(TAIL_BYTES)..]);
+    u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 impl Landmarks {
-    /// A file that has grown manyfold since its last version leaves out the rest.
     pub fn extend(&mut self, marks: Vec<(u32, u64)>) {
-        self.marks
-            .extend(marks.into_iter().take((4 * USUAL_COUNT as usize).saturating_sub(self.marks.len())));
+        self.marks.extend(marks.into_iter().filter(|(mark, _)| mark.trailing_zeros() >= self.zero_bits));
+        while self.marks.len() > MOST_MARKS {
+            self.zero_bits += 1;
+            self.marks.retain(|(mark, _)| mark.trailing_zeros() >= self.zero_bits);
+        }
     }
 
     pub fn encode(mut self) -> Vec<u8> {

@@ -1,8 +1,8 @@
 //! Stores the changed chunks of large files as patches. `journal/patches.md` has the reasons and the figures.
 //!
 //! The [`Patcher`] of each section follows its place in the file's last version, with the help of [`landmarks`]. It
-//! takes the chunks there from the [`BaseCache`], never from the nodes, looks for [`matching`] bytes, and asks the [`rules`]
-//! whether a patch is worthwhile.
+//! takes the [`Signatures`] of the chunks there, looks for [`matching`] blocks, and asks the [`rules`] whether a patch is
+//! worthwhile. It also signs what is stored whole, for the next backup.
 
 mod landmarks;
 mod matching;
@@ -17,76 +17,47 @@ use std::{
     },
 };
 
-use cairn_core::ChunkId;
 use cairn_format::tree::{Content, Extent};
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 
 use self::landmarks::Landmarks;
 pub use self::patcher::{New, Patcher};
-use super::{
-    base_cache::{BaseCache, Need},
-    cutter::Cutter,
-    sharing::Privacy,
-};
+use super::{cutter::Cutter, sharing::Privacy, signatures::Signatures};
 
-/// What the sections of one changed file share.
+/// What the sections of one file share.
 pub struct FilePatches {
-    old: Extent,
+    /// The last version, if it was large enough to be signed.
+    old: Option<Extent>,
     privacy: Privacy,
     /// What to add to an offset to get to the same content in `old`, as some section last found it.
     shift: AtomicI64,
-    /// `None` unless the last backup found the file rewritten too.
     old_landmarks: OnceLock<Option<Landmarks>>,
-    /// Whether it has changed other than at its end.
-    is_rewritten: AtomicBool,
-    /// Whether it has been seen to have something in common with `old`.
-    is_related: AtomicBool,
-    found: Mutex<Found>,
-}
-
-#[derive(Default)]
-struct Found {
-    landmarks: Landmarks,
-    /// Cached bases that some section looked at and doesn't need, but that another may: a neighbour, or one that their
-    /// content has moved to.
-    doubtful: FxHashSet<ChunkId>,
-    referred_to_at_ends: FxHashSet<ChunkId>,
-    /// Whether some content has moved far.
-    has_jumped: bool,
+    landmarks: Mutex<Landmarks>,
+    /// Whether some section has taken the place of one in `old`.
+    is_successor: AtomicBool,
 }
 
 impl FilePatches {
-    /// `None` if the file gets no patches.
-    pub fn new(cutter: &Cutter, old: Option<Extent>, privacy: Privacy) -> Option<Self> {
-        let old = old.filter(|old| cutter.bases.is_some() && cutter.may_have_patches(old))?;
-        let (shift, old_landmarks, is_rewritten, is_related, found) = Default::default();
-        Some(Self { old, privacy, shift, old_landmarks, is_rewritten, is_related, found })
+    pub fn new(cutter: &Cutter, old: Option<Extent>, privacy: Privacy) -> Self {
+        let old = old.filter(|old| cutter.is_large(old.len));
+        let (shift, old_landmarks, landmarks, is_successor) = Default::default();
+        Self { old, privacy, shift, old_landmarks, landmarks, is_successor }
     }
 
-    fn is_worth_caching(&self) -> bool {
-        self.is_rewritten.load(Relaxed) && self.is_related.load(Relaxed)
+    fn old_landmarks(&self, signatures: &Signatures) -> Option<&Landmarks> {
+        let load = || Landmarks::decode(&signatures.landmarks(&self.old?.chunk?.id)?);
+        self.old_landmarks.get_or_init(load).as_ref()
     }
 
-    fn old_landmarks(&self, cache: &BaseCache) -> Option<&Landmarks> {
-        self.old_landmarks.get_or_init(|| cache.get(&self.old.chunk?.id, Landmarks::decode)).as_ref()
-    }
-
-    /// Leaves the cache ready for the file's next version.
+    /// Leaves the landmarks for the file's next version.
     pub fn finish(&self, cutter: &Cutter, content: &Content) {
-        let Some(cache) = cutter.bases.filter(|_| !cutter.report.is_stopped()) else { return };
-        let Found { mut landmarks, doubtful, referred_to_at_ends, has_jumped } =
-            mem::take(&mut *self.found.lock());
-        if !has_jumped {
-            doubtful.difference(&referred_to_at_ends).for_each(|id| cache.remove(id));
-        }
-        let Some(new) = content.extent().filter(|&new| new != self.old).and_then(|new| new.node()) else {
+        let Some(signatures) = cutter.signatures.filter(|_| !cutter.report.is_stopped()) else { return };
+        let Some(new) = content.extent().filter(|new| cutter.is_large(new.len)).and_then(|new| new.node())
+        else {
             return;
         };
-        if self.is_worth_caching() || self.old_landmarks(cache).is_some() {
-            self.old_landmarks(cache).and_then(|old| old.previous).inspect(|id| cache.remove(id));
-            landmarks.previous = self.old.chunk.map(|old| old.id);
-            cache.add(&new.id, Need::Landmarks, || Some(landmarks.encode()));
-        }
+        let replaces = self.old.filter(|_| self.is_successor.load(Relaxed)).and_then(|old| old.chunk);
+        let landmarks = mem::take(&mut *self.landmarks.lock());
+        signatures.store_landmarks(&new.id, replaces.map(|old| old.id), || landmarks.encode());
     }
 }

@@ -8,25 +8,25 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use bytes::Bytes;
 use cairn_client::{Life, Nature};
 use cairn_core::ChunkId;
 use cairn_format::{
-    chunk::{Chunk, ChunkRef},
-    tree::{History, Match, Patch, Region, apply_patch, encode_patch},
+    chunk::ChunkRef,
+    keys::Key,
+    tree::{Extent, History, Match, Patch, Region, encode_patch},
 };
-use rustc_hash::FxHashSet;
 
 use super::{
     FilePatches, landmarks,
-    matching::{self, Base},
+    matching::{self, Allowance, Base},
     rules,
 };
 use crate::{
     cut::{
-        base_cache::{BaseCache, Need},
         cutter::Cutter,
         old_content::OldContent,
+        sharing::unpadded_bytes,
+        signatures::{Draft, Rows, Signatures},
     },
     store::Outbox,
 };
@@ -36,15 +36,12 @@ const MOST_BASES: usize = 3;
 const MOST_CANDIDATES: usize = 6;
 /// A base must give one in so many of the chunk's bytes, or a restore would fetch it for next to nothing.
 const LEAST_SHARE: usize = 32;
-/// After so many chunks in a row that have little in common with their bases, the content is taken to be compressed or
-/// encrypted. Only one chunk in [`SAMPLE_CHUNKS`] is then cached, to notice if that changes.
-const MOST_FAILURES: usize = 4;
-const SAMPLE_CHUNKS: usize = 16;
-/// How many chunks at each end of a section may share a base with the next section.
-const END_CHUNKS: usize = 16;
-
-/// Bounds the memory for [`super::Found::doubtful`]. A file with more is hardly one that patches serve.
-const MOST_DOUBTFUL: usize = 100_000;
+/// After so many chunks in a row that have little in common with their bases, the content is taken to be new, compressed
+/// or encrypted. Only one chunk in [`SAMPLE_CHUNKS`] is then searched in the same place, to notice if that changes.
+const MOST_FAILURES: usize = 8;
+const SAMPLE_CHUNKS: usize = 8;
+/// A section that has shifted lies across two old ones.
+const KEPT_ROWS: usize = 3;
 
 /// A chunk of the file as it is now.
 #[derive(Clone, Copy)]
@@ -54,192 +51,205 @@ pub struct New<'c> {
     pub content: &'c [u8],
 }
 
+impl New<'_> {
+    fn end(&self) -> u64 {
+        self.offset + self.content.len() as u64
+    }
+}
+
 pub struct Patcher<'s, 'a> {
     cutter: &'a Cutter<'a>,
-    cache: &'a BaseCache,
+    signatures: &'a Signatures,
     file: &'s FilePatches,
     /// Whether all its changed chunks are stored whole tonight.
     is_renewal: bool,
     /// What to add to an offset to get to the same content in the old file.
     shift: i64,
-    first_shift: i64,
-    /// A part of the old file, and what it holds.
-    window: (Range<u64>, OldContent),
-    /// The bases that were read last. Neighbours share them.
+    /// What the old file holds in and around the section.
+    old: Rc<OldContent>,
+    /// And where the shift leads, which may be far from there.
+    window: Rc<OldContent>,
+    /// The old section in the same place.
+    predecessor: Option<ChunkId>,
+    /// Whether any of the old content was found again, and whether any was found outside the predecessor.
+    is_related: bool,
+    has_strayed: bool,
+    /// The old section that was last asked about, and whether its whole chunks need no signing.
+    signed: Option<(ChunkId, bool)>,
+    /// What was read last. Neighbours share it.
+    rows: VecDeque<Rows>,
     loaded: VecDeque<Rc<Base>>,
     failures: usize,
-    /// Of the last few chunks.
-    lengths: Vec<u64>,
+    landmark_key: Key,
     landmarks: Vec<(u32, u64)>,
-    looked_at: Vec<ChunkId>,
-    /// The bases whose content was found again in this section.
-    matched: Vec<ChunkId>,
-    referred_to: Vec<ChunkId>,
+    draft: Draft<'a>,
+}
+
+/// A base, and the old region that refers to it.
+struct Candidate {
+    base: Rc<Base>,
+    section: ChunkId,
+    offset: u64,
+    region: Region,
 }
 
 /// What one place in the old file offers for a chunk.
 #[derive(Default)]
 struct Attempt {
-    /// The very same bytes.
-    same: Option<Region>,
-    had_candidates: bool,
-    bases: Vec<Rc<Base>>,
+    /// The very same bytes, and their offset.
+    same: Option<(u64, Region, Rc<OldContent>)>,
+    chosen: Vec<Candidate>,
     matches: Vec<Match>,
     matched_bytes: usize,
     history: History,
 }
 
 impl<'s, 'a> Patcher<'s, 'a> {
-    /// `old` is what the parent has in and around the section's `range`.
+    /// `old` is what the parent has in and around the section's `range`. `None` if the file is too small for patches.
     pub fn new(
         cutter: &'a Cutter<'a>,
         file: &'s FilePatches,
-        old: &OldContent,
+        old: &Rc<OldContent>,
         range: &Range<u64>,
     ) -> Option<Self> {
-        let is_renewal = rules::is_renewal_due(old.overlapping(range).map(|(_, region)| region));
-        let shift = file.shift.load(Relaxed);
+        let signatures = cutter.signatures.filter(|_| file.old.is_some() || cutter.is_large(range.end))?;
+        let longest = range.start..range.start + cutter.chunker.section_bytes();
         Some(Self {
             cutter,
-            cache: cutter.bases?,
+            signatures,
             file,
-            is_renewal,
-            shift,
-            first_shift: shift,
-            window: Default::default(),
+            is_renewal: rules::is_renewal_due(old.overlapping(&longest).map(|(_, region)| region)),
+            shift: file.shift.load(Relaxed),
+            old: old.clone(),
+            window: old.clone(),
+            predecessor: old.section_at(range.start),
+            is_related: false,
+            has_strayed: false,
+            signed: None,
+            rows: VecDeque::new(),
             loaded: VecDeque::new(),
             failures: 0,
-            lengths: Vec::new(),
+            landmark_key: cutter.keys.host.derive("landmark", &[]),
             landmarks: Vec::new(),
-            looked_at: Vec::new(),
-            matched: Vec::new(),
-            referred_to: Vec::new(),
+            draft: Draft::new(signatures),
         })
     }
 
-    /// Takes note of a chunk that the old file has as `region`, at `old_offset`.
+    /// Takes note of a chunk that the old file has nearby as `region`, at `old_offset`.
     pub fn keep(&mut self, new: New, old_offset: u64, region: &Region) {
         self.note_landmark(new);
-        self.note_likeness(new, true);
         let shift = old_offset.wrapping_sub(new.offset) as i64;
         // A chunk that occurs twice mustn't lead us away from a place that serves.
         if self.failures > 0 || self.is_near(shift) {
             (self.shift, self.failures) = (shift, 0);
         }
-        self.referred_to.extend(region.chunks().map(|chunk| chunk.id));
-        if region.patch.is_none() && self.file.old_landmarks(self.cache).is_some() {
-            self.cache_chunk(new, Need::Possible);
+        self.carry(Some(new), self.old.section_at(old_offset), region);
+    }
+
+    /// Takes note of a region that is known to be unchanged at `offset`. It leaves no landmark, as nothing has shifted.
+    pub fn keep_unread(&mut self, offset: u64, region: &Region) {
+        (self.shift, self.failures) = (0, 0);
+        self.carry(None, self.old.section_at(offset), region);
+    }
+
+    /// Keeps the signatures for a region, or makes them if the old section has none and its bytes are at hand.
+    fn carry(&mut self, new: Option<New>, section: Option<ChunkId>, region: &Region) {
+        self.note_source(section);
+        if self.signed.map(|(asked, _)| asked) != section {
+            self.signed = section.map(|section| (section, self.signatures.has_fine_sheet(&section)));
         }
+        let is_signed = self.signed.is_some_and(|(_, is_signed)| is_signed);
+        match (new.filter(|_| region.patch.is_none() && !is_signed), section) {
+            (Some(new), _) => self.sign(new),
+            (None, Some(section)) => bases_of(region).for_each(|base| self.draft.carry(&base.id, section)),
+            (None, None) => {}
+        }
+    }
+
+    fn note_source(&mut self, section: Option<ChunkId>) {
+        self.is_related = true;
+        self.has_strayed |= section != self.predecessor;
+    }
+
+    fn sign(&mut self, new: New) {
+        self.draft.sign(&new.reference.id, new.content, unpadded_bytes(new.content));
     }
 
     /// The region for a chunk that wasn't found nearby. With `None` the caller stores it whole.
     pub fn patch(&mut self, new: New, outbox: &mut Outbox) -> Option<Region> {
-        let attempt = self.best_attempt(new, outbox);
-        if attempt.matched_bytes >= new.content.len() / 2 {
+        let mark = self.note_landmark(new);
+        let attempt = self.file.old.map(|old| self.best_attempt(old, new, mark)).unwrap_or_default();
+        if attempt.matched_bytes >= new.content.len() / 4 {
             self.failures = 0;
-            self.matched.extend(attempt.bases.iter().map(|base| base.chunk.id()));
             self.file.shift.store(self.shift, Relaxed);
+            attempt.chosen.iter().for_each(|candidate| self.note_source(Some(candidate.section)));
         } else {
-            self.failures += usize::from(attempt.had_candidates);
+            self.failures += 1;
         }
-        self.note_likeness(new, attempt.matched_bytes >= new.content.len() / 2);
-        let region = attempt.same.clone().or_else(|| self.encode(new, &attempt, outbox));
-        // The last chunk of a log changes whenever the log grows.
-        if self.old_range(new, self.shift).start + (self.cutter.chunker.max_bytes() as u64)
-            < self.file.old.len
-        {
-            self.file.is_rewritten.store(true, Relaxed);
+        if let Some((offset, region, window)) = attempt.same {
+            self.carry(Some(new), window.section_at(offset), &region);
+            return Some(region);
         }
-        match &region {
-            Some(region) => self.referred_to.extend(region.chunks().map(|chunk| chunk.id)),
-            None => {
-                let is_hopeful =
-                    self.failures < MOST_FAILURES || self.referred_to.len().is_multiple_of(SAMPLE_CHUNKS);
-                if is_hopeful && self.file.is_worth_caching() {
-                    self.cache_chunk(new, Need::Likely);
-                }
-                self.referred_to.push(new.reference.id);
+        let region = self.encode(new, &attempt, outbox);
+        match region {
+            Some(_) => {
+                attempt.chosen.iter().for_each(|it| self.draft.carry(&it.base.reference.id, it.section))
             }
+            None => self.sign(new),
         }
         region
     }
 
-    /// Drops the bases that the section has replaced from the cache, to make room for their successors.
-    pub fn finish(self) {
-        let referred_to: FxHashSet<_> = self.referred_to.iter().collect();
-        let mut replaced: FxHashSet<_> = self.matched.iter().filter(|id| !referred_to.contains(id)).collect();
-        ends_of(&self.matched).for_each(|id| _ = replaced.remove(id));
-        let mut found = self.file.found.lock();
-        found.has_jumped |= !self.is_near(self.first_shift);
-        found.landmarks.extend(self.landmarks);
-        found.referred_to_at_ends.extend(ends_of(&self.referred_to));
-        let doubtful = self.looked_at.iter().filter(|id| !referred_to.contains(id) && !replaced.contains(id));
-        match found.doubtful.len() < MOST_DOUBTFUL {
-            true => found.doubtful.extend(doubtful),
-            false => replaced = self.looked_at.iter().filter(|id| !referred_to.contains(id)).collect(),
-        }
-        drop(found);
-        replaced.into_iter().for_each(|id| self.cache.remove(id));
+    /// Files the signatures under the section's extent, `whole`, which ends at `end` in the file.
+    pub fn finish(self, whole: Option<Extent>, end: u64) {
+        self.file.landmarks.lock().extend(self.landmarks);
+        let is_wanted = self.cutter.is_large(end) && !self.cutter.report.is_stopped();
+        let Some(section) = whole.and_then(|whole| whole.chunk).filter(|_| is_wanted) else { return };
+        // Where content has crossed the ends of sections, a neighbour may yet need the old sheet.
+        let is_alone = self.file.old.is_some_and(|old| old.len <= self.cutter.chunker.section_bytes());
+        let has_stayed = self.shift == 0 && !self.has_strayed;
+        let replaces = self.predecessor.filter(|_| self.is_related && (is_alone || has_stayed));
+        self.file.is_successor.fetch_or(replaces.is_some(), Relaxed);
+        self.draft.finish(&section.id, replaces);
     }
 
-    fn note_likeness(&mut self, new: New, was_found: bool) {
-        // The longest chunks are runs of equal bytes, which any two files may have.
-        if self.file.is_related.load(Relaxed) || new.content.len() == self.cutter.chunker.max_bytes() {
-            return;
-        }
-        self.lengths.drain(..self.lengths.len().saturating_sub(rules::TELLING_CHUNKS - 1));
-        self.lengths.push(new.content.len() as u64);
-        let old =
-            || self.window.1.overlapping(&(0..u64::MAX)).map(|(_, region)| region.len).collect::<Vec<_>>();
-        let has_old_cuts =
-            self.window.1.at(new.offset).is_some_and(|old| old.len == new.content.len() as u64);
-        if was_found || has_old_cuts || rules::resembles(&self.lengths, &old()) {
-            self.file.is_related.store(true, Relaxed);
-        }
-    }
-
-    fn note_landmark(&mut self, new: New) -> Option<u32> {
-        let mark =
-            landmarks::mark_of(new.content, self.file.old.len / self.cutter.chunker.mean_bytes() as u64)?;
-        self.landmarks.push((mark, new.offset + new.content.len() as u64));
-        Some(mark)
-    }
-
-    fn cache_chunk(&self, new: New, need: Need) {
-        self.cache.add(&new.reference.id, need, || {
-            let content = Bytes::copy_from_slice(new.content);
-            sealed(&Chunk { reference: new.reference, children: Vec::new(), content })
-        });
+    fn note_landmark(&mut self, new: New) -> u32 {
+        let mark = landmarks::mark_of(&self.landmark_key, new.content);
+        self.landmarks.push((mark, new.end()));
+        mark
     }
 
     fn is_near(&self, shift: i64) -> bool {
         shift.abs_diff(self.shift) <= self.cutter.chunker.max_bytes() as u64
     }
 
-    fn old_range(&self, new: New, shift: i64) -> Range<u64> {
-        let start = new.offset.saturating_add_signed(shift).min(self.file.old.len);
-        start..start + new.content.len() as u64
-    }
-
     /// Tries where the last chunk led, and then where this one's landmark points. That may be one moved row.
-    fn best_attempt(&mut self, new: New, outbox: &mut Outbox) -> Attempt {
-        let (end, expected) = (new.offset + new.content.len() as u64, self.old_range(new, self.shift).end);
-        let old_end = self
-            .note_landmark(new)
-            .and_then(|mark| self.file.old_landmarks(self.cache)?.find(mark, expected));
-        let here = self.attempt(new, self.shift, outbox);
-        let Some(shift) = old_end.map(|old_end| old_end.wrapping_sub(end) as i64) else { return here };
-        let len = new.content.len();
-        if shift.abs_diff(self.shift) <= self.slack_bytes() {
-            self.shift = shift;
-        } else if here.matched_bytes < len - len / 8 {
-            let there = self.attempt(new, shift, outbox);
-            if there.matched_bytes > here.matched_bytes.max(len / 8) {
-                self.shift = shift;
-                return there;
+    fn best_attempt(&mut self, old: Extent, new: New, mark: u32) -> Attempt {
+        let (len, mut allowance) = (new.content.len(), Allowance::for_chunk(new.content.len()));
+        let is_hopeful = self.failures < MOST_FAILURES || self.failures.is_multiple_of(SAMPLE_CHUNKS);
+        let here =
+            if is_hopeful { self.attempt(old, new, self.shift, &mut allowance) } else { Attempt::default() };
+        let expected = new.end().saturating_add_signed(self.shift);
+        let is_in_step = self.window.at(expected).is_some() || expected == old.len;
+        if here.matched_bytes >= len / 2 {
+            self.shift = shift_after(&here, new).filter(|_| !is_in_step).unwrap_or(self.shift);
+            if is_in_step || here.matched_bytes >= len - len / 8 {
+                return here;
             }
-        } else if self.is_near(shift) {
+        }
+        let old_end = self.file.old_landmarks(self.signatures).and_then(|marks| marks.find(mark, expected));
+        let Some(shift) = old_end.map(|old_end| old_end.wrapping_sub(new.end()) as i64) else {
+            self.shift = shift_after(&here, new).filter(|_| !is_in_step).unwrap_or(self.shift);
+            return here;
+        };
+        if is_hopeful && shift.abs_diff(self.shift) <= self.slack_bytes() {
             self.shift = shift;
+            return here;
+        }
+        let there = self.attempt(old, new, shift, &mut allowance);
+        if there.matched_bytes > here.matched_bytes.max(len / 8) {
+            self.shift = shift;
+            return there;
         }
         here
     }
@@ -249,79 +259,78 @@ impl<'s, 'a> Patcher<'s, 'a> {
         self.cutter.chunker.mean_bytes() as u64 / 4
     }
 
-    fn attempt(&mut self, new: New, shift: i64, outbox: &mut Outbox) -> Attempt {
-        let range = self.old_range(new, shift);
-        if range.start < self.window.0.start || range.end > self.window.0.end {
+    fn attempt(&mut self, old: Extent, new: New, shift: i64, allowance: &mut Allowance) -> Attempt {
+        let (start, len) = (new.offset.saturating_add_signed(shift).min(old.len), new.content.len());
+        let range = start..start + len as u64;
+        if !self.window.covers(&range) {
             let wanted = range.start..range.end + self.cutter.chunker.section_bytes() / 4;
-            self.window =
-                (wanted.clone(), self.cutter.old_content(Some(self.file.old), &wanted, self.file.privacy));
-        }
-        if let Some((_, same)) = self.window.1.find(&new.reference.id, range.start) {
-            return Attempt {
-                same: Some(same.clone()),
-                matched_bytes: new.content.len(),
-                ..Attempt::default()
+            self.window = match self.old.covers(&range) {
+                true => self.old.clone(),
+                false => Rc::new(self.cutter.old_content(Some(old), &wanted, self.file.privacy)),
             };
         }
-        let nearby = self.regions_near(&range);
-        let mut bases: Vec<Rc<Base>> = Vec::new();
-        for reference in nearby.iter().flat_map(bases_of) {
-            if bases.len() < MOST_CANDIDATES && !bases.iter().any(|base| base.chunk.reference == reference) {
-                bases.extend(self.load(reference, outbox));
+        if let Some((offset, same)) = self.window.find(&new.reference.id, range.start) {
+            let same = Some((offset, same.clone(), self.window.clone()));
+            return Attempt { same, matched_bytes: len, ..Attempt::default() };
+        }
+        let (nearby, mut candidates) = (self.regions_near(&range), Vec::<Candidate>::new());
+        for (offset, region) in &nearby {
+            for reference in bases_of(region) {
+                if candidates.len() < MOST_CANDIDATES
+                    && !candidates.iter().any(|candidate| candidate.base.reference == reference)
+                    && let Some(section) = self.window.section_at(*offset)
+                    && let Some(base) = self.load(reference, section)
+                {
+                    candidates.push(Candidate { base, section, offset: *offset, region: region.clone() });
+                }
             }
         }
-        let had_candidates = !bases.is_empty();
-        let (bases, matches) = choose(bases, new.content);
-        let gives_a_base = |region: &&Region| {
-            bases_of(region).any(|own| bases.iter().any(|base| base.chunk.reference == own))
-        };
-        let patches = || nearby.iter().filter(gives_a_base).filter_map(|region| region.patch.as_deref());
+        let bases: Vec<_> = candidates.iter().map(|candidate| &*candidate.base).collect();
+        let matches = matching::find(self.signatures.signer(), &bases, new.content, len / 4 * 3, allowance);
+        let (chosen, matches) = choose(candidates, matches, len);
+        let gives_a_base =
+            |region: &&Region| bases_of(region).any(|own| chosen.iter().any(|it| it.base.reference == own));
+        let regions = || nearby.iter().map(|(_, region)| region);
+        let patches = regions().filter(gives_a_base).filter_map(|region| region.patch.as_deref());
         // A base stays as old as it is, whichever region takes it over.
-        let first_day = patches().map(|patch| patch.history.first_day).fold(self.cutter.days.today, u32::min);
-        let costs =
-            nearby.first().and_then(|region| Some(region.patch.as_ref()?.history)).unwrap_or_default();
+        let first_day = patches.map(|patch| patch.history.first_day).fold(self.cutter.days.today, u32::min);
+        let costs = regions().next().and_then(|region| Some(region.patch.as_ref()?.history));
+        let history = History { first_day, ..costs.unwrap_or_default() };
         let matched_bytes = matches.iter().map(|found| found.range.len()).sum();
-        Attempt {
-            same: None,
-            had_candidates,
-            bases,
-            matches,
-            matched_bytes,
-            history: History { first_day, ..costs },
-        }
+        Attempt { same: None, chosen, matches, matched_bytes, history }
     }
 
-    /// The old regions in and around `range`, those that overlap it most first.
-    fn regions_near(&self, range: &Range<u64>) -> Vec<Region> {
+    /// The old regions in and around `range`, those that overlap it most first. One with the same ends is enough.
+    fn regions_near(&self, range: &Range<u64>) -> Vec<(u64, Region)> {
+        if let Some(region) =
+            self.window.at(range.start).filter(|region| range.start + region.len == range.end)
+        {
+            return vec![(range.start, region.clone())];
+        }
         let around = range.start.saturating_sub(self.slack_bytes())..range.end + self.slack_bytes();
-        let mut regions: Vec<_> = self.window.1.overlapping(&around).collect();
+        let mut regions: Vec<_> = self.window.overlapping(&around).cloned().collect();
         regions.sort_by_key(|(offset, region)| {
             Reverse((offset + region.len).min(range.end).saturating_sub(range.start.max(*offset)))
         });
-        regions.into_iter().map(|(_, region)| region.clone()).collect()
+        regions
     }
 
-    fn load(&mut self, reference: ChunkRef, outbox: &mut Outbox) -> Option<Rc<Base>> {
-        if let Some(base) = self.loaded.iter().find(|base| base.chunk.reference == reference) {
+    fn load(&mut self, reference: ChunkRef, section: ChunkId) -> Option<Rc<Base>> {
+        if let Some(base) = self.loaded.iter().find(|base| base.reference == reference) {
             return Some(base.clone());
         }
-        let open = |stored: &[u8]| {
-            Some(Base::new(Chunk::open(&self.cutter.keys, &reference, stored).ok()?, stored.len()))
-        };
-        let base = Rc::new(self.cache.get(&reference.id, open)?);
-        self.looked_at.push(reference.id);
-        if !self.file.privacy.allows_base(&base.chunk) {
+        // Rule 18: the cluster may have lost it.
+        self.window.reusable.get(&reference.id)?;
+        if !self.rows.iter().any(|rows| rows.section == section) {
+            self.rows.truncate(KEPT_ROWS - 1);
+            self.rows.push_front(self.signatures.rows(section));
+        }
+        let rows = self.rows.iter().find(|rows| rows.section == section)?;
+        let (row, signatures) = self.signatures.get(rows, &reference.id)?;
+        if !self.file.privacy.allows_base(&reference, row.unpadded_bytes()) {
             return None;
         }
-        if !self.window.1.reusable.contains(&reference.id) {
-            // Rule 18: the cluster may have lost it. Our copy also heals the older snapshots that need it.
-            outbox.push_data(
-                reference,
-                &base.chunk.content,
-                None,
-                Nature { life: Life::WithFile, is_change: true },
-            );
-        }
+        let base = Rc::new(Base { reference, row, signatures });
         self.loaded.truncate(MOST_CANDIDATES - 1);
         self.loaded.push_front(base.clone());
         Some(base)
@@ -329,40 +338,27 @@ impl<'s, 'a> Patcher<'s, 'a> {
 
     /// Stores the patch, if it is worthwhile.
     fn encode(&self, new: New, attempt: &Attempt, outbox: &mut Outbox) -> Option<Region> {
-        let Attempt { bases, matches, history, .. } = attempt;
-        let (main, len) = (bases.first().filter(|_| !self.is_renewal)?, new.content.len());
+        let Attempt { chosen, matches, history, .. } = attempt;
+        if chosen.is_empty() || self.is_renewal {
+            return None;
+        }
         let named: Vec<_> =
-            bases.iter().map(|base| (base.chunk.reference, base.chunk.content.len())).collect();
+            chosen.iter().map(|it| (it.base.reference, it.base.row.content_bytes())).collect();
         let script = Some(encode_patch((&new.reference, new.content), &named, matches))
-            .filter(|script| script.len() < len)?;
-        let reference = self.file.privacy.name_patch(&self.cutter.keys, &script);
-        let chunk = Chunk { reference, children: Vec::new(), content: script };
-        let whole_bytes = main.stored_bytes * len / main.chunk.content.len();
-        let history = rules::after_patch(*history, sealed(&chunk)?.len(), whole_bytes)?;
+            .filter(|script| script.len() < new.content.len())?;
+        let history = rules::after_patch(*history, rules::weight(&script), rules::weight(new.content))?;
         let patch = Patch {
             content: new.reference.id,
             bases: named.iter().map(|(base, _)| *base).collect(),
             history,
         };
-        // A wrong patch would go unnoticed until a restore, so each is tried first.
-        let contents: Vec<_> = bases.iter().map(|base| base.chunk.content.clone()).collect();
-        if self.cutter.days.has_expired(&patch)
-            || apply_patch(&chunk.content, &contents, len as u64)? != new.content
-        {
+        if self.cutter.days.has_expired(&patch) {
             return None;
         }
-        outbox.push_data(
-            chunk.reference,
-            &chunk.content,
-            None,
-            Nature { life: Life::Short, is_change: true },
-        );
-        Some(Region { len: len as u64, chunk: Some(chunk.reference), patch: Some(Arc::new(patch)) })
+        let reference = self.file.privacy.name_patch(&self.cutter.keys, &script);
+        outbox.push_data(reference, &script, None, Nature { life: Life::Short, is_change: true });
+        Some(Region { len: new.content.len() as u64, chunk: Some(reference), patch: Some(Arc::new(patch)) })
     }
-}
-
-fn ends_of(ids: &[ChunkId]) -> impl Iterator<Item = &ChunkId> {
-    ids.iter().take(END_CHUNKS).chain(ids.iter().rev().take(END_CHUNKS))
 }
 
 /// Only whole chunks serve, so a reader never follows a chain.
@@ -370,31 +366,27 @@ fn bases_of(region: &Region) -> impl Iterator<Item = ChunkRef> {
     region.chunks().skip(region.patch.is_some().into())
 }
 
-/// The few candidates that give the most, best first, and the matches in them.
-fn choose(candidates: Vec<Rc<Base>>, new: &[u8]) -> (Vec<Rc<Base>>, Vec<Match>) {
-    let find = |bases: &[Rc<Base>]| match bases {
-        [] => Vec::new(),
-        _ => matching::find(&bases.iter().map(|base| &**base).collect::<Vec<_>>(), new),
-    };
-    let (mut matches, mut given) = (find(&candidates), vec![0; candidates.len()]);
-    matches.iter().for_each(|found| given[found.base] += found.range.len());
-    let mut chosen: Vec<_> = (0..given.len()).filter(|&base| given[base] > new.len() / LEAST_SHARE).collect();
-    chosen.sort_by_key(|&base| Reverse(given[base]));
-    chosen.truncate(MOST_BASES);
-    let bases: Vec<_> = chosen.iter().map(|&base| candidates[base].clone()).collect();
-    let lost_bytes = given.iter().sum::<usize>() - chosen.iter().map(|&base| given[base]).sum::<usize>();
-    if lost_bytes > new.len() / 256 {
-        // The chosen ones may have those bytes too.
-        matches = find(&bases);
-    } else {
-        matches.retain_mut(|found| {
-            chosen.iter().position(|&base| base == found.base).map(|base| found.base = base).is_some()
-        });
-    }
-    (bases, matches)
+/// The shift at the last match, if its base shows where that was in the old file.
+fn shift_after(attempt: &Attempt, new: New) -> Option<i64> {
+    let last = attempt.matches.last()?;
+    let Candidate { base, offset, region, .. } = &attempt.chosen[last.base];
+    // A patch is taken to end where its base does, if they are about as long.
+    let len = base.row.content_bytes() as u64;
+    let old_offset = (offset + region.len).checked_sub(len - last.from as u64)?;
+    (region.len.abs_diff(len) <= len / 16)
+        .then(|| old_offset.wrapping_sub(new.offset + last.range.start as u64) as i64)
 }
 
-fn sealed(chunk: &Chunk) -> Option<Vec<u8>> {
-    let mut stored = Vec::new();
-    chunk.seal_into(&mut stored).ok().map(|()| stored)
+/// The few candidates that give the most, best first, and the matches in them.
+fn choose(candidates: Vec<Candidate>, mut matches: Vec<Match>, len: usize) -> (Vec<Candidate>, Vec<Match>) {
+    let mut given = vec![0; candidates.len()];
+    matches.iter().for_each(|found| given[found.base] += found.range.len());
+    let mut chosen: Vec<_> =
+        candidates.into_iter().enumerate().filter(|&(number, _)| given[number] > len / LEAST_SHARE).collect();
+    chosen.sort_by_key(|&(number, _)| Reverse(given[number]));
+    chosen.truncate(MOST_BASES);
+    matches.retain_mut(|found| {
+        chosen.iter().position(|&(number, _)| number == found.base).map(|base| found.base = base).is_some()
+    });
+    (chosen.into_iter().map(|(_, candidate)| candidate).collect(), matches)
 }

@@ -1,15 +1,13 @@
-//! Which files are worth patching, and when a region is stored whole again. Nothing here does I/O.
+//! Which patches are worthwhile, and when a region is stored whole again. Nothing here does I/O.
 
 use cairn_format::tree::{History, Region};
 
-/// So many chunks in a row with about their old lengths are no accident.
-pub const TELLING_CHUNKS: usize = 4;
+use crate::cut::is_zero;
 
-/// Whether new chunks of these lengths seem to be the `old` ones, or some of them, with a few changes. That needs no
-/// base, so new photographs and logs with numbered names, or compressed dumps, never get into the cache.
-pub fn resembles(new: &[u64], old: &[u64]) -> bool {
-    let is_close = |(new, old): (&u64, &u64)| new.abs_diff(*old) <= old / 128;
-    new.len() == TELLING_CHUNKS && old.windows(TELLING_CHUNKS).any(|old| new.iter().zip(old).all(is_close))
+/// Stands in for the stored size of a patch or a chunk, which only compressing it would tell. Runs of zeros cost nothing.
+pub fn weight(bytes: &[u8]) -> usize {
+    let is_empty = |piece: &[u8]| piece[0] == 0 && is_zero(piece);
+    bytes.chunks(256).filter(|piece| !is_empty(piece)).map(<[u8]>::len).sum()
 }
 
 /// Whether tonight is the night on which a section with these regions starts afresh.

@@ -1,0 +1,105 @@
+//! Gathers the sheet for a section while that is cut.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use cairn_core::ChunkId;
+use rustc_hash::FxHashSet;
+
+use super::{
+    Logs, Row, Signatures,
+    log::Record,
+    sheet::{BaseId, Sheet, base_id},
+    sheet_key,
+};
+
+pub struct Draft<'a> {
+    signatures: &'a Signatures,
+    doublings: u8,
+    /// The entries that were made tonight.
+    fresh: Sheet,
+    signed: FxHashSet<BaseId>,
+    /// The chunks whose entries come from the sheets of these old sections.
+    carried: FxHashSet<BaseId>,
+    old_sections: Vec<ChunkId>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(signatures: &'a Signatures) -> Self {
+        let doublings = signatures.logs.lock().own.index.doublings;
+        let (fresh, signed, carried, old_sections) = Default::default();
+        Self { signatures, doublings, fresh, signed, carried, old_sections }
+    }
+
+    /// `content` must be the very bytes that gave `id`.
+    pub fn sign(&mut self, id: &ChunkId, content: &[u8], unpadded_bytes: usize) {
+        if !self.signatures.is_read_only && self.signed.insert(base_id(id)) {
+            let row = Row::new(id, content.len(), unpadded_bytes, self.doublings);
+            self.signatures.sealer.sign(row, content, &mut self.fresh);
+        }
+    }
+
+    /// Keeps whatever signatures the sheet of `old_section` has for `base`.
+    pub fn carry(&mut self, base: &ChunkId, old_section: ChunkId) {
+        self.carried.insert(base_id(base));
+        if !self.old_sections.contains(&old_section) {
+            self.old_sections.push(old_section);
+        }
+    }
+
+    /// Files the sheet under the section's id. It takes the place of the sheet that it `replaces`.
+    pub fn finish(mut self, section: &ChunkId, replaces: Option<ChunkId>) {
+        let (signatures, key) = (self.signatures, sheet_key(section));
+        let Some(mut logs) = signatures.for_writing() else { return };
+        if self.fresh.rows.is_empty() && logs.own.claim(key) {
+            return;
+        }
+        let lent = |old: &ChunkId| Some(u64::from(logs.lender.as_ref()?.slot(sheet_key(old))?.capacity));
+        signatures.succeeded_bytes.fetch_add(self.old_sections.first().and_then(lent).unwrap_or(0), Relaxed);
+        self.carried.retain(|base| !self.signed.contains(base));
+        // Its entries keep their order, so that as little as possible is written.
+        self.old_sections.sort_by_key(|&old| Some(old) != replaces);
+        let (mut sheet, mut same_bytes) = (Sheet::default(), 0);
+        for old in std::mem::take(&mut self.old_sections) {
+            let Some(rows) = logs.rows(old) else { continue };
+            let old_count = rows.placed.len();
+            let kept: Vec<_> =
+                rows.placed.into_iter().filter(|(row, _)| self.carried.remove(&row.base)).collect();
+            if Some(old) == replaces {
+                let is_same =
+                    kept.len() == old_count && self.carried.is_empty() && self.fresh.rows.is_empty();
+                if is_same && logs.own.take_over(sheet_key(&old), key).is_some() {
+                    return;
+                }
+                same_bytes = kept.iter().fold(0, |end, (_, at)| if at.start == end { at.end } else { end });
+            }
+            if copy_entries(&mut logs, &old, &kept, &mut sheet).is_none() {
+                return;
+            }
+        }
+        match sheet.rows.is_empty() {
+            true => sheet = self.fresh,
+            false => {
+                sheet.entries.extend(self.fresh.entries);
+                sheet.rows.extend(self.fresh.rows);
+            }
+        }
+        let Some(doublings) = sheet.rows.iter().map(|row| row.doublings).min() else { return };
+        let replaces = replaces.map(|old| (sheet_key(&old), same_bytes));
+        signatures.store(&mut logs.own, Record { key, bytes: sheet.finish(), doublings, replaces });
+    }
+}
+
+fn copy_entries(
+    logs: &mut Logs,
+    old: &ChunkId,
+    kept: &[(Row, std::ops::Range<usize>)],
+    sheet: &mut Sheet,
+) -> Option<()> {
+    let key = sheet_key(old);
+    sheet.entries.reserve(kept.iter().map(|(_, place)| place.len()).sum());
+    for run in kept.chunk_by(|(_, before), (_, after)| before.end == after.start) {
+        logs.holding(key)?.read(key, run[0].1.start..run[run.len() - 1].1.end, &mut sheet.entries)?;
+    }
+    sheet.rows.extend(kept.iter().map(|(row, _)| *row));
+    Some(())
+}
