@@ -20,6 +20,8 @@ pub struct Admission {
     pub mounts: Option<Mounts>,
     /// The disks in the node's settings.
     pub listed: Vec<DiskFolder>,
+    /// The disk that was last loaded from this path, if it had no shards left.
+    pub empty: Option<DiskId>,
 }
 
 impl Admission {
@@ -56,6 +58,14 @@ impl Admission {
             format!("mount the disk, or make a file called {MARKER_FILE} there to use the folder as it is");
         if let Some(last) = mounts.last(&now.path)? {
             ensure!(!now.is_beneath(&last), NotFound, "nothing is mounted on {}; {advice}", last.point);
+            // Each node of a cluster may have been set up the same way, so the others may lack their shards too.
+            ensure!(
+                !now.hides(&last) || last.disk == self.empty,
+                NotFound,
+                "the disk on {} hides the folder that was in use there; unmount it and move the folder's contents \
+                 onto it, or make a file called {MARKER_FILE} on it to have those shards rebuilt",
+                now.point
+            );
         }
         if now.disk.is_none() {
             let system = mounts.system_points();

@@ -53,11 +53,13 @@ pub struct Bay {
     is_home: bool,
     health: Health,
     disk: Option<Arc<LoadedDisk>>,
+    /// The disk that was last loaded here, if it had no shards left.
+    empty: Option<DiskId>,
 }
 
 impl Bay {
     pub fn new(disks: Arc<Disks>, place: DiskFolder, is_home: bool) -> Self {
-        Self { disks, place, is_home, health: Health::default(), disk: None }
+        Self { disks, place, is_home, health: Health::default(), disk: None, empty: None }
     }
 
     /// Ends once the path has left the node's settings, and its shards are no longer needed.
@@ -131,6 +133,7 @@ impl Bay {
             },
             mounts: (!self.is_home).then(|| disks.mounts.clone()),
             listed: disks.options.disks.borrow().clone(),
+            empty: self.empty,
         };
         let examine = |may_label| {
             let admission = admission.clone();
@@ -159,6 +162,8 @@ impl Bay {
         };
         self.disk = None;
         self.note(if self.is_listed() { Event::Loading } else { Event::Unlisted });
+        let is_empty = disk.shelf.is_idle() && disk.shelf.count() == 0 && disk.shelf.unread_count() == 0;
+        self.empty = disk.id.filter(|_| is_empty);
         let shelf = Arc::downgrade(&disk.shelf);
         drop(disk);
         let closed = async {

@@ -62,6 +62,11 @@ impl Mount {
         let has_gone_up = last.point != self.point && Path::new(&last.point).starts_with(&self.point);
         has_gone_up && (self.disk.is_none() || self.disk != last.disk)
     }
+
+    /// Whether another disk has been mounted over the folder that was in use.
+    pub fn hides(&self, last: &Self) -> bool {
+        last.disk.is_some() && last.is_beneath(self)
+    }
 }
 
 /// The notes, a file for each path that is in the node's settings or still leaving. They are kept in each of these

@@ -156,3 +156,29 @@ fn a_shortage_of_descriptors_is_not_taken_for_damage() {
         put(&shelf, 100).await.unwrap();
     });
 }
+
+#[test]
+fn a_start_notices_an_older_copy_of_a_volume_that_is_as_long_as_its_table() {
+    World::run(0, async |world| {
+        let drive = world.drive();
+        let (process, shelf) = open(&world, &drive).await;
+        // The second leaves zeros ahead, which the last two overwrite.
+        for len in [5_000_000, 100] {
+            put(&shelf, len).await.unwrap();
+        }
+        let old = drive.image();
+        for len in [200, 300] {
+            put(&shelf, len).await.unwrap();
+        }
+        shelf.rest();
+        sleep(SECOND).await;
+        process.crash();
+        drive.put_back(&volumes(&drive)[0], &old);
+        let (_process, shelf) = open(&world, &drive).await;
+        let is_sound = |id| shelf.find(id).is_some_and(|(_, is_sound)| is_sound);
+        let listed = shelf.list(.., usize::MAX).into_iter().map(|header| header.object);
+        let mut sound = Vec::from_iter(listed.filter(|it| is_sound(it.id)).map(|it| it.len));
+        sound.sort_unstable();
+        assert_eq!(sound, [100, 5_000_000]);
+    });
+}

@@ -415,6 +415,33 @@ fn a_bare_mount_point_is_not_taken_for_a_new_disk_unless_it_is_marked() {
 }
 
 #[test]
+fn a_disk_that_is_mounted_over_a_folder_in_use_is_taken_only_if_it_hides_no_shard() {
+    for backups in [0, 2] {
+        each_seed(2, async |world| {
+            let mut filled = Filled::new(&world, 1, 0).await;
+            let early = filled.cluster.add_disk(LONE);
+            early.set_mounted(false);
+            sleep(MINUTE).await;
+            filled.back_up(backups).await;
+            let beneath = early.image();
+            assert_eq!(volume_bytes(&early) > 0, backups > 0);
+            early.set_mounted(true);
+            sleep(MINUTE).await;
+            if backups > 0 {
+                filled.cluster.restart(LONE);
+                sleep(MINUTE * 10).await;
+                assert!(filled.report_of(LONE).await.failure().unwrap().contains("hides the folder"));
+                assert!(filled.cluster.ledger().packs().lost().is_empty() && early.files().is_empty());
+                early.swap_for(&beneath);
+            }
+            filled.cluster.until_healthy().await;
+            filled.back_up(1).await;
+            filled.assert_restores().await;
+        });
+    }
+}
+
+#[test]
 fn a_node_whose_disks_stall_for_minutes_keeps_its_slots_and_rebuilds_nothing() {
     each_seed(2, async |world| {
         let filled = Filled::new(&world, 7, 2).await;

@@ -6,7 +6,7 @@ use cairn_core::{Context, Result};
 use cairn_env::{Disk, Env, File};
 use parking_lot::Mutex;
 
-use super::{BATCH_BYTES, Log, Roll};
+use super::{BATCH_BYTES, Log, RUNWAY_BYTES, Roll};
 use crate::{
     ShardHeader,
     shelf::{
@@ -20,6 +20,8 @@ use crate::{
 const WINDOW_BYTES: u64 = 8 << 20;
 /// A read that fails costs the scan this much.
 const STRETCH_BYTES: usize = 256 << 10;
+/// This much of a record's end includes its last checksum.
+const END_BYTES: usize = 16;
 
 impl Log {
     /// Loads the volumes into the catalog. None of them is appended to again, since its tail may be torn.
@@ -72,6 +74,8 @@ impl Log {
         };
         let table = table.map_or(Ok(None), |bytes| unless_damaged(Table::decode(&bytes)))?;
         let mut table = table.filter(|table| table.covered <= len).unwrap_or_default();
+        let unwritten = count_unwritten(&*file, &table.records, len);
+        let unwritten = table.records[table.records.len() - unwritten..].to_vec();
         let (has_tail, mut unsynced, mut unread) = (table.covered < len, Vec::new(), Vec::new());
         if has_tail {
             let (mut found, failed) = scan(&*file, name, table.covered..len)?;
@@ -101,6 +105,11 @@ impl Log {
         catalog.note_holes(name, if self.holes_free_space { len.saturating_sub(used_bytes) } else { 0 });
         for &Record { header, offset } in &table.records {
             catalog.insert(header, Home::Volume { name, offset });
+        }
+        for Record { header, offset } in unwritten {
+            if catalog.get(header.object.id) == Some((header, Home::Volume { name, offset })) {
+                catalog.note_rotten(header.object.id);
+            }
         }
         for Record { header, offset } in unsynced {
             catalog.insert_unsynced(header, Home::Volume { name, offset });
@@ -137,6 +146,19 @@ impl Log {
         let mut body = vec![0; header.body_len()];
         self.body(name, offset).read_unchecked(&mut body).is_ok() && header.verify(&body).is_ok()
     }
+}
+
+/// How many of a table's last `records` aren't in the volume. An older copy of a volume may be as long as its table
+/// says, and have only the zeros that were written ahead in their place. Records are written in order, so the first
+/// one from the back that ends in a checksum vouches for all before it.
+fn count_unwritten(file: &dyn File, records: &[Record], len: u64) -> usize {
+    let is_unwritten = |record: &&Record| {
+        let mut end = [0; END_BYTES];
+        record.end() + RUNWAY_BYTES.1 > len
+            && file.read_at(&mut end, record.end() - END_BYTES as u64).is_ok()
+            && end == [0; END_BYTES]
+    };
+    records.iter().rev().take_while(is_unwritten).count()
 }
 
 /// The whole records in `tail`, which reaches to the end of the volume, and the stretches that couldn't be read.
