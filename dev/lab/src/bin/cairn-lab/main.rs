@@ -3,6 +3,7 @@
 mod aging;
 mod client;
 mod cold;
+mod disks;
 mod faults;
 mod index;
 mod ingest;
@@ -57,6 +58,8 @@ enum Command {
     Ingest(ingest::Args),
     /// Time the nodes' disks alone, under the writes of many backups
     Shelf(shelf::Args),
+    /// Time a node's modelled spinning disks under backups and the scrub. It needs root
+    Disks(disks::Args),
     /// Time the rebuilding of a node that lost its disk
     Repair(repair::Args),
     /// Time the ledger's commits, and its changes of leader
@@ -103,6 +106,7 @@ fn main() -> Result<()> {
         Command::Aging(args) => aging::run(&args),
         Command::Spanning(args) => spanning::run(args),
         Command::Stampede(args) => stampede::run(&args),
+        Command::Disks(args) => disks::run(&args),
         Command::Shelf(args) => shelf::run(&args),
         Command::Repair(args) => repair::run(&args),
     }
