@@ -83,6 +83,9 @@ pub trait File: Send + Sync {
     }
     /// Writes all of `bytes`, or fails.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Has the medium begin on a stretch that was written, so that a later sync has less to wait for. It is only advice, and that
+    /// sync still reports any failure.
+    fn start_sync(&self, _stretch: Range<u64>) {}
     /// The room that the file takes on the disk. Holes take none.
     fn used_bytes(&self) -> io::Result<u64>;
     fn size(&self) -> io::Result<u64>;

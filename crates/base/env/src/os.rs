@@ -267,6 +267,10 @@ impl File for OsFile {
         direct::is_cold(&self.file, &self.path, &stretch).then(|| direct::read(&self.path, stretch).ok())?
     }
 
+    fn start_sync(&self, stretch: Range<u64>) {
+        cairn_sys::start_write_back_of(&self.file, stretch);
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         naming(&self.path, self.file.write_all_at(bytes, offset))
     }

@@ -13,7 +13,7 @@ pub mod xfs;
 pub use self::{
     descriptors::inherited,
     extents::{SYNC_FIRST, extents},
-    pages::{cached_or_evicted_bytes, start_write_back, uncached},
+    pages::{cached_or_evicted_bytes, start_write_back, start_write_back_of, uncached},
 };
 
 /// What this process has had the disks read.

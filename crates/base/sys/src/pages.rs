@@ -46,6 +46,14 @@ pub fn cached_or_evicted_bytes(file: &File, size: u64) -> Option<u64> {
 /// For file systems that can't list extents. It passes over pages that are being written already, so it suits
 /// only files that have long been idle. Waiting as well would collect the file's write errors.
 pub fn start_write_back(file: &File) -> bool {
+    start_write_back_of(file, 0..0)
+}
+
+/// The same for one stretch. An empty one reaches to the end of the file.
+pub fn start_write_back_of(file: &File, Range { start, end }: Range<u64>) -> bool {
     // SAFETY: the descriptor is open, and the other arguments are integers.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) == 0 }
+    unsafe {
+        libc::sync_file_range(file.as_raw_fd(), start as _, (end - start) as _, libc::SYNC_FILE_RANGE_WRITE)
+            == 0
+    }
 }

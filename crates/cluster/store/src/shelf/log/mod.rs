@@ -38,6 +38,9 @@ const TABLE_EVERY_BYTES: u64 = 512 << 20;
 pub const BATCH_BYTES: u64 = 48 << 20;
 /// Above this, copying a body into a buffer costs more than a write of its own.
 const BUFFERED_BYTES: usize = 16 << 10;
+/// The disk is set to work at each multiple of this, or it would idle until the sync. No page lies across one, so none
+/// is written twice.
+const EARLY_BYTES: u64 = 2 << 20;
 /// The least and the most zeros that are written ahead, and their greatest share of what the disk stores.
 const RUNWAY_BYTES: (u64, u64) = (32 << 10, 2 << 20);
 const RUNWAY_DIVISOR: u64 = 128;
@@ -277,9 +280,17 @@ impl Log {
 
 fn write(open: &Open, file: &dyn File, batch: &[Append]) -> io::Result<()> {
     let (mut buffer, mut offset) = (Vec::new(), open.len);
-    let mut write = |bytes: &[u8]| {
-        offset += bytes.len() as u64;
-        file.write_at(bytes, offset - bytes.len() as u64)
+    let mut write = |mut bytes: &[u8]| {
+        while !bytes.is_empty() {
+            let part = bytes.split_off(..bytes.len().min((EARLY_BYTES - offset % EARLY_BYTES) as usize));
+            let part = part.expect("it is no longer than the rest");
+            file.write_at(part, offset)?;
+            offset += part.len() as u64;
+            if offset.is_multiple_of(EARLY_BYTES) {
+                file.start_sync(offset - EARLY_BYTES..offset);
+            }
+        }
+        io::Result::Ok(())
     };
     for Append { header, body, .. } in batch {
         buffer.extend(open.name.record_prefix(header));
