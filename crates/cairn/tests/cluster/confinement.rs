@@ -161,7 +161,18 @@ async fn a_host_can_neither_see_anothers_snapshots_nor_act_as_its_writer() -> Re
     };
     assert_eq!(
         refusal(
-            ours.env().call(&node, &Put { header, staged: 0, trees_from: None, staged_digest: None }).await
+            ours.env()
+                .call(
+                    &node,
+                    &Put {
+                        header,
+                        staged: 0,
+                        trees_from: None,
+                        staged_digest: None,
+                        patience: Default::default()
+                    }
+                )
+                .await
         ),
         DENIED
     );

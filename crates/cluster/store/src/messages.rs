@@ -23,6 +23,9 @@ pub struct Put {
     /// Of the staged bytes. Sound parts of another shard of the same name may have come in between (rule 26).
     #[serde(default)]
     pub staged_digest: Option<Digest>,
+    /// How long the shard may wait for others to share its sync, without holding up its writer.
+    #[serde(default)]
+    pub patience: std::time::Duration,
 }
 rpc!(Put, "store.put", Members, Stored);
 

@@ -55,6 +55,13 @@ const SMALLEST_STEP_BYTES: usize = 1 << 10;
 #[derive(Clone)]
 pub struct ObjectWriter(Arc<Shared>);
 
+/// The fields of [`Put`] that only help a node to store an object cheaply.
+#[derive(Clone, Copy, Default)]
+struct Advice {
+    trees_from: Option<u32>,
+    patience: Duration,
+}
+
 struct Shared {
     env: Env,
     lease: Lease,
@@ -107,14 +114,19 @@ impl ObjectWriter {
         len: usize,
         content: impl FnMut(ObjectId) -> Vec<Bytes>,
     ) -> Result<ObjectRef> {
-        self.put_after((kind, None), len, Bytes::new(), content).await
+        self.put_after((kind, Advice::default()), len, Bytes::new(), content).await
     }
 
     /// Stores a pack, and returns what is left of it to list its entries.
     pub async fn put_pack(&self, pack: PackBuilder) -> Result<(ObjectRef, Pack)> {
+        self.put_pack_within(pack, Duration::ZERO).await
+    }
+
+    /// The same, for a caller that loses nothing if it takes `patience` longer. Nodes then need fewer syncs.
+    pub async fn put_pack_within(&self, pack: PackBuilder, patience: Duration) -> Result<(ObjectRef, Pack)> {
         let (len, mut pack) = (pack.len(), pack.finish());
-        let (trees_from, body) = (pack.trees_from(), pack.take_body());
-        let stored = self.put_after((ObjectKind::Pack, trees_from), len, body, |id| pack.encode(id)).await?;
+        let (advice, body) = (Advice { trees_from: pack.trees_from(), patience }, pack.take_body());
+        let stored = self.put_after((ObjectKind::Pack, advice), len, body, |id| pack.encode(id)).await?;
         Ok((stored, pack))
     }
 
@@ -122,7 +134,7 @@ impl ObjectWriter {
     /// shards are made, which nearly halves the memory of an upload.
     async fn put_after(
         &self,
-        (kind, trees_from): (ObjectKind, Option<u32>),
+        (kind, advice): (ObjectKind, Advice),
         len: usize,
         mut start: Bytes,
         mut rest: impl FnMut(ObjectId) -> Vec<Bytes>,
@@ -140,7 +152,7 @@ impl ObjectWriter {
         let (mut attempt, mut first_failure) = (0, None);
         loop {
             this.lease.epoch()?;
-            let error = match this.attempt((kind, trees_from), len, &mut start, &mut rest, attempt).await {
+            let error = match this.attempt((kind, advice), len, &mut start, &mut rest, attempt).await {
                 Err(error) if error.is(ErrorKind::Unavailable) => error,
                 // Making room may take hours. The leader ends this wait if the moves stop getting anywhere.
                 Err(error) if error.is(ErrorKind::Stale) => {
@@ -173,7 +185,7 @@ impl Shared {
     /// Fails as `Unavailable` if another attempt may succeed, and as `Stale` while room is being made.
     async fn attempt(
         &self,
-        (kind, trees_from): (ObjectKind, Option<u32>),
+        (kind, advice): (ObjectKind, Advice),
         len: usize,
         start: &mut Bytes,
         rest: &mut impl FnMut(ObjectId) -> Vec<Bytes>,
@@ -205,7 +217,7 @@ impl Shared {
         // It waits for no core: queued behind sealing, whole packs would pile up in memory.
         let bodies = if len <= INLINE_BYTES { encode() } else { self.env.blocking(encode).await };
 
-        let failures = self.send(&map, &group, (header, trees_from), &bodies, attempt).await;
+        let failures = self.send(&map, &group, (header, advice), &bodies, attempt).await;
         let Some((node, cause)) = failures.first().cloned() else {
             upload.into_iter().for_each(Upload::note_stored);
             return Ok(object);
@@ -233,7 +245,7 @@ impl Shared {
         &self,
         map: &ClusterMap,
         group: &Group,
-        (header, trees_from): (ShardHeader, Option<u32>),
+        (header, Advice { trees_from, patience }): (ShardHeader, Advice),
         bodies: &[Bytes],
         attempt: u32,
     ) -> Failures {
@@ -261,7 +273,7 @@ impl Shared {
                 if end == len {
                     let staged_digest =
                         (offset > 0).then(|| Digest::of(&bodies[usize::from(slot)][..offset]));
-                    let put = Put { header, staged: offset as u32, trees_from, staged_digest };
+                    let put = Put { header, staged: offset as u32, trees_from, staged_digest, patience };
                     let (stored, _) = self.env.call_bulk(&to, &put, bulk).await?;
                     needs_confirming.fetch_or(stored.needs_confirming, Relaxed);
                 } else {

@@ -1,8 +1,11 @@
 //! A disk whose shards have been loaded. Every read and write of a shard goes through here, and waits for its turn.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -134,10 +137,10 @@ impl LoadedDisk {
             .await
     }
 
-    /// Stores a verified shard durably.
-    pub async fn put(&self, _turn: Turn, header: ShardHeader, body: Bytes) -> Result<()> {
+    /// Stores a verified shard durably, as [`Shelf::put_within`] does.
+    pub async fn put(&self, _turn: Turn, header: ShardHeader, body: Bytes, patience: Duration) -> Result<()> {
         let put = async {
-            let stored = self.shelf.put(header, body).await;
+            let stored = self.shelf.put_within(header, body, patience).await;
             match &stored {
                 Ok(()) => {
                     self.writes.fetch_add(1, Relaxed);

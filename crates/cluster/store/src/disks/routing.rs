@@ -9,6 +9,7 @@ use std::{
     collections::BinaryHeap,
     ops::{Bound, RangeBounds},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -37,12 +38,13 @@ pub struct Berth {
     pub disk: Arc<LoadedDisk>,
     /// Whether the write is for maintenance. `None` if no other disk will do.
     may_move: Option<bool>,
+    patience: Duration,
     _promise: Promise,
 }
 
 impl Berth {
     pub fn on(disk: Arc<LoadedDisk>, bytes: u64) -> Self {
-        Self { _promise: disk.promised.add(bytes), may_move: None, disk }
+        Self { _promise: disk.promised.add(bytes), may_move: None, patience: Duration::ZERO, disk }
     }
 }
 
@@ -141,7 +143,17 @@ impl Disks {
 
     /// Sets room aside for a shard, on whichever of its first disks has the shortest queue of writes, or is emptiest.
     pub(crate) fn place(&self, header: &ShardHeader, is_maintenance: bool) -> Result<Berth> {
-        self.place_avoiding(&[], header, is_maintenance)
+        self.place_within(header, is_maintenance, Duration::ZERO)
+    }
+
+    /// The same, for a shard that may wait for others to share its sync.
+    pub(crate) fn place_within(
+        &self,
+        header: &ShardHeader,
+        is_maintenance: bool,
+        patience: Duration,
+    ) -> Result<Berth> {
+        self.place_avoiding(&[], header, is_maintenance, patience)
     }
 
     /// Stores a verified shard durably. If its disk turns out to be full, another takes it.
@@ -154,12 +166,14 @@ impl Disks {
     ) -> Result<()> {
         let (purpose, mut full) = (turn.purpose(), Vec::new());
         loop {
-            let stored = berth.disk.put(turn, header, body.clone()).await;
+            let stored = berth.disk.put(turn, header, body.clone(), berth.patience).await;
             let is_full = stored.as_ref().is_err_and(|error| error.is(ErrorKind::Full));
             let Some(is_maintenance) = berth.may_move.filter(|_| is_full) else { return stored };
             full.push(berth.disk.clone());
             drop(berth);
-            let Ok(other) = self.place_avoiding(&full, &header, is_maintenance) else { return stored };
+            let Ok(other) = self.place_avoiding(&full, &header, is_maintenance, Duration::ZERO) else {
+                return stored;
+            };
             turn = other.disk.wait_for_turn(purpose, body.len()).await?;
             berth = other;
         }
@@ -170,6 +184,7 @@ impl Disks {
         full: &[Arc<LoadedDisk>],
         header: &ShardHeader,
         is_maintenance: bool,
+        patience: Duration,
     ) -> Result<Berth> {
         let (bytes, held) = (header.stored_bytes(), self.locate(header.object.id));
         let mut disks: Vec<_> = working(stores(&self.entries.read())).cloned().collect();
@@ -197,7 +212,7 @@ impl Disks {
         };
         let fitting = disks.into_iter().filter(|disk| room(disk).fits(bytes, is_maintenance));
         let disk = fitting.take(CHOICES).min_by_key(rank).ok_or_else(|| error!(Full, "its disk is full"))?;
-        Ok(Berth { may_move: Some(is_maintenance), ..Berth::on(disk, bytes) })
+        Ok(Berth { may_move: Some(is_maintenance), patience, ..Berth::on(disk, bytes) })
     }
 
     /// Sets room aside in the store's own folder, for the beginning of a shard.

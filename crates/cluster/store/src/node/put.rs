@@ -24,13 +24,13 @@ impl Store {
         request: Put,
         mut body: Bytes,
     ) -> Result<(Stored, Bytes)> {
-        let Put { header, staged, trees_from, .. } = request;
+        let Put { header, staged, trees_from, patience, .. } = request;
         let id = header.object.id;
         let role = self.authorise(peer, &header).await?;
         ensure!(staged as usize + body.len() == header.body_len(), Invalid, "{header} has the wrong length");
         let arrival = self.arrivals.enter(id).await;
         if !self.holds_already(&request, &body, purpose(role)).await? {
-            let berth = self.disks.place(&header, role == Role::Maintenance)?;
+            let berth = self.disks.place_within(&header, role == Role::Maintenance, patience)?;
             let ticket = self.queues.join(&berth.disk, id);
             let busy = self.replica.meters().begin(Part::Disks, berth.disk.id.unwrap_or(0));
             let turn = berth.disk.wait_for_turn(purpose(role), header.body_len()).await?;

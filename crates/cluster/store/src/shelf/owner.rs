@@ -1,11 +1,14 @@
 //! The one queue of a disk's new shards, and its owner. The owner picks a batch, has the log write and sync it and
-//! check the volume's name, and then acknowledges. It has a thread only while shards wait.
+//! check the volume's name, and then acknowledges. It has a thread only while a batch is due.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{Context, Result, error};
-use tokio::sync::oneshot;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 
 use super::{
     Shelf, from_io,
@@ -14,30 +17,40 @@ use super::{
 };
 use crate::ShardHeader;
 
+/// The longest that a shard waits for others. A writer asks after a node that lags by 700 ms.
+const LONGEST_LINGER: Duration = Duration::from_millis(250);
+/// Nor does it wait longer than this many times the last batch took. So an SSD, which gains nothing, hardly waits.
+const LINGER_BATCHES: u32 = 8;
+/// With this much waiting, a spinning disk spends four fifths of the batch's time on its bytes.
+const AMPLE_BYTES: usize = 24 << 20;
+
 #[derive(Default)]
 pub struct Queue {
     waiting: Vec<Waiter>,
     has_owner: bool,
+    last_ticket: u64,
+    last_batch_time: Duration,
 }
 
 struct Waiter {
+    ticket: u64,
+    /// Whether it would still wait for others.
+    lingers: bool,
     header: ShardHeader,
     body: Bytes,
     reply: oneshot::Sender<Result<()>>,
 }
 
 impl Queue {
-    /// Says whether an owner must be started.
-    fn push(&mut self, waiter: Waiter) -> bool {
-        self.waiting.push(waiter);
-        !std::mem::replace(&mut self.has_owner, true)
+    fn is_due(&self) -> bool {
+        self.waiting.iter().any(|waiter| !waiter.lingers)
+            || self.waiting.iter().map(|waiter| waiter.body.len()).sum::<usize>() >= AMPLE_BYTES
     }
 
     /// `None` dismisses the owner.
     fn next_batch(&mut self) -> Option<Vec<Waiter>> {
-        let batch = pick(&mut self.waiting, |waiter| &waiter.header);
-        self.has_owner = !batch.is_empty();
-        self.has_owner.then_some(batch)
+        self.has_owner = self.is_due();
+        self.has_owner.then(|| pick(&mut self.waiting, |waiter| &waiter.header))
     }
 }
 
@@ -52,19 +65,57 @@ fn pick<T>(waiting: &mut Vec<T>, header: fn(&T) -> &ShardHeader) -> Vec<T> {
 impl Shelf {
     /// Stores a shard in place of any other of its object. It is durable by the time it is listed as sound.
     pub async fn put(self: &Arc<Self>, header: ShardHeader, body: Bytes) -> Result<()> {
+        self.put_within(header, body, Duration::ZERO).await
+    }
+
+    /// The same, but it may wait up to `patience` for other shards to share its sync.
+    pub async fn put_within(
+        self: &Arc<Self>,
+        header: ShardHeader,
+        body: Bytes,
+        patience: Duration,
+    ) -> Result<()> {
         assert_eq!(body.len(), header.body_len(), "the caller has verified {header}");
         let (reply, synced) = oneshot::channel();
-        let needs_owner = self.queue.lock().push(Waiter { header, body, reply });
-        if needs_owner {
-            self.blocking(Self::own_queue).detach();
+        let (ticket, linger) = self.change_queue(|queue| {
+            let linger = patience.min(LONGEST_LINGER).min(queue.last_batch_time * LINGER_BATCHES);
+            queue.last_ticket += 1;
+            let (ticket, lingers) = (queue.last_ticket, !linger.is_zero());
+            queue.waiting.push(Waiter { ticket, lingers, header, body, reply });
+            (ticket, linger)
+        });
+        if !linger.is_zero() {
+            // It is a task of its own, since the caller may stop waiting.
+            self.env.spawn(self.clone().end_linger(ticket, linger)).detach();
         }
         let stored = synced.await.unwrap_or_else(|_| Err(error!(Unavailable, "the node is stopping")));
         stored.context(|| format!("storing {header}"))
     }
 
+    async fn end_linger(self: Arc<Self>, ticket: u64, linger: Duration) {
+        sleep(linger).await;
+        self.change_queue(|queue| {
+            queue.waiting.iter_mut().filter(|it| it.ticket == ticket).for_each(|it| it.lingers = false);
+        });
+    }
+
+    /// Starts an owner if the change makes a batch due.
+    fn change_queue<T>(self: &Arc<Self>, change: impl FnOnce(&mut Queue) -> T) -> T {
+        let mut queue = self.queue.lock();
+        let (outcome, needs_owner) = (change(&mut queue), !queue.has_owner && queue.is_due());
+        queue.has_owner |= needs_owner;
+        drop(queue);
+        if needs_owner {
+            let began = Instant::now();
+            self.blocking(move |shelf| shelf.own_queue(began)).detach();
+        }
+        outcome
+    }
+
     /// Whether no shard waits or is being written.
     pub fn is_idle(&self) -> bool {
-        !self.queue.lock().has_owner
+        let queue = self.queue.lock();
+        !queue.has_owner && queue.waiting.is_empty()
     }
 
     /// Call this when the disk is idle. In the background it closes the open volume's file, so that the disk can be
@@ -80,9 +131,9 @@ impl Shelf {
     }
 
     /// Whatever arrives during one sync shares the next.
-    fn own_queue(self: &Arc<Self>) {
+    fn own_queue(self: &Arc<Self>, mut began: Instant) {
         while let Some(batch) = { self.queue.lock().next_batch() } {
-            let split = |Waiter { header, body, reply }| (Append { header, body, from: None }, reply);
+            let split = |Waiter { header, body, reply, .. }| (Append { header, body, from: None }, reply);
             let (appends, replies): (Vec<_>, Vec<_>) = batch.into_iter().map(split).unzip();
             let result = self.log.append(&appends).and_then(|appended| {
                 if appended.needs_table {
@@ -91,6 +142,7 @@ impl Shelf {
                 }
                 self.files.remove(&appended.spare_files)
             });
+            self.queue.lock().last_batch_time = std::mem::replace(&mut began, Instant::now()).elapsed();
             let result = result.map_err(from_io);
             replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
         }

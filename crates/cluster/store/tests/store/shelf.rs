@@ -306,3 +306,38 @@ fn compaction_loses_nothing_to_failed_reads_and_gets_past_them() {
         });
     }
 }
+
+#[test]
+fn a_shard_waits_for_others_only_as_long_as_its_writer_and_its_disk_allow() {
+    use std::time::Duration;
+
+    use tokio::time::{Instant, sleep};
+
+    let ms = Duration::from_millis;
+    // How long the last batch took, the shard's patience, when a shard without any follows, and how long the first takes.
+    for (delay, patience, follower, expected) in [
+        (100, 0, 5000, 0..=9),
+        (100, 150, 5000, 150..=159),
+        (100, 3000, 5000, 250..=259),
+        (100, 3000, 20, 20..=29),
+        (1, 3000, 5000, 8..=49),
+    ] {
+        World::run(0, async |world| {
+            let drive = world.drive();
+            let (_process, shelf) = open(&world, &drive).await;
+            drive.hang_until(Instant::now() + ms(delay));
+            put(&shelf, 1).await.unwrap();
+            let patient = async {
+                let began = Instant::now();
+                shelf.put_within(header(2), header(2).frame(&content(2)), ms(patience)).await.unwrap();
+                began.elapsed().as_millis()
+            };
+            let follow = async {
+                sleep(ms(follower)).await;
+                put(&shelf, 3).await.unwrap();
+            };
+            let taken = tokio::join!(patient, follow).0;
+            assert!(expected.contains(&taken), "{taken} ms is not in {expected:?}");
+        });
+    }
+}

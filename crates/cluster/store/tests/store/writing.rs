@@ -145,7 +145,13 @@ fn a_node_takes_only_sound_new_shards_from_the_writers_owner_for_its_own_slot() 
         let header =
             ShardHeader { ledger: map.ledger, object, kind: ObjectKind::Pack, code: group.code(), slot: 0 };
         let put = async |from: &Client, header: ShardHeader, body: Bytes| {
-            let request = Put { header, staged: 0, trees_from: None, staged_digest: None };
+            let request = Put {
+                header,
+                staged: 0,
+                trees_from: None,
+                staged_digest: None,
+                patience: Default::default(),
+            };
             from.process.env().call_bulk(&node, &request, body).await.map(drop).map_err(|error| error.kind)
         };
         let body = header.frame(&content(100));

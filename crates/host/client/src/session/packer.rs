@@ -1,6 +1,6 @@
 //! Sealing new chunks into packs, and uploading those.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cairn_core::{Code, HostId, Result, Spares};
 use cairn_format::{
@@ -9,7 +9,10 @@ use cairn_format::{
     snapshot::Uploaded,
 };
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    time::Instant,
+};
 
 use super::{Life, Nature, Shared};
 
@@ -19,6 +22,8 @@ const MIN_TARGET_BYTES: usize = 256 << 10;
 const TREES: usize = Life::Short as usize + 1;
 /// The shards in flight. A node's disk needs several syncs at once to reach its speed.
 const UPLOAD_BYTES: usize = 48 << 20;
+/// Under a limit packs go one after another, but a pause this short is made up for.
+const LIMITED_PATIENCE: Duration = Duration::from_millis(100);
 /// Sealing this much takes under a millisecond, which doesn't repay another thread and its compressor.
 const INLINE_BYTES: usize = 256 << 10;
 /// A large upload fills the store, so with this many cores it compresses harder where that costs no time: while it
@@ -37,6 +42,8 @@ pub(super) struct Packer {
     /// A permit for each full pack that may be in memory.
     uploads: Arc<Semaphore>,
     max_uploads: usize,
+    last_filled: Mutex<Instant>,
+    is_limited: bool,
 }
 
 /// One for each [`Life`], longest first, and then one for trees.
@@ -62,7 +69,21 @@ impl Packer {
             target_bytes,
             uploads: Arc::new(Semaphore::new(uploads)),
             max_uploads: uploads,
+            last_filled: Mutex::new(Instant::now()),
+            is_limited: limit_bytes_per_second.is_some(),
         }
+    }
+
+    /// How long the nodes may hold back a pack that is about to be sent: half the time in which the backup, at its
+    /// present pace, would run out of uploads. A pack that isn't full is being waited for.
+    fn patience(&self, pack: &PackBuilder) -> Duration {
+        if pack.len() < self.target_bytes {
+            return Duration::ZERO;
+        } else if self.is_limited {
+            return LIMITED_PATIENCE;
+        }
+        let last = std::mem::replace(&mut *self.last_filled.lock(), Instant::now());
+        last.elapsed() * self.uploads.available_permits() as u32 / 2
     }
 
     /// Whether any data chunk is packed but not yet durable.
@@ -182,7 +203,8 @@ impl Shared {
     }
 
     async fn upload(self: Arc<Self>, pack: PackBuilder, _turn: OwnedSemaphorePermit) -> Result<()> {
-        let (stored, pack) = self.objects.put_pack(pack).await?;
+        let patience = self.packer.patience(&pack);
+        let (stored, pack) = self.objects.put_pack_within(pack, patience).await?;
         tracing::debug!(pack = %stored.id, chunks = ?pack.entries(stored).map(|entry| entry.chunk).collect::<Vec<_>>(), "pack stored");
         self.cluster.env.step("backup.pack_stored").await;
         self.reuse.lock().note_written(stored.id);
