@@ -58,6 +58,8 @@ pub struct LoadedDisk {
     pub shelf: Arc<Shelf>,
     schedule: Schedule,
     pub promised: Promised,
+    /// Its place in the order of this [run](super::choice).
+    pub rank: AtomicU64,
     pub service: watch::Sender<Service>,
     /// What the file system last said, and what the shelf held then.
     measured: Mutex<(Space, u64)>,
@@ -88,6 +90,7 @@ impl LoadedDisk {
             shelf,
             schedule: Schedule::default(),
             promised: Promised::default(),
+            rank: 0.into(),
             service: watch::Sender::new(Service::Full),
             measured: Mutex::default(),
             writes: 0.into(),

@@ -5,6 +5,7 @@
 
 mod admission;
 mod bay;
+mod choice;
 mod evening;
 mod health;
 mod label;
@@ -94,8 +95,8 @@ pub struct Disks {
     entries: RwLock<Vec<Entry>>,
     /// Taken before `entries` and before the replica, by whoever changes the entries or reports on them.
     changing: Mutex<()>,
-    /// Held from the choice of a disk until its room is promised.
-    placing: Mutex<()>,
+    /// The bytes that are left of the [run](choice). It is held from the choice of a disk until its room is promised.
+    placing: Mutex<u64>,
     changed: watch::Sender<()>,
     life: watch::Sender<u64>,
     /// The last writer that had opened when this life began.

@@ -1,14 +1,14 @@
 //! Finding shards on the disks, and choosing a disk for a new one.
 //!
 //! No table says which disk holds what, so a disk comes and goes with its shelf alone. Instead each object ranks the
-//! disks by a hash. It is stored on one of the first few, and looked for in that order, so a lookup seldom asks more.
+//! disks by a hash. It is looked for in that order, so that everybody uses the same one of two copies.
 //! An object may have copies on two disks, as when a disk returns after it was rebuilt.
 
 use std::{
     cmp::Reverse,
     collections::BinaryHeap,
     ops::{Bound, RangeBounds},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -18,13 +18,13 @@ use futures::future::join_all;
 
 use super::{
     Condition, Disks, Entry, LoadedDisk, Turn,
+    choice::{self, Candidate},
     label::DiskId,
     space::{Promise, Room},
 };
 use crate::{ShardHeader, messages::Held};
 
-/// A shard goes to the best of this many disks. More would even out queues no better, and lengthen lookups.
-const CHOICES: usize = 4;
+const FULL_PACK_BYTES: u32 = cairn_format::pack::TARGET_BYTES as u32;
 
 /// Where a disk comes in an object's ranking. Adding or losing a disk leaves the order of the others as it was.
 pub(super) fn affinity(disk: Option<DiskId>, id: ObjectId) -> u64 {
@@ -58,6 +58,19 @@ pub(super) fn working<'a>(
     entries: impl Iterator<Item = &'a Entry>,
 ) -> impl Iterator<Item = &'a Arc<LoadedDisk>> {
     entries.filter(|entry| entry.condition == Condition::Working).flat_map(|entry| &entry.disk)
+}
+
+/// Puts the disks in order, and gives the length of the run.
+fn begin_run(disks: &[Arc<LoadedDisk>], capacity_bytes: u64) -> u64 {
+    let begin = |disk: &Arc<LoadedDisk>| {
+        let stored_bytes = disk.shelf.used_bytes();
+        let size_bytes = stored_bytes + disk.room(capacity_bytes).free_bytes;
+        let used_bytes = size_bytes.min(stored_bytes + disk.promised.bytes());
+        let rank = choice::rank(used_bytes, size_bytes);
+        disk.rank.store(rank, Relaxed);
+        (rank, choice::run_bytes(used_bytes, size_bytes))
+    };
+    disks.iter().map(begin).min().map_or(0, |(_, run_bytes)| run_bytes)
 }
 
 impl Disks {
@@ -141,7 +154,7 @@ impl Disks {
         working(stores(&entries)).next().is_some() && !entries.iter().any(is_awaited)
     }
 
-    /// Sets room aside for a shard, on whichever of its first disks has the shortest queue of writes, or is emptiest.
+    /// Sets room aside for a shard, on the disk that [`choice::choose`] names.
     pub(crate) fn place(&self, header: &ShardHeader, is_maintenance: bool) -> Result<Berth> {
         self.place_within(header, is_maintenance, Duration::ZERO)
     }
@@ -189,8 +202,11 @@ impl Disks {
         let (bytes, held) = (header.stored_bytes(), self.locate(header.object.id));
         let mut disks: Vec<_> = working(stores(&self.entries.read())).cloned().collect();
         ensure!(!disks.is_empty(), Unavailable, "its disk has failed");
-        let _placing = self.placing.lock();
+        let mut run_bytes = self.placing.lock();
         let (capacity_bytes, allowed_bytes) = self.capacity();
+        if *run_bytes == 0 {
+            *run_bytes = begin_run(&disks, capacity_bytes);
+        }
         let allowed_bytes =
             allowed_bytes.saturating_sub(disks.iter().map(|disk| disk.promised.bytes()).sum());
         let room = |disk: &LoadedDisk| -> Room {
@@ -205,13 +221,18 @@ impl Disks {
         let is_elsewhere =
             |disk: &Arc<LoadedDisk>| held.as_ref().is_some_and(|(holder, _)| !Arc::ptr_eq(holder, disk));
         disks.sort_by_key(|disk| (is_elsewhere(disk), Reverse(affinity(disk.id, header.object.id))));
-        let rank = |disk: &Arc<LoadedDisk>| {
-            let used_bytes = u128::from(disk.shelf.used_bytes());
-            let size_bytes = used_bytes + u128::from(disk.room(capacity_bytes).free_bytes);
-            (is_elsewhere(disk), disk.promised.bytes(), (used_bytes << 64) / size_bytes.max(1))
+        disks.retain(|disk| room(disk).fits(bytes, is_maintenance));
+        let describe = |disk: &Arc<LoadedDisk>| {
+            if disk.promised.longest_wait() > choice::SLOW_WRITE {
+                disk.rank.store(u64::MAX, Relaxed);
+            }
+            let (waiting_bytes, rank) = (disk.promised.bytes(), disk.rank.load(Relaxed));
+            Candidate { is_elsewhere: is_elsewhere(disk), waiting_bytes, rank }
         };
-        let fitting = disks.into_iter().filter(|disk| room(disk).fits(bytes, is_maintenance));
-        let disk = fitting.take(CHOICES).min_by_key(rank).ok_or_else(|| error!(Full, "its disk is full"))?;
+        let is_hurried = is_maintenance || (patience.is_zero() && header.object.len >= FULL_PACK_BYTES);
+        let chosen = choice::choose(&Vec::from_iter(disks.iter().map(describe)), is_hurried);
+        let disk = disks.swap_remove(chosen.ok_or_else(|| error!(Full, "its disk is full"))?);
+        *run_bytes = run_bytes.saturating_sub(bytes);
         Ok(Berth { may_move: Some(is_maintenance), patience, ..Berth::on(disk, bytes) })
     }
 
