@@ -2,9 +2,11 @@
 
 use std::{
     fs,
+    ops::RangeInclusive,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use cairn_core::{Context, NodeId, Principal, Result, check_domain, check_name, ensure, error};
@@ -19,6 +21,7 @@ use crate::{
 };
 
 pub const SETTINGS_FILE: &str = "node.toml";
+const SCRUB_PERIODS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(365 * 24 * 3600);
 const NOTICE: &str = "Cairn node. This file holds the node's TLS key, but no key to any backup.";
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub struct NodeSettings {
     pub capacity: Option<bytesize::ByteSize>,
     /// How much it may rebuild each second, if not as much as its disks allow.
     pub repair_rate: Option<bytesize::ByteSize>,
+    /// How long it takes to read and check all its shards, if not 14 days.
+    pub scrub_every: Option<String>,
     pub identity: Identity,
 }
 
@@ -77,6 +82,7 @@ impl NodeSettings {
             disks: Vec::new(),
             capacity: None,
             repair_rate: None,
+            scrub_every: None,
             identity,
         }
     }
@@ -87,10 +93,21 @@ impl NodeSettings {
         let check = || {
             settings_file::check_seeds(&settings.nodes)?;
             super::disks::check(&settings.disks).context(|| "`disks`")?;
+            settings.scrub_period()?;
             check_name(&settings.name).and(check_domain(&settings.domain)).and(settings.id())
         };
         check().context(|| output::path(&path))?;
         Ok(settings)
+    }
+
+    pub fn scrub_period(&self) -> Result<Option<Duration>> {
+        let parse = |text: &String| {
+            let period = humantime::parse_duration(text).ok().filter(|it| SCRUB_PERIODS.contains(it));
+            period.ok_or_else(|| {
+                error!(Invalid, "`scrub_every` must be from \"1s\" to \"365d\", such as \"14d\"")
+            })
+        };
+        self.scrub_every.as_ref().map(parse).transpose()
     }
 
     pub fn render(&self) -> String {

@@ -153,11 +153,11 @@ impl Bay {
             self.health.note(Event::Broke(error.clone()));
         }
         self.disk = Some(disk.clone());
-        let (period, draw) = (self.disks.options.scrub_period, self.disks.env.random());
+        let period = self.disks.options.scrub_period;
         let is_spare = tokio::select! {
             biased;
             is_spare = self.watch(&disk) => is_spare,
-            never = scrub(&disk, period, draw) => match never {},
+            never = scrub(&disk, period) => match never {},
             never = reread(&disk) => match never {},
         };
         self.disk = None;

@@ -23,7 +23,7 @@ use super::{
     schedule::{Purpose, Schedule, Turn, Work},
     space::{Promised, Room},
 };
-use crate::{Ranges, ShardHeader, Shelf};
+use crate::{Ranges, ShardHeader, Shelf, shelf::Stretch};
 
 /// About what removing shards costs: a new table, and the file system's records of their blocks.
 const TABLE_SEEKS: usize = 8;
@@ -192,6 +192,20 @@ impl LoadedDisk {
             _ => {}
         }
         Ok(())
+    }
+
+    /// The same for all the shards of a stretch, in one read if they are sound.
+    pub async fn verify_all(&self, stretch: Stretch) -> Result<()> {
+        let read = async {
+            let work = Work::Read { bytes: stretch.bytes() as usize, seeks: 1 };
+            let _turn = self.schedule.enter(Purpose::Scrub, work).await;
+            self.shelf.suspects_in(stretch).await
+        };
+        let mut outcome = Ok(());
+        for header in self.until(|service| service != Service::Full, read).await.unwrap_or_default() {
+            outcome = outcome.and(self.verify(header).await);
+        }
+        outcome
     }
 
     /// Removes those of the shards that are here, and still unwanted after the wait for a turn. Says whether there was

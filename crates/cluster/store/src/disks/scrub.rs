@@ -1,35 +1,50 @@
 //! Reading every shard of a disk now and then, so that rot is found while it can still be mended.
 
-use std::{convert::Infallible, ops::Bound, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
-use cairn_core::ObjectId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::LoadedDisk;
+use crate::{ShardHeader, shelf::Lap};
 
-/// The longest pause, as a share of the period. A young store may grow much during a longer one.
+/// The longest pause for one shard, as a share of the period. A young store may grow much during a longer one.
 const LONGEST_PAUSE_SHARE: f64 = 1.0 / 1000.0;
 /// Pauses are saved up to this length, so that small shards don't each cost a timer.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+/// The most that one read covers. A spinning disk takes a sixth of a second for it, which a backup may have to wait.
+const STRETCH_BYTES: u64 = 32 << 20;
+/// How often the cursor is saved. Nor does a read cover more than is due in this time.
+const SAVE_EVERY: Duration = Duration::from_secs(20 * 60);
 
-/// `draw` picks the first shard, so that a node that restarts often doesn't check only its oldest.
-pub async fn scrub(disk: &LoadedDisk, period: Duration, draw: u64) -> Infallible {
-    let mut after = Bound::Included(ObjectId(draw % disk.shelf.last_id().0.max(1)));
-    let mut owed = period.mul_f64(LONGEST_PAUSE_SHARE);
+pub async fn scrub(disk: &LoadedDisk, period: Duration) -> Infallible {
+    let rest = SHORTEST_PAUSE.max(period.mul_f64(LONGEST_PAUSE_SHARE));
+    sleep(rest.min(SAVE_EVERY)).await;
+    let (mut lap, mut saved_at) = (Lap::resume(disk.shelf.clone()).await, Instant::now());
+    let mut owed = Duration::ZERO;
     loop {
+        disk.until_in_service().await;
+        let (began, used_bytes) = (Instant::now(), disk.shelf.used_bytes().max(1) as f64);
+        let due_bytes = (used_bytes * SAVE_EVERY.div_duration_f64(period)) as u64;
+        match lap.next(due_bytes.min(STRETCH_BYTES)) {
+            None => owed = rest,
+            Some(stretch) if stretch.bytes() == 0 => tokio::task::yield_now().await,
+            Some(stretch) => {
+                let share = |header: ShardHeader| {
+                    (header.stored_bytes() as f64 / used_bytes).min(LONGEST_PAUSE_SHARE)
+                };
+                owed += period.mul_f64(stretch.headers().map(share).sum());
+                if let Err(error) = disk.verify_all(stretch).await {
+                    tracing::warn!(%error, "can't scrub a shard");
+                }
+                owed = owed.saturating_sub(began.elapsed());
+                if saved_at.elapsed() + owed >= SAVE_EVERY && disk.is_in_service() {
+                    lap.save().await;
+                    saved_at = Instant::now();
+                }
+            }
+        }
         if owed >= SHORTEST_PAUSE {
             sleep(std::mem::take(&mut owed)).await;
         }
-        disk.until_in_service().await;
-        let Some(header) = disk.shelf.list((after, Bound::Unbounded), 1).pop() else {
-            (after, owed) = (Bound::Unbounded, SHORTEST_PAUSE.max(period.mul_f64(LONGEST_PAUSE_SHARE)));
-            continue;
-        };
-        if let Err(error) = disk.verify(header).await {
-            tracing::warn!(%error, "can't scrub a shard");
-        }
-        let share = header.stored_bytes() as f64 / disk.shelf.used_bytes().max(1) as f64;
-        owed += period.mul_f64(share.min(LONGEST_PAUSE_SHARE));
-        after = Bound::Excluded(header.object.id);
     }
 }

@@ -121,10 +121,6 @@ impl Catalog {
         self.entries.len() as u64
     }
 
-    pub fn last_id(&self) -> ObjectId {
-        self.entries.last_id().unwrap_or(ObjectId(0))
-    }
-
     pub fn is_sound(&self, id: ObjectId) -> bool {
         !self.rotten.contains(&id) && !self.unsynced.contains(&id)
     }
@@ -320,6 +316,12 @@ impl Catalog {
             .collect();
         records.sort_unstable_by_key(|record| record.offset);
         Table { covered: volume.len, records }
+    }
+
+    /// The first volume that has bytes at this place or after it.
+    pub fn volume_from(&self, name: VolumeName, offset: u64) -> Option<VolumeName> {
+        let is_left = |(other, key): &(&VolumeName, &u32)| **other > name || self.volumes[key].len > offset;
+        self.volume_keys.range(name..).find(is_left).map(|(name, _)| *name)
     }
 
     pub fn volumes_with_garbage(&self) -> Vec<VolumeName> {

@@ -41,10 +41,6 @@ impl<T> Entries<T> {
         search(page, id).ok().map(|at| &page[at].1)
     }
 
-    pub fn last_id(&self) -> Option<ObjectId> {
-        self.pages.last_key_value()?.1.last().map(|(id, _)| *id)
-    }
-
     pub fn range(&self, ids: impl RangeBounds<ObjectId>) -> impl Iterator<Item = &(ObjectId, T)> {
         let (start, end) = (ids.start_bound().cloned(), ids.end_bound().cloned());
         let (&key, first) = self.page(match start {
@@ -118,7 +114,7 @@ proptest::proptest! {
             let ids = (Bound::Excluded(ObjectId(len)), Bound::Included(ObjectId(len + start)));
             assert!(entries.range(ids).copied().eq(oracle.range(ids).map(|(&id, &value)| (id, value))));
             assert!(entries.range(..).copied().eq(oracle.clone()));
-            assert_eq!((entries.len(), entries.last_id()), (oracle.len(), oracle.keys().next_back().copied()));
+            assert_eq!(entries.len(), oracle.len());
         }
     }
 }

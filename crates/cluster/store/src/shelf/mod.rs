@@ -6,6 +6,7 @@ mod files;
 mod log;
 mod owner;
 mod reading;
+mod scrubbing;
 mod volume;
 
 use std::{
@@ -20,6 +21,7 @@ use cairn_env::{Disk, Env};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
+pub(crate) use self::scrubbing::{Lap, Stretch};
 use self::{
     catalog::{Catalog, Home},
     files::{FOLDERS, Files},
@@ -36,6 +38,7 @@ const ROTTEN_LOGGED: usize = 100;
 
 pub struct Shelf {
     env: Env,
+    folder: Arc<dyn Disk>,
     catalog: Arc<Mutex<Catalog>>,
     files: Arc<Files>,
     log: Log,
@@ -46,7 +49,7 @@ pub struct Shelf {
 impl Shelf {
     pub async fn open(env: &Env, disk: Arc<dyn Disk>) -> Result<Arc<Self>> {
         let catalog = Arc::<Mutex<Catalog>>::default();
-        let (log_env, log_catalog) = (env.clone(), catalog.clone());
+        let (log_env, log_catalog, folder) = (env.clone(), catalog.clone(), disk.clone());
         let open = move || {
             Result::<_>::Ok((
                 Arc::new(Files::open(&*disk).map_err(from_io)?),
@@ -55,7 +58,7 @@ impl Shelf {
         };
         let (files, log) = env.blocking(open).await?;
         let (queue, load_failure) = Default::default();
-        let shelf = Arc::new(Self { env: env.clone(), catalog, files, log, queue, load_failure });
+        let shelf = Arc::new(Self { env: env.clone(), folder, catalog, files, log, queue, load_failure });
         let load = |number| shelf.blocking(move |shelf| shelf.load_files(number));
         let mut loads = stream::iter(0..FOLDERS).map(load).buffered(FOLDERS_AT_ONCE);
         while let Some(loaded) = loads.next().await {
@@ -102,10 +105,6 @@ impl Shelf {
 
     pub fn count(&self) -> u64 {
         self.catalog.lock().count()
-    }
-
-    pub fn last_id(&self) -> ObjectId {
-        self.catalog.lock().last_id()
     }
 
     /// The first `limit` shards in a range of ids.

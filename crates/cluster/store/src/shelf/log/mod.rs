@@ -273,6 +273,16 @@ impl Log {
         Ok(Open { name, file: Some(file), len: 0, size: 0, records: 0, is_long: false, is_unsettled: false })
     }
 
+    /// Fails unless this is the disk that was loaded.
+    pub fn check_disk(&self) -> io::Result<()> {
+        self.roll.check_disk()
+    }
+
+    pub fn read_uncached(&self, name: VolumeName, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.folder.read_uncached(&name.file(), &mut bytes, range.start).map(|()| bytes)
+    }
+
     pub fn body(&self, name: VolumeName, record_offset: u64) -> Body<'_> {
         Body { folder: &*self.folder, file: name.file(), offset: record_offset + PREFIX_BYTES as u64 }
     }

@@ -1,0 +1,168 @@
+//! Going through a disk's shards in the order in which they lie, many to a read.
+
+use std::{collections::VecDeque, ops::Bound, sync::Arc};
+
+use cairn_core::{ObjectId, envelope::Envelope};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Shelf,
+    catalog::Home,
+    volume::{PREFIX_BYTES, Record, VolumeName},
+};
+use crate::{ShardHeader, messages::MAX_BATCH};
+
+const CURSOR: Envelope = Envelope { name: "scrub's cursor", magic: *b"CSCR", version: 1 };
+const CURSOR_FILE: &str = "scrub";
+/// A read goes on across a gap of up to this size, which costs less than a seek.
+const GAP_BYTES: u64 = 1 << 20;
+
+/// What comes next in a lap: first the volumes, oldest first, and then the shards that have files of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Cursor {
+    Volume { number: u32, mark: u64, offset: u64 },
+    Files { after: Option<ObjectId> },
+}
+
+const START: Cursor = Cursor::Volume { number: 0, mark: 0, offset: 0 };
+
+/// One pass after another over a shelf.
+pub struct Lap {
+    shelf: Arc<Shelf>,
+    cursor: Cursor,
+    /// What was left of the cursor's volume when the lap came to it.
+    ahead: VecDeque<Record>,
+}
+
+/// Shards that one read covers.
+pub struct Stretch {
+    /// `None` for a shard that has its own file.
+    volume: Option<VolumeName>,
+    records: Vec<Record>,
+}
+
+impl Stretch {
+    pub fn headers(&self) -> impl Iterator<Item = ShardHeader> {
+        self.records.iter().map(|record| record.header)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.records.first().zip(self.records.last()).map_or(0, |(first, last)| last.end() - first.offset)
+    }
+}
+
+impl Lap {
+    /// Goes on from where the cursor was last saved, or else from the start.
+    pub async fn resume(shelf: Arc<Shelf>) -> Self {
+        let saved = shelf.blocking(|shelf| shelf.folder.read(CURSOR_FILE).ok().flatten()).await;
+        let cursor = saved.and_then(|bytes| CURSOR.decode(&bytes).ok()).unwrap_or(START);
+        Self { shelf, cursor, ahead: VecDeque::new() }
+    }
+
+    /// A failure costs only some reading after a restart.
+    pub async fn save(&self) {
+        let bytes = CURSOR.encode(&self.cursor);
+        let save = move |shelf: &Arc<Shelf>| {
+            shelf.log.check_disk().and_then(|()| shelf.folder.replace(CURSOR_FILE, &bytes))
+        };
+        let _ = self.shelf.blocking(save).await;
+    }
+
+    /// The next stretch, of up to `bytes` or one shard. It may be empty. `None` ends a lap.
+    pub fn next(&mut self, bytes: u64) -> Option<Stretch> {
+        let catalog = self.shelf.catalog.lock();
+        let (mut name, mut offset) = match self.cursor {
+            Cursor::Volume { number, mark, offset } => (VolumeName { number, mark }, offset),
+            Cursor::Files { after } => {
+                let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+                let page = catalog.list((start, Bound::Unbounded), MAX_BATCH);
+                let has_file = |it: &&ShardHeader| catalog.get(it.object.id) == Some((**it, Home::OwnFile));
+                let found = page.iter().find(has_file);
+                let last = found.or(page.last()).map(|header| header.object.id);
+                self.cursor = last.map_or(START, |last| Cursor::Files { after: Some(last) });
+                let records = Vec::from_iter(found.map(|&header| Record { header, offset: 0 }));
+                return last.map(|_| Stretch { volume: None, records });
+            }
+        };
+        if self.ahead.is_empty() {
+            let Some(next) = catalog.volume_from(name, offset) else {
+                self.cursor = Cursor::Files { after: None };
+                return Some(Stretch { volume: None, records: Vec::new() });
+            };
+            offset = if std::mem::replace(&mut name, next) == next { offset } else { 0 };
+            self.ahead.extend(catalog.table(name).records.into_iter().filter(|it| it.offset >= offset));
+        }
+        let mut records: Vec<Record> = Vec::new();
+        while let Some(&record) = self.ahead.front() {
+            let is_near = records.first().zip(records.last()).is_none_or(|(first, last)| {
+                record.end() - first.offset <= bytes && record.offset - last.end() <= GAP_BYTES
+            });
+            if !is_near {
+                break;
+            }
+            self.ahead.pop_front();
+            let home = Home::Volume { name, offset: record.offset };
+            records.extend(
+                (catalog.get(record.header.object.id) == Some((record.header, home))).then_some(record),
+            );
+        }
+        // What is appended from now on is left for the next lap, or this one might never end.
+        let offset = self.ahead.front().map_or(u64::MAX, |record| record.offset);
+        self.cursor = Cursor::Volume { number: name.number, mark: name.mark, offset };
+        Some(Stretch { volume: Some(name), records })
+    }
+}
+
+impl Shelf {
+    /// Reads a stretch from the medium, and gives the shards that it can't vouch for. They may only have moved, or lie
+    /// beside a bad sector, so it is for [`Self::verify`] to judge them.
+    pub async fn suspects_in(self: &Arc<Self>, stretch: Stretch) -> Vec<ShardHeader> {
+        let (Some(name), Some(&first)) = (stretch.volume, stretch.records.first()) else {
+            return stretch.headers().collect();
+        };
+        self.blocking(move |shelf| {
+            let bytes = shelf.log.read_uncached(name, first.offset..first.offset + stretch.bytes());
+            let is_sound = |record: &Record| {
+                let body = (record.offset - first.offset) as usize + PREFIX_BYTES
+                    ..(record.end() - first.offset) as usize;
+                bytes.as_ref().is_ok_and(|bytes| record.header.verify(&bytes[body]).is_ok())
+            };
+            stretch.records.iter().filter(|record| !is_sound(record)).map(|record| record.header).collect()
+        })
+        .await
+    }
+}
+
+#[test]
+fn a_lap_takes_each_shard_once_in_the_order_of_the_disk_across_restarts() {
+    use crate::shard::tests::{content, header};
+
+    cairn_world::World::run(0, async |world| {
+        let drive = world.drive();
+        let start = async || {
+            let process = world.start("node", cairn_core::Principal::Admin);
+            (Shelf::open(&process.env(), process.mount(&drive)).await.unwrap(), process)
+        };
+        for ids in [[9, 2, 7, 4], [8, 1, 6, 3]] {
+            let (shelf, process) = start().await;
+            for id in ids {
+                let mut shard = header(1, 0, 1000);
+                shard.object.id = ObjectId(id);
+                shelf.put(shard, shard.frame(&content(1000))).await.unwrap();
+            }
+            process.crash();
+        }
+        let mut stretches = Vec::new();
+        loop {
+            let (shelf, process) = start().await;
+            let mut lap = Lap::resume(shelf.clone()).await;
+            let Some(stretch) = lap.next(3500) else { break };
+            stretches.push(Vec::from_iter(stretch.headers().map(|header| header.object.id.0)));
+            assert_eq!(shelf.suspects_in(stretch).await, []);
+            lap.save().await;
+            process.lose_power();
+        }
+        stretches.retain(|ids| !ids.is_empty());
+        assert_eq!(stretches, [vec![9, 2, 7], vec![4], vec![8, 1, 6], vec![3]]);
+    });
+}
