@@ -50,7 +50,7 @@ pub use self::{
     hosts::{Host, Hosts},
     jobs::{Ending, Intent, Job, Jobs, Run},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
-    packs::{PackSet, Packs, WriterPacks},
+    packs::{LivePacks, PackSet, Packs, WriterPacks},
     recovery::{Adoption, Inventory, Lineage, Recovery, Remnant},
     seen::Seen,
     segments::{Listing, Segments},

@@ -6,7 +6,7 @@ use std::{
 };
 
 use cairn_core::{GroupId, HostId, ObjectId, ObjectRef, Position, SourceId, Timestamp, WriterId};
-use imbl::OrdMap;
+use imbl::{OrdMap, ordmap::DiffItem};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,37 @@ pub struct Packs {
     withdrawn: Arc<PackSet>,
 }
 
+/// The packs that were live at one position. It shares its memory with the ledger.
+#[derive(Clone, Default)]
+pub struct LivePacks(OrdMap<WriterId, WriterPacks>);
+
+impl LivePacks {
+    pub fn contains(&self, pack: ObjectId) -> bool {
+        self.0.get(&pack.writer()).is_some_and(|packs| packs.has(pack.sequence()))
+    }
+
+    /// Those that are no longer live `later`, in order. It looks only at the writers whose packs have changed.
+    pub fn retired_by<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = ObjectId> + 'a {
+        self.0.diff(&later.0).flat_map(|change| {
+            let (writer, retired) = match change {
+                DiffItem::Add(&writer, _) => (writer, RoaringBitmap::new()),
+                DiffItem::Remove(&writer, old) => (writer, old.all()),
+                DiffItem::Update { old: (&writer, old), new: (_, new) } => (writer, old.all() - new.all()),
+            };
+            retired.into_iter().map(move |sequence| ObjectId::new(writer, sequence))
+        })
+    }
+}
+
 impl WriterPacks {
+    fn has(&self, sequence: u32) -> bool {
+        self.sequences.iter().any(|(_, live)| live.contains(sequence))
+    }
+
+    fn all(&self) -> RoaringBitmap {
+        self.sequences.iter().fold(RoaringBitmap::new(), |all, (_, live)| all | live)
+    }
+
     /// The host of packs that a recovery found, if nothing says who wrote them. Their headers can't be believed,
     /// since a host may write any origin there.
     pub const UNKNOWN_HOST: HostId = HostId(u32::MAX);
@@ -85,6 +115,10 @@ impl Packs {
             .filter(|(_, packs)| !packs.sequences.is_empty())
             .collect();
         self.rejected.retain(|pack| self.lost.contains(pack));
+    }
+
+    pub fn live(&self) -> LivePacks {
+        LivePacks(self.live.clone())
     }
 
     /// The group of a live pack.
@@ -248,5 +282,19 @@ impl Packs {
         for pack in packs.iter().filter(|pack| !self.rejected.contains(pack)) {
             self.lost.remove(pack);
         }
+    }
+}
+
+#[test]
+fn the_retired_packs_are_those_that_were_live_and_are_not() {
+    let id = |number: u64| ObjectId::new(WriterId(number / 3), number as u32 % 3);
+    let pack = |number| ObjectRef { id: id(number), group: GroupId(number as u32 % 2), len: 1 };
+    for step in [1, 2, 7, 500, 8999] {
+        let mut packs = Packs::default();
+        (0..9000).for_each(|number| packs.commit(pack(number), None));
+        let (before, retired) = (packs.live(), Vec::from_iter((0..9000).step_by(step).map(id)));
+        retired.iter().for_each(|&pack| packs.retire(pack));
+        (9000..9500).for_each(|number| packs.commit(pack(number), None));
+        assert_eq!(Vec::from_iter(before.retired_by(&packs.live())), retired);
     }
 }

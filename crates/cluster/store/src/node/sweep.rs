@@ -1,7 +1,7 @@
 //! Removing the shards that the ledger no longer wants (rule 16).
 //!
 //! A shard becomes garbage when its writer settles, when a segment or snapshot is let go, when packs are
-//! retired, or when its slot has moved. Only the last two, which are rare, make the node look at all shards.
+//! retired, or when its slot has moved. Only the last, which is rare, makes the node look at all shards.
 
 use std::{
     collections::BTreeSet,
@@ -14,7 +14,7 @@ use cairn_core::{
     Error, GroupId, LedgerId, NodeId, ObjectId, ObjectKind, Position, Principal, Result, WriterId,
     envelope::Envelope, error,
 };
-use cairn_ledger::{Command, Ledger, LedgerClient};
+use cairn_ledger::{Command, Ledger, LedgerClient, LivePacks};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -36,8 +36,7 @@ const DISTRUSTED_FILE: &str = "distrusted-ledger";
 
 #[derive(Default)]
 pub struct Sweeper {
-    /// The writers with shards here that weren't settled when last looked at.
-    unsettled: Mutex<BTreeSet<WriterId>>,
+    watched: Mutex<Watched>,
     /// The segments and snapshot records here. They are few beside the packs.
     listings: Mutex<BTreeSet<(ObjectKind, ObjectId)>>,
     /// The position at which the last sweep began, and how it ended. If well, what was garbage then is gone.
@@ -46,11 +45,31 @@ pub struct Sweeper {
     is_awaited: Notify,
 }
 
+/// Each pack that has a shard here is in `live`, or its writer is in `writers`. So none is retired unseen.
+#[derive(Default)]
+struct Watched {
+    /// As the last sweep began.
+    live: LivePacks,
+    /// Their shards are looked at once they have settled.
+    writers: BTreeSet<WriterId>,
+    /// The groups in which this node had a slot as the last sweep began, or as it stored a shard since.
+    groups: BTreeSet<GroupId>,
+}
+
 /// What a sweep has already acted on.
 struct Seen {
     position: Position,
-    /// The groups in which this node had a slot.
-    groups: BTreeSet<GroupId>,
+    /// `None` while it is halted or recovering, since it then spares shards for which no retirement will follow.
+    ledger: Option<LedgerId>,
+}
+
+impl Seen {
+    fn of(ledger: &Ledger) -> Self {
+        Self {
+            position: ledger.position(),
+            ledger: ledger.check_not_recovering().is_ok().then(|| ledger.id()),
+        }
+    }
 }
 
 /// Whether `node` may remove this shard.
@@ -66,6 +85,18 @@ fn is_unwanted(ledger: &Ledger, node: NodeId, header: &ShardHeader) -> bool {
     ledger.has_say_over(header.ledger, id.writer())
         && ledger.is_settled(id.writer())
         && (ledger.is_garbage(header.kind, id) || has_moved() || is_namesake())
+}
+
+/// The runs of consecutive ids in `ids`, which are in order.
+fn runs(ids: impl Iterator<Item = ObjectId>) -> Vec<RangeInclusive<ObjectId>> {
+    let mut runs: Vec<RangeInclusive<ObjectId>> = Vec::new();
+    for id in ids {
+        match runs.last_mut() {
+            Some(last) if last.end().0 + 1 == id.0 => *last = *last.start()..=id,
+            _ => runs.push(id..=id),
+        }
+    }
+    runs
 }
 
 async fn halt(ledger: LedgerClient) {
@@ -154,8 +185,17 @@ impl Store {
 
     fn watch(&self, header: &ShardHeader) {
         let id = header.object.id;
-        if !self.replica.read().is_settled(id.writer()) {
-            self.sweeper.unsettled.lock().insert(id.writer());
+        {
+            let (ledger, mut watched) = (self.replica.read(), self.sweeper.watched.lock());
+            if !ledger.is_settled(id.writer())
+                || (header.kind == ObjectKind::Pack && !watched.live.contains(id))
+            {
+                watched.writers.insert(id.writer());
+            }
+            let group = ledger.map().group(header.object.group);
+            watched
+                .groups
+                .extend(group.filter(|it| it.slot_of(self.replica.node()).is_some()).map(|it| it.id));
         }
         if header.kind != ObjectKind::Pack {
             self.sweeper.listings.lock().insert((header.kind, id));
@@ -164,11 +204,16 @@ impl Store {
 
     /// Removes what has become garbage since `seen`; without that, all garbage.
     async fn sweep_once(&self, seen: Option<Seen>) -> Result<Seen> {
-        let (mut ranges, now) = (Vec::new(), self.seen_now());
+        let (mut ranges, now, was_live, live, has_retired);
         {
-            let ledger = self.replica.read();
-            let mut unsettled = self.sweeper.unsettled.lock();
-            let settled = unsettled.extract_if(.., |&writer| ledger.is_settled(writer));
+            let (ledger, mut watched) = (self.replica.read(), self.sweeper.watched.lock());
+            (ranges, now, live) = (Vec::new(), Seen::of(&ledger), ledger.packs().live());
+            was_live = std::mem::replace(&mut watched.live, live.clone());
+            let groups = ledger.map().groups.iter().filter(|it| it.slot_of(self.replica.node()).is_some());
+            let groups_before = std::mem::replace(&mut watched.groups, groups.map(|it| it.id).collect());
+            let has_lost_slot = !groups_before.is_subset(&watched.groups);
+            has_retired = seen.as_ref().is_some_and(|seen| ledger.last_retirement() > seen.position);
+            let settled = watched.writers.extract_if(.., |&writer| ledger.is_settled(writer));
             ranges.extend(
                 settled
                     .map(|writer| ObjectId::new(writer, 0)..=ObjectId::new(writer, ObjectId::MAX_SEQUENCE)),
@@ -179,14 +224,18 @@ impl Store {
                     listings.extract_if(.., |&(kind, id)| ledger.is_garbage(kind, id)).map(|(_, id)| id..=id),
                 );
             }
-            if seen.is_none_or(|seen| {
-                ledger.last_retirement() > seen.position || !seen.groups.is_subset(&now.groups)
-            }) {
+            if seen.is_none_or(|seen| (has_retired && seen.ledger != Some(ledger.id())) || has_lost_slot) {
                 ranges = vec![ALL];
             }
         }
         let (mut unwanted, looks_at_all) = (Vec::new(), ranges == [ALL]);
-        for range in ranges {
+        if has_retired && !looks_at_all {
+            ranges.extend(self.env.compute(move || runs(was_live.retired_by(&live))).await);
+        }
+        for (number, range) in ranges.into_iter().enumerate() {
+            if number % MAX_BATCH == MAX_BATCH - 1 {
+                tokio::task::yield_now().await;
+            }
             let mut start = Bound::Included(*range.start());
             loop {
                 let page = self.disks.list((start, Bound::Included(*range.end())), MAX_BATCH);
@@ -208,7 +257,7 @@ impl Store {
             }
         }
         self.remove(unwanted).await?;
-        if looks_at_all {
+        if looks_at_all || has_retired {
             self.copies
                 .retain(|header| self.disks.find(header.object.id).is_some_and(|held| held.header == *header))
                 .await;
@@ -216,12 +265,6 @@ impl Store {
         self.copies.make_room().await;
         self.staging.discard(|id| self.replica.read().is_settled(id.writer())).await;
         Ok(now)
-    }
-
-    fn seen_now(&self) -> Seen {
-        let ledger = self.replica.read();
-        let groups = ledger.map().groups.iter().filter(|group| group.slot_of(self.replica.node()).is_some());
-        Seen { position: ledger.position(), groups: groups.map(|group| group.id).collect() }
     }
 
     async fn remove(&self, mut shards: Vec<ShardHeader>) -> Result<()> {
