@@ -20,7 +20,7 @@ const RUN_BYTES: u64 = 4 << 20;
 const SMALL_BYTES: usize = 256 << 10;
 /// These bound a purpose's buffers and threads.
 const SMALL_AT_ONCE: usize = 64;
-const LARGE_UNITS: usize = 128;
+const LARGE_UNITS: usize = 256;
 /// A large write takes one unit for each of these. That lets one full batch gather while another is synced.
 const WRITE_UNIT_BYTES: usize = 1 << 20;
 

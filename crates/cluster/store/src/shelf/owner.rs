@@ -12,7 +12,7 @@ use tokio::{
 
 use super::{
     Shelf, from_io,
-    log::{Append, BATCH_BYTES, count_within},
+    log::{Append, SHORT_BATCH_BYTES, count_within},
     volume::is_large,
 };
 use crate::ShardHeader;
@@ -23,12 +23,15 @@ const LONGEST_LINGER: Duration = Duration::from_millis(250);
 const LINGER_BATCHES: u32 = 8;
 /// With this much waiting, a spinning disk spends four fifths of the batch's time on its bytes.
 const AMPLE_BYTES: usize = 24 << 20;
+/// Batches grow until they take this long. Writers give up on a disk that ends none for two seconds.
+const BATCH_TIME: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub struct Queue {
     waiting: Vec<Waiter>,
     has_owner: bool,
     last_ticket: u64,
+    last_batch_bytes: u64,
     last_batch_time: Duration,
 }
 
@@ -48,17 +51,23 @@ impl Queue {
     }
 
     /// `None` dismisses the owner.
-    fn next_batch(&mut self) -> Option<Vec<Waiter>> {
+    fn next_batch(&mut self, most_bytes: u64) -> Option<Vec<Waiter>> {
         self.has_owner = self.is_due();
-        self.has_owner.then(|| pick(&mut self.waiting, |waiter| &waiter.header))
+        let bytes = batch_bytes(self.last_batch_bytes, self.last_batch_time).min(most_bytes);
+        self.has_owner.then(|| pick(&mut self.waiting, |waiter| &waiter.header, bytes))
     }
+}
+
+/// What the disk should write in [`BATCH_TIME`], going by its last batch.
+fn batch_bytes(last_bytes: u64, last_time: Duration) -> u64 {
+    SHORT_BATCH_BYTES.max((last_bytes as f64 * BATCH_TIME.div_duration_f64(last_time)) as u64)
 }
 
 /// Takes the next batch out of `waiting`. Small shards go first, since a backup's last steps wait for them one after
 /// another. Otherwise the oldest do.
-fn pick<T>(waiting: &mut Vec<T>, header: fn(&T) -> &ShardHeader) -> Vec<T> {
+fn pick<T>(waiting: &mut Vec<T>, header: fn(&T) -> &ShardHeader, bytes: u64) -> Vec<T> {
     waiting.sort_by_key(|shard| is_large(header(shard)));
-    let count = count_within(waiting.iter().map(header), BATCH_BYTES);
+    let count = count_within(waiting.iter().map(header), bytes);
     waiting.drain(..count).collect()
 }
 
@@ -132,7 +141,7 @@ impl Shelf {
 
     /// Whatever arrives during one sync shares the next.
     fn own_queue(self: &Arc<Self>, mut began: Instant) {
-        while let Some(batch) = { self.queue.lock().next_batch() } {
+        while let Some(batch) = { self.queue.lock().next_batch(self.log.most_batch_bytes()) } {
             let split = |Waiter { header, body, reply, .. }| (Append { header, body, from: None }, reply);
             let (appends, replies): (Vec<_>, Vec<_>) = batch.into_iter().map(split).unzip();
             let result = self.log.append(&appends).and_then(|appended| {
@@ -142,7 +151,11 @@ impl Shelf {
                 }
                 self.files.remove(&appended.spare_files)
             });
-            self.queue.lock().last_batch_time = std::mem::replace(&mut began, Instant::now()).elapsed();
+            {
+                let mut queue = self.queue.lock();
+                queue.last_batch_bytes = appends.iter().map(|append| append.body.len() as u64).sum();
+                queue.last_batch_time = std::mem::replace(&mut began, Instant::now()).elapsed();
+            }
             let result = result.map_err(from_io);
             replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
         }
@@ -154,9 +167,16 @@ fn a_batch_takes_small_shards_first_and_then_the_oldest_that_fit() {
     const MB: u32 = 1_000_000;
     let shard = |len: u32| crate::shard::tests::header(1, 0, len as usize);
     let mut waiting = [30 * MB, 10, 25 * MB, 20, 55 * MB].map(shard).to_vec();
-    let mut next = || Vec::from_iter(pick(&mut waiting, |it| it).iter().map(|it| it.object.len));
+    let mut next =
+        || Vec::from_iter(pick(&mut waiting, |it| it, SHORT_BATCH_BYTES).iter().map(|it| it.object.len));
     assert_eq!(
         [next(), next(), next(), next()],
         [vec![10, 20, 30 * MB], vec![25 * MB], vec![55 * MB], vec![]]
     );
+}
+
+#[test]
+fn only_a_disk_that_keeps_up_gets_longer_batches() {
+    let after = |millis| batch_bytes(SHORT_BATCH_BYTES, Duration::from_millis(millis)) / SHORT_BATCH_BYTES;
+    assert_eq!([250, 750, 3000].map(after), [3, 1, 1]);
 }

@@ -37,6 +37,7 @@ impl Log {
             head: Mutex::default(),
             tidying: Mutex::new(()),
             allows_long_volumes: false.into(),
+            allows_long_batches: false.into(),
         };
         let files = log.folder.list().map_err(from_io)?;
         let volumes: Vec<_> = files.iter().filter_map(|file| VolumeName::parse(file)).collect();

@@ -34,8 +34,10 @@ const SHORT_VOLUME: (u64, usize) = (64 << 20, 8192);
 const LONG_VOLUME: (u64, usize) = (32 << 30, 65_536);
 /// The open volume gets a new table whenever it has grown by this much. That bounds what a restart scans.
 const TABLE_EVERY_BYTES: u64 = 512 << 20;
-/// The most that one sync covers, unless it is one shard. Its seeks are then a sixth of a spinning disk's time.
-pub const BATCH_BYTES: u64 = 48 << 20;
+/// The most that one sync covers, unless it is one shard. A start doubts that much of a volume's end.
+pub const BATCH_BYTES: u64 = 128 << 20;
+/// The same below level 3, since earlier builds doubt no more.
+pub const SHORT_BATCH_BYTES: u64 = 48 << 20;
 /// Above this, copying a body into a buffer costs more than a write of its own.
 const BUFFERED_BYTES: usize = 16 << 10;
 /// The disk is set to work at each multiple of this, or it would idle until the sync. No page lies across one, so none
@@ -68,6 +70,7 @@ pub struct Log {
     tidying: Mutex<()>,
     /// The first release can't read a long volume.
     allows_long_volumes: AtomicBool,
+    allows_long_batches: AtomicBool,
 }
 
 #[derive(Default)]
@@ -101,9 +104,14 @@ pub struct Appended {
 impl Log {
     pub fn note_level(&self, level: Level) {
         self.allows_long_volumes.store(level >= Level::SECOND, Relaxed);
+        self.allows_long_batches.store(level >= Level::THIRD, Relaxed);
     }
 
-    /// Makes the shards durable with one sync, and then lists them. The batch must keep to [`BATCH_BYTES`].
+    pub fn most_batch_bytes(&self) -> u64 {
+        if self.allows_long_batches.load(Relaxed) { BATCH_BYTES } else { SHORT_BATCH_BYTES }
+    }
+
+    /// Makes the shards durable with one sync, and then lists them. The batch must keep to [`Self::most_batch_bytes`].
     pub fn append(&self, batch: &[Append]) -> io::Result<Appended> {
         let mut head = self.head.lock();
         // A void copy would lie after the shard that has replaced it, so a restart would prefer it.
