@@ -18,10 +18,11 @@ use tokio::{
 };
 
 use super::{
+    backlog::Backlog,
     health::{LOOK_EVERY, LOOKS_TO_GIVE_UP, Service},
     label::DiskId,
     schedule::{Purpose, Schedule, Turn, Work},
-    space::{Promised, Room},
+    space::Room,
 };
 use crate::{Ranges, ShardHeader, Shelf, shelf::Stretch};
 
@@ -57,7 +58,7 @@ pub struct LoadedDisk {
     loaded_at: Instant,
     pub shelf: Arc<Shelf>,
     schedule: Schedule,
-    pub promised: Promised,
+    pub backlog: Backlog,
     /// Its place in the order of this [run](super::choice).
     pub rank: AtomicU64,
     pub service: watch::Sender<Service>,
@@ -89,7 +90,7 @@ impl LoadedDisk {
             is_too_full_to_tidy: false.into(),
             shelf,
             schedule: Schedule::default(),
-            promised: Promised::default(),
+            backlog: Backlog::default(),
             rank: 0.into(),
             service: watch::Sender::new(Service::Full),
             measured: Mutex::default(),
@@ -147,6 +148,7 @@ impl LoadedDisk {
             match &stored {
                 Ok(()) => {
                     self.writes.fetch_add(1, Relaxed);
+                    self.backlog.note_stored();
                     self.failed_writes.store(0, Relaxed);
                 }
                 Err(error) => {

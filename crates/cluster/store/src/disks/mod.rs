@@ -4,6 +4,7 @@
 //! restarted with some shards missing. So each such change begins a new *life* of the store (rule 5 and rule 19).
 
 mod admission;
+mod backlog;
 mod bay;
 mod choice;
 mod evening;

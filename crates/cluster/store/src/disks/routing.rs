@@ -18,11 +18,15 @@ use futures::future::join_all;
 
 use super::{
     Condition, Disks, Entry, LoadedDisk, Turn,
+    backlog::Promise,
     choice::{self, Candidate},
     label::DiskId,
-    space::{Promise, Room},
+    space::Room,
 };
-use crate::{ShardHeader, messages::Held};
+use crate::{
+    ShardHeader,
+    messages::{Held, Progress},
+};
 
 const FULL_PACK_BYTES: u32 = cairn_format::pack::TARGET_BYTES as u32;
 
@@ -38,13 +42,18 @@ pub struct Berth {
     pub disk: Arc<LoadedDisk>,
     /// Whether the write is for maintenance. `None` if no other disk will do.
     may_move: Option<bool>,
-    patience: Duration,
+    /// `None` if no writer waits for it.
+    patience: Option<Duration>,
     _promise: Promise,
 }
 
 impl Berth {
     pub fn on(disk: Arc<LoadedDisk>, bytes: u64) -> Self {
-        Self { _promise: disk.promised.add(bytes), may_move: None, patience: Duration::ZERO, disk }
+        Self::awaited(disk, bytes, None)
+    }
+
+    fn awaited(disk: Arc<LoadedDisk>, bytes: u64, object: Option<ObjectId>) -> Self {
+        Self { _promise: disk.backlog.add(bytes, object), may_move: None, patience: None, disk }
     }
 }
 
@@ -65,7 +74,7 @@ fn begin_run(disks: &[Arc<LoadedDisk>], capacity_bytes: u64) -> u64 {
     let begin = |disk: &Arc<LoadedDisk>| {
         let stored_bytes = disk.shelf.used_bytes();
         let size_bytes = stored_bytes + disk.room(capacity_bytes).free_bytes;
-        let used_bytes = size_bytes.min(stored_bytes + disk.promised.bytes());
+        let used_bytes = size_bytes.min(stored_bytes + disk.backlog.bytes());
         let rank = choice::rank(used_bytes, size_bytes);
         disk.rank.store(rank, Relaxed);
         (rank, choice::run_bytes(used_bytes, size_bytes))
@@ -156,17 +165,26 @@ impl Disks {
 
     /// Sets room aside for a shard, on the disk that [`choice::choose`] names.
     pub(crate) fn place(&self, header: &ShardHeader, is_maintenance: bool) -> Result<Berth> {
-        self.place_within(header, is_maintenance, Duration::ZERO)
+        self.place_avoiding(&[], header, is_maintenance, None)
     }
 
-    /// The same, for a shard that may wait for others to share its sync.
-    pub(crate) fn place_within(
+    /// The same for a writer's shard, which may wait up to `patience` for others to share its sync.
+    pub(crate) fn place_for_writer(
         &self,
         header: &ShardHeader,
         is_maintenance: bool,
         patience: Duration,
     ) -> Result<Berth> {
-        self.place_avoiding(&[], header, is_maintenance, patience)
+        self.place_avoiding(&[], header, is_maintenance, Some(patience))
+    }
+
+    /// How the write of this object is getting on, or else the oldest that any writer waits for.
+    pub(crate) fn progress(&self, object: ObjectId) -> Option<Progress> {
+        let disks = self.loaded();
+        let oldest = |matches: &dyn Fn(ObjectId) -> bool| {
+            disks.iter().filter_map(|disk| disk.backlog.progress(matches)).max_by_key(|it| it.waited)
+        };
+        oldest(&|id| id == object).or_else(|| oldest(&|_| true))
     }
 
     /// Stores a verified shard durably. If its disk turns out to be full, another takes it.
@@ -179,12 +197,13 @@ impl Disks {
     ) -> Result<()> {
         let (purpose, mut full) = (turn.purpose(), Vec::new());
         loop {
-            let stored = berth.disk.put(turn, header, body.clone(), berth.patience).await;
+            let stored = berth.disk.put(turn, header, body.clone(), berth.patience.unwrap_or_default()).await;
             let is_full = stored.as_ref().is_err_and(|error| error.is(ErrorKind::Full));
             let Some(is_maintenance) = berth.may_move.filter(|_| is_full) else { return stored };
             full.push(berth.disk.clone());
+            let patience = berth.patience.map(|_| Duration::ZERO);
             drop(berth);
-            let Ok(other) = self.place_avoiding(&full, &header, is_maintenance, Duration::ZERO) else {
+            let Ok(other) = self.place_avoiding(&full, &header, is_maintenance, patience) else {
                 return stored;
             };
             turn = other.disk.wait_for_turn(purpose, body.len()).await?;
@@ -197,7 +216,7 @@ impl Disks {
         full: &[Arc<LoadedDisk>],
         header: &ShardHeader,
         is_maintenance: bool,
-        patience: Duration,
+        patience: Option<Duration>,
     ) -> Result<Berth> {
         let (bytes, held) = (header.stored_bytes(), self.locate(header.object.id));
         let mut disks: Vec<_> = working(stores(&self.entries.read())).cloned().collect();
@@ -207,11 +226,10 @@ impl Disks {
         if *run_bytes == 0 {
             *run_bytes = begin_run(&disks, capacity_bytes);
         }
-        let allowed_bytes =
-            allowed_bytes.saturating_sub(disks.iter().map(|disk| disk.promised.bytes()).sum());
+        let allowed_bytes = allowed_bytes.saturating_sub(disks.iter().map(|disk| disk.backlog.bytes()).sum());
         let room = |disk: &LoadedDisk| -> Room {
             let room = disk.room(capacity_bytes);
-            room.at_most(room.free_bytes.saturating_sub(disk.promised.bytes()).min(allowed_bytes))
+            room.at_most(room.free_bytes.saturating_sub(disk.backlog.bytes()).min(allowed_bytes))
         };
         // A sound shard for another slot must be replaced where it lies, or `locate` might go on finding it.
         if let Some((disk, Held { rotten: false, .. })) = &held {
@@ -223,25 +241,31 @@ impl Disks {
         disks.sort_by_key(|disk| (is_elsewhere(disk), Reverse(affinity(disk.id, header.object.id))));
         disks.retain(|disk| room(disk).fits(bytes, is_maintenance));
         let describe = |disk: &Arc<LoadedDisk>| {
-            if disk.promised.longest_wait() > choice::SLOW_WRITE {
+            if disk.backlog.longest_wait() > choice::SLOW_WRITE {
                 disk.rank.store(u64::MAX, Relaxed);
             }
-            let (waiting_bytes, rank) = (disk.promised.bytes(), disk.rank.load(Relaxed));
+            let (waiting_bytes, rank) = (disk.backlog.bytes(), disk.rank.load(Relaxed));
             Candidate { is_elsewhere: is_elsewhere(disk), waiting_bytes, rank }
         };
-        let is_hurried = is_maintenance || (patience.is_zero() && header.object.len >= FULL_PACK_BYTES);
+        let is_hurried =
+            is_maintenance || (patience == Some(Duration::ZERO) && header.object.len >= FULL_PACK_BYTES);
         let chosen = choice::choose(&Vec::from_iter(disks.iter().map(describe)), is_hurried);
         let disk = disks.swap_remove(chosen.ok_or_else(|| error!(Full, "its disk is full"))?);
         *run_bytes = run_bytes.saturating_sub(bytes);
-        Ok(Berth { may_move: Some(is_maintenance), patience, ..Berth::on(disk, bytes) })
+        Ok(Berth {
+            may_move: Some(is_maintenance),
+            patience,
+            ..Berth::awaited(disk, bytes, patience.map(|_| header.object.id))
+        })
     }
 
     /// Sets room aside in the store's own folder, for the beginning of a shard.
-    pub(crate) fn place_at_home(&self, bytes: u64, is_maintenance: bool) -> Result<Berth> {
+    pub(crate) fn place_at_home(&self, header: &ShardHeader, is_maintenance: bool) -> Result<Berth> {
+        let bytes = header.stored_bytes();
         let home = working(self.entries.read().iter().take(1)).next().cloned();
         let disk = home.ok_or_else(|| error!(Unavailable, "its disk has failed"))?;
         ensure!(disk.room(self.capacity().0).fits(bytes, is_maintenance), Full, "its disk is full");
-        Ok(Berth::on(disk, bytes))
+        Ok(Berth::awaited(disk, bytes, Some(header.object.id)))
     }
 
     /// The most that the node may store, and how much of that is left.

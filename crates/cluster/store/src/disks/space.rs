@@ -1,10 +1,6 @@
 //! How much room a disk has, and who may use the last of it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
-
 use cairn_env::Space;
-use parking_lot::Mutex;
-use tokio::time::Instant;
 
 /// Volumes and their tables hold more than this for each file.
 const BYTES_PER_FILE: u64 = 1 << 20;
@@ -51,50 +47,6 @@ impl Room {
         } else {
             !self.is_full() && bytes <= self.free_bytes - self.reserve_bytes / 2
         }
-    }
-}
-
-/// The writes that are under way on a disk.
-#[derive(Default)]
-pub struct Promised(Arc<Mutex<Promises>>);
-
-#[derive(Default)]
-struct Promises {
-    bytes: u64,
-    count: u64,
-    /// When each was made, by its number.
-    since: BTreeMap<u64, Instant>,
-}
-
-/// Room for one of them.
-pub struct Promise {
-    all: Arc<Mutex<Promises>>,
-    number: u64,
-    bytes: u64,
-}
-
-impl Promised {
-    pub fn bytes(&self) -> u64 {
-        self.0.lock().bytes
-    }
-
-    pub fn longest_wait(&self) -> Duration {
-        self.0.lock().since.values().next().map(Instant::elapsed).unwrap_or_default()
-    }
-
-    pub fn add(&self, bytes: u64) -> Promise {
-        let all = &mut *self.0.lock();
-        (all.bytes, all.count) = (all.bytes + bytes, all.count + 1);
-        all.since.insert(all.count, Instant::now());
-        Promise { all: self.0.clone(), number: all.count, bytes }
-    }
-}
-
-impl Drop for Promise {
-    fn drop(&mut self) {
-        let mut all = self.all.lock();
-        all.bytes -= self.bytes;
-        all.since.remove(&self.number);
     }
 }
 

@@ -5,7 +5,6 @@ mod digests;
 mod evacuate;
 mod parity;
 mod put;
-mod queues;
 mod read;
 mod repair;
 mod repeats;
@@ -20,9 +19,7 @@ use cairn_ledger::{LedgerClient, Replica};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::{
-    copies::Copies, digests::Digests, parity::Verifier, queues::Queues, staging::Staging, sweep::Sweeper,
-};
+use self::{copies::Copies, digests::Digests, parity::Verifier, staging::Staging, sweep::Sweeper};
 use crate::{DiskFolder, DiskSite, Disks, Objects};
 
 /// How long a request waits for the replica. A node that lags further is as good as down.
@@ -73,7 +70,6 @@ pub struct Store {
     copies: Arc<Copies>,
     digests: Digests,
     verifier: Verifier,
-    queues: Queues,
     staging: Staging,
     sweeper: Sweeper,
     /// The last writer whose shards another node has listed here.
@@ -100,7 +96,6 @@ impl Store {
             staging: Staging::open(&env, disk.clone()).await?,
             digests: Digests::default(),
             verifier: Verifier::default(),
-            queues: Queues::default(),
             sweeper: Sweeper::default(),
             last_listed_writer: Mutex::default(),
             arrivals: Default::default(),

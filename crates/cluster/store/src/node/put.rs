@@ -11,7 +11,7 @@ use super::{REPLICA_PATIENCE, Store};
 use crate::{
     ShardHeader,
     disks::{Berth, Purpose, Turn},
-    messages::{ListWritten, MAX_BATCH, Put, Seal, Sealed, Stage, Stored},
+    messages::{AskProgress, ListWritten, MAX_BATCH, Progress, Put, Seal, Sealed, Stage, Stored},
 };
 
 /// A shard costs its disk about this much more than its bytes.
@@ -30,8 +30,7 @@ impl Store {
         ensure!(staged as usize + body.len() == header.body_len(), Invalid, "{header} has the wrong length");
         let arrival = self.arrivals.enter(id).await;
         if !self.holds_already(&request, &body, purpose(role)).await? {
-            let berth = self.disks.place_within(&header, role == Role::Maintenance, patience)?;
-            let ticket = self.queues.join(&berth.disk, id);
+            let berth = self.disks.place_for_writer(&header, role == Role::Maintenance, patience)?;
             let busy = self.replica.meters().begin(Part::Disks, berth.disk.id.unwrap_or(0));
             let turn = berth.disk.wait_for_turn(purpose(role), header.body_len()).await?;
             if staged > 0 {
@@ -41,7 +40,6 @@ impl Store {
             }
             header.verify(&body)?;
             self.keep_holding(arrival, berth, turn, header, body.clone()).await?;
-            ticket.note_stored();
             busy.finish((body.len() + SHARD_OVERHEAD_BYTES) as u64);
             self.copies.note_stored(header, body, trees_from).await;
         }
@@ -65,12 +63,20 @@ impl Store {
         ensure!(offset as usize + part.len() <= header.body_len(), Invalid, "{header} has the wrong length");
         // The upload may take minutes, so it is refused now if no disk could take it.
         drop(self.disks.place(&header, role == Role::Maintenance)?);
-        let berth = self.disks.place_at_home(header.stored_bytes(), role == Role::Maintenance)?;
-        let ticket = self.queues.join(&berth.disk, header.object.id);
+        let berth = self.disks.place_at_home(&header, role == Role::Maintenance)?;
         let _turn = berth.disk.wait_for_turn(purpose(role), part.len()).await?;
         self.staging.write(header.object.id, offset, part).await?;
-        ticket.note_stored();
+        berth.disk.backlog.note_stored();
         Ok(((), Bytes::new()))
+    }
+
+    pub(super) async fn progress(
+        self: Arc<Self>,
+        peer: Principal,
+        AskProgress(object): AskProgress,
+    ) -> Result<Option<Progress>> {
+        self.admit(peer)?;
+        Ok(self.disks.progress(object))
     }
 
     pub(super) async fn seal(self: Arc<Self>, peer: Principal, request: Seal) -> Result<Sealed> {
