@@ -195,6 +195,10 @@ impl Disks {
         header: ShardHeader,
         body: Bytes,
     ) -> Result<()> {
+        {
+            let mut run_bytes = self.placing.lock();
+            *run_bytes = run_bytes.saturating_sub(header.stored_bytes());
+        }
         let (purpose, mut full) = (turn.purpose(), Vec::new());
         loop {
             let stored = berth.disk.put(turn, header, body.clone(), berth.patience.unwrap_or_default()).await;
@@ -251,7 +255,6 @@ impl Disks {
             is_maintenance || (patience == Some(Duration::ZERO) && header.object.len >= FULL_PACK_BYTES);
         let chosen = choice::choose(&Vec::from_iter(disks.iter().map(describe)), is_hurried);
         let disk = disks.swap_remove(chosen.ok_or_else(|| error!(Full, "its disk is full"))?);
-        *run_bytes = run_bytes.saturating_sub(bytes);
         Ok(Berth {
             may_move: Some(is_maintenance),
             patience,
