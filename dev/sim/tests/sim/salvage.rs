@@ -177,7 +177,13 @@ fn a_mixture_of_two_packs_is_never_indexed() {
                     1..4 => bytes[usize::from(slot) * shard_len..][..shard_len].to_vec(),
                     _ => cluster.world.dice().bytes(shard_len),
                 };
-                let put = Put { header, staged: 0, trees_from: None, staged_digest: None };
+                let put = Put {
+                    header,
+                    staged: 0,
+                    trees_from: None,
+                    staged_digest: None,
+                    patience: Default::default(),
+                };
                 let to = ledger.map().node(node).unwrap().endpoint();
                 connection.env.call_bulk(&to, &put, header.frame(&payload)).await.unwrap();
             }
