@@ -9,8 +9,6 @@ use std::time::Duration;
 const LONGEST_RUN_BYTES: u64 = 1 << 30;
 /// Nor is it more than this share of a disk, so that fills stay even.
 const RUN_DIVISOR: u64 = 64;
-/// Nor more than this many times what the disk holds, so that even a small store is spread.
-const GROWTH: u64 = 16;
 /// With this much waiting, a disk has a batch to write and the next under way, so another disk joins in.
 const BACKLOG_BYTES: u64 = 32 << 20;
 /// A disk on which a write has waited this long is slow, busy or hung. It goes last for the rest of the run.
@@ -28,9 +26,9 @@ pub struct Candidate {
     pub rank: u64,
 }
 
-/// The length of a run that begins on this disk.
+/// The length of a run that begins on this disk. It at most doubles what the disk holds, so even a small store is spread.
 pub fn run_bytes(used_bytes: u64, size_bytes: u64) -> u64 {
-    used_bytes.saturating_mul(GROWTH).min(size_bytes / RUN_DIVISOR).min(LONGEST_RUN_BYTES)
+    used_bytes.min(size_bytes / RUN_DIVISOR).min(LONGEST_RUN_BYTES)
 }
 
 pub fn rank(used_bytes: u64, size_bytes: u64) -> u64 {
@@ -58,4 +56,15 @@ fn one_disk_takes_the_shards_until_it_falls_behind_or_their_writer_is_in_a_hurry
     assert_eq!(choose([(3, 0), (1, 9 << 20), (2, 0)], true), 2);
     assert_eq!(choose([(3, 0), (1, BACKLOG_BYTES), (2, 5)], false), 2);
     assert_eq!(choose([(3, BACKLOG_BYTES), (1, BACKLOG_BYTES + 1), (u64::MAX, 1)], false), 0);
+}
+
+#[test]
+fn no_disk_comes_to_hold_much_more_than_twice_what_another_does() {
+    let (mut used, size, shard) = ([0; 3], 20 << 40, 1 << 20);
+    for _ in 0..100 {
+        let first = used.iter_mut().min_by_key(|used| rank(**used, size)).unwrap();
+        *first += run_bytes(*first, size).max(shard);
+        let (least, most) = (*used.iter().min().unwrap(), *used.iter().max().unwrap());
+        assert!(most - least <= least.clamp(shard, LONGEST_RUN_BYTES), "{used:?}");
+    }
 }

@@ -23,7 +23,7 @@ const MEGABYTE: u64 = 1_000_000;
 const FREE_RUN_BYTES: u64 = 2_500_000;
 const SCRUB_TIME: Duration = Duration::from_secs(4);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterSpec,
@@ -41,6 +41,9 @@ pub struct Args {
     /// Scatter the disks' free space first
     #[arg(long)]
     aged: bool,
+    /// Store this much first, untimed. Empty disks take turns more often than those of a real store
+    #[arg(long, default_value_t = 0)]
+    stored_megabytes: u64,
     /// Afterwards, time the scrub
     #[arg(long)]
     scrub: bool,
@@ -66,6 +69,10 @@ fn measure(args: &Args, binary: &Path) -> Result<()> {
     let mut cluster = LocalCluster::start_in(&args.dir, binary, args.cluster.clone())?;
     let folders = Vec::from_iter(disks.iter().map(|disk| &disk.folder));
     configure(&mut cluster, &format!("disks = {folders:?}"))?;
+    if args.stored_megabytes > 0 {
+        let earlier = Args { megabytes: args.stored_megabytes, megabytes_a_second: None, ..args.clone() };
+        back_up(&earlier, args.hosts, &cluster.host("earlier")?, &cluster.path("earlier-pipe"))?;
+    }
     let new_host =
         |host| Ok((host, cluster.host(&format!("host{host}"))?, cluster.path(&format!("pipe{host}"))));
     let hosts = (0..args.hosts).map(new_host).collect::<Result<Vec<_>>>()?;
