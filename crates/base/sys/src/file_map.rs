@@ -1,6 +1,6 @@
 //! Lists all of a file's extents.
 
-use std::os::fd::BorrowedFd;
+use std::{ops::Range, os::fd::BorrowedFd};
 
 use rustix::{
     io::Result,
@@ -23,10 +23,15 @@ pub struct Mapping {
 }
 
 /// Goes through the file's extents in order, until `visit` returns `false`.
-pub fn each(file: BorrowedFd, mut visit: impl FnMut(Mapping) -> bool) -> Result<()> {
-    let mut next = Some(0);
-    while let Some(start) = next.take() {
-        for found in fiemap::<512>(file, start, u64::MAX - start, 0)? {
+pub fn each(file: BorrowedFd, visit: impl FnMut(Mapping) -> bool) -> Result<()> {
+    each_in(file, 0..u64::MAX, visit)
+}
+
+/// The same for those that overlap `range`, which mustn't be empty.
+pub fn each_in(file: BorrowedFd, range: Range<u64>, mut visit: impl FnMut(Mapping) -> bool) -> Result<()> {
+    let mut next = Some(range.start);
+    while let Some(start) = next.take().filter(|&start| start < range.end) {
+        for found in fiemap::<512>(file, start, range.end - start, 0)? {
             next = found.offset.checked_add(found.len).filter(|&end| end > start && found.flags & LAST == 0);
             if !visit(found) {
                 return Ok(());

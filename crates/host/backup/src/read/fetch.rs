@@ -38,8 +38,8 @@ pub struct Order<'o> {
     pub spindle: Option<&'static Spindle>,
     /// Sorted, and none is empty.
     pub stretches: &'o [Range<u64>],
-    /// The pages that are read past the page cache, in order.
-    pub direct: &'o [Range<u64>],
+    /// Runs once the disk is this section's. It returns the pages to read past the page cache, in order.
+    pub prepare: &'o (dyn Fn() -> Vec<Range<u64>> + Sync),
 }
 
 /// A block, and where in it the wanted bytes lie.
@@ -81,11 +81,12 @@ impl Fetcher {
     }
 
     fn send_loads<'b>(&'b self, order: &Order, sender: &SyncSender<io::Result<Load<'b>>>) -> io::Result<()> {
+        let direct = (order.prepare)();
         let mut wanted = VecDeque::from_iter(order.stretches.iter().cloned());
         while !wanted.is_empty() {
             let mut load = Load { block: self.blocks.take()?, pieces: VecDeque::new() };
             let turn = order.spindle.map(Spindle::turn);
-            load.fill(order, &mut wanted)?;
+            load.fill(order.file, &direct, &mut wanted)?;
             drop(turn);
             if sender.send(Ok(load)).is_err() {
                 break;
@@ -97,15 +98,20 @@ impl Fetcher {
 
 impl Load<'_> {
     /// Takes from the front of `wanted` as much as fits. The end of the file empties it.
-    fn fill(&mut self, order: &Order, wanted: &mut VecDeque<Range<u64>>) -> io::Result<()> {
-        let (alignment, mut used) = (order.file.alignment(), 0);
+    fn fill(
+        &mut self,
+        file: &Medium,
+        direct: &[Range<u64>],
+        wanted: &mut VecDeque<Range<u64>>,
+    ) -> io::Result<()> {
+        let (alignment, mut used) = (file.alignment(), 0);
         while used < BLOCK_BYTES
             && let Some(stretch) = wanted.pop_front()
         {
             let start = stretch.start - stretch.start % alignment;
             let end = stretch.end.next_multiple_of(alignment).min(start + (BLOCK_BYTES - used) as u64);
             let room = &mut self.block[used..][..(end - start) as usize];
-            let read = order.read(room, start)? as u64;
+            let read = read(file, direct, room, start)? as u64;
             let place = |offset: u64| used + (offset - start).min(read) as usize;
             self.pieces.push_back(place(stretch.start)..place(stretch.end));
             used += (end - start) as usize;
@@ -119,25 +125,23 @@ impl Load<'_> {
     }
 }
 
-impl Order<'_> {
-    /// Fills `room`, unless the file ends.
-    fn read(&self, room: &mut [u8], start: u64) -> io::Result<usize> {
-        let next = self.direct.get(self.direct.partition_point(|pages| pages.end <= start));
-        // Skipping a cached page would save a disk nothing.
-        let mut is_direct = next.is_some_and(|pages| pages.start < start + room.len() as u64);
-        let mut filled = 0;
-        while filled < room.len() {
-            let read = if is_direct { Medium::read_direct } else { Medium::read_at };
-            match read(self.file, &mut room[filled..], start + filled as u64) {
-                Ok(0) => break,
-                // What follows a short read needn't be aligned.
-                Ok(read) => (filled, is_direct) = (filled + read, false),
-                Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
-                Err(cause) => return Err(cause),
-            }
+/// Fills `room`, unless the file ends.
+fn read(file: &Medium, direct: &[Range<u64>], room: &mut [u8], start: u64) -> io::Result<usize> {
+    let next = direct.get(direct.partition_point(|pages| pages.end <= start));
+    // Skipping a cached page would save a disk nothing.
+    let mut is_direct = next.is_some_and(|pages| pages.start < start + room.len() as u64);
+    let mut filled = 0;
+    while filled < room.len() {
+        let read = if is_direct { Medium::read_direct } else { Medium::read_at };
+        match read(file, &mut room[filled..], start + filled as u64) {
+            Ok(0) => break,
+            // What follows a short read needn't be aligned.
+            Ok(read) => (filled, is_direct) = (filled + read, false),
+            Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
+            Err(cause) => return Err(cause),
         }
-        Ok(filled)
     }
+    Ok(filled)
 }
 
 struct Fetched<'b> {

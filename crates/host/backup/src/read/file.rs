@@ -19,7 +19,7 @@ use rustix::{
 };
 
 use super::{
-    content::{FileContent, Span},
+    content::{FileContent, Span, without},
     reader::{Reader, Wanted},
     unchanged::{self, Kept, Unchanged},
 };
@@ -123,7 +123,8 @@ impl<'a> OpenFile<'a> {
                 Version::of(&(path.as_os_str().as_bytes(), scope, status.stamp.inode, times, size, naming))
             });
         let unchanged = Unchanged::of(reader, &file, &status, old);
-        let content = FileContent::new(reader, file, &status, size, assurance.is_local);
+        let mut content = FileContent::new(reader, file, &status, size, assurance.is_local);
+        content.is_read_whole = unchanged.as_ref().is_none_or(Unchanged::keeps_nothing);
         Ok(Self {
             reader,
             content,
@@ -408,9 +409,7 @@ fn stretches(range: &Range<u64>, holes: &[Range<u64>], unread: &[Range<u64>]) ->
 
 /// What is left of `range` without the sorted `gaps`.
 fn between(range: &Range<u64>, gaps: &[Range<u64>]) -> Vec<Range<u64>> {
-    let starts = [range.start].into_iter().chain(gaps.iter().map(|gap| gap.end));
-    let ends = gaps.iter().map(|gap| gap.start).chain([range.end]);
-    starts.zip(ends).map(|(start, end)| start..end).filter(|stretch| !stretch.is_empty()).collect()
+    without(std::slice::from_ref(range), gaps)
 }
 
 #[derive(Clone, Copy, PartialEq)]

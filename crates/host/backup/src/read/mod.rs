@@ -11,6 +11,7 @@ mod pace;
 mod pipe;
 mod reader;
 mod stream;
+mod sweep;
 mod unchanged;
 
 pub use self::{

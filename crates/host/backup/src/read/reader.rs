@@ -1,6 +1,6 @@
 //! What the Read stage knows for a whole pass, and what it is asked for.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use cairn_format::tree::Extent;
 use rustix::fs::FileType;
@@ -18,7 +18,7 @@ pub struct Reader<'a> {
     pub(super) lists: Option<&'a Lists>,
     pub(super) fetcher: Fetcher,
     pub(super) pace: Pace<'a>,
-    pub(super) allowance: Allowance,
+    pub(super) allowance: LazyLock<Allowance>,
 }
 
 /// How hard a pass may read.
@@ -40,7 +40,8 @@ impl<'a> Reader<'a> {
         // What is fetched ahead is paid for only when it is cut, so under a limit little may be.
         let fetcher = Fetcher::new(if limits.bytes_per_second.is_some() { 1 } else { limits.cores });
         let pace = Pace::new(limits.bytes_per_second, report);
-        Self { trust, cutter, report, resumption, lists, fetcher, pace, allowance: Allowance::default() }
+        let allowance = LazyLock::new(Allowance::default as _);
+        Self { trust, cutter, report, resumption, lists, fetcher, pace, allowance }
     }
 }
 

@@ -61,6 +61,10 @@ impl<'a> Unchanged<'a> {
         Some(Self { reader, comparison, suspects: Mutex::default(), has_missed: false.into() })
     }
 
+    pub fn keeps_nothing(&self) -> bool {
+        self.comparison.unchanged.is_empty()
+    }
+
     /// What `section` can keep within the sorted `stretches` of data.
     pub fn plan(&self, section: &Section, stretches: &[Range<u64>]) -> Vec<Kept> {
         let (mean_bytes, mut kept) = (self.reader.cutter.chunker.mean_bytes() as u64, Vec::new());

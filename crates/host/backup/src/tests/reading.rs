@@ -145,3 +145,21 @@ fn small_holes_do_not_end_chunks() {
     assert_eq!(holes, [12_288, 12_288 + (PAGES << 14)]);
     assert!(regions.len() < PAGES as usize / 2);
 }
+
+#[test]
+fn a_fragmented_file_is_read_once_and_does_not_stay_cached() {
+    let Some(mut rig) = Rig::with("mkfs.btrfs findmnt") else { return };
+    rig.run("truncate -s 300M image; mkfs.btrfs -q image; mount image $M");
+    let queue = rig.run("echo /sys/block/$(basename $(findmnt -no SOURCE $M))");
+    rig.host.write("table", noise(1, 4 * LEN));
+    let table = make_cold(&rig.host.path("table"));
+    (0..300).for_each(|page| table.write_all_at(&noise(page, 4096), page << 16).unwrap());
+    make_cold(&rig.host.path("table"));
+    let sectors =
+        |rig: &Rig| -> usize { rig.run(&format!("awk '{{ print $3 }}' {queue}/stat")).parse().unwrap() };
+    let before = sectors(&rig);
+    assert!(rig.host.back_up().flaws.is_empty());
+    assert!((sectors(&rig) - before) * 512 < 5 * LEN);
+    assert!(bytes_seen_by_cache(&table, 4 * LEN as u64) < LEN as u64);
+    rig.host.assert_saved();
+}
