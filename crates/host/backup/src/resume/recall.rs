@@ -2,6 +2,7 @@
 
 use std::{fs::File, io::BufReader};
 
+use cairn_client::Offer;
 use cairn_core::{ChunkId, Result};
 use cairn_env::{
     OsDisk,
@@ -18,7 +19,7 @@ use super::{
     frames::{Frame, Note},
     progress::Progress,
 };
-use crate::store::{Inventory, ParentSnapshot};
+use crate::store::{Destination, Inventory, ParentSnapshot};
 
 /// For each of the two tables. The rest goes to scratch files beside the log.
 const TABLE_BYTES: usize = if cfg!(test) { 16 << 10 } else { 8 << 20 };
@@ -111,12 +112,19 @@ impl Checker<'_, '_> {
         let mut frames = File::open(self.progress.path()).ok().map(BufReader::new);
         while let Some((frame, _)) = frames.as_mut().and_then(Frame::read) {
             for notes in frame.notes.chunks(BATCH_CHUNKS).take_while(|_| !self.parent.report.is_stopped()) {
-                // A tree that is gone is better not looked for.
-                let tops = self.may_refer_to(&Vec::from_iter(notes.iter().map(|note| note.chunk)))?;
-                let mut notes =
-                    notes.iter().zip(tops).filter_map(|(note, is_held)| is_held.then_some(note)).peekable();
-                while notes.peek().is_some() {
-                    rows.add(&self.check_below(&mut notes)?)?;
+                let held = self.may_refer_to(&Vec::from_iter(notes.iter().map(|note| note.chunk)))?;
+                let mut trees = Vec::new();
+                for (note, is_held) in notes.iter().zip(held) {
+                    let is_cached = || self.parent.cache.is_some_and(|cache| cache.lists(&note.chunk.id));
+                    match note.chunk.kind {
+                        ChunkKind::Data if is_held => rows.add(&[note.into()])?,
+                        ChunkKind::Tree if is_held || is_cached() => trees.push(note),
+                        _ => {}
+                    }
+                }
+                let mut trees = trees.into_iter().peekable();
+                while trees.peek().is_some() {
+                    rows.add(&self.check_trees(&mut trees)?)?;
                 }
             }
         }
@@ -125,32 +133,49 @@ impl Checker<'_, '_> {
     }
 
     /// Takes a batch of `notes`, and keeps those that lack nothing. A tree says nothing about its children (rule 6).
-    fn check_below<'n>(&self, notes: &mut impl Iterator<Item = &'n Note>) -> Result<Vec<Row>> {
+    ///
+    /// A busy link may never get round to the pack of tree nodes, so those that it lacks are stored from the file cache.
+    fn check_trees<'n>(&self, notes: &mut impl Iterator<Item = &'n Note>) -> Result<Vec<Row>> {
         let (mut chunks, mut complete) = (Vec::new(), Vec::new());
         while chunks.len() < BATCH_CHUNKS
             && let Some(note) = notes.next()
         {
             let (first, top) = (chunks.len(), Extent { len: note.len, chunk: Some(note.chunk) });
-            let is_complete = self.parent.visit_extents(top, 0..top.len, |_, region| {
-                chunks.extend(region.chunks().filter(|chunk| *chunk != note.chunk));
-            });
+            let is_complete =
+                self.parent.visit_extents(top, 0..top.len, |_, region| chunks.extend(region.chunks()));
             complete.extend(is_complete.then_some((note, first..chunks.len())));
         }
         let held = self.may_refer_to(&chunks)?;
-        let whole = complete.into_iter().filter(|(_, below)| !held[below.clone()].contains(&false));
-        Ok(whole.map(|(note, _)| note.into()).collect())
+        let (mut rows, mut offers) = (Vec::new(), Vec::new());
+        for (note, numbers) in complete {
+            let cached =
+                |chunk: ChunkRef| self.parent.cache.filter(|_| chunk.kind == ChunkKind::Tree)?.get(&chunk);
+            let lacking = numbers.filter(|&number| !held[number]).map(|number| cached(chunks[number]));
+            if let Some(nodes) = lacking.collect::<Option<Vec<_>>>() {
+                offers.extend(nodes.into_iter().map(Offer::from));
+                rows.push(note.into());
+            }
+        }
+        self.ask(offers, |destination, offers| destination.store(offers)).map(|()| rows)
+    }
+
+    /// Trouble with the store ends the pass.
+    fn ask<Q, A: Default>(
+        &self,
+        items: Vec<Q>,
+        call: impl FnOnce(&dyn Destination, Vec<Q>) -> Result<A>,
+    ) -> Result<A> {
+        let Some(destination) = self.parent.destination.filter(|_| !items.is_empty()) else {
+            return Ok(A::default());
+        };
+        call(destination, items).inspect_err(|error| self.parent.report.fail(error.clone()))
     }
 
     /// Any host can publish any bytes under an id, so a copy counts only with a receipt for that very pack (rule 8).
     fn may_refer_to(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
         let inherited = self.inventory.inherited(chunks.iter().copied());
         let others = Vec::from_iter(chunks.iter().copied().filter(|chunk| !inherited.contains(&chunk.id)));
-        let packs = match self.parent.destination.filter(|_| !others.is_empty()) {
-            Some(destination) => {
-                destination.locate(&others).inspect_err(|error| self.parent.report.fail(error.clone()))?
-            }
-            None => Vec::new(),
-        };
+        let packs = self.ask(others.clone(), |destination, others| destination.locate(&others))?;
         let receipt = |(chunk, pack): (&ChunkRef, Option<_>)| Some(self.progress.receipt(&chunk.id, pack?));
         let needed = Vec::from_iter(others.iter().zip(packs).map(receipt));
         let mut sorted = Vec::from_iter(needed.iter().flatten().copied());

@@ -1,6 +1,9 @@
 //! One thread's new chunks, gathered into batches for the store.
 
-use std::mem;
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use cairn_client::{Nature, Offer, Origin};
@@ -17,6 +20,8 @@ use crate::report::Report;
 /// A batch is one lookup, and then one piece of work for a core.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_CHUNKS: usize = 2048;
+/// After a kill, the next backup can carry on only from what has its tree nodes in the cache.
+const CACHING_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the outboxes of one pass share.
 pub struct Outboxes<'a> {
@@ -32,7 +37,7 @@ pub struct Outboxes<'a> {
 impl Outboxes<'_> {
     pub fn open(&self) -> Outbox<'_> {
         let (offers, content, lengths, block) = Default::default();
-        Outbox { shared: self, offers, offered_bytes: 0, content, lengths, block }
+        Outbox { shared: self, offers, offered_bytes: 0, content, lengths, block, cached_at: Instant::now() }
     }
 }
 
@@ -45,6 +50,7 @@ pub struct Outbox<'a> {
     content: Vec<u8>,
     lengths: Vec<(usize, usize)>,
     block: Block,
+    cached_at: Instant,
 }
 
 impl<'a> Outbox<'a> {
@@ -71,7 +77,8 @@ impl<'a> Outbox<'a> {
         for node in nodes.into_iter().filter(|node| !is_reusable(&node.id())) {
             if let Some(cache) = self.shared.cache {
                 self.block.push(&node);
-                if self.block.is_full() {
+                if self.block.is_full() || self.cached_at.elapsed() >= CACHING_INTERVAL {
+                    self.cached_at = Instant::now();
                     cache.append(&mut self.block);
                 }
             }

@@ -63,6 +63,15 @@ fn only_what_has_changed_since_the_stop_is_read() {
 }
 
 #[test]
+fn trees_that_never_left_the_host_are_stored_from_its_cache() {
+    let mut host = mixed_host();
+    stop_after(&mut host, u64::MAX);
+    host.store.chunks.lock().retain(|_, chunk| chunk.reference.kind == ChunkKind::Data);
+    assert_eq!(host.back_up().bytes_read, 0);
+    host.assert_saved();
+}
+
+#[test]
 fn a_copy_in_another_pack_is_not_taken_on_trust() {
     let mut host = mixed_host();
     stop_after(&mut host, u64::MAX);
