@@ -38,6 +38,8 @@ pub async fn audit(run: &Run) {
         disaster::audit(run).await;
     } else {
         check_that_nothing_is_lost(run).await;
+        super::lameness::demand_progress(run).await;
+        until_settled(cluster).await;
     }
 
     // With the caches as the storm left them.

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::{Run, census::content};
+use super::{Run, census::content, lameness};
 use crate::{Machine, cluster::POLL_INTERVAL};
 
 pub(super) const SECOND: Duration = Duration::from_secs(1);
@@ -28,6 +28,8 @@ enum Fault {
     BadWeather,
     ClockJump,
     SlowMachine,
+    StarvedNode,
+    SlowLink,
     FullDisk,
     FailedSync,
     OutOfInodes,
@@ -41,7 +43,7 @@ enum Fault {
     SplitRanges,
 }
 
-const FAULTS: [(Fault, &str); 22] = [
+const FAULTS: [(Fault, &str); 24] = [
     (Fault::Kill, "fault: node killed"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::PowerLossInMidWrite, "fault: power loss in mid-write"),
@@ -53,6 +55,8 @@ const FAULTS: [(Fault, &str); 22] = [
     (Fault::BadWeather, "fault: loss, delay and duplicates"),
     (Fault::ClockJump, "fault: clock jump"),
     (Fault::SlowMachine, "fault: slow machine"),
+    (Fault::StarvedNode, "fault: starved node"),
+    (Fault::SlowLink, "fault: slow link"),
     (Fault::FullDisk, "fault: full disk"),
     (Fault::FailedSync, "fault: failed sync"),
     (Fault::OutOfInodes, "fault: out of inodes"),
@@ -225,6 +229,8 @@ impl Storm {
                 sleep_until(end).await;
                 node.set_work_delay(Process::USUAL_WORK_DELAY);
             }
+            (Fault::StarvedNode, _) => drop(timeout_at(end, lameness::starve(&node)).await),
+            (Fault::SlowLink, _) => drop(timeout_at(end, lameness::throttle(run, &node)).await),
             (Fault::FullDisk, _) => {
                 drive.fill();
                 sleep_until(end).await;

@@ -8,6 +8,7 @@ mod disaster;
 mod faults;
 mod going_back;
 mod good_news;
+mod lameness;
 mod mid_round;
 mod recovery;
 mod watch;
