@@ -104,25 +104,28 @@ impl<'a> Scout<'_, 'a> {
 
         let names = round.iter().flat_map(|each| &each.listing).map(|listing| listing.0.len() as u64);
         frontier.names += names.sum::<u64>();
-        let mut below = Vec::from_iter(round.iter().map(|_| Vec::new()));
         let room = Mutex::new(0..MOST_UNLISTED.saturating_sub(frontier.unlisted.len()));
-        let mut by_address = Vec::from_iter(round.iter_mut().zip(&mut below));
+        let mut found = Vec::from_iter(round.iter().map(|_| Vec::new()));
+        let mut by_address = Vec::from_iter(round.iter_mut().zip(&mut found));
         by_address.sort_by_key(|(each, _)| each.address);
-        in_order(self.waiting_threads, by_address.into_iter(), |(each, below)| {
+        in_order(self.waiting_threads, by_address.into_iter(), |(each, found)| {
             let Some(mut listing) = each.listing.take() else { return };
-            each.at(|site| {
-                self.examine(site, &mut listing, changes, |found| {
-                    let has_room = room.lock().next().is_some();
-                    below.extend(has_room.then(|| self.enter(site, found)).flatten());
-                });
-                Some(listing).filter(|listing| !listing.0.is_finished())
-            })
-            .into_iter()
-            .for_each(|rest| each.listing = rest);
+            let on_folder = |folder| found.extend(room.lock().next().map(|_| (Some(Box::new(folder)), None)));
+            let examined = each.at(|site| self.examine(site, &mut listing, changes, on_folder));
+            each.listing = examined.filter(|()| !listing.0.is_finished()).map(|()| listing);
         });
-        for (each, below) in round.into_iter().zip(below) {
+
+        // XFS reads a folder's first block when it is opened, so this needs an order too.
+        let below =
+            round.iter().zip(&mut found).flat_map(|(each, found)| found.iter_mut().map(move |it| (each, it)));
+        let mut by_inode = Vec::from_iter(below);
+        by_inode.sort_by_key(|(_, (found, _))| found.as_ref().map(|found| found.status.stamp.inode));
+        in_order(self.waiting_threads, by_inode.into_iter(), |(above, (found, entered))| {
+            *entered = found.take().and_then(|found| self.enter(&above.progress, &found));
+        });
+        for (each, found) in round.into_iter().zip(found) {
             frontier.unlisted.extend(each.listing.is_some().then_some(each));
-            frontier.unlisted.extend(below.into_iter().rev());
+            frontier.unlisted.extend(found.into_iter().rev().filter_map(|(_, entered)| entered));
         }
     }
 
@@ -201,8 +204,10 @@ impl<'a> Scout<'_, 'a> {
         Forerunners { stages: self.stages, is_first_look: true }
     }
 
-    fn enter(&self, site: &Site<'_, 'a>, found: Found<'a>) -> Option<Unlisted<'a>> {
-        let Found { folder: above, name, standing, old, .. } = &found;
+    fn enter(&self, progress: &Progress, found: &Found<'a>) -> Option<Unlisted<'a>> {
+        let Found { folder: above, name, standing, old, .. } = found;
+        // While this is held, the folder above isn't opened anew for each question.
+        let _above = above.descriptor().ok().filter(|_| !self.stages.report.is_stopped())?;
         let (folder, ()) = Folder::open(Some(above), name, standing.folder_flags(), |_| Ok(())).ok()?;
         let descriptor =
             folder.descriptor().ok().filter(|_| folder.status.identity() == found.status.identity())?;
@@ -220,17 +225,14 @@ impl<'a> Scout<'_, 'a> {
         if !standing.follows_symlink || access::is_own_name(above, name, &folder.status) {
             folder.close_when_idle();
         }
-        let progress =
-            self.scope.filter.patterns.as_ref().map(|patterns| patterns.enter(site.progress, name));
-        let (address, old) =
-            (address_of(descriptor.as_fd(), &folder), self.forerunners().old_listing(&found));
+        let progress = self.scope.filter.patterns.as_ref().map(|patterns| patterns.enter(progress, name));
+        let (address, old) = (address_of(descriptor.as_fd(), &folder), self.forerunners().old_listing(found));
         Some(Unlisted { address, ..Unlisted::new(folder, *standing, progress.unwrap_or_default(), old) })
     }
 }
 
-/// Where a folder's first block lies, or else a number that rises with that.
+/// Where a folder's first block lies, or else a number that roughly rises with that.
 fn address_of(descriptor: BorrowedFd, folder: &Folder) -> u64 {
     let first = device::extents::<1>(descriptor, u64::MAX, 0).ok().and_then(|mut extents| extents.next());
-    let on_xfs = || cairn_sys::xfs::folder_extents::<1>(descriptor).ok()?.next().map(|(_, address)| address);
-    first.map(|extent| extent.start).or_else(on_xfs).unwrap_or(folder.status.stamp.inode)
+    first.map_or(folder.status.stamp.inode, |extent| extent.start)
 }
