@@ -24,6 +24,8 @@ pub struct Setup<'a> {
     pub trust: Trust,
     pub pipes: Arc<Pipes>,
     pub limits: Limits,
+    /// For tests: the source counts as a cold spinning disk.
+    pub always_scouts: bool,
     /// Without it, nothing is taken over from a backup that was stopped, or left for the next.
     pub progress: Option<&'a Progress>,
     pub lists: Option<Lists>,
@@ -49,6 +51,7 @@ pub struct Stages<'a> {
     pub cutter: &'a Cutter<'a>,
     pub reader: &'a Reader<'a>,
     pub pipes: &'a Pipes,
+    pub always_scouts: bool,
 }
 
 impl Stages<'_> {
@@ -69,6 +72,7 @@ impl<'a> Setup<'a> {
             trust,
             pipes,
             limits,
+            always_scouts: false,
             progress: None,
             lists: None,
             destination,
@@ -81,7 +85,18 @@ impl<'a> Setup<'a> {
     }
 
     pub fn run<T>(&self, pass: impl for<'s> FnOnce(&'s Stages<'s>) -> T) -> T {
-        let Self { keys, level, ref trust, ref pipes, destination, cache, signatures, days, .. } = *self;
+        let Self {
+            keys,
+            level,
+            ref trust,
+            ref pipes,
+            destination,
+            cache,
+            signatures,
+            days,
+            always_scouts,
+            ..
+        } = *self;
         let report = &Report::new(self.observer);
         let parent = &ParentSnapshot { parent: self.parent, destination, cache, report };
         if let Some(signatures) = signatures {
@@ -99,8 +114,19 @@ impl<'a> Setup<'a> {
         let cutter = &Cutter { keys, chunker, level, signatures, days, parent, report };
         let resumption = self.progress.map(|progress| Resumption::new(progress, parent, inventory));
         let reader = &Reader::new(trust, cutter, self.limits, resumption, self.lists.as_ref());
-        let outcome =
-            pass(&Stages { keys, level, trust, report, parent, inventory, outboxes, cutter, reader, pipes });
+        let outcome = pass(&Stages {
+            keys,
+            level,
+            trust,
+            report,
+            parent,
+            inventory,
+            outboxes,
+            cutter,
+            reader,
+            pipes,
+            always_scouts,
+        });
         if let Some(shortage) = signatures.and_then(|signatures| signatures.finish(!report.is_stopped())) {
             self.observer.short_of_cache(&shortage);
         }

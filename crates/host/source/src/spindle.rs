@@ -30,6 +30,12 @@ impl Spindle {
         })
     }
 
+    /// For tests.
+    pub fn imagined() -> &'static Self {
+        static IMAGINED: Spindle = Spindle(Mutex::new(()));
+        &IMAGINED
+    }
+
     /// Whoever holds this has the head. Two readers that took turns at each request would seek at each.
     pub fn turn(&self) -> MutexGuard<'_, ()> {
         self.0.lock()

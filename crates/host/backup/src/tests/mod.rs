@@ -5,6 +5,7 @@ mod linking;
 mod mapping;
 mod mounting;
 mod moving;
+mod nights;
 mod patching;
 mod pinned;
 mod privacy;
@@ -151,6 +152,7 @@ struct Host {
     /// Where the service that records writes would listen.
     socket: PathBuf,
     level: Level,
+    always_scouts: bool,
     chunk_bytes: u32,
     read_bytes_per_second: Option<u64>,
     base_cache_bytes: u64,
@@ -173,6 +175,7 @@ impl Host {
             uptime: Vec::new(),
             socket: PathBuf::new(),
             level: Level::NEWEST,
+            always_scouts: false,
             chunk_bytes: CHUNK_BYTES,
             read_bytes_per_second: None,
             base_cache_bytes: 1 << 30,
@@ -217,6 +220,7 @@ impl Host {
         };
         let signatures = Signatures::open(&KEYS, options).ok();
         let mut setup = Setup::new(KEYS, self.chunk_bytes, &record);
+        setup.always_scouts = self.always_scouts;
         setup.limits.bytes_per_second = self.read_bytes_per_second;
         (setup.signatures, setup.days) = (signatures.as_ref(), self.days);
         (setup.destination, setup.parent, setup.cache) =

@@ -286,7 +286,7 @@ impl Churn {
 }
 
 /// Set `CAIRN_SEEDS` to run more, or `CAIRN_SEED` for one. A seed fixes the changes; the threads fix their timing.
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     number("CAIRN_SEED").map_or(0..number("CAIRN_SEEDS").unwrap_or(2), |seed| seed..seed + 1)
 }
@@ -350,6 +350,15 @@ fn churn_on(programs: &str, before: &str, after: &str) {
 fn whatever_exists_throughout_is_saved_or_named_in_the_temporary_folder() {
     for seed in seeds() {
         let mut host = Host::new();
+        let tree = Churn::plant(host.source.path(), seed);
+        churn(&mut host, seed, tree);
+    }
+}
+
+#[test]
+fn whatever_exists_throughout_is_saved_or_named_behind_a_scout() {
+    for seed in seeds() {
+        let mut host = Host { always_scouts: true, ..Host::new() };
         let tree = Churn::plant(host.source.path(), seed);
         churn(&mut host, seed, tree);
     }

@@ -12,7 +12,7 @@ fn log_of(host: &Host) -> PathBuf {
 }
 
 /// Makes a backup that fails once the store has taken `room` chunks, or else just before its commit.
-fn stop_after(host: &mut Host, room: u64) {
+pub fn stop_after(host: &mut Host, room: u64) {
     let progress = Arc::new(Progress::new(host.cache.path(), SourceId(1), &KEYS));
     (host.store.progress, host.store.room) = (Some(progress.clone()), Some(room));
     let (parent, uptime) = (host.parent, host.uptime.clone());

@@ -174,6 +174,7 @@ impl<'a> Worker<'_, 'a> {
             let may_scout = self.moves.look == Look::First && !self.stages.only_counts();
             let open = folder.descriptor().ok().filter(|_| may_scout);
             let spindle = open.and_then(|open| Spindle::under(open.as_fd(), folder.status.device));
+            let spindle = spindle.or((may_scout && self.stages.always_scouts).then(Spindle::imagined));
             let territory =
                 |spindle| Territory::new(spindle, folder.clone(), standing, progress.clone(), old);
             self.territory = spindle.map(territory).map(Arc::new);

@@ -112,7 +112,9 @@ impl<'a> Scout<'_, 'a> {
         let Ok(file) = inspect::open_file(site.directory, name, false) else { return };
         let Ok(file) = Medium::new(file.into(), status) else { return };
         let first = device::extents::<1>(file.as_fd(), status.size, 0).map(|mut extents| extents.next());
-        if matches!(first, Ok(None)) || file.missing(&(0..status.size)).is_empty() {
+        if matches!(first, Ok(None))
+            || file.missing(&(0..status.size)).is_empty() && !self.stages.always_scouts
+        {
             return;
         }
         let address = first.ok().flatten().map_or(status.stamp.inode, |extent| extent.start);

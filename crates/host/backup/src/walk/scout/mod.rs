@@ -85,7 +85,9 @@ impl<'a> Territory<'a> {
 
     /// Returns when the walk may go on, and whether it stood still. `has_waited` says that its last step read a disk.
     pub fn give_way(&self, scout: Scout<'_, 'a>, has_waited: bool) -> bool {
-        let is_cold = || self.waits.load(Relaxed) >= WAITS_BEFORE_SCOUTING;
+        let always = scout.stages.always_scouts;
+        let (has_waited, is_cold) =
+            (has_waited || always, || always || self.waits.load(Relaxed) >= WAITS_BEFORE_SCOUTING);
         has_waited.then(|| self.waits.fetch_add(1, Relaxed));
         if !(has_waited && is_cold() || self.is_scouting.load(Relaxed)) {
             return false;
