@@ -117,15 +117,27 @@ impl<'a> Worker<'_, 'a> {
     }
 
     pub fn open_big_file(&mut self, slot: Slot<'a>, found: Found<'a>) {
+        let is_long = found.status.size > self.stages.cutter.chunker.section_bytes();
+        let turn = is_long.then_some(found.status.device);
+        let admitted = match turn {
+            Some(device) => self.line.enter(device, (slot, found)),
+            None => Some((slot, found)),
+        };
+        let Some((slot, found)) = admitted else { return };
         // Another of its names may have been read since the job was made.
-        if let Some(entry) = self.read_before(&found) {
-            return self.with_tools(|tools| slot.fill(Some(entry), tools));
-        }
-        let Some(file) = self.open_file(&found) else {
-            return self.with_tools(|tools| slot.fill(None, tools));
+        let entry = self.read_before(&found);
+        let Some(file) = entry.is_none().then(|| self.open_file(&found)).flatten() else {
+            self.pass_on(turn);
+            return self.with_tools(|tools| slot.fill(entry, tools));
         };
         let state = Mutex::new(Sections { read: Vec::new(), unread_bytes: file.size(), slot: Some(slot) });
-        self.read_section(Arc::new(BigFile { file, found, state }), 0);
+        self.read_section(Arc::new(BigFile { file, found, turn, state }), 0);
+    }
+
+    fn pass_on(&self, turn: Option<u64>) {
+        if let Some((slot, found)) = turn.and_then(|device| self.line.leave(device)) {
+            self.hand.push(Job::BigFile(slot, Box::new(found)));
+        }
     }
 
     pub fn read_section(&mut self, big: Arc<BigFile<'a>>, offset: u64) {
@@ -135,8 +147,16 @@ impl<'a> Worker<'_, 'a> {
         let range = if is_futile { offset..file.size() } else { file.range_from(offset) };
         let len = range.end - range.start;
         self.hand.expect(len.min(self.stages.cutter.chunker.section_bytes()) / BYTES_PER_NANOSECOND);
+        if big.found.folder.ground().has_foreign_clock() {
+            // A server answers several threads sooner than one.
+            self.hand.note_wait();
+        }
+        // The next file may be another name of this one, and so needn't be read once this is done.
+        let has_other_names = big.found.status.has_other_names;
         if range.end < file.size() {
             self.hand.push(Job::Section(big.clone(), range.end));
+        } else if !has_other_names {
+            self.pass_on(big.turn);
         }
         let part = (!is_futile).then(|| self.read_part(file, range));
         let mut state = big.state.lock();
@@ -150,6 +170,7 @@ impl<'a> Worker<'_, 'a> {
         let mut parts: io::Result<Vec<Part>> = read.into_iter().collect();
         parts.iter_mut().for_each(|parts| parts.sort_by_key(|part| part.range.start));
         let entry = self.finish(&big.found, file, parts);
+        self.pass_on(big.turn.filter(|_| has_other_names));
         self.with_tools(|tools| slot.fill(entry, tools));
     }
 }

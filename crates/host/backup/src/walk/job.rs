@@ -42,6 +42,8 @@ pub struct Found<'a> {
 pub struct BigFile<'a> {
     pub file: OpenFile<'a>,
     pub found: Found<'a>,
+    /// The device in whose line it has its turn.
+    pub turn: Option<u64>,
     pub state: Mutex<Sections<'a>>,
 }
 

@@ -13,6 +13,7 @@ mod directory;
 mod files;
 mod forerunner;
 mod job;
+mod line;
 mod listing;
 mod looks;
 mod moment;
@@ -45,6 +46,7 @@ use cairn_format::chunk::ChunkRef;
 use self::{
     assembly::Target,
     job::Job,
+    line::Line,
     looks::{Look, Next, Schedule},
     moves::Moves,
     old::OldTrees,
@@ -129,6 +131,7 @@ impl Walk<'_> {
             ((*cores).clamp(2, MOST_THREADS), if *cores == 1 { 4 } else { DISK_QUEUE });
         let limits = Limits { busy: busy_threads as u32, waiting: waiting_threads.min(MOST_THREADS) as u32 };
         let scout = Scout { stages, scope, old_trees, read_ahead, readings, busy_threads, waiting_threads };
+        let line = &Line::new();
         Pool::run(Job::Root, limits, |hand| {
             let mut worker = Worker {
                 stages,
@@ -138,6 +141,7 @@ impl Walk<'_> {
                 old_trees,
                 readings,
                 scout,
+                line,
                 territory: None,
                 sectors_read: cairn_sys::sectors_read_by_thread(),
                 hand: &hand,

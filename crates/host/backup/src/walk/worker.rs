@@ -8,7 +8,8 @@ use rustix::io::Errno;
 use super::{
     assembly::Tools,
     forerunner::Forerunners,
-    job::Job,
+    job::{Found, Job, Slot},
+    line::Line,
     listing::Listing,
     looks::Look,
     moves::Moves,
@@ -29,6 +30,7 @@ pub struct Worker<'w, 'a> {
     pub read_ahead: &'w ReadAhead,
     pub old_trees: &'w OldTrees<'a>,
     pub readings: &'w Readings,
+    pub line: &'w Line<(Slot<'a>, Found<'a>)>,
     pub scout: Scout<'w, 'a>,
     /// That of the folder in hand, if it lies on a spinning disk.
     pub territory: Option<Arc<Territory<'a>>>,
