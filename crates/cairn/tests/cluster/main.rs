@@ -19,6 +19,7 @@ mod operations;
 mod reading;
 mod readme;
 mod recovery;
+mod resuming;
 mod series;
 mod sources;
 mod storage;

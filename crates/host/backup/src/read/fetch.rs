@@ -6,12 +6,10 @@
 use std::{
     collections::VecDeque,
     io::{self, Read},
+    iter,
     ops::Range,
     ptr,
-    sync::{
-        Arc,
-        mpsc::{Receiver, SyncSender, sync_channel},
-    },
+    sync::{Arc, mpsc::sync_channel},
     thread,
 };
 
@@ -65,14 +63,16 @@ impl Fetcher {
         // On an SSD, a section that took many blocks would leave the other threads none.
         let (sender, loads) = sync_channel(if order.spindle.is_some() { MOST_BLOCKS } else { 0 });
         thread::scope(|scope| {
-            thread::Builder::new().spawn_scoped(scope, move || {
+            let started = thread::Builder::new().spawn_scoped(scope, move || {
                 let lane = order.spindle.map(|spindle| self.lane_of(spindle));
                 let _lane = lane.as_ref().map(|lane| lane.lock());
-                if let Err(cause) = self.send_loads(order, &sender) {
-                    sender.send(Err(cause)).ok();
-                }
-            })?;
-            consume(&mut Fetched { loads, load: None })
+                self.loads(order).try_for_each(|load| sender.send(load)).ok();
+            });
+            match started {
+                Ok(_) => consume(&mut Fetched { loads: loads.into_iter(), load: None }),
+                // Under a tight limit on tasks, reading and cutting take turns.
+                Err(_) => consume(&mut Fetched { loads: self.loads(order), load: None }),
+            }
         })
     }
 
@@ -80,19 +80,18 @@ impl Fetcher {
         self.lanes.lock().entry(ptr::from_ref(spindle).addr()).or_default().clone()
     }
 
-    fn send_loads<'b>(&'b self, order: &Order, sender: &SyncSender<io::Result<Load<'b>>>) -> io::Result<()> {
+    fn loads<'b>(&'b self, order: &Order) -> impl Iterator<Item = io::Result<Load<'b>>> {
         let direct = (order.prepare)();
         let mut wanted = VecDeque::from_iter(order.stretches.iter().cloned());
-        while !wanted.is_empty() {
-            let mut load = Load { block: self.blocks.take()?, pieces: VecDeque::new() };
-            let turn = order.spindle.map(Spindle::turn);
-            load.fill(order.file, &direct, &mut wanted)?;
-            drop(turn);
-            if sender.send(Ok(load)).is_err() {
-                break;
-            }
-        }
-        Ok(())
+        iter::from_fn(move || {
+            wanted.front()?;
+            let load = self.blocks.take().and_then(|block| {
+                let (mut load, _turn) =
+                    (Load { block, pieces: VecDeque::new() }, order.spindle.map(Spindle::turn));
+                load.fill(order.file, &direct, &mut wanted).map(|()| load)
+            });
+            Some(load.inspect_err(|_| wanted.clear()))
+        })
     }
 }
 
@@ -144,12 +143,12 @@ fn read(file: &Medium, direct: &[Range<u64>], room: &mut [u8], start: u64) -> io
     Ok(filled)
 }
 
-struct Fetched<'b> {
-    loads: Receiver<io::Result<Load<'b>>>,
+struct Fetched<'b, L> {
+    loads: L,
     load: Option<Load<'b>>,
 }
 
-impl Read for Fetched<'_> {
+impl<'b, L: Iterator<Item = io::Result<Load<'b>>>> Read for Fetched<'b, L> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         loop {
             if let Some(Load { block, pieces }) = &mut self.load {
@@ -165,7 +164,7 @@ impl Read for Fetched<'_> {
             }
             // The next load may be waiting for this very block.
             self.load = None;
-            let Ok(load) = self.loads.recv() else { return Ok(0) };
+            let Some(load) = self.loads.next() else { return Ok(0) };
             self.load = Some(load?);
         }
     }

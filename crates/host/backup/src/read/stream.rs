@@ -45,10 +45,13 @@ fn steadily<T>(
     stream: impl Read + Send,
     consume: impl FnOnce(&mut dyn Read) -> io::Result<T>,
 ) -> io::Result<T> {
-    let reserve = Reserve::default();
+    let (reserve, stream) = (Reserve::default(), Mutex::new(stream));
     thread::scope(|scope| {
-        thread::Builder::new().spawn_scoped(scope, || reserve.fill_from(stream))?;
-        consume(&mut Tap(&reserve))
+        match thread::Builder::new().spawn_scoped(scope, || reserve.fill_from(&mut *stream.lock())) {
+            Ok(_) => consume(&mut Tap(&reserve)),
+            // Under a tight limit on tasks, the writer must wait whenever the upload does.
+            Err(_) => consume(&mut *stream.lock()),
+        }
     })
 }
 

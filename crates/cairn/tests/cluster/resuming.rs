@@ -1,0 +1,58 @@
+//! A backup that was stopped or killed carries on where it was, and only from what the cluster still has.
+
+use std::{fs, path::Path};
+
+use anyhow::Result;
+use cairn_lab::harness::{Client, ClusterSpec, LocalCluster, Signal, wait_for};
+
+use crate::client_crashes::source;
+
+const MEBIBYTES: u64 = 24;
+/// In the progress log, the receipts of a few files take this much.
+const SOME_PROGRESS_BYTES: u64 = 2000;
+
+/// Ends a slow backup with `signal`, once it has noted some progress.
+fn stop(cluster: &LocalCluster, host: &Client, path: &Path, signal: Signal) -> Result<()> {
+    // However late the signal comes, no snapshot is saved.
+    cluster.hooks().arm("backup.record_stored")?;
+    let backup = host.start_backup(path, &["--limit-read=3MB", "--checkpoint-interval=200ms"])?;
+    wait_for("some progress", || {
+        let files = fs::read_dir(host.cache.join("cairn-backup-cache")).into_iter().flatten().flatten();
+        let logs = files.filter(|file| file.path().extension().is_some_and(|end| end == "progress"));
+        Ok(logs.filter_map(|log| log.metadata().ok()).find(|log| log.len() > SOME_PROGRESS_BYTES))
+    })?;
+    backup.signal(signal);
+    backup.wait().ok();
+    cluster.hooks().disarm("backup.record_stored")?;
+    cluster.admin().wait_settled().map(drop)
+}
+
+/// Backs up, restores, and returns how much was read.
+fn mebibytes_read(host: &Client, path: &Path) -> Result<u64> {
+    let report = host.backup(path)?;
+    host.expect_restores(report["snapshot"].as_str().unwrap(), path)?;
+    Ok(report["bytes_read"].as_u64().unwrap() >> 20)
+}
+
+#[test]
+fn what_a_stopped_backup_stored_or_verified_is_not_read_again() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1).lease("2s"))?;
+    let path = source(&cluster, 0, MEBIBYTES)?;
+    // The second host finds all its chunks stored by the first.
+    for (name, signal) in [("killed", Signal::KILL), ("stopped", Signal::TERM)] {
+        let host = cluster.host(name)?;
+        stop(&cluster, &host, &path, signal)?;
+        assert!(mebibytes_read(&host, &path)? < MEBIBYTES, "{name}");
+    }
+    Ok(())
+}
+
+#[test]
+fn what_collection_took_from_a_stopped_backup_is_read_again() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1).lease("2s"))?;
+    let (host, path) = (cluster.host("host")?, source(&cluster, 0, MEBIBYTES)?);
+    stop(&cluster, &host, &path, Signal::TERM)?;
+    cluster.admin().run(&["gc", "--grace", "0s"])?.ok()?;
+    assert_eq!(mebibytes_read(&host, &path)?, MEBIBYTES);
+    Ok(())
+}
