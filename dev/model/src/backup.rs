@@ -24,6 +24,9 @@ pub struct Backup {
     /// The packs that its cache, an index server or an answer in flight may offer it.
     heard: Slots,
     reused: Slots,
+    /// Every pack that it has reused or written.
+    relied_on: Slots,
+    trusts_parent: bool,
     /// Its pack, while that is stored but not committed.
     unsent: Slots,
     has_uploaded: bool,
@@ -56,6 +59,8 @@ pub enum Step {
     },
     MoveToEpoch,
     Checkpoint,
+    /// It finds that the last loss took none of its own packs.
+    CheckLoss,
     Finish,
     /// The host's memory is saved, as in a snapshot of a virtual machine.
     TakeImage,
@@ -104,6 +109,9 @@ pub fn steps(state: &State, fence: &Fence, index: usize, add: &mut impl FnMut(St
         }
         if backup.missing == 0 {
             add(Step::Finish);
+            if life == Life::Open && backup.checked_loss < state.summary().last_loss {
+                add(Step::CheckLoss);
+            }
         }
     }
 }
@@ -115,12 +123,14 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
         Step::Open { source, root } => {
             let opened = state.book.change().open(actor, Role::Backup { source: SourceId(source.into()) })?;
             let parent = opened.parent.filter(|parent| {
-                parent.wholeness == Wholeness::Whole || !fence.keeps(Rule::DistrustDamagedParent)
+                parent.wholeness != Wholeness::Damaged || !fence.keeps(Rule::DistrustDamagedParent)
             });
             backup = Backup {
                 source,
                 root,
                 missing: closure(root),
+                trusts_parent: fence.has_losses()
+                    && parent.as_ref().is_some_and(|parent| parent.wholeness != Wholeness::Damaged),
                 inherited: parent.map_or(0, |parent| closure(parent.snapshot.record.root.0[0])),
                 epoch: opened.epoch.0 as u8,
                 checked_loss: opened.last_loss.0 as u8,
@@ -137,6 +147,7 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
         }
         Step::Reuse { pack } => {
             backup.reused |= 1 << pack;
+            backup.relied_on |= Slots::from(fence.has_losses()) << pack;
             backup.missing = if fence.keeps(Rule::LookBelowTrees) { backup.missing & !next } else { 0 };
         }
         Step::Upload { chunks } => {
@@ -150,6 +161,7 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
                 _ => {}
             }
             (backup.unsent, backup.has_uploaded) = (1 << slot, true);
+            backup.relied_on |= Slots::from(fence.has_losses()) << slot;
             state.promised |= backup.unsent;
             backup.missing &= !chunks;
         }
@@ -169,9 +181,28 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
             backup.history = commit(state, fence, index, checkpoint)?;
             (backup.unsent, backup.reused) = (0, 0);
         }
+        Step::CheckLoss => {
+            if backup.relied_on & state.summary().listing.lost != 0
+                && fence.keeps(Rule::CheckReusedAgainstLoss)
+            {
+                return None;
+            }
+            backup.checked_loss = state.summary().last_loss;
+        }
         Step::Finish => {
-            let finish =
-                state.book.finish(actor, backup.source, backup.root, backup.unsent, backup.checked_loss);
+            let named =
+                if fence.keeps(Rule::NameReusedWriters) { Slots::MAX } else { 1 << first_slot(actor) };
+            let trusts_parent = backup.trusts_parent && fence.keeps(Rule::AwaitVerdictOnParent);
+            let reliance =
+                fence.has_losses().then(|| state.book.reliance(trusts_parent, backup.relied_on & named));
+            let finish = state.book.finish(
+                actor,
+                backup.source,
+                backup.root,
+                backup.unsent,
+                backup.checked_loss,
+                reliance,
+            );
             commit(state, fence, index, finish)?;
             backup = Backup::default();
         }
@@ -217,7 +248,7 @@ pub fn observe(state: &mut State, index: usize) {
     let backup = &mut state.backups[index];
     backup.heard |= offered;
     if life != Life::Open {
-        (backup.reused, backup.epoch) = (0, 0);
+        (backup.reused, backup.relied_on, backup.trusts_parent, backup.epoch) = (0, 0, false, 0);
         state.images[index] = None;
     }
     if life != Life::Open || backup.missing == 0 {

@@ -9,8 +9,8 @@ use cairn_core::{
 };
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{
-    Batch, Command, History, Hosts, Ledger, Link, NodeSpec, Opened, Outcome, PackSet, Proposal, Role,
-    Settings, View, Wholeness,
+    Batch, Command, History, Hosts, Ledger, Link, NodeSpec, Opened, Outcome, PackSet, Proposal, Reliance,
+    Role, Settings, View, Wholeness,
 };
 
 use crate::chunks::{Chunks, Slots, members};
@@ -64,6 +64,8 @@ pub struct SnapshotSummary {
     pub whole: bool,
     pub source: u8,
     is_newest: bool,
+    /// The packs whose loss would leave it whole.
+    independent_of: Slots,
 }
 
 /// The packs and segments of the ledger, or of a view of it.
@@ -189,7 +191,15 @@ impl Book {
         }
     }
 
-    pub fn finish(&self, actor: usize, source: u8, root: Chunks, unsent: Slots, loss: u8) -> Command {
+    pub fn finish(
+        &self,
+        actor: usize,
+        source: u8,
+        root: Chunks,
+        unsent: Slots,
+        loss: u8,
+        reliance: Option<Reliance>,
+    ) -> Command {
         let snapshot = SnapshotRecord {
             writer: self.writer(actor),
             host: Hosts::ADMIN.into(),
@@ -200,7 +210,11 @@ impl Book {
         };
         let (batch, record) =
             (self.batch(unsent, unsent), self.object(ObjectKind::SnapshotRecord, first_slot(actor)));
-        Command::Finish { batch, snapshot, record, checked_loss: Epoch(loss.into()), bytes: 0 }
+        Command::Finish { batch, snapshot, record, checked_loss: Epoch(loss.into()), bytes: 0, reliance }
+    }
+
+    pub fn reliance(&self, trusts_parent: bool, packs: Slots) -> Reliance {
+        Reliance { trusts_parent, writers: members(packs).map(|slot| self.writer(OWNERS[slot])).collect() }
     }
 
     pub fn snapshot(&self, actor: usize) -> SnapshotId {
@@ -236,6 +250,11 @@ impl Book {
                 listed: self.is_listed(snapshot.id),
                 whole: snapshots.wholeness(snapshot) == Wholeness::Whole,
                 source: snapshot.record.source.0 as u8,
+                independent_of: slots(
+                    opened()
+                        .map(|slot| self.id(ObjectKind::Pack, slot))
+                        .filter(|&pack| !ledger.may_rely_on(snapshot.id, pack)),
+                ),
                 is_newest: snapshots.newest(HostId(0), snapshot.record.source) == Some(snapshot),
             });
         }

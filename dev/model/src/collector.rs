@@ -91,6 +91,7 @@ pub fn steps(state: &State, fence: &Fence, index: usize, add: &mut impl FnMut(St
 
 pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Option<()> {
     let (actor, mut round) = (COLLECTOR + index, state.collectors[index]);
+    let hosts_packs: Slots = if fence.has_losses() { (1 << first_slot(COLLECTOR)) - 1 } else { 0 };
     if step == Step::TakeBookmark {
         let Collector { victims, marked, visited, relied_on, .. } = state.collectors[0];
         let relied_on = if fence.keeps(Rule::InheritSurvivors) { relied_on } else { 0 };
@@ -166,7 +167,9 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
         }
         Step::Retire => {
             let before = state.readable();
-            state.book.change().submit(Command::Retire { collector, epoch })?;
+            let named = if fence.keeps(Rule::NameSurvivors) { round.relied_on & hosts_packs } else { 0 };
+            let survivors = Some(state.book.ids(ObjectKind::Pack, named));
+            state.book.change().submit(Command::Retire { collector, epoch, survivors })?;
             state.retired_needed_chunk |= state.needed() & before & !state.readable() != 0;
             round = Collector {
                 phase: Phase::Retired,
@@ -176,9 +179,9 @@ pub fn take(state: &mut State, fence: &Fence, index: usize, step: Step) -> Optio
             };
         }
     }
-    // Without a bookmark to go into, these can't matter again, and would only tell equal states apart.
+    // Without a bookmark to go into, most of these can't matter again, and would only tell equal states apart.
     if matches!(round.phase, Phase::Marked | Phase::Rescued) && (index == 1 || !fence.size.resumes) {
-        (round.visited, round.relied_on) = (0, 0);
+        (round.visited, round.relied_on) = (0, round.relied_on & hosts_packs);
     }
     state.repeats += u8::from(matches!(step, Step::RepeatCondemn | Step::RepeatMark));
     state.collectors[index] = round;

@@ -87,6 +87,14 @@ pub enum Rule {
     IgnoreLostCopies,
     /// 18: skip a subtree only through a parent that is known to be whole
     DistrustDamagedParent,
+    /// 33: a backup that trusted its parent says so, so that the ledger waits for the verdict on that
+    AwaitVerdictOnParent,
+    /// 33: a backup names the writers of the packs that it reused
+    NameReusedWriters,
+    /// 33: a collector names the hosts' packs whose copies it relied on
+    NameSurvivors,
+    /// 18: a backup that a loss has overtaken checks its own packs against it
+    CheckReusedAgainstLoss,
     /// 26: a node compares a repeated shard with the one that it holds
     CompareRepeatedShards,
     /// 26: a backup's commits say what they follow from
@@ -100,6 +108,11 @@ struct Fence {
 }
 
 impl Fence {
+    /// Where nothing is lost, who relies on what would only tell equal states apart.
+    fn has_losses(&self) -> bool {
+        self.size.losses > 0
+    }
+
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }
@@ -110,7 +123,7 @@ impl Model for Fence {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::first()]
+        vec![State::first(self)]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {

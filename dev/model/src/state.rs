@@ -82,7 +82,7 @@ pub enum Action {
 
 impl State {
     /// One snapshot, of the subtree. Its tree shares a pack with a chunk that nothing refers to.
-    pub fn first() -> Self {
+    pub fn first(fence: &Fence) -> Self {
         let mut state = Self {
             book: SharedBook(Arc::new(Book::founded())),
             holds: [0; _],
@@ -101,7 +101,8 @@ impl State {
         let packs = state.write(0, DATA) | state.write(1, SUBTREE | TOP);
         let book = state.book.change();
         book.open(FOUNDER, Role::Backup { source: SourceId(0) }).expect("the first writer opens");
-        book.submit(book.finish(FOUNDER, 0, SUBTREE, packs, 0)).expect("the first backup commits");
+        let reliance = fence.has_losses().then(|| book.reliance(false, packs));
+        book.submit(book.finish(FOUNDER, 0, SUBTREE, packs, 0, reliance)).expect("the first backup commits");
         state.ever_indexed = packs;
         state
     }

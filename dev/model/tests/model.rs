@@ -19,6 +19,7 @@ const RIVAL_COLLECTORS: Size = Size { collections: 2, repeats: 1, ..NOTHING };
 const MAINTENANCE_AND_LOSS: Size = Size { collections: 1, consolidations: 2, losses: 1, ..NOTHING };
 const RESUMPTION_AND_LOSS: Size = Size { collections: 2, resumes: true, losses: 1, ..NOTHING };
 const BACKUP_AND_LOSS: Size = Size { backups: 1, losses: 1, ..NOTHING };
+const COLLECTION_AND_LOSS: Size = Size { losses: 1, no_evictions: true, ..BACKUP_AND_COLLECTION };
 const HOST_GOES_BACK: Size = Size { rewinds: 1, no_evictions: true, ..BACKUP_AND_COLLECTION };
 
 #[test]
@@ -29,6 +30,7 @@ fn no_history_breaks_a_promise() {
         MAINTENANCE_AND_LOSS,
         RESUMPTION_AND_LOSS,
         BACKUP_AND_LOSS,
+        COLLECTION_AND_LOSS,
         HOST_GOES_BACK,
     ] {
         let verdict = check(size, None, THREADS);
@@ -48,7 +50,11 @@ fn every_rule_is_needed() {
             | Rule::KeepCondemnedEntries
             | Rule::SwapExactInputs => MAINTENANCE_AND_LOSS,
             Rule::InheritSurvivors | Rule::InheritUnrescuedMarks => RESUMPTION_AND_LOSS,
-            Rule::DistrustDamagedParent => BACKUP_AND_LOSS,
+            Rule::DistrustDamagedParent
+            | Rule::AwaitVerdictOnParent
+            | Rule::NameReusedWriters
+            | Rule::CheckReusedAgainstLoss => BACKUP_AND_LOSS,
+            Rule::NameSurvivors => COLLECTION_AND_LOSS,
             Rule::CompareRepeatedShards | Rule::LinkCommits => HOST_GOES_BACK,
             _ => BACKUP_AND_COLLECTION,
         };

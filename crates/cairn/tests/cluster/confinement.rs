@@ -68,7 +68,7 @@ async fn a_host_can_neither_forget_nor_collect_nor_act_as_the_admin_or_a_node() 
         Command::SetPolicy(Policy { keep_last: 1, ..Policy::default() }),
         Command::Open { nonce: 1, role: Role::Maintenance },
         Command::Condemn { collector: id, victims: PackSet::new() },
-        Command::Retire { collector: id, epoch: Epoch(0) },
+        Command::Retire { collector: id, epoch: Epoch(0), survivors: None },
         Command::Swap { writer: id, inputs: Vec::new(), outputs: Vec::new() },
         Command::Settle { salvager: id, writer: id, batch: Batch::default() },
         Command::MarkLost(vec![own.object.id]),

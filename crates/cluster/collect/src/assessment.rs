@@ -1,4 +1,4 @@
-//! Which snapshots a loss has hit (rule 18). Until that is published, every host checks all its references.
+//! Which snapshots a loss has hit (rule 18). Until that is published, the backups that may rely on what was lost can't commit.
 
 mod blame;
 

@@ -1,11 +1,14 @@
 //! Tells backups which groups can't be taken on trust just now (rule 21).
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_core::{Principal, Result};
-use cairn_ledger::messages::{Doubts, GetDoubts};
+use cairn_core::{GroupId, Principal, Result};
+use cairn_ledger::messages::{Doubts, GetDoubts, IsInDoubt};
+use tokio::time::{Instant, sleep};
 
-use crate::{LedgerService, requests::REPORT_LIFE};
+use crate::{LedgerService, requests::REPORT_LIFE, supervision::SUSPICIOUS_SILENCE};
+
+const REPORT_POLL: Duration = Duration::from_millis(50);
 
 impl LedgerService {
     pub(crate) async fn get_doubts(
@@ -13,13 +16,8 @@ impl LedgerService {
         _: Principal,
         GetDoubts(packs): GetDoubts,
     ) -> Result<Doubts> {
-        self.raft.confirm().await?;
+        let groups = self.doubtful_groups().await?;
         let ledger = self.replica.read();
-        let groups = {
-            let liveness = self.liveness.lock();
-            let map = ledger.map();
-            map.doubtful_groups(|node| map.condition_of_node(node, liveness.report(node, REPORT_LIFE)))
-        };
         if groups.is_empty() {
             return Ok(Doubts::default());
         }
@@ -29,5 +27,30 @@ impl LedgerService {
             touch_stored_data: ledger.groups_in_use().any(|group| groups.contains(&group)),
             groups,
         })
+    }
+
+    pub(crate) async fn is_in_doubt(self: Arc<Self>, _: Principal, IsInDoubt(id): IsInDoubt) -> Result<bool> {
+        let groups = self.doubtful_groups().await?;
+        Ok(!groups.is_empty() && self.replica.read().may_need_groups(id, &groups))
+    }
+
+    /// A new leader has no reports yet. Waiting a moment for them spares each host the lookup of its whole parent.
+    async fn doubtful_groups(&self) -> Result<BTreeSet<GroupId>> {
+        let deadline = Instant::now() + SUSPICIOUS_SILENCE;
+        loop {
+            self.raft.confirm().await?;
+            {
+                let ledger = self.replica.read();
+                let (map, liveness) = (ledger.map(), self.liveness.lock());
+                let groups = map
+                    .doubtful_groups(|node| map.condition_of_node(node, liveness.report(node, REPORT_LIFE)));
+                let has_heard_all =
+                    map.members().all(|node| !node.up || liveness.last_report(node.id).is_some());
+                if groups.is_empty() || has_heard_all || Instant::now() >= deadline {
+                    return Ok(groups);
+                }
+            }
+            sleep(REPORT_POLL).await;
+        }
     }
 }

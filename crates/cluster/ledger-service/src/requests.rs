@@ -57,6 +57,7 @@ impl LedgerService {
         self.on_leader(router, Self::report);
         self.on_leader(router, Self::get_status);
         self.on_leader(router, Self::get_doubts);
+        self.on_leader(router, Self::is_in_doubt);
         self.on_leader(router, Self::query::<GetMap>);
         self.on_leader(router, Self::query::<GetPosition>);
         self.on_leader(router, Self::query::<ListHosts>);

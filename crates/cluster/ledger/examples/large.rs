@@ -53,6 +53,7 @@ fn main() {
             commit(
                 &mut ledger,
                 Command::Finish {
+                    reliance: None,
                     batch: Batch::default(),
                     snapshot,
                     record,

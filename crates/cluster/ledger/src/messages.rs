@@ -6,7 +6,8 @@ use std::{
 };
 
 use cairn_core::{
-    Build, Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Principal, Result, WriterId, ensure, error,
+    Build, Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Principal, Result, SnapshotId, WriterId,
+    ensure, error,
 };
 use cairn_env::{Access, Endpoint, Env, Rpc, rpc, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -305,6 +306,11 @@ pub struct Doubts {
     pub touch_stored_data: bool,
     pub packs: Vec<(ObjectId, GroupId)>,
 }
+
+/// From level 3: whether this snapshot may need something in a group that is in doubt.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct IsInDoubt(pub SnapshotId);
+leader_rpc!(IsInDoubt, "ledger.is_in_doubt", Members, bool);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetStatus;

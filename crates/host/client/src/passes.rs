@@ -151,6 +151,7 @@ async fn make_passes(
 ) -> Result<Summary> {
     let mut interrupt = pin!(interrupt);
     options.can_be_read_again = source.can_be_read_again();
+    options.trusts_unassessed_parent = options.can_be_read_again && !options.dry_run;
     let (mut totals, mut passes) = (Totals::default(), 0);
     loop {
         let attempt = Arc::new(unless(&mut interrupt, Attempt::open(cluster, keys, options.clone())).await?);
@@ -190,7 +191,7 @@ async fn make_passes(
             return Err(stopped());
         }
         totals.retries += 1;
-        options.honour_claims = false;
+        (options.honour_claims, options.trusts_unassessed_parent) = (false, false);
     }
 }
 

@@ -137,7 +137,8 @@ impl Round<'_> {
 
     /// Rule 15.
     pub async fn retire(&mut self, fence: Fence<'_>) -> Result<Stage> {
-        let (retired, batch) = (fence.retire().await?, std::mem::take(&mut self.notes.batch).victims);
+        let retired = fence.retire(self.notes.batch.relied_on.clone()).await?;
+        let batch = std::mem::take(&mut self.notes.batch).victims;
         let retired = Retired::of(batch.iter().filter(|victim| retired.contains(&victim.pack.id)));
         self.progress.send_modify(|progress| {
             progress.add_retired(retired);

@@ -1,6 +1,6 @@
 //! The collector's dealings with the ledger: condemn, drain, mark, retire (rules 12-15).
 
-use cairn_core::{Epoch, Result, WriterId, ensure};
+use cairn_core::{Epoch, Level, Result, WriterId, ensure};
 use cairn_ledger::{Command, Lease, Outcome, PackSet, Replica, View, unexpected};
 use futures::future::try_join_all;
 
@@ -58,10 +58,19 @@ impl<'a> Fence<'a> {
     }
 
     /// The victims that are gone.
-    pub async fn retire(mut self) -> Result<PackSet> {
+    pub async fn retire(mut self, mut relied_on: PackSet) -> Result<PackSet> {
         let ledger = self.lease.ledger();
-        let outcome =
-            ledger.submit(Command::Retire { collector: self.lease.writer(), epoch: self.epoch }).await;
+        let survivors = {
+            let ours = self.replica.read();
+            // Every snapshot is taken to rely on what nodes wrote (rule 33), and those packs are many.
+            relied_on.retain(|pack| {
+                ours.packs().of_writer(pack.writer()).is_none_or(|packs| packs.host.is_some())
+            });
+            (ours.level() >= Level::THIRD).then_some(relied_on)
+        };
+        let outcome = ledger
+            .submit(Command::Retire { collector: self.lease.writer(), epoch: self.epoch, survivors })
+            .await;
         // A repeat of a `Retire` whose answer was lost is refused, so look at what became of the packs.
         self.replica.reach(ledger.position()).await;
         self.victims.retain(|&pack| !self.replica.read().packs().is_live(pack));

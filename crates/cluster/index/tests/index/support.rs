@@ -109,7 +109,7 @@ impl Writer {
             panic!("condemning begins an epoch")
         };
         self.submit(Command::Mark { collector, epoch }).await;
-        self.submit(Command::Retire { collector, epoch }).await;
+        self.submit(Command::Retire { collector, epoch, survivors: None }).await;
     }
 }
 

@@ -95,6 +95,7 @@ impl Ledger {
         time: Timestamp,
         collector: WriterId,
         epoch: Epoch,
+        survivors: Option<PackSet>,
     ) -> Result<PackSet> {
         let marked = self.round_of(by, collector, epoch)?.marked.clone();
         let marked =
@@ -112,6 +113,7 @@ impl Ledger {
         if self.level() >= Level::THIRD {
             self.packs.withdraw(&marked.spared);
         }
+        self.snapshots.bounds.note_retired(&self.packs, &retired, survivors);
         self.collection = None;
         self.last_collected = Some(time);
         (self.last_retirement, self.last_removal) = (self.position, self.position);
@@ -129,7 +131,9 @@ impl Ledger {
     }
 
     pub(super) fn mark_lost(&mut self, packs: &[ObjectId]) {
-        if packs.iter().filter(|&&pack| self.packs.mark_lost(pack)).count() > 0 {
+        let lost: Vec<ObjectId> = packs.iter().copied().filter(|&pack| self.packs.mark_lost(pack)).collect();
+        if !lost.is_empty() {
+            self.snapshots.bounds.note_lost(&self.packs, &lost);
             self.epoch.0 += 1;
             self.snapshots.note_loss(self.epoch);
         }

@@ -12,8 +12,8 @@ use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Adoption, Decision, Group, Intent, Link, NodeSpec, PackSet, Packs, Policy, Settings, SlotMove, Snapshot,
-    Wholeness,
+    Adoption, Decision, Group, Intent, Link, NodeSpec, PackSet, Packs, Policy, Reliance, Settings, SlotMove,
+    Snapshot, Wholeness,
 };
 
 /// One entry of the log.
@@ -93,6 +93,9 @@ pub enum Command {
         record: ObjectRef,
         checked_loss: Epoch,
         bytes: u64,
+        /// From level 3. Without it, any loss puts the snapshot in doubt.
+        #[serde(default)]
+        reliance: Option<Reliance>,
     },
     /// Ends or evicts a writer. A backup then awaits salvage; any other writer is settled at once.
     Close(WriterId),
@@ -130,6 +133,9 @@ pub enum Command {
     Retire {
         collector: WriterId,
         epoch: Epoch,
+        /// From level 3, the hosts' packs that hold the copies which made the victims needless (rule 33).
+        #[serde(default)]
+        survivors: Option<PackSet>,
     },
     /// Rule 18.
     MarkLost(Vec<ObjectId>),

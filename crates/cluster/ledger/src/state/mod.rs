@@ -20,6 +20,7 @@ mod packs;
 mod placement;
 mod ranges;
 mod recovery;
+mod reliance;
 mod seen;
 mod segments;
 mod settings;
@@ -52,6 +53,7 @@ pub use self::{
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     packs::{LivePacks, PackSet, Packs, WriterPacks},
     recovery::{Adoption, Inventory, Lineage, Recovery, Remnant},
+    reliance::Reliance,
     seen::Seen,
     segments::{Listing, Segments},
     settings::{Policy, Settings},
@@ -168,8 +170,8 @@ impl Ledger {
             Command::Checkpoint { writer, batch, acknowledge } => {
                 self.checkpoint(by, writer, batch, acknowledge)?
             }
-            Command::Finish { batch, snapshot, record, checked_loss, bytes } => {
-                self.finish(by, time, batch, Snapshot::new(snapshot, record, checked_loss, bytes))?;
+            Command::Finish { batch, snapshot, record, checked_loss, bytes, reliance } => {
+                self.finish(by, time, batch, Snapshot::new(snapshot, record, checked_loss, bytes), reliance)?;
             }
             Command::Close(writer) => self.close(by, time, writer)?,
             Command::Settle { salvager, writer, batch } => self.settle(by, time, salvager, writer, batch)?,
@@ -180,8 +182,8 @@ impl Ledger {
                 return self.condemn(by, collector, victims).map(Outcome::Epoch);
             }
             Command::Mark { collector, epoch } => return self.mark(by, collector, epoch).map(Outcome::view),
-            Command::Retire { collector, epoch } => {
-                return self.retire(by, time, collector, epoch).map(Outcome::Retired);
+            Command::Retire { collector, epoch, survivors } => {
+                return self.retire(by, time, collector, epoch, survivors).map(Outcome::Retired);
             }
             Command::NoteGarbage { packs, seen } => self.note_garbage(&packs, seen),
             Command::MarkLost(packs) => self.mark_lost(&packs),

@@ -75,6 +75,10 @@ impl WriterPacks {
     /// The host of packs that a recovery found, if nothing says who wrote them. Their headers can't be believed,
     /// since a host may write any origin there.
     pub const UNKNOWN_HOST: HostId = HostId(u32::MAX);
+
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.sequences.iter().map(|(group, _)| *group)
+    }
 }
 
 impl Packs {

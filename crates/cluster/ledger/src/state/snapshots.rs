@@ -10,7 +10,7 @@ use cairn_format::snapshot::{Public, SnapshotRecord};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Ledger, Role};
+use super::{Batch, Ledger, Reliance, Role, reliance::Bounds};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -64,6 +64,8 @@ pub struct Snapshots {
     /// Snapshots that are whole unless a host has forged a copy. They stay so after the lost packs have been retired.
     #[serde(default)]
     distrusted: BTreeSet<SnapshotId>,
+    #[serde(default)]
+    pub(super) bounds: Bounds,
 }
 
 impl Snapshots {
@@ -158,7 +160,9 @@ impl Snapshots {
     pub fn wholeness(&self, snapshot: &Snapshot) -> Wholeness {
         if self.damaged.contains(&snapshot.id) {
             Wholeness::Damaged
-        } else if snapshot.checked_loss.max(self.assessed_loss) < self.last_loss {
+        } else if snapshot.checked_loss.max(self.assessed_loss) < self.last_loss
+            && !self.bounds.has(snapshot.id)
+        {
             Wholeness::Unassessed
         } else {
             Wholeness::Whole
@@ -207,6 +211,8 @@ impl Snapshots {
     pub(super) fn distrust(&mut self, mut snapshots: Vec<SnapshotId>) {
         snapshots
             .retain(|&id| self.get_kept(id).is_some_and(|snapshot| snapshot.checked_loss < self.last_loss));
+        // The copy that such a snapshot's host verified wasn't the one that was lost.
+        snapshots.retain(|&id| !self.bounds.has(id));
         let earlier = self.distrusted.iter().copied().filter(|&id| self.get_kept(id).is_some());
         self.distrusted = earlier.chain(snapshots).collect();
     }
@@ -228,6 +234,7 @@ impl Snapshots {
     pub(super) fn assess(&mut self, loss: Epoch, damaged: Vec<SnapshotId>) -> Result<()> {
         ensure!(loss == self.last_loss, Stale, "another pack was lost during the assessment");
         self.damaged = damaged.into_iter().filter(|&id| self.get_kept(id).is_some()).collect();
+        self.damaged.iter().for_each(|&id| self.bounds.drop_of(id));
         self.assessed_loss = loss;
         Ok(())
     }
@@ -240,6 +247,7 @@ impl Ledger {
         time: Timestamp,
         batch: Batch,
         mut snapshot: Snapshot,
+        reliance: Option<Reliance>,
     ) -> Result<()> {
         if let Some(listed) = self.snapshots.get_kept(snapshot.id) {
             ensure!(listed.record == snapshot.record, Stale, "snapshot id {} is taken", snapshot.id);
@@ -263,8 +271,10 @@ impl Ledger {
             Stale,
             "a pack was lost during this backup, so its references must be checked again"
         );
+        reliance.iter().try_for_each(|reliance| self.check_reliance(writer, reliance))?;
         (snapshot.host, snapshot.committed) = (by.host(), self.position);
         self.commit(id, batch);
+        self.note_reliance(&snapshot, reliance);
         self.note_snapshot(&snapshot, time);
         self.snapshots.list(snapshot);
         if let Some(host) = self.hosts.get_mut(by.host()) {
@@ -287,7 +297,7 @@ impl Ledger {
 
     /// Lets go of the forgotten snapshots that no writer pins.
     pub(super) fn release_snapshots(&mut self) {
-        let Snapshots { pinned, records, damaged, .. } = &mut self.snapshots;
+        let Snapshots { pinned, records, damaged, bounds, .. } = &mut self.snapshots;
         if pinned.is_empty() {
             return;
         }
@@ -307,6 +317,7 @@ impl Ledger {
             if !held {
                 records.remove(&snapshot.object.id);
                 damaged.remove(id);
+                bounds.drop_of(*id);
                 self.last_removal = self.position;
             }
             held

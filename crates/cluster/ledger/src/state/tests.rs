@@ -123,7 +123,14 @@ fn record(opened: &Opened) -> SnapshotRecord {
 
 fn finish(opened: &Opened) -> Command {
     let (snapshot, checked_loss) = (record(opened), opened.last_loss);
-    Command::Finish { batch: batch(opened), snapshot, record: object(opened, 2), checked_loss, bytes: 0 }
+    Command::Finish {
+        batch: batch(opened),
+        snapshot,
+        record: object(opened, 2),
+        checked_loss,
+        bytes: 0,
+        reliance: None,
+    }
 }
 
 #[test]
@@ -226,8 +233,11 @@ fn marking_waits_for_the_drain_and_a_pin_spares_its_pack() {
     bench.run(NODE, Command::Mark { collector, epoch }).unwrap();
     // The pin goes with its writer, but the mark never saw this snapshot.
     bench.run(BOB, finish(&backup)).unwrap();
-    assert_eq!(bench.run(NODE, Command::Retire { collector, epoch }), Ok(Outcome::Retired(PackSet::new())));
-    assert!(bench.0.packs.is_offered(victim));
+    assert_eq!(
+        bench.run(NODE, Command::Retire { collector, epoch, survivors: None }),
+        Ok(Outcome::Retired(PackSet::new()))
+    );
+    assert!(bench.0.packs.is_live(victim) && bench.0.packs.is_withdrawn(victim));
 }
 
 #[test]
@@ -237,7 +247,7 @@ fn retirement_is_refused_after_a_takeover_or_a_loss() {
     let mut mark = || {
         let (collector, epoch) = bench.condemn(victim);
         bench.run(NODE, Command::Mark { collector, epoch }).unwrap();
-        Command::Retire { collector, epoch }
+        Command::Retire { collector, epoch, survivors: None }
     };
     let (overtaken, current) = (mark(), mark());
     assert_eq!(bench.run(NODE, overtaken), Err(ErrorKind::Stale));

@@ -129,6 +129,7 @@ impl Script<'_> {
                 Command::Checkpoint { writer, batch: self.batch(own)?, acknowledge }
             }
             (_, Role::Backup { source }) => Command::Finish {
+                reliance: None,
                 batch: self.batch(own)?,
                 snapshot: Self::record(
                     writer,
@@ -168,7 +169,7 @@ impl Script<'_> {
                 Command::Condemn { collector: job?.id, victims: self.packs(0.5).into_iter().collect() }
             }
             18..26 => Command::Mark { collector: round?.0, epoch: round?.1 },
-            26..31 => Command::Retire { collector: round?.0, epoch: round?.1 },
+            26..31 => Command::Retire { collector: round?.0, epoch: round?.1, survivors: None },
             31 => Command::MarkLost(self.packs(0.1)),
             32 => Command::Omit(self.packs(0.1)),
             33 => Command::Reject(self.packs(0.05)),

@@ -58,7 +58,7 @@ fn retired_packs_give_their_space_back_also_on_a_node_that_was_down() {
         };
         assert_eq!(shards_left(cluster, &packs).await, [5; 4]);
         cluster.admin.submit(Command::Mark { collector, epoch }).await.unwrap();
-        cluster.admin.submit(Command::Retire { collector, epoch }).await.unwrap();
+        cluster.admin.submit(Command::Retire { collector, epoch, survivors: None }).await.unwrap();
         assert_eq!(shards_left(cluster, &packs).await, [5, 0, 0, 0]);
         cluster.restart(NodeId(6));
         cluster.until_healthy().await;

@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Entry, Epoch, ErrorKind, ObjectKind, ObjectRef, Result, SnapshotId, ensure};
+use cairn_core::{Entry, ErrorKind, ObjectKind, ObjectRef, Result, SnapshotId};
 use cairn_format::snapshot::{Details, Private, Public, SnapshotRecord};
-use cairn_ledger::{Batch, Command, Wholeness, queries::GetLosses};
+use cairn_ledger::{Batch, Command};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -18,8 +18,6 @@ use super::{Options, Shared};
 const MAX_UNPUBLISHED_ENTRIES: usize = 32_768;
 /// The least time between checkpoints that other hosts are waiting for.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(200);
-/// How long a commit waits to hear whether a loss hit its parent, before it checks everything itself.
-const ASSESSMENT_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
@@ -159,19 +157,30 @@ impl Shared {
         let ((batch, entries), record) =
             self.work.unless_failed(futures::future::try_join(self.write_delta(), put_record)).await?;
         self.cluster.env.step("backup.record_stored").await;
-        let mut checked_loss = opened.last_loss;
+        let (mut checked_loss, mut refused_at, reliance) = (opened.last_loss, None, self.reliance().await?);
         loop {
             self.work.unless_failed(self.await_readable(&batch.packs)).await?;
             // Only the ledger's answer counts from here: a heartbeat can't tell a finished writer from an
             // evicted one.
-            let (batch, snapshot) = (batch.clone(), snapshot.clone());
+            let (batch, snapshot, reliance) = (batch.clone(), snapshot.clone(), reliance.clone());
             match self
                 .lease
-                .commit(Command::Finish { batch, snapshot, record, checked_loss, bytes: details.bytes })
+                .commit(Command::Finish {
+                    batch,
+                    snapshot,
+                    record,
+                    checked_loss,
+                    bytes: details.bytes,
+                    reliance,
+                })
                 .await
             {
+                // A second refusal without a further loss has another cause.
                 Err(error) if error.is(ErrorKind::Stale) => {
-                    checked_loss = self.check_losses_after(checked_loss).await?
+                    checked_loss = self.work.unless_failed(self.check_losses()).await?;
+                    if refused_at.replace(checked_loss) == Some(checked_loss) {
+                        return Err(error);
+                    }
                 }
                 Err(error) => return Err(error),
                 Ok(()) => break,
@@ -181,30 +190,5 @@ impl Shared {
         self.cluster.env.step("backup.finished").await;
         self.remember(&entries, Some(snapshot.id())).await;
         Ok(snapshot.id())
-    }
-
-    /// Rule 18: the last loss, if it touches nothing that this backup refers to.
-    async fn check_losses_after(&self, checked: Epoch) -> Result<Epoch> {
-        let trusted = self.trusted_parent();
-        let began = Instant::now();
-        loop {
-            let losses = self
-                .cluster
-                .ledger
-                .ask(GetLosses { parent: trusted.map(|parent| parent.snapshot.id) })
-                .await?;
-            if losses.parent == Wholeness::Unassessed && began.elapsed() < ASSESSMENT_PATIENCE {
-                sleep(HURRIED_INTERVAL).await;
-                continue;
-            }
-            ensure!(
-                losses.last_loss > checked
-                    && losses.parent == Wholeness::Whole
-                    && self.reuse.lock().relied_on().is_disjoint(&losses.packs),
-                Stale,
-                "a pack that this backup may refer to was lost"
-            );
-            return Ok(losses.last_loss);
-        }
     }
 }

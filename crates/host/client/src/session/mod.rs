@@ -10,6 +10,7 @@ mod cache;
 mod checkpoint;
 mod claims;
 mod dedup;
+mod losses;
 mod moves;
 mod opening;
 mod packer;
@@ -24,7 +25,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{ChunkId, ObjectId, Result, SnapshotId, SourceId, error};
+use cairn_core::{ChunkId, Level, ObjectId, Result, SnapshotId, SourceId, error};
 use cairn_env::Disk;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
@@ -67,6 +68,9 @@ pub struct Options {
     pub receipts: Option<Receipts>,
     /// A stream can't be, so another pass is no cure for it.
     pub can_be_read_again: bool,
+    /// A loss hits few hosts, so a pass may bet that it spared the parent. The commit then waits for the verdict, and
+    /// fails as `Stale` if the bet is lost (rule 33).
+    pub trusts_unassessed_parent: bool,
 }
 
 pub type Receipts = Arc<dyn Fn(&[(ChunkId, ObjectId)]) + Send + Sync>;
@@ -88,6 +92,7 @@ impl Options {
             dry_run: false,
             receipts: None,
             can_be_read_again: true,
+            trusts_unassessed_parent: false,
         }
     }
 }
@@ -171,7 +176,7 @@ struct Shared {
     keys: HostKeys,
     options: Options,
     lease: Lease,
-    /// As the ledger gave it, but not whole if some stored data was in doubt then.
+    /// Whole if this session trusts it, which may differ from what the ledger said.
     parent: Option<Parent>,
     reach: Reach,
     objects: ObjectWriter,
@@ -210,8 +215,15 @@ impl Session {
         }
         let opened = lease.opened();
         let mut parent = opened.parent.clone();
-        if let Some(parent) = parent.as_mut().filter(|_| doubts.touch_stored_data) {
-            parent.wholeness = Wholeness::Unassessed;
+        if let Some(parent) = &mut parent {
+            if reach::is_in_doubt(ledger, parent, &doubts).await? {
+                parent.wholeness = Wholeness::Unassessed;
+            } else if parent.wholeness == Wholeness::Unassessed
+                && options.trusts_unassessed_parent
+                && ledger.map().await?.level >= Level::THIRD
+            {
+                parent.wholeness = Wholeness::Whole;
+            }
         }
         // The job's earlier run may only have paused. If that is a stream too, an eviction would be the end of it.
         if !opened.predecessors.is_empty() && options.can_be_read_again {

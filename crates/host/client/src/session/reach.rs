@@ -9,8 +9,12 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{GroupId, ObjectId, ObjectRef, Result, ensure};
-use cairn_ledger::{PackCondition, PackSet, admission::WaitsFor, messages::GetDoubts};
+use cairn_core::{GroupId, Level, ObjectId, ObjectRef, Result, ensure};
+use cairn_ledger::{
+    LedgerClient, PackCondition, PackSet, Parent,
+    admission::WaitsFor,
+    messages::{Doubts, GetDoubts, IsInDoubt},
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -35,6 +39,12 @@ impl Reach {
     pub(super) fn has_doubts(&self) -> bool {
         !self.0.lock().doubtful.is_empty()
     }
+}
+
+/// Only a bound on the packs that a parent needs is known (rule 33), and below level 3 not even that.
+pub(super) async fn is_in_doubt(ledger: &LedgerClient, parent: &Parent, doubts: &Doubts) -> Result<bool> {
+    Ok(doubts.touch_stored_data
+        && (ledger.map().await?.level < Level::THIRD || ledger.ask(IsInDoubt(parent.snapshot.id)).await?))
 }
 
 impl Shared {
@@ -101,8 +111,9 @@ impl Shared {
         }
         let relied_on = self.reuse.lock().relied_on().iter().copied().collect();
         let mut doubts = ledger.ask(GetDoubts(relied_on)).await?;
-        // Nobody knows which packs a parent needs.
-        if doubts.touch_stored_data && self.trusted_parent().is_some() {
+        if let Some(parent) = self.trusted_parent()
+            && is_in_doubt(ledger, parent, &doubts).await?
+        {
             return Ok(false);
         }
         let own = unpublished.iter().filter(|pack| doubts.groups.contains(&pack.group));

@@ -50,7 +50,7 @@ fn a_pin_that_comes_too_late_is_refused() {
     let writer = bench.open(BOB, BACKUP).writer;
     let (collector, epoch) = bench.condemn(victim);
     bench.run(BOB, acknowledge(writer, epoch, &[])).unwrap();
-    for step in [Command::Mark { collector, epoch }, Command::Retire { collector, epoch }] {
+    for step in [Command::Mark { collector, epoch }, Command::Retire { collector, epoch, survivors: None }] {
         bench.run(NODE, step).unwrap();
         assert_eq!(bench.run(BOB, acknowledge(writer, epoch, &[victim])), Err(ErrorKind::Fenced));
     }

@@ -1,0 +1,147 @@
+//! Which packs each series may rely on, so that a loss or an outage touches only the hosts that it concerns (rule 33).
+//!
+//! Each chunk of a snapshot that has a [`Bound`] has a copy, which its host wrote or verified, in a pack that isn't
+//! lost and that the bound covers. Collection moves chunks without knowing whose they are, so every bound covers the
+//! packs that nodes wrote, and those that held the surviving copy of a duplicate. A bound that a loss touches is
+//! dropped, and its snapshot then waits for the assessment like any other.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use cairn_core::{GroupId, ObjectId, Result, SnapshotId, WriterId, ensure};
+use imbl::OrdMap;
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, PackSet, Packs, Snapshot, Wholeness, Writer};
+
+/// Over ten years of nights, in some tens of kilobytes. Past this, a bound covers all the older writers.
+const MOST_WRITERS: u64 = 4096;
+
+/// What a backup says of its snapshot as it commits.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reliance {
+    /// It took chunks from its parent without looking them up.
+    pub trusts_parent: bool,
+    /// The writers of the packs that it wrote or reused.
+    pub writers: BTreeSet<WriterId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Bound {
+    /// It covers this writer and all before it.
+    up_to: WriterId,
+    later: RoaringTreemap,
+}
+
+impl Bound {
+    fn covers(&self, writer: WriterId) -> bool {
+        writer <= self.up_to || self.later.contains(writer.0)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Bounds {
+    /// Only parents need one, so each series has one or two.
+    of: OrdMap<SnapshotId, Arc<Bound>>,
+    /// Hosts' packs on whose copies collection has relied.
+    survivors: Arc<RoaringTreemap>,
+}
+
+impl Bounds {
+    pub(super) fn has(&self, snapshot: SnapshotId) -> bool {
+        self.of.contains_key(&snapshot)
+    }
+
+    pub(super) fn drop_of(&mut self, snapshot: SnapshotId) {
+        self.of.remove(&snapshot);
+    }
+
+    fn all_cover(&self, packs: &Packs, pack: ObjectId) -> bool {
+        packs.of_writer(pack.writer()).is_some_and(|packs| packs.host.is_none())
+            || self.survivors.contains(pack.0)
+    }
+
+    pub(super) fn note_lost(&mut self, packs: &Packs, lost: &[ObjectId]) {
+        if lost.iter().any(|&pack| self.all_cover(packs, pack)) {
+            return self.of.clear();
+        }
+        let writers: BTreeSet<WriterId> = lost.iter().map(|pack| pack.writer()).collect();
+        let is_untouched = |(_, bound): &(_, Arc<Bound>)| !writers.iter().any(|&writer| bound.covers(writer));
+        self.of = std::mem::take(&mut self.of).into_iter().filter(is_untouched).collect();
+    }
+
+    /// `survivors` is `None` if the collector didn't say where the chunks of the retired packs live on.
+    pub(super) fn note_retired(&mut self, packs: &Packs, retired: &PackSet, survivors: Option<PackSet>) {
+        if survivors.is_none() && !retired.is_empty() {
+            self.of.clear();
+        }
+        let all = Arc::make_mut(&mut self.survivors);
+        retired.iter().for_each(|pack| _ = all.remove(pack.0));
+        all.extend(survivors.into_iter().flatten().filter(|&pack| packs.is_live(pack)).map(|pack| pack.0));
+    }
+}
+
+impl Ledger {
+    /// Whether the loss of this pack would put the snapshot in doubt.
+    pub fn may_rely_on(&self, snapshot: SnapshotId, pack: ObjectId) -> bool {
+        let bounds = &self.snapshots.bounds;
+        bounds.of.get(&snapshot).is_none_or(|bound| bound.covers(pack.writer()))
+            || bounds.all_cover(&self.packs, pack)
+    }
+
+    /// Whether a restore of the snapshot may need a pack or a segment in one of these groups.
+    pub fn may_need_groups(&self, snapshot: SnapshotId, groups: &BTreeSet<GroupId>) -> bool {
+        let bounds = &self.snapshots.bounds;
+        let Some(bound) = bounds.of.get(&snapshot) else {
+            return self.groups_in_use().any(|group| groups.contains(&group));
+        };
+        let covered =
+            self.packs.writers().filter(|(writer, packs)| packs.host.is_none() || bound.covers(*writer));
+        let of_survivors = bounds.survivors.iter().filter_map(|pack| self.packs.group_of(ObjectId(pack)));
+        let of_segments = self.segments.iter().map(|segment| segment.object.group);
+        let mut needed = of_segments.chain(covered.flat_map(|(_, packs)| packs.groups())).chain(of_survivors);
+        needed.any(|group| groups.contains(&group))
+    }
+
+    /// A backup may trust a parent that is unassessed, but can't commit until the verdict is in.
+    pub(super) fn check_reliance(&self, writer: &Writer, reliance: &Reliance) -> Result<()> {
+        let parent = writer.parent.and_then(|id| self.snapshots.get_kept(id));
+        ensure!(
+            !reliance.trusts_parent
+                || parent
+                    .is_some_and(|parent| self.snapshots.wholeness_as_parent(parent) == Wholeness::Whole),
+            Stale,
+            "a pack was lost, and this backup's parent isn't known to be whole"
+        );
+        Ok(())
+    }
+
+    /// Call it once the snapshot's packs are committed, and before it is listed or its writer settles.
+    pub(super) fn note_reliance(&mut self, snapshot: &Snapshot, reliance: Option<Reliance>) {
+        let (writer, bounds) = (&self.writers[&snapshot.record.writer], &self.snapshots.bounds.of);
+        // Even a parent that wasn't trusted counts. Its chunks were only looked up, so the copies that this host has
+        // verified may be others than those that the index named.
+        let inherited = |parent| match bounds.get(&parent) {
+            Some(bound) => Bound::clone(bound),
+            None => Bound { up_to: self.last_writer, ..Bound::default() },
+        };
+        let bound = reliance.map(|reliance| {
+            let Bound { mut up_to, later } = writer.parent.map(inherited).unwrap_or_default();
+            let all = later.into_iter().map(WriterId).chain(reliance.writers);
+            let with_packs = all.filter(|&writer| writer > up_to && self.packs.of_writer(writer).is_some());
+            let mut later: RoaringTreemap = with_packs.map(|writer| writer.0).collect();
+            if let Some(last) = later.len().checked_sub(MOST_WRITERS + 1).and_then(|rank| later.select(rank))
+            {
+                later.remove_range(..=last);
+                up_to = WriterId(last);
+            }
+            Bound { up_to, later }
+        });
+        let is_parent = |id| self.writers().any(|other| other.id != writer.id && other.parent == Some(id));
+        let earlier = self.snapshots.series(snapshot.host, snapshot.record.source).map(|earlier| earlier.id);
+        let outdated: Vec<_> = earlier.filter(|&id| bounds.contains_key(&id) && !is_parent(id)).collect();
+        let bounds = &mut self.snapshots.bounds;
+        outdated.into_iter().for_each(|id| bounds.drop_of(id));
+        bounds.of.extend(bound.map(|bound| (snapshot.id, Arc::new(bound))));
+    }
+}

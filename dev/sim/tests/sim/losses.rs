@@ -1,0 +1,170 @@
+//! A loss, an outage or an election touches only the hosts that rely on what it took (rule 33).
+
+use std::time::Duration;
+
+use cairn_client::{Options, Session};
+use cairn_core::{ObjectId, Result, SnapshotId};
+use cairn_ledger::{Command, Wholeness, messages::GetStatus};
+use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    collection::{damage::until_damaged_are, places, plant, scenario, sealed},
+    health::unreadable::switch_off,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn wholeness(cluster: &TestCluster, id: SnapshotId) -> Wholeness {
+    let ledger = cluster.ledger();
+    ledger.snapshots().wholeness(ledger.snapshots().get(id).unwrap())
+}
+
+async fn pack_of(cluster: &TestCluster, host: &Host, file: u64) -> Result<ObjectId> {
+    Ok(places(cluster, Tree::file(&host.keys, file).id()).await?[0].pack.id)
+}
+
+/// Opens a session as a backup would, and says whether it may skip what its parent has.
+async fn trusts_parent(host: &Host) -> Result<bool> {
+    let (_process, connection) = host.connect();
+    let session =
+        Session::open(&connection, host.keys, Options::new(host.keys.source(&[b"/".to_vec()]))).await?;
+    Ok(session.parent().expect("it has backed up").wholeness == Wholeness::Whole)
+}
+
+#[test]
+fn a_bystander_neither_waits_for_the_assessment_nor_looks_anything_up() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let (sharer, bystander) = (cluster.enrol("sharer").await, cluster.enrol("bystander").await);
+        let hit = [host.back_up(&Tree::of(0..8)).await?, sharer.back_up(&Tree::of(4..12)).await?];
+        // The sharer's second snapshot relies on the pack only through its parent.
+        let heir = sharer.back_up(&Tree::of(4..13)).await?;
+        let tree = Tree::of(20..28);
+        bystander.back_up(&tree).await?;
+        let (_, running) = bystander.start_backup(Backup { folder_time: SECOND, ..tree.clone().into() });
+        sleep(SECOND / 2).await;
+        let assessing = cluster.world.stop_at("collect.marking");
+        cluster.admin.ledger.submit(Command::Reject(vec![pack_of(cluster, &host, 4).await?])).await?;
+
+        let spared = timeout(SECOND * 5, running).await.expect("it doesn't wait").unwrap()?;
+        assert!(bystander.passes() == 2 && trusts_parent(&bystander).await?);
+        let verdicts = [hit[0], heir, spared].map(|id| wholeness(cluster, id));
+        assert_eq!(verdicts, [Wholeness::Unassessed, Wholeness::Unassessed, Wholeness::Whole]);
+        drop(assessing);
+        until_damaged_are(cluster, &[hit[0], hit[1], heir]).await;
+        bystander.restore(spared, &tree).await
+    });
+}
+
+/// Both rely on the same writer, but only one on the pack that it loses.
+#[test]
+fn a_host_that_may_be_hit_waits_for_the_verdict_and_starts_over_only_if_it_is() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let folders = Tree(vec![vec![1], vec![2]]);
+        host.start_backup(Backup { flushes: true, ..folders.into() }).1.await.unwrap()?;
+        let hosts =
+            [(cluster.enrol("hit").await, Tree::of([1])), (cluster.enrol("spared").await, Tree::of([2]))];
+        for (host, tree) in &hosts {
+            host.back_up(tree).await?;
+        }
+        let assessing = cluster.world.stop_at("collect.marking");
+        cluster.admin.ledger.submit(Command::Reject(vec![pack_of(cluster, &host, 1).await?])).await?;
+        let backups = hosts.each_ref().map(|(host, tree)| host.start_backup(tree.clone().into()).1);
+        sleep(SECOND * 15).await;
+        assert_eq!(cluster.ledger().running_backups().count(), 2);
+        drop(assessing);
+        for ((host, tree), backup) in hosts.iter().zip(backups) {
+            host.restore(backup.await.unwrap()?, tree).await?;
+        }
+        assert_eq!(hosts.map(|(host, _)| host.passes()), [3, 2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_snapshot_relies_on_wherever_collection_has_left_its_chunks() {
+    for has_duplicate in [true, false] {
+        scenario(Blueprint::new(3), async |cluster, host| {
+            let other = cluster.enrol("other").await;
+            let garbage = (16..24).map(|file| sealed(&other, file));
+            let first = plant(cluster, &other, &Vec::from_iter(garbage.chain([sealed(&other, 8)]))).await?;
+            let snapshot = host.back_up(&Tree::of([8])).await?;
+            if has_duplicate {
+                plant(cluster, &other, &[sealed(&other, 8)]).await?;
+            }
+            cluster.collect().await?;
+            let home = pack_of(cluster, &host, 8).await?;
+            let ledger = cluster.ledger();
+            assert!(
+                home != first
+                    && ledger.packs().of_writer(home.writer()).unwrap().host.is_some() == has_duplicate
+            );
+            let unrelated = plant(cluster, &other, &[sealed(&other, 32)]).await?;
+
+            let _assessing = cluster.world.stop_at("collect.marking");
+            for (pack, expected) in [(unrelated, Wholeness::Whole), (home, Wholeness::Unassessed)] {
+                cluster.admin.ledger.submit(Command::Reject(vec![pack])).await?;
+                assert_eq!(wholeness(cluster, snapshot), expected);
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn an_election_puts_no_parent_in_doubt() {
+    scenario(Blueprint::new(12), async |cluster, host| {
+        host.back_up(&Tree::of(0..40)).await?;
+        for _ in 0..5 {
+            // The other nodes hear of the new leader late, so the host asks before they have reported.
+            let (leader, mut elected) = (cluster.leader().unwrap(), cluster.world.stop_at("ledger.elected"));
+            let (voters, mut followers) =
+                (cluster.admin.ledger.ask(GetStatus).await?.voters, cluster.machines());
+            followers.retain(|machine| !voters.contains(&machine.id));
+            leader.process.pause();
+            followers.iter().for_each(|machine| machine.process.pause());
+            timeout(SECOND * 10, elected.reached()).await.expect("another voter takes over");
+            drop(elected);
+            let resume = async {
+                sleep(SECOND / 2).await;
+                cluster.machines().iter().for_each(|machine| machine.process.resume());
+            };
+            assert!(tokio::join!(biased; trusts_parent(&host), resume).0?);
+            cluster.until_healthy().await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn groups_in_doubt_concern_only_the_hosts_that_have_packs_in_them() {
+    let mut blueprint = Blueprint::new(12);
+    blueprint.settings.code = "1+1".parse().unwrap();
+    scenario(blueprint, async |cluster, _| {
+        let mut hosts = Vec::new();
+        for number in 0..8 {
+            let (host, tree) = (cluster.enrol(&format!("host{number}")).await, Tree::of([number]));
+            hosts.push((host.back_up(&tree).await?, host, tree));
+        }
+        sleep(SECOND * 120).await;
+        let (ledger, voters) = (cluster.ledger(), cluster.admin.ledger.ask(GetStatus).await?.voters);
+        let groups = ledger.packs().groups().filter_map(|id| ledger.map().group(id));
+        let mut away = groups.map(|group| Vec::from_iter(group.nodes())).filter(|nodes| {
+            let of_segments =
+                ledger.segments().iter().filter_map(|segment| ledger.map().group(segment.object.group));
+            !nodes.iter().any(|node| voters.contains(node))
+                && !of_segments.into_iter().any(|group| group.nodes().all(|node| nodes.contains(&node)))
+        });
+        switch_off(cluster, &away.next().expect("some group has only packs")).await;
+        let mut trusting = 0;
+        for (snapshot, host, tree) in &hosts {
+            if trusts_parent(host).await? {
+                trusting += 1;
+                host.restore(*snapshot, tree).await?;
+                timeout(SECOND * 2, host.back_up(tree)).await.expect("it waits for no node")?;
+            }
+        }
+        assert!((4..8).contains(&trusting), "{trusting}");
+        Ok(())
+    });
+}
