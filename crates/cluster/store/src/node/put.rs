@@ -1,6 +1,6 @@
 //! Taking shards from writers, and the seal that ends that (rule 5).
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{Error, NodeId, ObjectId, Principal, Result, WriterId, ensure, error};
@@ -12,6 +12,7 @@ use crate::{
     ShardHeader,
     disks::{Berth, Purpose, Turn},
     messages::{AskProgress, ListWritten, MAX_BATCH, Progress, Put, Seal, Sealed, Stage, Stored},
+    shelf::LONGEST_LINGER,
 };
 
 /// A shard costs its disk about this much more than its bytes.
@@ -31,16 +32,22 @@ impl Store {
         let arrival = self.arrivals.enter(id).await;
         if !self.holds_already(&request, &body, purpose(role)).await? {
             let berth = self.disks.place_for_writer(&header, role == Role::Maintenance, patience)?;
-            let busy = self.replica.meters().begin(Part::Disks, berth.disk.id.unwrap_or(0));
-            let turn = berth.disk.wait_for_turn(purpose(role), header.body_len()).await?;
-            if staged > 0 {
-                body = self.staging.complete(id, staged, body).await?;
-                self.staging.discard(|other| other == id).await;
-                ensure!(request.has_staged(&body), Corrupt, "the first parts of {header} aren't those sent");
-            }
-            header.verify(&body)?;
-            self.keep_holding(arrival, berth, turn, header, body.clone()).await?;
-            busy.finish((body.len() + SHARD_OVERHEAD_BYTES) as u64);
+            let disk = berth.disk.id.unwrap_or(0);
+            let store = async {
+                let turn = berth.disk.wait_for_turn(purpose(role), header.body_len()).await?;
+                if staged > 0 {
+                    body = self.staging.complete(id, staged, std::mem::take(&mut body)).await?;
+                    self.staging.discard(|other| other == id).await;
+                    ensure!(
+                        request.has_staged(&body),
+                        Corrupt,
+                        "the first parts of {header} aren't those sent"
+                    );
+                }
+                header.verify(&body)?;
+                self.keep_holding(arrival, berth, turn, header, body.clone()).await
+            };
+            self.meter(disk, &header, patience, store).await?;
             self.copies.note_stored(header, body, trees_from).await;
         }
         // The seal. The shard is listed by now, and the writer is still open. So a salvager, who is answered
@@ -50,6 +57,28 @@ impl Store {
         let needs_confirming =
             self.disks.opened_earlier(id.writer()) || id.writer() <= *self.last_listed_writer.lock();
         Ok((Stored { needs_confirming }, Bytes::new()))
+    }
+
+    /// Counts a write as its disk's work. The time for which it may wait for others says nothing against the disk.
+    async fn meter(
+        &self,
+        disk: u64,
+        header: &ShardHeader,
+        patience: Duration,
+        write: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let mut write = pin!(write);
+        let early = match patience.min(LONGEST_LINGER) {
+            Duration::ZERO => None,
+            linger => timeout(linger, &mut write).await.ok(),
+        };
+        let busy = self.replica.meters().begin(Part::Disks, disk);
+        match early {
+            Some(written) => written?,
+            None => write.await?,
+        }
+        busy.finish((header.body_len() + SHARD_OVERHEAD_BYTES) as u64);
+        Ok(())
     }
 
     pub(super) async fn stage(

@@ -21,13 +21,16 @@ use cairn_env::{Disk, Env};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
-pub(crate) use self::scrubbing::{Lap, Stretch};
 use self::{
     catalog::{Catalog, Home},
     files::{FOLDERS, Files},
     log::Log,
     owner::Queue,
     reading::Source,
+};
+pub(crate) use self::{
+    owner::LONGEST_LINGER,
+    scrubbing::{Lap, Stretch},
 };
 use crate::{Ranges, ShardHeader};
 

@@ -18,7 +18,7 @@ use super::{
 use crate::ShardHeader;
 
 /// The longest that a shard waits for others. A writer asks after a node that lags by 700 ms.
-const LONGEST_LINGER: Duration = Duration::from_millis(250);
+pub const LONGEST_LINGER: Duration = Duration::from_millis(250);
 /// Nor does it wait longer than this many times the last batch took. So an SSD, which gains nothing, hardly waits.
 const LINGER_BATCHES: u32 = 8;
 /// With this much waiting, a spinning disk spends four fifths of the batch's time on its bytes.
