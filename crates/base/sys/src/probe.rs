@@ -36,8 +36,13 @@ pub fn answer(directory: BorrowedFd, paths: &[CString], patience: Duration) -> i
         poll(&mut [PollFd::new(&reader, PollFlags::IN)], Some(&left.map_err(|_| Errno::INVAL)?))
     });
     let _ = kill_process(child, Signal::KILL);
-    let _ =
-        thread::Builder::new().spawn(move || retry_on_intr(|| waitpid(Some(child), WaitOptions::empty())));
+    let reap = move || retry_on_intr(|| waitpid(Some(child), WaitOptions::empty()));
+    if thread::Builder::new().spawn(reap).is_err() {
+        // Tasks are short, and the child counts as one until it is reaped. A server may hold it up for ever, though.
+        while matches!(waitpid(Some(child), WaitOptions::NOHANG), Ok(None)) && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
     Ok(ready? > 0)
 }
 
