@@ -32,7 +32,7 @@ so `healthy` stays true to its word. Only after 4 minutes does repair begin. The
 
 **Plain folders.** The strict rule, a mount or a marker file, would break `cairn dev --disks` and every setup that names plain folders. So
 naming is enough unless there is a sign of mounts: a note that one was there, or a sibling that is one. The notes have a second copy
-beside `node.toml`, since a new `data/` was how they got lost. A node's first disk, named before it is mounted, is still taken.
+beside `node.toml`, since a new `data/` was how they got lost. A node's first disk, named before it is mounted, is still taken; [node-writes.md](node-writes.md) says what happens at the mount.
 
 **Btrfs** is told by its magic number, and gets short volumes and compaction. Collecting 160 MiB gave 162 MiB back.
 
@@ -40,5 +40,5 @@ beside `node.toml`, since a new `data/` was how they got lost. A node's first di
 
 ## Left
 
-The owner of `shelf/owner.rs` takes every new shard. Compaction still appends under the log's lock beside it, and `Berth`, `Ticket` and `Turn`
+The owner of `shelf/owner.rs` takes every new shard. Compaction still appends under the log's lock beside it, and `Berth` and `Turn`
 still come before its queue. The simulated hang stops all of a process's blocking work, not one drive's.
