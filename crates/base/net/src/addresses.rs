@@ -44,10 +44,11 @@ pub(crate) async fn connect(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     }
 }
 
-pub(crate) async fn listen(address: &str) -> io::Result<TcpListener> {
+/// At least one listener.
+pub(crate) async fn listen(address: &str) -> io::Result<Vec<TcpListener>> {
     let addresses = resolve(address).await?;
     let Some(port) = port_for_all_interfaces(address, &addresses) else {
-        return TcpListener::bind(&addresses[..]).await;
+        return listen_on_each(addresses).await;
     };
     tracing::info!(address, "this machine takes the name for loopback, so listening on every interface");
     let on_both_families = || {
@@ -63,6 +64,24 @@ pub(crate) async fn listen(address: &str) -> io::Result<TcpListener> {
         }
         listener => listener,
     }
+    .map(|listener| vec![listener])
+}
+
+/// A caller may know the name by any one of its addresses. Those that this machine lacks are passed over.
+async fn listen_on_each(addresses: Vec<SocketAddr>) -> io::Result<Vec<TcpListener>> {
+    let (mut listeners, mut failure) = (Vec::new(), io::Error::other("its name has no address"));
+    for (at, address) in addresses.iter().enumerate() {
+        if addresses[..at].contains(address) {
+            continue;
+        }
+        match TcpListener::bind(address).await {
+            Ok(listener) => listeners.push(listener),
+            // Another process would get some of our callers.
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => return Err(error),
+            Err(error) => failure = error,
+        }
+    }
+    if listeners.is_empty() { Err(failure) } else { Ok(listeners) }
 }
 
 /// Debian maps a machine's own name to 127.0.1.1, and some cloud images to 127.0.0.1. Other machines know the name
@@ -98,6 +117,14 @@ mod tests {
         ] {
             assert_eq!(port(name, "127.0.0.1:1"), None, "{name}");
         }
+    }
+
+    #[tokio::test]
+    async fn every_address_that_this_machine_has_gets_a_listener() {
+        let [first, foreign, second] =
+            ["127.0.0.1:0", "192.0.2.1:0", "127.0.0.2:0"].map(|text| text.parse().unwrap());
+        assert_eq!(listen_on_each(vec![first, foreign, first, second]).await.unwrap().len(), 2);
+        assert!(listen_on_each(vec![foreign]).await.is_err());
     }
 
     #[tokio::test]

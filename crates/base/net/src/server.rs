@@ -4,6 +4,7 @@ use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use cairn_core::{Context, Error, Principal, Result};
 use cairn_env::{Handler, Intake};
+use futures::future::select_all;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
@@ -34,7 +35,7 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Server {
-    listener: TcpListener,
+    listeners: Vec<TcpListener>,
     acceptor: TlsAcceptor,
     most_connections: usize,
     intake: Arc<Mutex<Intake>>,
@@ -43,13 +44,14 @@ pub struct Server {
 impl Server {
     pub async fn bind(address: &str, identity: &Identity) -> Result<Self> {
         let acceptor = tls::acceptor(identity)?;
-        let listener = addresses::listen(address).await.context(|| format!("can't listen on {address}"))?;
+        let listeners = addresses::listen(address).await.context(|| format!("can't listen on {address}"))?;
         // Linux takes a second `listen` as a new backlog, and accepted sockets inherit the keepalive.
-        let socket = SockRef::from(&listener);
-        socket.listen(BACKLOG)?;
-        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+        for socket in listeners.iter().map(SockRef::from) {
+            socket.listen(BACKLOG)?;
+            socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+        }
         let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        Ok(Self { listener, acceptor, most_connections: 0, intake: Arc::default() }
+        Ok(Self { listeners, acceptor, most_connections: 0, intake: Arc::default() }
             .with_open_files(open_files))
     }
 
@@ -68,11 +70,11 @@ impl Server {
     }
 
     pub fn address(&self) -> Result<SocketAddr> {
-        Ok(self.listener.local_addr()?)
+        Ok(self.listeners[0].local_addr()?)
     }
 
     /// Serves for ever. Dropping the future closes every connection.
-    pub async fn serve(self, handler: Arc<dyn Handler>) -> Infallible {
+    pub async fn serve(mut self, handler: Arc<dyn Handler>) -> Infallible {
         let budget = Arc::new(ServerBudget::new());
         // The rest are for nodes, the admin, and callers that have yet to say who they are.
         let places = Places::new(self.most_connections - self.most_connections / 4);
@@ -82,7 +84,9 @@ impl Server {
             if connections.len() >= self.most_connections {
                 connections.join_next().await;
             }
-            match self.listener.accept().await {
+            // The listeners take turns at being first, so that a crowd at one can't shut out the others.
+            self.listeners.rotate_left(1);
+            match select_all(self.listeners.iter().map(|listener| Box::pin(listener.accept()))).await.0 {
                 Ok((socket, address)) => {
                     let serving = serve_socket(
                         socket,
