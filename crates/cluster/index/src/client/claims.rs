@@ -30,6 +30,11 @@ const WARY_FOR: Duration = Duration::from_secs(2);
 /// How long a writer that holds a claim at the first server yields to another at the second. That one may never
 /// have got its answer, and be waiting in turn. This is well before all the other waiters lose patience.
 const YIELD_FOR: Duration = Duration::from_secs(6);
+/// A writer that knows of no rival pauses this long between polls for each server beyond the first two. So a large
+/// cluster isn't polled much more than a small one.
+const QUIET_PER_SERVER: Duration = Duration::from_millis(200);
+/// Well within the time after which a server lets a silent writer's claims lapse.
+const LONGEST_QUIET: Duration = Duration::from_millis(1500);
 /// 512 KiB of ids, for a gibibyte of content. Older claims have most likely been honoured.
 const MAX_UNSHARED: usize = 16_384;
 
@@ -41,6 +46,7 @@ pub(super) struct Stakes(BTreeMap<WriterId, Stake>);
 struct Stake {
     last_claim: Option<Instant>,
     last_sign: Option<Instant>,
+    last_poll: Option<Instant>,
     /// Claims that the second servers haven't heard of, oldest first.
     unshared: VecDeque<ChunkId>,
     /// When the second server first refused each claim that the first had granted.
@@ -101,6 +107,15 @@ impl IndexClient {
             map.index_servers(range).into_iter().take(1).chain(second)
         });
         let servers: BTreeSet<_> = servers.map(Node::endpoint).collect();
+        let quiet = (QUIET_PER_SERVER * servers.len().saturating_sub(2) as u32).min(LONGEST_QUIET);
+        {
+            let mut stakes = self.stakes.lock();
+            let last_poll = &mut stakes.of(writer).last_poll;
+            if !may_have_shared && last_poll.is_some_and(|at| at.elapsed() < quiet) {
+                return false;
+            }
+            *last_poll = Some(Instant::now());
+        }
         let request = claiming(writer, Vec::new());
         let calls = join_all(servers.iter().map(|server| self.env.call(server, &request)));
         let mut calls = std::pin::pin!(maybe_done(calls));
