@@ -8,7 +8,7 @@ use cairn_index::Answer;
 use cairn_ledger::{PackSet, queries::WhichOffered};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Nature, Offer, Shared, cache::Hit, verify::Met};
+use super::{Nature, Offer, Shared, cache::Hit, loans::Room, verify::Met};
 
 /// What a chunk costs in memory beside its content.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
@@ -36,7 +36,12 @@ impl Shared {
         let size = |offer: &Offer| {
             offer.chunk.content.len() + size_of_val(&offer.chunk.children[..]) + CHUNK_OVERHEAD_BYTES
         };
-        let memory = self.reserve(offers.iter().map(size).sum()).await;
+        let bytes: usize = offers.iter().map(size).sum();
+        let is_short = self.memory.available_permits() < bytes.min(self.memory_bytes);
+        let memory = match is_short.then(|| self.packer.loans.borrow(bytes)).flatten() {
+            Some(loan) => loan,
+            None => Arc::new([self.reserve(bytes).await]),
+        };
         let mut reuse = self.reuse.lock();
         offers.retain(|offer| reuse.meet(offer.chunk.id()));
         drop(reuse);
@@ -51,10 +56,14 @@ impl Shared {
         self.memory.clone().acquire_many_owned(permits).await.expect("the semaphore is never closed")
     }
 
-    async fn sort_out(self: Arc<Self>, offers: Vec<Offer>, memory: OwnedSemaphorePermit) -> Result<()> {
+    async fn sort_out(self: Arc<Self>, offers: Vec<Offer>, memory: Room) -> Result<()> {
         let chunks: Vec<_> = offers.iter().map(|offer| Met::InMemory(offer.chunk.clone())).collect();
         let verdicts = self.look_up(&chunks, !self.options.dry_run).await?;
         drop(chunks);
+        let lens = || offers.iter().map(|offer| offer.chunk.content.len());
+        let stored =
+            lens().zip(&verdicts).filter(|(_, verdict)| verdict.pack().is_some()).map(|(len, _)| len);
+        self.packer.loans.note_looked_up(lens().sum(), stored.sum());
         let (mut missing, mut claimed) = (Vec::new(), Vec::new());
         for (Offer { chunk, origin, nature }, verdict) in offers.into_iter().zip(verdicts) {
             match (verdict, origin) {

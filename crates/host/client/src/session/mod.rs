@@ -10,6 +10,7 @@ mod cache;
 mod checkpoint;
 mod claims;
 mod dedup;
+mod loans;
 mod losses;
 mod moves;
 mod opening;

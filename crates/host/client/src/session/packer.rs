@@ -14,7 +14,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Life, Nature, Shared};
+use super::{Life, Nature, Shared, loans::Loans};
 
 /// Below this, a pack's requests and syncs cost more than its bytes.
 const MIN_TARGET_BYTES: usize = 256 << 10;
@@ -42,6 +42,7 @@ pub(super) struct Packer {
     /// A permit for each full pack that may be in memory.
     uploads: Arc<Semaphore>,
     max_uploads: usize,
+    pub(super) loans: Loans,
     last_filled: Mutex<Instant>,
     is_limited: bool,
 }
@@ -62,12 +63,14 @@ impl Packer {
             Some(_) => (TARGET_BYTES, 2),
             None => (TARGET_BYTES, cores.min(most_uploads).max(2)),
         };
+        let permits = Arc::new(Semaphore::new(uploads));
         Self {
+            loans: Loans::new(permits.clone(), target_bytes * shards / usize::from(code.data)),
             open: Mutex::default(),
             spares: Spares::default(),
             batch_spares: Spares::default(),
             target_bytes,
-            uploads: Arc::new(Semaphore::new(uploads)),
+            uploads: permits,
             max_uploads: uploads,
             last_filled: Mutex::new(Instant::now()),
             is_limited: limit_bytes_per_second.is_some(),
@@ -92,12 +95,16 @@ impl Packer {
     }
 
     pub(super) fn is_uploading(&self) -> bool {
-        self.uploads.available_permits() < self.max_uploads
+        self.uploads.available_permits() + self.loans.count() < self.max_uploads
     }
 
     /// Waits for the uploads under way. No other starts until the result is dropped.
-    pub(super) async fn pause_uploads(&self) -> impl Sized {
-        self.uploads.acquire_many(self.max_uploads as u32).await.expect("the semaphore is never closed")
+    pub(super) async fn pause_uploads(&self) -> [impl Sized; 2] {
+        let loans = self.loans.call_in().await;
+        [
+            self.uploads.acquire_many(self.max_uploads as u32).await.expect("the semaphore is never closed"),
+            loans,
+        ]
     }
 
     /// Adds chunks to the open packs, and returns those that this fills, and what the chunks came to.
