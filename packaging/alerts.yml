@@ -74,6 +74,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has a disk that spoils data. `cairn status` names it."
+      - alert: CairnSlow
+        # A slow node is tried again now and then, which mustn't end the alert.
+        expr: max_over_time(cairn_slow_node[5m]) > 0 or cairn_node_slow_disks > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: A node or a disk is far slower than its peers. `cairn status` names it.
       - alert: CairnDiskErrors
         # A counter appears with its first failure, and `increase` misses that step. The second half catches it.
         expr: |

@@ -147,6 +147,18 @@ tests:
           - exp_labels: { severity: warning, instance: n1 }
             exp_annotations:
               summary: n1 has a disk that spoils data. `cairn status` names it.
+  - name: a node stays slow
+    interval: 1m
+    input_series:
+      - { series: 'cairn_slow_node{node="n3",part="link"}', values: 1x8 stale 1x20 }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: CairnSlow, exp_alerts: [] }
+      - eval_time: 20m
+        alertname: CairnSlow
+        exp_alerts:
+          - exp_labels: { severity: warning, node: n3, part: link }
+            exp_annotations:
+              summary: A node or a disk is far slower than its peers. `cairn status` names it.
   - name: the first burst of errors creates the counter
     interval: 1m
     input_series:

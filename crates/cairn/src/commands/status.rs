@@ -187,6 +187,10 @@ fn describe(redundancy: &Redundancy, space: &Space, outlook: &Outlook, hosts: Op
         for problem in report.disks.iter().filter_map(of_disk).chain(report.log_failure.clone()) {
             line("FAILED", output::escape(format!("{}, {problem}", node.spec.name)));
         }
+        for disk in report.disks.iter().filter(|disk| disk.slow && disk.problem.is_none()) {
+            let sign = "writes far more slowly than the node's other disks; check its SMART data";
+            line("SLOW", output::escape(format!("{}, {}: {sign}", node.spec.name, disk.path)));
+        }
         for DiskReport { path, rotten_shards, io_errors, problem, .. } in &report.disks {
             if problem.is_none() && (*rotten_shards > 0 || *io_errors > 0) {
                 let signs = format!("{rotten_shards} rotten shards and {io_errors} I/O errors");

@@ -169,6 +169,8 @@ impl Metrics {
         );
         let failed_disks = report.disks.iter().filter(|disk| disk.problem.is_some()).count();
         gauge("node_failed_disks", "Its disks that are out of service", failed_disks as u64);
+        let slow_disks = report.disks.iter().filter(|disk| disk.slow).count();
+        gauge("node_slow_disks", "Its disks that are far slower than its others", slow_disks as u64);
         let (rotten, errors) = report
             .disks
             .iter()

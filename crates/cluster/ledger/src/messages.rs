@@ -263,6 +263,9 @@ pub struct DiskReport {
     /// How many writes and syncs have failed since then, and reads while it was loaded.
     #[serde(default)]
     pub io_errors: u64,
+    /// It writes far more slowly than the node's other disks.
+    #[serde(default)]
+    pub slow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::{
 
 use cairn_core::NodeId;
 
-use super::{Part, Readings};
+use super::{Part, Readings, Total};
 use crate::ClusterMap;
 
 /// A cost is the mean over this time, in which a busy disk ends several batches.
@@ -35,6 +35,10 @@ impl Part {
             Self::Disks => 0.025,
             Self::Ssd => 0.002,
         }
+    }
+
+    fn stands_out(self, cost: f64, usual_cost: f64) -> bool {
+        cost > self.harmless_cost().max(FACTOR * usual_cost)
     }
 
     fn unit(self) -> u64 {
@@ -162,11 +166,18 @@ impl Judge {
                 Part::Link => pace.load > 0.5 && 2.0 * pace.rate < usual_best_rate.max(pace.best_rate),
                 Part::Disks | Part::Ssd => pace.load > 0.5,
             };
-            holds_work_up
-                && pace.cost.is_some_and(|cost| cost > part.harmless_cost().max(FACTOR * usual_cost))
+            holds_work_up && pace.cost.is_some_and(|cost| part.stands_out(cost, usual_cost))
         };
         paces().filter(|(_, pace)| stands_out(pace)).map(|(node, _)| node).collect()
     }
+}
+
+/// Which of one node's disks are slow, by what each has done lately.
+pub(super) fn slow_disks(disks: &BTreeMap<u64, Total>) -> Vec<u64> {
+    let cost = |disk: &Total| disk.time.as_secs_f64() * MIB as f64 / disk.work.max(MIB) as f64;
+    let Some(usual_cost) = median(disks.values().map(cost)) else { return Vec::new() };
+    let is_slow = |disk: &Total| disk.time >= PATIENCE && Part::Disks.stands_out(cost(disk), usual_cost);
+    disks.iter().filter(|(_, disk)| is_slow(disk)).map(|(&id, _)| id).collect()
 }
 
 /// Of two values, neither is the usual one.

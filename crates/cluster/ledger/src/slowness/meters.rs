@@ -6,7 +6,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::Part;
+use super::{Part, judge};
+
+/// What a disk has done counts half once it has been busy for this long again. A slow disk gets little work, so its
+/// record is measured in its own time.
+const DISK_MEMORY: Duration = Duration::from_secs(10);
+/// An idle disk could have written this much in the time that a lone write's sync takes.
+const SYNC_BYTES: u64 = 3 << 20;
 
 /// Totals since the node started, so that a lost report loses nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,6 +38,22 @@ struct State {
     totals: [Total; Part::ALL.len()],
     /// For each part and device that is busy: how many requests it has, and up to when its time has been counted.
     busy: BTreeMap<(usize, u64), (usize, Instant)>,
+    disks: BTreeMap<u64, Total>,
+}
+
+impl State {
+    fn add(&mut self, (part, device): (usize, u64), time: Duration, work: u64, ends_idle: bool) {
+        let total = &mut self.totals[part];
+        (total.time, total.work) = (total.time + time, total.work + work);
+        if part == Part::Disks as usize {
+            let disk = self.disks.entry(device).or_default();
+            (disk.time, disk.work) =
+                (disk.time + time, disk.work + work + if ends_idle { SYNC_BYTES } else { 0 });
+            if disk.time > 2 * DISK_MEMORY {
+                (disk.time, disk.work) = (disk.time / 2, disk.work / 2);
+            }
+        }
+    }
 }
 
 /// Keeps a device busy until it is dropped.
@@ -49,8 +71,7 @@ impl Default for Meters {
 
 impl Meters {
     pub fn note(&self, part: Part, time: Duration, work: u64) {
-        let total = &mut self.state.lock().totals[part as usize];
-        (total.time, total.work) = (total.time + time, total.work + work);
+        self.state.lock().add((part as usize, 0), time, work, false);
     }
 
     /// Requests that overlap on one device count their time once. A long queue thus says nothing against a device:
@@ -62,11 +83,17 @@ impl Meters {
     }
 
     pub fn read(&self) -> Readings {
-        let (State { totals, busy }, now) = (&mut *self.state.lock(), Instant::now());
-        for (&(part, _), (_, since)) in busy {
-            totals[part].time += now - std::mem::replace(since, now);
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let busy = state.busy.iter_mut().map(|(&key, (_, since))| (key, now - std::mem::replace(since, now)));
+        for (key, time) in busy.collect::<Vec<_>>() {
+            state.add(key, time, 0, false);
         }
-        Readings { uptime: now - self.started, totals: totals.to_vec() }
+        Readings { uptime: now - self.started, totals: state.totals.to_vec() }
+    }
+
+    /// The disks that are far slower than this node's others.
+    pub fn slow_disks(&self) -> Vec<u64> {
+        judge::slow_disks(&self.state.lock().disks)
     }
 }
 
@@ -78,14 +105,13 @@ impl Busy<'_> {
 
 impl Drop for Busy<'_> {
     fn drop(&mut self) {
-        let State { totals, busy } = &mut *self.meters.state.lock();
-        let (total, (requests, since)) =
-            (&mut totals[self.key.0], busy.get_mut(&self.key).expect("it began"));
-        total.work += self.work;
+        let mut state = self.meters.state.lock();
+        let (requests, since) = state.busy.get_mut(&self.key).expect("it began");
         *requests -= 1;
-        if *requests == 0 {
-            total.time += since.elapsed();
-            busy.remove(&self.key);
+        let (time, is_idle) = (std::mem::replace(since, Instant::now()).elapsed(), *requests == 0);
+        if is_idle {
+            state.busy.remove(&self.key);
         }
+        state.add(self.key, time, self.work, is_idle);
     }
 }

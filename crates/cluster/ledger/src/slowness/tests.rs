@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use cairn_core::{Code, LedgerId, NodeId};
 
-use super::{Judge, Part, Readings, Total};
+use super::{Judge, Meters, Part, Readings, Total};
 use crate::{ClusterMap, NodeSpec};
 
 const STEP: Duration = Duration::from_millis(250);
@@ -97,4 +97,25 @@ fn no_more_nodes_are_slow_at_once_than_the_code_can_go_round() {
         court.run(12, Part::Processor, |node| (if node == slow { 200 } else { 1 }, 1));
     }
     assert_eq!(court.run(1, Part::Processor, |_| (1, 1)), [(1, Part::Processor), (2, Part::Processor)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_disk_is_named_until_it_has_shown_its_speed_and_a_long_queue_is_not() {
+    let meters = Meters::default();
+    let write = async |disk, shards, bytes, millis| {
+        let queue: Vec<_> = (0..shards).map(|_| meters.begin(Part::Disks, disk)).collect();
+        for shard in queue {
+            tokio::time::sleep(Duration::from_millis(millis)).await;
+            shard.finish(bytes);
+        }
+    };
+    write(1, 1000, MIB, 6).await;
+    write(2, 10, MIB, 6).await;
+    for _ in 0..200 {
+        write(3, 1, MIB / 16, 25).await;
+    }
+    write(4, 100, MIB, 60).await;
+    assert_eq!(meters.slow_disks(), [4]);
+    write(4, 1000, MIB, 6).await;
+    assert_eq!(meters.slow_disks(), [0; 0]);
 }

@@ -82,9 +82,10 @@ impl Disks {
         // A disk that has only stalled mustn't make the leader move slots away for want of room.
         let is_loading =
             entries.iter().any(|entry| matches!(entry.condition, Condition::Loading | Condition::Stalled));
+        let slow = self.replica.meters().slow_disks();
         let disks = entries.iter().filter_map(|entry| {
             let is_store = stores(&entries).any(|store| store.path == entry.path);
-            let report = describe(entry, capacity_bytes, allowed_bytes);
+            let report = describe(entry, capacity_bytes, allowed_bytes, &slow);
             match entry.is_listed {
                 true if is_store => Some(report),
                 // The home of a node with other disks shows only while there is something to say of it.
@@ -109,7 +110,7 @@ impl Disks {
     }
 }
 
-fn describe(entry: &Entry, capacity_bytes: u64, allowed_bytes: u64) -> DiskReport {
+fn describe(entry: &Entry, capacity_bytes: u64, allowed_bytes: u64, slow: &[u64]) -> DiskReport {
     let room =
         working([entry].into_iter()).next().map(|disk| disk.room(capacity_bytes).at_most(allowed_bytes));
     let state = match &entry.condition {
@@ -128,6 +129,7 @@ fn describe(entry: &Entry, capacity_bytes: u64, allowed_bytes: u64) -> DiskRepor
         problem: entry.condition.problem(),
         rotten_shards,
         io_errors,
+        slow: entry.disk.as_ref().and_then(|disk| disk.id).is_some_and(|id| slow.contains(&id)),
     }
 }
 
