@@ -119,6 +119,7 @@ async fn rules_for(
         spared,
         settling,
         erasure: Erasure::new(now, policy.collect_every, options.purge),
+        is_purge: options.purge,
         note_garbage_as_of: notes_garbage.then_some(now),
         target: lease.opened().grant.as_ref().map_or(code, |grant| grant.wide.code()),
     })

@@ -55,12 +55,11 @@ impl Round<'_> {
         let nominees = self.coordinator.perform(nominate).await?;
         let bytes_live = nominees.iter().map(|part| part.live_bytes).sum();
         let mut packs_deferred = nominees.iter().map(|part| part.deferred).sum();
-        let target = nominate.target;
-        let mut victims = self.cluster.env.compute(move || victims::choose(nominees, target)).await;
-        victims::spare_unless_wider(
-            &mut victims,
-            room::data_shards(&self.cluster.ledger.ask(GetStatus).await?),
-        );
+        let (target, status) = (nominate.target, self.cluster.ledger.ask(GetStatus).await?);
+        let spare_bytes = if nominate.is_purge { i64::MIN } else { room::spare_bytes(&status) };
+        let mut victims =
+            self.cluster.env.compute(move || victims::choose(nominees, target, spare_bytes)).await;
+        victims::spare_unless_wider(&mut victims, room::data_shards(&status));
         let chosen: PackSet = victims.iter().map(|victim| victim.pack.id).collect();
         let losses = {
             let ledger = self.replica.read();

@@ -1,14 +1,32 @@
 //! How much room the nodes have for a batch's copies. No I/O.
 
 use cairn_core::Code;
-use cairn_ledger::{ClusterMap, messages::Status, policy::groups};
+use cairn_ledger::{
+    ClusterMap,
+    messages::{NodeReport, Status},
+    policy::groups,
+};
+use cairn_mark::is_nearly_full;
 
 use super::victims::{Candidate, Condition};
 
 /// A batch's copies may take this share of the free space. Backups go on meanwhile, and need the rest.
 const ROOM_DIVISOR: u64 = 4;
-/// Space comes back at least this often, however much is free.
-const MAX_BATCH_BYTES: u64 = 1 << 40;
+/// Until the disks are this full, waste costs nothing, and copying does.
+const ROOMY_PERCENT: u64 = 70;
+
+/// How much more the nodes can hold before they are no longer roomy. It is negative once they are past that.
+pub fn spare_bytes(status: &Status) -> i64 {
+    let reports = || status.reports.values().filter(|report| report.failure().is_none());
+    if reports().any(is_nearly_full) {
+        return i64::MIN;
+    }
+    let spare = |report: &NodeReport| {
+        let roomy_bytes = report.used_bytes.saturating_add(report.free_bytes) / 100 * ROOMY_PERCENT;
+        i128::from(roomy_bytes) - i128::from(report.used_bytes)
+    };
+    reports().map(spare).sum::<i128>().clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}
 
 /// Of the code that can be written without any node's reserve.
 pub fn data_shards(status: &Status) -> u8 {
@@ -37,10 +55,21 @@ pub fn bytes(status: &Status, target: Code) -> u64 {
         .reports
         .iter()
         .filter(|(node, report)| report.failure().is_none() && (uses_reserve || !is_full(**node)));
-    let free: Vec<u64> = takers.map(|(_, report)| report.free_bytes).collect();
-    let least_free = free.iter().copied().min().unwrap_or(0);
-    let shard_bytes = (least_free / ROOM_DIVISOR).saturating_mul(free.len() as u64) / target.width() as u64;
-    shard_bytes.saturating_mul(target.data.into()).min(MAX_BATCH_BYTES)
+    let shard_bytes =
+        placeable_bytes(takers.map(|(_, report)| report.free_bytes / ROOM_DIVISOR).collect(), target.width());
+    shard_bytes / target.width() as u64 * u64::from(target.data)
+}
+
+/// How many bytes of shards fit on nodes with this much `room`, if each pack needs `width` different nodes. The roomiest
+/// nodes may be able to take a shard of every pack, and it is then the others together that set the limit.
+fn placeable_bytes(mut room: Vec<u64>, width: usize) -> u64 {
+    room.sort();
+    let width = width.min(room.len());
+    let slot_bytes = (0..width).map(|roomiest| {
+        let others = room[..room.len() - roomiest].iter().copied().fold(0, u64::saturating_add);
+        others / (width - roomiest) as u64
+    });
+    slot_bytes.min().unwrap_or(0) * width as u64
 }
 
 /// A small batch can end before the ledger has heard that it filled a node.
@@ -50,4 +79,12 @@ fn map_as_reported(status: &Status) -> ClusterMap {
         node.full |= status.reports.get(&node.id).is_some_and(|report| report.full);
     }
     map
+}
+
+#[test]
+fn a_node_with_little_room_limits_a_batch_only_if_every_pack_needs_it() {
+    assert_eq!(placeable_bytes(vec![100, 1, 100], 3), 3);
+    assert_eq!(placeable_bytes(vec![100, 2, 100, 100], 3), 300);
+    assert_eq!(placeable_bytes(vec![900, 10, 10, 10, 10], 3), 60);
+    assert_eq!([vec![], vec![5, 9]].map(|room| placeable_bytes(room, 3)), [0, 10]);
 }

@@ -75,6 +75,7 @@ pub struct Nominate {
     /// The unsettled ones that will make no snapshot: crashed backups, and the copiers of an interrupted round.
     pub settling: BTreeSet<WriterId>,
     pub erasure: Erasure,
+    pub is_purge: bool,
     /// `None` for a dry run, and below level 3.
     pub note_garbage_as_of: Option<Timestamp>,
     /// The code that copies will get.
@@ -144,13 +145,15 @@ impl Step<Collection> for Nominate {
             let live_bytes = usage.values().map(Usage::live_bytes).sum();
             // The tally of a pack that the index has omitted is too low.
             let tallied = || usage.values().filter(|usage| !ledger.packs().is_omitted(usage.pack.id));
-            let candidates: Vec<_> = tallied().filter_map(|usage| self.candidate(&ledger, usage)).collect();
+            let mut candidates: Vec<_> =
+                tallied().filter_map(|usage| self.candidate(&ledger, usage)).collect();
             // A pack that is wholly dead is chosen in every round, and needs no date.
             let may_stay = candidates.iter().filter(|pack| pack.live_bytes > 0).map(|pack| pack.pack.id);
             let mut news: Vec<_> = may_stay
                 .filter(|id| usage[id].has_garbage && ledger.garbage().since(*id).is_none())
                 .collect();
             news.sort();
+            self.erasure.spread(&mut candidates, live_bytes, |pack| ledger.garbage().since(pack));
             let mut nominees = Nominees::new(candidates, live_bytes, self.target);
             let unsettled = tallied().filter(|usage| self.settling.contains(&usage.pack.id.writer()));
             nominees.deferred += unsettled.filter(|usage| self.is_due(&ledger, usage)).count() as u64;

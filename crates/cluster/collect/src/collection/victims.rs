@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 const TOLERATED_WASTE_PERCENT: u64 = 5;
 /// Beyond this share they are rewritten whatever that costs.
 const MOST_WASTE_PERCENT: u64 = 7;
+/// While the disks have room to spare, both limits rise as far as this. That halves the copying.
+const ROOMY_WASTE_PERCENT: u64 = 20;
 /// Packs whose only waste is that they are stored as copies are merged along with other work. On their own, it
 /// takes this many to be worth an epoch.
 const MIN_SMALL_PACKS: usize = 32;
@@ -71,6 +73,8 @@ pub struct Nominees {
     packs: Vec<Candidate>,
     /// Of that whole part.
     pub live_bytes: u64,
+    /// What the packs that didn't fit among these waste, parity included.
+    unlisted_waste_bytes: u64,
     /// How many packs are due, and not among these.
     pub deferred: u64,
 }
@@ -85,13 +89,16 @@ impl Nominees {
                 || (pack.condition != Condition::Lost && (pack.is_due || pack.waste_bytes(target) > 0))
         });
         packs.sort_by_cached_key(|pack| (pack.live_bytes > 0, !pack.is_due, pack.rank(target)));
-        packs.truncate(MAX_NOMINEES);
-        Self { deferred: due - count_due(&packs), packs, live_bytes }
+        let unlisted = packs.drain(packs.len().min(MAX_NOMINEES)..);
+        let unlisted_waste_bytes = unlisted.map(|pack| pack.waste_bytes(target)).sum();
+        Self { deferred: due - count_due(&packs), packs, live_bytes, unlisted_waste_bytes }
     }
 }
 
-/// The victims, best first.
-pub fn choose(nominees: Vec<Nominees>, target: Code) -> Vec<Candidate> {
+/// The victims, best first. `spare_bytes` is how much more the disks may hold before space is worth more than copying,
+/// and is negative if they are past that. So the limits on waste fall night by night as the disks fill, and not at once.
+pub fn choose(nominees: Vec<Nominees>, target: Code, spare_bytes: i64) -> Vec<Candidate> {
+    let unlisted_waste_bytes: u64 = nominees.iter().map(|part| part.unlisted_waste_bytes).sum();
     let live_bytes = nominees.iter().map(|part| part.live_bytes).sum();
     let mut packs: Vec<_> = nominees.into_iter().flat_map(|part| part.packs).collect();
     let is_only_small = |pack: &Candidate| {
@@ -103,9 +110,12 @@ pub fn choose(nominees: Vec<Nominees>, target: Code) -> Vec<Candidate> {
         packs.retain(|pack| !is_only_small(pack));
     }
     packs.sort_by_cached_key(|pack| pack.rank(target));
-    let [tolerated_bytes, most_bytes] = [TOLERATED_WASTE_PERCENT, MOST_WASTE_PERCENT]
-        .map(|percent| on_disk(live_bytes, target) * percent / 100);
-    let mut waste_bytes: u64 = packs.iter().map(|pack| pack.waste_bytes(target)).sum();
+    let mut waste_bytes =
+        unlisted_waste_bytes + packs.iter().map(|pack| pack.waste_bytes(target)).sum::<u64>();
+    let of_live = |percent| on_disk(live_bytes, target) * percent / 100;
+    let bearable_bytes = waste_bytes.saturating_add_signed(spare_bytes).min(of_live(ROOMY_WASTE_PERCENT));
+    let [tolerated_bytes, most_bytes] =
+        [TOLERATED_WASTE_PERCENT, MOST_WASTE_PERCENT].map(|percent| of_live(percent).max(bearable_bytes));
     let (mut gained_bytes, mut copied_bytes) = (0, 0);
     packs.retain(|pack| {
         let (gain, copy) = (pack.waste_bytes(target), on_disk(pack.live_bytes, target));
@@ -174,8 +184,28 @@ mod tests {
     }
 
     fn choose(packs: Vec<Candidate>, target: Code) -> Vec<Candidate> {
+        choose_with(packs, target, i64::MIN)
+    }
+
+    fn choose_with(packs: Vec<Candidate>, target: Code, spare_bytes: i64) -> Vec<Candidate> {
         let live_bytes = packs.iter().map(|pack| pack.live_bytes).sum();
-        super::choose(vec![Nominees::new(packs, live_bytes, target)], target)
+        super::choose(vec![Nominees::new(packs, live_bytes, target)], target, spare_bytes)
+    }
+
+    #[test]
+    fn the_limit_on_waste_falls_from_twenty_percent_as_the_disks_fill() {
+        // Each pack wastes 300 bytes with parity, and all live data takes 120,000.
+        let waste_percent = |spare_bytes| {
+            let packs = (0..100).map(|id| pack(id, 1000, 800)).collect();
+            (100 - choose_with(packs, WIDE, spare_bytes).len()) / 4
+        };
+        assert_eq!([1 << 40, 0, -12_000, -18_000, -1 << 40].map(waste_percent), [20, 20, 15, 10, 7]);
+    }
+
+    #[test]
+    fn the_waste_of_packs_that_are_too_many_to_nominate_counts() {
+        let packs = (0..3 * MAX_NOMINEES as u64).map(|id| pack(id, 1000, 800)).collect();
+        assert_eq!(choose_with(packs, WIDE, 0).len(), 3 * MAX_NOMINEES / 5);
     }
 
     fn ids(packs: &[Candidate]) -> Vec<u64> {

@@ -46,15 +46,29 @@ fn live_bytes<'a>(kept: impl Iterator<Item = (&'a Host, &'a Tree)>) -> u64 {
 
 #[test]
 fn over_sixty_nights_the_store_the_index_and_the_ledger_level_off() {
+    play_nights(60, 7, 115);
+}
+
+#[test]
+fn with_room_to_spare_they_level_off_at_more_waste() {
+    play_nights(90, 6, 130);
+}
+
+/// `most_percent` of the live data allows for the waste, and for the index, headers and small packs. A seventh node is
+/// full from the start, which keeps the limits on waste low.
+fn play_nights(nights: usize, nodes: usize, most_percent: u64) {
     const KEPT: usize = 7;
-    scenario(Blueprint::new(6), async |cluster, first| {
+    let configure = Arc::new(|config: &mut cairn_node::Config| {
+        config.store.capacity_bytes = (config.ledger.node.0 == 7).then_some(0);
+    });
+    scenario(Blueprint { nodes, configure, ..Blueprint::new(6) }, async |cluster, first| {
         let hosts = [first, cluster.enrol("db").await, cluster.enrol("mail").await];
         let mut trees: Vec<_> =
             (1..=3).map(|host| Tree::of((0..40).chain(1000 * host..1000 * host + 160))).collect();
         let (dice, mut history, mut sizes) = (cluster.world.dice(), Vec::new(), Vec::new());
         set_policy(cluster, Policy { keep_daily: KEPT as u32, ..Policy::default() }).await?;
         sleep(NIGHT / 2).await;
-        for _ in 0..60 {
+        for _ in 0..nights {
             let dawn = sleep(NIGHT);
             for (host, tree) in hosts.iter().zip(&mut trees) {
                 for _ in 0..10 {
@@ -75,12 +89,15 @@ fn over_sixty_nights_the_store_the_index_and_the_ledger_level_off() {
                 sizes[sizes.len() - 1],
                 stored as f64 / 1.5 / live as f64
             );
-            assert!(stored * 4 / 6 * 100 <= live * 115, "{stored} bytes at 4+2 for {live} live ones");
+            assert!(
+                stored * 4 / 6 * 100 <= live * most_percent,
+                "{stored} bytes at 4+2 for {live} live ones"
+            );
             skip_a_day(cluster);
         }
         for (what, measure) in ["store", "index", "ledger"].into_iter().zip(0..) {
             let peak = |nights: &[[u64; 3]]| nights.iter().map(|night| night[measure]).max().unwrap();
-            let (earlier, later) = (peak(&sizes[20..40]), peak(&sizes[40..]));
+            let (earlier, later) = (peak(&sizes[nights / 3..nights * 2 / 3]), peak(&sizes[nights * 2 / 3..]));
             assert!(later * 100 <= earlier * 110, "the {what} grew from {earlier} to {later}");
         }
         assert_eq!(cluster.ledger().snapshots().count(), KEPT * hosts.len());
