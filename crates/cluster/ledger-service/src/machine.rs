@@ -20,6 +20,9 @@ impl Machine for Applier {
                 if is_mark {
                     self.0.digests().keep(ledger);
                 }
+                if applied.as_ref().is_ok_and(Applied::is_view) {
+                    self.0.views().keep(ledger);
+                }
                 applied
             };
             let outcomes = proposals.into_iter().map(apply).collect();

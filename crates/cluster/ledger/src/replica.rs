@@ -11,6 +11,7 @@ use crate::{
     digests::Digests,
     messages::NodeReport,
     slowness::Meters,
+    views::Views,
     waits::{Purpose, Waits},
 };
 
@@ -31,6 +32,7 @@ struct Shared {
     digests: Digests,
     /// Each round of collection that this node is running holds a clone.
     rounds: Arc<()>,
+    views: Views,
     waits: Waits,
     meters: Meters,
 }
@@ -46,6 +48,7 @@ impl Replica {
             report: Mutex::default(),
             digests: Digests::default(),
             rounds: Arc::default(),
+            views: Views::default(),
             waits: Waits::default(),
             meters: Meters::default(),
         }))
@@ -113,6 +116,10 @@ impl Replica {
                 return error!(Unavailable, "node {} has left the cluster", self.name_of(node));
             }
         }
+    }
+
+    pub fn views(&self) -> &Views {
+        &self.0.views
     }
 
     pub fn waits(&self) -> &Waits {

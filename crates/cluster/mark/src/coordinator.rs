@@ -3,7 +3,7 @@
 use std::{marker::PhantomData, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Context, LedgerId, Result, WriterId};
+use cairn_core::{Context, LedgerId, Position, Result, WriterId};
 use cairn_env::{Env, wire};
 use cairn_ledger::{Replica, waits::Purpose};
 use futures::future::{select_all, try_join_all};
@@ -30,6 +30,8 @@ pub struct Coordinator<J> {
     pub(crate) steps_taken: u64,
     /// The newest that every worker has.
     pub(crate) bookmark: Option<BookmarkId>,
+    /// The view of which every worker has the table.
+    pub(crate) table_at: Option<Position>,
     formed: Instant,
     /// By the runs whose bookmark this one loaded.
     worked_before: Duration,
@@ -54,6 +56,7 @@ impl<J: Job> Coordinator<J> {
             roster: roster.clone(),
             steps_taken: 0,
             bookmark: resumed.map(|label| label.id),
+            table_at: None,
             formed: Instant::now(),
             worked_before: resumed.map_or(Duration::ZERO, |label| label.worked),
             job: PhantomData,

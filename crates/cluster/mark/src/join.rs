@@ -2,12 +2,11 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use cairn_core::{Context, Entry, IdRange, Result};
+use cairn_core::{Context, Entry, IdRange, Result, SegmentRef};
 use cairn_env::sorter::Sorter;
 use cairn_index::Union;
 use cairn_ledger::View;
 use futures::{StreamExt, TryStreamExt, stream};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,6 +14,7 @@ use crate::{
     coordinator::Coordinator,
     job::{Job, Parcel},
     share::Share,
+    table::PackTable,
 };
 
 /// Where a join stops part way, it reads this small a share of the range a second time.
@@ -38,6 +38,17 @@ impl<J: Job> Coordinator<J> {
     pub fn stretches(&self) -> Vec<Stretch> {
         IdRange::ALL.split(self.roster.range_bits).map(Stretch::from).collect()
     }
+
+    /// Readies the workers to join these stretches of the view's segments.
+    pub async fn join(
+        &mut self,
+        view: &Arc<View>,
+        stretches: Vec<Stretch>,
+        budget: Duration,
+    ) -> Result<Join> {
+        self.share_table(view).await?;
+        Ok(Join { segments: view.segments.clone(), stretches, budget })
+    }
 }
 
 impl Stretch {
@@ -60,26 +71,47 @@ impl Stretch {
 /// What to join, and for how long.
 #[derive(Serialize, Deserialize)]
 pub struct Join {
-    /// A worker gets it without its roots, which it has no use for.
-    #[serde(serialize_with = "without_roots")]
-    pub view: Arc<View>,
+    pub segments: Vec<SegmentRef>,
     /// Those of all workers.
-    pub stretches: Vec<Stretch>,
-    pub budget: Duration,
-}
-
-fn without_roots<S: serde::Serializer>(view: &Arc<View>, serializer: S) -> Result<S::Ok, S::Error> {
-    view.without_roots().serialize(serializer)
+    stretches: Vec<Stretch>,
+    budget: Duration,
 }
 
 /// All that the view's segments say of some stretch of the id space.
 pub struct Slice {
     prefixes: RangeInclusive<u64>,
     /// Sorted, and all in live packs.
-    pub entries: Vec<Entry>,
+    entries: Vec<Entry>,
+    /// The number that each entry's pack has in the [`PackTable`].
+    numbers: Vec<u32>,
 }
 
 impl Slice {
+    fn new(prefixes: RangeInclusive<u64>, mut entries: Vec<Entry>, table: &PackTable) -> Self {
+        // In a loop this short, the misses of the cache overlap.
+        let numbers: Vec<_> = entries.iter().map(|entry| table.number(entry.place.pack.id)).collect();
+        let mut is_live = numbers.iter().map(Option::is_some);
+        entries.retain(|_| is_live.next() == Some(true));
+        Self { prefixes, entries, numbers: numbers.into_iter().flatten().collect() }
+    }
+
+    /// Adds entries from other segments, in the same stretch.
+    #[must_use]
+    pub fn with(mut self, more: impl Iterator<Item = Entry>, table: &PackTable) -> Self {
+        self.entries.extend(more);
+        self.entries.sort();
+        self.entries.dedup();
+        Self::new(self.prefixes, self.entries, table)
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub fn numbers(&self) -> &[u32] {
+        &self.numbers
+    }
+
     pub fn marks_in(&self, marks: &Sorter<u64>) -> Result<Vec<u64>> {
         marks.between(*self.prefixes.start(), *self.prefixes.end())
     }
@@ -93,6 +125,19 @@ impl Slice {
             (copies, marks.peek() == Some(&&prefix))
         })
     }
+
+    /// The copies of each chunk that has one in a pack whose number is wanted.
+    pub fn chunks_in(&self, is_wanted: impl Fn(u32) -> bool) -> impl Iterator<Item = &[Entry]> {
+        let mut done = 0;
+        (0..self.entries.len()).filter(move |&at| is_wanted(self.numbers[at])).filter_map(move |at| {
+            if at < done {
+                return None;
+            }
+            let is_copy = |entry: &&Entry| entry.chunk == self.entries[at].chunk;
+            done = at + self.entries[at..].iter().take_while(is_copy).count();
+            Some(&self.entries[at - self.entries[..at].iter().rev().take_while(is_copy).count()..done])
+        })
+    }
 }
 
 impl Join {
@@ -103,12 +148,13 @@ impl Join {
         V: Fn(&Share<J>, Slice, &mut [Parcel<J>]) -> Result<()> + Send + Sync + 'static,
     {
         let (visit, budget, roster) = (Arc::new(visit), Arc::new(Budget::new(self.budget)), share.roster());
+        let segments: Arc<[_]> = self.segments.into();
         self.stretches
             .retain(|stretch| roster.workers[roster.owner(stretch.first)].node == share.replica.node());
         let joins = self.stretches.into_iter().map(|stretch| {
             share.cluster.env.spawn(join(
                 share.clone(),
-                self.view.clone(),
+                segments.clone(),
                 stretch,
                 budget.clone(),
                 visit.clone(),
@@ -120,7 +166,7 @@ impl Join {
 
 async fn join<J: Job, V>(
     share: Arc<Share<J>>,
-    view: Arc<View>,
+    segments: Arc<[SegmentRef]>,
     Stretch { range, mut first }: Stretch,
     budget: Arc<Budget>,
     visit: Arc<V>,
@@ -128,7 +174,7 @@ async fn join<J: Job, V>(
 where
     V: Fn(&Share<J>, Slice, &mut [Parcel<J>]) -> Result<()> + Send + Sync + 'static,
 {
-    let mut union = Union::new(&share.cluster.ledger, &share.cluster.objects, &view.segments, range);
+    let mut union = Union::new(&share.cluster.ledger, &share.cluster.objects, &segments, range);
     let end = *range.prefixes().end();
     while budget.allows_more() {
         let piece = async {
@@ -139,14 +185,10 @@ where
                     break (entries, last);
                 }
             };
-            let (view, visit) = (view.clone(), visit.clone());
+            let visit = visit.clone();
             let visiting = share.route(move |share, parcels| {
-                let mut is_live = FxHashMap::default();
                 entries.drain(..entries.partition_point(|entry| entry.chunk.prefix() < first));
-                entries.retain(|entry| {
-                    *is_live.entry(entry.place.pack.id).or_insert_with_key(|&pack| view.packs.is_live(pack))
-                });
-                visit(share, Slice { prefixes: first..=last, entries }, parcels)
+                visit(share, Slice::new(first..=last, entries, &share.table()), parcels)
             });
             visiting.await.map(|()| last)
         };

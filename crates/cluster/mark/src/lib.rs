@@ -25,6 +25,7 @@ mod resume;
 mod roster;
 mod sets;
 mod share;
+mod table;
 mod walk;
 mod worker;
 
@@ -40,5 +41,6 @@ pub use self::{
     roster::Roster,
     sets::{PAGE_RECORDS, Saved, Scratch, Search},
     share::{Share, Step, Wave},
+    table::PackTable,
     worker::{Steps, Worker},
 };

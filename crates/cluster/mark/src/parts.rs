@@ -1,5 +1,5 @@
-//! Steps that are longer than a message. A join names every live pack, which takes about 150 MB at 60 million packs
-//! of a million writers. No I/O.
+//! Steps that are longer than a message. The table of all packs, for a worker that can't make its own, takes
+//! about 30 MB at 60 million packs of a million writers, and has no bound. No I/O.
 
 use std::collections::BTreeMap;
 

@@ -25,6 +25,7 @@ use crate::{
     records::{Located, TreeId},
     roster::Roster,
     sets::{PAGE_RECORDS, Saved, Scratch, Search},
+    table::PackTable,
 };
 
 /// Work that every worker does on its own share.
@@ -60,6 +61,7 @@ pub struct Share<J: Job> {
     pub(crate) trees: Search<TreeId>,
     /// The trees to read, in the packs that this worker is keeper of.
     pub(crate) located: Mutex<Sorter<Located>>,
+    pub(crate) table: Mutex<Option<Arc<PackTable>>>,
     roster: OnceLock<Roster>,
     /// What became of each parcel, by its number.
     parcels: Mutex<BTreeMap<u64, Result<()>>>,
@@ -86,6 +88,7 @@ impl<J: Job> Share<J> {
             memory,
             trees: scratch.search("trees"),
             located: scratch.set("located").into(),
+            table: Mutex::default(),
             roster: OnceLock::new(),
             parcels: Mutex::default(),
         }
@@ -96,7 +99,7 @@ impl<J: Job> Share<J> {
         #[rustfmt::skip]
         let Self {
             trees, located, new_marks, marks, job,
-            cluster: _, replica: _, pace: _, run: _, lasting: _, memory: _, roster: _, parcels: _,
+            cluster: _, replica: _, pace: _, run: _, lasting: _, memory: _, table: _, roster: _, parcels: _,
         } = self;
         act(&mut *trees.arrived.lock())?;
         act(&mut *trees.seen.lock())?;
@@ -112,6 +115,11 @@ impl<J: Job> Share<J> {
 
     pub fn roster(&self) -> &Roster {
         self.roster.get().expect("the roster is a run's first step")
+    }
+
+    /// The packs of the view that is being joined.
+    pub fn table(&self) -> Arc<PackTable> {
+        self.table.lock().clone().expect("no join is made before every worker has the table")
     }
 
     /// How much a worker does at once. Backups keep the other cores.

@@ -27,7 +27,7 @@ use crate::{
     roster::{Roster, ShareId},
     sets::Scratch,
     share::{Lasting, Share, Step},
-    walk,
+    table, walk,
 };
 
 /// Takes an encoded step, and gives its encoded report.
@@ -44,6 +44,8 @@ impl<J: Job> Default for Steps<J> {
             .with::<resume::Tidy>()
             .with::<resume::Save>()
             .with::<resume::Load>()
+            .with::<table::MakeTable>()
+            .with::<table::TakeTable>()
             .with::<walk::Locate>()
             .with::<walk::Walk>()
     }

@@ -76,13 +76,13 @@ pub fn steps() -> Steps<Assessment> {
 
 /// Counts every marked chunk that is only in lost packs, or in none, as a hit.
 pub async fn find_missing(coordinator: &mut Coordinator<Assessment>, view: &View) -> Result<()> {
-    let join = Join { view: Arc::new(view.clone()), stretches: coordinator.stretches(), budget: ENDLESS };
+    let join = coordinator.join(&Arc::new(view.clone()), coordinator.stretches(), ENDLESS).await?;
     coordinator.perform(&FindMissing(join)).await.map(drop)
 }
 
 /// Counts every marked chunk that has a copy in a lost pack and one elsewhere as a hit. Says whether there was any.
 pub async fn find_survivors(coordinator: &mut Coordinator<Assessment>, view: &View) -> Result<bool> {
-    let join = Join { view: Arc::new(view.clone()), stretches: coordinator.stretches(), budget: ENDLESS };
+    let join = coordinator.join(&Arc::new(view.clone()), coordinator.stretches(), ENDLESS).await?;
     Ok(coordinator.perform(&FindSurvivors(join)).await?.contains(&true))
 }
 
@@ -103,10 +103,9 @@ impl Step<Assessment> for FindMissing {
 
     async fn run(self, share: Arc<Share<Assessment>>) -> Result<()> {
         share.compute(Share::absorb_new_marks).await?;
-        let view = self.0.view.clone();
+        let table = share.table();
         let find = move |share: &Share<Assessment>, slice: Slice, _: &mut [_]| {
-            let sound =
-                slice.entries.iter().filter(|entry| !view.packs.lost().contains(&entry.place.pack.id));
+            let sound = slice.entries().iter().filter(|entry| !table.is_lost(entry.place.pack.id));
             let present: Vec<u64> = sound.map(|entry| entry.chunk.prefix()).collect();
             let mut missing = slice.marks_in(&share.marks.read())?;
             missing.retain(|mark| present.binary_search(mark).is_err());
@@ -125,10 +124,10 @@ impl Step<Assessment> for FindSurvivors {
 
     async fn run(self, share: Arc<Share<Assessment>>) -> Result<bool> {
         share.compute(Share::absorb_new_marks).await?;
-        let (view, any) = (self.0.view.clone(), Arc::new(AtomicBool::new(false)));
+        let (table, any) = (share.table(), Arc::new(AtomicBool::new(false)));
         let found = any.clone();
         let find = move |share: &Share<Assessment>, slice: Slice, _: &mut [_]| {
-            let is_lost = |entry: &Entry| view.packs.lost().contains(&entry.place.pack.id);
+            let is_lost = |entry: &Entry| table.is_lost(entry.place.pack.id);
             let marks = slice.marks_in(&share.marks.read())?;
             let survivors = slice.chunks(&marks).filter(|(copies, is_marked)| {
                 *is_marked && copies.iter().any(is_lost) && !copies.iter().all(is_lost)

@@ -17,10 +17,10 @@ use super::{
     bookmarks,
     erasure::Erasure,
     fading, grace,
+    nominate::Nominate,
     notes::{Notes, Stage},
     progress::{Ending, Options, Progress},
     round::{Attempt, Round},
-    survey::Nominate,
 };
 
 /// Finishes the round that was interrupted, or else runs a new one. Returns the ticket of the job that began it.

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use cairn_core::{ObjectId, Result};
+use cairn_core::Result;
 use cairn_ledger::{View, messages::GetStatus};
-use cairn_mark::{GiveWay, Join, Stretch};
+use cairn_mark::{GiveWay, Stretch};
 
 use super::{
     carry::Carry,
@@ -73,15 +73,14 @@ impl Round<'_> {
         self.enter(scope.phase());
         // An earlier attempt may have begun this plan, with another view.
         self.spare_omitted();
-        let (mut view, budget, batch) = (View::clone(&self.view), self.budget(), &mut self.notes.batch);
-        let listed = view.segments.iter().map(|segment| segment.object.id);
+        let mut join = self.coordinator.join(&self.view, stretches, self.budget()).await?;
+        let batch = &mut self.notes.batch;
+        let listed = join.segments.iter().map(|segment| segment.object.id);
         batch.joining = listed.filter(|segment| batch.joining.contains(segment)).collect();
-        view.segments.retain(|segment| !batch.joined.contains(&segment.object.id));
-        let (join, victims) = (
-            Join { view: Arc::new(view), stretches, budget },
-            share_out(&batch.victims, self.coordinator.roster().size()),
-        );
-        let rest = self.coordinator.perform(&Plan { join, victims, scope }).await?.concat();
+        join.segments.retain(|segment| !batch.joined.contains(&segment.object.id));
+        let victims = batch.victims.iter().map(|victim| victim.pack.id).collect();
+        let portions = share_out(&batch.victims, self.coordinator.roster().size());
+        let rest = self.coordinator.perform(&Plan { join, victims, portions, scope }).await?.concat();
         self.has_unsaved_work = true;
         if !rest.is_empty() {
             return Ok(Stage::Plan(scope, rest));
@@ -165,16 +164,16 @@ impl Round<'_> {
     }
 }
 
-/// Gives each worker a stretch of the batch, so that neighbours stay neighbours.
-fn share_out(batch: &[Candidate], workers: usize) -> Vec<(ObjectId, usize)> {
+/// Gives each worker a stretch of the batch, so that neighbours stay neighbours. Says where each but the first begins.
+fn share_out(batch: &[Candidate], workers: usize) -> Vec<u32> {
     // A pack without live bytes may yet hold duplicates to compare.
     let work_bytes = |victim: &Candidate| victim.live_bytes + u64::from(victim.pack.len) / 16;
     let portion_bytes =
         (batch.iter().map(work_bytes).sum::<u64>() / workers as u64 + 1).max(MIN_PORTION_BYTES);
-    let shared_out = batch.iter().scan(0, |before_bytes, victim| {
-        let worker = (*before_bytes / portion_bytes) as usize;
-        *before_bytes += work_bytes(victim);
-        Some((victim.pack.id, worker))
-    });
-    shared_out.collect()
+    let (mut firsts, mut before_bytes) = (Vec::new(), 0);
+    for (rank, victim) in (0..).zip(batch) {
+        firsts.resize(((before_bytes / portion_bytes) as usize).min(workers - 1), rank);
+        before_bytes += work_bytes(victim);
+    }
+    firsts
 }

@@ -2,7 +2,7 @@
 
 use cairn_core::Result;
 use cairn_ledger::{PackSet, messages::GetStatus};
-use cairn_mark::{Join, Stretch};
+use cairn_mark::Stretch;
 
 use super::{
     fading::{NoteCurrent, NoteFading},
@@ -10,7 +10,7 @@ use super::{
     progress::{Phase, Retired},
     room,
     round::Round,
-    survey::Tally,
+    tally::Tally,
     victims::{self, Candidate},
 };
 
@@ -33,7 +33,7 @@ impl Round<'_> {
 
     pub async fn tally(&mut self, stretches: Vec<Stretch>) -> Result<Stage> {
         self.enter(Phase::Choosing);
-        let join = Join { view: self.view.clone(), stretches, budget: self.budget() };
+        let join = self.coordinator.join(&self.view, stretches, self.budget()).await?;
         let rest = self.coordinator.perform(&Tally(join)).await?.concat();
         self.has_unsaved_work = true;
         if !rest.is_empty() {

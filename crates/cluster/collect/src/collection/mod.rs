@@ -1,7 +1,7 @@
 //! Collection (rules 11-16), as `docs/collection.md` describes it. Read [`round`] first, and then [`attempt`].
 //!
-//! The coordinator's stages are in [`choose`] and [`batch`], and the workers' steps in [`fading`], [`survey`], [`plan`]
-//! and [`carry`].
+//! The coordinator's stages are in [`choose`] and [`batch`], and the workers' steps in [`fading`], [`tally`],
+//! [`nominate`], [`plan`] and [`carry`].
 
 mod attempt;
 mod batch;
@@ -15,12 +15,13 @@ mod fence;
 mod grace;
 mod job;
 mod moves;
+mod nominate;
 mod notes;
 mod plan;
 mod progress;
 mod room;
 mod round;
-mod survey;
+mod tally;
 mod usage;
 mod victims;
 
@@ -38,8 +39,8 @@ pub(crate) fn steps() -> Steps<Collection> {
     Steps::default()
         .with::<fading::NoteCurrent>()
         .with::<fading::NoteFading>()
-        .with::<survey::Tally>()
-        .with::<survey::Nominate>()
+        .with::<tally::Tally>()
+        .with::<nominate::Nominate>()
         .with::<plan::BeginBatch>()
         .with::<plan::Plan>()
         .with::<carry::Carry>()

@@ -8,9 +8,9 @@ use cairn_mark::Stretch;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    nominate::Nominate,
     plan::Scope,
     progress::{Progress, Retired},
-    survey::Nominate,
     victims::Candidate,
 };
 

@@ -8,7 +8,8 @@
 use std::sync::Arc;
 
 use cairn_core::{Entry, ObjectId, Result};
-use cairn_mark::{FlatEntry, Join, Parcel, Share, Slice, Step, Stretch};
+use cairn_ledger::PackList;
+use cairn_mark::{FlatEntry, Join, PackTable, Parcel, Share, Slice, Step, Stretch};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -51,10 +52,12 @@ impl Step<Collection> for BeginBatch {
 
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
-    /// Its view lists only the segments that no earlier plan of this batch has read.
+    /// It lists only the segments that no earlier plan of this batch has read.
     pub join: Join,
-    /// In the order to copy them in, each with the worker that empties it.
-    pub victims: Vec<(ObjectId, usize)>,
+    /// In the order to copy them in.
+    pub victims: PackList,
+    /// For each worker after the first, the rank of the first victim that it empties.
+    pub portions: Vec<u32>,
     pub scope: Scope,
 }
 
@@ -63,42 +66,34 @@ impl Step<Collection> for Plan {
     type Report = Vec<Stretch>;
 
     async fn run(self, share: Arc<Share<Collection>>) -> Result<Vec<Stretch>> {
-        let Self { join, victims, scope } = self;
-        let sort = |share: &Share<Collection>| {
+        let Self { join, victims, portions, scope } = self;
+        let prepare = move |share: &Share<Collection>| {
             share.new_marks.write().sort();
-            Ok(())
+            Ok(Victims::new(&victims, &share.table()))
         };
-        share.compute(sort).await?;
-        let victims: FxHashMap<_, _> =
-            (0..).zip(victims).map(|(rank, (pack, worker))| (pack, (rank, worker))).collect();
-        let view = join.view.clone();
+        let (victims, table) = (share.compute(prepare).await?, share.table());
         let plan = move |share: &Share<Collection>, mut slice: Slice, parcels: &mut [Parcel<Collection>]| {
             let mut marks = slice.marks_in(&share.marks.read())?;
             if scope == Scope::NewMarks {
                 let old = std::mem::replace(&mut marks, slice.marks_in(&share.new_marks.read())?);
                 marks.retain(|mark| old.binary_search(mark).is_err());
-                let revived = find_doomed(share, &marks)?;
-                slice.entries.extend(revived.filter(|entry| view.packs.is_live(entry.place.pack.id)));
-                slice.entries.sort();
-                slice.entries.dedup();
+                slice = slice.with(find_doomed(share, &marks)?, &table);
             }
             let standing = |pack| match pack {
-                _ if view.packs.lost().contains(&pack) => Standing::Lost,
-                _ if victims.contains_key(&pack) => Standing::Victim,
+                _ if table.is_lost(pack) => Standing::Lost,
+                _ if victims.ranks.contains_key(&pack) => Standing::Victim,
                 _ => Standing::Offered,
             };
             let (mut doomed, fading) = (Vec::new(), slice.marks_in(&share.job.fading.read())?);
-            for (copies, is_marked) in slice.chunks(&marks) {
-                if !copies.iter().any(|copy| victims.contains_key(&copy.place.pack.id)) {
-                    continue;
-                }
-                if !is_marked {
+            for copies in slice.chunks_in(|number| victims.has(number)) {
+                if marks.binary_search(&copies[0].chunk.prefix()).is_err() {
                     doomed.extend(copies.iter().map(FlatEntry::from));
                     continue;
                 }
                 let is_fading = fading.binary_search(&copies[0].chunk.prefix()).is_ok();
                 for (entry, fate) in fates(copies, standing) {
-                    if let Some(&(rank, worker)) = victims.get(&entry.place.pack.id) {
+                    if let Some(&rank) = victims.ranks.get(&entry.place.pack.id) {
+                        let worker = portions.partition_point(|&first| first <= rank);
                         parcels[worker].job.moves.push(Move::new(rank, entry, fate, is_fading));
                     }
                 }
@@ -111,6 +106,26 @@ impl Step<Collection> for Plan {
             share.compute(Share::absorb_new_marks).await?;
         }
         Ok(rest)
+    }
+}
+
+struct Victims {
+    ranks: FxHashMap<ObjectId, u32>,
+    /// A bit for each pack of the table. Most entries are in no victim, and this says so from the processor's cache.
+    bits: Vec<u64>,
+}
+
+impl Victims {
+    fn new(victims: &PackList, table: &PackTable) -> Self {
+        let mut bits = vec![0; table.count().div_ceil(64)];
+        for number in victims.iter().filter_map(|pack| table.number(pack)) {
+            bits[number as usize / 64] |= 1 << (number % 64);
+        }
+        Self { ranks: victims.iter().zip(0..).collect(), bits }
+    }
+
+    fn has(&self, number: u32) -> bool {
+        self.bits[number as usize / 64] >> (number % 64) & 1 != 0
     }
 }
 

@@ -1,13 +1,14 @@
 //! How much of each pack is needed.
 
-use cairn_core::{ObjectId, ObjectRef, Result, envelope};
+use cairn_core::{ObjectId, Result, envelope};
 use cairn_mark::{Frames, Saved};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
-    pub pack: ObjectRef,
+    pub pack: ObjectId,
+    pub len: u32,
     /// Of all its chunks.
     pub listed_bytes: u64,
     /// Of the marked chunks for which it holds the copy to keep.
@@ -17,13 +18,13 @@ pub struct Usage {
 }
 
 impl Usage {
-    pub fn new(pack: ObjectRef) -> Self {
-        Self { pack, listed_bytes: 0, kept_bytes: 0, has_garbage: false }
+    pub fn new(pack: ObjectId, len: u32) -> Self {
+        Self { pack, len, listed_bytes: 0, kept_bytes: 0, has_garbage: false }
     }
 
     /// Gives the live chunks their share of the pack's header.
     pub fn live_bytes(&self) -> u64 {
-        let len = u128::from(self.pack.len);
+        let len = u128::from(self.len);
         (len * u128::from(self.kept_bytes)).div_ceil(self.listed_bytes.max(1).into()) as u64
     }
 }
@@ -34,7 +35,7 @@ pub struct Usages(pub FxHashMap<ObjectId, Usage>);
 impl Usages {
     pub fn add(&mut self, parts: Vec<Usage>) {
         for part in parts {
-            let sum = self.0.entry(part.pack.id).or_insert(Usage::new(part.pack));
+            let sum = self.0.entry(part.pack).or_insert(Usage::new(part.pack, part.len));
             sum.listed_bytes += part.listed_bytes;
             sum.kept_bytes += part.kept_bytes;
             sum.has_garbage |= part.has_garbage;

@@ -106,9 +106,10 @@ impl Ledger {
             "a pack was lost since the mark, and may have held the only copy outside the victims"
         );
         let retired = &self.packs.condemn(PackSet::new()) - &marked.spared;
-        for &pack in &retired {
-            self.packs.retire(pack);
-            self.garbage.remove(pack);
+        // Every commit waits for this step, and a night's victims are millions. So each writer is looked up once.
+        for packs in Vec::from_iter(retired.iter().copied()).chunk_by(|a, b| a.writer() == b.writer()) {
+            self.packs.retire(packs[0].writer(), packs);
+            self.garbage.remove(packs[0].writer(), packs);
         }
         if self.level() >= Level::THIRD {
             self.packs.withdraw(&marked.spared);

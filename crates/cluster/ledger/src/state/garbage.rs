@@ -30,18 +30,19 @@ impl Garbage {
     pub(super) fn retain(&mut self, is_kept: impl Fn(ObjectId) -> bool) {
         for (writer, noted) in self.0.clone() {
             let packs = noted.iter().flat_map(|(_, packs)| packs).map(|n| ObjectId::new(writer, n));
-            packs.filter(|&pack| !is_kept(pack)).for_each(|pack| self.remove(pack));
+            packs.filter(|&pack| !is_kept(pack)).for_each(|pack| self.remove(pack.writer(), &[pack]));
         }
     }
 
-    pub(super) fn remove(&mut self, pack: ObjectId) {
-        let Some(noted) = self.0.get_mut(&pack.writer()) else { return };
+    /// The packs are all that writer's.
+    pub(super) fn remove(&mut self, writer: WriterId, retired: &[ObjectId]) {
+        let Some(noted) = self.0.get_mut(&writer) else { return };
         noted.retain_mut(|(_, packs)| {
-            packs.remove(pack.sequence());
+            retired.iter().for_each(|pack| _ = packs.remove(pack.sequence()));
             !packs.is_empty()
         });
         if noted.is_empty() {
-            self.0.remove(&pack.writer());
+            self.0.remove(&writer);
         }
     }
 }
@@ -53,6 +54,6 @@ fn the_first_note_stands_and_nothing_is_left_once_the_packs_are_gone() {
     garbage.note(packs[0], Timestamp(10));
     packs.iter().for_each(|&pack| garbage.note(pack, Timestamp(20)));
     assert_eq!(packs.map(|pack| garbage.since(pack)), [Some(Timestamp(10)), Some(Timestamp(20))]);
-    packs.iter().for_each(|&pack| garbage.remove(pack));
+    garbage.remove(WriterId(7), &packs);
     assert_eq!(garbage, Garbage::default());
 }

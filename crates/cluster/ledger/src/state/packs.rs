@@ -242,20 +242,23 @@ impl Packs {
         Arc::make_mut(&mut self.withdrawn).extend(packs);
     }
 
-    pub(super) fn retire(&mut self, pack: ObjectId) {
-        if self.is_withdrawn(pack) {
-            Arc::make_mut(&mut self.withdrawn).remove(&pack);
+    /// The packs are all that writer's.
+    pub(super) fn retire(&mut self, writer: WriterId, retired: &[ObjectId]) {
+        for pack in retired {
+            if self.is_withdrawn(*pack) {
+                Arc::make_mut(&mut self.withdrawn).remove(pack);
+            }
+            self.lost.remove(pack);
+            self.rejected.remove(pack);
+            self.omitted.remove(pack);
         }
-        self.lost.remove(&pack);
-        self.rejected.remove(&pack);
-        self.omitted.remove(&pack);
-        let Some(packs) = self.live.get_mut(&pack.writer()) else { return };
+        let Some(packs) = self.live.get_mut(&writer) else { return };
         packs.sequences.retain_mut(|(_, live)| {
-            live.remove(pack.sequence());
+            retired.iter().for_each(|pack| _ = live.remove(pack.sequence()));
             !live.is_empty()
         });
         if packs.sequences.is_empty() {
-            self.live.remove(&pack.writer());
+            self.live.remove(&writer);
         }
     }
 
@@ -297,7 +300,7 @@ fn the_retired_packs_are_those_that_were_live_and_are_not() {
         let mut packs = Packs::default();
         (0..9000).for_each(|number| packs.commit(pack(number), None));
         let (before, retired) = (packs.live(), Vec::from_iter((0..9000).step_by(step).map(id)));
-        retired.iter().for_each(|&pack| packs.retire(pack));
+        retired.iter().for_each(|&pack| packs.retire(pack.writer(), &[pack]));
         (9000..9500).for_each(|number| packs.commit(pack(number), None));
         assert_eq!(Vec::from_iter(before.retired_by(&packs.live())), retired);
     }

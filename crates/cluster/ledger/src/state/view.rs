@@ -1,8 +1,8 @@
 //! Views of the ledger. The step that pins one copies no list, since every commit waits for that step.
 
-use cairn_core::Principal;
+use cairn_core::{Position, Principal};
 
-use super::{Ledger, Outcome, Packs, Segments, Snapshots, View};
+use super::{Ledger, Outcome, Packs, Role, Segments, Snapshots, View};
 
 /// The lists at one position. Their maps share their nodes with the ledger's, so this is cheap to make.
 struct Lists {
@@ -19,20 +19,18 @@ pub struct Applied {
 }
 
 impl Ledger {
+    /// The positions of the views that the nodes' own jobs have pinned.
+    pub fn views_of_jobs(&self) -> impl Iterator<Item = Position> {
+        let jobs = self.writers().filter(|writer| writer.role == Role::Maintenance);
+        jobs.flat_map(|writer| writer.segments_pinned.iter().copied())
+    }
+
     pub(super) fn applied(&self, reader: Principal, outcome: Outcome) -> Applied {
         let lists = matches!(outcome, Outcome::View(_)).then(|| {
             let (segments, packs) = (self.segments.clone(), self.packs.clone());
             Box::new(Lists { reader, segments, packs, snapshots: self.snapshots.clone() })
         });
         Applied { outcome, lists }
-    }
-}
-
-impl View {
-    /// For a message that must stay short however many snapshots there are.
-    pub fn without_roots(&self) -> Self {
-        let (segments, packs, spared) = (self.segments.clone(), self.packs.clone(), self.spared.clone());
-        Self { segments, packs, spared, roots: Vec::new(), ..*self }
     }
 }
 

@@ -7,7 +7,7 @@ use cairn_ledger::{Lease, Role};
 use cairn_sim::{Backup, Blueprint, Tree};
 use tokio::time::sleep;
 
-use super::{STEPS, places_of_file, scenario, start_collection};
+use super::{MEMBER, STEPS, leave_garbage, places_of_file, scenario, start_collection};
 
 /// Proxmox Backup Server, 2025.
 #[test]
@@ -178,6 +178,27 @@ fn a_restore_survives_its_chunks_moving_and_its_snapshot_being_forgotten() {
             assert!(cluster.collect().await?.packs_retired > 0);
             process.resume();
             restore.await.unwrap()
+        });
+    }
+}
+
+/// A worker makes the table of packs from its own replica, unless that doesn't have the view.
+#[test]
+fn the_table_of_packs_is_sent_only_to_a_worker_that_cannot_make_it() {
+    for has_view in [true, false] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (kept, tree) = leave_garbage(cluster, &host).await?;
+            let mut stop = cluster.world.stop_at("collect.marked");
+            let collection = start_collection(cluster);
+            stop.reached().await;
+            if !has_view {
+                cluster.machine(MEMBER).replica().unwrap().views().keep(&Default::default());
+            }
+            drop(stop);
+            collection.await?;
+            assert_eq!(cluster.world.steps().get("collect.table_sent"), (!has_view).then_some(&1));
+            assert!(places_of_file(cluster, &host, 160).await?.is_empty());
+            host.restore(kept, &tree).await
         });
     }
 }

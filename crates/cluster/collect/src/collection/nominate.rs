@@ -1,16 +1,13 @@
-//! How much of each pack is live. Workers join their marks against the index, and send what they find to the
-//! worker that tallies each pack, so that none needs a table of all packs.
+//! Each worker judges the packs that it is keeper of, by their tallies.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use cairn_core::{Code, HostId, ObjectRef, Result, Timestamp, WriterId};
 use cairn_ledger::{Command, Ledger};
-use cairn_mark::{Join, Parcel, Share, Slice, Step, Stretch};
-use rustc_hash::FxHashMap;
+use cairn_mark::{Share, Step};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    copies::{Fate, Standing, fates},
     erasure::Erasure,
     job::Collection,
     usage::Usage,
@@ -19,51 +16,6 @@ use super::{
 
 /// Keeps a command to about a megabyte.
 const PACKS_NOTED_AT_ONCE: usize = 100_000;
-
-#[derive(Serialize, Deserialize)]
-pub struct Tally(pub Join);
-
-impl Step<Collection> for Tally {
-    const NAME: &'static str = "tally its packs";
-    type Report = Vec<Stretch>;
-
-    async fn run(self, share: Arc<Share<Collection>>) -> Result<Vec<Stretch>> {
-        share.note_mark_ended();
-        share.compute(Share::absorb_new_marks).await?;
-        let view = self.0.view.clone();
-        let tally = move |share: &Share<Collection>, slice: Slice, parcels: &mut [Parcel<Collection>]| {
-            let mut packs = FxHashMap::default();
-            for entry in &slice.entries {
-                let pack = entry.place.pack;
-                let usage = packs.entry(pack.id).or_insert(Usage::new(pack));
-                usage.listed_bytes += u64::from(entry.place.len);
-            }
-            let standing =
-                |pack| if view.packs.lost().contains(&pack) { Standing::Lost } else { Standing::Offered };
-            let marks = slice.marks_in(&share.marks.read())?;
-            for (copies, is_marked) in slice.chunks(&marks) {
-                if !is_marked {
-                    for entry in copies {
-                        packs.get_mut(&entry.place.pack.id).expect("every entry was counted").has_garbage =
-                            true;
-                    }
-                    continue;
-                }
-                for (entry, fate) in fates(copies, standing) {
-                    if matches!(fate, Fate::Keep | Fate::Irreplaceable) {
-                        let usage = packs.get_mut(&entry.place.pack.id).expect("every entry was counted");
-                        usage.kept_bytes += u64::from(entry.place.len);
-                    }
-                }
-            }
-            for (pack, usage) in packs {
-                parcels[share.roster().keeper(pack)].job.usage.push(usage);
-            }
-            Ok(())
-        };
-        self.0.for_each_slice(&share, tally).await
-    }
-}
 
 /// Asks each worker for the packs that it finds most worth retiring.
 #[derive(Serialize, Deserialize)]
@@ -91,20 +43,20 @@ impl Nominate {
             return Vec::new();
         }
         let candidate = |&id| {
-            let pack = ObjectRef { id, group: packs.group_of(id)?, len: 0 };
-            let lost = self.candidate(ledger, &Usage::new(pack))?;
+            let lost = self.candidate(ledger, &Usage::new(id, 0))?;
             Some(Candidate { condition: Condition::Needless, ..lost })
         };
         packs.lost().iter().filter_map(candidate).collect()
     }
 
     fn candidate(&self, ledger: &Ledger, usage: &Usage) -> Option<Candidate> {
-        let (pack, writer) = (usage.pack, usage.pack.id.writer());
+        let writer = usage.pack.writer();
         let written = ledger.packs().of_writer(writer)?;
         if writer >= self.collector || self.spared.contains(&writer) {
             return None;
         }
-        let group = ledger.map().group(ledger.packs().group_of(pack.id)?)?;
+        let pack = ObjectRef { id: usage.pack, group: ledger.packs().group_of(usage.pack)?, len: usage.len };
+        let group = ledger.map().group(pack.group)?;
         let code = group.code();
         let condition = if ledger.packs().lost().contains(&pack.id) {
             Condition::Lost
@@ -127,8 +79,8 @@ impl Nominate {
     }
 
     fn is_due(&self, ledger: &Ledger, usage: &Usage) -> bool {
-        ledger.packs().is_withdrawn(usage.pack.id)
-            || (usage.has_garbage && self.erasure.is_due(ledger.garbage().since(usage.pack.id)))
+        ledger.packs().is_withdrawn(usage.pack)
+            || (usage.has_garbage && self.erasure.is_due(ledger.garbage().since(usage.pack)))
     }
 }
 
@@ -144,7 +96,7 @@ impl Step<Collection> for Nominate {
                 (std::mem::take(&mut *share.job.usage.lock()).0, share.replica.read().clone());
             let live_bytes = usage.values().map(Usage::live_bytes).sum();
             // The tally of a pack that the index has omitted is too low.
-            let tallied = || usage.values().filter(|usage| !ledger.packs().is_omitted(usage.pack.id));
+            let tallied = || usage.values().filter(|usage| !ledger.packs().is_omitted(usage.pack));
             let mut candidates: Vec<_> =
                 tallied().filter_map(|usage| self.candidate(&ledger, usage)).collect();
             // A pack that is wholly dead is chosen in every round, and needs no date.
@@ -155,7 +107,7 @@ impl Step<Collection> for Nominate {
             news.sort();
             self.erasure.spread(&mut candidates, live_bytes, |pack| ledger.garbage().since(pack));
             let mut nominees = Nominees::new(candidates, live_bytes, self.target);
-            let unsettled = tallied().filter(|usage| self.settling.contains(&usage.pack.id.writer()));
+            let unsettled = tallied().filter(|usage| self.settling.contains(&usage.pack.writer()));
             nominees.deferred += unsettled.filter(|usage| self.is_due(&ledger, usage)).count() as u64;
             Ok((nominees, news))
         };

@@ -1,0 +1,117 @@
+//! How much of each pack is live. Each worker joins its marks against its stretch of the index, and adds up in an array.
+//! Then it sends each sum to the worker that keeps that pack.
+
+use std::sync::Arc;
+
+use cairn_core::{Entry, ObjectId, Result};
+use cairn_mark::{Join, PackTable, Parcel, Share, Slice, Step, Stretch};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    copies::{Fate, Standing, fates},
+    job::Collection,
+    usage::Usage,
+};
+
+/// Keeps the parcels to a few megabytes.
+const SUMS_SENT_AT_ONCE: usize = 1 << 18;
+
+/// A [`Usage`] in twelve bytes, since a worker has one for every pack.
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    listed_bytes: u32,
+    kept_bytes: u32,
+    /// The pack's length, and the two flags. No pack is long enough to need their bits.
+    len: u32,
+}
+
+const IS_LISTED: u32 = 1 << 31;
+const HAS_GARBAGE: u32 = 1 << 30;
+const LEN: u32 = HAS_GARBAGE - 1;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Worth {
+    Kept,
+    /// A marked chunk that is kept elsewhere.
+    Spare,
+    Garbage,
+}
+
+impl Sum {
+    fn add(&mut self, entry: &Entry, worth: Worth) {
+        let bytes = entry.place.len;
+        self.listed_bytes = self.listed_bytes.saturating_add(bytes);
+        self.kept_bytes = self.kept_bytes.saturating_add(if worth == Worth::Kept { bytes } else { 0 });
+        let flags = self.len & !LEN | IS_LISTED | if worth == Worth::Garbage { HAS_GARBAGE } else { 0 };
+        self.len = flags | entry.place.pack.len.min(LEN);
+    }
+
+    fn usage(self, pack: ObjectId) -> Option<Usage> {
+        (self.len & IS_LISTED != 0).then_some(Usage {
+            pack,
+            len: self.len & LEN,
+            listed_bytes: self.listed_bytes.into(),
+            kept_bytes: self.kept_bytes.into(),
+            has_garbage: self.len & HAS_GARBAGE != 0,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Tally(pub Join);
+
+impl Step<Collection> for Tally {
+    const NAME: &'static str = "tally its packs";
+    type Report = Vec<Stretch>;
+
+    async fn run(self, share: Arc<Share<Collection>>) -> Result<Vec<Stretch>> {
+        share.note_mark_ended();
+        let begin = |share: &Share<Collection>| {
+            share.absorb_new_marks().map(|()| vec![Sum::default(); share.table().count()])
+        };
+        let sums = Arc::new(Mutex::new(share.compute(begin).await?));
+        let shared_sums = sums.clone();
+        let tally = move |share: &Share<Collection>, slice: Slice, _: &mut [Parcel<Collection>]| {
+            // This comes first, so that the loop that misses the cache is short, and its misses overlap.
+            let worths = worths(&slice, &slice.marks_in(&share.marks.read())?, &share.table());
+            let mut sums = shared_sums.lock();
+            for ((entry, &number), worth) in slice.entries().iter().zip(slice.numbers()).zip(worths) {
+                sums[number as usize].add(entry, worth);
+            }
+            Ok(())
+        };
+        let rest = self.0.for_each_slice(&share, tally).await?;
+        let (table, sums) = (share.table(), std::mem::take(&mut *sums.lock()));
+        let mut packs = table.packs();
+        for sums in sums.chunks(SUMS_SENT_AT_ONCE) {
+            let usages: Vec<_> =
+                sums.iter().zip(&mut packs).filter_map(|(sum, pack)| sum.usage(pack)).collect();
+            let send = |share: &Share<Collection>, parcels: &mut [Parcel<Collection>]| {
+                usages
+                    .into_iter()
+                    .for_each(|usage| parcels[share.roster().keeper(usage.pack)].job.usage.push(usage));
+                Ok(())
+            };
+            share.pace.run(share.route(send)).await?;
+        }
+        Ok(rest)
+    }
+}
+
+/// One for each of the slice's entries.
+fn worths(slice: &Slice, marks: &[u64], table: &PackTable) -> Vec<Worth> {
+    let standing = |pack| if table.is_lost(pack) { Standing::Lost } else { Standing::Offered };
+    let mut worths = Vec::with_capacity(slice.entries().len());
+    for (copies, is_marked) in slice.chunks(marks) {
+        match (copies, is_marked) {
+            (_, false) => worths.extend(copies.iter().map(|_| Worth::Garbage)),
+            ([_], true) => worths.push(Worth::Kept),
+            (_, true) => worths.extend(fates(copies, standing).map(|(_, fate)| match fate {
+                Fate::Keep | Fate::Irreplaceable => Worth::Kept,
+                Fate::DuplicateOf(_) | Fate::ReplacedBy(_) => Worth::Spare,
+            })),
+        }
+    }
+    worths
+}
