@@ -166,6 +166,16 @@ impl<T: Record> Sorter<T> {
         taken
     }
 
+    /// Frees the buffer of a set that is complete, unless it holds at most `tolerated_bytes`.
+    pub fn shed(&mut self, tolerated_bytes: usize) -> Result<()> {
+        self.sort();
+        if self.buffer.as_bytes().len() > tolerated_bytes {
+            self.spill()?;
+        }
+        self.buffer.shrink_to_fit();
+        Ok(())
+    }
+
     fn file_name(&self) -> String {
         format!("{}-{}", self.name, self.generation)
     }

@@ -3,7 +3,6 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use cairn_core::{Context, Entry, IdRange, Result, SegmentRef};
-use cairn_env::sorter::Sorter;
 use cairn_index::Union;
 use cairn_ledger::View;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,6 +12,7 @@ use crate::{
     budget::Budget,
     coordinator::Coordinator,
     job::{Job, Parcel},
+    marks::Layers,
     share::Share,
     table::PackTable,
 };
@@ -112,8 +112,12 @@ impl Slice {
         &self.numbers
     }
 
-    pub fn marks_in(&self, marks: &Sorter<u64>) -> Result<Vec<u64>> {
-        marks.between(*self.prefixes.start(), *self.prefixes.end())
+    pub fn marks<J: Job>(&self, share: &Share<J>) -> Result<Layers> {
+        share.marks.read().between(*self.prefixes.start(), *self.prefixes.end())
+    }
+
+    pub fn new_marks<J: Job>(&self, share: &Share<J>) -> Result<Vec<u64>> {
+        share.new_marks.read().between(*self.prefixes.start(), *self.prefixes.end())
     }
 
     /// The copies of each chunk, and whether it has one of the sorted `marks`.

@@ -16,6 +16,7 @@ mod coordinator;
 mod enlist;
 mod job;
 mod join;
+mod marks;
 mod memory;
 mod messages;
 mod pace;
@@ -36,6 +37,7 @@ pub use self::{
     enlist::Enlistment,
     job::{Job, Methods, Parcel},
     join::{Join, Slice, Stretch},
+    marks::{LAYERS, Layers, Marks},
     pace::is_nearly_full,
     records::{FlatEntry, FlatPlace},
     roster::Roster,

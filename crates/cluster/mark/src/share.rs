@@ -20,6 +20,7 @@ use crate::{
     bookmark::Bookmarks,
     calls,
     job::{Job, Parcel},
+    marks::Marks,
     memory::Memory,
     pace::Pace,
     records::{Located, TreeId},
@@ -54,7 +55,7 @@ pub struct Share<J: Job> {
     pub pace: Pace,
     /// The marks that have arrived since [`Share::absorb_new_marks`].
     pub new_marks: RwLock<Sorter<u64>>,
-    pub marks: RwLock<Sorter<u64>>,
+    pub marks: RwLock<Marks>,
     pub(crate) run: WriterId,
     pub(crate) lasting: Arc<Lasting>,
     pub(crate) memory: Memory,
@@ -82,7 +83,7 @@ impl<J: Job> Share<J> {
             replica,
             job: J::new(scratch),
             new_marks: scratch.set("new-marks").into(),
-            marks: scratch.set("marks").into(),
+            marks: Marks::new(scratch).into(),
             run,
             lasting,
             memory,
@@ -174,20 +175,14 @@ impl<J: Job> Share<J> {
         self.job.take_in(job)
     }
 
+    /// Moves them to the first layer.
     pub fn absorb_new_marks(&self) -> Result<()> {
-        let (new, mut marks) = (self.new_marks.write().take(), self.marks.write());
-        if marks.is_empty() {
-            *marks = new;
-            return Ok(());
-        }
-        let mut next_key = Some(0);
-        while let Some(key) = next_key {
-            let page;
-            (page, next_key) = new.page(key, PAGE_RECORDS)?;
-            marks.add(&page)?;
-        }
-        marks.sort();
-        Ok(())
+        self.absorb_new_marks_into(0)
+    }
+
+    pub fn absorb_new_marks_into(&self, layer: usize) -> Result<()> {
+        let new = self.new_marks.write().take();
+        self.marks.write().absorb(new, layer)
     }
 }
 

@@ -107,7 +107,7 @@ impl Step<Assessment> for FindMissing {
         let find = move |share: &Share<Assessment>, slice: Slice, _: &mut [_]| {
             let sound = slice.entries().iter().filter(|entry| !table.is_lost(entry.place.pack.id));
             let present: Vec<u64> = sound.map(|entry| entry.chunk.prefix()).collect();
-            let mut missing = slice.marks_in(&share.marks.read())?;
+            let mut missing = slice.marks(share)?.merged();
             missing.retain(|mark| present.binary_search(mark).is_err());
             share.job.hits.arrived.lock().add(&missing)
         };
@@ -128,7 +128,7 @@ impl Step<Assessment> for FindSurvivors {
         let found = any.clone();
         let find = move |share: &Share<Assessment>, slice: Slice, _: &mut [_]| {
             let is_lost = |entry: &Entry| table.is_lost(entry.place.pack.id);
-            let marks = slice.marks_in(&share.marks.read())?;
+            let marks = slice.marks(share)?.merged();
             let survivors = slice.chunks(&marks).filter(|(copies, is_marked)| {
                 *is_marked && copies.iter().any(is_lost) && !copies.iter().all(is_lost)
             });

@@ -16,7 +16,7 @@ use tokio::{sync::watch, time::Instant};
 use super::{
     bookmarks,
     erasure::Erasure,
-    fading, grace,
+    grace,
     nominate::Nominate,
     notes::{Notes, Stage},
     progress::{Ending, Options, Progress},
@@ -77,6 +77,7 @@ async fn run(
         attempt,
         coordinator,
         view,
+        roots: Vec::new(),
         fence: None,
         calm_since,
         next_bookmark: (!dry_run).then(|| Instant::now() + first_budget),
@@ -132,8 +133,7 @@ impl Round<'_> {
         self.set_pace().await?;
         loop {
             self.notes.stage = match self.notes.stage.clone() {
-                Stage::MarkNewest => self.mark_newest().await?,
-                Stage::Mark => self.mark_first().await?,
+                Stage::Mark(layer) => self.mark_layer(layer).await?,
                 Stage::Tally(stretches) => self.tally(stretches).await?,
                 Stage::TakeBatch => self.take_batch().await?,
                 Stage::Plan(scope, stretches) => self.plan(scope, stretches).await?,
@@ -157,13 +157,10 @@ impl Round<'_> {
     async fn begin_or_resume(&mut self) -> Result<()> {
         // Later attempts leave newer roots to the fence, or the first mark would chase the backups for ever.
         let Some(notes) = self.coordinator.load().await? else {
-            self.replica.reach(self.view.position).await;
-            let (snapshots, view) = (self.replica.read().snapshots().clone(), self.view.clone());
-            let look = move || {
-                let forgotten = view.roots.iter().filter(|&&(id, _)| snapshots.get(id).is_none());
-                (fading::newest_roots(&snapshots, &view), forgotten.count() as u64)
-            };
-            let (newest, forgotten) = self.cluster.env.compute(look).await;
+            let newest = self.roots_of(0).await;
+            let snapshots = self.replica.read().snapshots().clone();
+            let forgotten =
+                self.view.roots.iter().filter(|&&(id, _)| snapshots.get(id).is_none()).count() as u64;
             self.progress.send_modify(|progress| progress.snapshots_pinned = forgotten);
             return self.coordinator.add_roots(&newest).await;
         };

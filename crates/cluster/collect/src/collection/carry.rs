@@ -15,7 +15,7 @@ use cairn_format::{
     pack::{Pack, PackBuilder, TARGET_BYTES, decode_header},
 };
 use cairn_ledger::{Batch, Command, Lease, PackSet, Role};
-use cairn_mark::{Budget, Share, Step, Wave};
+use cairn_mark::{Budget, LAYERS, Share, Step, Wave};
 use cairn_store::{ObjectWriter, Ranges, Scattered, Scrutiny};
 use futures::{StreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
@@ -111,7 +111,7 @@ struct Fetched {
     own: Option<Bytes>,
     other: Option<(Place, Bytes)>,
     is_lost: bool,
-    is_fading: bool,
+    layer: usize,
 }
 
 async fn fetch(share: &Share<Collection>, reader: &ChunkReader, moves: Vec<Move>) -> Vec<Fetched> {
@@ -162,7 +162,7 @@ async fn fetch(share: &Share<Collection>, reader: &ChunkReader, moves: Vec<Move>
                 own,
                 other,
                 is_lost,
-                is_fading: step.is_fading(),
+                layer: step.layer(),
             });
         }
     }
@@ -204,8 +204,8 @@ struct Carrier {
     share: Arc<Share<Collection>>,
     /// Opened for the first pack. Most rescues have none.
     writer: Option<ObjectWriter>,
-    data: PackBuilder,
-    fading: PackBuilder,
+    /// One for each layer of marks, so that what dies together lies together.
+    data: [PackBuilder; LAYERS],
     /// Kept apart, as a backup keeps them, so that walking a snapshot takes few reads.
     trees: PackBuilder,
     /// Oldest first.
@@ -217,24 +217,17 @@ struct Carrier {
 
 impl Carrier {
     fn new(share: Arc<Share<Collection>>) -> Self {
-        let (data, fading, trees, writes, uncommitted, entries, report) = Default::default();
-        Self { share, writer: None, data, fading, trees, writes, uncommitted, entries, report }
+        let (data, trees, writes, uncommitted, entries, report) = Default::default();
+        Self { share, writer: None, data, trees, writes, uncommitted, entries, report }
     }
 
-    async fn settle(
-        &mut self,
-        Fetched { entry, origin, own, other, is_lost, is_fading }: Fetched,
-    ) -> Result<()> {
+    async fn settle(&mut self, Fetched { entry, origin, own, other, is_lost, layer }: Fetched) -> Result<()> {
         match (own, other) {
             (own, Some((survivor, bytes))) if is_lost || own.as_ref() == Some(&bytes) => {
                 self.rely_on(survivor.pack.id)
             }
             (Some(stored), _) => {
-                let pack = match (is_tree(&stored), is_fading) {
-                    (true, _) => &mut self.trees,
-                    (false, true) => &mut self.fading,
-                    (false, false) => &mut self.data,
-                };
+                let pack = if is_tree(&stored) { &mut self.trees } else { &mut self.data[layer] };
                 pack.push(entry.chunk, &stored, origin);
                 if pack.len() >= TARGET_BYTES {
                     let full = std::mem::take(pack);
@@ -290,9 +283,8 @@ impl Carrier {
     }
 
     async fn finish(mut self) -> Result<Carried> {
-        for pack in
-            PackBuilder::join_small([&mut self.data, &mut self.fading, &mut self.trees].map(std::mem::take))
-        {
+        let (data, trees) = (std::mem::take(&mut self.data), std::mem::take(&mut self.trees));
+        for pack in PackBuilder::join_small(data.into_iter().chain([trees])) {
             self.write(pack).await?;
         }
         while !self.writes.is_empty() {

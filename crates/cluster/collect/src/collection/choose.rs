@@ -5,7 +5,7 @@ use cairn_ledger::{PackSet, messages::GetStatus};
 use cairn_mark::Stretch;
 
 use super::{
-    fading::{NoteCurrent, NoteFading},
+    lifetimes::{self, EndLayer, LAST_LAYER, Roots},
     notes::Stage,
     progress::{Phase, Retired},
     room,
@@ -15,18 +15,29 @@ use super::{
 };
 
 impl Round<'_> {
-    pub async fn mark_newest(&mut self) -> Result<Stage> {
-        self.enter(Phase::Marking);
-        self.mark().await?;
-        self.coordinator.perform(&NoteCurrent).await?;
-        self.coordinator.add_roots(&self.view.roots).await?;
-        Ok(Stage::Mark)
+    /// The roots of the first mark that go to this layer.
+    pub async fn roots_of(&mut self, layer: usize) -> Roots {
+        if self.roots.is_empty() {
+            self.replica.reach(self.view.position).await;
+            let (ledger, view, now) =
+                (self.replica.read().clone(), self.view.clone(), self.notes.nominate.erasure.now);
+            self.roots =
+                self.cluster.env.compute(move || lifetimes::roots_by_layer(&ledger, &view, now)).await;
+        }
+        std::mem::take(&mut self.roots[layer])
     }
 
-    pub async fn mark_first(&mut self) -> Result<Stage> {
+    pub async fn mark_layer(&mut self, layer: usize) -> Result<Stage> {
         self.enter(Phase::Marking);
         self.mark().await?;
-        self.coordinator.perform(&NoteFading).await?;
+        self.coordinator.perform(&EndLayer(layer)).await?;
+        for next in layer + 1..=LAST_LAYER {
+            let roots = self.roots_of(next).await;
+            if !roots.is_empty() {
+                self.coordinator.add_roots(&roots).await?;
+                return Ok(Stage::Mark(next));
+            }
+        }
         self.cluster.env.step("collect.marked").await;
         Ok(Stage::Tally(self.coordinator.stretches()))
     }

@@ -17,7 +17,7 @@ const LEAST_DAILY_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Erasure {
-    now: Timestamp,
+    pub now: Timestamp,
     /// How long after it was first seen garbage is due.
     wait: Duration,
     /// Between two rounds, and at least a day.

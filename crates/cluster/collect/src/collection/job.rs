@@ -3,7 +3,7 @@
 use cairn_core::Result;
 use cairn_env::sorter::Sorter;
 use cairn_mark::{FlatEntry, Job, Methods, Saved, Scratch, methods};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -12,8 +12,6 @@ use super::{
 };
 
 pub struct Collection {
-    /// Those of the first marks that no newest snapshot needs.
-    pub fading: RwLock<Sorter<u64>>,
     /// For the packs that this worker is keeper of.
     pub usage: Mutex<Usages>,
     /// For the victims that this worker empties.
@@ -35,7 +33,6 @@ impl Job for Collection {
 
     fn new(scratch: &Scratch) -> Self {
         Self {
-            fading: scratch.set("fading").into(),
             usage: Mutex::default(),
             moves: scratch.set("moves").into(),
             doomed: scratch.set("doomed").into(),
@@ -49,7 +46,7 @@ impl Job for Collection {
 
     /// The pattern names every field, so that a new set can't be left out of bookmarks.
     fn for_each_set(&self, mut act: impl FnMut(&mut dyn Saved) -> Result<()>) -> Result<()> {
-        let Self { usage, moves, doomed, fading: _ } = self;
+        let Self { usage, moves, doomed } = self;
         act(&mut *usage.lock())?;
         act(&mut *moves.lock())?;
         act(&mut *doomed.lock())

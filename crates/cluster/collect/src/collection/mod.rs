@@ -1,6 +1,6 @@
 //! Collection (rules 11-16), as `docs/collection.md` describes it. Read [`round`] first, and then [`attempt`].
 //!
-//! The coordinator's stages are in [`choose`] and [`batch`], and the workers' steps in [`fading`], [`tally`],
+//! The coordinator's stages are in [`choose`] and [`batch`], and the workers' steps in [`lifetimes`], [`tally`],
 //! [`nominate`], [`plan`] and [`carry`].
 
 mod attempt;
@@ -10,10 +10,10 @@ mod carry;
 mod choose;
 mod copies;
 mod erasure;
-mod fading;
 mod fence;
 mod grace;
 mod job;
+mod lifetimes;
 mod moves;
 mod nominate;
 mod notes;
@@ -37,8 +37,7 @@ pub(crate) use self::{
 
 pub(crate) fn steps() -> Steps<Collection> {
     Steps::default()
-        .with::<fading::NoteCurrent>()
-        .with::<fading::NoteFading>()
+        .with::<lifetimes::EndLayer>()
         .with::<tally::Tally>()
         .with::<nominate::Nominate>()
         .with::<plan::BeginBatch>()

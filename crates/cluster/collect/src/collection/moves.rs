@@ -2,7 +2,7 @@
 
 use cairn_core::{ChunkId, Entry};
 use cairn_env::sorter::Record;
-use cairn_mark::FlatPlace;
+use cairn_mark::{FlatPlace, LAYERS};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -18,12 +18,12 @@ pub struct Move {
     order: u64,
     chunk: [u8; 32],
     from: FlatPlace,
-    /// Its lowest two bits; and [`FADING`].
+    /// Its lowest two bits. The others are the layer of its mark.
     fate: u64,
     other: FlatPlace,
 }
 
-const FADING: u64 = 4;
+const FATES: u64 = 4;
 
 impl Record for Move {
     fn key(&self) -> u64 {
@@ -32,14 +32,14 @@ impl Record for Move {
 }
 
 impl Move {
-    pub fn new(rank: u32, entry: &Entry, fate: Fate, is_fading: bool) -> Self {
+    pub fn new(rank: u32, entry: &Entry, fate: Fate, layer: usize) -> Self {
         let (fate, other) = match fate {
             Fate::Keep => (0, entry.place),
             Fate::DuplicateOf(other) => (1, other),
             Fate::ReplacedBy(other) => (2, other),
             Fate::Irreplaceable => (3, entry.place),
         };
-        let fate = if is_fading { fate | FADING } else { fate };
+        let fate = fate + layer as u64 * FATES;
         let order = u64::from(rank) << 32 | u64::from(entry.place.offset);
         Self { order, chunk: entry.chunk.0, from: entry.place.into(), fate, other: other.into() }
     }
@@ -48,12 +48,12 @@ impl Move {
         Entry { chunk: ChunkId(self.chunk), place: self.from.into() }
     }
 
-    pub fn is_fading(&self) -> bool {
-        self.fate & FADING != 0
+    pub fn layer(&self) -> usize {
+        (self.fate / FATES) as usize % LAYERS
     }
 
     pub fn fate(&self) -> Fate {
-        match self.fate & !FADING {
+        match self.fate % FATES {
             0 => Fate::Keep,
             1 => Fate::DuplicateOf(self.other.into()),
             2 => Fate::ReplacedBy(self.other.into()),

@@ -32,8 +32,8 @@ pub struct Notes {
 /// What comes next. A stage that joins lists the ids that it has yet to cover.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Stage {
-    MarkNewest,
-    Mark,
+    /// The walk from the roots of this layer.
+    Mark(usize),
     Tally(Vec<Stretch>),
     TakeBatch,
     Plan(Scope, Vec<Stretch>),
@@ -67,7 +67,7 @@ impl Notes {
         Self {
             ticket,
             nominate,
-            stage: Stage::MarkNewest,
+            stage: Stage::Mark(0),
             victims,
             chosen_after_loss: Epoch(0),
             batch,

@@ -73,28 +73,32 @@ impl Step<Collection> for Plan {
         };
         let (victims, table) = (share.compute(prepare).await?, share.table());
         let plan = move |share: &Share<Collection>, mut slice: Slice, parcels: &mut [Parcel<Collection>]| {
-            let mut marks = slice.marks_in(&share.marks.read())?;
+            let (marks, mut new_marks) = (slice.marks(share)?, Vec::new());
             if scope == Scope::NewMarks {
-                let old = std::mem::replace(&mut marks, slice.marks_in(&share.new_marks.read())?);
-                marks.retain(|mark| old.binary_search(mark).is_err());
-                slice = slice.with(find_doomed(share, &marks)?, &table);
+                new_marks = slice.new_marks(share)?;
+                new_marks.retain(|&mark| marks.first_with(mark).is_none());
+                slice = slice.with(find_doomed(share, &new_marks)?, &table);
             }
+            // What a backup has just revived is current.
+            let layer_of = |mark| match scope {
+                Scope::AllMarks => marks.first_with(mark),
+                Scope::NewMarks => new_marks.binary_search(&mark).ok().map(|_| 0),
+            };
             let standing = |pack| match pack {
                 _ if table.is_lost(pack) => Standing::Lost,
                 _ if victims.ranks.contains_key(&pack) => Standing::Victim,
                 _ => Standing::Offered,
             };
-            let (mut doomed, fading) = (Vec::new(), slice.marks_in(&share.job.fading.read())?);
+            let mut doomed = Vec::new();
             for copies in slice.chunks_in(|number| victims.has(number)) {
-                if marks.binary_search(&copies[0].chunk.prefix()).is_err() {
+                let Some(layer) = layer_of(copies[0].chunk.prefix()) else {
                     doomed.extend(copies.iter().map(FlatEntry::from));
                     continue;
-                }
-                let is_fading = fading.binary_search(&copies[0].chunk.prefix()).is_ok();
+                };
                 for (entry, fate) in fates(copies, standing) {
                     if let Some(&rank) = victims.ranks.get(&entry.place.pack.id) {
                         let worker = portions.partition_point(|&first| first <= rank);
-                        parcels[worker].job.moves.push(Move::new(rank, entry, fate, is_fading));
+                        parcels[worker].job.moves.push(Move::new(rank, entry, fate, layer));
                     }
                 }
             }

@@ -19,6 +19,7 @@ use super::{
     bookmarks,
     fence::Fence,
     job::Collection,
+    lifetimes::Roots,
     notes::Notes,
     progress::{Options, Phase, Progress},
 };
@@ -49,6 +50,8 @@ pub struct Round<'a> {
     pub coordinator: Coordinator<Collection>,
     /// Pinned by `lease`, and never older than the roots that have been marked.
     pub view: Arc<View>,
+    /// The view's roots by layer, once they have been sorted. Each is taken when its turn comes.
+    pub roots: Vec<Roots>,
     pub notes: Notes,
     /// Set once its mark has ended.
     pub fence: Option<Fence<'a>>,

@@ -67,14 +67,11 @@ impl Step<Collection> for Tally {
 
     async fn run(self, share: Arc<Share<Collection>>) -> Result<Vec<Stretch>> {
         share.note_mark_ended();
-        let begin = |share: &Share<Collection>| {
-            share.absorb_new_marks().map(|()| vec![Sum::default(); share.table().count()])
-        };
-        let sums = Arc::new(Mutex::new(share.compute(begin).await?));
+        let sums = Arc::new(Mutex::new(vec![Sum::default(); share.table().count()]));
         let shared_sums = sums.clone();
         let tally = move |share: &Share<Collection>, slice: Slice, _: &mut [Parcel<Collection>]| {
             // This comes first, so that the loop that misses the cache is short, and its misses overlap.
-            let worths = worths(&slice, &slice.marks_in(&share.marks.read())?, &share.table());
+            let worths = worths(&slice, &slice.marks(share)?.merged(), &share.table());
             let mut sums = shared_sums.lock();
             for ((entry, &number), worth) in slice.entries().iter().zip(slice.numbers()).zip(worths) {
                 sums[number as usize].add(entry, worth);
