@@ -39,8 +39,24 @@ impl Marks {
         marks.shed(LAYER_BYTES)
     }
 
+    /// Those of the sorted `marks` that no layer has.
+    pub fn unknown(&self, mut marks: Vec<u64>) -> Result<Vec<u64>> {
+        for layer in &self.0 {
+            let known = layer.find(&marks)?;
+            marks.retain(|mark| known.binary_search(mark).is_err());
+        }
+        Ok(marks)
+    }
+
     pub(crate) fn between(&self, first: u64, last: u64) -> Result<Layers> {
         self.0.iter().map(|layer| layer.between(first, last)).collect::<Result<_>>().map(Layers)
+    }
+}
+
+impl From<Vec<u64>> for Layers {
+    /// Sorted marks, as the first layer.
+    fn from(marks: Vec<u64>) -> Self {
+        Self(vec![marks])
     }
 }
 

@@ -73,16 +73,15 @@ impl Step<Collection> for Plan {
         };
         let (victims, table) = (share.compute(prepare).await?, share.table());
         let plan = move |share: &Share<Collection>, mut slice: Slice, parcels: &mut [Parcel<Collection>]| {
-            let (marks, mut new_marks) = (slice.marks(share)?, Vec::new());
-            if scope == Scope::NewMarks {
-                new_marks = slice.new_marks(share)?;
-                new_marks.retain(|&mark| marks.first_with(mark).is_none());
-                slice = slice.with(find_doomed(share, &new_marks)?, &table);
-            }
-            // What a backup has just revived is current.
-            let layer_of = |mark| match scope {
-                Scope::AllMarks => marks.first_with(mark),
-                Scope::NewMarks => new_marks.binary_search(&mark).ok().map(|_| 0),
+            let marks = match scope {
+                Scope::AllMarks => slice.marks(share)?,
+                // The new segments are small, so this slice is wide, and the old marks in it may not fit in RAM.
+                Scope::NewMarks => {
+                    let new_marks = slice.new_marks(share)?;
+                    let new_marks = share.marks.read().unknown(new_marks)?;
+                    slice = slice.with(find_doomed(share, &new_marks)?, &table);
+                    new_marks.into()
+                }
             };
             let standing = |pack| match pack {
                 _ if table.is_lost(pack) => Standing::Lost,
@@ -91,7 +90,7 @@ impl Step<Collection> for Plan {
             };
             let mut doomed = Vec::new();
             for copies in slice.chunks_in(|number| victims.has(number)) {
-                let Some(layer) = layer_of(copies[0].chunk.prefix()) else {
+                let Some(layer) = marks.first_with(copies[0].chunk.prefix()) else {
                     doomed.extend(copies.iter().map(FlatEntry::from));
                     continue;
                 };
