@@ -12,6 +12,7 @@ mod night;
 mod prune;
 mod reads;
 mod repair;
+mod round;
 mod shelf;
 mod single;
 mod spanning;
@@ -71,6 +72,8 @@ enum Command {
     Faults(faults::Command),
     /// Time expiry and collection in a store with many chunks, with rustic's prune beside it
     Prune(prune::Args),
+    /// Compare the processor time that builds take for a round of collection, in a store with many packs
+    Round(round::Args),
     /// Time a restore after many nights, with a node down, against the first night's
     Aging(aging::Args),
     /// Run a collection in the middle of slow backups that reuse its victims
@@ -103,6 +106,7 @@ fn main() -> Result<()> {
         Command::Client(args) => client::run(&args),
         Command::Single(args) => single::run(&args),
         Command::Prune(args) => prune::run(args),
+        Command::Round(args) => round::run(&args),
         Command::Aging(args) => aging::run(&args),
         Command::Spanning(args) => spanning::run(args),
         Command::Stampede(args) => stampede::run(&args),

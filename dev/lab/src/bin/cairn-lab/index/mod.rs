@@ -86,7 +86,7 @@ fn entry_of(number: u64, pack: ObjectRef) -> Entry {
 
 /// Waits until there are no deltas and no jobs, and every server that is up has loaded its ranges. Returns
 /// when consolidation ended.
-async fn until_consolidated(cluster: &Cluster) -> Result<Instant> {
+pub async fn until_consolidated(cluster: &Cluster) -> Result<Instant> {
     /// Longer than the planner's pause for any list that fits this benchmark.
     const QUIET: Duration = Duration::from_secs(2);
     const NOTE_INTERVAL: Duration = Duration::from_secs(10);
