@@ -28,6 +28,7 @@ impl Command {
         matches!(
             self,
             Self::Condemn { .. }
+                | Self::CondemnListed { .. }
                 | Self::Mark { .. }
                 | Self::Retire { .. }
                 | Self::Swap { .. }

@@ -31,7 +31,7 @@ impl Round<'_> {
         room::spare_what_would_grow(&mut self.notes.victims, &status, self.notes.nominate.target);
         let deferred = due - victims::count_due(&self.notes.victims);
         self.progress.send_modify(|progress| progress.packs_deferred += deferred);
-        let victims = victims::next_batch(&mut self.notes.victims, room_bytes);
+        let victims = victims::next_batch(&mut self.notes.victims, room_bytes, status.map.level);
         self.notes.batch = Batch { victims, ..Batch::default() };
         self.coordinator.perform(&BeginBatch).await?;
         Ok(self.begin_plan(Scope::AllMarks))

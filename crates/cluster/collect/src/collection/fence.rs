@@ -14,7 +14,12 @@ pub struct Fence<'a> {
 
 impl<'a> Fence<'a> {
     pub async fn condemn(lease: &'a Lease, replica: &'a Replica, victims: PackSet) -> Result<Self> {
-        let condemn = Command::Condemn { collector: lease.writer(), victims: victims.clone() };
+        let (collector, level) = (lease.writer(), replica.read().level());
+        let condemn = if level >= Level::THIRD {
+            Command::CondemnListed { collector, victims: victims.iter().copied().collect() }
+        } else {
+            Command::Condemn { collector, victims: victims.clone() }
+        };
         let Outcome::Epoch(epoch) = lease.ledger().submit(condemn).await? else { return Err(unexpected()) };
         Ok(Self { lease, replica, victims, epoch })
     }

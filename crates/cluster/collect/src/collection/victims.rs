@@ -1,6 +1,6 @@
 //! Which packs are worth retiring (rule 11), and in which batches. No I/O.
 
-use cairn_core::{Code, HostId, ObjectRef};
+use cairn_core::{Code, HostId, Level, ObjectRef};
 use serde::{Deserialize, Serialize};
 
 /// Sparse packs are rewritten until waste is at most this share of what live data needs, for as long as the round
@@ -15,8 +15,10 @@ const ROOMY_WASTE_PERCENT: u64 = 20;
 const MIN_SMALL_PACKS: usize = 32;
 /// The most packs that one worker nominates: 4 TB a round, in a report of about 10 MB.
 const MAX_NOMINEES: usize = 500_000;
-/// Keeps a batch's messages and ledger commands to a few megabytes.
-const MAX_BATCH_PACKS: usize = 200_000;
+/// Keeps the command that condemns a batch to a few megabytes. A night at 400 TB has about two million victims.
+const MAX_BATCH_PACKS: usize = 4_000_000;
+/// The same below level 3, whose command takes seven bytes for each.
+const MAX_LEVEL_2_BATCH_PACKS: usize = 200_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
@@ -149,9 +151,10 @@ pub fn spare_unless_wider(victims: &mut Vec<Candidate>, data_shards: u8) {
 /// Takes the next batch off the front of `victims`: as many as can be copied into `room_bytes`, and at least
 /// one. The batch comes in the order to copy it in: a host's packs together and oldest first, so that what
 /// one restore reads stays close.
-pub fn next_batch(victims: &mut Vec<Candidate>, room_bytes: u64) -> Vec<Candidate> {
+pub fn next_batch(victims: &mut Vec<Candidate>, room_bytes: u64, level: Level) -> Vec<Candidate> {
+    let most_packs = if level >= Level::THIRD { MAX_BATCH_PACKS } else { MAX_LEVEL_2_BATCH_PACKS };
     let mut copied_bytes = 0;
-    let fitting = victims.iter().take(MAX_BATCH_PACKS).take_while(|victim| {
+    let fitting = victims.iter().take(most_packs).take_while(|victim| {
         copied_bytes += victim.live_bytes;
         copied_bytes <= room_bytes
     });
@@ -287,7 +290,7 @@ mod tests {
     fn without_room_dead_packs_go_first_and_then_one_at_a_time() {
         let packs = vec![pack(1, 100, 50), pack(2, 100, 0), pack(3, 100, 10), pack(4, 100, 0)];
         let mut victims = choose(packs, WIDE);
-        let batches: Vec<_> = (0..4).map(|_| ids(&next_batch(&mut victims, 0))).collect();
+        let batches: Vec<_> = (0..4).map(|_| ids(&next_batch(&mut victims, 0, Level::THIRD))).collect();
         assert_eq!(batches, [vec![2, 4], vec![3], vec![1], vec![]]);
     }
 }

@@ -15,6 +15,7 @@ use super::{
     Adoption, Decision, Group, Intent, Link, NodeSpec, PackSet, Packs, Policy, Reliance, Settings, SlotMove,
     Snapshot, Wholeness,
 };
+use crate::PackList;
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -240,6 +241,11 @@ pub enum Command {
     SetSlow {
         node: NodeId,
         part: Option<crate::slowness::Part>,
+    },
+    /// `Condemn`, in a form that holds a whole night's victims.
+    CondemnListed {
+        collector: WriterId,
+        victims: PackList,
     },
 }
 

@@ -181,6 +181,9 @@ impl Ledger {
             Command::Condemn { collector, victims } => {
                 return self.condemn(by, collector, victims).map(Outcome::Epoch);
             }
+            Command::CondemnListed { collector, victims } => {
+                return self.condemn(by, collector, victims.iter().collect()).map(Outcome::Epoch);
+            }
             Command::Mark { collector, epoch } => return self.mark(by, collector, epoch).map(Outcome::view),
             Command::Retire { collector, epoch, survivors } => {
                 return self.retire(by, time, collector, epoch, survivors).map(Outcome::Retired);
