@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use cairn_lab::{
     fleet::{noise, write},
+    harness::Process,
     manifest::Manifest,
 };
 
@@ -67,7 +68,7 @@ pub fn run(mut args: Args) -> Result<()> {
                 (host, snapshot) = (changed, tool.backup(source(changed), 1)?.snapshot);
             }
             let (stored_bytes, cpu, began) = (tool.stored_bytes(), tool.server_cpu(), Instant::now());
-            tool.expire(0, expired)?;
+            expire_thoroughly(&mut *tool, expired)?;
             seconds.push(began.elapsed().as_secs_f64());
             let cpu = tool.server_cpu() - cpu;
             println!(
@@ -82,6 +83,17 @@ pub fn run(mut args: Args) -> Result<()> {
         println!("{label}: expiry takes {} s", spread(&seconds));
     }
     Ok(())
+}
+
+/// With room on its disks, a plain round would leave this much garbage where it is. Builds without `--purge` don't.
+fn expire_thoroughly(tool: &mut dyn Tool, snapshots: &[String]) -> Result<()> {
+    match tool.local_cluster().map(|cluster| cluster.admin().clone()) {
+        Some(admin) if admin.run(&["gc", "--help"])?.stdout.contains("--purge") => {
+            Process::run(admin.command(&["forget"]).args(snapshots))?.ok()?;
+            admin.json(&["gc", "--purge"]).map(drop)
+        }
+        _ => tool.expire(0, snapshots),
+    }
 }
 
 fn fill(path: &Path, seed: u64, files: u64, night: u64) -> Result<()> {
