@@ -36,6 +36,8 @@ pub struct Section<'s, 'a> {
     pub source: Option<Arc<dyn Reread>>,
     /// In the file, of the next byte.
     pub offset: u64,
+    /// What to add to it to get to the same content in the parent, as the last kept chunk showed.
+    shift: i64,
     /// For sources that can't say where their holes are: a chunk of nothing but zeros is saved as a hole.
     pub zeros_are_holes: bool,
     patcher: Option<Patcher<'s, 'a>>,
@@ -67,6 +69,7 @@ impl<'s, 'a> Section<'s, 'a> {
             outbox,
             source: None,
             offset: range.start,
+            shift: 0,
             zeros_are_holes: false,
             patcher,
             privacy,
@@ -98,6 +101,7 @@ impl<'s, 'a> Section<'s, 'a> {
     pub fn add_kept(&mut self) {
         let content = self.old.at(self.offset).and_then(Region::content_id);
         let (_, region) = content.and_then(|id| self.old.find(&id, self.offset)).expect("it is keepable");
+        self.shift = 0;
         if let Some(patcher) = &mut self.patcher {
             patcher.keep_unread(self.offset, region);
         }
@@ -112,7 +116,7 @@ impl<'s, 'a> Section<'s, 'a> {
             *buffer = vec![0; max_bytes + READ_BYTES.max(max_bytes)];
         }
         let first_offset = self.offset;
-        let (mut start, mut end, mut ended, mut in_step) = (0, 0, false, true);
+        let (mut start, mut end, mut ended) = (0, 0, false);
         while !self.cutter.report.is_stopped() {
             if !ended && end - start < max_bytes {
                 buffer.copy_within(start..end, 0);
@@ -135,12 +139,7 @@ impl<'s, 'a> Section<'s, 'a> {
                 start += longest.len();
                 continue;
             }
-            let (len, reference) = in_step.then(|| self.old_chunk_at(ahead)).flatten().unwrap_or_else(|| {
-                let len = self.cutter.chunker.cut(ahead);
-                (len, self.privacy.name_chunk(&self.cutter.keys, &ahead[..len]))
-            });
-            in_step = self.add_chunk(New { offset: self.offset, reference, content: &ahead[..len] });
-            start += len;
+            start += self.add_first_chunk(ahead);
         }
         if let Some((.., hasher)) = &mut self.hashing {
             // The same bytes at another place, between other holes, are another file.
@@ -149,34 +148,54 @@ impl<'s, 'a> Section<'s, 'a> {
         Ok(())
     }
 
-    /// Returns whether the parent has the chunk nearby.
-    fn add_chunk(&mut self, new: New) -> bool {
-        if let Some((old_offset, region)) = self.old.find(&new.reference.id, new.offset) {
-            if let Some(patcher) = &mut self.patcher {
-                patcher.keep(new, old_offset, region);
-            }
-            self.add(region.clone());
-            return true;
+    /// Returns its length. It first tries the parent's chunk that followed the last one. That saves the search for a
+    /// cut in a file that has mostly stayed the same, and keeps the old end of a log that grew.
+    fn add_first_chunk(&mut self, ahead: &[u8]) -> usize {
+        let (privacy, keys) = (self.privacy, &self.cutter.keys);
+        let name = |len: usize| (len, privacy.name_chunk(keys, &ahead[..len]));
+        let expected = self.expected_len(ahead.len()).map(name);
+        if let Some((len, reference)) = expected
+            && self.keep(New { offset: self.offset, id: reference.id, content: &ahead[..len] })
+        {
+            return len;
         }
-        let patch = self.patcher.as_mut().and_then(|patcher| patcher.patch(new, self.outbox));
-        if patch.is_none() {
-            let origin = self.source.clone().map(|source| Origin { source, offset: new.offset });
-            self.outbox.push_data(new.reference, new.content, origin, self.nature);
+        let len = self.cutter.chunker.cut(ahead);
+        let (_, reference) = expected.filter(|&(same, _)| same == len).unwrap_or_else(|| name(len));
+        let new = New { offset: self.offset, id: reference.id, content: &ahead[..len] };
+        if !self.keep(new) {
+            self.add_changed(new, reference);
         }
-        self.add(
-            patch.unwrap_or(Extent { len: new.content.len() as u64, chunk: Some(new.reference) }.into()),
-        );
-        false
+        len
     }
 
-    /// The parent's chunk at this offset, if `ahead` still begins with it. That saves the search for a cut in
-    /// a file that changed in place, and keeps the old end of a log that grew.
-    fn old_chunk_at(&self, ahead: &[u8]) -> Option<(usize, ChunkRef)> {
-        let len = self.old.at(self.offset)?.len as usize;
+    fn old_offset(&self) -> u64 {
+        self.offset.saturating_add_signed(self.shift)
+    }
+
+    fn expected_len(&self, ahead_bytes: usize) -> Option<usize> {
+        let len = self.old.at(self.old_offset())?.len as usize;
         // Keeping short ends would turn a slow log into a long list of tiny chunks.
-        let worthwhile = (self.cutter.chunker.mean_bytes() / 4..ahead.len()).contains(&len);
-        let reference = worthwhile.then(|| self.privacy.name_chunk(&self.cutter.keys, &ahead[..len]))?;
-        self.old.find(&reference.id, self.offset).map(|_| (len, reference))
+        (self.cutter.chunker.mean_bytes() / 4..ahead_bytes).contains(&len).then_some(len)
+    }
+
+    /// Adds the parent's region with this content, if it has one nearby.
+    fn keep(&mut self, new: New) -> bool {
+        let Some((old_offset, region)) = self.old.find(&new.id, self.old_offset()) else { return false };
+        self.shift = old_offset.wrapping_sub(new.offset) as i64;
+        if let Some(patcher) = &mut self.patcher {
+            patcher.keep(new, old_offset, region);
+        }
+        self.add(region.clone());
+        true
+    }
+
+    fn add_changed(&mut self, new: New, reference: ChunkRef) {
+        let patch = self.patcher.as_mut().and_then(|patcher| patcher.patch(new, &reference, self.outbox));
+        if patch.is_none() {
+            let origin = self.source.clone().map(|source| Origin { source, offset: new.offset });
+            self.outbox.push_data(reference, new.content, origin, self.nature);
+        }
+        self.add(patch.unwrap_or(Extent { len: new.content.len() as u64, chunk: Some(reference) }.into()));
     }
 
     fn end_hole(&mut self, nodes: &mut Vec<Chunk>) {

@@ -47,7 +47,7 @@ const KEPT_ROWS: usize = 3;
 #[derive(Clone, Copy)]
 pub struct New<'c> {
     pub offset: u64,
-    pub reference: ChunkRef,
+    pub id: ChunkId,
     pub content: &'c [u8],
 }
 
@@ -172,11 +172,11 @@ impl<'s, 'a> Patcher<'s, 'a> {
     }
 
     fn sign(&mut self, new: New) {
-        self.draft.sign(&new.reference.id, new.content, unpadded_bytes(new.content));
+        self.draft.sign(&new.id, new.content, unpadded_bytes(new.content));
     }
 
     /// The region for a chunk that wasn't found nearby. With `None` the caller stores it whole.
-    pub fn patch(&mut self, new: New, outbox: &mut Outbox) -> Option<Region> {
+    pub fn patch(&mut self, new: New, name: &ChunkRef, outbox: &mut Outbox) -> Option<Region> {
         let mark = self.note_landmark(new);
         let attempt = self.file.old.map(|old| self.best_attempt(old, new, mark)).unwrap_or_default();
         if attempt.matched_bytes >= new.content.len() / 4 {
@@ -190,7 +190,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
             self.carry(Some(new), window.section_at(offset), &region);
             return Some(region);
         }
-        let region = self.encode(new, &attempt, outbox);
+        let region = self.encode(new, name, &attempt, outbox);
         match region {
             Some(_) => {
                 attempt.chosen.iter().for_each(|it| self.draft.carry(&it.base.reference.id, it.section))
@@ -269,7 +269,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
                 false => Rc::new(self.cutter.old_content(Some(old), &wanted, self.file.privacy)),
             };
         }
-        if let Some((offset, same)) = self.window.find(&new.reference.id, range.start) {
+        if let Some((offset, same)) = self.window.find(&new.id, range.start) {
             let same = Some((offset, same.clone(), self.window.clone()));
             return Attempt { same, matched_bytes: len, ..Attempt::default() };
         }
@@ -337,21 +337,17 @@ impl<'s, 'a> Patcher<'s, 'a> {
     }
 
     /// Stores the patch, if it is worthwhile.
-    fn encode(&self, new: New, attempt: &Attempt, outbox: &mut Outbox) -> Option<Region> {
+    fn encode(&self, new: New, name: &ChunkRef, attempt: &Attempt, outbox: &mut Outbox) -> Option<Region> {
         let Attempt { chosen, matches, history, .. } = attempt;
         if chosen.is_empty() || self.is_renewal {
             return None;
         }
         let named: Vec<_> =
             chosen.iter().map(|it| (it.base.reference, it.base.row.content_bytes())).collect();
-        let script = Some(encode_patch((&new.reference, new.content), &named, matches))
+        let script = Some(encode_patch((name, new.content), &named, matches))
             .filter(|script| script.len() < new.content.len())?;
         let history = rules::after_patch(*history, rules::weight(&script), rules::weight(new.content))?;
-        let patch = Patch {
-            content: new.reference.id,
-            bases: named.iter().map(|(base, _)| *base).collect(),
-            history,
-        };
+        let patch = Patch { content: new.id, bases: named.iter().map(|(base, _)| *base).collect(), history };
         if self.cutter.days.has_expired(&patch) {
             return None;
         }
