@@ -2,7 +2,8 @@
 //!
 //! It knows the bytes, the file's last version and who may read the file. It knows nothing of paths or file systems.
 //! A [`FileCut`] gives a [`section`] for each range, which any thread may fill. The [`chunker`] says where chunks end,
-//! [`sharing`] says how they are named, and changed ones may become [`patches`], by the [`signatures`] of the old ones.
+//! [`sharing`] says how they are named, [`prints`] recognise the unchanged ones, and changed ones may become
+//! [`patches`], by the [`signatures`] of the old ones.
 
 mod chunker;
 mod cutter;
@@ -11,6 +12,7 @@ mod digest;
 mod file;
 mod old_content;
 mod patches;
+mod prints;
 mod section;
 pub mod sharing;
 pub mod signatures;

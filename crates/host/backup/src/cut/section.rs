@@ -20,6 +20,7 @@ use super::{
     digest::FileDigest,
     old_content::OldContent,
     patches::{FilePatches, New, Patcher},
+    prints::Prints,
     sharing::Privacy,
 };
 use crate::store::Outbox;
@@ -41,6 +42,7 @@ pub struct Section<'s, 'a> {
     /// For sources that can't say where their holes are: a chunk of nothing but zeros is saved as a hole.
     pub zeros_are_holes: bool,
     patcher: Option<Patcher<'s, 'a>>,
+    prints: Option<Prints<'a>>,
     privacy: Privacy,
     /// Where the hash of the bytes goes, with the section's offset.
     hashing: Option<(&'s FileDigest, u64, blake3::Hasher)>,
@@ -63,6 +65,8 @@ impl<'s, 'a> Section<'s, 'a> {
     ) -> Self {
         let old_content = Rc::new(cutter.old_content(old, range, privacy));
         let patcher = Patcher::new(cutter, patches, &old_content, range);
+        let before = old.zip(old_content.section_at(range.start));
+        let prints = before.and_then(|(old, predecessor)| Prints::new(cutter, old.len, predecessor, privacy));
         Self {
             cutter,
             old: old_content,
@@ -72,6 +76,7 @@ impl<'s, 'a> Section<'s, 'a> {
             shift: 0,
             zeros_are_holes: false,
             patcher,
+            prints,
             privacy,
             hashing: file_digest.map(|digest| (digest, range.start, blake3::Hasher::new())),
             nature: Nature {
@@ -153,14 +158,19 @@ impl<'s, 'a> Section<'s, 'a> {
     fn add_first_chunk(&mut self, ahead: &[u8]) -> usize {
         let (privacy, keys) = (self.privacy, &self.cutter.keys);
         let name = |len: usize| (len, privacy.name_chunk(keys, &ahead[..len]));
-        let expected = self.expected_len(ahead.len()).map(name);
-        if let Some((len, reference)) = expected
-            && self.keep(New { offset: self.offset, id: reference.id, content: &ahead[..len] })
-        {
-            return len;
+        let mut named = None;
+        if let Some(expected) = self.expected(ahead) {
+            let (len, old_section) = (expected.content.len(), self.old.section_at(self.old_offset()));
+            let id = match self.prints.as_mut().and_then(|prints| prints.confirms(expected, old_section?)) {
+                Some(is_same) => is_same.then_some(expected.id),
+                None => Some(named.insert(name(len)).1.id),
+            };
+            if id.is_some_and(|id| self.keep(New { id, ..expected })) {
+                return len;
+            }
         }
         let len = self.cutter.chunker.cut(ahead);
-        let (_, reference) = expected.filter(|&(same, _)| same == len).unwrap_or_else(|| name(len));
+        let (_, reference) = named.filter(|&(same, _)| same == len).unwrap_or_else(|| name(len));
         let new = New { offset: self.offset, id: reference.id, content: &ahead[..len] };
         if !self.keep(new) {
             self.add_changed(new, reference);
@@ -172,10 +182,13 @@ impl<'s, 'a> Section<'s, 'a> {
         self.offset.saturating_add_signed(self.shift)
     }
 
-    fn expected_len(&self, ahead_bytes: usize) -> Option<usize> {
-        let len = self.old.at(self.old_offset())?.len as usize;
+    /// The start of `ahead`, with the id that it has if it is the parent's next chunk.
+    fn expected<'c>(&self, ahead: &'c [u8]) -> Option<New<'c>> {
+        let region = self.old.at(self.old_offset())?;
+        let (id, len) = (region.content_id()?, region.len as usize);
         // Keeping short ends would turn a slow log into a long list of tiny chunks.
-        (self.cutter.chunker.mean_bytes() / 4..ahead_bytes).contains(&len).then_some(len)
+        let is_worthwhile = (self.cutter.chunker.mean_bytes() / 4..ahead.len()).contains(&len);
+        is_worthwhile.then(|| New { offset: self.offset, id, content: &ahead[..len] })
     }
 
     /// Adds the parent's region with this content, if it has one nearby.
@@ -185,12 +198,14 @@ impl<'s, 'a> Section<'s, 'a> {
         if let Some(patcher) = &mut self.patcher {
             patcher.keep(new, old_offset, region);
         }
+        self.prints.iter_mut().for_each(|prints| prints.note(new));
         self.add(region.clone());
         true
     }
 
     fn add_changed(&mut self, new: New, reference: ChunkRef) {
         let patch = self.patcher.as_mut().and_then(|patcher| patcher.patch(new, &reference, self.outbox));
+        self.prints.iter_mut().for_each(|prints| prints.note(new));
         if patch.is_none() {
             let origin = self.source.clone().map(|source| Origin { source, offset: new.offset });
             self.outbox.push_data(reference, new.content, origin, self.nature);
@@ -225,6 +240,11 @@ impl<'s, 'a> Section<'s, 'a> {
         self.save(nodes);
         if let Some(patcher) = self.patcher {
             patcher.finish(whole, self.offset);
+        }
+        if let Some((prints, section)) = self.prints.zip(whole.and_then(|whole| whole.chunk))
+            && !self.cutter.report.is_stopped()
+        {
+            prints.finish(&section.id);
         }
         whole
     }

@@ -32,9 +32,11 @@ impl Privacy {
     }
 
     pub fn name_chunk(self, keys: &HostKeys, content: &[u8]) -> ChunkRef {
-        let sharing =
-            if self.may_share(|| unpadded_bytes(content)) { Sharing::Fleet } else { Sharing::Private };
-        sharing.name(keys, content)
+        self.sharing_of(content).name(keys, content)
+    }
+
+    pub fn sharing_of(self, content: &[u8]) -> Sharing {
+        if self.may_share(|| unpadded_bytes(content)) { Sharing::Fleet } else { Sharing::Private }
     }
 
     pub fn name_patch(self, keys: &HostKeys, script: &[u8]) -> ChunkRef {

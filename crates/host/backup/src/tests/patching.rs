@@ -89,8 +89,8 @@ fn a_night_that_stores_only_patches_writes_no_signatures() {
     table.save("table");
     assert!(table.patches().len() > 300);
     let after = fs::read(table.host.log()).unwrap();
-    // Only the landmarks are new.
-    assert!(after.starts_with(&before) && after.len() < before.len() + before.len() / 10);
+    // Only the landmarks and prints are new.
+    assert!(after.starts_with(&before) && after.len() < before.len() + before.len() / 4);
 }
 
 #[test]
@@ -273,7 +273,7 @@ fn files_that_are_new_each_night_leave_no_signatures_behind() {
     for night in 10..22 {
         table.bytes = noise(night, FILE_BYTES);
         table.save("table");
-        assert!(table.host.log_bytes() < 9 * one_bytes / 2);
+        assert!(table.host.log_bytes() < 5 * one_bytes);
     }
 }
 
@@ -298,4 +298,48 @@ fn a_second_read_agrees_with_a_first_that_made_patches() {
     table.host.on_open = Some(Box::new(move || append().unwrap()));
     assert_eq!(table.host.back_up().flaws, [""; 0]);
     assert!(!table.patches().is_empty());
+}
+
+/// From a file's second change on, prints decide which chunks are unchanged.
+#[test]
+fn no_flip_swap_shift_or_reversion_is_missed_whatever_happens_to_the_log() {
+    let (mut table, mut rng) = (Table::saved(), fastrand::Rng::with_seed(2));
+    let mut earlier = vec![table.bytes.clone()];
+    for night in 0..30 {
+        for _ in 0..20 {
+            let at = rng.usize(..FILE_BYTES - 5000);
+            match rng.u8(..4) {
+                0 => table.bytes[at] ^= 1 << rng.u8(..8),
+                1 => table.bytes[at..at + 32].rotate_left(16),
+                2 if night % 3 == 0 => table.bytes[at..].rotate_right(rng.usize(..3000)),
+                _ => table.bytes[at..][..5000].copy_from_slice(&rng.choice(&earlier).unwrap()[at..][..5000]),
+            }
+        }
+        if night % 4 == 3 {
+            let mut log = fs::read(table.host.log()).unwrap();
+            log.iter_mut().step_by(997).for_each(|byte| *byte ^= 1);
+            fs::write(table.host.log(), log).unwrap();
+        }
+        table.save("table");
+        earlier.push(table.bytes.clone());
+    }
+}
+
+#[test]
+fn a_print_keeps_no_shared_chunk_that_a_closed_file_may_not_have() {
+    let mut host = Host::open_to_all();
+    host.write_public("table", 0);
+    let secret = [vec![0; 9000], b"hunter2".into(), vec![0; 9000]].concat();
+    let mut table = [noise(1, 300 << 10), secret, noise(2, 9000)].concat();
+    for (night, mode) in [0o644, 0o644, 0o644, 0o600].into_iter().enumerate() {
+        table[night] ^= 1;
+        host.write("table", &table);
+        host.set_mode("table", mode);
+        host.back_up();
+        let regions = host.extents(host.entry(&host.path("table")).kind.extent().unwrap());
+        let shows_secret =
+            |chunk: &ChunkRef| host.chunk(*chunk).content.windows(4).any(|it| it == b"unte" || it == b"ter2");
+        let holders: Vec<_> = regions.iter().flat_map(Region::chunks).filter(shows_secret).collect();
+        assert!(!holders.is_empty() && holders.iter().all(|chunk| chunk.is_private() == (mode == 0o600)));
+    }
 }

@@ -22,7 +22,11 @@ use parking_lot::Mutex;
 
 use self::landmarks::Landmarks;
 pub use self::patcher::{New, Patcher};
-use super::{cutter::Cutter, sharing::Privacy, signatures::Signatures};
+use super::{
+    cutter::Cutter,
+    sharing::Privacy,
+    signatures::{Hint, Signatures},
+};
 
 /// What the sections of one file share.
 pub struct FilePatches {
@@ -45,7 +49,7 @@ impl FilePatches {
     }
 
     fn old_landmarks(&self, signatures: &Signatures) -> Option<&Landmarks> {
-        let load = || Landmarks::decode(&signatures.landmarks(&self.old?.chunk?.id)?);
+        let load = || Landmarks::decode(&signatures.hint(Hint::Landmarks, &self.old?.chunk?.id)?);
         self.old_landmarks.get_or_init(load).as_ref()
     }
 
@@ -58,6 +62,6 @@ impl FilePatches {
         };
         let replaces = self.old.filter(|_| self.is_successor.load(Relaxed)).and_then(|old| old.chunk);
         let landmarks = mem::take(&mut *self.landmarks.lock());
-        signatures.store_landmarks(&new.id, replaces.map(|old| old.id), || landmarks.encode());
+        signatures.store_hint(Hint::Landmarks, &new.id, replaces.map(|old| old.id), landmarks.encode());
     }
 }

@@ -73,9 +73,21 @@ fn sheet_key(section: &ChunkId) -> u64 {
     section.prefix()
 }
 
-/// A file of one section has one id for both.
-fn landmarks_key(file: &ChunkId) -> u64 {
-    !file.prefix()
+/// The short records beside the sheets. Each backup that reads a file writes them anew at the log's end, where the next
+/// finds them all together.
+#[derive(Clone, Copy)]
+pub enum Hint {
+    /// Of a file.
+    Landmarks = 1,
+    /// Of a section.
+    Prints = 2,
+}
+
+impl Hint {
+    /// A file of one section has one id for all its records.
+    fn key(self, id: &ChunkId) -> u64 {
+        id.prefix() ^ self as u64
+    }
 }
 
 impl Logs {
@@ -137,24 +149,24 @@ impl Signatures {
         Some((*row, self.sealer.open(row, &mut entry)?))
     }
 
-    pub fn landmarks(&self, file: &ChunkId) -> Option<Vec<u8>> {
-        let (mut logs, key, mut bytes) = (self.logs.lock(), landmarks_key(file), Vec::new());
+    pub fn has_room_to_spare(&self) -> bool {
+        let own = &self.logs.lock().own;
+        self.is_read_only || (own.index.doublings == self.least_doublings && own.end() <= own.room_bytes / 2)
+    }
+
+    pub fn hint(&self, hint: Hint, id: &ChunkId) -> Option<Vec<u8>> {
+        let (mut logs, key, mut bytes) = (self.logs.lock(), hint.key(id), Vec::new());
         let log = logs.holding(key)?;
         log.read(key, 0..log.slot(key)?.len as usize, &mut bytes).map(|()| bytes)
     }
 
-    pub fn store_landmarks(
-        &self,
-        file: &ChunkId,
-        replaces: Option<ChunkId>,
-        encode: impl FnOnce() -> Vec<u8>,
-    ) {
-        let key = landmarks_key(file);
+    pub fn store_hint(&self, hint: Hint, id: &ChunkId, replaces: Option<ChunkId>, bytes: Vec<u8>) {
+        let key = hint.key(id);
         if let Some(mut logs) = self.for_writing()
-            && !logs.own.claim(key)
+            && (replaces == Some(*id) || !logs.own.claim(key))
         {
-            let replaces = replaces.map(|old| (landmarks_key(&old), 0));
-            self.store(&mut logs.own, Record { key, bytes: encode(), doublings: MOST_DOUBLINGS, replaces });
+            let replaces = replaces.map(|old| (hint.key(&old), 0));
+            self.store(&mut logs.own, Record { key, bytes, doublings: MOST_DOUBLINGS, replaces });
         }
     }
 

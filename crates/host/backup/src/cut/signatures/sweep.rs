@@ -5,7 +5,7 @@ use std::io;
 use cairn_format::chunk::{Chunk, ChunkKind, ChunkRef};
 use rustc_hash::FxHashSet;
 
-use super::{Signatures, landmarks_key, log::Log, sheet_key};
+use super::{Hint, Signatures, log::Log, sheet_key};
 
 impl Signatures {
     /// `root` is the parent's, and `node` reads its trees. With `must_clean`, no bytes of a dropped record stay.
@@ -55,7 +55,7 @@ fn needed_keys(
 ) -> Option<FxHashSet<u64>> {
     let (mut needed, mut ahead) = (FxHashSet::default(), Vec::from_iter(root));
     while let Some(chunk) = ahead.pop() {
-        let keys = [sheet_key(&chunk.id), landmarks_key(&chunk.id)];
+        let keys = [sheet_key(&chunk.id), Hint::Landmarks.key(&chunk.id), Hint::Prints.key(&chunk.id)];
         needed.extend(keys.into_iter().filter(|&key| log.slot(key).is_some()));
         // Nothing below a section has a record.
         if chunk.kind == ChunkKind::Tree && !needed.contains(&keys[0]) {
