@@ -102,10 +102,11 @@ fn back_up_busy(host: &mut Host, tree: &Arc<Mutex<Tree>>) {
     let state = |path: &Path| (path.metadata().unwrap().ino(), fs::read(path).unwrap());
     let files = tree.lock().list().1;
     let states = Arc::new(Mutex::new(Vec::from_iter(files.iter().map(|path| state(path)))));
-    let (busy, had, mut writes) = (tree.clone(), states.clone(), 0..40);
+    let (busy, had, mut opened) = (tree.clone(), states.clone(), 0);
     host.on_open = Some(Box::new(move || {
-        for kind in writes.by_ref().take(4) {
-            had.lock().push(state(&busy.lock().change(kind % 2)));
+        opened += 1;
+        if opened % 8 == 0 && opened < 1000 {
+            had.lock().push(state(&busy.lock().change(opened / 8 % 2)));
         }
     }));
     let flaws = host.back_up().flaws;
