@@ -3,16 +3,29 @@
 use std::{fs::File, ops::Range, os::fd::AsRawFd, ptr};
 
 use rustix::{
+    fs::fstatfs,
     mm::{MapFlags, ProtFlags, mmap, munmap},
     param::page_size,
 };
+
+const EXT4_XFS_AND_BTRFS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
 
 /// Whole pages. It is empty if the kernel won't say: for a file that can't be mapped, or that we may not write.
 pub fn uncached(file: &File, range: Range<u64>) -> Vec<Range<u64>> {
     let page = page_size() as u64;
     let start = range.start - range.start % page;
     let len = (range.end - start) as usize;
-    let mut states = vec![1u8; len.div_ceil(page as usize)];
+    let pages = (len as u64).div_ceil(page);
+    // Most files are cached whole or not at all, which takes no mapping to find out. A file system that lies on
+    // another, such as an overlay, has none of its own pages cached.
+    let has_own_pages =
+        || fstatfs(file).is_ok_and(|found| EXT4_XFS_AND_BTRFS.contains(&(found.f_type as u32)));
+    match count_pages(file, start, len as u64).filter(|_| len > 0) {
+        Some((cached, _)) if cached == pages => return Vec::new(),
+        Some((0, _)) if has_own_pages() => return Vec::from_iter(Some(start..start + pages * page)),
+        _ => {}
+    }
+    let mut states = vec![1u8; pages as usize];
     // SAFETY: the mapping is new, is never touched, and ends here. `states` has a byte for each of its pages.
     unsafe {
         if let Ok(address) = mmap(ptr::null_mut(), len, ProtFlags::empty(), MapFlags::SHARED, file, start) {
@@ -34,13 +47,18 @@ pub fn uncached(file: &File, range: Range<u64>) -> Vec<Range<u64>> {
 ///
 /// `None` before Linux 6.5. Later kernels refuse whoever may not write the file. An overlay's files always give 0.
 pub fn cached_or_evicted_bytes(file: &File, size: u64) -> Option<u64> {
+    count_pages(file, 0, size).map(|(cached, evicted)| (cached + evicted) * page_size() as u64)
+}
+
+/// Those that are cached, and those that were evicted.
+fn count_pages(file: &File, start: u64, len: u64) -> Option<(u64, u64)> {
     const SYS_CACHESTAT: libc::c_long = 451;
-    let (range, mut pages) = ([0, size], [0u64; 5]);
+    let (range, mut pages) = ([start, len], [0u64; 5]);
     // SAFETY: those arrays have the layouts of `cachestat_range` and `cachestat`, and only the second is written.
     let outcome =
         unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), range.as_ptr(), pages.as_mut_ptr(), 0) };
     let [cached, _dirty, _being_written, evicted, _] = pages;
-    (outcome == 0).then(|| (cached + evicted) * page_size() as u64)
+    (outcome == 0).then_some((cached, evicted))
 }
 
 /// For file systems that can't list extents. It passes over pages that are being written already, so it suits

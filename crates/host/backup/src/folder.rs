@@ -64,29 +64,37 @@ impl Folder {
             None => inspect::open(rustix::fs::CWD, name, flags)?,
         };
         let listed = list(descriptor.as_fd())?;
-        let folder = Arc::new(Self {
+        let folder = Self::new(parent, name, flags, Status::of(descriptor.as_fd())?);
+        folder.keep(Arc::new(descriptor));
+        Ok((folder, listed))
+    }
+
+    fn new(parent: Option<&Arc<Self>>, name: &[u8], flags: OFlags, status: Status) -> Arc<Self> {
+        Arc::new(Self {
             parent: parent.cloned(),
             name: name.to_vec(),
             depth: parent.map_or(0, |parent| parent.depth + 1),
             path_bytes: parent.map_or(1, |parent| parent.path_bytes + name.len() + 1),
             flags,
-            status: Status::of(descriptor.as_fd())?,
+            status,
             public: OnceLock::new(),
             public_before: OnceLock::new(),
             ground: OnceLock::new(),
             descriptor: Mutex::default(),
             while_in_use: OnceLock::new(),
             deep: parent.map(|parent| parent.deep.clone()).unwrap_or_default(),
-        });
-        folder.keep(Arc::new(descriptor));
-        Ok((folder, listed))
+        })
     }
 
     /// Fails with `ESTALE` if the directory had to be opened again, and its path no longer leads to it.
     pub fn descriptor(self: &Arc<Self>) -> Result<Arc<OwnedFd>> {
         if let Some(in_use) = self.while_in_use.get() {
             let mut in_use = in_use.lock();
-            let descriptor = in_use.upgrade().map_or_else(|| self.open_by_path(), Ok)?;
+            if let Some(descriptor) = in_use.upgrade() {
+                return Ok(descriptor);
+            }
+            let (start, path) = self.way();
+            let (descriptor, _) = start.open_below(&path, self.status.stamp.inode)?;
             *in_use = Arc::downgrade(&descriptor);
             return Ok(descriptor);
         }
@@ -113,21 +121,41 @@ impl Folder {
             .get_or_init(|| Mutex::new(descriptor.as_ref().map(Arc::downgrade).unwrap_or_default()));
     }
 
-    /// Takes one call from the nearest folder that stays open.
-    fn open_by_path(self: &Arc<Self>) -> Result<Arc<OwnedFd>> {
+    /// The nearest folder that stays open, and the path from there.
+    pub fn way(self: &Arc<Self>) -> (&Arc<Self>, Vec<u8>) {
         let idle = self.chain().take_while(|folder| folder.while_in_use.get().is_some());
         let mut names: Vec<_> = idle.map(Self::name).collect();
         names.reverse();
-        let start = self.ancestor(names.len()).expect("the root stays open").descriptor()?;
-        let (path, flags) = (names.join(&b'/'), OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC);
+        (self.ancestor(names.len()).expect("the root stays open"), names.join(&b'/'))
+    }
+
+    /// Opens the end of a [`Self::way`], as a folder that serves only to read its files.
+    pub fn follow_way(self: &Arc<Self>, path: &[u8], inode: u64, is_public: bool) -> Result<Arc<Self>> {
+        if path.is_empty() {
+            return Ok(self.clone());
+        }
+        let (descriptor, status) = self.open_below(path, inode)?;
+        let folder = Self::new(Some(self), path, OFlags::PATH, status);
+        *folder.descriptor.lock() = Some(descriptor);
+        folder.public.get_or_init(|| is_public);
+        folder.ground.get_or_init(|| self.ground());
+        Ok(folder)
+    }
+
+    fn open_below(self: &Arc<Self>, path: &[u8], inode: u64) -> Result<(Arc<OwnedFd>, Status)> {
+        let (start, flags) = (self.descriptor()?, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC);
         let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
-        let descriptor = match openat2(&start, &path[..], flags, Mode::empty(), rules) {
+        let descriptor = match openat2(&start, path, flags, Mode::empty(), rules) {
             // It takes Linux 5.6, and some containers forbid it.
-            Err(Errno::NOSYS | Errno::PERM) => inspect::open(start.as_fd(), &path, flags),
+            Err(Errno::NOSYS | Errno::PERM) => inspect::open(start.as_fd(), path, flags),
             opened => opened,
         }?;
-        let is_same = Status::of(descriptor.as_fd())?.identity() == self.status.identity();
-        if is_same { Ok(descriptor.into()) } else { Err(Errno::STALE) }
+        let status = Status::of(descriptor.as_fd())?;
+        if status.identity() == (self.status.device, inode) {
+            Ok((descriptor.into(), status))
+        } else {
+            Err(Errno::STALE)
+        }
     }
 
     pub fn xattrs(self: &Arc<Self>) -> Result<Vec<Xattr>> {

@@ -23,8 +23,8 @@ use crate::{
 };
 use cairn_source::inspect::Status;
 
-/// At most 19 MB. It just fills a hash table of a power of two.
-pub const MOST_READINGS: usize = 1_800_000;
+/// At most 10 MB. It just fills a hash table of a power of two.
+pub const MOST_READINGS: usize = 917_000;
 
 /// A hash of all that must be equal for a reading to serve.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

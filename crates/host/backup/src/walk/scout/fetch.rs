@@ -21,9 +21,10 @@ use cairn_source::{device, inspect, page_cache::Medium, prefetch::Prefetch};
 
 /// A larger file takes longer to read than to reach, and waits for its own turn at the head.
 const LARGEST_FILE_BYTES: u64 = 2 << 20;
-/// What a batch may keep in memory: 16 MB for its files, and 24 MB for their folders.
-const MOST_FILES: usize = if cfg!(test) { 300 } else { 1_000_000 };
-const MOST_FOLDERS: usize = 60_000;
+/// A batch ends after the round in which it comes to this many. A file takes 8 bytes of memory.
+const MOST_FILES: usize = if cfg!(test) { 300 } else { 750_000 };
+/// Addresses are kept in these units, which tell all of a 32 TiB disk apart. The kernel sorts the rest.
+const ADDRESS_UNIT_BYTES: u64 = 8 << 10;
 /// How far the requests run ahead of the cutting. The kernel queues 64, and the disk picks the nearest of 32.
 const FILES_AHEAD: u64 = 128;
 const BYTES_AHEAD: u64 = 16 << 20;
@@ -32,9 +33,10 @@ const FILES_PER_THREAD: usize = 100;
 
 /// The files of a batch.
 pub struct Changes {
-    /// Each one's address, its folder's number and where the rest of it is spooled.
-    files: Vec<(u64, u32, u32)>,
-    folders: Vec<Arc<Folder>>,
+    /// Each one's address, and where its [`Change`] is spooled.
+    files: Vec<(u32, u32)>,
+    /// Where the ways to their folders begin: at the mount, or behind a named symlink.
+    starts: Vec<Arc<Folder>>,
     spool: Spool,
     /// How many more readings could be kept.
     room: usize,
@@ -42,6 +44,8 @@ pub struct Changes {
 
 #[derive(Serialize, Deserialize)]
 struct Change {
+    /// The folder's way, its inode, and whether it is public.
+    folder: (usize, Vec<u8>, u64, bool),
     name: Vec<u8>,
     subject: Subject,
     old: Option<(u64, Option<ChunkRef>)>,
@@ -49,7 +53,7 @@ struct Change {
 
 impl Changes {
     pub fn new(cache: Option<&FileCache>, room: usize) -> Self {
-        Self { files: Vec::new(), folders: Vec::new(), spool: Spool::new(cache.map(FileCache::folder)), room }
+        Self { files: Vec::new(), starts: Vec::new(), spool: Spool::new(cache.map(FileCache::folder)), room }
     }
 
     pub fn len(&self) -> usize {
@@ -57,20 +61,27 @@ impl Changes {
     }
 
     pub fn is_full(&self) -> bool {
-        self.room == 0 || self.files.len() >= MOST_FILES || self.folders.len() >= MOST_FOLDERS
+        self.room == 0 || self.files.len() >= MOST_FILES
     }
 
-    fn push(&mut self, address: u64, folder: &Arc<Folder>, change: &Change) {
-        let Some(offset) = (self.room > 0).then(|| self.spool.push(change)).flatten() else {
-            self.room = 0;
-            return;
-        };
-        // Each of the scout's threads is at one folder, so it is among the last few if it is there at all.
-        let known = self.folders.iter().enumerate().rev().take(64).find(|(_, it)| Arc::ptr_eq(it, folder));
-        let number = known.map_or(self.folders.len(), |(number, _)| number);
-        self.folders.extend((number == self.folders.len()).then(|| folder.clone()));
-        self.files.push((address, number as u32, offset));
-        self.room -= 1;
+    fn push(
+        &mut self,
+        address: u64,
+        Found { folder, name, .. }: &Found,
+        subject: Subject,
+        old: Option<Extent>,
+    ) {
+        let (start, path) = folder.way();
+        let number = self.starts.iter().rposition(|known| Arc::ptr_eq(known, start)).unwrap_or_else(|| {
+            self.starts.push(start.clone());
+            self.starts.len() - 1
+        });
+        let folder = (number, path, folder.status.stamp.inode, folder.is_public());
+        let change = Change { folder, name: name.clone(), subject, old: old.map(|old| (old.len, old.chunk)) };
+        let offset = (self.room > 0).then(|| self.spool.push(&change)).flatten();
+        // On a larger disk, a sweep serves several stretches at once.
+        self.files.extend(offset.map(|offset| ((address / ADDRESS_UNIT_BYTES) as u32, offset)));
+        self.room = offset.map_or(0, |_| self.room - 1);
     }
 }
 
@@ -88,7 +99,7 @@ struct Queue<'a> {
     requested_bytes: u64,
     most_files: usize,
     /// The last address, and what was requested there. The names of one file come one after the other.
-    last: (u64, Vec<Subject>),
+    last: (u32, Vec<Subject>),
 }
 
 impl<'a> Scout<'_, 'a> {
@@ -117,17 +128,20 @@ impl<'a> Scout<'_, 'a> {
         {
             return;
         }
-        let address = first.ok().flatten().map_or(status.stamp.inode, |extent| extent.start);
-        let old = self.forerunners().old_extent(found).map(|old| (old.len, old.chunk));
-        changes.lock().push(address, folder, &Change { name: name.clone(), subject, old });
+        let address = first
+            .ok()
+            .flatten()
+            .map_or(status.stamp.inode.wrapping_mul(ADDRESS_UNIT_BYTES), |extent| extent.start);
+        let old = self.forerunners().old_extent(found);
+        changes.lock().push(address, found, subject, old);
     }
 
     pub(super) fn fetch(&self, mut changes: Changes) {
         changes.files.sort_unstable_by(|a, b| b.cmp(a));
         let threads = self.busy_threads.min(changes.len().div_ceil(FILES_PER_THREAD));
-        // Each takes two descriptors.
+        // Each takes three descriptors.
         let most_files =
-            FILES_AHEAD.min(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8).max(1) as usize;
+            FILES_AHEAD.min(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 12).max(1) as usize;
         let (requested, requested_bytes, last) = Default::default();
         let queue = Mutex::new(Queue { changes, requested, requested_bytes, most_files, last });
         together(threads, || {
@@ -159,18 +173,15 @@ impl<'a> Scout<'_, 'a> {
         Some(next)
     }
 
-    fn request(
-        &self,
-        queue: &mut Queue,
-        (address, folder, offset): (u64, u32, u32),
-    ) -> Option<Requested<'a>> {
-        let Change { name, subject, old } = queue.changes.spool.get(offset)?;
+    fn request(&self, queue: &mut Queue, (address, offset): (u32, u32)) -> Option<Requested<'a>> {
+        let Change { folder: (start, path, inode, is_public), name, subject, old } =
+            queue.changes.spool.get(offset)?;
         if queue.last.0 != address || queue.last.1.len() > 8 {
             queue.last = (address, Vec::new());
         }
         (!queue.last.1.contains(&subject)).then(|| queue.last.1.push(subject))?;
-        let (folder, old) =
-            (queue.changes.folders[folder as usize].clone(), old.map(|(len, chunk)| Extent { len, chunk }));
+        let folder = queue.changes.starts.get(start)?.follow_way(&path, inode, is_public).ok()?;
+        let old = old.map(|(len, chunk)| Extent { len, chunk });
         let wanted = Wanted {
             folder: folder.clone(),
             name,

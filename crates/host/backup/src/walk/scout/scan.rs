@@ -24,15 +24,15 @@ use crate::{
 };
 use cairn_source::{device, inspect, patterns::Progress};
 
-/// A round lists folders of this size in all, which hold half a million names at most.
-const ROUND_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 16 << 20 };
+/// A round lists folders of this size in all, which hold some 250,000 names at most.
+const ROUND_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 8 << 20 };
 /// About what a name takes in its folder, and a small folder in a round.
 const NAME_BYTES: u64 = 32;
 const LEAST_FOLDER_BYTES: u64 = 2 << 10;
 /// A larger folder takes several rounds.
-const PAGE_BYTES: usize = if cfg!(test) { 8 << 10 } else { 8 << 20 };
-/// Some 20 MB. Any further folders are left to the walk.
-const MOST_UNLISTED: usize = 32_000;
+const PAGE_BYTES: usize = if cfg!(test) { 8 << 10 } else { 4 << 20 };
+/// Some 10 MB. Any further folders are left to the walk.
+const MOST_UNLISTED: usize = 16_000;
 /// ext4 reads this many inodes at once, and XFS twice as many.
 const INODES_PER_BLOCK: u64 = 16;
 
