@@ -77,9 +77,11 @@ impl<'a> FileContent<'a> {
         let Self { reader, ref file, is_large, spindle, .. } = *self;
         let consume = |bytes: &mut dyn Read| consume(&mut reader.pace.of(bytes));
         let missing = self.missing(stretches);
-        if !is_large {
+        let requested = self.request_at_once(stretches, &missing);
+        if !is_large || requested.is_some() {
             let outcome = consume(&mut Span::new(file, stretches));
             file.evict(&missing);
+            requested.map(|bytes| reader.allowance.left.fetch_add(bytes, Relaxed));
             return outcome;
         }
         let (whole, must_stay) = (span_of(stretches), file.shows_cache() && will_look_again());
@@ -104,6 +106,19 @@ impl<'a> FileContent<'a> {
     /// The pages, from the first of `stretches` to the last, that aren't cached.
     pub fn missing(&self, stretches: &[Range<u64>]) -> Vec<Range<u64>> {
         if stretches.is_empty() { Vec::new() } else { self.file.missing(&span_of(stretches)) }
+    }
+
+    /// Has the disk put the scattered changes of a file in the page cache, in the order that suits it. Asked for one at a
+    /// time, each would wait for the platter to come round. Returns what that took of the allowance.
+    fn request_at_once(&self, stretches: &[Range<u64>], missing: &[Range<u64>]) -> Option<u64> {
+        if self.is_read_whole || stretches.len() < 2 || !self.file.shows_cache() {
+            return None;
+        }
+        let wanted = without(missing, &without(missing, stretches));
+        let bytes = total(&wanted);
+        self.reader.allowance.left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)).ok()?;
+        wanted.iter().for_each(|stretch| self.file.request(stretch));
+        Some(bytes)
     }
 
     /// If the file is fragmented here, has the disk put `stretches` in the page cache, and as much around them as may be.
