@@ -121,6 +121,23 @@ impl<'a> FileContent<'a> {
         Some(bytes)
     }
 
+    /// How much [`Self::sweep_over`] should be given at a time. `None` if the order of reads doesn't matter.
+    pub fn sweep_bytes(&self) -> Option<u64> {
+        (self.spindle.is_some() && self.file.shows_cache()).then_some(self.reader.allowance.sweep_bytes)
+    }
+
+    /// Has the disk put `pieces` in the page cache, in that order. They make up the sorted `pages`.
+    pub fn sweep_over(&self, pages: &[Range<u64>], pieces: impl Iterator<Item = Range<u64>>) {
+        let _turn = self.spindle.map(Spindle::turn);
+        if self.hold(pages) {
+            // Keep the turn until the disk has nearly done.
+            pieces
+                .inspect(|piece| self.file.request(piece))
+                .last()
+                .map(|last| self.file.read_at(&mut [0], last.start));
+        }
+    }
+
     /// If the file is fragmented here, has the disk put `stretches` in the page cache, and as much around them as may be.
     fn sweep(&self, stretches: &[Range<u64>]) {
         let Some(spindle) = self.spindle.filter(|_| self.file.shows_cache()) else { return };
@@ -162,7 +179,7 @@ impl<'a> FileContent<'a> {
     }
 
     /// Drops the backup's own pages in `range`.
-    fn release(&self, range: Range<u64>) {
+    pub fn release(&self, range: Range<u64>) {
         let mut held = self.held.lock();
         let kept = without(&held, &[range]);
         let released = without(&held, &kept);

@@ -234,6 +234,8 @@ impl<'a> OpenFile<'a> {
         holes: &[Range<u64>],
         sum: &mut Digest,
     ) -> io::Result<(Content, Vec<Range<u64>>)> {
+        let unchanged = self.unchanged.as_ref().filter(|_| !self.content.is_read_whole);
+        unchanged.inspect(|unchanged| unchanged.fetch_ahead(&self.content, range));
         let mut section = self.cut.section(outbox, range);
         let can_reopen = self.folder.path_bytes + self.name.len() < PATH_MAX;
         section.source = can_reopen.then(|| Arc::new(FilePath(self.folder.path_of(&self.name))) as _);
@@ -245,6 +247,9 @@ impl<'a> OpenFile<'a> {
             self.cut_around(&mut section, buffer, range.end, holes, &kept, Summed(bytes, sum))
         };
         self.content.read(&stretches(range, holes, &unread), || self.seems_to_grow(), cut)?;
+        unchanged.inspect(|_| {
+            self.content.release(range.start..range.end.next_multiple_of(self.content.file.alignment()))
+        });
         Ok((section.finish().into(), unread))
     }
 

@@ -9,14 +9,23 @@ use std::{
 };
 
 use cairn_core::ChunkId;
-use cairn_format::{chunk::Sharing, tree::Extent};
+use cairn_format::{
+    chunk::Sharing,
+    tree::{Extent, Region},
+};
 use cairn_source::{
     inspect::Status,
-    unchanged::{Comparison, list},
+    unchanged::{
+        Comparison,
+        list::{self, Cursor},
+    },
 };
 use parking_lot::Mutex;
 
-use super::reader::Reader;
+use super::{
+    content::{FileContent, without},
+    reader::Reader,
+};
 use crate::{
     cut::{self, Section},
     report::Flaw,
@@ -33,6 +42,10 @@ pub struct Unchanged<'a> {
     /// Regions that were said to be unchanged, and were read, and differed.
     suspects: Mutex<Vec<Range<u64>>>,
     has_missed: AtomicBool,
+    old: Option<Extent>,
+    size: u64,
+    /// How far the file has been fetched ahead.
+    fetched: Mutex<(u64, Cursor)>,
 }
 
 /// A region of the file's last version that stays where it is.
@@ -58,11 +71,61 @@ impl<'a> Unchanged<'a> {
         let is_worthwhile = status.size >= reader.cutter.chunker.section_bytes() && !status.has_other_names;
         let lists = reader.lists.filter(|_| is_worthwhile)?;
         let comparison = lists.compare(file, status, old, reader.trust.is_vouched_for(status.device))?;
-        Some(Self { reader, comparison, suspects: Mutex::default(), has_missed: false.into() })
+        let (suspects, has_missed, fetched) = Default::default();
+        Some(Self { reader, comparison, suspects, has_missed, old, size: status.size, fetched })
     }
 
     pub fn keeps_nothing(&self) -> bool {
         self.comparison.unchanged.is_empty()
+    }
+
+    fn is_checked(&self, region: &Range<u64>) -> bool {
+        let stripe = region.start / (STRIPE_CHUNKS * self.reader.cutter.chunker.mean_bytes() as u64);
+        stripe % TURNS == self.comparison.turn() % TURNS
+    }
+
+    /// Has a spinning disk fetch what will be read of `section`, and of as many after it as there is room for, in its own
+    /// order. On Btrfs each section has pages wherever any night put them, so one section at a time would be all seeks.
+    pub fn fetch_ahead(&self, content: &FileContent, section: &Range<u64>) {
+        let Some(most_bytes) = content.sweep_bytes().filter(|_| !self.has_missed.load(Relaxed)) else {
+            return;
+        };
+        let (fetched, cursor) = &mut *self.fetched.lock();
+        let (mut places, mut bytes, section_bytes) =
+            (Vec::new(), 0, self.reader.cutter.chunker.section_bytes());
+        if *fetched > section.start {
+            return;
+        }
+        while *fetched < self.size && bytes < most_bytes / 2 && !self.reader.report.is_stopped() {
+            let next = *fetched..self.size.min(*fetched + section_bytes);
+            let wanted =
+                without(&content.file.missing(&next), &self.likely_unread(&next, content.file.alignment()));
+            let found = self.comparison.places(cursor, &wanted);
+            (*fetched, bytes) = (next.end, bytes + found.iter().map(|place| place.len).sum::<u64>());
+            places.extend(found);
+        }
+        let mut pages = Vec::new();
+        places.iter().for_each(|place| list::append(&mut pages, place.start..place.end()));
+        places.sort_unstable_by_key(|place| place.extent.0.saturating_add(place.within));
+        content.sweep_over(&pages, places.iter().map(|place| place.start..place.end()));
+    }
+
+    /// The whole pages that [`Self::plan`] will spare, unless a region is short, has expired or was lost.
+    fn likely_unread(&self, range: &Range<u64>, page_bytes: u64) -> Vec<Range<u64>> {
+        let mut unread = Vec::new();
+        let visit = |offset, region: &Region| {
+            let range = offset..offset + region.len;
+            if region.content_id().is_some()
+                && region.node().is_none()
+                && list::covers(&self.comparison.unchanged, &range)
+                && !self.is_checked(&range)
+            {
+                list::append(&mut unread, range);
+            }
+        };
+        self.old.map(|old| self.reader.cutter.parent.visit_extents(old, range.clone(), visit));
+        let pages = |run: Range<u64>| run.start.next_multiple_of(page_bytes)..run.end - run.end % page_bytes;
+        unread.into_iter().map(pages).filter(|run| !run.is_empty()).collect()
     }
 
     /// What `section` can keep within the sorted `stretches` of data.
@@ -76,9 +139,10 @@ impl<'a> Unchanged<'a> {
                 let after = regions.get(number + 1).map_or(stretch.end, |(after, _)| after.start);
                 // A cut is forced where the reading ends. The short regions that this leaves mustn't pile up.
                 if range.end - range.start >= mean_bytes / 4 || *range == (before..after) {
-                    let stripe = range.start / (STRIPE_CHUNKS * mean_bytes);
-                    let check = (stripe % TURNS == self.comparison.turn() % TURNS).then_some(*content);
-                    kept.push(Kept { range: range.clone(), check });
+                    kept.push(Kept {
+                        range: range.clone(),
+                        check: self.is_checked(range).then_some(*content),
+                    });
                 }
             }
         }

@@ -130,6 +130,24 @@ fn a_few_changes_cost_a_few_reads_until_anything_is_in_doubt() {
 }
 
 #[test]
+fn a_cold_file_stays_cold_and_gives_up_little_more_than_its_changes() {
+    for kind in ["ext4", "xfs", "btrfs"] {
+        let Some(mut disk) = Disk::new(kind, "rw") else { continue };
+        disk.back_up();
+        let changes = Vec::from_iter((1..9).map(|number| write(number * 333_333, 1))).join("; ");
+        disk.run(&format!("{changes}; io -c fsync -c 'fadvise -d 0 {LEN}'"));
+        let sectors_read =
+            |disk: &Disk| disk.run("awk '{print $3}' /sys/block/${D#/dev/}/stat").parse::<u64>().unwrap();
+        let before = sectors_read(&disk);
+        disk.back_up();
+        assert!((sectors_read(&disk) - before) * 512 < LEN / 8, "{kind}");
+        let file = fs::File::open(disk.rig.host.path("file")).unwrap();
+        assert_eq!(cairn_source::page_cache::cached_bytes(&file, LEN), 0, "{kind}");
+        assert!(disk.is_saved());
+    }
+}
+
+#[test]
 fn files_whose_writes_would_not_show_are_read_whole() {
     for (kind, options, script) in [
         ("ext4", "data=journal", "true"),

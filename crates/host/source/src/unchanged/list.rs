@@ -37,6 +37,13 @@ pub struct List {
     last: Place,
 }
 
+/// How far a list has been gone through.
+#[derive(Default)]
+pub struct Cursor {
+    at: usize,
+    last: Place,
+}
+
 type Row = (u64, u64, [i64; 3]);
 
 impl List {
@@ -55,16 +62,30 @@ impl List {
 
     /// It ends at the first row that makes no sense.
     pub fn places(&self) -> impl Iterator<Item = Place> {
-        let (mut rest, mut last) = (&self.rows[..], Place::default());
-        iter::from_fn(move || {
-            let ((gap, len, [address, generation, within]), after): (Row, _) =
-                postcard::take_from_bytes(rest).ok()?;
-            let extent =
-                (last.extent.0.wrapping_add_signed(address), last.extent.1.wrapping_add_signed(generation));
-            let (start, within) = (last.end().checked_add(gap)?, last.within.wrapping_add_signed(within));
-            (last, rest) = (Some(Place { start, len, extent, within }).filter(is_sound)?, after);
-            Some(last)
-        })
+        let mut cursor = Cursor::default();
+        iter::from_fn(move || self.next(&mut cursor))
+    }
+
+    fn next(&self, Cursor { at, last }: &mut Cursor) -> Option<Place> {
+        let ((gap, len, [address, generation, within]), rest): (Row, _) =
+            postcard::take_from_bytes(self.rows.get(*at..)?).ok()?;
+        let extent =
+            (last.extent.0.wrapping_add_signed(address), last.extent.1.wrapping_add_signed(generation));
+        let (start, within) = (last.end().checked_add(gap)?, last.within.wrapping_add_signed(within));
+        (*last, *at) =
+            (Some(Place { start, len, extent, within }).filter(is_sound)?, self.rows.len() - rest.len());
+        Some(*last)
+    }
+
+    /// Adds to `found` where the bytes of `range` lie. With one cursor, the ranges must come in order.
+    pub fn find(&self, cursor: &mut Cursor, range: &Range<u64>, found: &mut Vec<Place>) {
+        loop {
+            let (start, end) = (cursor.last.start.max(range.start), cursor.last.end().min(range.end));
+            found.extend((start < end).then(|| cursor.last.cut_to(start, end)));
+            if cursor.last.end() >= range.end || self.next(cursor).is_none() {
+                return;
+            }
+        }
     }
 
     /// The stretches that lie at the same place in both lists.
@@ -124,6 +145,9 @@ proptest::proptest! {
         });
         let bytes = |place: Place| (place.start..place.end()).map(move |at| place.cut_to(at, at + 1));
         let [one, two] = [0, 1].map(|which| Vec::from_iter(lists[which].places().flat_map(bytes)));
+        let (mut cursor, mut found) = (Cursor::default(), Vec::new());
+        (0..300).for_each(|step| lists[0].find(&mut cursor, &(step * 7..step * 7 + 4), &mut found));
+        assert!(found.into_iter().flat_map(bytes).eq(one.iter().copied().filter(|byte| byte.start % 7 < 4)));
         let alike = one.into_iter().filter(|byte| two.contains(byte));
         assert!(lists[0].common(&lists[1]).flat_map(bytes).eq(alike));
     }

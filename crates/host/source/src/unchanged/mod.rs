@@ -24,7 +24,7 @@ use cairn_format::tree::Extent;
 use parking_lot::Mutex;
 
 use self::{
-    list::List,
+    list::{Cursor, List, Place},
     saved::{Key, Saved},
 };
 use crate::{
@@ -184,6 +184,13 @@ impl Comparison<'_> {
         u64::from(self.subject as u32) + self.old.as_ref().map_or(0, |old| u64::from(old.turn))
     }
 
+    /// Where the sorted `ranges` lie, as far as that is known. With one cursor, each call must go on from the last.
+    pub fn places(&self, cursor: &mut Cursor, ranges: &[Range<u64>]) -> Vec<Place> {
+        let (new, mut found) = (self.new.lock(), Vec::new());
+        ranges.iter().for_each(|range| new.find(cursor, range, &mut found));
+        found
+    }
+
     /// The ranges that are unchanged even now.
     pub fn unchanged_now(&self, file: &File) -> Vec<Range<u64>> {
         self.list(file, true).and_then(|list| self.unchanged_in(&list)).unwrap_or_default()
@@ -209,8 +216,7 @@ impl Comparison<'_> {
         // Blocks reach past the end of the file, and what lies there is no part of this version.
         let (new, size) = (self.new.lock(), version.len);
         let places = new.places().take_while(|place| place.start < size);
-        let list =
-            places.map(|place| list::Place { len: place.len.min(size - place.start), ..place }).collect();
+        let list = places.map(|place| Place { len: place.len.min(size - place.start), ..place }).collect();
         let replaces = old.map(|old| old.key).filter(|old| *old != key);
         Saved { key, replaces, mark, turn: old.map_or(0, |old| old.turn.wrapping_add(1)), list }.store(folder)
     }

@@ -101,6 +101,7 @@ pub fn run(args: &Args) -> Result<()> {
         let _ = fs::remove_dir(tool.caches());
         symlink(cache, tool.caches())?;
         tool.enrol(&[source.host])?;
+        tool.trust_timestamps(true);
         if args.watch_writes {
             tool.watch_writes()?;
         }
