@@ -142,8 +142,23 @@ fn a_cold_file_stays_cold_and_gives_up_little_more_than_its_changes() {
         disk.back_up();
         assert!((sectors_read(&disk) - before) * 512 < LEN / 8, "{kind}");
         let file = fs::File::open(disk.rig.host.path("file")).unwrap();
-        assert_eq!(cairn_source::page_cache::cached_bytes(&file, LEN), 0, "{kind}");
+        assert_eq!(cairn_sys::uncached(&file, 0..LEN).first(), Some(&(0..LEN)), "{kind}");
         assert!(disk.is_saved());
+    }
+}
+
+/// Without a commit, the write after the crash would get the generation and the address of the one before it.
+#[test]
+fn btrfs_that_is_vouched_for_gains_across_a_crash() {
+    let Some(mut disk) = Disk::new("btrfs", "rw") else { return };
+    for night in 0..4 {
+        disk.run("xfs_io -x -c shutdown $M || true; unmount; remount");
+        if night == 0 {
+            disk.run("head -c 3M /dev/urandom >$F; unmount; remount");
+        }
+        let host = &mut disk.rig.host;
+        host.trust = Some(Trust::new(vec![host.path("file").metadata().unwrap().dev()], &host.uptime));
+        assert_eq!(disk.spares_after(&format!("{}; warm", write(5000, night))), night > 0);
     }
 }
 
