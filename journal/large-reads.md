@@ -75,7 +75,7 @@ no limit of 1 GiB, which had made longer files seem cold. Kernels before 6.5, ov
 
 ## Small holes
 
-A table with compressed pages has a hole in each, and 16 MiB of data made 4,096 chunks. With holes under 64 KiB saved as zeros it makes 500. A restore
+A table with compressed pages has a hole in each, and 16 MiB of data made 4,206 chunks. With holes under 64 KiB saved as zeros it makes 500. A restore
 must then know to make holes of zeros. A flag in the entry would need a new level, and doing so in every file would unallocate preallocated ones. So each
 section lists its first small hole, and that is the sign. The price is that written zeros after a small hole come back as holes.
 

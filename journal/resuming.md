@@ -37,6 +37,8 @@ On the way it turned out that asking whether a chunk is held put the unverified 
 The first version passed its tests, and saved nothing in the real case. It wanted the tree nodes to be in the cluster too, but over a saturated link their
 pack isn't sent until the end. They now come from the file cache and are offered again.
 
+Two bugs were planted: a name without the ctime, and no check of the chunks below a tree. The seeded test of stops, edits, lost chunks and a damaged log caught both.
+
 ## Limits
 
 - All notes are checked at the start, at one lookup for 4,096 chunks, in two tables of 8 MiB that spill to disk. That wasn't timed at full size.
