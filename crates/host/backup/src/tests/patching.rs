@@ -343,3 +343,17 @@ fn a_print_keeps_no_shared_chunk_that_a_closed_file_may_not_have() {
         assert!(!holders.is_empty() && holders.iter().all(|chunk| chunk.is_private() == (mode == 0o600)));
     }
 }
+
+#[test]
+fn a_sheet_that_outgrows_memory_serves_like_any_other_and_is_rewritten_in_its_place() {
+    let mut table = Table { host: Host::new(), bytes: noise(1, 12 << 20), night: 0 };
+    table.host.chunk_bytes = 32 << 10;
+    table.save("table");
+    let first_bytes = table.host.log_bytes();
+    for night in 1..3 {
+        table.bytes[night << 22..][..100_000].copy_from_slice(&noise(night as u64 + 1, 100_000));
+        table.bytes.iter_mut().skip(night).step_by(30_000).for_each(|byte| *byte ^= 1);
+        assert!(table.save("table") < 1 << 20);
+    }
+    assert!(table.host.log_bytes() < first_bytes + first_bytes / 10);
+}

@@ -1,6 +1,11 @@
 //! Gathers the sheet for a section while that is cut.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{
+    fs::File,
+    io::{self, Read, Seek, Write},
+    ops::Range,
+    sync::atomic::Ordering::Relaxed,
+};
 
 use cairn_core::ChunkId;
 use rustc_hash::FxHashSet;
@@ -12,11 +17,15 @@ use super::{
     sheet_key,
 };
 
+/// Each thread has a draft. More than this waits in a nameless file, which is gone before the kernel would write it.
+const HELD_BYTES: usize = 256 << 10;
+
 pub struct Draft<'a> {
     signatures: &'a Signatures,
     doublings: u8,
-    /// The entries that were made tonight.
+    /// The rows that were made tonight, and those of their entries that aren't `spilled`.
     fresh: Sheet,
+    spilled: Option<io::Result<File>>,
     signed: FxHashSet<BaseId>,
     /// The chunks whose entries come from the sheets of these old sections.
     carried: FxHashSet<BaseId>,
@@ -27,7 +36,7 @@ impl<'a> Draft<'a> {
     pub fn new(signatures: &'a Signatures) -> Self {
         let doublings = signatures.logs.lock().own.index.doublings;
         let (fresh, signed, carried, old_sections) = Default::default();
-        Self { signatures, doublings, fresh, signed, carried, old_sections }
+        Self { signatures, doublings, fresh, spilled: None, signed, carried, old_sections }
     }
 
     /// `content` must be the very bytes that gave `id`.
@@ -36,6 +45,21 @@ impl<'a> Draft<'a> {
             let row = Row::new(id, content.len(), unpadded_bytes, self.doublings);
             self.signatures.sealer.sign(row, content, &mut self.fresh);
         }
+        if self.fresh.entries.len() >= HELD_BYTES {
+            let file = self.spilled.take().unwrap_or_else(|| tempfile::tempfile_in(&self.signatures.folder));
+            self.spilled = Some(file.and_then(|mut file| file.write_all(&self.fresh.entries).map(|()| file)));
+            self.fresh.entries.clear();
+        }
+    }
+
+    fn add_fresh_to(self, sheet: &mut Sheet) -> io::Result<()> {
+        if let Some(mut file) = self.spilled.transpose()? {
+            file.rewind()?;
+            file.read_to_end(&mut sheet.entries)?;
+        }
+        sheet.entries.extend(self.fresh.entries);
+        sheet.rows.extend(self.fresh.rows);
+        Ok(())
     }
 
     /// Keeps whatever signatures the sheet of `old_section` has for `base`.
@@ -72,27 +96,29 @@ impl<'a> Draft<'a> {
                 }
                 same_bytes = kept.iter().fold(0, |end, (_, at)| if at.start == end { at.end } else { end });
             }
+            logs.lend_buffer(&mut sheet);
             if copy_entries(&mut logs, &old, &kept, &mut sheet).is_none() {
                 return;
             }
         }
-        match sheet.rows.is_empty() {
-            true => sheet = self.fresh,
-            false => {
-                sheet.entries.extend(self.fresh.entries);
-                sheet.rows.extend(self.fresh.rows);
-            }
+        logs.lend_buffer(&mut sheet);
+        if self.add_fresh_to(&mut sheet).is_err() {
+            logs.own.is_full = true;
+            return;
         }
         let Some(doublings) = sheet.rows.iter().map(|row| row.doublings).min() else { return };
         let replaces = replaces.map(|old| (sheet_key(&old), same_bytes));
-        signatures.store(&mut logs.own, Record { key, bytes: sheet.finish(), doublings, replaces });
+        let mut bytes = sheet.finish();
+        signatures.store(&mut logs.own, Record { key, bytes: &mut bytes, doublings, replaces });
+        bytes.clear();
+        logs.buffer = bytes;
     }
 }
 
 fn copy_entries(
     logs: &mut Logs,
     old: &ChunkId,
-    kept: &[(Row, std::ops::Range<usize>)],
+    kept: &[(Row, Range<usize>)],
     sheet: &mut Sheet,
 ) -> Option<()> {
     let key = sheet_key(old);

@@ -46,9 +46,10 @@ pub struct Log {
 }
 
 /// What [`Log::store`] is to keep.
-pub struct Record {
+pub struct Record<'r> {
     pub key: u64,
-    pub bytes: Vec<u8>,
+    /// They are padded.
+    pub bytes: &'r mut Vec<u8>,
     /// [`MOST_DOUBLINGS`] for anything but a sheet.
     pub doublings: u8,
     /// The key of the record that it replaces, and how many bytes they both begin with.
@@ -153,7 +154,7 @@ impl Log {
     }
 
     pub fn store(&mut self, record: Record, sealer: &Sealer) -> io::Result<()> {
-        let Record { key, mut bytes, doublings, replaces } = record;
+        let Record { key, bytes, doublings, replaces } = record;
         if bytes.len() > MAX_RECORD_BYTES {
             return Ok(());
         }
@@ -181,9 +182,8 @@ impl Log {
         let (offset, number) = (self.end(), self.index.slots.len() as u32);
         self.index.slots.push(Slot { key, former_key, offset, len, capacity, doublings, is_claimed: true });
         self.numbers.extend([(former_key, number), (key, number)]);
-        bytes.reserve_exact(capacity as usize - bytes.len());
         bytes.resize(capacity as usize, 0);
-        self.write(&bytes, offset)
+        self.write(bytes, offset)
     }
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -16,7 +16,7 @@ mod sweep;
 use std::{
     io,
     ops::Range,
-    path::Path,
+    path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -28,7 +28,7 @@ pub use self::{draft::Draft, folder::erase, sheet::Row};
 use self::{
     hashing::{MOST_DOUBLINGS, Signature, Signer, block_bytes},
     log::{Log, Record},
-    sheet::{COUNT_BYTES, Sealer},
+    sheet::{COUNT_BYTES, Sealer, Sheet},
 };
 use crate::report::Shortage;
 
@@ -50,6 +50,7 @@ pub struct Options<'o> {
 
 pub struct Signatures {
     sealer: Sealer,
+    folder: PathBuf,
     logs: Mutex<Logs>,
     least_doublings: u8,
     is_read_only: bool,
@@ -61,6 +62,8 @@ struct Logs {
     own: Log,
     /// The log of the parent's series, if that is another one. It is only read.
     lender: Option<Log>,
+    /// Sheets are put together in this, since the allocator would keep one for each thread.
+    buffer: Vec<u8>,
 }
 
 /// The rows of a section's sheet, with the places of their entries.
@@ -91,6 +94,12 @@ impl Hint {
 }
 
 impl Logs {
+    fn lend_buffer(&mut self, sheet: &mut Sheet) {
+        if sheet.entries.capacity() == 0 {
+            sheet.entries = std::mem::take(&mut self.buffer);
+        }
+    }
+
     fn holding(&mut self, key: u64) -> Option<&mut Log> {
         [Some(&mut self.own), self.lender.as_mut()].into_iter().flatten().find(|log| log.slot(key).is_some())
     }
@@ -121,8 +130,9 @@ impl Signatures {
         }
         let least_doublings = (chunk_bytes / USUAL_CHUNK_BYTES).max(1).ilog2() as u8;
         own.index.doublings = own.index.doublings.max(least_doublings);
-        let (sealer, logs) = (Sealer::new(&keys.host), Mutex::new(Logs { own, lender }));
-        Ok(Self { sealer, logs, least_doublings, is_read_only, succeeded_bytes: AtomicU64::new(0) })
+        let (sealer, logs) = (Sealer::new(&keys.host), Mutex::new(Logs { own, lender, buffer: Vec::new() }));
+        let folder = cache_folder.to_owned();
+        Ok(Self { sealer, folder, logs, least_doublings, is_read_only, succeeded_bytes: AtomicU64::new(0) })
     }
 
     pub fn signer(&self) -> &Signer {
@@ -160,13 +170,13 @@ impl Signatures {
         log.read(key, 0..log.slot(key)?.len as usize, &mut bytes).map(|()| bytes)
     }
 
-    pub fn store_hint(&self, hint: Hint, id: &ChunkId, replaces: Option<ChunkId>, bytes: Vec<u8>) {
+    pub fn store_hint(&self, hint: Hint, id: &ChunkId, replaces: Option<ChunkId>, mut bytes: Vec<u8>) {
         let key = hint.key(id);
         if let Some(mut logs) = self.for_writing()
             && (replaces == Some(*id) || !logs.own.claim(key))
         {
             let replaces = replaces.map(|old| (hint.key(&old), 0));
-            self.store(&mut logs.own, Record { key, bytes, doublings: MOST_DOUBLINGS, replaces });
+            self.store(&mut logs.own, Record { key, bytes: &mut bytes, doublings: MOST_DOUBLINGS, replaces });
         }
     }
 
@@ -185,7 +195,7 @@ impl Signatures {
     /// Ends a pass, and tells whether the user should hear that the room is short.
     pub fn finish(&self, is_complete: bool) -> Option<Shortage> {
         let mut logs = self.for_writing()?;
-        let Logs { own, lender } = &mut *logs;
+        let Logs { own, lender, .. } = &mut *logs;
         if let Err(error) = own.save(!is_complete) {
             tracing::debug!(%error, "the index of signatures wasn't saved");
         }

@@ -92,7 +92,6 @@ pub struct Sheet {
 
 impl Sheet {
     pub fn finish(mut self) -> Vec<u8> {
-        self.entries.reserve_exact(self.rows.as_bytes().len() + COUNT_BYTES);
         self.entries.extend_from_slice(self.rows.as_bytes());
         self.entries.extend((self.rows.len() as u32).to_le_bytes());
         self.entries
