@@ -32,7 +32,6 @@ use cairn_format::{
 };
 use cairn_source::{filter::CACHE_FOLDER_NAME, prefetch};
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
 
 const INDEX: Envelope = Envelope { name: "file cache index", magic: *b"CRNF", version: 1 };
 const RECORD: Envelope = Envelope { name: "file cache record", magic: *b"CRNR", version: 1 };
@@ -46,12 +45,18 @@ const BLOCK_BYTES: usize = 256 << 10;
 const MAX_RECORD_BYTES: u32 = 8 << 20;
 /// The log is compacted when it has grown to twice what is live, and this much more.
 const SLACK_BYTES: u64 = 128 << 10;
+/// Room for half a million records, which list some ten million files. The places of more go to a scratch file.
+const PLACES_BYTES: usize = if cfg!(test) { 8 << 10 } else { 8 << 20 };
+/// Of a place's word. They hold [`MAX_RECORD_BYTES`], and leave offsets a terabyte.
+const LENGTH_BITS: u32 = 24;
+/// No record is shorter than its id.
+const LEAST_RECORD_BYTES: u64 = 32;
 
 pub struct FileCache {
     path: PathBuf,
     file: File,
-    /// Offsets and lengths of records, by id prefix.
-    places: RwLock<FxHashMap<u64, (u64, u32)>>,
+    /// Each record's id prefix, and its offset and length in one word.
+    places: RwLock<Sorter<[u64; 2]>>,
     /// The size of the log when it last held just one snapshot.
     live_bytes: u64,
     /// How much of the log was intact when it was opened.
@@ -115,7 +120,7 @@ fn holds_only_a_cache(folder: &Path) -> io::Result<bool> {
         let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
         if name.as_encoded_bytes().starts_with(NAME_PREFIX.as_bytes()) && path.is_file() {
             let file = File::open(&path)?;
-            has_log = has_log || !FileCache::load(path, file)?.began_empty();
+            has_log = has_log || !FileCache::load(path, file, "places")?.began_empty();
         } else if name != "index" && name != "index.old" {
             return Ok(false);
         }
@@ -134,7 +139,7 @@ impl FileCache {
             &file,
             0..if size < SLACK_BYTES { size } else { size.min(spare_memory_bytes() / 4) },
         );
-        let cache = Self::load(path, file)?;
+        let cache = Self::load(path, file, "places")?;
         if cache.file.metadata()?.len() > cache.sound_bytes {
             // What this run appends would be out of reach behind the damage.
             cache.file.set_len(cache.sound_bytes)?;
@@ -144,12 +149,13 @@ impl FileCache {
 
     /// Another view of the log, which has what was appended since this one was opened.
     pub fn reload(&self) -> io::Result<Self> {
-        Self::load(self.path.clone(), self.file.try_clone()?)
+        Self::load(self.path.clone(), self.file.try_clone()?, "new-places")
     }
 
-    fn load(path: PathBuf, file: File) -> io::Result<Self> {
+    /// Views that are in use at once need different suffixes for their scratch files.
+    fn load(path: PathBuf, file: File, suffix: &str) -> io::Result<Self> {
         let size = file.metadata()?.len();
-        let (places, appending) = Default::default();
+        let (places, appending) = (RwLock::new(scratch(&path, suffix, PLACES_BYTES)), Mutex::default());
         let mut cache = Self { path, file, places, live_bytes: 0, sound_bytes: 0, appending };
         while cache.sound_bytes < size
             && let Some((end, is_base)) = cache.load_block(cache.sound_bytes).filter(|&(end, _)| end <= size)
@@ -157,6 +163,7 @@ impl FileCache {
             cache.sound_bytes = end;
             cache.live_bytes = if is_base { end } else { cache.live_bytes };
         }
+        cache.places.get_mut().sort();
         Ok(cache)
     }
 
@@ -183,7 +190,13 @@ impl FileCache {
     }
 
     pub fn lists(&self, id: &ChunkId) -> bool {
-        self.places.read().contains_key(&id.prefix())
+        self.place(id.prefix()).is_some()
+    }
+
+    /// Of several copies, the last.
+    fn place(&self, prefix: u64) -> Option<(u64, u32)> {
+        let [_, place] = self.places.read().find(&[prefix]).ok()?.pop()?;
+        Some((place >> LENGTH_BITS, (place % (1 << LENGTH_BITS)) as u32))
     }
 
     pub fn get(&self, reference: &ChunkRef) -> Option<Chunk> {
@@ -193,7 +206,7 @@ impl FileCache {
 
     /// The node whose id has this prefix. Its own key, which only the node above it holds, is left blank.
     pub fn get_without_key(&self, prefix: u64) -> Option<Chunk> {
-        let (offset, len) = *self.places.read().get(&prefix)?;
+        let (offset, len) = self.place(prefix)?;
         let record = Bytes::from(self.read(offset, len)?);
         let (id, rest) = RECORD.open(&record).ok()?.split_first_chunk()?;
         let reference = ChunkRef { kind: ChunkKind::Tree, id: ChunkId(*id), key: Key([0; 32]) };
@@ -211,8 +224,7 @@ impl FileCache {
     /// A set that spills into a file beside the log. Its name is fixed, so the next run replaces what a crash left.
     /// If two runs meet there, its checksums fail.
     pub fn scratch<T: Record>(&self, suffix: &str, memory_bytes: usize) -> Sorter<T> {
-        let name = format!("{}.{suffix}", self.path.file_name().unwrap_or_default().display());
-        Sorter::new(OsDisk::named(self.folder()), name, memory_bytes)
+        scratch(&self.path, suffix, memory_bytes)
     }
 
     /// Saves a block for later runs, and empties it. A full disk costs them time, and nothing more.
@@ -230,7 +242,9 @@ impl FileCache {
         else {
             return false;
         };
-        note_places(&mut self.places.write(), &listed, end.saturating_sub(records_len));
+        let mut places = self.places.write();
+        note_places(&mut places, &listed, end.saturating_sub(records_len));
+        places.sort();
         true
     }
 
@@ -243,12 +257,19 @@ impl FileCache {
         if !is_due && (self.began_empty() || size <= self.live_bytes * 2 + SLACK_BYTES) {
             return Ok(());
         }
-        let mut log = Self::load(self.path.clone(), open(&self.path)?)?;
+        let log = Self::load(self.path.clone(), open(&self.path)?, "live-places")?;
+        // A bit for each record, by its offset, since many trees may refer to one.
+        let mut copied = vec![0u8; (log.sound_bytes / LEAST_RECORD_BYTES / 8) as usize + 1];
+        let mut is_first_visit = |(offset, _)| {
+            let number = offset / LEAST_RECORD_BYTES;
+            let (bits, bit) = (copied.get_mut((number / 8) as usize), 1u8 << (number % 8));
+            bits.is_some_and(|bits| std::mem::replace(bits, *bits | bit) & bit == 0)
+        };
         let draft = tempfile::Builder::new().prefix(NAME_PREFIX).tempfile_in(self.folder())?;
         let (mut block, mut wanted) = (Block::default(), vec![root]);
         while let Some(reference) = wanted.pop() {
-            let Some(chunk) = log.get(&reference) else { continue };
-            log.places.get_mut().remove(&reference.id.prefix());
+            let is_new = log.place(reference.id.prefix()).is_some_and(&mut is_first_visit);
+            let Some(chunk) = is_new.then(|| log.get(&reference)).flatten() else { continue };
             wanted.extend(chunk.children.iter().filter(|child| child.kind == ChunkKind::Tree));
             block.push(&chunk);
             if block.is_full() {
@@ -292,12 +313,19 @@ fn unless_gone(removed: io::Result<()>) -> io::Result<()> {
     removed.or_else(|cause| if cause.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(cause) })
 }
 
+fn scratch<T: Record>(log: &Path, suffix: &str, memory_bytes: usize) -> Sorter<T> {
+    let name = format!("{}.{suffix}", log.file_name().unwrap_or_default().display());
+    Sorter::new(OsDisk::named(log.parent().expect("a log is inside a folder")), name, memory_bytes)
+}
+
 /// Returns the end of the records, which start at `offset`.
-fn note_places(places: &mut FxHashMap<u64, (u64, u32)>, listed: &[u8], mut offset: u64) -> u64 {
-    for &[prefix @ .., a, b, c, d] in listed.as_chunks::<LISTED_BYTES>().0 {
-        let len = u32::from_le_bytes([a, b, c, d]);
-        places.insert(u64::from_le_bytes(prefix), (offset, len));
+fn note_places(places: &mut Sorter<[u64; 2]>, listed: &[u8], mut offset: u64) -> u64 {
+    let place = |&[prefix @ .., a, b, c, d]: &[u8; LISTED_BYTES]| {
+        let (start, len) = (offset, u32::from_le_bytes([a, b, c, d]));
         offset += u64::from(len);
-    }
+        [u64::from_le_bytes(prefix), start << LENGTH_BITS | u64::from(len.min(MAX_RECORD_BYTES))]
+    };
+    // Without room for the scratch file, these nodes are fetched from the cluster.
+    places.add(&Vec::from_iter(listed.as_chunks().0.iter().map(place))).ok();
     offset
 }
