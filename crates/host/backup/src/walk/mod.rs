@@ -54,7 +54,7 @@ use self::{
     read_ahead::ReadAhead,
     readings::Readings,
     scout::Scout,
-    worker::Worker,
+    worker::{Step, Worker},
 };
 pub use self::{scope::Scope, stream::save_stream};
 use crate::{
@@ -143,7 +143,7 @@ impl Walk<'_> {
                 scout,
                 line,
                 territory: None,
-                sectors_read: cairn_sys::sectors_read_by_thread(),
+                last_step: Step::now(),
                 hand: &hand,
                 outbox: stages.outboxes.open(),
                 buffer: Vec::new(),

@@ -1,6 +1,6 @@
 //! What each thread of the walk holds, and how it reports trouble.
 
-use std::{io, mem, sync::Arc};
+use std::{io, mem, sync::Arc, time::Instant};
 
 use cairn_format::{chunk::Chunk, tree::Xattr};
 use rustix::io::Errno;
@@ -34,11 +34,22 @@ pub struct Worker<'w, 'a> {
     pub scout: Scout<'w, 'a>,
     /// That of the folder in hand, if it lies on a spinning disk.
     pub territory: Option<Arc<Territory<'a>>>,
-    /// What this thread had read from disks when it last looked.
-    pub sectors_read: i64,
+    pub last_step: Step,
     pub hand: &'w Hand<'w, Job<'a>>,
     pub outbox: Outbox<'a>,
     pub buffer: Vec<u8>,
+}
+
+/// When a thread ended a step of the walk, and what it had read from disks by then.
+pub struct Step {
+    time: Instant,
+    sectors_read: i64,
+}
+
+impl Step {
+    pub fn now() -> Self {
+        Self { time: Instant::now(), sectors_read: cairn_sys::sectors_read_by_thread() }
+    }
 }
 
 impl<'a> Worker<'_, 'a> {
@@ -58,14 +69,16 @@ impl<'a> Worker<'_, 'a> {
     /// Call between the steps in a folder. If they wait for a spinning disk, the scout takes over. Any other source can
     /// serve more threads at once.
     pub fn note_waits(&mut self, folder: &Folder) {
-        let before = mem::replace(&mut self.sectors_read, cairn_sys::sectors_read_by_thread());
-        let has_waited = self.sectors_read != before;
-        match &self.territory {
-            Some(territory) if territory.give_way(self.scout, has_waited) => {
-                self.sectors_read = cairn_sys::sectors_read_by_thread();
-            }
-            None if has_waited || folder.ground().has_foreign_clock() => self.hand.note_wait(),
-            _ => {}
+        let last = mem::replace(&mut self.last_step, Step::now());
+        let wait =
+            (self.last_step.sectors_read != last.sectors_read).then(|| self.last_step.time - last.time);
+        let takes_more = match &self.territory {
+            Some(territory) => wait.is_some_and(|wait| territory.note_wait(wait)),
+            None => wait.is_some() || folder.ground().has_foreign_clock(),
+        };
+        takes_more.then(|| self.hand.note_wait());
+        if self.territory.as_ref().is_some_and(|territory| territory.give_way(self.scout, wait.is_some())) {
+            self.last_step = Step::now();
         }
     }
 

@@ -1,6 +1,6 @@
 //! Goes ahead of the walk on a cold spinning disk, in the order of the disk and not of the names.
 //!
-//! The walk would seek for each folder, inode and small file. Once it has waited for the disk a few times, it stands
+//! The walk would seek for each folder, inode and small file. Once it has lost some time that way, it stands
 //! still while the scout does a batch: it [`scan`]s folders and inodes, which leaves them in the kernel's caches, and
 //! [`fetch`]es the small files that have changed, which leaves [`Readings`]. The walk then examines every name as
 //! ever, and finds most of the waiting done.
@@ -17,6 +17,7 @@ use std::{
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     thread,
+    time::Duration,
 };
 
 use cairn_format::chunk::ChunkRef;
@@ -35,8 +36,12 @@ use super::{
 use crate::{folder::Folder, stages::Stages};
 use cairn_source::{patterns::Progress, spindle::Spindle};
 
-/// A stray block or two that isn't cached doesn't repay examining everything twice.
-const WAITS_BEFORE_SCOUTING: u32 = 4;
+/// Many SSDs call themselves spinning disks, and the scout would only cost them processor time. So it comes in once the
+/// walk's steps that read have taken this much longer than an SSD's would. A step counts for no more than a long seek,
+/// since it may also have waited for the processor or the cluster.
+const MICROSECONDS_BEFORE_SCOUTING: u32 = 40_000;
+const FAST_STEP_MICROSECONDS: u32 = 1000;
+const SLOW_STEP_MICROSECONDS: u32 = 15_000;
 /// Twice what the kernel needs to cache an inode and its name, so that the scout takes half of what is to spare.
 const MEMORY_BYTES_PER_NAME: u64 = 2600;
 /// The scout's threads hold few buffers, and never recurse.
@@ -58,8 +63,8 @@ pub struct Scout<'w, 'a> {
 /// The folders of one mount on a spinning disk.
 pub struct Territory<'a> {
     spindle: &'static Spindle,
-    /// How often the walk has waited for the disk since the last batch.
-    waits: AtomicU32,
+    /// What the walk has lost to seeks since the last batch.
+    lost_microseconds: AtomicU32,
     walked_names: AtomicU64,
     /// The walk stands still while this is set, by waiting for `frontier`.
     is_scouting: AtomicBool,
@@ -76,20 +81,32 @@ impl<'a> Territory<'a> {
         old: Option<ChunkRef>,
     ) -> Self {
         let frontier = Mutex::new(Frontier::new(Unlisted::new(top, standing, progress, old)));
-        Self { spindle, waits: 0.into(), walked_names: 0.into(), is_scouting: false.into(), frontier }
+        Self {
+            spindle,
+            lost_microseconds: 0.into(),
+            walked_names: 0.into(),
+            is_scouting: false.into(),
+            frontier,
+        }
     }
 
     pub fn note_walked(&self, names: usize) {
         self.walked_names.fetch_add(names as u64, Relaxed);
     }
 
+    /// Notes how long a step took that read from the disk. Returns whether that seems to have no head.
+    pub fn note_wait(&self, step: Duration) -> bool {
+        let step = step.as_micros().min(SLOW_STEP_MICROSECONDS.into()) as u32;
+        let add = |lost: u32| Some(lost.saturating_add(step).saturating_sub(FAST_STEP_MICROSECONDS));
+        self.lost_microseconds.fetch_update(Relaxed, Relaxed, add) == Ok(0) && step < FAST_STEP_MICROSECONDS
+    }
+
     /// Returns when the walk may go on, and whether it stood still. `has_waited` says that its last step read a disk.
     pub fn give_way(&self, scout: Scout<'_, 'a>, has_waited: bool) -> bool {
         let always = scout.stages.always_scouts;
-        let (has_waited, is_cold) =
-            (has_waited || always, || always || self.waits.load(Relaxed) >= WAITS_BEFORE_SCOUTING);
-        has_waited.then(|| self.waits.fetch_add(1, Relaxed));
-        if !(has_waited && is_cold() || self.is_scouting.load(Relaxed)) {
+        let is_cold =
+            || always || has_waited && self.lost_microseconds.load(Relaxed) >= MICROSECONDS_BEFORE_SCOUTING;
+        if !is_cold() && !self.is_scouting.load(Relaxed) {
             return false;
         }
         let mut frontier = self.frontier.lock();
@@ -99,7 +116,7 @@ impl<'a> Territory<'a> {
             self.is_scouting.store(true, Relaxed);
             let _turn = self.spindle.turn();
             scout.do_batch(&mut frontier);
-            self.waits.store(0, Relaxed);
+            self.lost_microseconds.store(0, Relaxed);
             self.is_scouting.store(false, Relaxed);
         }
         true
