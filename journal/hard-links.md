@@ -9,7 +9,7 @@ private and a public name on any file system.
 
 ## Options
 
-Only the last was built.
+Only the last was built. Later, [a bounded table](disk-order.md#hard-links) came to read most linked files once; the digest still joins the names that it misses.
 
 | Option | Outcome |
 |---|---|

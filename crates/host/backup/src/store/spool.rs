@@ -9,7 +9,7 @@ use std::{
 use cairn_core::envelope::Envelope;
 use serde::{Serialize, de::DeserializeOwned};
 
-const RECORD: Envelope = Envelope { name: "scratch record", magic: *b"CRNS", version: 1 };
+const RECORD: Envelope = Envelope { name: "scratch record", magic: *b"CRSP", version: 1 };
 /// Enough for an ordinary night of a million files, which then writes nothing.
 const MEMORY_BYTES: usize = if cfg!(test) { 4 << 10 } else { 4 << 20 };
 
