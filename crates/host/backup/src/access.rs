@@ -30,6 +30,8 @@ const SEARCH: u16 = 1;
 pub enum Access {
     Public,
     Closed,
+    /// Only a folder above it is closed, and was so for the parent too. If that shared the file, it is common property.
+    Enclosed,
     /// The parent may have saved it as public. Closing a folder moves the ctime of no file below it.
     NewlyClosed,
 }
@@ -45,7 +47,7 @@ pub fn of_unchanged(folder: &Arc<Folder>, old: &Entry, status: &Status, follows_
     } else if folder.was_public() {
         Access::NewlyClosed
     } else {
-        Access::Closed
+        Access::Enclosed
     }
 }
 
@@ -60,13 +62,12 @@ pub fn was_public_folder(above: &Folder, old: Option<&Entry>) -> bool {
     old.is_none_or(|old| above.was_public() && allows_all(SEARCH, old.permissions, acl_in(&old.xattrs)))
 }
 
-/// Whether everyone may read a file of `folder`. If we can't tell, they may not.
-pub fn is_public_file(folder: &Folder, file: &File, status: &Status) -> bool {
+/// Whether everyone who reaches the file may read it. If we can't tell, they may not.
+pub fn is_readable_by_all(file: &File, status: &Status) -> bool {
     let allows = |acl: Option<&[u8]>| allows_all(READ, status.permissions(), acl);
     // An ACL with more rules than this fails to be read.
     let mut acl = Vec::with_capacity(4096);
-    folder.is_public()
-        && allows(None)
+    allows(None)
         && match rustix::fs::fgetxattr(file, ACCESS_ACL, spare_capacity(&mut acl)) {
             Ok(_) => allows(Some(&acl)),
             Err(errno) => matches!(errno, Errno::NODATA | Errno::NOTSUP | Errno::NOSYS),

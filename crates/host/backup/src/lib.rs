@@ -326,6 +326,9 @@ impl passes::Source for Reading<'_> {
         let parent_source = pinned.map(|parent| parent.record.source);
         // Counting the totals brings the parent's listings into the cache, even if nothing is taken from them.
         let must_clean = reread || (parent.is_some() && days.is_cleaning_due());
+        let parent_has_commons = pinned.is_some_and(|parent| {
+            matches!(parent.record.public(), Ok(Some(Public { comparison: Some(_), .. })))
+        });
         let pass = move || -> Result<_> {
             let cache = FileCache::of(&folder, source_id).ok();
             let options = signatures::Options {
@@ -345,7 +348,7 @@ impl passes::Source for Reading<'_> {
             let mut setup = Setup::new(keys, chunk_bytes, &*observer);
             (setup.destination, setup.parent, setup.cache) =
                 (Some(&*destination as _), parent, cache.as_ref());
-            (setup.trust, setup.pipes) = (trust, pipes);
+            (setup.trust, setup.pipes, setup.parent_has_commons) = (trust, pipes, parent_has_commons);
             // This takes up what an earlier pass of this run had read.
             setup.progress = progress.as_deref().inspect(|progress| progress.save());
             (setup.level, setup.limits) = (level, Limits { cores, bytes_per_second: read_bytes_per_second });

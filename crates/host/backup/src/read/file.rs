@@ -65,6 +65,8 @@ pub struct OpenFile<'a> {
     version: Option<Version>,
     old: Option<Extent>,
     unchanged: Option<Unchanged<'a>>,
+    /// The bytes that other owners were found to have too. They are saved in place of a second read.
+    common: Option<Vec<u8>>,
     cut: FileCut<'a>,
 }
 
@@ -106,9 +108,24 @@ impl<'a> OpenFile<'a> {
         }
         let size = if assurance.is_generated { 0 } else { size };
         // An inline file has no chunk, so nothing need be asked about it.
-        let is_public = size <= INLINE_BYTES
-            || access::is_public_file(&folder, &file, &status)
-                && (!follows_symlink || access::is_own_name(&folder, &name, &status));
+        let is_readable = || {
+            access::is_readable_by_all(&file, &status)
+                && (!follows_symlink || access::is_own_name(&folder, &name, &status))
+        };
+        // What the parent has kept private at this size most likely is the same, and is stored already.
+        let may_be_common = !folder.is_public()
+            && (size > INLINE_BYTES && reader.cutter.may_be_common(size))
+            && (assurance.is_local && !status.may_have_holes())
+            && old.is_none_or(|old| old.len != size || old.chunk.is_some_and(|chunk| !chunk.is_private()));
+        let read_all = || {
+            let (mut bytes, missing) = (vec![0; size as usize], file.missing(&(0..size)));
+            let read =
+                is_readable().then(|| reader.pace.of(&mut Span::of(&file, 0..size)).read_exact(&mut bytes));
+            file.evict(&missing);
+            read?.ok().map(|()| bytes)
+        };
+        let common = may_be_common.then(|| reader.commons.find(&folder, &name, &status, read_all)).flatten();
+        let is_public = size <= INLINE_BYTES || common.is_some() || folder.is_public() && is_readable();
         let privacy = reader.cutter.privacy_of_file(size, is_public);
         let cut = FileCut::new(reader.cutter, old, privacy).with_other_names(status.has_other_names);
         let writes =
@@ -137,6 +154,7 @@ impl<'a> OpenFile<'a> {
             version,
             old,
             unchanged,
+            common,
             cut,
         })
     }
@@ -243,10 +261,13 @@ impl<'a> OpenFile<'a> {
         let plan = |unchanged: &Unchanged| unchanged.plan(&section, &between(range, holes));
         let kept = self.unchanged.as_ref().map(plan).unwrap_or_default();
         let unread = unchanged::unread(&kept);
-        let cut = |bytes: &mut dyn Read| {
+        let mut cut = |bytes: &mut dyn Read| {
             self.cut_around(&mut section, buffer, range.end, holes, &kept, Summed(bytes, sum))
         };
-        self.content.read(&stretches(range, holes, &unread), || self.seems_to_grow(), cut)?;
+        match &self.common {
+            Some(bytes) => cut(&mut &bytes[..]),
+            None => self.content.read(&stretches(range, holes, &unread), || self.seems_to_grow(), cut),
+        }?;
         unchanged.inspect(|_| {
             self.content.release(range.start..range.end.next_multiple_of(self.content.file.alignment()))
         });

@@ -113,6 +113,41 @@ fn a_file_becomes_private_when_a_folder_above_it_is_closed_or_the_level_rises() 
 }
 
 #[test]
+fn closed_homes_share_only_what_three_owners_have_under_open_modes() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can make other users' files");
+    }
+    let mut host = Host::open_to_all();
+    let homes = [("ann", 2001), ("bob", 2002), ("eve", 2003), ("eve2", 2003)];
+    for (number, (home, owner)) in (0..).zip(homes) {
+        // Each is a name, a length, a seed and a mode.
+        let files = [
+            ("app", 50_000, 0, 0o644),
+            ("closed", 3000, 0, 0o640),
+            ("own", 4000, number, 0o644),
+            ("pair", 5000, number.min(1), 0o644),
+        ];
+        for (name, len, seed, mode) in files {
+            let name = format!("{home}/www/{name}");
+            host.write(&name, noise(len + seed, len as usize));
+            host.set_mode(&name, mode);
+            std::os::unix::fs::chown(host.path(&name), Some(owner), None).unwrap();
+        }
+        host.set_mode(home, 0o750);
+    }
+    host.back_up();
+    let private = homes.map(|(home, _)| ["closed", "own", "pair"].map(|name| format!("{home}/www/{name}")));
+    assert_eq!(host.private_names(), private.as_flattened());
+    assert_eq!(host.content(&host.entry(&host.path("ann/www/app"))), noise(50_000, 50_000));
+    assert_eq!(host.back_up().read, [""; 0]);
+
+    host.set_mode("ann/www/app", 0o600);
+    host.write("bob/www/app", noise(1, 50_000));
+    host.back_up();
+    assert!(["ann", "bob"].iter().all(|home| host.is_private(&host.path(&format!("{home}/www/app")))));
+}
+
+#[test]
 fn folders_above_the_named_path_count_also_behind_a_symlink() {
     for named in ["home/user/www/file", "link/file"] {
         let mut host = Host::open_to_all();
