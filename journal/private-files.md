@@ -78,3 +78,23 @@ Pack headers are still readable, and closing them alone would gain nothing. Ever
 clear, for collection, and sealing is deterministic, so a pack's body serves a guesser as well as its header does. A read around
 a dead node also takes the same range of other shards, whatever lies there. Closing this takes a ticket from the index for each
 place, and rebuilding on the nodes. That wasn't built. Private chunks don't depend on it: their ids are of no use to another host.
+
+## Closed homes
+
+Eight servers with four customers each, all running one application in 0750 homes: the eighth stored 100% of what the first did.
+
+| Way | Verdict |
+|---|---|
+| Reuse a closed file's chunk if some host has stored it as public | Not built, as it leaks. A hostile host stores its guesses as public, and reads from the clear part of the victim's next tree which one was reused |
+| Share it once enough hosts have it | Not built. The same attack works with several credentials, and index servers would see the shared id of every secret |
+| Share it if several owners on this host have it | Chosen. No answer from outside the host decides anything |
+
+The difficulty is the first owner. Counting owners as the walk meets them is too late, since the first two copies have gone up as private by then and
+the server still stores everything once. Batches of changes would allow counting first, but only a cold spinning disk has them. So the reader looks
+sideways: for each folder it narrows down, from the first 32 homes, those that have the same path, and compares a new file with up to eight of their copies.
+The bytes that were compared are the ones that are cut, so a secret that is written in between can't ride on the verdict. It takes three owners and
+not two, since a site and its trial copy often share their settings.
+
+The eighth server now stores 1% (one run; the result doesn't depend on timing). Not measured: the seeks that the comparisons cost a cold first backup, which are
+bounded by two reads for each distinct file of the application. Left out: a server with fewer than three such customers, an application at different paths,
+homes on separate file systems, and a switch for a fleet that trusts itself.

@@ -66,3 +66,26 @@ each). The kernel's adaptive mode would spare `ls -f`, but not a program that li
 
 `cp` looks for holes only if a file takes fewer blocks than its size, and a tree doesn't record that number. Counting it exactly
 would read a file's whole list of chunks at each `stat`, so the count is bounded, and what wasn't read counts as slightly sparse.
+
+## Syncs in rounds
+
+A batch asked for a sync of the file system as soon as it was written, so syncs ran back to back. Each costs a spinning disk a journal commit and a tour of the
+inodes and folders. Now drafts wait until their batches hold half of the memory for plans, or ten seconds have passed, or something waits for them.
+
+`cairn-lab night --history 1 --nights cold --restore`, on ext4, with release builds taking turns on a quiet machine; the bytes alone take 11.5 s.
+
+| | Seconds, each run | Seeks |
+|---|---|---|
+| Back to back | 18.6, 18.1, 18.7 | 1,506-1,606 |
+| In rounds | 15.9, 16.8, 15.7 | 803-1,324 |
+
+That is 1.4 times the floor. restic, which doesn't sync, kept the head busy for 12.3 s in one run. Longer rounds would close more of the gap, but the restore's
+peak on 32 cores is 268-292 MiB already, with and without this change. An SSD wasn't timed.
+
+## Success means that the target has it
+
+- `syncfs` on an overlay hides the write errors beneath it, so each file there gets its own sync.
+- A file system may accept a time or a mode and keep another. One `fstat` after the last attribute shows both.
+- With an ACL, a mode's group digit is the mask. Where the ACL is lost, the group and the others get no more than any user or group that it named.
+- Tar takes an archive that ends between two members for whole, and silently drops a part of a block. So a cut archive ends with the header of a record that never comes.
+- A named symlink to a file could be followed as one to a folder is. Refusing it, as for a device, needs no second way to place a draft.
