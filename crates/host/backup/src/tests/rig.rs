@@ -31,11 +31,14 @@ impl Rig {
 
     /// `$M` is the mount point. `unmount` waits for it, since a process that another test is just starting has
     /// a copy of every open descriptor. `warm` caches its files, since in a container a new file that isn't cached gets
-    /// no stamp.
+    /// no stamp. `gone DEVICE` waits until the file system on it has ended, which a copy of the mount in any other
+    /// namespace puts off. Until then, mounting the device gives the old one again.
     pub fn run(&self, script: &str) -> String {
         let unmount = "unmount() { timeout 60 sh -c \"until umount $M; do sleep 0.1; done\"; }";
         let warm = "warm() { find $M -type f -exec cat {} + >/dev/null; }";
-        let script = format!("M='{}'; {unmount}; {warm}; {script}", self.host.source.path().display());
+        let gone = "gone() { timeout 60 sh -c \"while ls -d /sys/fs/*/${1#/dev/} /sys/fs/btrfs/*/devices/${1#/dev/} 2>/dev/null | grep -q .; do sleep 0.1; done\"; }";
+        let script =
+            format!("M='{}'; {unmount}; {warm}; {gone}; {script}", self.host.source.path().display());
         shell(self.work.path(), &script).unwrap_or_else(|| panic!("{script} failed"))
     }
 }

@@ -48,7 +48,7 @@ impl Disk {
     fn run(&self, script: &str) -> String {
         let Self { whole, mount, .. } = self;
         self.rig.run(&format!(
-            "D={whole}; F=$M/file; io() {{ xfs_io \"$@\" $F; }}; remount() {{ mount {mount} $M; }}
+            "D={whole}; F=$M/file; io() {{ xfs_io \"$@\" $F; }}; remount() {{ gone ${{D}}p1; mount {mount} $M; }}
             T=$(echo tracing/instances/{}*); {script}",
             Service::prefix(&self.rig.host.socket)
         ))

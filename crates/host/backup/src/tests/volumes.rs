@@ -37,8 +37,8 @@ fn only_an_unbroken_run_of_clean_restarts_spares_the_reading() {
     const CLEAN: Restart = (true, "unmount");
     const UNNOTED: Restart = (false, "unmount");
     const POWER_CUT: Restart = (true, "crash");
-    const CUT_AND_CHECKED: Restart = (true, "crash; fsck -p $D || true");
-    const OTHER_SYSTEM: Restart = (true, "unmount; mount $D $M; touch $M; sync -f $M; crash");
+    const CUT_AND_CHECKED: Restart = (true, "crash; gone $D; fsck -p $D || true");
+    const OTHER_SYSTEM: Restart = (true, "unmount; gone $D; mount $D $M; touch $M; sync -f $M; crash");
     for kind in FILE_SYSTEMS {
         let Some(mut rig) = Rig::with("xfs_io").and_then(|_| rig_on(kind)) else { continue };
         let device = rig.run("unmount; losetup --find --show image");
@@ -53,7 +53,7 @@ fn only_an_unbroken_run_of_clean_restarts_spares_the_reading() {
                     note_shutdown(&table(&rig), &note, &lives).unwrap();
                 }
                 let crash = "crash() { xfs_io -x -c shutdown $M || true; unmount; }";
-                rig.run(&format!("D={device}; {crash}; {end}; rm -f lives; mount $D $M; warm"));
+                rig.run(&format!("D={device}; {crash}; {end}; rm -f lives; gone $D; mount $D $M; warm"));
                 note_boot(&table(&rig), &note, &lives).unwrap();
             }
             let mut trust = Trust::new(Vec::new(), &rig.host.uptime);
