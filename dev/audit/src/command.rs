@@ -50,6 +50,12 @@ impl Process {
         Ok(self.0.try_wait()?.is_some())
     }
 
+    /// Fails once it has ended, since its number may then be another process's.
+    pub fn id(&mut self) -> Result<i32> {
+        anyhow::ensure!(!self.has_ended()?, "it had ended");
+        Ok(Pid::from_child(&self.0).as_raw_pid())
+    }
+
     pub fn signal(&mut self, signal: Signal) -> Result<()> {
         // Once the child is reaped, its number may be another process's.
         if !self.has_ended()? {

@@ -24,9 +24,29 @@ pub fn replace_with_copy(target: &Path, source: &Path) -> Result<()> {
 /// Puts an empty folder in the place of one that may be in use. The old files are cut short first, since a node
 /// could go on reading those that it has open.
 pub fn swap_for_empty(disk: &Path) -> Result<()> {
+    swap(disk, || fs::create_dir(disk))
+}
+
+/// Like `swap_for_empty`, but the new folder is a copy of `source`.
+pub fn swap_for_copy(disk: &Path, source: &Path) -> Result<()> {
+    let copy = source.with_extension("next");
+    replace_with_copy(&copy, source)?;
+    swap(disk, || fs::rename(&copy, disk))
+}
+
+/// Unlike a swap, this leaves the file whole for a node that has it open, so that its writes and syncs succeed.
+pub fn delete_a_volume(disks: &[PathBuf]) -> Result<()> {
+    let mut volumes = Vec::new();
+    for disk in disks {
+        volumes.extend(unless_gone(list(&disk.join("volumes")))?);
+    }
+    Ok(fastrand::choice(volumes).map_or(Ok(()), |volume| unless_gone(fs::remove_file(volume)))?)
+}
+
+fn swap(disk: &Path, put_new: impl FnOnce() -> io::Result<()>) -> Result<()> {
     let old = disk.with_extension("dead");
     fs::rename(disk, &old)?;
-    fs::create_dir(disk)?;
+    put_new()?;
     each_file(&old, &mut |path| File::options().write(true).open(path)?.set_len(0))?;
     // The node may still be adding files.
     while fs::remove_dir_all(&old).is_err_and(|error| error.kind() == ErrorKind::DirectoryNotEmpty) {}

@@ -38,14 +38,11 @@ enum Job {
         credentials: Vec<PathBuf>,
     },
     /// Acts as a host that puts long files behind ever more tiny ones, and restores each snapshot many times
-    Stairs {
-        #[command(flatten)]
-        places: load::Places,
-        #[arg(long, value_parser = humantime::parse_duration)]
-        duration: Duration,
-        /// The credential of a host that has no other part
-        credential: PathBuf,
-    },
+    Stairs(OneHost),
+    /// Acts as a virtual machine that goes back to a snapshot of its memory in mid-backup. Needs x86-64 and ptrace
+    Rewinds(OneHost),
+    /// Acts as a host whose large database is backed up in several tries, and then patched for many nights
+    Seeding(OneHost),
     /// Acts as hosts whose large files change in small places, and whose files and folders are renamed
     Nights {
         #[command(flatten)]
@@ -76,6 +73,22 @@ enum Job {
     },
 }
 
+#[derive(clap::Args)]
+struct OneHost {
+    #[command(flatten)]
+    places: load::Places,
+    #[arg(long, value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// The credential of a host that has no other part
+    credential: PathBuf,
+}
+
+impl OneHost {
+    fn act(&self, part: load::Part) -> Result<bool> {
+        part(&self.places, &self.credential, self.duration).map(|()| true)
+    }
+}
+
 fn run(job: Job) -> Result<bool> {
     match job {
         Job::Local(options) => local::run(&options),
@@ -83,9 +96,9 @@ fn run(job: Job) -> Result<bool> {
         Job::Hosts { places, duration, large, credentials } => {
             load::hosts(&places, &credentials, large, duration).map(|()| true)
         }
-        Job::Stairs { places, duration, credential } => {
-            load::stairs::run(&places, &credential, duration).map(|()| true)
-        }
+        Job::Stairs(host) => host.act(load::stairs::run),
+        Job::Rewinds(host) => host.act(load::rewinds::run),
+        Job::Seeding(host) => host.act(load::seeding::run),
         Job::Nights { places, duration, credentials } => {
             load::nights::run(&places, &credentials, duration).map(|()| true)
         }

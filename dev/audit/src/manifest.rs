@@ -43,6 +43,13 @@ pub struct Manifest {
     pub secrets: Vec<Ids>,
 }
 
+impl Manifest {
+    /// A stream's mode and time are Cairn's to choose, so only its bytes count.
+    pub fn of_stream(content: &[u8]) -> Self {
+        Self { digest: blake3::hash(content).to_hex()[..32].to_owned(), ..Self::default() }
+    }
+}
+
 pub fn parse_prefix(id: &str) -> Result<ChunkPrefix> {
     let prefix = id.get(..16).and_then(|digits| u64::from_str_radix(digits, 16).ok());
     prefix.with_context(|| format!("{id:?} is no chunk id"))

@@ -27,6 +27,22 @@ pub enum Ending {
     Broke(String),
 }
 
+impl Ending {
+    /// Has no numbers, so that like failures are counted together.
+    pub fn summary(&self) -> String {
+        match self {
+            Self::Succeeded => "succeeded".into(),
+            Self::Killed => "killed".into(),
+            Self::Broke(_) | Self::Flawed => "broke".into(),
+            Self::Failed(message) => {
+                let words =
+                    message.split(' ').map(|word| if word.contains(char::is_numeric) { "N" } else { word });
+                format!("failed: {}", words.take(20).collect::<Vec<_>>().join(" "))
+            }
+        }
+    }
+}
+
 /// A row of `cairn snapshots`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -99,6 +115,14 @@ pub enum Event {
     Scattered {
         bytes: u64,
     },
+    /// The backups that follow are all of one new database.
+    NewDatabase,
+    /// A backup of this many changed bytes was stopped, and the next one follows.
+    Resuming {
+        bytes: u64,
+    },
+    /// The running backup has gone back to an earlier state of its memory.
+    Rewound,
     BackedUp {
         tag: String,
         ending: Ending,

@@ -15,7 +15,7 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
             Event::BackedUp { tag, ending, saved } => {
                 if facts.lack_by_tag.get(tag.as_str()) == Some(&Lack::MissingPath) && saved.is_some() {
                     verdict.expect(Claim::LackIsNamed, *ending == Ending::Flawed, || format!("backup {tag}"));
-                } else {
+                } else if !matches!(position.checked_sub(1).map(|at| &record[at]), Some(Event::Rewound)) {
                     judge_ending("backup", ending, verdict);
                 }
                 let scattered_bytes = std::mem::take(&mut scattered_bytes);
@@ -76,17 +76,5 @@ fn judge_ending(command: &str, ending: &Ending, verdict: &mut Verdict) {
     verdict.expect(Claim::EndsExplicitly, !matches!(ending, Ending::Broke(_) | Ending::Flawed), || {
         format!("{command}: {ending:?}")
     });
-    let outcome = match ending {
-        Ending::Succeeded => "succeeded".into(),
-        Ending::Killed => "killed".into(),
-        Ending::Broke(_) | Ending::Flawed => "broke".into(),
-        Ending::Failed(message) => format!("failed: {}", without_numbers(message)),
-    };
-    verdict.count(format!("{command} {outcome}"), 1);
-}
-
-/// So that like failures are counted together.
-fn without_numbers(message: &str) -> String {
-    let words = message.split(' ').map(|word| if word.contains(char::is_numeric) { "N" } else { word });
-    words.take(20).collect::<Vec<_>>().join(" ")
+    verdict.count(format!("{command} {}", ending.summary()), 1);
 }

@@ -6,6 +6,7 @@ mod good_news;
 mod index;
 mod ledger;
 mod privacy;
+mod second_tries;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -28,6 +29,7 @@ fn judge(records: &[Record]) -> Verdict {
     let (facts, mut verdict) = (Facts::gather(records), Verdict::default());
     for record in records {
         backups::judge(record, &facts, &mut verdict);
+        second_tries::judge(record, &facts, &mut verdict);
         index::judge(record, &facts, &mut verdict);
         ledger::judge(record, &facts, &mut verdict);
         good_news::judge(record, &facts, &mut verdict);

@@ -1,6 +1,6 @@
 //! A record that keeps every promise, and for each claim a change to it that must be caught.
 
-use super::{judge, verdict::Claim};
+use super::{judge, second_tries::MANY_NIGHTS, verdict::Claim};
 use crate::{
     manifest::{Ids, Manifest},
     record::{Ending, Event, Lack, Margin, Record, Saved, Snapshot, Status},
@@ -67,12 +67,21 @@ fn sound_record() -> Vec<(&'static str, Event)> {
     let ids = Ids { shared: 9, private: 1 };
     let manifest = Manifest { digest: "right".into(), chunks: vec![ids], secrets: vec![ids] };
     let digest = Some(String::new());
-    vec![
-        ("", Event::Scattered { bytes: 100 }),
+    let backup = || ("backup", backed_up("t", "s", Ending::Succeeded));
+    let patched_night = |_| [("", Event::Scattered { bytes: 100 }), backup()];
+    let mut record = vec![
         ("", Event::Status(status(1))),
         ("", Event::Sending { tag: "t".into(), host: "web".into(), manifest, cold: true }),
-        ("backup", backed_up("t", "s", Ending::Succeeded)),
+        backup(),
         ("", Event::Status(status(2))),
+        ("", Event::NewDatabase),
+    ];
+    record.extend((0..MANY_NIGHTS).flat_map(patched_night));
+    record.extend([
+        ("", Event::Resuming { bytes: 100 }),
+        backup(),
+        ("", Event::Rewound),
+        backup(),
         ("listing", listed("s", "t")),
         ("", Event::Quiet),
         ("first dump", dumped(&[1, 2], &[])),
@@ -111,7 +120,8 @@ fn sound_record() -> Vec<(&'static str, Event)> {
         ("last listing", nothing_listed()),
         ("last dump", dumped(&[], &[1, 2, 3])),
         ("", Event::Emptied),
-    ]
+    ]);
+    record
 }
 
 fn with(label: &str, replacement: &Event) -> Record {
@@ -135,6 +145,9 @@ fn each_claim_can_fail() {
         (Claim::RestoreIsExact, "restore", wrong_bytes()),
         (Claim::RestoreIsExact, "restore", restored(Ending::Failed("damaged".into()), "right", 1)),
         (Claim::PatchedRestores, "restore", wrong_bytes()),
+        (Claim::LongPatchedRestores, "restore", wrong_bytes()),
+        (Claim::ResumedRestores, "restore", wrong_bytes()),
+        (Claim::RewoundIsSafe, "restore", wrong_bytes()),
         (Claim::EndsExplicitly, "backup", backed_up("t", "s", Ending::Flawed)),
         (Claim::LackIsNamed, "flawed backup", backed_up("u", "worse", Ending::Succeeded)),
         (Claim::LackIsNamed, "series", series(true, false)),

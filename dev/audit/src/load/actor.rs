@@ -11,12 +11,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, de::DeserializeOwned};
 use tempfile::TempDir;
 
-use super::Places;
+use super::{Places, image};
 use crate::{
     command::Running,
-    manifest::Keys,
+    manifest::{Keys, Manifest},
     record::{Ending, Event, Recorder, Saved, Snapshot, Status},
 };
+
+/// What a snapshot of a stream calls its one file.
+const STREAM_NAME: &str = "stream";
 
 pub struct Actor {
     pub host: String,
@@ -79,14 +82,33 @@ impl Actor {
 
     /// Without a `cache`, `source` must be new to the store, so that only the index can spare an upload.
     pub fn start_backup(&self, source: &Path, cache: Option<&Path>, options: &[&str]) -> Result<Backup> {
-        let (tag, empty_cache) = (format!("{:016x}", fastrand::u64(..)), self.scratch()?);
-        let (host, manifest) = (self.host.clone(), self.keys.manifest(source)?);
+        self.start_sending(self.keys.manifest(source)?, cache, |command| {
+            _ = command.args(options).arg(source)
+        })
+    }
+
+    /// Saves what comes through `pipe`, which will be `content`. The process can be rewound.
+    pub fn start_stream(&self, pipe: &Path, content: &[u8], cache: &Path) -> Result<Backup> {
+        self.start_sending(Manifest::of_stream(content), Some(cache), |command| {
+            command.args(["--stdin-filename", STREAM_NAME, "--stdin-from-command", "--", "cat"]).arg(pipe);
+            command.envs(image::KEEP_MAPPED);
+        })
+    }
+
+    fn start_sending(
+        &self,
+        manifest: Manifest,
+        cache: Option<&Path>,
+        name_source: impl FnOnce(&mut Command),
+    ) -> Result<Backup> {
+        let (tag, empty_cache, host) =
+            (format!("{:016x}", fastrand::u64(..)), self.scratch()?, self.host.clone());
         self.recorder.note(Event::Sending { tag: tag.clone(), host, manifest, cold: cache.is_none() })?;
         let mut command = self.command(&self.credential, cache.unwrap_or(empty_cache.path()));
-        command.args(["backup", "--label", &tag]).args(options).arg(source);
         // Reading a chunk back before its reuse would hide a wrong answer from the index.
-        let running = Running::start(command.args(cache.is_none().then_some("--no-verify-reuse")))?;
-        Ok(Backup { running, tag, _empty_cache: empty_cache })
+        command.args(["backup", "--label", &tag]).args(cache.is_none().then_some("--no-verify-reuse"));
+        name_source(&mut command);
+        Ok(Backup { running: Running::start(&mut command)?, tag, _empty_cache: empty_cache })
     }
 
     /// Returns its snapshot's id, if it saved one.
@@ -105,7 +127,11 @@ impl Actor {
         let (ending, report) =
             self.ask::<RestoreReport>(&["restore", &snapshot.id, &target.path().to_string_lossy()])?;
         let root = snapshot.paths.first().and_then(|path| path.strip_prefix("/").ok());
-        let manifest = root.and_then(|root| self.keys.manifest(&target.path().join(root)).ok());
+        let manifest =
+            root.map(|root| target.path().join(root)).and_then(|root| match root.ends_with(STREAM_NAME) {
+                true => fs::read(root).ok().map(|content| Manifest::of_stream(&content)),
+                false => self.keys.manifest(&root).ok(),
+            });
         let succeeded = ending == Ending::Succeeded;
         self.recorder.note(Event::Restored {
             snapshot: snapshot.id.clone(),

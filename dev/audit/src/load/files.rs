@@ -28,7 +28,8 @@ fn content(seed: u64) -> Vec<u8> {
         1 => random.usize(100 << 10..900 << 10),
         _ => random.usize(ONE_CHUNK_BYTES),
     };
-    let mut bytes = vec![b'.'; len];
+    // A short file that resembled the long one before it could become a patch, whose id the audit can't work out.
+    let mut bytes = vec![if ONE_CHUNK_BYTES.contains(&len) { b',' } else { b'.' }; len];
     let incompressible = if random.bool() { len } else { len / 2 };
     random.fill(&mut bytes[..incompressible]);
     bytes

@@ -4,13 +4,20 @@ mod actor;
 mod crash;
 pub mod files;
 mod host;
+mod image;
 mod keeper;
 mod mapped;
 pub mod nights;
+pub mod rewinds;
+pub mod seeding;
 mod series;
 pub mod stairs;
 
-use std::{path::PathBuf, thread, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
 
 use anyhow::Result;
 pub use keeper::{Keeper, KeeperOptions};
@@ -30,6 +37,9 @@ pub struct Places {
     #[arg(long)]
     pub caches: PathBuf,
 }
+
+/// What one host does, given its credential, for some time.
+pub type Part = fn(&Places, &Path, Duration) -> Result<()>;
 
 /// The first `large` hosts make large backups too.
 pub fn hosts(places: &Places, credentials: &[PathBuf], large: usize, duration: Duration) -> Result<()> {

@@ -14,7 +14,7 @@ use rustix::process::Signal;
 
 use super::cluster::{Cluster, DISK_NOTICE, Node};
 use crate::{
-    disk::{replace_with_copy, rot_node, swap_for_empty},
+    disk::{delete_a_volume, replace_with_copy, rot_node, swap_for_copy, swap_for_empty},
     load::random_time,
     record::{Event, Recorder},
 };
@@ -35,6 +35,10 @@ enum Fault {
     RackDown,
     /// One of a node's disks for shards is replaced while the node serves.
     ShardDiskSwapped,
+    /// It is replaced by an older copy of itself while the node serves.
+    ShardDiskOld,
+    /// One of the files that hold its shards is deleted while it serves.
+    VolumeDeleted,
     /// The ledger and the index are lost, and the shards are kept.
     EmptyDataFolder,
     /// A machine is destroyed, replaced by a new one and drained.
@@ -52,7 +56,19 @@ pub fn inject(cluster: &mut Cluster, recorder: &Recorder, duration: Duration) ->
         node.start()?;
     }
     let (started, mut new_nodes) = (Instant::now(), 0);
-    let common = [Killed, Killed, Frozen, CutOff, EmptyDisk, OldDisk, Rot, RackDown, ShardDiskSwapped];
+    let common = [
+        Killed,
+        Killed,
+        Frozen,
+        CutOff,
+        EmptyDisk,
+        OldDisk,
+        Rot,
+        RackDown,
+        ShardDiskSwapped,
+        ShardDiskOld,
+        VolumeDeleted,
+    ];
     while started.elapsed() < duration {
         sleep(random_time(200..2000));
         // The members change only a few times, so the ways take turns and a run meets each.
@@ -136,6 +152,16 @@ fn begin(fault: Fault, node: &mut Node) -> Result<()> {
                 sleep(DISK_NOTICE);
             }
         }
+        Fault::ShardDiskOld => {
+            if let Some(disk) = fastrand::choice(&node.disks).filter(|disk| old_copy(disk).exists()) {
+                swap_for_copy(disk, &old_copy(disk))?;
+                sleep(DISK_NOTICE);
+            }
+        }
+        Fault::VolumeDeleted => {
+            delete_a_volume(&node.disks)?;
+            sleep(DISK_NOTICE);
+        }
         Fault::Killed | Fault::RackDown => {
             node.kill()?;
             if fastrand::bool() {
@@ -166,7 +192,7 @@ fn end(fault: Fault, node: &mut Node) -> Result<()> {
     match fault {
         Fault::Frozen => node.signal(Signal::CONT)?,
         Fault::CutOff => node.relay.set_cut(false),
-        Fault::Rot | Fault::ShardDiskSwapped => {}
+        Fault::Rot | Fault::ShardDiskSwapped | Fault::ShardDiskOld | Fault::VolumeDeleted => {}
         _ => node.start()?,
     }
     Ok(())

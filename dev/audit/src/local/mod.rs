@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use self::cluster::{Cluster, Shape};
 use crate::{
     check,
-    load::{self, Keeper, KeeperOptions, Places, both},
+    load::{self, Keeper, KeeperOptions, Places, both, each_at_once},
     record::Recorder,
 };
 
@@ -61,11 +61,18 @@ pub fn run(options: &Options) -> Result<bool> {
     let keeper =
         KeeperOptions { places: places.clone(), admin: cluster.admin(), host: cluster.enrol("keeper")? };
     let (keeper, recorder) = (Keeper::new(&keeper)?, Recorder::open(&places.records, "faults")?);
-    let climber = cluster.enrol("stairs")?;
+    let loners: [(_, load::Part); 3] = [
+        (cluster.enrol("stairs")?, load::stairs::run),
+        (cluster.enrol("rewinds")?, load::rewinds::run),
+        (cluster.enrol("seeding")?, load::seeding::run),
+    ];
     let databases = [cluster.enrol("nights0")?, cluster.enrol("nights1")?];
     let others = || {
         both(
-            || load::stairs::run(&places, &climber, options.duration),
+            || {
+                each_at_once(&loners, |(credential, part)| part(&places, credential, options.duration))
+                    .map(drop)
+            },
             || load::nights::run(&places, &databases, options.duration),
         )
     };
