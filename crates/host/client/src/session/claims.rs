@@ -86,7 +86,10 @@ impl Shared {
                 }
                 () = sleep_until(next) => {
                     next = Instant::now() + KEEP_ALIVE_INTERVAL;
-                    if index.has_claims(writer) && rounds.len() < MAX_KEEP_ALIVES {
+                    // Once all that it has claimed is published, nobody can be waiting for this backup.
+                    let is_publishing = self.checkpoints.has_work() || self.checkpoints.turn.try_lock().is_err();
+                    let may_owe = !self.work.is_idle() || self.packer.has_work() || is_publishing;
+                    if may_owe && index.has_claims(writer) && rounds.len() < MAX_KEEP_ALIVES {
                         rounds.push(index.is_contended(writer));
                     }
                 }

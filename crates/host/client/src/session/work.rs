@@ -82,6 +82,10 @@ impl Work {
         }
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        *self.unfinished.borrow() == 0
+    }
+
     /// Waits until nothing is unfinished.
     pub(super) async fn finished(&self) -> Result<()> {
         let mut unfinished = self.unfinished.subscribe();
