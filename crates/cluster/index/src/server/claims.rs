@@ -1,6 +1,9 @@
 //! Claims: who means to upload which chunk. They are advice, so losing or confusing one costs only time.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cairn_core::{Position, WriterId};
 use cairn_ledger::Ledger;
@@ -19,6 +22,10 @@ pub const LONGEST_CLAIM: Duration = GENERATION.saturating_mul(2);
 const CLAIMS_PER_GENERATION: usize = 900_000;
 
 struct Claimant {
+    /// It has won a claim here, and so its claims can stand in for its deltas.
+    has_claimed: bool,
+    /// When a lookup last asked for a chunk that it has claimed.
+    met: Option<Instant>,
     heard: Instant,
     is_contended: bool,
     /// A position at which its writer was no longer open, or had fallen silent.
@@ -56,19 +63,46 @@ impl Claims {
             (self.old, self.born) = (std::mem::take(&mut self.young), now);
             self.claimants.retain(|_, claimant| now - claimant.heard < GENERATION);
         }
-        let before = self.claimants.insert(writer, Claimant { heard: now, is_contended: false, ended: None });
-        let is_contended = before.is_some_and(|claimant| claimant.is_contended);
+        let new = Claimant { has_claimed: false, met: None, heard: now, is_contended: false, ended: None };
+        let claimant = self.claimants.entry(writer).or_insert(new);
+        (claimant.heard, claimant.ended) = (now, None);
+        let is_contended = std::mem::take(&mut claimant.is_contended);
         Turn { claims: self, ledger, writer, now, is_contended }
+    }
+
+    /// The writers that have claimed any of these keys, and so may have them in a delta.
+    pub fn meet(&mut self, keys: &[Key]) -> BTreeSet<WriterId> {
+        let holders: BTreeSet<_> = keys.iter().filter_map(|&key| self.holder(key)).collect();
+        for holder in &holders {
+            self.claimants.entry(*holder).and_modify(|claimant| claimant.met = Some(Instant::now()));
+        }
+        holders
+    }
+
+    pub fn has_claimed(&self, writer: WriterId) -> bool {
+        self.claimants.get(&writer).is_some_and(|claimant| claimant.has_claimed)
+    }
+
+    pub fn was_met_within(&self, writer: WriterId, time: Duration) -> bool {
+        self.claimants.get(&writer).and_then(|claimant| claimant.met).is_some_and(|at| at.elapsed() < time)
+    }
+
+    fn slot(&self, key: Key) -> u64 {
+        key as u64 ^ ((key >> 64) as u64).wrapping_mul(self.multiplier)
+    }
+
+    fn holder(&self, key: Key) -> Option<WriterId> {
+        let slot = self.slot(key);
+        self.young.get(&slot).or_else(|| self.old.get(&slot)).copied()
     }
 }
 
 impl Turn<'_> {
     /// Claims a chunk that wasn't among the entries committed up to `visible`. False if another writer has.
     pub fn claim(&mut self, key: Key, visible: Position) -> bool {
-        let Claims { young, old, claimants, multiplier, .. } = self.claims;
-        let slot = key as u64 ^ ((key >> 64) as u64).wrapping_mul(*multiplier);
-        let holder = young.get(&slot).or_else(|| old.get(&slot)).filter(|&&holder| holder != self.writer);
-        if let Some(&holder) = holder
+        let (slot, holder) = (self.claims.slot(key), self.claims.holder(key));
+        let Claims { young, claimants, .. } = self.claims;
+        if let Some(holder) = holder.filter(|&holder| holder != self.writer)
             && let Some(claimant) = claimants.get_mut(&holder)
         {
             let is_closed = self.ledger.writer(holder).is_none_or(|writer| writer.closed.is_some());
@@ -82,6 +116,7 @@ impl Turn<'_> {
             }
         }
         young.insert(slot, self.writer);
+        claimants.entry(self.writer).and_modify(|claimant| claimant.has_claimed = true);
         true
     }
 }

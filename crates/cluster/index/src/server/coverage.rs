@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::{IdRange, ObjectId, Position};
+use cairn_core::{IdRange, ObjectId, Position, WriterId};
 use cairn_ledger::{Ledger, Listing};
 
 /// A longer backlog is left to consolidation: following it would cost time under the ledger's lock.
@@ -26,7 +26,11 @@ pub(super) enum Failure {
 }
 
 impl Missing {
-    fn is_loadable(&self) -> bool {
+    pub fn writer(&self) -> WriterId {
+        self.listing.segment.object.id.writer()
+    }
+
+    pub fn is_loadable(&self) -> bool {
         self.failure != Some(Failure::Unreadable)
     }
 }
@@ -161,6 +165,14 @@ impl Coverage {
             .chain(self.missing_deltas().find(|delta| delta.is_loadable()))
             .any(holds_back);
         self.is_hampered = is_hampered;
+    }
+
+    /// What `visible` would be if these writers' deltas were loaded.
+    pub fn visible_but_for(&self, is_excused: impl Fn(WriterId) -> bool) -> Position {
+        let matters = |missing: &&Missing| {
+            missing.is_loadable() && !(missing.listing.segment.level == 0 && is_excused(missing.writer()))
+        };
+        if self.is_scan_whole { self.reach(self.visible, matters) } else { self.visible }
     }
 
     fn reach(&self, reached: Position, matters: impl Fn(&&Missing) -> bool) -> Position {

@@ -24,7 +24,7 @@ const LOT_ENTRIES: u64 = 1 << 17;
 const MAX_RECENT_ENTRIES: usize = 2 << 20;
 /// A server reads deltas only for this long after a request. Most of the time the second server of a range
 /// gets none, and then loads only what consolidation has gathered.
-const ALERT_FOR: Duration = Duration::from_secs(5);
+pub(super) const ALERT_FOR: Duration = Duration::from_secs(5);
 /// The pause before loading again what has failed. It doubles for as long as anything keeps failing.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
@@ -191,14 +191,21 @@ impl Loader {
         if self.deltas_loading[usize::from(were_failed)] || !is_alert || !has_room {
             return;
         }
-        let mut due = Vec::new();
+        let needs_all = self.server.last_needed_all.lock().is_some_and(|at| at.elapsed() < ALERT_FOR);
+        let (claims, mut due) = (self.server.claims.lock(), Vec::new());
+        let is_wanted = |delta: &&Missing| {
+            needs_all
+                || !claims.has_claimed(delta.writer())
+                || claims.was_met_within(delta.writer(), ALERT_FOR)
+        };
         for served in ranges {
-            let missing = served.coverage.missing_deltas();
-            if missing.len() <= delta_backlog_limit(served.range.bits) || served.is_stalled() {
-                let missing = missing.filter(|missing| missing.failure.is_some() == were_failed);
+            let wanted = || served.coverage.missing_deltas().filter(is_wanted);
+            if wanted().nth(delta_backlog_limit(served.range.bits)).is_none() || served.is_stalled() {
+                let missing = wanted().filter(|missing| missing.failure.is_some() == were_failed);
                 due.extend(missing.take(LOT_DELTAS).map(|missing| missing.listing));
             }
         }
+        drop(claims);
         due.sort_by_key(|listing| (listing.committed, listing.segment.object.id));
         due.dedup();
         let mut entries = 0;

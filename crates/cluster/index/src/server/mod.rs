@@ -26,7 +26,7 @@ pub use self::claims::LONGEST_CLAIM;
 use self::{
     claims::Claims,
     coverage::Coverage,
-    loader::Loader,
+    loader::{ALERT_FOR, Loader},
     served::{Probe, Served},
 };
 use crate::{
@@ -46,12 +46,22 @@ const LOCATE_PATIENCE: Duration = Duration::from_secs(5);
 const SEARCHES_AT_ONCE: usize = 4;
 /// A batch must wait for a thread, which on a busy machine takes as long as this many reads of a slow SSD.
 const BATCH_OVERHEAD_BLOCKS: u64 = 8;
+/// A delta is read whole. A server that would use less than one part in this many reads it only if it must.
+const WASTEFUL_READ_FACTOR: usize = 4;
 
 #[derive(Default)]
 struct State {
     /// The version of the map that gave this node `ranges`. Zero until the server runs.
     map_version: u64,
     ranges: Vec<Served>,
+}
+
+impl State {
+    fn serves_small_share(&self) -> bool {
+        self.ranges
+            .first()
+            .is_some_and(|first| self.ranges.len() * WASTEFUL_READ_FACTOR <= 1 << first.range.bits)
+    }
 }
 
 pub struct IndexServer {
@@ -65,6 +75,8 @@ pub struct IndexServer {
     /// Wakes the loader.
     attention: Notify,
     last_asked: Mutex<Option<Instant>>,
+    /// When a request last came for which claims couldn't stand in for deltas.
+    last_needed_all: Mutex<Option<Instant>>,
     damaged_files: Mutex<BTreeSet<String>>,
     claims: Mutex<Claims>,
     searches: Semaphore,
@@ -94,6 +106,7 @@ impl IndexServer {
             progress: watch::Sender::default(),
             attention: Notify::new(),
             last_asked: Mutex::default(),
+            last_needed_all: Mutex::default(),
             damaged_files: Mutex::default(),
             claims: Mutex::new(Claims::new(ledger.env().random())),
             searches: Semaphore::new(SEARCHES_AT_ONCE),
@@ -112,18 +125,38 @@ impl IndexServer {
     async fn lookup(self: Arc<Self>, peer: Principal, request: Lookup) -> Result<Answers<Answer>> {
         let (Lookup { question, writer, epoch, claim }, deadline) =
             (request, Instant::now() + LOOKUP_PATIENCE);
-        let keys = self.admit(peer, &question).await?;
+        // A backup claims a chunk before it stores it. So for the few seconds until its delta is gathered, its claims say
+        // whether that delta matters to a lookup. Where a claim is missing, the cost is a second upload.
+        let is_lazy = claim && self.state.read().serves_small_share();
+        let keys = self.admit(peer, &question, !is_lazy).await?;
         ensure!(self.replica.read().epoch() >= epoch, Unavailable, "this node hasn't applied epoch {epoch}");
-        let is_current = |coverage: &Coverage| coverage.is_warm && coverage.visible >= question.position;
+        let met = if is_lazy { self.claims.lock().meet(&keys) } else { BTreeSet::new() };
+        let lacks_met = |coverage: &Coverage| {
+            !met.is_empty()
+                && coverage.missing_deltas().any(|delta| delta.is_loadable() && met.contains(&delta.writer()))
+        };
+        if self.state.read().ranges.iter().any(|served| lacks_met(&served.coverage)) {
+            self.attention.notify_one();
+        }
+        let visible = |coverage: &Coverage| {
+            if !is_lazy {
+                return coverage.visible;
+            }
+            let claims = self.claims.lock();
+            coverage.visible_but_for(|writer| claims.has_claimed(writer) && !met.contains(&writer))
+        };
+        let is_current = |coverage: &Coverage| coverage.is_warm && visible(coverage) >= question.position;
         let lags = |served @ Served { coverage, .. }: &Served| {
-            (coverage.is_warm || question.is_last_resort) && !is_current(coverage) && !served.is_stalled()
+            (coverage.is_warm || question.is_last_resort)
+                && (!is_current(coverage) || lacks_met(coverage))
+                && !served.is_stalled()
         };
         self.wait_for_ranges(&keys, deadline, lags).await;
         // Not knowing isn't "absent": of a range that it lacks, a server says only what it finds. The last one to be asked
         // may lag by the newest deltas, since uploading those few chunks again is cheaper than waiting.
         let reach = |Served { coverage, .. }: &Served| {
             let may_lag = question.is_last_resort && coverage.is_warm && !coverage.is_hampered;
-            (is_current(coverage) || may_lag).then_some(coverage.visible)
+            (is_current(coverage) || may_lag).then(|| visible(coverage))
         };
         let mut findings = self.find(&keys, reach).await?;
 
@@ -159,7 +192,7 @@ impl IndexServer {
         Locate(question): Locate,
     ) -> Result<Answers<Vec<Place>>> {
         let deadline = Instant::now() + LOCATE_PATIENCE;
-        let keys = self.admit(peer, &question).await?;
+        let keys = self.admit(peer, &question, true).await?;
         loop {
             // A pack is retired only after its chunks' new places were committed. So the answer is complete if
             // it includes all that precedes the last retirement, and no other follows before it is filtered.
@@ -206,7 +239,12 @@ impl IndexServer {
     }
 
     /// Checks a question, and waits until this node knows all that the caller does.
-    async fn admit(&self, peer: Principal, question: &Question) -> Result<Arc<[Key]>> {
+    async fn admit(
+        &self,
+        peer: Principal,
+        question: &Question,
+        needs_all_deltas: bool,
+    ) -> Result<Arc<[Key]>> {
         let keys = &question.keys;
         ensure!(
             keys.len() <= MAX_BATCH && keys.is_sorted(),
@@ -214,8 +252,13 @@ impl IndexServer {
             "ask for up to {MAX_BATCH} ids, in order"
         );
         ensure!(self.state.read().map_version > 0, Unavailable, "this node is still catching up");
-        *self.last_asked.lock() = Some(Instant::now());
-        if self.state.read().ranges.iter().any(|served| served.coverage.missing_deltas().len() > 0) {
+        let was_alert =
+            self.last_asked.lock().replace(Instant::now()).is_some_and(|at| at.elapsed() < ALERT_FOR);
+        if needs_all_deltas {
+            *self.last_needed_all.lock() = Some(Instant::now());
+        }
+        let lacks_deltas = |served: &Served| served.coverage.missing_deltas().len() > 0;
+        if (needs_all_deltas || !was_alert) && self.state.read().ranges.iter().any(lacks_deltas) {
             self.attention.notify_one();
         }
         let reached =
