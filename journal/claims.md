@@ -95,3 +95,23 @@ on the same loaded machine; client and node CPU seconds together:
 
 In steady state nearly every chunk comes from the parent, and needs no lookup at all. That is far below the 10% that
 was allowed, so verifying is the default. A new host downloaded what it shared with the fleet, until [digests](reuse-by-digest.md) replaced that.
+
+## Claims stand in for deltas
+
+Every index server read every delta whole, so what nodes sent each other for a new chunk grew with the cluster. Prototypes had measured 352, 611,
+1,131 and 2,226 bytes on 6, 12, 24 and 48 nodes. One that read deltas only after a lookup had met some claim sent 139, 188, 276 and 521, but a fleet
+meets claims all the time. So a server now reads only the deltas of the writer whose claim was met, and of writers that never claimed there.
+The lookup waits for those, so it answers "present" as before and not "claimed". Reading only a server's part of a delta was rejected on paper:
+only the whole shows that a host's delta is well formed.
+
+Development builds, on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| Bytes among 24 nodes for each new chunk, one run | 1,033 | 160 |
+| Eight hosts with the same 60 MB on 12 nodes: copies sent, three alternating runs | 1.003 each | 1.003 each |
+| Their time, in seconds | 1.0, 1.5, 1.8 | 1.2, 1.4, 1.2 |
+| What a host sent of files that another had just saved | Under 0.1% | Under 0.1% |
+
+A chunk whose claim has ended, or went to the other server, can be missed for the three seconds until its delta is gathered. And a lookup that follows
+a gathering may wait for the new table. A server with over a quarter of the ranges would save little, so it still reads everything.

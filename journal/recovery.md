@@ -82,6 +82,19 @@ ledger asks to be replaced. It costs each node one more restart, and halves the 
 
 A node that hadn't yet opened its log still answered nothing, and was taken for gone. It now answers from the moment that it has its port.
 
+## What later state a recovery dropped
+
+A review of the state that level 3 added found four gaps, all by reading.
+
+- Narrowing a group leaves its records' headers at the old width, and the plan believed the headers. It drew the dropped slot again, and with
+  too few nodes invented one. Nodes now say which holdings are only records, and those count for the slots that they fill.
+- The set of snapshots that rest on unverified copies was dropped, and the lost packs that would show the doubt again are not adopted.
+- The dates of garbage were dropped, which could put off erasure by a month.
+- A slot of parity that moved before it was ever filled came back as one whose holders have everything between them.
+
+Distrusting every snapshot after a recovery would also cover packs that vanished with their nodes. It would have the whole fleet read all its
+files, so the guide asks for `--read-data` instead.
+
 ## Known limits
 
 One process reads every pack's header. An old majority that can reach clients but not the new leader serves on

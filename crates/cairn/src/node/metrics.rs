@@ -232,6 +232,12 @@ impl Metrics {
         gauge("snapshots", "Snapshots", summary.snapshots);
         gauge("snapshot_bytes", "Bytes of all snapshots, before deduplication", summary.snapshot_bytes);
         gauge("damaged_snapshots", "Snapshots that lack a chunk", summary.damaged_snapshots);
+        gauge(
+            "unverified_snapshots",
+            "Snapshots on copies that nobody has verified",
+            summary.unverified_snapshots,
+        );
+        gauge("waiting_backups", "Backups that wait for their turn", summary.waiting_backups);
         gauge("packs", "Live packs", summary.packs);
         gauge("lost_packs", "Packs that can't be read", summary.lost_packs);
         gauge("segments", "Segments of the index", summary.segments);
