@@ -18,6 +18,35 @@ waste, so a second purge copies nothing.
 
 With daily rounds a pack is due after 27 days: a day before a round sees the garbage, a day until the next round, and a day for that to end.
 
+### Three holes, found by reading
+
+Each has a test in the simulation, which fails with the fix taken out.
+
+**A purge exited 0 while a forgotten snapshot was pinned.** Its chunks are marked, so no pack looked dirty. A round now counts the roots
+that aren't listed. Waiting for the pin was rejected: a mount may hold one for weeks. Two siblings also count now: packs that the index has
+omitted, and the copies of an interrupted round whose writer isn't settled.
+
+**A pack could be pinned in every round.** We hoped to show that this needs a backup that uses the pack's garbage. It doesn't: a backup
+pins a pack for any chunk, a spared victim was offered again, and a host's cache names it for as long as it is offered.
+
+| Option | Verdict |
+|---|---|
+| Have lookups prefer the newest copy | The hosts' caches don't ask |
+| Keep the fence up until the pinning backups end | No new state, but `gc` would wait for hours, and a new leader drops the fence |
+| *Withdraw* a spared victim: never offer it again, and choose it in the next round | Chosen. Its live chunks have been copied already |
+
+So a pin costs one more round, and the wait became 30 days less three intervals and twelve hours. Daily rounds still take a pack on day 27.
+One backup that runs through several rounds still holds its packs for all of them.
+
+**A wrong data shard was copied as it was,** and the parity that held the right bytes was retired. Having a node verify each victim first
+would read every pack twice. The copier now reads the same stretches of k+1 shards of a host's pack, and all shards only if those disagree.
+Packs that nodes wrote are trusted, as rule 27 has it. The first version handed each comparison to another thread, twice, and the round under
+constant kills no longer ended in time: its machines take 40 ms for each such step. Short comparisons now stay on their thread.
+
+Salvage uses the same read, over all shards, against a mixture of two packs that one writer gave the same name and length. With only k shards
+nothing can be shown. Such a pack is dropped if a witness proves that it was never acknowledged. Otherwise P3 demands that it is kept, so a mixture
+could still pass if exactly k shards are left and every node that lacks one has restarted or is down. A digest of the pack in each shard's header would close that.
+
 ## Grace
 
 Each crashed backup's grace ran out by itself. A first backup that needed four nights lost the first night's packs on the third day,

@@ -2,10 +2,14 @@
 
 use std::time::Instant;
 
-use cairn_core::{ChunkId, Code, LedgerId, ObjectId, ObjectRef, Position, Principal, SourceId, Timestamp};
+use cairn_core::{
+    ChunkId, Code, IdRange, LedgerId, ObjectId, ObjectRef, Position, Principal, SegmentRef, SourceId,
+    Timestamp,
+};
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{
-    Applied, Batch, Command, Ledger, NodeSpec, Opened, Outcome, Proposal, Role, Settings, genesis, policy,
+    Applied, Batch, Command, Ledger, NodeSpec, Opened, Outcome, PackList, Proposal, Role, Settings, genesis,
+    policy,
 };
 
 /// All that the leader does for one command, but for the log and the network.
@@ -71,4 +75,30 @@ fn main() {
     let view = timed("building the view", || pinned.into_outcome());
     println!("the view has {} bytes", cairn_env::wire::encode(&view).len());
     timed("a digest", || blake3::hash(&copy.encode()));
+    collect(&mut ledger, 50_000);
+}
+
+/// One round, whose victims are one in 25 of a thousand packs for each writer.
+fn collect(ledger: &mut Ledger, writers: u64) {
+    for _ in 0..writers {
+        let Opened { writer, grant, .. } = open(ledger, Role::Maintenance);
+        let group = grant.unwrap().wide.id;
+        let object = |sequence| ObjectRef { id: ObjectId::new(writer, sequence), group, len: 1 };
+        let segment =
+            SegmentRef { object: object(1000), hash: [0; 32], range: IdRange::ALL, entries: 1, level: 1 };
+        let batch = Batch { packs: (0..1000).map(object).collect(), segments: vec![segment] };
+        commit(ledger, Command::Checkpoint { writer, batch, acknowledge: None });
+        commit(ledger, Command::Close(writer));
+    }
+    let victims: PackList = ledger.packs().iter().map(|(pack, _)| pack).step_by(25).collect();
+    println!(
+        "{} victims take {} bytes",
+        victims.iter().count(),
+        cairn_core::envelope::encode(&victims).len()
+    );
+    let collector = open(ledger, Role::Maintenance).writer;
+    timed("condemning them", || commit(ledger, Command::CondemnListed { collector, victims }));
+    let epoch = ledger.epoch();
+    let _view = commit(ledger, Command::Mark { collector, epoch });
+    timed("retiring them", || commit(ledger, Command::Retire { collector, epoch, survivors: None }));
 }
