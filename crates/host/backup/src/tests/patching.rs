@@ -357,3 +357,37 @@ fn a_sheet_that_outgrows_memory_serves_like_any_other_and_is_rewritten_in_its_pl
     }
     assert!(table.host.log_bytes() < first_bytes + first_bytes / 10);
 }
+
+#[test]
+fn a_file_of_forty_times_the_cache_is_patched_all_over_from_its_first_change() {
+    let mut table = Table { host: Host::new(), bytes: noise(1, 16 << 20), night: 0 };
+    (table.host.chunk_bytes, table.host.base_cache_bytes) = (64 << 10, (16 << 20) / 40);
+    table.host.write("table", &table.bytes);
+    assert_eq!(table.host.back_up().shortage.map(|it| (it.block_bytes, it.is_full)), Some((512, false)));
+    table.host.store.data_bytes.store(0, Relaxed);
+    table.bytes.iter_mut().step_by(300_007).for_each(|byte| *byte ^= 1);
+    assert!(table.save("table") < 56 * 700 + 200_000);
+    assert!(table.patches().len() >= 54);
+}
+
+#[test]
+fn the_log_of_a_job_that_another_has_followed_goes_within_days_unless_it_runs_again() {
+    for runs_again in [false, true] {
+        let mut table = Table::saved();
+        let (first_log, first_parent) = (table.host.log(), table.host.parent);
+        (table.host.series, table.bytes) = (SourceId(2), noise(2, FILE_BYTES));
+        table.save("table");
+        if runs_again {
+            (table.host.series, table.host.parent_series, table.host.parent) =
+                (SourceId(1), None, first_parent);
+            table.host.back_up();
+        }
+        let index = fs::File::open(first_log.with_extension("index")).unwrap();
+        index
+            .set_modified(index.metadata().unwrap().modified().unwrap() - Duration::from_secs(4 * 86_400))
+            .unwrap();
+        (table.host.series, table.host.parent_series) = (SourceId(2), None);
+        table.host.back_up();
+        assert_eq!(first_log.exists(), runs_again);
+    }
+}

@@ -1,11 +1,11 @@
 //! The folder that holds each job's log, and the room that they share.
 
 use std::{
-    fs::{self, DirBuilder},
+    fs::{self, DirBuilder, File},
     io,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use cairn_core::SourceId;
@@ -14,6 +14,8 @@ use super::log::index_path;
 
 /// Long enough for a monthly job that fails once.
 const ABANDONED_AFTER: Duration = Duration::from_secs(62 * 24 * 3600);
+/// How long a job has to show that it still runs, once another has begun from its snapshot.
+const SUPERSEDED_AFTER: Duration = Duration::from_secs(3 * 24 * 3600);
 /// Unless the user sets a limit, the logs take one in so many of the bytes that would be free without them.
 const SHARE_OF_FREE: u64 = 10;
 /// Enough for 700 GB of large files at the finest blocks, and for 2.7 TB at 512 bytes.
@@ -50,6 +52,12 @@ fn remove_folder(folder: &Path) -> io::Result<()> {
 
 pub fn remove_log(log: &Path) {
     fs::remove_file(log).and_then(|()| fs::remove_file(index_path(log))).ok();
+}
+
+/// Makes the log count as abandoned in a few days, unless its job runs again.
+pub fn doubt_log(log: &Path) {
+    let long_ago = SystemTime::now() - (ABANDONED_AFTER - SUPERSEDED_AFTER);
+    File::open(index_path(log)).and_then(|index| index.set_modified(long_ago)).ok();
 }
 
 /// What the log at `own` may take beside the others. Those of jobs that no longer run are removed first.

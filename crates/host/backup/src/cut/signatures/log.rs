@@ -6,6 +6,7 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
+    mem,
     num::NonZeroU64,
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
@@ -153,33 +154,41 @@ impl Log {
         Some(number)
     }
 
-    pub fn store(&mut self, record: Record, sealer: &Sealer) -> io::Result<()> {
-        let Record { key, bytes, doublings, replaces } = record;
-        if bytes.len() > MAX_RECORD_BYTES {
+    pub fn store(&mut self, mut record: Record, sealer: &Sealer) -> io::Result<()> {
+        if record.bytes.len() > MAX_RECORD_BYTES {
             return Ok(());
         }
-        let (len, capacity) = (bytes.len() as u32, capacity_for(bytes.len()));
+        let (key, len) = (record.key, record.bytes.len() as u32);
         let mut former_key = key;
-        if let Some((replaced, same_bytes)) = replaces
+        if let Some((replaced, same_bytes)) = record.replaces
             && let Some(number) = self.take_over(replaced, key)
         {
             // Short records are cheaper to write together at the end, where the next backup finds them together too.
             let is_worth_a_seek = u64::from(len) >= STEP_BYTES || self.end() > self.room_bytes / 2;
             let slot = &mut self.index.slots[number];
             if is_worth_a_seek && (slot.capacity / 2..=slot.capacity).contains(&len) {
-                bytes.resize(slot.len.max(len) as usize, 0);
-                (slot.len, slot.doublings) = (len, doublings);
+                record.bytes.resize(slot.len.max(len) as usize, 0);
+                (slot.len, slot.doublings) = (len, record.doublings);
                 let offset = slot.offset + same_bytes as u64;
-                return self.write(&bytes[same_bytes..], offset);
+                return self.write(&record.bytes[same_bytes..], offset);
             }
             (slot.len, former_key) = (0, replaced);
         } else if !self.began_empty {
             self.index.unswept_bytes = self.index.unswept_bytes.saturating_add(len.into());
         }
-        if !self.make_room(capacity.into(), sealer)? {
-            return Ok(());
+        while !self.has_room_for(record.bytes.len()) {
+            if record.doublings < self.index.doublings {
+                record.doublings = self.index.doublings;
+                *record.bytes = sealer.coarsen(mem::take(record.bytes), record.doublings).unwrap_or_default();
+            } else if self.is_full {
+                return Ok(());
+            } else {
+                self.shrink(record.bytes.len(), record.doublings, sealer)?;
+            }
         }
+        let Record { bytes, doublings, .. } = record;
         let (offset, number) = (self.end(), self.index.slots.len() as u32);
+        let (len, capacity) = (bytes.len() as u32, capacity_for(bytes.len()));
         self.index.slots.push(Slot { key, former_key, offset, len, capacity, doublings, is_claimed: true });
         self.numbers.extend([(former_key, number), (key, number)]);
         bytes.resize(capacity as usize, 0);
@@ -199,31 +208,32 @@ impl Log {
         self.renumber();
     }
 
-    /// Returns whether a record of `bytes` fits at the end. The finest blocks are doubled until it does.
-    pub fn make_room(&mut self, bytes: u64, sealer: &Sealer) -> io::Result<bool> {
-        let fits = |log: &Self| log.end() + bytes <= log.room_bytes && log.index.slots.len() < MOST_SLOTS;
-        while !fits(self) && !self.is_full {
-            // Each round frees a good part of the room, so that there are few of them.
-            let mut live_bytes = self.live_bytes() + bytes;
-            let is_tight = live_bytes > self.room_bytes / 8 * 7;
-            let live = || self.index.slots.iter().enumerate().filter(|(_, slot)| slot.len > 0);
-            let finest = live().map(|(_, slot)| slot.doublings).min().unwrap_or(self.index.doublings);
-            let mut first = usize::MAX;
-            if is_tight && finest < MOST_DOUBLINGS {
-                // It begins at the end, since all that follows a shrunken record must move.
-                for (number, slot) in live().rev().filter(|(_, slot)| slot.doublings == finest) {
-                    (first, live_bytes) = (number, live_bytes - u64::from(slot.capacity / 2));
-                    if live_bytes <= self.room_bytes / 4 * 3 {
-                        break;
-                    }
+    pub fn has_room_for(&self, len: usize) -> bool {
+        self.end() + u64::from(capacity_for(len)) <= self.room_bytes && self.index.slots.len() < MOST_SLOTS
+    }
+
+    /// One round of making room for a record of `len` bytes and so many `doublings`, by doubling the finest blocks if
+    /// need be. A round frees a good part of the room, so that there are few of them, or else finds the log full.
+    pub fn shrink(&mut self, len: usize, doublings: u8, sealer: &Sealer) -> io::Result<()> {
+        let mut live_bytes = self.live_bytes() + u64::from(capacity_for(len));
+        let is_tight = live_bytes > self.room_bytes / 8 * 7;
+        let live = || self.index.slots.iter().enumerate().filter(|(_, slot)| slot.len > 0);
+        let finest = live().map(|(_, slot)| slot.doublings).fold(doublings, u8::min);
+        let (doubles, mut first) = (is_tight && finest < MOST_DOUBLINGS, usize::MAX);
+        if doubles {
+            // It begins at the end, since all that follows a shrunken record must move.
+            for (number, slot) in live().rev().filter(|(_, slot)| slot.doublings == finest) {
+                (first, live_bytes) = (number, live_bytes - u64::from(slot.capacity / 2));
+                if live_bytes <= self.room_bytes / 4 * 3 {
+                    break;
                 }
-                self.index.doublings = self.index.doublings.max(finest + 1);
-                self.was_coarsened = true;
             }
-            self.compact(|number, slot| number >= first && slot.doublings == finest, sealer)?;
-            self.is_full = first == usize::MAX && (is_tight || self.index.slots.len() > MOST_SLOTS / 8 * 7);
+            self.index.doublings = self.index.doublings.max(finest + 1);
+            self.was_coarsened = true;
         }
-        Ok(fits(self))
+        self.compact(|number, slot| number >= first && slot.doublings == finest, sealer)?;
+        self.is_full = !doubles && (is_tight || self.index.slots.len() > MOST_SLOTS / 8 * 7);
+        Ok(())
     }
 
     /// Closes the gaps in place, since a full cache has no room for a copy. It doubles the blocks of the chosen slots.

@@ -17,7 +17,7 @@ use std::{
     io,
     ops::Range,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use cairn_core::{ChunkId, SourceId};
@@ -32,7 +32,7 @@ use self::{
 };
 use crate::report::Shortage;
 
-/// From this many doublings on, patches are about twice their least size, so every backup says so.
+/// From this many doublings on, patches are about twice their least size, so each backup that makes any says so.
 const COSTLY_DOUBLINGS: u8 = 3;
 /// With larger chunks the least block grows too, so that a section's sheet stays at 3 MB.
 const USUAL_CHUNK_BYTES: u32 = 64 << 10;
@@ -56,6 +56,8 @@ pub struct Signatures {
     is_read_only: bool,
     /// How much of the lender's log has served for sheets that succeed its own.
     succeeded_bytes: AtomicU64,
+    /// Whether some chunk could have been patched. A host whose large files never change loses nothing by a small cache.
+    was_asked: AtomicBool,
 }
 
 struct Logs {
@@ -131,8 +133,8 @@ impl Signatures {
         let least_doublings = (chunk_bytes / USUAL_CHUNK_BYTES).max(1).ilog2() as u8;
         own.index.doublings = own.index.doublings.max(least_doublings);
         let (sealer, logs) = (Sealer::new(&keys.host), Mutex::new(Logs { own, lender, buffer: Vec::new() }));
-        let folder = cache_folder.to_owned();
-        Ok(Self { sealer, folder, logs, least_doublings, is_read_only, succeeded_bytes: AtomicU64::new(0) })
+        let (folder, (succeeded_bytes, was_asked)) = (cache_folder.to_owned(), Default::default());
+        Ok(Self { sealer, folder, logs, least_doublings, is_read_only, succeeded_bytes, was_asked })
     }
 
     pub fn signer(&self) -> &Signer {
@@ -148,6 +150,7 @@ impl Signatures {
 
     /// They are empty if the section has no sheet.
     pub fn rows(&self, section: ChunkId) -> Rows {
+        self.was_asked.store(true, Relaxed);
         self.logs.lock().rows(section).unwrap_or(Rows { section, placed: Vec::new() })
     }
 
@@ -199,11 +202,11 @@ impl Signatures {
         if let Err(error) = own.save(!is_complete) {
             tracing::debug!(%error, "the index of signatures wasn't saved");
         }
-        if let Some(lender) = lender
-            && is_complete
-            && self.succeeded_bytes.load(Relaxed) > lender.live_bytes() / 2
-        {
-            folder::remove_log(lender.path());
+        if let Some(lender) = lender.as_ref().filter(|_| is_complete) {
+            match self.succeeded_bytes.load(Relaxed) > lender.live_bytes() / 2 {
+                true => folder::remove_log(lender.path()),
+                false => folder::doubt_log(lender.path()),
+            }
         }
         let sheets = own.index.slots.iter().filter(|slot| slot.doublings < MOST_DOUBLINGS);
         let finest = |bytes: u64, doublings: u8| bytes << doublings.saturating_sub(self.least_doublings);
@@ -212,11 +215,13 @@ impl Signatures {
             _ => sheets.map(|slot| finest(slot.len.into(), slot.doublings)).sum(),
         };
         let is_costly = own.index.doublings >= self.least_doublings + COSTLY_DOUBLINGS;
-        (own.was_coarsened || own.is_full || is_costly).then(|| Shortage {
-            room_bytes: own.room_bytes,
-            wanted_bytes,
-            block_bytes: block_bytes(own.index.doublings),
-            is_full: own.is_full,
+        (own.was_coarsened || (self.was_asked.load(Relaxed) && (own.is_full || is_costly))).then(|| {
+            Shortage {
+                room_bytes: own.room_bytes,
+                wanted_bytes,
+                block_bytes: block_bytes(own.index.doublings),
+                is_full: own.is_full,
+            }
         })
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use cairn_format::chunk::{Chunk, ChunkKind, ChunkRef};
 use rustc_hash::FxHashSet;
 
-use super::{Hint, Signatures, log::Log, sheet_key};
+use super::{Hint, Signatures, hashing::MOST_DOUBLINGS, log::Log, sheet_key};
 
 impl Signatures {
     /// `root` is the parent's, and `node` reads its trees. With `must_clean`, no bytes of a dropped record stay.
@@ -43,7 +43,10 @@ impl Signatures {
         while log.index.doublings > self.least_doublings && wanted_bytes <= log.room_bytes / 4 * 3 {
             (log.index.doublings, wanted_bytes) = (log.index.doublings - 1, 2 * wanted_bytes);
         }
-        log.make_room(0, &self.sealer).map(drop)
+        while !log.has_room_for(0) && !log.is_full {
+            log.shrink(0, MOST_DOUBLINGS, &self.sealer)?;
+        }
+        Ok(())
     }
 }
 
