@@ -25,7 +25,9 @@ cores of an overloaded machine. Every restore was compared. "Before" is `122e2da
 | Sweeps of a fragmented file, there, two nights, still with cached bases. Floor 1 is 1.3 | 11.5 s, 2,440 seeks, 0.5 s of CPU | 5.0 s, 620 seeks, 0.8 s of CPU |
 | One long file after another, three nights | 7.4, 7.5, 7.5 s | 7.2, 7.4, 7.3 s |
 
-The last gain is hardly above noise. It stays since it also keeps each file open for less time, and one sweep in memory at a time.
+With signatures, a Btrfs file of 400 MB that must be read whole on night 15 took 4.5 s, against a floor of 2.5 (one night).
+
+The last gain in the table is hardly above noise. It stays since it also keeps each file open for less time, and one sweep in memory at a time.
 The wide reads and the single read were committed together, and weren't timed apart.
 
 | CPU seconds for 1 GiB with 1.5% of its pages changed: two cores, a fast virtual disk, three alternating nights | Cold | Warm |

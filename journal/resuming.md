@@ -41,7 +41,8 @@ Two bugs were planted: a name without the ctime, and no check of the chunks belo
 
 ## Limits
 
-- All notes are checked at the start, at one lookup for 4,096 chunks, in two tables of 8 MiB that spill to disk. That wasn't timed at full size.
+- All notes are checked at the start, at one lookup for 4,096 chunks, in two tables of 4 MiB that spill to disk. The largest trial had 300,000 files of 1 kB,
+  and was stopped once and killed once. The third run read 182 MB of the 300, and peaked at 123 MiB on two cores, with tables of twice that size.
 - A device has no stamp. Its counters show that it held still for one read, but not that it is the same volume a day later, so it is read again.
 - A file that changes every day must be read within one window.
 - A hard link that was partly taken over has no digest, so a restore compares its names' bytes.

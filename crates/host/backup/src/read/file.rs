@@ -47,6 +47,8 @@ const REREAD_BYTES: u64 = 256 << 10;
 const PATH_MAX: usize = 4096;
 /// Databases and disk images have whole sectors, and logs don't.
 const SECTOR_BYTES: u64 = 512;
+/// A file that has been idle this long is unlikely to be written to while it is read, and isn't worth room in the cache.
+const LOG_IDLE_SECONDS: i64 = 120;
 
 /// A regular file, or a block device.
 pub struct OpenFile<'a> {
@@ -141,7 +143,9 @@ impl<'a> OpenFile<'a> {
             });
         let unchanged = Unchanged::of(reader, &file, &status, old);
         let mut content = FileContent::new(reader, file, &status, size, assurance.is_local);
-        content.is_read_whole = unchanged.as_ref().is_none_or(Unchanged::keeps_nothing);
+        // Under a limit, a wide sweep would take the whole disk for seconds at a time.
+        content.is_read_whole =
+            !reader.pace.is_limited() && unchanged.as_ref().is_none_or(Unchanged::keeps_nothing);
         Ok(Self {
             reader,
             content,
@@ -280,10 +284,12 @@ impl<'a> OpenFile<'a> {
 
     /// Whether it is likely to be a log in use, which only a second look can tell from a file that was overwritten.
     fn seems_to_grow(&self) -> bool {
-        let has_just_grown = self.reader.trust.clock.is_recent(self.status.stamp.ctime)
+        let Ok(now) = Status::of(self.content.file.as_fd()) else { return false };
+        let idle_seconds = jiff::Timestamp::now().as_second().saturating_sub(now.stamp.ctime.seconds);
+        let has_just_grown = idle_seconds < LOG_IDLE_SECONDS
             && self.old.is_none_or(|old| old.len != self.size)
             && !self.size.is_multiple_of(SECTOR_BYTES);
-        has_just_grown || Status::of(self.content.file.as_fd()).is_ok_and(|now| now.size > self.size)
+        has_just_grown || now.size > self.size
     }
 
     /// `bytes` are those that are read, up to `end`.
@@ -463,6 +469,11 @@ impl Reread for FilePath {
         let file = inspect::open_file(rustix::fs::CWD, self.0.as_os_str().as_bytes(), true).ok()?;
         let status = Status::of(file.as_fd()).ok()?;
         let (file, mut bytes) = (Medium::new(file.into(), &status).ok()?, vec![0; len]);
-        Span::of(&file, offset..offset + len as u64).read_exact(&mut bytes).ok().map(|()| bytes.into())
+        let range = offset..offset + len as u64;
+        let missing = file.missing(&range);
+        file.forgo_read_ahead();
+        let read = Span::of(&file, range).read_exact(&mut bytes);
+        file.evict(&missing);
+        read.ok().map(|()| bytes.into())
     }
 }

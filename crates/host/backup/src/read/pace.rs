@@ -27,6 +27,10 @@ impl<'a> Pace<'a> {
         Self { bytes_per_second, paid_at: Mutex::new(Instant::now()), report }
     }
 
+    pub fn is_limited(&self) -> bool {
+        self.bytes_per_second.is_some()
+    }
+
     pub fn of<R: Read>(&self, source: R) -> Paced<'_, R> {
         Paced { source, pace: self }
     }

@@ -22,7 +22,7 @@ use super::{
 use crate::store::{Destination, Inventory, ParentSnapshot};
 
 /// For each of the two tables. The rest goes to scratch files beside the log.
-const TABLE_BYTES: usize = if cfg!(test) { 16 << 10 } else { 8 << 20 };
+const TABLE_BYTES: usize = if cfg!(test) { 16 << 10 } else { 4 << 20 };
 /// About this many chunks make one question to the index.
 const BATCH_CHUNKS: usize = 4096;
 
