@@ -13,6 +13,7 @@ mod dev;
 mod disks;
 mod faults;
 mod fleet;
+mod holes;
 mod membership;
 mod mistakes;
 mod operations;
