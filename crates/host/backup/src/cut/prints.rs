@@ -1,4 +1,4 @@
-//! Recognises the unchanged chunks of a changed file, at a third of the cost of naming them.
+//! Recognises the unchanged chunks of a changed file, for less than naming them costs. See `journal/reread-cpu.md`.
 //!
 //! A print is a GMAC of the chunk under a secret of this host, hidden by a keyed hash. Two chunks that were chosen without
 //! that secret get the same one with a chance under 2^-109. It covers the chunk's id too, so a stale or damaged print can only

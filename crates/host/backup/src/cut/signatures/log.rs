@@ -125,7 +125,8 @@ impl Log {
     }
 
     fn read_slot(&mut self, slot: &Slot, part: Range<usize>, bytes: &mut Vec<u8>) -> io::Result<()> {
-        for step in self.ahead.before(slot.offset..slot.end()) {
+        let steps = self.ahead.before(slot.offset..slot.end());
+        for step in steps.into_iter().filter(|&step| self.has_records_in(step..step + STEP_BYTES)) {
             for offset in (step..step + STEP_BYTES).step_by(ADVICE_BYTES as usize) {
                 fadvise(&self.file, offset, NonZeroU64::new(ADVICE_BYTES), Advice::WillNeed).ok();
             }
@@ -133,6 +134,11 @@ impl Log {
         let start = bytes.len();
         bytes.resize(start + part.len(), 0);
         self.file.read_exact_at(&mut bytes[start..], slot.offset + part.start as u64)
+    }
+
+    fn has_records_in(&self, range: Range<u64>) -> bool {
+        let from = &self.index.slots[self.index.slots.partition_point(|slot| slot.end() <= range.start)..];
+        from.iter().take_while(|slot| slot.offset < range.end).any(|slot| slot.len > 0)
     }
 
     /// Notes that tonight's snapshot needs the record as it is. Returns whether there is one.
@@ -277,6 +283,13 @@ impl Log {
             options.write(true).create(true).truncate(false).mode(0o600).open(index_path(&self.path))?;
         file.write_all_at(&bytes, 0)?;
         file.set_len(bytes.len() as u64)
+    }
+}
+
+impl Drop for Log {
+    /// Closing isn't enough, since a child that is just being started shares the lock until it has run its program.
+    fn drop(&mut self) {
+        self.file.unlock().ok();
     }
 }
 
