@@ -19,6 +19,8 @@ that the content would have had, by which the next backup recognises it without 
 
 ## Cached bases against signatures
 
+This choice was later reversed, once the host's disk had been measured: see [signatures.md](signatures.md).
+
 The host must know the base without reading a spinning disk. It can keep the base, or a hash of each of its blocks. Both were built, on
 the same format; the loser is the commit "Try block signatures in place of cached bases".
 

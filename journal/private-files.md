@@ -42,7 +42,7 @@ knowing none of their other bytes. The start of a dump is as weak: it is a known
 
 Zeros at a chunk's ends don't count, since a preallocated log is the same case with zeros in place of the file's end. Patches of closed
 files are private, and use no base that the file couldn't share itself. Streams are private throughout. That costs one whole upload of
-each dump after the upgrade. The rules are in `cut/sharing.rs`, and know nothing of the base cache.
+each dump after the upgrade. The rules are in `cut/sharing.rs`, and know nothing of how patches are made.
 
 A top node shows whether a file is wholly private, but not whether it has a short shared chunk. Searching every closed file's tree
 each night would read about 200 MB of cache on a host of 200 GB. So it is searched on the night when the parent's entries show that a

@@ -1,0 +1,41 @@
+# The processor's time for a changed file
+
+## The problem
+
+A large file that has changed anywhere is read whole. On NVMe the processor then binds, and version 0.2 took five to nine times the
+floor of 0.25 s a GB, which is to read the file, recognise each chunk by a GMAC, and name the changed ones.
+
+## Each step
+
+The client's user and system seconds for each GB, on two cores of a busy Zen 5, in a release build with a temporary switch for each step.
+The file has 400 MB of text rows, and 1.5% of its 8 KiB pages change a night. "Shifted" also inserts bytes at its start. Figures are medians of nights
+2-8 in alternating runs, with their ranges, and each series was restored and compared.
+
+| | In place, warm | Shifted, warm | In place, cold |
+|---|---|---|---|
+| Version 0.2, which also read it twice | | | 2.61 (1.92-6.41) |
+| [Signatures](signatures.md) and [wide reads](large-reads.md), and nothing below | 0.53 (0.49-0.63) | 0.74 (0.70-0.85) | 0.59 (0.57-0.66) |
+| With four stripes searched for a cut at once | 0.48 (0.45-0.60) | 0.69 (0.63-0.80) | |
+| With the next old chunk expected | 0.44 (0.42-0.54) | 0.54 (0.50-0.71) | |
+| With prints | 0.38 (0.34-0.41) | 0.84 (0.80-0.96) | |
+| **With all three** | **0.33** (0.29-0.36) | **0.46** (0.38-0.60) | **0.44** (0.38-0.50) |
+| Over the floor | 1.3 | 1.8 | 1.7 |
+
+The mean of 30 warm nights was 0.37. The stripes took 5% off a first backup of random bytes, which is within the noise.
+
+- **Prints alone lose on a shifted file,** since they are made and never found. They need the expected chunk.
+- A print covers whether the chunk may be shared. Without that, a file that was closed kept a short shared chunk that naming it again
+  would have made private.
+- Prints begin with a file's first change, so idle files have none. They are written anew at the log's end whenever their section is read.
+  Left beside their sheets, they would cost a growing log a seek for each section. A cache that is over half full keeps none.
+- Under a shift, the cut that an old section's end forced is kept too. So is any cut in place, as before.
+
+## What prototypes had shown, and wasn't built
+
+| Idea | The prototype's time | Why not |
+|---|---|---|
+| A changed chunk keeps its old end | 0.84-0.90 | Two hosts would cut equal files differently |
+| No compression of what looks random | 0.85 on random bytes | 4.4 times the bytes for repeated random blocks |
+| An AVX-512 search for cuts | 0.089 s a GB, for 0.117 with stripes and 0.183 before | It doesn't repay unsafe code |
+| Fuller vector lanes in BLAKE3 | Nothing measurable | |
+| Loading fewer bases, sealing them once, listing their cache once | 0.70-0.98 | There are no cached bases now |
