@@ -93,6 +93,7 @@ pub(crate) struct Connection {
     calls: Mutex<Calls>,
     /// Numbers of calls to send (if they are still open) or to cancel.
     outbox: mpsc::UnboundedSender<(Kind, u64)>,
+    has_shaken_hands: AtomicBool,
     /// Bytes have arrived since the watch last looked.
     heard: AtomicBool,
     /// How many looks in a row have found none, while the peer owed an answer.
@@ -123,6 +124,7 @@ impl Connection {
             address,
             calls: Mutex::default(),
             outbox,
+            has_shaken_hands: false.into(),
             heard: false.into(),
             silent_checks: 0.into(),
             trickle: Trickle::default(),
@@ -190,6 +192,7 @@ impl Connection {
         }
         let (stream, peer) = tls::connect(&connector, socket).await?;
         self.hear();
+        self.has_shaken_hands.store(true, Relaxed);
         on_ready();
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
@@ -282,7 +285,7 @@ impl Connection {
                 let silent_checks = self.silent_checks.fetch_add(1, Relaxed) + 1;
                 let is_alive = self.delays.was_heard_since(&self.address, before);
                 unheard_checks = if is_alive { 0 } else { unheard_checks + 1 };
-                let limit = self.delays.limit(&self.address);
+                let limit = self.delays.limit(&self.address, !self.has_shaken_hands.load(Relaxed));
                 if unheard_checks >= limit {
                     return Ending::Silent;
                 } else if silent_checks >= limit + STALLED_CHECKS {

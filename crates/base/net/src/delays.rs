@@ -58,7 +58,7 @@ impl Delays {
     /// Notes that a peer has spoken, on any connection, after `silent_checks` in which it owed an answer.
     pub fn note(&self, address: &Arc<str>, silent_checks: u32, trickled_checks: u32) {
         let (mut known, now) = (self.0.lock(), Instant::now());
-        known.trickle.note(trickled_checks.saturating_sub(1) / 2);
+        known.trickle.note(trickled_checks);
         let (heard, late) = known.peers.entry(address.clone()).or_insert((now, Peak::default()));
         *heard = now;
         // The peer's timer and ours have the same period, so missing one check means nothing.
@@ -70,7 +70,10 @@ impl Delays {
     }
 
     /// After how many silent checks to give up a peer. Its own record counts only if there is no other.
-    pub fn limit(&self, address: &str) -> u32 {
+    ///
+    /// A handshake needs several round trips, and each waits behind all that our other connections have queued on the
+    /// link. That queue is there at once, long before any answer is late, so the first sign of a trickle counts.
+    pub fn limit(&self, address: &str, is_handshake: bool) -> u32 {
         let Known { peers, trickle } = &*self.0.lock();
         if peers.is_empty() {
             return FIRST_CHECKS;
@@ -80,7 +83,8 @@ impl Delays {
         let mut late: Vec<u32> = others.map(|(_, (_, late))| late.get()).collect();
         late.sort_unstable();
         let usual = late.get(late.len() / 2).copied().or(peers.get(address).map(|(_, late)| late.get()));
-        (FEWEST_CHECKS + CHECKS_PER_LATE_CHECK * usual.unwrap_or(0).max(trickle.get())).min(MOST_CHECKS)
+        let trickle = if is_handshake { trickle.get() } else { trickle.get().saturating_sub(1) / 2 };
+        (FEWEST_CHECKS + CHECKS_PER_LATE_CHECK * usual.unwrap_or(0).max(trickle)).min(MOST_CHECKS)
     }
 }
 
@@ -110,15 +114,16 @@ impl Trickle {
 #[test]
 fn patience_grows_only_when_most_other_peers_are_late_or_the_link_is_slow() {
     let (delays, peers) = (Delays::default(), ["a", "b", "c", "d"].map(Arc::<str>::from));
-    assert_eq!(delays.limit("a"), FIRST_CHECKS);
+    assert_eq!(delays.limit("a", false), FIRST_CHECKS);
     peers.iter().for_each(|peer| delays.note(peer, 1, 2));
-    assert_eq!(delays.limit("a"), FEWEST_CHECKS);
+    assert_eq!(delays.limit("a", false), FEWEST_CHECKS);
+    assert_eq!(delays.limit("a", true), FEWEST_CHECKS + 2 * CHECKS_PER_LATE_CHECK);
     delays.note(&peers[0], 5, 0);
     delays.note(&peers[1], 5, 0);
-    assert_eq!(delays.limit("a"), FEWEST_CHECKS);
+    assert_eq!(delays.limit("a", false), FEWEST_CHECKS);
     delays.note(&peers[2], 4, 0);
     delays.note(&peers[2], 0, 0);
-    assert_eq!(delays.limit("a"), FEWEST_CHECKS + 3 * CHECKS_PER_LATE_CHECK);
+    assert_eq!(delays.limit("a", false), FEWEST_CHECKS + 3 * CHECKS_PER_LATE_CHECK);
     delays.note(&peers[3], 0, 11);
-    assert_eq!(delays.limit("a"), FEWEST_CHECKS + 5 * CHECKS_PER_LATE_CHECK);
+    assert_eq!(delays.limit("a", false), FEWEST_CHECKS + 5 * CHECKS_PER_LATE_CHECK);
 }
