@@ -60,6 +60,10 @@ impl Runtime for OsRuntime {
         getrandom::u64().expect("the system has a source of randomness")
     }
 
+    fn processor_time(&self) -> std::time::Duration {
+        rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+    }
+
     fn cores(&self) -> usize {
         self.cores
     }

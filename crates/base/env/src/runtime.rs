@@ -8,6 +8,7 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     task::{Context, Poll},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -28,6 +29,10 @@ pub trait Runtime: Send + Sync {
     /// Unpredictable in production; seeded in the simulator.
     fn random(&self) -> u64;
     fn cores(&self) -> usize;
+    /// What all of the process's threads have used so far.
+    fn processor_time(&self) -> Duration {
+        Duration::ZERO
+    }
     /// See [`Env::step`].
     fn step(&self, name: &'static str) -> BoxFuture<'static, ()>;
 }
@@ -79,6 +84,10 @@ impl Env {
 
     pub fn random(&self) -> u64 {
         self.runtime.random()
+    }
+
+    pub fn processor_time(&self) -> Duration {
+        self.runtime.processor_time()
     }
 
     pub fn cores(&self) -> usize {

@@ -204,7 +204,7 @@ impl LedgerService {
                 let ledger = self.replica.read();
                 (Some(ledger.id()), ledger.position())
             };
-            let readings = self.replica.meters().read();
+            let readings = self.replica.meters().read(self.env.processor_time());
             let report = self.replica.report(|report| {
                 report.readings = readings;
                 (report.position, report.caught_up) = (position, !status.is_sidelined);

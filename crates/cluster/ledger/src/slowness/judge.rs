@@ -24,6 +24,8 @@ const PROBATION: Duration = Duration::from_secs(60);
 const MOST_DOUBLINGS: u32 = 4;
 /// After this long without a verdict, the earlier ones are forgotten.
 const CLEAN_RECORD: Duration = Duration::from_secs(3600);
+/// A node that uses less than this share of a core is idle.
+const IDLE_CORES: f64 = 0.005;
 const MIB: u64 = 1 << 20;
 
 impl Part {
@@ -62,6 +64,8 @@ struct Pace {
 struct Record {
     readings: VecDeque<Readings>,
     paces: [Pace; Part::ALL.len()],
+    /// How many cores it has used in the last [`WINDOW`].
+    cores_used: f64,
     /// Readings have come since the last judgement, and cover this much time.
     unjudged: Duration,
     suspicion: Duration,
@@ -91,6 +95,7 @@ impl Judge {
         }
         let first = &record.readings[0];
         let span = (now.uptime - first.uptime).max(WINDOW / 4).as_secs_f64();
+        record.cores_used = now.processor_time.saturating_sub(first.processor_time).as_secs_f64() / span;
         for (((part, pace), now), first) in
             Part::ALL.iter().zip(&mut record.paces).zip(&now.totals).zip(&first.totals)
         {
@@ -159,16 +164,18 @@ impl Judge {
             None => return Vec::new(),
         };
         let usual_best_rate = median(paces().map(|(_, pace)| pace.best_rate)).unwrap_or(0.0);
-        let stands_out = |pace: &Pace| {
+        let usual_cores = median(paces().map(|(node, _)| self.0[&node].cores_used)).unwrap_or(0.0);
+        let stands_out = |node: &NodeId, pace: &Pace| {
             let holds_work_up = match part {
-                Part::Processor => true,
+                // A node that does more than the others, as the leader does, waits for its own work. So would the next.
+                Part::Processor => self.0[node].cores_used <= IDLE_CORES.max(1.5 * usual_cores),
                 // Shards that share a link slow each other, so a sound link that is merely full has a high cost too.
                 Part::Link => pace.load > 0.5 && 2.0 * pace.rate < usual_best_rate.max(pace.best_rate),
                 Part::Disks | Part::Ssd => pace.load > 0.5,
             };
             holds_work_up && pace.cost.is_some_and(|cost| part.stands_out(cost, usual_cost))
         };
-        paces().filter(|(_, pace)| stands_out(pace)).map(|(node, _)| node).collect()
+        paces().filter(|(node, pace)| stands_out(node, pace)).map(|(node, _)| node).collect()
     }
 }
 

@@ -18,6 +18,7 @@ const SYNC_BYTES: u64 = 3 << 20;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Readings {
     pub uptime: Duration,
+    pub processor_time: Duration,
     /// In the order of [`Part::ALL`].
     pub totals: Vec<Total>,
 }
@@ -82,13 +83,13 @@ impl Meters {
         Busy { meters: self, key, work: 0 }
     }
 
-    pub fn read(&self) -> Readings {
+    pub fn read(&self, processor_time: Duration) -> Readings {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let busy = state.busy.iter_mut().map(|(&key, (_, since))| (key, now - std::mem::replace(since, now)));
         for (key, time) in busy.collect::<Vec<_>>() {
             state.add(key, time, 0, false);
         }
-        Readings { uptime: now - self.started, totals: state.totals.to_vec() }
+        Readings { uptime: now - self.started, processor_time, totals: state.totals.to_vec() }
     }
 
     /// The disks that are far slower than this node's others.

@@ -8,7 +8,7 @@ use crate::{ClusterMap, NodeSpec};
 const STEP: Duration = Duration::from_millis(250);
 const MIB: u64 = 1 << 20;
 
-/// Eight nodes that report four times a second.
+/// Eight nodes that report four times a second. The last has more to compute than the others.
 struct Court {
     judge: Judge,
     map: ClusterMap,
@@ -24,7 +24,7 @@ impl Court {
             let spec = NodeSpec { address: name.as_str().into(), domain: name.clone(), name };
             map.admit_node(spec).unwrap();
         }
-        let readings = vec![Readings { uptime: Duration::ZERO, totals: vec![Total::default(); 4] }; 8];
+        let readings = vec![Readings { totals: vec![Total::default(); 4], ..Readings::default() }; 8];
         Self { judge: Judge::default(), map, readings, now: Duration::ZERO }
     }
 
@@ -36,6 +36,7 @@ impl Court {
                 let ((millis, work), total) = (step(node), &mut readings.totals[part as usize]);
                 (total.time, total.work) = (total.time + Duration::from_millis(millis), total.work + work);
                 readings.uptime += STEP;
+                readings.processor_time += if node == 8 { STEP } else { STEP / 4 };
                 self.judge.hear(NodeId(node), readings);
             }
             for (node, part) in self.judge.judge(&self.map, self.now) {
@@ -75,6 +76,8 @@ fn load_and_shared_causes_condemn_nobody() {
     assert!(calm(Part::Disks, &third((250, 3 * MIB), (125, 3 * MIB))));
     // A disk that keeps up holds nobody back.
     assert!(calm(Part::Disks, &third((100, MIB), (1, MIB))));
+    // The busiest node waits for its own work.
+    assert!(calm(Part::Processor, &|node| (if node == 8 { 200 } else { 1 }, 1)));
     // Every machine is starved, or the three behind one switch.
     assert!(calm(Part::Processor, &|node| (100 + u64::from(node) * 10, 1)));
     assert!(calm(Part::Processor, &|node| (if node <= 3 { 200 } else { 1 }, 1)));
