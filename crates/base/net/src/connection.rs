@@ -93,6 +93,7 @@ pub(crate) struct Connection {
     calls: Mutex<Calls>,
     /// Numbers of calls to send (if they are still open) or to cancel.
     outbox: mpsc::UnboundedSender<(Kind, u64)>,
+    /// A frame has arrived. Until then our last message of the handshake may not have.
     has_shaken_hands: AtomicBool,
     /// Bytes have arrived since the watch last looked.
     heard: AtomicBool,
@@ -192,7 +193,6 @@ impl Connection {
         }
         let (stream, peer) = tls::connect(&connector, socket).await?;
         self.hear();
-        self.has_shaken_hands.store(true, Relaxed);
         on_ready();
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
@@ -209,6 +209,7 @@ impl Connection {
     async fn read_replies(&self, mut stream: impl AsyncRead + Unpin) -> io::Result<Infallible> {
         loop {
             let header = frame::read_header(&mut stream).await?;
+            self.has_shaken_hands.store(true, Relaxed);
             self.hear();
             let on_progress = || {
                 self.hear();

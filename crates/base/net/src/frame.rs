@@ -9,10 +9,15 @@ use tokio::{
     time::timeout,
 };
 
+use crate::budget::Lane;
+
 /// How often a server that owes a reply shows that it is alive.
 pub(crate) const ALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// A peer that stops in the middle of a frame holds memory that others need. After this long it is cut off.
 pub(crate) const STALL_LIMIT: Duration = Duration::from_secs(15);
+/// The same for a large request, which by then is among those that trickle. Behind a deep queue, TCP may wait this long
+/// to send a lost packet again.
+const BULK_STALL_LIMIT: Duration = Duration::from_secs(45);
 /// Up to this much is copied together, so that small frames share a TLS record and a system call.
 const GATHER_BYTES: usize = 16 << 10;
 
@@ -125,9 +130,12 @@ impl Body {
         stream: &mut (impl AsyncRead + Unpin),
         mut on_progress: impl FnMut(usize),
     ) -> io::Result<()> {
+        let is_bulk_request =
+            self.header.kind == Kind::Request && Lane::of(self.header.bulk_bytes()) == Lane::Bulk;
+        let limit = if is_bulk_request { BULK_STALL_LIMIT } else { STALL_LIMIT };
         while !self.is_full() {
             let before = self.filled_bytes();
-            advance(STALL_LIMIT, stream.read_buf(&mut self.bytes)).await?;
+            advance(limit, stream.read_buf(&mut self.bytes)).await?;
             on_progress(self.filled_bytes() - before);
         }
         Ok(())
