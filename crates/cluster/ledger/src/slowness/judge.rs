@@ -16,6 +16,10 @@ use crate::ClusterMap;
 const WINDOW: Duration = Duration::from_secs(4);
 /// A part stands out if it costs this many times what most of its peers' do. A restore or a rescue may take half of a disk.
 const FACTOR: f64 = 4.0;
+/// Where every node is somewhat late, chance and small differences in work make one of them ten or twenty times as late.
+const PROCESSOR_FACTOR: f64 = 24.0;
+/// A node that wakes this many seconds late is as late in noticing what its other parts have done.
+const BLURRING_LATENESS: f64 = 0.025;
 /// A node is slow once a part has stood out for this much longer than it hasn't.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A node that is gone round gets too little work to show that it has recovered. So it is tried again after this time,
@@ -40,7 +44,8 @@ impl Part {
     }
 
     fn stands_out(self, cost: f64, usual_cost: f64) -> bool {
-        cost > self.harmless_cost().max(FACTOR * usual_cost)
+        let factor = if self == Self::Processor { PROCESSOR_FACTOR } else { FACTOR };
+        cost > self.harmless_cost().max(factor * usual_cost)
     }
 
     fn unit(self) -> u64 {
@@ -166,9 +171,11 @@ impl Judge {
         let usual_best_rate = median(paces().map(|(_, pace)| pace.best_rate)).unwrap_or(0.0);
         let usual_cores = median(paces().map(|(node, _)| self.0[&node].cores_used)).unwrap_or(0.0);
         let stands_out = |node: &NodeId, pace: &Pace| {
+            let lateness = self.0[node].paces[Part::Processor as usize].cost.unwrap_or(0.0);
             let holds_work_up = match part {
                 // A node that does more than the others, as the leader does, waits for its own work. So would the next.
                 Part::Processor => self.0[node].cores_used <= IDLE_CORES.max(1.5 * usual_cores),
+                _ if lateness > BLURRING_LATENESS => false,
                 // Shards that share a link slow each other, so a sound link that is merely full has a high cost too.
                 Part::Link => pace.load > 0.5 && 2.0 * pace.rate < usual_best_rate.max(pace.best_rate),
                 Part::Disks | Part::Ssd => pace.load > 0.5,

@@ -15,7 +15,7 @@ pub use self::{
     meters::{Busy, Meters, Readings, Total},
 };
 
-/// What may make a node slow. A starved processor makes the others look slow too, so it comes first.
+/// What may make a node slow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Part {

@@ -76,6 +76,7 @@ fn load_and_shared_causes_condemn_nobody() {
     assert!(calm(Part::Disks, &third((250, 3 * MIB), (125, 3 * MIB))));
     // A disk that keeps up holds nobody back.
     assert!(calm(Part::Disks, &third((100, MIB), (1, MIB))));
+    assert!(calm(Part::Processor, &third((200, 1), (12, 1))));
     // The busiest node waits for its own work.
     assert!(calm(Part::Processor, &|node| (if node == 8 { 200 } else { 1 }, 1)));
     // Every machine is starved, or the three behind one switch.
@@ -121,4 +122,16 @@ async fn a_slow_disk_is_named_until_it_has_shown_its_speed_and_a_long_queue_is_n
     assert_eq!(meters.slow_disks(), [4]);
     write(4, 1000, MIB, 6).await;
     assert_eq!(meters.slow_disks(), [0; 0]);
+}
+
+#[test]
+fn a_node_that_wakes_late_cannot_time_its_disks() {
+    let mut court = Court::new();
+    for _ in 0..30 {
+        for (node, readings) in (1..).zip(&mut court.readings) {
+            let total = &mut readings.totals[Part::Processor as usize];
+            (total.time, total.work) = (total.time + if node == 3 { STEP } else { STEP / 4 }, total.work + 4);
+        }
+        assert_eq!(court.run(1, Part::Disks, third((250, MIB), (25, 4 * MIB))), []);
+    }
 }
