@@ -43,7 +43,7 @@ So the fault costs five to twelve seconds once, and again at each retrial of a l
   half as much again as its peers is now taken to be busy. The price is that a processor that is slow but never idle, as when throttled for heat, isn't named.
   That wasn't enough. Among 300 runnable hosts the busiest node gets no larger a share than the rest, and four runs of four still had two verdicts each. A trace showed
   the condemned node 170-250 ms late beside a median of 10-40, and its link, disks and SSD looking slow for that reason alone. So a processor must be 24 times as late
-  as the median, and a node that is 25 ms late isn't judged on its other parts. BUSY
+  as the median, and a node that is 25 ms late isn't judged on its other parts. Two runs then had none.
 - **Probing the blocking threads as well as the timer.** It would have called a hung disk a slow processor. Removed.
 - **Refusing to pass on what only the admin may ask.** After any failed call to the leader the admin then got a final refusal. The node now redirects.
 
@@ -64,7 +64,7 @@ Passing requests on also showed that a request's retries and its side questions 
 |---|---|---|
 | Lookups borrow idle uploads' memory | 1 GiB of stored content from 100 ms away: 137-148 round trips to 62; peak 163-195 MiB to 171 | It discounted the content's size instead, and took 136 MiB on two cores |
 | Calm writers poll a large cluster every 1.6 s | 2.5 requests a second to each of 24 nodes, to 0.7. A rival is noticed up to 1.2 s later | A fifth of the polls |
-| A handshake gets more time once frames trickle | DEEP | |
+| A handshake gets more time once frames trickle | Behind 1 Mbit/s and a queue of two seconds: 1.38 times the bytes and unfinished at 105 s, to 1.06 and 81-87 s, in three runs of three. It passed one of two while the handshake counted as over at our last message, and three of four while a node bore only 15 s of silence in a frame | |
 
 Connecting to all nodes at once, gathering lookups, and reading deltas lazily were prototyped, and not built.
 
