@@ -8,7 +8,6 @@ mod extents;
 pub mod file_map;
 mod pages;
 pub mod probe;
-pub mod xfs;
 
 pub use self::{
     descriptors::inherited,

@@ -221,11 +221,6 @@ impl FileCache {
         Some(Chunk { reference, children, content: record.slice_ref(content) })
     }
 
-    /// The path of a file that is erased and swept away like the log.
-    pub fn companion(&self, suffix: &str) -> PathBuf {
-        self.path.with_added_extension(suffix)
-    }
-
     /// A set that spills into a file beside the log. Its name is fixed, so the next run replaces what a crash left.
     /// If two runs meet there, its checksums fail.
     pub fn scratch<T: Record>(&self, suffix: &str, memory_bytes: usize) -> Sorter<T> {

@@ -8,7 +8,6 @@
 //! So the scout decides nothing and reports nothing. What it misses, or can't read, or what changes behind it, costs
 //! the walk a seek. See `journal/disk-order.md`.
 
-mod addresses;
 mod fetch;
 mod scan;
 
@@ -138,7 +137,6 @@ impl<'a> Scout<'_, 'a> {
         }
         tracing::debug!(names = frontier.names - first_name, changes = changes.lock().len(), "scouted");
         self.fetch(changes.into_inner());
-        frontier.addresses.iter_mut().for_each(|addresses| addresses.get_mut().save());
     }
 }
 

@@ -9,7 +9,7 @@ use cairn_format::chunk::ChunkRef;
 use parking_lot::Mutex;
 use rustix::fs::{FileType, OFlags};
 
-use super::{Scout, addresses::Addresses, fetch::Changes, in_order};
+use super::{Scout, fetch::Changes, in_order};
 use crate::{
     access,
     folder::Folder,
@@ -42,8 +42,6 @@ pub struct Frontier<'a> {
     unlisted: Vec<Unlisted<'a>>,
     /// How many names it has examined.
     pub names: u64,
-    /// They are loaded for the first round.
-    pub addresses: Option<Mutex<Addresses>>,
 }
 
 pub struct Unlisted<'a> {
@@ -58,7 +56,7 @@ pub struct Unlisted<'a> {
 
 impl<'a> Frontier<'a> {
     pub fn new(top: Unlisted<'a>) -> Self {
-        Self { unlisted: vec![top], names: 0, addresses: None }
+        Self { unlisted: vec![top], names: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -98,9 +96,6 @@ impl<'a> Unlisted<'a> {
 impl<'a> Scout<'_, 'a> {
     pub(super) fn scan_round(&self, frontier: &mut Frontier<'a>, most_names: u64, changes: &Mutex<Changes>) {
         let mut round = frontier.take_round(ROUND_BYTES.min(most_names * NAME_BYTES));
-        let Some(top) = round.first() else { return };
-        let load = || Addresses::load(self.stages.parent.cache, &top.folder).into();
-        let addresses = frontier.addresses.get_or_insert_with(load);
         let mut by_address = Vec::from_iter(&mut round);
         by_address.sort_by_key(|each| each.address);
         in_order(self.waiting_threads, by_address.into_iter(), |each| each.listing = self.list(each));
@@ -123,12 +118,10 @@ impl<'a> Scout<'_, 'a> {
         // XFS reads a folder's first block when it is opened, so this needs an order too.
         let below =
             round.iter().zip(&mut found).flat_map(|(each, found)| found.iter_mut().map(move |it| (each, it)));
-        let (mut in_turn, known) = (Vec::from_iter(below), addresses.get_mut());
-        in_turn.sort_by_cached_key(|(_, (found, _))| {
-            found.as_ref().map(|found| found.status.stamp.inode).map(|inode| (known.of(inode), inode))
-        });
-        in_order(self.waiting_threads, in_turn.into_iter(), |(above, (found, entered))| {
-            *entered = found.take().and_then(|found| self.enter(&above.progress, &found, addresses));
+        let mut by_inode = Vec::from_iter(below);
+        by_inode.sort_by_key(|(_, (found, _))| found.as_ref().map(|found| found.status.stamp.inode));
+        in_order(self.waiting_threads, by_inode.into_iter(), |(above, (found, entered))| {
+            *entered = found.take().and_then(|found| self.enter(&above.progress, &found));
         });
         for (each, found) in round.into_iter().zip(found) {
             frontier.unlisted.extend(each.listing.is_some().then_some(each));
@@ -211,12 +204,7 @@ impl<'a> Scout<'_, 'a> {
         Forerunners { stages: self.stages, is_first_look: true }
     }
 
-    fn enter(
-        &self,
-        progress: &Progress,
-        found: &Found<'a>,
-        addresses: &Mutex<Addresses>,
-    ) -> Option<Unlisted<'a>> {
+    fn enter(&self, progress: &Progress, found: &Found<'a>) -> Option<Unlisted<'a>> {
         let Found { folder: above, name, standing, old, .. } = found;
         // While this is held, the folder above isn't opened anew for each question.
         let _above = above.descriptor().ok().filter(|_| !self.stages.report.is_stopped())?;
@@ -238,19 +226,13 @@ impl<'a> Scout<'_, 'a> {
             folder.close_when_idle();
         }
         let progress = self.scope.filter.patterns.as_ref().map(|patterns| patterns.enter(progress, name));
-        let (address, old) =
-            (address_of(descriptor.as_fd(), &folder, addresses), self.forerunners().old_listing(found));
+        let (address, old) = (address_of(descriptor.as_fd(), &folder), self.forerunners().old_listing(found));
         Some(Unlisted { address, ..Unlisted::new(folder, *standing, progress.unwrap_or_default(), old) })
     }
 }
 
 /// Where a folder's first block lies, or else a number that roughly rises with that.
-fn address_of(descriptor: BorrowedFd, folder: &Folder, addresses: &Mutex<Addresses>) -> u64 {
+fn address_of(descriptor: BorrowedFd, folder: &Folder) -> u64 {
     let first = device::extents::<1>(descriptor, u64::MAX, 0).ok().and_then(|mut extents| extents.next());
-    let on_xfs = || {
-        let (_, address) = cairn_sys::xfs::folder_extents::<1>(descriptor).ok()?.next()?;
-        addresses.lock().note(folder.status.stamp.inode, address);
-        Some(address)
-    };
-    first.map(|extent| extent.start).or_else(on_xfs).unwrap_or(folder.status.stamp.inode)
+    first.map_or(folder.status.stamp.inode, |extent| extent.start)
 }
