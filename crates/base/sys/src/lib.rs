@@ -9,6 +9,8 @@ pub mod file_map;
 mod pages;
 pub mod probe;
 
+use std::time::Duration;
+
 pub use self::{
     descriptors::inherited,
     extents::{SYNC_FIRST, extents},
@@ -17,18 +19,33 @@ pub use self::{
 
 /// What this process has had the disks read.
 pub fn sectors_read() -> i64 {
-    sectors_read_by(libc::RUSAGE_SELF)
+    usage(libc::RUSAGE_SELF).ru_inblock as _
 }
 
-pub fn sectors_read_by_thread() -> i64 {
-    sectors_read_by(libc::RUSAGE_THREAD)
+/// What one thread has done so far.
+pub struct ThreadUsage {
+    pub sectors_read: i64,
+    /// How often it had to give up its core.
+    pub preemptions: i64,
+    pub processor_time: Duration,
 }
 
-fn sectors_read_by(who: libc::c_int) -> i64 {
+impl ThreadUsage {
+    pub fn now() -> Self {
+        let usage = usage(libc::RUSAGE_THREAD);
+        let time = |time: libc::timeval| {
+            Duration::from_secs(time.tv_sec as _) + Duration::from_micros(time.tv_usec as _)
+        };
+        let processor_time = time(usage.ru_utime) + time(usage.ru_stime);
+        Self { sectors_read: usage.ru_inblock as _, preemptions: usage.ru_nivcsw as _, processor_time }
+    }
+}
+
+fn usage(who: libc::c_int) -> libc::rusage {
     // SAFETY: zeros are a valid `rusage`, and the call writes only that.
     unsafe {
         let mut usage: libc::rusage = std::mem::zeroed();
         libc::getrusage(who, &mut usage);
-        usage.ru_inblock as _
+        usage
     }
 }

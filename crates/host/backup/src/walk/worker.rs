@@ -1,8 +1,13 @@
 //! What each thread of the walk holds, and how it reports trouble.
 
-use std::{io, mem, sync::Arc, time::Instant};
+use std::{
+    io, mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use cairn_format::{chunk::Chunk, tree::Xattr};
+use cairn_sys::ThreadUsage;
 use rustix::io::Errno;
 
 use super::{
@@ -40,15 +45,27 @@ pub struct Worker<'w, 'a> {
     pub buffer: Vec<u8>,
 }
 
-/// When a thread ended a step of the walk, and what it had read from disks by then.
+/// When a thread ended a step of the walk, and what it had done by then.
 pub struct Step {
     time: Instant,
-    sectors_read: i64,
+    usage: ThreadUsage,
 }
 
 impl Step {
     pub fn now() -> Self {
-        Self { time: Instant::now(), sectors_read: cairn_sys::sectors_read_by_thread() }
+        Self { time: Instant::now(), usage: ThreadUsage::now() }
+    }
+
+    /// `None` if no disk was read since `last`. Waiting for a core doesn't count.
+    fn wait_since(&self, last: &Self) -> Option<Duration> {
+        let (now, then) = (&self.usage, &last.usage);
+        let idle =
+            (self.time - last.time).saturating_sub(now.processor_time.saturating_sub(then.processor_time));
+        (now.sectors_read != then.sectors_read).then_some(if now.preemptions == then.preemptions {
+            idle
+        } else {
+            Duration::ZERO
+        })
     }
 }
 
@@ -70,15 +87,13 @@ impl<'a> Worker<'_, 'a> {
     /// serve more threads at once.
     pub fn note_waits(&mut self, folder: &Folder) {
         let last = mem::replace(&mut self.last_step, Step::now());
-        let wait =
-            (self.last_step.sectors_read != last.sectors_read).then(|| self.last_step.time - last.time);
-        let takes_more = match &self.territory {
-            Some(territory) => wait.is_some_and(|wait| territory.note_wait(wait)),
-            None => wait.is_some() || folder.ground().has_foreign_clock(),
-        };
-        takes_more.then(|| self.hand.note_wait());
-        if self.territory.as_ref().is_some_and(|territory| territory.give_way(self.scout, wait.is_some())) {
-            self.last_step = Step::now();
+        let wait = self.last_step.wait_since(&last);
+        match &self.territory {
+            Some(territory) if territory.give_way(self.scout, wait) => self.last_step = Step::now(),
+            // More threads there would add their buffers to the scout's, which two cores have no room for.
+            Some(_) => {}
+            None if wait.is_some() || folder.ground().has_foreign_clock() => self.hand.note_wait(),
+            None => {}
         }
     }
 

@@ -38,7 +38,7 @@ use cairn_source::{patterns::Progress, spindle::Spindle};
 
 /// Many SSDs call themselves spinning disks, and the scout would only cost them processor time. So it comes in once the
 /// walk's steps that read have taken this much longer than an SSD's would. A step counts for no more than a long seek,
-/// since it may also have waited for the processor or the cluster.
+/// since it may also have waited for the cluster.
 const MICROSECONDS_BEFORE_SCOUTING: u32 = 40_000;
 const FAST_STEP_MICROSECONDS: u32 = 1000;
 const SLOW_STEP_MICROSECONDS: u32 = 15_000;
@@ -94,18 +94,18 @@ impl<'a> Territory<'a> {
         self.walked_names.fetch_add(names as u64, Relaxed);
     }
 
-    /// Notes how long a step took that read from the disk. Returns whether that seems to have no head.
-    pub fn note_wait(&self, step: Duration) -> bool {
-        let step = step.as_micros().min(SLOW_STEP_MICROSECONDS.into()) as u32;
-        let add = |lost: u32| Some(lost.saturating_add(step).saturating_sub(FAST_STEP_MICROSECONDS));
-        self.lost_microseconds.fetch_update(Relaxed, Relaxed, add) == Ok(0) && step < FAST_STEP_MICROSECONDS
-    }
-
-    /// Returns when the walk may go on, and whether it stood still. `has_waited` says that its last step read a disk.
-    pub fn give_way(&self, scout: Scout<'_, 'a>, has_waited: bool) -> bool {
+    /// Returns when the walk may go on, and whether it stood still. `wait` is how long its last step waited, if that read
+    /// from a disk.
+    pub fn give_way(&self, scout: Scout<'_, 'a>, wait: Option<Duration>) -> bool {
+        if let Some(wait) = wait {
+            let wait = wait.as_micros().min(SLOW_STEP_MICROSECONDS.into()) as u32;
+            let add = |lost: u32| Some(lost.saturating_add(wait).saturating_sub(FAST_STEP_MICROSECONDS));
+            self.lost_microseconds.fetch_update(Relaxed, Relaxed, add).ok();
+        }
         let always = scout.stages.always_scouts;
-        let is_cold =
-            || always || has_waited && self.lost_microseconds.load(Relaxed) >= MICROSECONDS_BEFORE_SCOUTING;
+        let is_cold = || {
+            always || wait.is_some() && self.lost_microseconds.load(Relaxed) >= MICROSECONDS_BEFORE_SCOUTING
+        };
         if !is_cold() && !self.is_scouting.load(Relaxed) {
             return false;
         }
