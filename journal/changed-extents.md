@@ -1,0 +1,104 @@
+# Reading only the changed ranges of a large file
+
+## The problem
+
+Once a changed file is read at the disk's full rate, a host with 100 GB of databases still needs ten minutes, though 2% of the pages have
+changed. Floor 1 reads each changed file. Floor 2 reads only the 64 KiB pieces that were written, and takes a third of that time.
+
+## What could know the changes
+
+These are a prototype's figures: a script, 1 GB, seconds on night 28, skewed changes. Floor 2 was 1.6.
+
+| Way | Seconds | What the host pays | Verdict |
+|---|---|---|---|
+| Reread | 5.0 on XFS, 10.6 on Btrfs | Nothing | What is done in any doubt |
+| An XFS reflink, compared with the live file | 7.5 | Its own scans fall from 200 to 16 MB/s, and writers wait 93 s for a clone of 100 GB | Never |
+| Clones of changed ranges only | 4.9 | The same fragments | No |
+| A Btrfs snapshot and `send --no-data` | 6.0 | Ruins files without copy-on-write | No |
+| Btrfs extent items against a saved list | 4.6 | Nothing | Built, the default |
+| A record of written sectors | 1.8 | A resident service | Built, optional |
+
+## The design
+
+Both ways share one list: for each stretch of the file, where it lies. A range is unchanged if it lies where it lay, and that place
+can't have been written. Holes and unwritten extents are never listed, so they are always looked at again, which costs no read.
+
+- **A list is named by the id of the content that it describes**, with the series, mount, inode and time of birth. So it needn't be committed with the
+  snapshot: the list of a failed backup is simply never asked for. The list before is kept until its successor has been the parent's.
+- **Kept ranges are like holes** to Read, and Cut takes the old regions through the same test as ever, so expired patches, newly closed files and lost
+  chunks are read. A short region beside a changed one is read too, since forced cuts would otherwise pile up.
+- **The mount must be the same.** A disk can be written by another machine, or put back to an image, after which Btrfs gives out the same generations again.
+  `--trust-timestamps` lifts that for Btrfs only, and the commit before listing is what makes a crash safe then.
+- **A file that may have been written during the read is listed again.** If a kept range changed, the file is named as changed. What moved is dropped from the new list.
+- **A 28th is read anyway**, in stripes of 2 MiB, and hashed against the old regions. One contiguous slice was the first plan, but as a file grows its slices
+  slide, and leave gaps. Comparing the new tree with the old would have raised false alarms, since cuts move.
+
+What is still missed until that check finds it: a write that goes beneath the mounted device, and a range that is cloned away, overwritten, read and cloned
+back within one reading of its file (on XFS, only if it is unshared both before and after). Only files that go on changing are checked.
+
+## The trace buffer, or eBPF
+
+Only the trace buffer was built. The bitmap was weighed by argument, so its column has no measurements.
+
+| | Trace buffer | A bitmap kept by eBPF |
+|---|---|---|
+| Each write | 0.8-0.9 µs more at the median, and 3.2 µs of the service's processor time | Probably less, with no service at work |
+| Can lose writes | Yes, if the service stalls. That is seen, and costs one whole reading | Only if the program is skipped for recursion. It would need the same check against the count |
+| Outlasts a restart of the service | No | Yes, if pinned |
+| Needs | tracefs, and uid 0 with no capability | `CAP_BPF`, `CAP_PERFMON`, BTF, a loader, a second compiler, and a loop over a discard's range that the verifier accepts |
+
+The latency is of direct 16 KiB writes to a loop device in memory, which take 14-16 µs, with the event switched on and off 100 times, in two runs. That is 5.5%
+there (7% and 15% of the mean, on a crowded machine), and would be under 2% on any disk that takes 50 µs. eBPF would pay above about 100,000 writes a second, where
+the service takes a third of a core.
+
+The record is a 16-bit number for each 4 KiB: the last backup's mark when it was written. So any number of jobs can ask, each since its own mark, and memory is
+bounded. The service needs no settings, since it starts on a disk when a backup first asks, and that backup must read the file whole anyway.
+
+**Checking the count.** "At least as many as the disk had counted" is wrong: on a busy disk, later writes hide a lost one. The check looks for moments in which
+the count stands still, and wants the same difference three times. With eight writers at 53,000 writes a second, 282 checks took 6 ms at the median and 150 ms at worst, and
+none gave up the record. A service that was paused for 170,000 writes gave it up.
+
+**Partitions, LVM and RAID.** Every test runs in a partition. The kernel at hand had neither device-mapper nor md, so nothing could be shown there, and such
+devices are refused; only a made-up sysfs tests that. They complete bios, not requests, so they would need `block_bio_complete` and another proof of the count.
+
+## Figures
+
+`cairn-lab night --files 0 --history 27 --seed 1 --file-system KIND`, with `--watch-writes` on ext4 and XFS: four tables of 1.16 GB in all, on the modelled disk, nights 28 to 30,
+four crowded cores, the dev build, every restore compared. Seconds are the median, with the range. `--watch-writes` keeps the mount, so inodes are cached there, for the floors too.
+
+| | ext4 | XFS | Btrfs |
+|---|---|---|---|
+| Floor 1 | 6.1 | 5.9 | 7.6 |
+| Floor 2 | 1.9 | 1.9 | 4.0 |
+| Reading whole files | 8.1 (8.1-8.5), in an earlier run | | 17.7 (17.1-18.0) |
+| **Changed ranges** | **4.1** (3.8-4.2) | **3.7** (3.6-3.9) | **9.2** (9.1-9.3) |
+| Times floor 2, and the goal | 2.1; 1.5 | 1.9; 1.5 | 2.3; 3.5 |
+| The same without signatures (`--base-cache 0`) | 3.1 (3.0-3.1), and 43 MB sent in place of 8 | | |
+| MB read from the disk; when whole | 297; 1,308 | 286 | 298; 1,313 |
+| Processor seconds; when whole | 0.7; 1.0 | 0.8 | 1.3; 3.9 |
+
+Of the files, 12.5% is read (12.1-12.8% over 58 nights), which is the goal's eighth with nothing to spare. The nightly 28th is about 3.3 of those points. A changed
+page costs its whole chunk, since a patch's row names the hash of all the chunk's bytes.
+
+**ext4 and XFS miss their goal.** The signatures are as many bytes as the changed data, 140 MB, and cost 1.0 s. Every section has a change, so every sheet is read, and picking
+entries out would cost a seek each. Coarser signatures for files whose changes are known would be the next thing to try. No SSD was timed; there the bytes and the processor's time are what count.
+
+| Each step's own gain, in seconds | ext4 | Btrfs |
+|---|---|---|
+| 500 MB, nights 4 and 5, in turns: the ranges one at a time, directly | 2.5 | 4.4 |
+| A section's ranges requested all at once, through the page cache | 1.7 | 3.0 |
+| 1.16 GB, nights 28 to 30, in separate runs: that same code | 3.8 | 22.3, **worse than reading whole** |
+| The ranges of many sections, up to 128 MiB, in the disk's order | 4.1 | 9.2 |
+
+The wrong guess was that a section's 20 ranges give the disk enough to sort. They do on a young file, but after 28 nights of Btrfs each section has pages in 28 places. The wide sweep gains nothing on ext4,
+and may cost 0.3 s there; it is kept for all, as one way, and since a file that grew slowly is fragmented on any file system.
+
+## Tests
+
+Sixty seeded nights on each file system draw buffered, direct and mapped writes, holes, truncation, collapsed and inserted ranges, clones, deduplication,
+defragmentation, compression, trims, crashes, gaps in the trace, restarts of the service and backups that never commit. Twelve seeds of each passed. Seven bugs were planted, and the tests caught each:
+an off-by-one in marks, no check of the count, no offset for the partition, no comparison of places, no commit on Btrfs, and no refusal of `+C` or of `data=journal`.
+A write to the loop device's image, which no record can see, is a test of its own for the nightly 28th.
+
+Two failures weren't Cairn's. Linux 7.3 can't replay an XFS log that holds `xfs_fsr`'s swap of extents, so the test empties the log after it. And a copy of the
+mount in another process's namespace kept a file system alive that the test had shut down, so the test now waits for its end.
