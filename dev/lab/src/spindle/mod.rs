@@ -7,13 +7,14 @@ use std::{
     fs::{self, File},
     io::Read,
     ops::Range,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     process::Command,
     time::Instant,
 };
 
 use anyhow::{Context, Result};
+use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
@@ -141,6 +142,9 @@ impl Spindle {
             return run(Command::new("blockdev").args(["--flushbufs", &self.device])).map(drop);
         }
         wait_for("the disk to be idle", || Ok(run(Command::new("umount").arg(&self.folder)).ok()))?;
+        // A copy of the mount in another namespace would keep the caches, and the night would be warm.
+        let alone = || File::options().read(true).custom_flags(OFlags::EXCL.bits() as i32).open(&self.device);
+        wait_for("every other mount of the disk to end", || Ok(alone().ok().map(drop)))?;
         self.mount()
     }
 
