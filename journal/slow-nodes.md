@@ -32,6 +32,9 @@ Eight nodes at 4+2, each behind 200 Mbit/s, and 48 hosts with 12 MiB each, on fo
 | Its index's SSD at 30 reads a second (one host, 256 MiB of stored content) | 1.5 | 9.7 | 2.0, then 1.3 | 1.4, then 2.1 |
 | Stopped for 390 ms in 400 (4 hosts, mostly stored content) | 1.5 | | 1.2 | 0.9 |
 
+With the final thresholds, the first four rows' last three columns were 14.0, 6.2 and 5.9; 13.7, 6.2 and 6.1; 17.0 and 7.0; and 11.1, 1.0 and 1.6.
+A starved node that is also marked down now and then took about twelve seconds to name.
+
 So the fault costs five to twelve seconds once, and again at each retrial of a link or disk, at last every 16 minutes.
 
 ### Wrong guesses

@@ -9,6 +9,7 @@ use cairn_ledger::{
     fleet::Age,
     messages::{GetStatus, Status},
     policy::capacity::Capacity,
+    slowness::Part,
 };
 use cairn_node::Node;
 use futures::future::BoxFuture;
@@ -192,10 +193,11 @@ impl Metrics {
             versions.get_or_create(&[("version", version.into())]).inc();
         }
         let slow = Family::<[(&str, String); 2], Gauge>::default();
-        for (node, part) in nodes().filter_map(|node| Some((node, node.slow.filter(|_| node.up)?))) {
-            slow.get_or_create(&[("node", node.spec.name.clone()), ("part", part.name().into())]).set(1);
+        for (node, part) in nodes().flat_map(|node| Part::ALL.map(|part| (node, part))) {
+            let labels = [("node", node.spec.name.clone()), ("part", part.name().into())];
+            slow.get_or_create(&labels).set((node.up && node.slow == Some(part)).into());
         }
-        registry.register("slow_node", "A node that is far slower than its peers, and why", slow);
+        registry.register("slow_node", "Whether this part makes a node far slower than its peers", slow);
         registry.register("hosts_by_version", "Hosts, by the release that they last ran", versions);
         let mut gauge =
             |name: &str, help: &str, value: u64| registry.register(name, help, ConstGauge::new(value));
