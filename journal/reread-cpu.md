@@ -24,8 +24,8 @@ The file has 400 MB of text rows, and 1.5% of its 8 KiB pages change a night. "S
 The mean of 30 warm nights was 0.37. The stripes took 5% off a first backup of random bytes, which is within the noise.
 
 - **Prints alone lose on a shifted file,** since they are made and never found. They need the expected chunk.
-- A print covers whether the chunk may be shared. Without that, a file that was closed kept a short shared chunk that naming it again
-  would have made private.
+- A print covers whether the chunk may be shared. Otherwise a file that was closed would keep a short shared chunk that naming it again
+  would have made private. A test fails without it, and another if a print ignores the bytes.
 - Prints begin with a file's first change, so idle files have none. They are written anew at the log's end whenever their section is read.
   Left beside their sheets, they would cost a growing log a seek for each section. A cache that is over half full keeps none.
 - Under a shift, the cut that an old section's end forced is kept too. So is any cut in place, as before.

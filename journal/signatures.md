@@ -103,7 +103,7 @@ them. Coarsening only the sections that prove quiet might get both, and wasn't t
 
 - A first backup signs everything: 0.4 s of processor a GB, on top of 1.9 for random bytes and 5 for text, and writes of 9.6%. Photographs
   and archives are signed too, though they never gain, and they share the room with the databases.
-- Each thread held its section's 3 MB, and a first backup peaked at 214 MB for 154 on 32 cores. The entries now wait in a nameless file.
+- Each thread held its section's 3 MB, and a first backup peaked at 214 MB for 154 on 32 cores. The entries now wait in a nameless file, and it peaks at 162 for 157.
 - The host can no longer heal a lost base for older snapshots.
 - Patches are larger, so a restore of the dense PostgreSQL host read 18 MB for 15.
 
