@@ -192,3 +192,15 @@ fn a_pack_is_as_well_off_as_the_last_of_the_slots_that_it_needs() {
         assert_eq!(PackCondition::of(2, slots.into_iter()), expected);
     }
 }
+
+/// The node is marked up before it has looked at its disk, which may be an empty one.
+#[test]
+fn a_restarted_node_makes_a_pack_readable_only_once_it_has_counted_its_shards() {
+    let reports = [(false, None), (true, None), (true, Some(3)), (true, Some(0))];
+    let conditions = reports.map(|(has_counted, missing_shards)| {
+        let restarted = NodeReport { has_counted, missing_shards, ..NodeReport::default() };
+        PackCondition::of(2, [NodeCondition::Whole, restarted.condition(), NodeCondition::Down].into_iter())
+    });
+    use PackCondition::{InDoubt, Readable};
+    assert_eq!(conditions, [InDoubt, Readable, InDoubt, Readable]);
+}

@@ -20,7 +20,7 @@ mod upgrade;
 
 use cairn_sim::{Blueprint, TestCluster, Tree, World, simulate};
 
-const QUICK_SEEDS: u64 = 20;
+const QUICK_SEEDS: u64 = 28;
 
 #[test]
 fn the_first_seeds_keep_every_promise() {

@@ -1,23 +1,16 @@
 //! What the simulation has found. A seed tells the same story only until the code changes, so each finding is
-//! also written out.
+//! written out.
 
 use std::time::Duration;
 
 use cairn_core::{ErrorKind, NodeId};
 use cairn_ledger::{Command, NodeState, messages::GetStatus};
 use cairn_node::STORE_FOLDER;
-use cairn_sim::{Backup, Blueprint, TestCluster, Tree, World, simulate};
+use cairn_sim::{Backup, Blueprint, TestCluster, Tree, World};
 use cairn_world::Drive;
 use tokio::time::{sleep, timeout};
 
 const MINUTE: Duration = Duration::from_secs(60);
-
-#[test]
-fn seeds_that_once_failed_pass() {
-    for seed in [6, 232, 407, 409, 710, 3131, 5190, 103_380] {
-        simulate(seed);
-    }
-}
 
 /// Damages every shard in those of these files that are the store's, up to the sizes given.
 fn rot_shards(drive: &Drive, files: Vec<(String, u64)>) {

@@ -173,9 +173,9 @@ fn restore_without_a_segment(without_servers: bool) {
         let snapshot = host.back_up(&tree).await.unwrap();
         let (map, root) = (cluster.ledger().map().clone(), tree.folders(&host.keys)[0].0.id());
         let servers = map.index_servers(cairn_core::IdRange::of(&root, map.range_bits));
-        // The restore must still reach the ledger, so a server that leads is spared.
-        let leader = cluster.leader().unwrap().id;
-        for &server in servers.iter().filter(|server| without_servers && server.id != leader) {
+        assert!(!servers.is_empty());
+        // If one of them leads, the other nodes pass the restore's requests on to it.
+        for &server in servers.iter().filter(|_| without_servers) {
             let restorers = (1..100).map(|run| format!("{}.{run}", host.name));
             restorers.for_each(|process| world.net().cut(&process, &server.spec.address));
         }
