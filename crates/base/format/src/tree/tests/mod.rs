@@ -131,7 +131,9 @@ proptest! {
         let top = nodes[&whole.node().unwrap().id].clone();
         let mut content = top.content.to_vec();
         content[at.index(top.content.len())] ^= flip;
-        assert!(whole.parts(&Chunk { content: content.into(), ..top }).is_err());
+        // Rows without a patch read the same under the tag that allows patches.
+        let expected = (content[1] == b'P').then(|| whole.parts(&top).unwrap());
+        assert_eq!(whole.parts(&Chunk { content: content.into(), ..top }).ok(), expected);
     }
 }
 
