@@ -107,6 +107,12 @@ fn write_newest_level() -> String {
         for left in (0..count).rev() {
             let drawn = added_since_level_1(&ledger, &dice).unwrap_or_else(|| script::next(&ledger, &dice));
             let (by, command) = if left == 0 { (Principal::Admin, Command::Halt) } else { drawn };
+            let command = match command {
+                Command::Condemn { collector, victims } if dice.chance(0.5) => {
+                    Command::CondemnListed { collector, victims: victims.into_iter().collect() }
+                }
+                other => other,
+            };
             let Ok(decision) = policy::decide(&ledger, &Default::default(), by, &command, 0) else {
                 continue;
             };
@@ -170,6 +176,20 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
         15 => Command::NoteStored(dice.roll()),
         30 => Command::CancelDrain(dice.pick(map.members())?.id),
         31 => Command::Narrow(vec![dice.pick(&map.groups)?.id]),
+        32 => {
+            let packs = ledger.packs().iter().map(|(pack, _)| pack).filter(|_| dice.chance(0.3)).collect();
+            Command::NoteGarbage { packs, seen: Timestamp(dice.below(40) as u64 * 86_400_000) }
+        }
+        33 => Command::Distrust(vec![dice.pick(ledger.snapshots().iter())?.id]),
+        34 => Command::Verified {
+            loss: ledger.snapshots().last_loss(),
+            snapshots: vec![dice.pick(ledger.snapshots().iter())?.id],
+        },
+        35 => Command::Stop(vec![own.id]),
+        36 => Command::SetSlow {
+            node: dice.pick(map.members())?.id,
+            part: dice.chance(0.5).then_some(cairn_ledger::slowness::Part::Link),
+        },
         _ => return None,
     };
     Some((if command.access().admits(own.owner) { own.owner } else { Principal::Admin }, command))
