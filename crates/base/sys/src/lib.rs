@@ -25,8 +25,6 @@ pub fn sectors_read() -> i64 {
 /// What one thread has done so far.
 pub struct ThreadUsage {
     pub sectors_read: i64,
-    /// How often it had to give up its core.
-    pub preemptions: i64,
     pub processor_time: Duration,
 }
 
@@ -37,7 +35,7 @@ impl ThreadUsage {
             Duration::from_secs(time.tv_sec as _) + Duration::from_micros(time.tv_usec as _)
         };
         let processor_time = time(usage.ru_utime) + time(usage.ru_stime);
-        Self { sectors_read: usage.ru_inblock as _, preemptions: usage.ru_nivcsw as _, processor_time }
+        Self { sectors_read: usage.ru_inblock as _, processor_time }
     }
 }
 

@@ -56,16 +56,12 @@ impl Step {
         Self { time: Instant::now(), usage: ThreadUsage::now() }
     }
 
-    /// `None` if no disk was read since `last`. Waiting for a core doesn't count.
+    /// `None` if no disk was read since `last`.
     fn wait_since(&self, last: &Self) -> Option<Duration> {
         let (now, then) = (&self.usage, &last.usage);
         let idle =
             (self.time - last.time).saturating_sub(now.processor_time.saturating_sub(then.processor_time));
-        (now.sectors_read != then.sectors_read).then_some(if now.preemptions == then.preemptions {
-            idle
-        } else {
-            Duration::ZERO
-        })
+        (now.sectors_read != then.sectors_read).then_some(idle)
     }
 }
 

@@ -37,11 +37,11 @@ use crate::{folder::Folder, stages::Stages};
 use cairn_source::{patterns::Progress, spindle::Spindle};
 
 /// Many SSDs call themselves spinning disks, and the scout would only cost them processor time. So it comes in once the
-/// walk's steps that read have taken this much longer than an SSD's would. A step counts for no more than a long seek,
-/// since it may also have waited for the cluster.
+/// walk's steps that read have taken this much longer than an SSD's would. That takes two steps at least,
+/// since one may have waited for a core or the cluster.
 const MICROSECONDS_BEFORE_SCOUTING: u32 = 40_000;
 const FAST_STEP_MICROSECONDS: u32 = 1000;
-const SLOW_STEP_MICROSECONDS: u32 = 15_000;
+const SLOW_STEP_MICROSECONDS: u32 = 25_000;
 /// Twice what the kernel needs to cache an inode and its name, so that the scout takes half of what is to spare.
 const MEMORY_BYTES_PER_NAME: u64 = 2600;
 /// The scout's threads hold few buffers, and never recurse.
