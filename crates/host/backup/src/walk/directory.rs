@@ -224,6 +224,7 @@ impl<'a> Worker<'_, 'a> {
             }
             None => names.into_iter().for_each(|name| run.push(name.old)),
         }
+        self.territory.iter().filter(|_| !has_more).for_each(|territory| territory.note_finished(&folder));
         self.with_tools(|tools| run.close(tools));
         jobs.into_iter().rev().for_each(|job| self.hand.push(job));
     }

@@ -12,6 +12,7 @@ mod fetch;
 mod scan;
 
 use std::{
+    mem,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
@@ -22,6 +23,7 @@ use std::{
 
 use cairn_format::chunk::ChunkRef;
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 
 use self::{
     fetch::Changes,
@@ -42,6 +44,8 @@ use cairn_source::{patterns::Progress, spindle::Spindle};
 const MICROSECONDS_BEFORE_SCOUTING: u32 = 40_000;
 const FAST_STEP_MICROSECONDS: u32 = 1000;
 const SLOW_STEP_MICROSECONDS: u32 = 25_000;
+/// About 1 MB.
+const MOST_WALKED_FOLDERS: usize = 114_000;
 /// Twice what the kernel needs to cache an inode and its name, so that the scout takes half of what is to spare.
 const MEMORY_BYTES_PER_NAME: u64 = 2600;
 /// The scout's threads hold few buffers, and never recurse.
@@ -66,6 +70,8 @@ pub struct Territory<'a> {
     /// What the walk has lost to seeks since the last batch.
     lost_microseconds: AtomicU32,
     walked_names: AtomicU64,
+    /// The inodes of the folders whose files the walk has read by itself, so that a late scout doesn't read them again.
+    walked_folders: Mutex<FxHashSet<u64>>,
     /// The walk stands still while this is set, by waiting for `frontier`.
     is_scouting: AtomicBool,
     frontier: Mutex<Frontier<'a>>,
@@ -85,6 +91,7 @@ impl<'a> Territory<'a> {
             spindle,
             lost_microseconds: 0.into(),
             walked_names: 0.into(),
+            walked_folders: Mutex::default(),
             is_scouting: false.into(),
             frontier,
         }
@@ -92,6 +99,11 @@ impl<'a> Territory<'a> {
 
     pub fn note_walked(&self, names: usize) {
         self.walked_names.fetch_add(names as u64, Relaxed);
+    }
+
+    pub fn note_finished(&self, folder: &Folder) {
+        let mut folders = self.walked_folders.lock();
+        (folders.len() < MOST_WALKED_FOLDERS).then(|| folders.insert(folder.status.stamp.inode));
     }
 
     /// Returns when the walk may go on, and whether it stood still. `wait` is how long its last step waited, if that read
@@ -115,6 +127,7 @@ impl<'a> Territory<'a> {
         if is_cold() && has_caught_up && !frontier.is_empty() {
             self.is_scouting.store(true, Relaxed);
             let _turn = self.spindle.turn();
+            frontier.walked_folders = mem::take(&mut self.walked_folders.lock());
             scout.do_batch(&mut frontier);
             self.lost_microseconds.store(0, Relaxed);
             self.is_scouting.store(false, Relaxed);

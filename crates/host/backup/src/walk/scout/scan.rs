@@ -7,6 +7,7 @@ use std::{
 
 use cairn_format::chunk::ChunkRef;
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use rustix::fs::{FileType, OFlags};
 
 use super::{Scout, fetch::Changes, in_order};
@@ -42,6 +43,8 @@ pub struct Frontier<'a> {
     unlisted: Vec<Unlisted<'a>>,
     /// How many names it has examined.
     pub names: u64,
+    /// The inodes of the folders that the walk finished before this batch. Only their subfolders are still of interest.
+    pub walked_folders: FxHashSet<u64>,
 }
 
 pub struct Unlisted<'a> {
@@ -56,7 +59,7 @@ pub struct Unlisted<'a> {
 
 impl<'a> Frontier<'a> {
     pub fn new(top: Unlisted<'a>) -> Self {
-        Self { unlisted: vec![top], names: 0 }
+        Self { unlisted: vec![top], names: 0, walked_folders: FxHashSet::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -111,6 +114,8 @@ impl<'a> Scout<'_, 'a> {
         in_order(self.waiting_threads, by_address.into_iter(), |(each, found)| {
             let Some(mut listing) = each.listing.take() else { return };
             let on_folder = |folder| found.extend(room.lock().next().map(|_| (Some(Box::new(folder)), None)));
+            let changes =
+                Some(changes).filter(|_| !frontier.walked_folders.contains(&each.folder.status.stamp.inode));
             let examined = each.at(|site| self.examine(site, &mut listing, changes, on_folder));
             each.listing = examined.filter(|()| !listing.0.is_finished()).map(|()| listing);
         });
@@ -182,7 +187,7 @@ impl<'a> Scout<'_, 'a> {
         &self,
         site: &Site<'_, 'a>,
         (names, old_listing): &mut (Page, OldListing),
-        changes: &Mutex<Changes>,
+        changes: Option<&Mutex<Changes>>,
         mut on_folder: impl FnMut(Found<'a>),
     ) {
         while let Some((name, hint)) = names.pop() {
@@ -196,7 +201,11 @@ impl<'a> Scout<'_, 'a> {
                 continue;
             }
             let found = Found { folder: site.folder.clone(), name, status, old, similar, standing };
-            if is_folder { on_folder(found) } else { self.note_change(site, &found, changes) }
+            if is_folder {
+                on_folder(found)
+            } else if let Some(changes) = changes {
+                self.note_change(site, &found, changes)
+            }
         }
     }
 
