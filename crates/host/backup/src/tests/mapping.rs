@@ -10,9 +10,9 @@ use std::{
 
 use rustix::{
     mm::{MapFlags, ProtFlags, mmap, munmap},
-    mount::{MountFlags, MountPropagationFlags, mount, mount_change},
+    mount::{MountFlags, mount},
     process::{Uid, geteuid},
-    thread::{UnshareFlags, set_thread_uid, unshare_unsafe},
+    thread::set_thread_uid,
 };
 
 use super::*;
@@ -124,9 +124,8 @@ fn on_overlay(folder: &Path, options: &str, test: impl FnOnce(Host) + Send) {
     let [lower, upper, work, merged] = folders.each_ref().map(|folder| folder.path().to_str().unwrap());
     let layers = CString::new(format!("lowerdir={lower},upperdir={upper},workdir={work}{options}")).unwrap();
     let mount_and_test = || {
-        // SAFETY: the table of descriptors stays shared. The mount ends with this thread.
-        let mounted = unsafe { unshare_unsafe(UnshareFlags::NEWNS) }
-            .and_then(|()| mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC))
+        // The mount ends with this thread.
+        let mounted = rig::keep_mounts_private()
             .and_then(|()| mount("overlay", merged, "overlay", MountFlags::empty(), &*layers));
         match mounted {
             Ok(()) => test(host_in(merged.as_ref())),

@@ -45,6 +45,7 @@ impl Share {
         host.write("file", "content");
         fs::create_dir_all(host.path("share")).unwrap();
         let mounted = fs::File::options().read(true).write(true).open("/dev/fuse").and_then(|server| {
+            rig::keep_mounts_private()?;
             let options = format!("fd={},rootmode=40000,user_id=0,group_id=0", server.as_raw_fd());
             mount("x", host.path("share"), "fuse", MountFlags::empty(), &*CString::new(options)?)?;
             Ok(Self(host.path("share"), Some(server)))

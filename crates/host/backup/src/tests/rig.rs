@@ -1,10 +1,27 @@
 //! Real file systems to back up from, on loop devices.
 
-use std::process::Command;
+use std::{cell::OnceCell, process::Command};
 
-use rustix::process::geteuid;
+use rustix::{
+    mount::{MountPropagationFlags, mount_change},
+    process::geteuid,
+    thread::{UnshareFlags, unshare_unsafe},
+};
 
 use super::*;
+
+/// Gives this thread, and all that it starts from now on, a mount namespace of its own. Call it before mounting anything.
+/// A new namespace copies every mount that it can see, and a copy keeps a file system alive after it is unmounted.
+#[allow(unsafe_code)]
+pub fn keep_mounts_private() -> rustix::io::Result<()> {
+    thread_local!(static OUTCOME: OnceCell<rustix::io::Result<()>> = const { OnceCell::new() });
+    let enter = || {
+        // SAFETY: the table of descriptors stays shared.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
+        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
+    };
+    OUTCOME.with(|outcome| *outcome.get_or_init(enter))
+}
 
 /// Runs a shell script in `folder`, and returns its output.
 pub fn shell(folder: &Path, script: &str) -> Option<String> {
@@ -22,7 +39,10 @@ pub struct Rig {
 impl Rig {
     pub fn with(programs: &str) -> Option<Self> {
         let work = tempfile::tempdir().unwrap();
-        if !geteuid().is_root() || shell(work.path(), &format!("which {programs}; losetup -f")).is_none() {
+        if !geteuid().is_root()
+            || keep_mounts_private().is_err()
+            || shell(work.path(), &format!("which {programs}; losetup -f")).is_none()
+        {
             eprintln!("skipped: it takes root, loop devices and {programs}");
             return None;
         }
@@ -31,8 +51,8 @@ impl Rig {
 
     /// `$M` is the mount point. `unmount` waits for it, since a process that another test is just starting has
     /// a copy of every open descriptor. `warm` caches its files, since in a container a new file that isn't cached gets
-    /// no stamp. `gone DEVICE` waits until the file system on it has ended, which a copy of the mount in any other
-    /// namespace puts off. Until then, mounting the device gives the old one again.
+    /// no stamp. `gone DEVICE` waits until the file system on it has ended.
+    /// Until then, mounting the device gives the old one again.
     pub fn run(&self, script: &str) -> String {
         let unmount = "unmount() { timeout 60 sh -c \"until umount $M; do sleep 0.1; done\"; }";
         let warm = "warm() { find $M -type f -exec cat {} + >/dev/null; }";
