@@ -26,15 +26,20 @@ pub trait Wants: Send + 'static {
     fn memory_bytes(&self) -> usize;
 }
 
-/// Batches with the best place of each chunk, and the error that came after them.
-type Located<T> = (Vec<(T, Vec<(ChunkId, Option<Place>)>)>, Option<Error>);
+pub struct Located<T> {
+    pub batch: T,
+    /// The best place of each of its chunks.
+    pub places: Vec<Option<Place>>,
+    /// The memory of the work that is being held back to be reordered. It comes out of the window.
+    pub withheld_bytes: u64,
+}
 
 /// The slots of a visit, and what it found for each.
 type Visited = (Vec<u64>, Result<Vec<Result<Bytes>>>);
 
 struct ReadAhead<T> {
     reader: ChunkReader,
-    located: BoxStream<'static, Located<T>>,
+    located: BoxStream<'static, Result<Located<T>>>,
     schedule: Schedule<T>,
     visits: FuturesUnordered<cairn_env::Task<Visited>>,
     /// It is given once the batches before it have been.
@@ -48,6 +53,19 @@ impl ChunkReader {
         &self,
         batches: impl Stream<Item = Result<T>> + Send + 'static,
     ) -> BoxStream<'static, Result<(T, Vec<Result<Bytes>>)>> {
+        self.read_located_ahead(self.locate_ahead(batches))
+    }
+
+    /// How many bytes of chunks [`ChunkReader::read_ahead`] keeps waiting.
+    pub fn window_bytes(&self) -> u64 {
+        if self.shared.cluster.env.cores() > 2 { WINDOW_BYTES } else { SMALL_WINDOW_BYTES }
+    }
+
+    /// The first half of [`ChunkReader::read_ahead`], for a caller that reorders its work by place.
+    pub fn locate_ahead<T: Wants>(
+        &self,
+        batches: impl Stream<Item = Result<T>> + Send + 'static,
+    ) -> BoxStream<'static, Result<Located<T>>> {
         let reader = self.clone();
         let locate = move |lot| match lot {
             Ok(batches) => reader.clone().locate_batches(batches, None),
@@ -55,13 +73,24 @@ impl ChunkReader {
                 reader.clone().locate_batches(batches, Some(failure))
             }
         };
-        let window_bytes =
-            if self.shared.cluster.env.cores() > 2 { WINDOW_BYTES } else { SMALL_WINDOW_BYTES };
+        batches
+            .try_ready_chunks(LOCATE_BATCHES)
+            .map(locate)
+            .buffered(LOCATES_AT_ONCE)
+            .flat_map(stream::iter)
+            .boxed()
+    }
+
+    /// The second half. It takes nothing from `located` after an error.
+    pub fn read_located_ahead<T: Wants>(
+        &self,
+        located: BoxStream<'static, Result<Located<T>>>,
+    ) -> BoxStream<'static, Result<(T, Vec<Result<Bytes>>)>> {
         let ahead = ReadAhead {
             // The walk that yields the batches mustn't queue behind a window of their content.
             reader: Self::over(self.shared.clone()),
-            located: batches.try_ready_chunks(LOCATE_BATCHES).map(locate).buffered(LOCATES_AT_ONCE).boxed(),
-            schedule: Schedule::new(window_bytes),
+            located,
+            schedule: Schedule::new(self.window_bytes()),
             visits: FuturesUnordered::new(),
             failure: None,
         };
@@ -69,15 +98,21 @@ impl ChunkReader {
             .boxed()
     }
 
-    async fn locate_batches<T: Wants>(self, batches: Vec<T>, failure: Option<Error>) -> Located<T> {
+    async fn locate_batches<T: Wants>(
+        self,
+        batches: Vec<T>,
+        failure: Option<Error>,
+    ) -> Vec<Result<Located<T>>> {
         let wanted: Vec<_> = batches.iter().map(T::chunks).collect();
         let (env, ids) = (self.shared.cluster.env.clone(), wanted.concat());
         let mut places = match env.spawn(async move { self.places_of(&ids).await }).await {
             Ok(places) => places.into_iter().map(|places| places.first().copied()),
-            Err(error) => return (Vec::new(), Some(error)),
+            Err(error) => return vec![Err(error)],
         };
-        let located = wanted.into_iter().map(|ids| ids.into_iter().zip(&mut places).collect());
-        (batches.into_iter().zip(located).collect(), failure)
+        let located = batches.into_iter().zip(wanted).map(|(batch, ids)| {
+            Ok(Located { batch, places: places.by_ref().take(ids.len()).collect(), withheld_bytes: 0 })
+        });
+        located.chain(failure.map(Err)).collect()
     }
 
     async fn visit(self, Visit { slots, chunks, needs_copying }: Visit) -> Visited {
@@ -96,7 +131,7 @@ impl<T: Wants> ReadAhead<T> {
             // Planning goes first, or a restore whose chunks are always ready would stop looking ahead.
             tokio::select! {
                 biased;
-                lot = self.located.next(), if self.schedule.wants_batches() => self.take(lot),
+                next = self.located.next(), if self.schedule.wants_batches() => self.take(next),
                 Some((slots, stored)) = self.visits.next() => self.schedule.fill(&slots, stored?),
                 () = async {}, if may_be_ready => {
                     may_be_ready = false;
@@ -114,15 +149,13 @@ impl<T: Wants> ReadAhead<T> {
         }
     }
 
-    fn take(&mut self, lot: Option<Located<T>>) {
-        let Some((batches, failure)) = lot else { return self.schedule.complete() };
-        for (batch, chunks) in batches {
-            let memory_bytes = batch.memory_bytes() as u64;
-            self.schedule.push(batch, memory_bytes, chunks);
-        }
-        if failure.is_some() {
-            self.failure = failure;
-            self.schedule.complete();
-        }
+    fn take(&mut self, next: Option<Result<Located<T>>>) {
+        let Some(Ok(Located { batch, places, withheld_bytes })) = next else {
+            self.failure = next.and_then(Result::err);
+            return self.schedule.complete();
+        };
+        let (memory_bytes, chunks) = (batch.memory_bytes() as u64, batch.chunks().into_iter().zip(places));
+        self.schedule.lent_bytes = withheld_bytes;
+        self.schedule.push(batch, memory_bytes, chunks.collect());
     }
 }

@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-pub use self::ahead::Wants;
+pub use self::ahead::{Located, Wants};
 use self::plan::Read;
 use crate::Cluster;
 

@@ -78,6 +78,8 @@ pub struct Schedule<T> {
     /// Of the slots that visits have taken, all and the leftovers.
     held_bytes: u64,
     leftover_bytes: u64,
+    /// The part of the window's memory that whoever makes the batches is using.
+    pub lent_bytes: u64,
 }
 
 impl<T> Schedule<T> {
@@ -97,6 +99,7 @@ impl<T> Schedule<T> {
             turns: BTreeMap::new(),
             held_bytes: 0,
             leftover_bytes: 0,
+            lent_bytes: 0,
         }
     }
 
@@ -169,7 +172,9 @@ impl<T> Schedule<T> {
         let near = unread.partition_point(|slot| self.slots[slot].first_position < start + self.window_bytes);
         let bytes = |slot: &u64| self.slots[slot].bytes();
         let near_bytes: u64 = unread.range(..near).map(bytes).sum();
-        if self.held_bytes - self.leftover_bytes + near_bytes > self.window_bytes && lead > 0 {
+        if self.held_bytes - self.leftover_bytes + self.lent_bytes + near_bytes > self.window_bytes
+            && lead > 0
+        {
             return None;
         }
         let room = LEFTOVER_BYTES.min(self.window_bytes / 4 - self.leftover_bytes);

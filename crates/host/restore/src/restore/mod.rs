@@ -1,8 +1,8 @@
 //! Recreating a snapshot's files.
 //!
 //! ```text
-//! walk -> plan batches -> enter folders, fetch chunks -> write drafts -> sync -> rename -> link, close folders
-//!         (far ahead)     (in order)     (by pack)       (a batch a thread)                (in order)
+//! walk -> plan batches -> enter folders, regroup, fetch -> write drafts -> sync -> rename -> link, close folders
+//!         (far ahead)     (in order)     (by pack)         (a batch a thread)                (in order)
 //! ```
 
 mod attributes;
@@ -15,6 +15,7 @@ mod names;
 mod place;
 mod plan;
 mod pool;
+mod regroup;
 mod rounds;
 mod source;
 mod target;

@@ -97,6 +97,18 @@ pub enum Write {
     Part(Arc<Draft>, u64, Vec<Piece>),
 }
 
+impl Write {
+    /// How many of its batch's chunks it takes.
+    pub fn chunk_count(&self) -> usize {
+        let (Self::Whole(_, pieces) | Self::Part(_, _, pieces)) = self;
+        let count = |piece: &Piece| match piece {
+            Piece::Data(region) | Piece::Porous(region) => region.chunks().count(),
+            Piece::Hole(_) | Piece::Lost(..) => 0,
+        };
+        pieces.iter().map(count).sum()
+    }
+}
+
 /// Work that must wait for all the writes and links before it.
 pub enum Closing {
     /// Adding to a folder changes its time, and its own mode or default ACL may get in the way.
@@ -115,9 +127,17 @@ pub struct Batch {
     pub writes: Vec<Write>,
     pub links: Vec<Link>,
     pub closings: Vec<Closing>,
-    content_bytes: u64,
-    entry_bytes: usize,
-    steps: usize,
+    /// Whether its folders have been taken out to be entered, which it must wait for.
+    pub awaits_folders: bool,
+    pub content_bytes: u64,
+    pub entry_bytes: usize,
+    pub steps: usize,
+}
+
+impl Batch {
+    pub fn is_full(&self) -> bool {
+        self.content_bytes + self.entry_bytes as u64 >= BATCH_BYTES || self.steps >= BATCH_STEPS
+    }
 }
 
 impl Wants for Batch {
@@ -186,9 +206,7 @@ impl Planner {
                 self.batch.closings.push(Closing::LostEntries(self.folder.clone(), error))
             }
         }
-        if self.batch.content_bytes + (self.batch.entry_bytes as u64) < BATCH_BYTES
-            && self.batch.steps < BATCH_STEPS
-        {
+        if !self.batch.is_full() {
             return None;
         }
         match &mut self.current {

@@ -129,7 +129,7 @@ impl<S: Source> Pool<S> {
         let planned = plan(Planner::new(self.root.clone(), scope), steps.map_ok(Work::Step));
         let mut fetched = self.source.fetch(Box::pin(planned.map_ok(move |mut batch| {
             let _ = send_folders.send(mem::take(&mut batch.folders));
-            batch
+            Batch { awaits_folders: true, ..batch }
         })));
         let planned = Arc::new(Semaphore::new(PLANNED_BYTES));
         loop {
@@ -145,7 +145,10 @@ impl<S: Source> Pool<S> {
             drop(hurry);
             self.rounds.add(memory_bytes);
             let (links, closings) = (mem::take(&mut batch.links), mem::take(&mut batch.closings));
-            let problems = entered.recv().await.expect("each batch's folders are entered")?;
+            let mut problems = Vec::new();
+            if batch.awaits_folders {
+                problems = entered.recv().await.expect("each batch's folders are entered")?;
+            }
             let (writing, _planned) =
                 (self.start_writing(batch, stored).await?, room.expect("it is never closed"));
             if let Err(mpsc::error::SendError(unwanted)) =

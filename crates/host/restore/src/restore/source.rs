@@ -13,7 +13,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 
-use super::plan::Batch;
+use super::{plan::Batch, regroup::regroup};
 use crate::read::{Depth, SnapshotPath, Step, Tree, Walk};
 
 pub type Steps = BoxStream<'static, Result<Step>>;
@@ -27,7 +27,7 @@ pub trait Source: Send + Sync + 'static {
     fn keys(&self) -> &HostKeys;
     /// The file's entry, and its pieces.
     fn steps_of(&self, file: Entry) -> Steps;
-    /// It keeps the order of the batches.
+    /// It keeps the order of the batches, but may move writes and closings to further ones that it adds.
     fn fetch(&self, batches: Batches) -> Fetched;
     /// Decodes and verifies. It runs on the thread that writes, so that content waits compressed and is written from
     /// the core's cache.
@@ -52,7 +52,9 @@ impl Source for Tree {
     }
 
     fn fetch(&self, batches: Batches) -> Fetched {
-        self.reader.read_ahead(batches)
+        // What is held back comes out of the window, which files in the order of their packs have less use for.
+        let most_held_bytes = self.reader.window_bytes() as usize / 2;
+        self.reader.read_located_ahead(regroup(self.reader.locate_ahead(batches), most_held_bytes))
     }
 
     fn open(&self, chunk: ChunkRef, stored: &[u8]) -> Result<Chunk> {

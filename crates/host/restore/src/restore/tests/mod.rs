@@ -2,6 +2,7 @@
 
 mod harm;
 mod planning;
+mod regrouping;
 mod schedules;
 
 use std::{collections::HashMap, path::Path, sync::Arc};
