@@ -155,7 +155,7 @@ impl<T: Wants> ReadAhead<T> {
             return self.schedule.complete();
         };
         let (memory_bytes, chunks) = (batch.memory_bytes() as u64, batch.chunks().into_iter().zip(places));
-        self.schedule.lent_bytes = withheld_bytes;
+        self.schedule.lend(withheld_bytes);
         self.schedule.push(batch, memory_bytes, chunks.collect());
     }
 }

@@ -79,7 +79,7 @@ pub struct Schedule<T> {
     held_bytes: u64,
     leftover_bytes: u64,
     /// The part of the window's memory that whoever makes the batches is using.
-    pub lent_bytes: u64,
+    lent_bytes: u64,
 }
 
 impl<T> Schedule<T> {
@@ -108,7 +108,7 @@ impl<T> Schedule<T> {
     }
 
     pub fn wants_batches(&self) -> bool {
-        !self.is_complete && self.known_bytes < self.window_bytes / KNOWN_SHARE
+        !self.is_complete && self.known_bytes < (self.window_bytes - self.lent_bytes) / KNOWN_SHARE
     }
 
     /// `memory_bytes` is what the batch itself takes.
@@ -118,6 +118,11 @@ impl<T> Schedule<T> {
         let slots = chunks.into_iter().map(|(id, place)| self.want(id, place, position)).collect();
         self.known_bytes += memory_bytes;
         self.batches.push_back(Known { batch, memory_bytes, slots, arrived: 0 });
+    }
+
+    /// Makes do with less, but with at least a quarter of the window, until the next call.
+    pub fn lend(&mut self, bytes: u64) {
+        self.lent_bytes = bytes.min(self.window_bytes / 4 * 3);
     }
 
     /// No more batches will come.

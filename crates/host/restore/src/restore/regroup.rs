@@ -62,6 +62,8 @@ struct Stretch {
     /// Where the last chunk that was wanted of each pack ends.
     ends: HashMap<ObjectId, u32>,
     jumps: f32,
+    /// Whether the last batch gave it a file.
+    is_growing: bool,
 }
 
 impl Stretch {
@@ -73,6 +75,7 @@ impl Stretch {
             closings: Vec::new(),
             ends: HashMap::new(),
             jumps: 0.0,
+            is_growing: false,
         }
     }
 
@@ -80,15 +83,23 @@ impl Stretch {
     fn sift(&mut self, mut located: Located<Batch>) -> Located<Batch> {
         self.count_jumps(&located);
         let names = located.batch.writes.len() + located.batch.links.len();
+        let held_before = self.files.len();
         if self.jumps > MOST_JUMPS {
             self.hold_files(&mut located);
         }
+        self.is_growing = self.files.len() > held_before;
         if !self.files.is_empty() {
             let closings = mem::take(&mut located.batch.closings);
             self.bytes += names * NAME_BYTES + closings.iter().map(closing_bytes).sum::<usize>();
             self.closings.extend(closings);
         }
-        Located { withheld_bytes: self.bytes as u64, ..located }
+        Located { withheld_bytes: self.withheld_bytes(), ..located }
+    }
+
+    /// While files are being held, a stretch claims all its memory, as chunks that have been fetched can't make way. The
+    /// claim is half as much again, for what the allocator keeps of the stretch before.
+    fn withheld_bytes(&self) -> u64 {
+        (if self.is_growing { self.most_bytes * 3 / 2 } else { self.bytes }) as u64
     }
 
     fn count_jumps(&mut self, Located { batch, places, .. }: &Located<Batch>) {
@@ -129,10 +140,11 @@ impl Stretch {
 
     /// Makes each batch only when it is asked for, as a batch takes three times the memory.
     fn release(&mut self) -> Released {
+        let withheld_bytes = self.withheld_bytes();
+        self.bytes = 0;
         self.files.sort_unstable_by_key(|held| held.place);
         let mut files = mem::take(&mut self.files).into_iter();
         let mut closings = mem::take(&mut self.closings).into_iter();
-        let withheld_bytes = mem::take(&mut self.bytes) as u64;
         Box::new(iter::from_fn(move || {
             let (mut batch, mut places) = (Batch::default(), Vec::new());
             while !batch.is_full() {

@@ -53,7 +53,7 @@ impl Source for Tree {
 
     fn fetch(&self, batches: Batches) -> Fetched {
         // What is held back comes out of the window, which files in the order of their packs have less use for.
-        let most_held_bytes = self.reader.window_bytes() as usize / 2;
+        let most_held_bytes = self.reader.window_bytes() as usize * 3 / 8;
         self.reader.read_located_ahead(regroup(self.reader.locate_ahead(batches), most_held_bytes))
     }
 
