@@ -111,3 +111,44 @@ at 148 MiB on two cores with 40 MiB. That broke the bound of 128 MiB. With 88 an
 
 The first version began visits whenever the window had room. A fresh snapshot then held a whole window for nothing, and peaked at 244 MiB.
 A visit now begins only when one of the next 16 batches needs it.
+
+## Packs in the order of a disk
+
+The first backup of a cold spinning host fills packs in the order of its disk. If the files arrived at random, each window then wants a
+little of every pack: 30,000 files cost the node 9,762 reads, where packs in the order of names cost 166.
+
+| Option | Outcome |
+|---|---|
+| Hold such files back in memory for a stretch of the walk, and write them sorted by place | Chosen: `restore/regroup.rs`. A plain file takes about 200 bytes, so 3/8 of the window holds some 150,000 |
+| The same, spilled to a scratch file, so that one stretch covers any host | Not built. A restore has no cache folder, and the records hold chunks' keys. It is the next step for millions of files |
+| Sort every restore | Not built. An aged snapshot would then tour the target's folders once for each night |
+
+Files are held only while more than a quarter of the recent ones lie over 256 KiB from the last chunk wanted of their pack. The
+places come from the lookups that the window makes anyway. In the tests' 20 scattered packs, batches make 480 reads without holding
+and at most 45 with it; holding never, or always, each fails a test.
+
+Files of 300 to 20,000 bytes (to 6,000 for the 400,000) were added to random folders of an ext4 on a modelled spinning disk, backed up cold
+to one node, and restored to memory by both builds in turn, at a load of about 100. Reads and bytes are the node's `syscr` and `rchar`, from
+a warm cache. Seconds and MiB are those of all runs.
+
+| | Before: reads | MB | Seconds | MiB | After: reads | MB | Seconds | MiB |
+|---|---|---|---|---|---|---|---|---|
+| 30,000 files, 300 MB | 9,762 | 562 | 1.1-1.3 | 185-206 | 219 | 301 | 1.0-1.5 | 131-147 |
+| The same on two cores* | 54,443 | 722 | 1.5 | 102 | 32,829 | 326 | 1.5 | 89 |
+| The same, packed in the order of names | 166 | 300 | 1.0-1.5 | 174-185 | 172 | 302 | 1.0-1.4 | 168-210 |
+| 150,000 files, 1.5 GB* | 257,727 | 3,689 | 2.6, 7.0 | 266 | 168,907 | 1,737 | 2.5, 5.9 | 199-202 |
+| The same on two cores* | 304,685 | 3,894 | 6.0 | 125 | 229,217 | 3,169 | 6.4 | 119 |
+| 400,000 files, 1.3 GB* | 660,691 | 6,825 | 5.4, 11.2 | 240-247 | 460,779 | 3,754 | 4.8, 11.5 | 211-224 |
+| The same on two cores* | 808,893 | 7,734 | 19.9 | 105 | 613,176 | 6,220 | 25.8 | 111 |
+
+\* Some seconds after the backup, every restore by either build began to cost 1.09 more reads a file, of 800 bytes each: 32,600 for the 30,000.
+We take them for the index's lookups, but didn't trace them. These rows include them.
+
+A pack is visited once a stretch, and the node reads across the gaps, so three stretches read the packs almost three times over. On two
+cores a large host gains little for that reason. One customer's 5% gains nothing (2,970 reads): its files are far apart in any order.
+
+Writing in the order of packs costs a spinning target a little: 4.3 s of head time and 3,937 writes for the 30,000 files, against 4.2 s and 1,928.
+An earlier run had 4.6 s against 4.0. Larger hosts weren't measured there. No small file is written while a stretch is gathered.
+
+At first a stretch had half the window, and the window shrank only as the stretch grew. That peaked at 244-255 MiB, and at 131-135 on two
+cores, over the bound. A growing stretch now claims its memory at once, and the batches that are known ahead shrink with the window.
