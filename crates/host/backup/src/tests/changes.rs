@@ -204,16 +204,20 @@ fn a_cold_ext4_is_read_in_far_fewer_requests_than_it_has_folders() {
     rig.run("mkfs.ext4 -b 4096 -E lazy_itable_init=0 image 256M; mount image $M");
     (0..2000).for_each(|number| rig.host.write(&format!("{}/{number}/file", number % 20), "content"));
     rig.host.back_up();
-    rig.host.write("7/7/file", "changed");
-    rig.run("unmount; mount image $M");
     let requests = |rig: &super::rig::Rig| -> u64 {
         rig.run("awk '{ print $1 }' /sys/block/$(basename $(findmnt -no SOURCE $M))/stat").parse().unwrap()
     };
-    let device = fs::metadata(rig.host.path("")).unwrap().dev();
-    rig.host.trust = Some(Trust::new(vec![device], &rig.host.uptime));
-    let before = requests(&rig);
-    rig.host.back_up();
-    let made = requests(&rig) - before;
-    assert!(made < 700, "{made}");
-    rig.host.assert_saved();
+    for always_scouts in [false, true] {
+        rig.host.write("7/7/file", always_scouts.to_string());
+        rig.run("unmount; mount image $M");
+        let device = fs::metadata(rig.host.path("")).unwrap().dev();
+        rig.host.trust = Some(Trust::new(vec![device], &rig.host.uptime));
+        rig.host.always_scouts = always_scouts;
+        let before = requests(&rig);
+        rig.host.back_up();
+        let made = requests(&rig) - before;
+        eprintln!("{made} requests");
+        assert!(made < 700, "{made}");
+        rig.host.assert_saved();
+    }
 }

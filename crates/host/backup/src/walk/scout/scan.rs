@@ -101,6 +101,12 @@ impl<'a> Scout<'_, 'a> {
         let mut round = frontier.take_round(ROUND_BYTES.min(most_names * NAME_BYTES));
         let mut by_address = Vec::from_iter(&mut round);
         by_address.sort_by_key(|each| each.address);
+        // All large requests come first. Many threads would each have read their own block before the next was made.
+        for Unlisted { folder, .. } in by_address.iter().filter(|_| !self.stages.report.is_stopped()) {
+            let open =
+                folder.descriptor().and_then(|open| inspect::open(open.as_fd(), b".", OFlags::DIRECTORY));
+            open.iter().for_each(|open| self.read_ahead.before_listing(open.as_fd(), folder.status.device));
+        }
         in_order(self.waiting_threads, by_address.into_iter(), |each| each.listing = self.list(each));
         round.retain(|each| each.listing.is_some());
         self.read_inodes(&round);
@@ -143,11 +149,7 @@ impl<'a> Scout<'_, 'a> {
         }
         let names = match self.scope.chosen_names(descriptor.as_fd(), each.standing) {
             Some(chosen) => chosen,
-            None => {
-                let fresh = open()?;
-                self.read_ahead.before_listing(fresh.as_fd(), each.folder.status.device);
-                Page::first_of(fresh.as_fd(), PAGE_BYTES).ok()?
-            }
+            None => Page::first_of(open()?.as_fd(), PAGE_BYTES).ok()?,
         };
         Some(Box::new((names, OldListing::new(each.old))))
     }
@@ -164,12 +166,15 @@ impl<'a> Scout<'_, 'a> {
         }
         blocks.sort_unstable();
         blocks.dedup_by_key(|(block, ..)| *block);
+        if let Some(any) = round.first() {
+            let inodes = blocks.iter().map(|(block, ..)| block * INODES_PER_BLOCK + 1);
+            self.read_ahead.before_examining(any.folder.status.device, inodes);
+        }
         in_order(self.waiting_threads, blocks.into_iter(), |(_, number, at)| {
             let each = &round[number as usize];
             let Some((name, hint)) = each.listing.as_ref().map(|listing| listing.0.get(at as usize)) else {
                 return;
             };
-            self.read_ahead.before_examining(each.folder.status.device, [hint.inode].into_iter());
             each.at(|site| self.see(site, name, hint));
         });
     }
