@@ -58,3 +58,8 @@ verdict. The log shows a commit a millisecond before, most likely an expiry, so 
 
 After the work on slow disks, seven seeds of 10,000 failed with garbage left on a node. Those that were traced were copies of metadata on
 an SSD that had failed for a while: a removal that failed was forgotten until the next start. It is now tried again at each sweep.
+
+## After a change to a narrower code
+
+Once the simulation changed the code during a round, about one seed in 300 showed `healthy` beside a layout that was said to bear a rack, while the old, wider groups
+didn't. Only groups that moves could spread had counted as crowded. Now every group counts, if the layout can spread the current code.

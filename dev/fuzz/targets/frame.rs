@@ -1,6 +1,8 @@
 //! The frames inside a TLS connection.
 #![no_main]
 
+#[path = "../../../crates/base/net/src/budget.rs"]
+mod budget;
 #[path = "../../../crates/base/net/src/frame.rs"]
 mod frame;
 

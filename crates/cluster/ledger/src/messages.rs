@@ -354,7 +354,7 @@ impl Status {
             && self.map.members().count() > parity.into()
             && self.map.standing_groups().all(|group| group.code().parity >= parity)
             && !self.map.has_moves()
-            && Domains::of(&self.map).crowded().next().is_none()
+            && Domains::of(&self.map).are_used_in_full()
             && self.summary.lost_packs == 0
             && !self.summary.recovering
     }

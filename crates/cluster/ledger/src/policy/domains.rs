@@ -53,10 +53,16 @@ impl<'a> Domains<'a> {
 
     /// The crowded groups that these nodes could hold better.
     pub fn crowded(&self) -> impl Iterator<Item = &'a Group> {
-        self.map.standing_groups().filter(|group| {
-            let (code, is_over) = (group.code(), |share: &usize| *share > group.code().parity.into());
-            self.tier_for(code).is_some_and(|tier| tier.shares(group.nodes()).values().any(is_over))
-        })
+        let is_crowded = |group: &&Group| self.tier_for(group.code()).is_some_and(|tier| tier.crowds(group));
+        self.map.standing_groups().filter(is_crowded)
+    }
+
+    /// Whether all data survives the loss of a domain, if new data can. After a change to a narrower code, no move may
+    /// be able to spread the old groups, and they fall short until they have been rewritten.
+    pub fn are_used_in_full(&self) -> bool {
+        let promised = self.tier_for(self.map.settings.code);
+        self.crowded().next().is_none()
+            && promised.is_none_or(|tier| !self.map.standing_groups().any(|group| tier.crowds(group)))
     }
 
     /// Whether a group on `nodes` is no more crowded after a move than before.
@@ -102,6 +108,11 @@ impl<'a> Tier<'a> {
         }
         let widest = std::array::from_fn(|parity| nodes.values().map(|nodes| nodes.len().min(parity)).sum());
         Self { map, domain, nodes, widest }
+    }
+
+    /// Whether one domain has more of the group's slots than its parity.
+    fn crowds(&self, group: &Group) -> bool {
+        self.shares(group.nodes()).values().any(|&share| share > group.code().parity.into())
     }
 
     fn domain_of(&self, node: NodeId) -> Option<&'a str> {

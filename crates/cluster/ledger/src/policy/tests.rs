@@ -325,3 +325,12 @@ proptest! {
         assert!(model.fills().iter().zip(fills_before).all(|(&now, before)| now <= before.max(1.0)));
     }
 }
+
+#[test]
+fn wide_groups_fall_short_once_a_narrower_code_could_survive_a_rack() {
+    let mut model = Model::new("3+2", (0..5).map(|number| (format!("rack{}", number % 2), TB)));
+    model.write(0.01, TB / 100);
+    assert!(!Domains::of(&model.map).can_bear_a_loss() && Domains::of(&model.map).are_used_in_full());
+    model.map.settings.code = "1+2".parse().unwrap();
+    assert!(Domains::of(&model.map).can_bear_a_loss() && !Domains::of(&model.map).are_used_in_full());
+}
