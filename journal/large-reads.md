@@ -86,3 +86,9 @@ section lists its first small hole, and that is the sign. The price is that writ
 Under a limit the session takes a pack's worth and then nothing for a minute, and MySQL drops such a client. Pacing the stream at the limit
 would slow a dump that is mostly known by a hundred times. A reserve of 8 MiB that fills ever more slowly needs no rate, and covers slow links
 without a limit too. At 150 kB a second the longest wait is now 1 s.
+
+## A direct read that read ahead
+
+Btrfs serves some direct reads through the page cache, and the descriptor for direct reads lacked the advice not to read ahead. What the kernel read
+ahead passed for the host's own pages, and stayed. A test under load once found all of a 20 MiB file cached but for one section, which fits, though
+that run wasn't traced. A compressed file shows it every time: a read of 1 MiB cached 2.

@@ -83,7 +83,10 @@ impl Medium {
     pub fn read_direct(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let reopen = || {
             let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
-            Some(inspect::open(CWD, path.as_bytes(), OFlags::DIRECT).ok()?.into())
+            let direct = inspect::open(CWD, path.as_bytes(), OFlags::DIRECT).ok()?;
+            // Btrfs may read through the cache after all, and what it read ahead would pass for the host's own.
+            let _ = fadvise(&direct, 0, None, Advice::Random);
+            Some(direct.into())
         };
         let direct = match self.way {
             Way::Direct { .. } => Some(&self.file),

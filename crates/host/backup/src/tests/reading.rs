@@ -159,7 +159,22 @@ fn a_fragmented_file_is_read_once_and_does_not_stay_cached() {
         |rig: &Rig| -> usize { rig.run(&format!("awk '{{ print $3 }}' {queue}/stat")).parse().unwrap() };
     let before = sectors(&rig);
     assert!(rig.host.back_up().flaws.is_empty());
-    assert!((sectors(&rig) - before) * 512 < 5 * LEN);
-    assert!(bytes_seen_by_cache(&table, 4 * LEN as u64) < LEN as u64);
+    let (read, cached) = ((sectors(&rig) - before) * 512, bytes_seen_by_cache(&table, 4 * LEN as u64));
+    assert!(read < 5 * LEN, "{read} bytes were read");
+    assert!(cached < LEN as u64, "{cached} bytes stayed");
     rig.host.assert_saved();
+}
+
+/// Btrfs reads compressed files through the cache, and any file if a fork has just write-protected the reader's memory.
+#[test]
+fn a_direct_read_that_goes_through_the_cache_reads_nothing_ahead() {
+    let Some(rig) = Rig::with("mkfs.btrfs") else { return };
+    rig.run("truncate -s 300M image; mkfs.btrfs -q image; mount -o compress-force=zstd image $M");
+    rig.host.write("table", vec![1; LEN]);
+    let table = make_cold(&rig.host.path("table"));
+    let status = cairn_source::inspect::Status::of(std::os::fd::AsFd::as_fd(&table)).unwrap();
+    let medium = cairn_source::page_cache::Medium::new(table, &status).unwrap();
+    let mut block = memmap2::MmapMut::map_anon(1 << 20).unwrap();
+    assert_eq!(medium.read_direct(&mut block, 0).unwrap(), 1 << 20);
+    assert_eq!(medium.missing(&(1 << 20..LEN as u64)).first(), Some(&(1 << 20..LEN as u64)));
 }
