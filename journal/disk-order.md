@@ -119,6 +119,12 @@ A folder of 100,000 sessions that gained 50 a second was listed 23 times, since 
 inotify, and a look in which no name left them is a proof. The backup now costs 1.6 times a still one's processor time. A folder that also loses names during
 every look is listed as often as before.
 
+## Windows that were never fetched
+
+On a busy machine, 2,000 cold folders on ext4 took from 273 to 948 requests, and on an idle one 232. The first guess was that other threads read a
+window before its advice was given, but holding the lock over the advice changed nothing. A trace showed whole windows read block by block. The scout
+lists again what the walk has listed, so one folder counted twice, and its window's only turn went to a block that was cached. Cached blocks no longer count.
+
 ## Not done
 
 New small files still get a syncing FIEMAP each, and the gain of `cachestat` by itself wasn't measured. The prototype's was 4%.

@@ -50,8 +50,11 @@ impl ReadAhead {
         }
         let Some(ext4) = self.ext4(device) else { return };
         for extent in device::extents::<64>(folder, u64::MAX, 0).into_iter().flatten() {
+            // The scout lists again what the walk has listed, and a block that is cached would use up its window's turn.
+            let blocks = extent.step_by(ext4.block_bytes as usize);
+            let missing = blocks.filter(|&offset| !page_cache::is_cached(&ext4.device, offset));
             // A lone block isn't worth a window, which would make a scattered tree 32 times as much to read.
-            extent.step_by(ext4.block_bytes as usize).for_each(|offset| ext4.want(offset, 2));
+            missing.for_each(|offset| ext4.want(offset, 2));
         }
     }
 
