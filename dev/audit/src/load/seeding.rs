@@ -12,11 +12,11 @@ use std::{
 use anyhow::Result;
 use rustix::process::Signal;
 
-use super::{Places, actor::Actor, crash, files, host, random_time};
+use super::{Places, actor::Actor, files, host, random_time};
 use crate::record::Event;
 
-/// Over 32 MiB, from which on a backup may read a file only in part.
-const TABLE_PAGES: [usize; 2] = [4200, 1500];
+/// The first is over 32 MiB, so it has two sections. A backup carries on from the end of a file or a section.
+const TABLE_PAGES: [usize; 6] = [4200, 300, 300, 300, 300, 300];
 const NIGHTS_A_DATABASE: usize = 12;
 const MOST_STOPS: usize = 3;
 /// The signatures get finer and coarser as their room changes.
@@ -27,7 +27,9 @@ pub fn run(places: &Places, credential: &Path, duration: Duration) -> Result<()>
     let cache = places.caches.join(&actor.host);
     while started.elapsed() < duration {
         let source = actor.scratch()?;
-        let tables = [source.path().join("large"), source.path().join("small")];
+        let mut tables: Vec<_> =
+            (0..TABLE_PAGES.len()).map(|table| source.path().join(format!("table{table}"))).collect();
+        fastrand::shuffle(&mut tables);
         for (table, pages) in tables.iter().zip(TABLE_PAGES) {
             fs::write(table, files::pages(&mut fastrand::Rng::new(), pages))?;
         }
@@ -44,9 +46,7 @@ pub fn run(places: &Places, credential: &Path, duration: Duration) -> Result<()>
             let mut was_stopped = false;
             for _ in 0..stops {
                 was_stopped = stop_a_backup(&actor, source.path(), &cache, &room)?;
-                if fastrand::u8(..3) == 0 {
-                    edit_unseen(&tables[fastrand::usize(..tables.len())])?;
-                }
+                tables.iter().filter(|_| fastrand::u8(..6) == 0).try_for_each(|table| edit_unseen(table))?;
                 host::harm_cache(&actor, &cache)?;
             }
             if stops == 0 {
@@ -63,14 +63,14 @@ pub fn run(places: &Places, credential: &Path, duration: Duration) -> Result<()>
 
 /// Says whether it was stopped before it had saved a snapshot.
 fn stop_a_backup(actor: &Actor, source: &Path, cache: &Path, options: &[&str]) -> Result<bool> {
-    let pace = ["--limit-read", "10MB", "--checkpoint-interval", "300ms"];
-    let mut backup = actor.start_backup(source, Some(cache), &[options, &pace, &crash::LOGGING].concat())?;
-    backup.running.process.wait_for(random_time(800..3000))?;
+    let pace = ["--limit-read", "14MB", "--checkpoint-interval", "300ms"];
+    let mut backup = actor.start_backup(source, Some(cache), &[options, &pace].concat())?;
+    backup.running.process.wait_for(random_time(800..3300))?;
     backup.running.stop_with(if fastrand::bool() { Signal::TERM } else { Signal::KILL })?;
     Ok(actor.finish_backup(backup)?.is_none())
 }
 
-/// Changes the part that a stopped backup has read, and leaves the length and the modification time as they were.
+/// Changes a part that a stopped backup may have read, and leaves the length and the modification time as they were.
 fn edit_unseen(table: &Path) -> Result<()> {
     let file = File::options().write(true).open(table)?;
     let modified = file.metadata()?.modified()?;
