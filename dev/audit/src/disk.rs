@@ -36,11 +36,15 @@ pub fn swap_for_copy(disk: &Path, source: &Path) -> Result<()> {
 
 /// Unlike a swap, this leaves the file whole for a node that has it open, so that its writes and syncs succeed.
 pub fn delete_a_volume(disks: &[PathBuf]) -> Result<()> {
-    let mut volumes = Vec::new();
-    for disk in disks {
-        volumes.extend(unless_gone(list(&disk.join("volumes")))?);
-    }
-    Ok(fastrand::choice(volumes).map_or(Ok(()), |volume| unless_gone(fs::remove_file(volume)))?)
+    let all = disks.iter().map(|disk| volumes(disk)).collect::<io::Result<Vec<_>>>()?.concat();
+    Ok(fastrand::choice(all).map_or(Ok(()), |volume| unless_gone(fs::remove_file(volume)))?)
+}
+
+/// The files that hold a disk's shards.
+pub fn volumes(disk: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = unless_gone(list(&disk.join("volumes")))?;
+    files.retain(|file| file.extension().is_some_and(|extension| extension == "volume"));
+    Ok(files)
 }
 
 fn swap(disk: &Path, put_new: impl FnOnce() -> io::Result<()>) -> Result<()> {

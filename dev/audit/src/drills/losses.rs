@@ -1,13 +1,13 @@
 //! P7: takes the cluster at its word about what it can lose, and sees that it owns up to what it has lost.
 
-use std::{path::Path, thread::sleep};
+use std::{fs, path::Path, thread::sleep};
 
 use anyhow::{Context, Result, ensure};
 use serde::de::IgnoredAny;
 
 use super::scene::{Host, Scene};
 use crate::{
-    disk::swap_for_empty,
+    disk::{replace_with_copy, swap_for_copy, swap_for_empty, volumes},
     load::random_time,
     local::cluster::{Cluster, DISK_NOTICE, Health, Node, Shape},
     record::{Margin, Snapshot},
@@ -59,6 +59,37 @@ fn lose_shards(nodes: &mut [Node], bears: Margin) -> Result<String> {
     let disks: Vec<_> = victims.iter().flat_map(|node| &node.disks[..disks_each]).collect();
     disks.iter().try_for_each(|disk| swap_for_empty(disk))?;
     Ok(format!("{disks:?}"))
+}
+
+/// Every group has all six nodes, so a node that has missed the loss of a shard leaves too few.
+pub fn changed_disks(cairn: &Path, dir: &Path) -> Result<()> {
+    let mut scene = Scene::new(cairn, dir, Shape { nodes: 6, racks: 3, disks: 1 }, LEASE, HOSTS)?;
+    for is_swapped in [false, true] {
+        fastrand::shuffle(&mut scene.cluster.nodes);
+        let (disk, copy) = (scene.cluster.nodes[0].disks[0].clone(), dir.join("copy"));
+        scene.night()?;
+        scene.cluster.nodes[0].kill()?;
+        replace_with_copy(&copy, &disk)?;
+        scene.cluster.nodes[0].start()?;
+        scene.cluster.until_healthy()?;
+        scene.night()?;
+        if is_swapped {
+            swap_for_copy(&disk, &copy)?;
+        } else {
+            volumes(&disk)?.iter().try_for_each(fs::remove_file)?;
+        }
+        scene.night()?;
+        sleep(DISK_NOTICE);
+        scene.cluster.until_healthy()?;
+        // Until it ends, the node can read what it has open.
+        scene.cluster.nodes[..3].iter_mut().try_for_each(Node::kill)?;
+        scene.cluster.nodes[1..3].iter().try_for_each(Node::lose_shards)?;
+        scene.cluster.nodes[..3].iter_mut().try_for_each(Node::start)?;
+        let mishap = if is_swapped { "an old copy of a disk" } else { "deleted volumes" };
+        scene.expect_all_restore().with_context(|| format!("after {mishap}, and two losses once healthy"))?;
+        scene.cluster.until_healthy()?;
+    }
+    scene.collect_and_verify()
 }
 
 pub fn recoded(cairn: &Path, dir: &Path) -> Result<()> {

@@ -36,6 +36,8 @@ enum Drill {
     EveryMachineOldUnnoticed,
     /// As many disks, nodes or racks lose their shards as `status` has just said can be borne
     Margins,
+    /// A serving node loses its volumes, or gets an old copy of its disk. Once healthy, two others lose their shards
+    ChangedDisks,
     /// The code is changed twice. Each time all nodes are killed, and later as many lose shards as it bears
     Recoded,
     /// Backups run while one rack is down, and another rack is destroyed once the cluster is healthy again
@@ -76,6 +78,7 @@ fn stage(drill: Drill, Options { cairn, earlier, .. }: &Options, dir: &Path) -> 
         Drill::EveryMachineOld => rollback::every_machine(cairn, dir, true),
         Drill::EveryMachineOldUnnoticed => rollback::every_machine(cairn, dir, false),
         Drill::Margins => losses::margins(cairn, dir),
+        Drill::ChangedDisks => losses::changed_disks(cairn, dir),
         Drill::Recoded => losses::recoded(cairn, dir),
         Drill::RackLost => losses::rack(cairn, dir),
         Drill::MachinesGone => losses::machines(cairn, dir),
