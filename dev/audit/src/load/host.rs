@@ -29,6 +29,8 @@ pub fn run(places: &Places, credential: &Path, makes_large: bool, duration: Dura
     let names = 15 << fastrand::u8(..5);
     let longest_rest_millis = 300 << fastrand::u8(..5);
     files::change(&source, names, names)?;
+    // A power cut may have left it. Under a limit on uploads it would take so long that it passed for a hang.
+    let _ = fs::remove_file(source.join("large"));
     let mut mapped = Some(Mapped::open(&source.join("mapped"))?);
     let mut last_large = Instant::now();
     while started.elapsed() < duration {
