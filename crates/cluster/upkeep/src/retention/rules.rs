@@ -106,8 +106,10 @@ pub fn keep(policy: &Policy, history: &[Dated], now: Timestamp) -> BTreeMap<Snap
     let good = trustworthy(history, now);
     let full: Vec<_> = good.iter().filter(|snapshot| snapshot.emptied_paths == 0).cloned().collect();
     let complete: Vec<_> = full.iter().filter(|snapshot| !snapshot.is_flawed).cloned().collect();
+    // While a loss lasts no snapshot is complete, and only these have sound copies of what was written since.
+    let unflawed: Vec<_> = good.iter().filter(|snapshot| !snapshot.is_flawed).cloned().collect();
     for (reason, count) in rules {
-        for snapshots in [history, &good, &full, &complete] {
+        for snapshots in [history, &good, &full, &unflawed, &complete] {
             let periods = snapshots.chunk_by(|a, b| reason.period(a) == reason.period(b));
             for newest in periods.filter_map(<[_]>::last).rev().take(count as usize) {
                 let reasons = kept.entry(newest.id).or_default();
@@ -216,6 +218,15 @@ mod tests {
         let policy = Policy { keep_last: 1, ..Policy::default() };
         let kept = keep(&policy, &history, history[399].time);
         assert!(kept.keys().map(|id| id.0).eq([10, 20, 40, 399]), "{kept:?}");
+    }
+
+    #[test]
+    fn flawed_snapshots_push_out_no_unflawed_one_while_a_loss_lasts() {
+        let mut history = nights(10);
+        history[2..].iter_mut().for_each(|snapshot| snapshot.emptied_paths = 1);
+        history[6..].iter_mut().for_each(|snapshot| snapshot.is_flawed = true);
+        let kept = keep(&Policy { keep_daily: 2, ..Policy::default() }, &history, history[9].time);
+        assert!(kept.keys().map(|id| id.0).eq([0, 1, 4, 5, 8, 9]), "{kept:?}");
     }
 
     proptest! {
