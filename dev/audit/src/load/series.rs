@@ -14,14 +14,16 @@ pub fn back_up_and_expire(keeper: &Actor) -> Result<()> {
     let (source, job) = (scratch.path().join("files"), format!("job-{:x}", fastrand::u32(..)));
     let missing = scratch.path().join("missing").display().to_string();
     let (keep_last, mut series) = (fastrand::usize(1..=2), Vec::new());
-    let any_lack = || Some(if fastrand::bool() { Lack::MissingPath } else { Lack::Emptied });
+    // Some jobs shrink after their first night. The later ones have a loss, and are still better than flawed ones.
+    let shrinks = fastrand::u8(..3) == 0;
+    let any_lack = || Some(if shrinks || fastrand::bool() { Lack::MissingPath } else { Lack::Emptied });
     // The bad nights at the end are enough to push out every good one, if they counted.
     let middle = (0..3).map(|_| any_lack().filter(|_| fastrand::u8(..3) == 0));
     for lack in [None].into_iter().chain(middle).chain((0..keep_last).map(|_| any_lack())) {
-        if lack == Some(Lack::Emptied) {
-            fs::remove_dir_all(&source)?;
-        }
-        files::make_unique(&source, if lack == Some(Lack::Emptied) { 0 } else { 4 })?;
+        let _ = fs::remove_dir_all(&source);
+        fs::create_dir(&source)?;
+        let count = if shrinks && series.is_empty() { 20 } else { 4 };
+        files::make_unshared(&source, if lack == Some(Lack::Emptied) { 0 } else { count })?;
         let mut options = vec!["--job", &job];
         options.extend((lack == Some(Lack::MissingPath)).then_some(missing.as_str()));
         let backup = keeper.start_backup(&source, Some(cache.path()), &options)?;
