@@ -35,7 +35,8 @@ mod writers;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
-    Epoch, LedgerId, Level, ObjectId, ObjectKind, Position, Principal, Result, Timestamp, WriterId, ensure,
+    Epoch, Error, LedgerId, Level, NodeId, ObjectId, ObjectKind, Position, Principal, Result, Timestamp,
+    WriterId, ensure, error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -224,6 +225,10 @@ impl Ledger {
         self.position = self.position.max(position);
     }
 
+    pub fn refusal_of_removed(id: NodeId) -> Error {
+        error!(Denied, "node {id} was removed from the cluster; join it as a new node")
+    }
+
     /// Refuses a revoked host and a removed node, and every host once the ledger has halted.
     pub fn admit(&self, peer: Principal) -> Result<()> {
         match peer {
@@ -232,8 +237,7 @@ impl Ledger {
             }
             Principal::Node(id) => {
                 let removed = self.map.node(id).is_some_and(|node| node.state == NodeState::Removed);
-                ensure!(!removed, Denied, "node {id} was removed from the cluster; join it as a new node");
-                Ok(())
+                if removed { Err(Self::refusal_of_removed(id)) } else { Ok(()) }
             }
             Principal::Admin | Principal::Stranger => Ok(()),
         }
