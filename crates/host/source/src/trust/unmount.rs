@@ -122,6 +122,11 @@ fn kernel_log() -> Option<Vec<(u64, String)>> {
     loop {
         let len = match device.read(&mut record) {
             Err(cause) if cause.kind() == ErrorKind::WouldBlock => return Some(log),
+            // A full log has dropped the message that was next. The kernel goes on from its oldest, and no gap may show.
+            Err(cause) if cause.kind() == ErrorKind::BrokenPipe => {
+                log.clear();
+                continue;
+            }
             read => read.ok()?,
         };
         let record = String::from_utf8_lossy(&record[..len]);
