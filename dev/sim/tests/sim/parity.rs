@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use cairn_core::{NodeId, ObjectRef, Result, SnapshotId};
+use cairn_ledger::{Command, slowness::Part};
 use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree};
 use cairn_store::messages::Parity;
+use cairn_world::Link;
 use tokio::time::sleep;
 
 use crate::collection::{places, scenario};
@@ -65,6 +67,22 @@ fn wrong_parity_is_mended_once_before_a_second_host_relies_on_it() {
             second.restore(snapshot, &Tree::of(FILES)).await
         });
     }
+}
+
+#[test]
+fn parity_on_a_slow_node_is_mended_before_a_second_host_relies_on_it() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let (_, pack) = miscode(cluster, &host, 5).await?;
+        let slow = cluster.machine(holder(cluster, pack, 5));
+        let link = Link { bytes_per_second: 10_000_000, delay: Duration::from_millis(50) };
+        cluster.world.net().set_link(slow.process.name(), link);
+        let node = cairn_client::Cluster::connect(slow.process.env(), vec![slow.process.endpoint()]);
+        node.ledger.submit(Command::SetSlow { node: slow.id, part: Some(Part::Link) }).await?;
+        cluster.until("it is marked slow", async || cluster.ledger().map().is_slow(slow.id)).await;
+        reuse(cluster, "second").await?;
+        assert!(agrees(cluster, pack).await);
+        Ok(())
+    });
 }
 
 #[test]

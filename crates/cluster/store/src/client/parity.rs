@@ -19,6 +19,7 @@ use crate::{
 };
 
 /// A reader in a hurry has `k` shards, and then waits for the others this long, plus this many times what those took.
+/// A node that is marked slow gets as long as any other, since its shard may be the wrong one.
 const LAGGARD_PATIENCE: Duration = Duration::from_secs(2);
 const LAGGARD_FACTOR: u32 = 3;
 /// A second node is asked to verify a pack if the first takes this long, and a third after twice as long again. A check
@@ -136,11 +137,6 @@ impl Objects {
             pieces[usize::from(slot)] = piece.ok();
             if is_in_a_hurry && pieces.iter().flatten().count() >= code.data.into() {
                 deadline.get_or_insert(Instant::now() + LAGGARD_PATIENCE + began.elapsed() * LAGGARD_FACTOR);
-                // With a shard to spare, those that have come can be compared with each other.
-                let is_slow = |&slot: &u8| at.map.is_slow(at.group.slots[usize::from(slot)].node);
-                if pieces.iter().flatten().count() > code.data.into() && silent.iter().all(is_slow) {
-                    return Stripe { code, pieces, silent };
-                }
             }
         }
     }
