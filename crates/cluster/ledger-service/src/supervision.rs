@@ -37,6 +37,8 @@ enum Chore {
     Evict(WriterId),
     Examine(Endpoint, Command),
     Greet(Endpoint),
+    /// Records the command only if the node answers a call.
+    Confirm(Endpoint, Command),
     Record(Command),
 }
 
@@ -103,7 +105,12 @@ impl LedgerService {
                     Chore::Record(Command::Remove(node.id))
                 }
                 Some(report) if (node.up, node.full) != (report.failure().is_none(), report.full) => {
-                    Chore::Record(health(report.failure().is_none(), report.full))
+                    let command = health(report.failure().is_none(), report.full);
+                    // A report can outlive its sender, and only the admin can give a node up again (rule 23).
+                    match ledger.map().is_gone(node.id) {
+                        true => Chore::Confirm(node.endpoint(), command),
+                        false => Chore::Record(command),
+                    }
                 }
                 None if node.up && liveness.silence(node.id) > SUSPICIOUS_SILENCE => {
                     Chore::Examine(node.endpoint(), health(false, node.full))
@@ -132,6 +139,13 @@ impl LedgerService {
             Chore::Greet(endpoint) => {
                 let _ = self.env.call(&endpoint, &self.greeting()).await;
                 return sleep(GREETING_PAUSE).await;
+            }
+            Chore::Confirm(endpoint, command) => {
+                let answer = timeout(LONGEST_SILENCE, self.env.call(&endpoint, &WhoLeads)).await;
+                if !matches!(answer, Ok(Ok(_))) {
+                    return;
+                }
+                command
             }
             Chore::Evict(writer) => {
                 if !self.is_in_touch().await {

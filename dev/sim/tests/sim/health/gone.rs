@@ -1,7 +1,11 @@
 //! Machines that the admin has given up, and backups that are in the way of a drain.
 
-use cairn_core::NodeId;
-use cairn_ledger::{Command, NodeState, queries::ListAwaited};
+use cairn_core::{NodeId, Principal};
+use cairn_ledger::{
+    Command, NodeState,
+    messages::{NodeReport, Report},
+    queries::ListAwaited,
+};
 use cairn_sim::{Backup, Blueprint, TestCluster, Tree};
 use tokio::time::{sleep, timeout};
 
@@ -72,6 +76,23 @@ fn a_machine_that_was_given_up_brings_back_what_was_lost_and_then_leaves() {
         switch_off_for_good(&cluster, &dead);
         first(&cluster, MINUTE, healthy_with(6)).await.expect("nothing is lost");
         host.restore(old, &tree).await.unwrap();
+    });
+}
+
+#[test]
+fn a_report_that_outlives_its_sender_does_not_bring_a_node_back() {
+    each_seed(3, async |world| {
+        let (cluster, _) = backed_up(&world, &Tree::of(0..20)).await;
+        let dead = one_too_many(&cluster).await;
+        switch_off(&cluster, &dead).await;
+        let report = NodeReport { position: cluster.ledger().position(), ..NodeReport::default() };
+        give_up(&cluster, &dead).await;
+        let stray = world.start("stray", Principal::Node(dead[0]));
+        let leader = cluster.leader().unwrap().process.endpoint();
+        cairn_client::Cluster::connect(stray.env(), vec![leader]).ledger.ask(Report(report)).await.unwrap();
+        sleep(ms(2000)).await;
+        assert!(cluster.ledger().map().is_gone(dead[0]));
+        until_loss_is_known(&cluster).await;
     });
 }
 
