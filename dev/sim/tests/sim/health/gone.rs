@@ -1,9 +1,9 @@
 //! Machines that the admin has given up, and backups that are in the way of a drain.
 
-use cairn_core::{NodeId, Principal};
+use cairn_core::{ErrorKind, NodeId, Principal};
 use cairn_ledger::{
     Command, NodeState,
-    messages::{NodeReport, Report},
+    messages::{GetStatus, NodeReport, Report, ToLeader},
     queries::ListAwaited,
 };
 use cairn_sim::{Backup, Blueprint, TestCluster, Tree};
@@ -93,6 +93,25 @@ fn a_report_that_outlives_its_sender_does_not_bring_a_node_back() {
         sleep(ms(2000)).await;
         assert!(cluster.ledger().map().is_gone(dead[0]));
         until_loss_is_known(&cluster).await;
+    });
+}
+
+#[test]
+fn a_removed_node_does_not_pass_its_own_refusal_on_to_a_caller() {
+    each_seed(3, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(8)).await;
+        let voters = cluster.admin.ledger.ask(GetStatus).await.unwrap().voters;
+        let machine = cluster.machines().into_iter().find(|machine| !voters.contains(&machine.id)).unwrap();
+        let leader = cluster.leader().unwrap().process.endpoint();
+        machine.process.pause();
+        cluster.until("it is marked down", async || !cluster.ledger().map().is_up(machine.id)).await;
+        give_up(&cluster, &[machine.id]).await;
+        until_removed(&cluster, &[machine.id]).await;
+        machine.process.resume();
+
+        let request = ToLeader { unreachable: Some(leader.address), ..ToLeader::new(None, GetStatus) };
+        let answer = cluster.admin.env.call(&machine.process.endpoint(), &request).await;
+        assert!(!answer.is_err_and(|error| error.is(ErrorKind::Denied)));
     });
 }
 
