@@ -79,9 +79,11 @@ fn parity_on_a_slow_node_is_mended_before_a_second_host_relies_on_it() {
         let node = cairn_client::Cluster::connect(slow.process.env(), vec![slow.process.endpoint()]);
         node.ledger.submit(Command::SetSlow { node: slow.id, part: Some(Part::Link) }).await?;
         cluster.until("it is marked slow", async || cluster.ledger().map().is_slow(slow.id)).await;
-        reuse(cluster, "second").await?;
-        assert!(agrees(cluster, pack).await);
-        Ok(())
+        let (second, snapshot) = reuse(cluster, "second").await?;
+        for slot in [0, 1] {
+            stop(cluster, holder(cluster, pack, slot)).await;
+        }
+        second.restore(snapshot, &Tree::of(FILES)).await
     });
 }
 
