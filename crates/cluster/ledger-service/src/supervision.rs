@@ -106,10 +106,10 @@ impl LedgerService {
                 }
                 Some(report) if (node.up, node.full) != (report.failure().is_none(), report.full) => {
                     let command = health(report.failure().is_none(), report.full);
-                    // A report can outlive its sender, and only the admin can give a node up again (rule 23).
-                    match ledger.map().is_gone(node.id) {
-                        true => Chore::Confirm(node.endpoint(), command),
-                        false => Chore::Record(command),
+                    // A report can outlive its sender. Marking that up would count its shards again, and undo its giving up.
+                    match node.up {
+                        true => Chore::Record(command),
+                        false => Chore::Confirm(node.endpoint(), command),
                     }
                 }
                 None if node.up && liveness.silence(node.id) > SUSPICIOUS_SILENCE => {
