@@ -63,3 +63,15 @@ an SSD that had failed for a while: a removal that failed was forgotten until th
 
 Once the simulation changed the code during a round, about one seed in 300 showed `healthy` beside a layout that was said to bear a rack, while the old, wider groups
 didn't. Only groups that moves could spread had counted as crowded. Now every group counts, if the layout can spread the current code.
+
+## Ten thousand seeds after many changes at once
+
+29 failed, of five kinds. Each part had passed a hundred seeds by itself.
+
+| Seeds | Finding | Fix |
+|---|---|---|
+| 18 | `healthy` after a change to a narrower code | See above |
+| 5 | A removed node handed its own refusal back to a host, which gave up | The node's gate makes that refusal "unavailable" |
+| 3 | Comparing parity skipped a node that was marked slow, so a second host relied on a wrong shard | A slow node gets the usual patience there |
+| 2 | A dead node's late report marked it up | A node is marked up only if it answers |
+| 1 | A leader that had just woken gave a margin from reports of before its pause | The status ages reports by the clock that runs on |

@@ -7,6 +7,8 @@ use cairn_ledger::{Ledger, Settings, messages::NodeReport, slowness::Judge};
 
 use cairn_ledger::admission::Activity;
 
+use tokio::time::Instant;
+
 use crate::queue::Queue;
 
 /// A backup that the admin has stopped gets this long for its last checkpoint.
@@ -37,6 +39,8 @@ struct Deadline {
 
 struct Heard {
     at: Duration,
+    /// By the clock that runs on while the leader stalls.
+    received: Instant,
     report: NodeReport,
     /// The node has failed to answer since.
     is_outdated: bool,
@@ -100,7 +104,8 @@ impl Liveness {
     pub fn hear(&mut self, node: NodeId, report: NodeReport) {
         if self.nodes.get(&node).is_none_or(|heard| heard.report.position <= report.position) {
             self.judge.hear(node, &report.readings);
-            self.nodes.insert(node, Heard { at: self.now, report, is_outdated: false });
+            self.nodes
+                .insert(node, Heard { at: self.now, received: Instant::now(), report, is_outdated: false });
         }
     }
 
@@ -118,8 +123,22 @@ impl Liveness {
         self.nodes.get(&node).map(|heard| &heard.report)
     }
 
+    /// For news. A stall is no node's fault, but what was reported before it may no longer be true.
+    pub fn recent_report(&self, node: NodeId, within: Duration) -> Option<&NodeReport> {
+        self.report(node, within).filter(|_| self.nodes[&node].received.elapsed() <= within)
+    }
+
     pub fn report(&self, node: NodeId, within: Duration) -> Option<&NodeReport> {
         let is_current = |heard: &&Heard| !heard.is_outdated && self.now - heard.at <= within;
         self.nodes.get(&node).filter(is_current).map(|heard| &heard.report)
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_report_from_before_a_stall_is_no_news_and_no_silence_either() {
+    let (mut liveness, node, life) = (Liveness::default(), NodeId(1), Duration::from_secs(2));
+    liveness.hear(node, NodeReport::default());
+    assert!(liveness.recent_report(node, life).is_some());
+    tokio::time::advance(3 * life).await;
+    assert!(liveness.recent_report(node, life).is_none() && liveness.silence(node).is_zero());
 }

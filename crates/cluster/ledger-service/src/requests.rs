@@ -276,8 +276,9 @@ impl LedgerService {
         summary.collecting |= self.replica.is_collecting();
         summary.waiting_backups = self.liveness.lock().queue.in_order().len() as u64;
         let liveness = self.liveness.lock();
-        let latest =
-            |node: &cairn_ledger::Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?.clone()));
+        let latest = |node: &cairn_ledger::Node| {
+            Some((node.id, liveness.recent_report(node.id, REPORT_LIFE)?.clone()))
+        };
         let reports = ledger.map().members().filter_map(latest).collect();
         let (map, growth) = (ledger.map().clone(), ledger.growth().bytes_per_day());
         Status { summary, map, leader: self.settings.node, voters, is_seated, reports, growth }
