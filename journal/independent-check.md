@@ -258,3 +258,56 @@ Each was run once, on one machine. No separate machines were to be had, so the r
 
 The first of those builds still had the four faults that the second mends, and the audit met none of them. Backups reported about one retry for every
 three that were saved, which costs only time and wasn't looked into.
+
+## Rewinds, resumed backups and changed disks
+
+Release 0.3.0 rewrote the nodes' writes, the fence, patches and retention, and the last run with power cuts had been of 0.1.0.
+
+| Question | Option | Verdict |
+|---|---|---|
+| How does a host go back in time? | Put back an old cache | Done already, but the writer is then a new one |
+| | Snapshot a real virtual machine | The truest, but it needs a hypervisor |
+| | Save and put back the process's memory and registers with `ptrace` | Chosen. Descriptors can't go back, so it saves a stream, and excuses a rewound process that crashes. Over half the tries are given up since a thread came or went |
+| Did a node notice a deleted volume? | Delete one under load | Kept, but one missed loss is within the parity, so it proves little |
+| | A drill that spends the rest of the parity once the cluster says `healthy` | Chosen |
+| Did a backup carry on? | Count one that read less than had changed | Chosen. Two files gave only 3 such backups in a run, since it carries on from the end of a file or section. Six files gave 22 |
+
+Each new part was shown a faulty build.
+
+| Build | Result |
+|---|---|
+| 0.2.0, rewound | Of 19 saved backups that were rewound or came next, 6 didn't restore |
+| 0.2.0, volumes deleted | The drill failed: 67 files were lost after `healthy` |
+| A resumed backup that ignores the ctime | All 3 resumed backups restored to old bytes, and 2 later ones |
+
+### What it found
+
+Two runs on 12 virtual machines came before the last. Both FAILED, though each of their 1,702 and 2,078 saved backups restored exactly.
+
+| Finding | Whose fault | Fix |
+|---|---|---|
+| **P7 broken.** A job shrank, so its next snapshot had a loss. The night after was flawed, and `--keep-last 1` expired the sound one. Expiry ran its rules without losses, and without both losses and flaws, but never without flaws alone. So for as long as a loss lasted, torn nights pushed out every sound copy of newer data | The product's. The load met it by chance, when one night's files happened to be eight times the next's | `flawed_snapshots_push_out_no_unflawed_one_while_a_loss_lasts`. A third of the audit's jobs now shrink on purpose, and the others never |
+| The index lacked 13 chunks of small files, in snapshots that restored | The check's. A small file that replaces a large one may become a patch, and both were padded with dots. That was reproduced by itself | The two sizes get different padding. The next run had none in 255,500 tests |
+| A backup "hung" for 400 s | The check's. A power cut had left a file of 74 MB in a folder that was then saved at 300 kB/s. The backup had written its progress 4 s before it was killed | The host removes that file when it starts |
+
+The wrong guess about the last was the host's clock, which had been set back by eight hours during that backup.
+
+### Second readings of changed fault tests
+
+| Test | Verdict |
+|---|---|
+| A node whose disks hang keeps its slots for 29 minutes | As strict, for the new rule. It must still show as failed in 35 s, and its slots must now move neither early nor late. The three other faults keep their limit |
+| `a_segment_that_alone_has_lost_every_copy_is_rebuilt` | As strict. Both disks go at once, so the loss is still total, and the test still waits for the replacement |
+| The census asks `space()` | The same. It fails just when `list()` used to, before the new shortage of descriptors |
+| Rejected packs are exempt from "no pack is lost" | Nothing old is excused: only the new faulty host's packs. It is wider than its comment, since it holds at 4+2 too, where wrong parity must be mended. Only `parity.rs` demands that |
+| The wait for writers in `wrong_parity.rs` | Sound. It is bounded, and comes before the round and all assertions |
+| `no_backup_fails_while_nodes_of_two_levels_run_together` | As strict for levels 2 and 3. **Less is covered:** no simulation rolls from level 1 under load, and a newer command's refusal is now tested only in the ledger |
+| Power cuts in the upgrade | Stricter: every write, where it was every 37th. The hosts' level stays at 2 there, so no cut meets its rise to 3 |
+| `the_loss_of_a_file_that_only_an_amendments_base_names…` | As strict. It demands a bad pack, so it fails if the base doesn't name the chunk |
+| Removed assertions about privacy | As strict. Two said that large closed files and long streams are shared, and stricter rules replace them. Those about hard links moved to `linking.rs` |
+| `whatever_is_asked_of_unequal_nodes…` | As strict about safety, with at least as many faults. **Weaker about progress:** hosts get up to 100 rounds to save twice, where they had 10 |
+| `shards_left` in the store's tests | **A little weaker.** It ignores a sweep's error, so "nothing went too early" would pass after a sweep that failed |
+| Sixty nights level off | The limit of 115% now holds only beside a full node. With room it is 130%, as the new policy says |
+| A dated dump's patches | Stricter on the second night, and looser on the fourth: a tenth, where it was a twentieth |
+| The storm | More kinds of fault, so each old one is drawn 17% to 30% less often. Eight more quick seeds replace `seeds_that_once_failed_pass`, which no longer replayed anything |
+| The others | As strict or stricter |
