@@ -311,3 +311,18 @@ The wrong guess about the last was the host's clock, which had been set back by 
 | A dated dump's patches | Stricter on the second night, and looser on the fourth: a tenth, where it was a twentieth |
 | The storm | More kinds of fault, so each old one is drawn 17% to 30% less often. Eight more quick seeds replace `seeds_that_once_failed_pass`, which no longer replayed anything |
 | The others | As strict or stricter |
+
+### The last runs of 0.3.0
+
+All were on the commit "Mark any node up only if it answers".
+
+| Run | Verdict |
+|---|---|
+| 12 virtual machines, 8 minutes, with the second run's plan and seed and six more faults | PASSED. No node ended by itself or logged an error |
+| The eleven drills; `--plant-loss` | PASSED; FAILED, as it must |
+| One machine | The first run ended without a verdict: `node drain` now wants `--yes` while the successor isn't up. With that added to the audit, 150 s PASSED |
+| `cairn-lab faults upgrade` from 0.2.0 | 1,030 commands, none failed |
+| The same with `--kills --go-back` | The first run was cut off by a limit of 160 s, in its last phase. The second ran to its end: 5,592 commands, none failed |
+
+Both swaps for an empty disk were skipped on the separate machines, since the cluster wasn't healthy within 11 s, shortly after a partition or a frozen rack.
+The first run had one. "Can't salvage a pack" was logged 10 times, each for a pack that was never acknowledged, and P3 held for all 4,551 chunks that were.
