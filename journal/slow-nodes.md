@@ -78,3 +78,9 @@ Connecting to all nodes at once, gathering lookups, and reading deltas lazily we
 - Only a link's inward direction and a disk's writes are metered. Reads go round those by hedging.
 - A slow leader keeps its seat if every node votes.
 - A host of 0.2.0 gets groups without the slow node, but still asks it for lookups.
+
+## Parity waits for a slow node
+
+Comparing a pack's parity first went round a node that was marked slow, as reads do. The simulation then had a second host rely on a wrong shard on such a node.
+The comparison now gives a slow node the usual patience. Four hosts that reuse another's packs take 4.1 to 4.5 s beside a starved node, against 0.3 to 0.5 s with that
+node dead (three runs). That the wait is the whole cause wasn't traced. Comparing when a pack is written, or afterwards in the background, would take it off the hosts' path.
