@@ -153,8 +153,9 @@ impl Cluster {
         Ok(())
     }
 
+    /// The node's successor may not be up yet, and the plan then gives up redundancy.
     pub fn drain(&self, node: &str) -> Result<()> {
-        self.succeed::<IgnoredAny>(&["node", "drain", node]).map(drop)
+        self.succeed::<IgnoredAny>(&["node", "drain", node, "--yes"]).map(drop)
     }
 
     pub fn admin(&self) -> PathBuf {
