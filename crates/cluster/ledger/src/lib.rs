@@ -22,6 +22,7 @@ pub mod policy;
 pub mod queries;
 mod replica;
 pub mod report;
+mod single_lock;
 pub mod slowness;
 mod state;
 pub mod team;

@@ -1,9 +1,9 @@
 //! A node's own copy of the ledger.
 
-use std::sync::Arc;
+use std::{ops::Deref, sync::Arc};
 
 use cairn_core::{Error, NodeId, Position, Result, error};
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 
 use crate::{
@@ -11,6 +11,7 @@ use crate::{
     asking::Asking,
     digests::Digests,
     node_report::NodeReport,
+    single_lock::SingleLock,
     slowness::Meters,
     views::Views,
     waits::{Purpose, Waits},
@@ -26,7 +27,7 @@ pub struct Replica(Arc<Shared>);
 
 struct Shared {
     node: NodeId,
-    ledger: RwLock<Ledger>,
+    ledger: SingleLock<Ledger>,
     position: watch::Sender<Position>,
     leading: watch::Sender<bool>,
     report: Mutex<NodeReport>,
@@ -44,7 +45,7 @@ impl Replica {
         let (position, leading) = Default::default();
         Self(Arc::new(Shared {
             node,
-            ledger: RwLock::default(),
+            ledger: SingleLock::default(),
             position,
             leading,
             report: Mutex::default(),
@@ -71,7 +72,7 @@ impl Replica {
     }
 
     /// Hold the guard briefly, and never take a second one meanwhile: commits wait for it.
-    pub fn read(&self) -> RwLockReadGuard<'_, Ledger> {
+    pub fn read(&self) -> impl Deref<Target = Ledger> {
         self.0.ledger.read()
     }
 

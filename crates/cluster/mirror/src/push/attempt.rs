@@ -126,7 +126,10 @@ impl Attempt<'_> {
         cluster.env.step("mirror.indexed").await;
         let Listing { rows, new, left_out } = listing;
         let snapshots = clock.snapshots(old_snapshots, rows);
-        let (remnant, last_writer) = (remnant_of(&replica.read()), replica.read().last_writer());
+        let (remnant, last_writer) = {
+            let ledger = replica.read();
+            (remnant_of(&ledger), ledger.last_writer())
+        };
         let manifest = Manifest {
             number,
             ledger: remnant.map.ledger,
