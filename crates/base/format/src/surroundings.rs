@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use cairn_core::envelope::{self, Envelope};
 use serde::{Deserialize, Serialize};
 
-const SURROUNDINGS: Envelope = Envelope { name: "backup's surroundings", magic: *b"CRNU", version: 2 };
+const SURROUNDINGS: Envelope = Envelope { name: "backup's surroundings", magic: *b"CRNU", version: 3 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Surroundings {
@@ -18,6 +18,27 @@ pub struct Surroundings {
     pub views: Vec<View>,
     /// `None` if that wasn't recorded.
     pub omissions: Option<Omissions>,
+    /// `None` if the backup can't tell: it saved a command's output, or what another program had saved.
+    pub coverage: Option<Coverage>,
+    pub links: Vec<Link>,
+}
+
+/// What the walk met within the named paths. The paths are absolute.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Coverage {
+    /// What it left out, or entered only on the way to a named path. A name that a pattern left out isn't listed,
+    /// unless it is a marker.
+    pub gaps: Vec<Vec<u8>>,
+    /// The folders at which it entered another mount, or a Btrfs subvolume.
+    pub mounts: Vec<Vec<u8>>,
+}
+
+/// A named path inside another, that leads through a symlink. The snapshot has the symlink, and has the files under
+/// their real path. Both are absolute.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    pub named: Vec<u8>,
+    pub real: Vec<u8>,
 }
 
 /// What the backup was told to leave out.
@@ -53,8 +74,12 @@ impl Surroundings {
     /// `None` for what any other version of Cairn wrote there.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (version, body) = SURROUNDINGS.open_versioned(bytes).ok()?;
-        // Version 1 ends before the omissions, and a zero is how their absence is written.
-        let rest: &[u8] = if version == 1 { &[0] } else { &[] };
+        // Earlier versions lack the last fields, and a zero is how each one's absence is written.
+        let rest: &[u8] = match version {
+            1 => &[0; 3],
+            2 => &[0; 2],
+            _ => &[],
+        };
         envelope::decode(&[body, rest].concat(), SURROUNDINGS.name).ok()
     }
 }
@@ -64,4 +89,15 @@ fn version_1_has_no_omissions() {
     let views = vec![View { path: b"/jail/usr".into(), origin: b"/usr".into() }];
     let old = SURROUNDINGS.at(1).encode(&(7u64, BTreeMap::<u64, Volume>::new(), &views));
     assert_eq!(Surroundings::decode(&old), Some(Surroundings { privileges: 7, views, ..Default::default() }));
+}
+
+#[test]
+fn version_2_has_no_coverage() {
+    let omissions = Some(Omissions { skips_caches: true, ..Default::default() });
+    let old =
+        SURROUNDINGS.at(2).encode(&(7u64, BTreeMap::<u64, Volume>::new(), Vec::<View>::new(), &omissions));
+    assert_eq!(
+        Surroundings::decode(&old),
+        Some(Surroundings { privileges: 7, omissions, ..Default::default() })
+    );
 }

@@ -5,6 +5,7 @@
 //! knows only those after it in this list, and all tell the [`report`] how they fare.
 
 mod access;
+mod coverage;
 mod cut;
 mod folder;
 mod mount_points;
@@ -38,7 +39,7 @@ use cairn_format::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
     snapshot::{Details, Private, Public},
-    surroundings::{Omissions, Surroundings, View},
+    surroundings::{Link, Surroundings, View},
 };
 use cairn_ledger::{Figures, Profile};
 pub use cairn_source::{filter::Filter, patterns::Patterns, stand_ins::StandIns};
@@ -54,6 +55,7 @@ use parking_lot::Mutex;
 pub use self::report::{Counters, Flaw, LeftOut, Observer, Shortage};
 pub use self::walk::Streams;
 use self::{
+    coverage::Met,
     cut::{
         Days,
         signatures::{self, Signatures},
@@ -91,11 +93,18 @@ struct Files {
     mounts: Arc<Mounts>,
     /// See [`mount_points::as_saved`].
     mount_points: Vec<(PathBuf, bool)>,
+    met: Met,
 }
 
 impl Files {
     fn scope(&self, own_cache: Option<(u64, u64)>) -> Scope<'_> {
-        Scope { selection: &self.selection, filter: &self.filter, mounts: &self.mounts, own_cache }
+        Scope {
+            selection: &self.selection,
+            filter: &self.filter,
+            mounts: &self.mounts,
+            met: &self.met,
+            own_cache,
+        }
     }
 }
 
@@ -119,6 +128,7 @@ impl Source {
                 stand_ins,
                 mounts: mounts.into(),
                 mount_points,
+                met: Met::default(),
             })),
             paths,
         })
@@ -161,10 +171,18 @@ impl Source {
         roles
     }
 
-    fn omissions(&self) -> Option<Omissions> {
-        match &self.kind {
-            SourceKind::Files(files) => files.filter.record(),
-            SourceKind::Stream(_) => Some(Omissions::default()),
+    /// Adds what the walk has covered. An import can't know what the program before it left out.
+    fn complete(&self, found: Surroundings, is_import: bool) -> Surroundings {
+        let SourceKind::Files(files) = &self.kind else { return found };
+        let bytes = |path: &Path| path.as_os_str().as_bytes().to_vec();
+        let links =
+            files.selection.links.iter().map(|(named, real)| Link { named: bytes(named), real: bytes(real) });
+        Surroundings {
+            views: self.views(),
+            omissions: files.filter.record().filter(|_| !is_import),
+            coverage: files.met.coverage().filter(|_| !is_import),
+            links: links.collect(),
+            ..found
         }
     }
 
@@ -438,6 +456,7 @@ impl passes::Source for Reading<'_> {
         let follows_import =
             self.request.job.is_import && pinned.is_some_and(|parent| parent.record.is_import());
         let days = Days { today, of_parent: if follows_import { today } else { day(taken) } };
+        let is_import = self.request.job.is_import;
         let has_patches = base_cache_bytes != Some(0);
         let parent_source = pinned.map(|parent| cached_as(parent.record.source, parent.record.is_import()));
         // Counting the totals brings the parent's listings into the cache, even if nothing is taken from them.
@@ -480,8 +499,7 @@ impl passes::Source for Reading<'_> {
             {
                 tracing::debug!(%error, "the file cache wasn't compacted");
             }
-            let (views, omissions) = (source.views(), source.omissions());
-            Ok((root, Surroundings { views, omissions, ..setup.trust.record() }.encode(), survey))
+            Ok((root, source.complete(setup.trust.record(), is_import).encode(), survey))
         };
         let (root, uptime, survey) = tokio::select! {
             read = self.cluster.env.blocking(pass) => read?,

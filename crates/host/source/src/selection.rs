@@ -21,6 +21,8 @@ pub struct Selection {
     /// The folder that is read in its place.
     pub stand_in: Option<StandIn>,
     pub children: BTreeMap<Vec<u8>, Selection>,
+    /// At the root only: each named path whose files are saved under another, with that other.
+    pub links: Vec<(PathBuf, PathBuf)>,
 }
 
 /// The tree is dropped by recursion.
@@ -56,9 +58,11 @@ impl Selection {
         let mut root = Self::default();
         let (covered, live): (Vec<_>, Vec<_>) =
             resolved.iter().cloned().partition(|path| stand_ins.covers(path));
-        for path in real_paths(&live, mounts)?.iter().chain(&covered) {
+        let real = real_paths(&live, mounts)?;
+        for path in real.iter().chain(&covered) {
             root.node(path).named = true;
         }
+        root.links = live.into_iter().zip(real).filter(|(named, real)| named != real).collect();
         let is_named = |path: &Path| resolved.binary_search_by(|named| named.as_path().cmp(path)).is_ok();
         let is_inside = |path: &Path| path.ancestors().skip(1).any(is_named);
         for (path, stand_in) in stand_ins.iter() {

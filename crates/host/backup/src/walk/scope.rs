@@ -8,12 +8,14 @@ use std::{
 use rustix::fs::OFlags;
 
 use super::names::Page;
+use crate::coverage::Met;
 use cairn_source::{filter::Filter, mounts::Mounts, selection::Selection};
 
 pub struct Scope<'a> {
     pub selection: &'a Selection,
     pub filter: &'a Filter,
     pub mounts: &'a Mounts,
+    pub met: &'a Met,
     /// The identity of the cache's folder, which changes during every backup and holds keys.
     pub own_cache: Option<(u64, u64)>,
 }

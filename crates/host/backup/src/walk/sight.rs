@@ -86,11 +86,17 @@ impl<'a> Scope<'a> {
         };
         let is_excluded =
             is_folder.map_or(rules.exclude(true) && rules.exclude(false), |is| rules.exclude(is));
+        let path = || site.folder.path_of(name);
         if is_optional && is_excluded {
+            // A restore learns from the saved marker that the rest of its folder was left out.
+            if filter.is_marker(name) {
+                self.met.note_gap(path);
+            }
             return Ok(Sight::LeftOut);
         }
         let is_kept_out = mount.as_ref().is_some_and(|mount| mount.is_left_out);
         if is_optional && is_kept_out {
+            self.met.note_gap(path);
             return Ok(if is_folder == Some(true) { Sight::MountPoint } else { Sight::LeftOut });
         }
         if let Some(folder) = standing.stand_in() {
@@ -99,6 +105,7 @@ impl<'a> Scope<'a> {
             }
         } else if let Some(mount) = mount.as_ref().filter(|mount| mount.has_server) {
             if is_optional && filter.one_file_system && is_folder == Some(true) {
+                self.met.note_gap(path);
                 return Ok(Sight::MountPoint);
             }
             mounts.ensure_answers(site.directory, name, &mount.path)?;
@@ -117,6 +124,9 @@ impl<'a> Scope<'a> {
             || is_cairns_own(site.directory, name, status.file_type);
         if rules.exclude(is_folder) || filter.is_too_large(&status) || is_own || is_kept_out {
             if is_optional {
+                if !rules.exclude(is_folder) || filter.is_marker(name) {
+                    self.met.note_gap(path);
+                }
                 return Ok(if is_own { Sight::Own } else { Sight::LeftOut });
             }
             standing = standing.excluded();
@@ -128,6 +138,11 @@ impl<'a> Scope<'a> {
             && (mount.is_some() || is_on_other_device && !is_subvolume(site.directory, &status))
         {
             standing = standing.excluded();
+        }
+        if site.standing.is_wanted && !standing.is_wanted {
+            self.met.note_gap(path);
+        } else if standing.is_wanted && is_folder && (mount.is_some() || is_on_other_device) {
+            self.met.note_mount(path);
         }
         Ok(Sight::Seen(Seen { standing, status }))
     }

@@ -1,0 +1,62 @@
+//! Collects the [`Coverage`] of a snapshot while the walk goes on.
+
+use std::{collections::BTreeSet, os::unix::ffi::OsStringExt, path::PathBuf};
+
+use cairn_format::surroundings::Coverage;
+use parking_lot::Mutex;
+
+/// For each list. Every node keeps a snapshot's record in memory.
+const MOST_BYTES: usize = 256 << 10;
+
+/// What any pass of a backup has met.
+#[derive(Default)]
+pub struct Met {
+    gaps: Mutex<Paths>,
+    mounts: Mutex<Paths>,
+}
+
+#[derive(Default)]
+struct Paths {
+    listed: BTreeSet<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Paths {
+    fn is_full(&self) -> bool {
+        self.bytes > MOST_BYTES
+    }
+
+    fn add(&mut self, path: impl FnOnce() -> PathBuf) {
+        if !self.is_full() {
+            let path = path().into_os_string().into_vec();
+            let bytes = path.len();
+            self.bytes += if self.listed.insert(path) { bytes } else { 0 };
+        }
+    }
+}
+
+impl Met {
+    pub fn note_gap(&self, path: impl FnOnce() -> PathBuf) {
+        self.gaps.lock().add(path);
+    }
+
+    pub fn note_mount(&self, path: impl FnOnce() -> PathBuf) {
+        self.mounts.lock().add(path);
+    }
+
+    /// `None` if there are too many gaps to list. A mount that isn't listed is only spared by a restore.
+    pub fn coverage(&self) -> Option<Coverage> {
+        let (gaps, mounts) = (self.gaps.lock(), self.mounts.lock());
+        let list = |paths: &Paths| paths.listed.iter().cloned().collect();
+        (!gaps.is_full()).then(|| Coverage { gaps: list(&gaps), mounts: list(&mounts) })
+    }
+}
+
+#[test]
+fn too_many_gaps_leave_no_coverage() {
+    let met = Met::default();
+    (0..10_000).for_each(|_| met.note_gap(|| "/the/same/path/each/time/it/is/met".into()));
+    assert_eq!(met.coverage().unwrap().gaps.len(), 1);
+    (0..10_000).for_each(|number| met.note_gap(|| format!("/another/path/each/time/{number}").into()));
+    assert_eq!(met.coverage(), None);
+}
