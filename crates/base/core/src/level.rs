@@ -13,9 +13,11 @@ impl Level {
     pub const FIRST: Self = Self(1);
     /// What 0.2.0 wrote.
     pub const SECOND: Self = Self(2);
+    /// What 0.3.0 wrote.
     pub const THIRD: Self = Self(3);
+    pub const FOURTH: Self = Self(4);
     /// The highest level that this build supports.
-    pub const NEWEST: Self = Self::THIRD;
+    pub const NEWEST: Self = Self::FOURTH;
 }
 
 /// Data that names no level is from the first release.

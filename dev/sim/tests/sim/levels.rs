@@ -58,7 +58,7 @@ async fn roll(cluster: &TestCluster, upgraded: &Mutex<BTreeSet<NodeId>>) {
         cluster.restart(node);
         sleep(SECOND + dice.up_to(SECOND)).await;
     }
-    cluster.until("the level rises", async || cluster.ledger().map().client_level == Level::THIRD).await;
+    cluster.until("the level rises", async || cluster.ledger().map().client_level == Level::NEWEST).await;
     cluster.until_healthy().await;
     cluster.admin.ledger.submit(Command::Evacuate(NodeId(3))).await.unwrap();
     sleep(SECOND * 15).await;
@@ -72,7 +72,7 @@ fn no_backup_fails_while_nodes_of_two_levels_run_together() {
             let builds = upgraded.clone();
             let configure = Arc::new(move |config: &mut cairn_node::Config| {
                 let is_new = builds.lock().contains(&config.ledger.node);
-                config.ledger.newest_level = if is_new { Level::THIRD } else { Level::SECOND };
+                config.ledger.newest_level = if is_new { Level::NEWEST } else { Level::SECOND };
                 config.ledger.log_bytes = 4000;
             });
             let cluster =
@@ -82,7 +82,7 @@ fn no_backup_fails_while_nodes_of_two_levels_run_together() {
             let back_up = async |number: u64| {
                 let host = cluster.enrol(&format!("host{number}")).await;
                 for night in (0..).take_while(|_| !is_over.get()) {
-                    let has_risen = cluster.ledger().map().client_level == Level::THIRD;
+                    let has_risen = cluster.ledger().map().client_level == Level::NEWEST;
                     let private = has_risen.then_some(Tree::FIRST_PRIVATE_FILE + night);
                     let tree = Tree::of((0..10).map(|file| number * 3 + night * 2 + file).chain(private));
                     let backup = Backup { folder_time: SECOND, ..tree.clone().into() };
@@ -110,7 +110,7 @@ fn no_backup_fails_while_nodes_of_two_levels_run_together() {
             cluster.until_healthy().await;
             let (ledger, kept) = (cluster.ledger(), kept.into_inner());
             assert!(ledger.packs().lost().is_empty() && ledger.snapshots().last_loss().0 == 0);
-            assert!(ledger.map().members().all(|node| level_on_disk(&cluster, node.id) == Level::THIRD));
+            assert!(ledger.map().members().all(|node| level_on_disk(&cluster, node.id) == Level::NEWEST));
             assert_eq!(kept.iter().map(|kept| kept.3).collect::<BTreeSet<_>>().len(), 2, "both levels wrote");
             for (host, snapshot, tree, _) in kept {
                 host.restore(snapshot, &tree).await.unwrap();

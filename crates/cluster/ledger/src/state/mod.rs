@@ -10,6 +10,7 @@ mod collection;
 mod command;
 mod decision;
 mod departure;
+mod fourth;
 mod garbage;
 mod groups;
 mod growth;
@@ -61,6 +62,7 @@ pub use self::{
     collection::Collection,
     command::{Command, Proposal},
     decision::{Decision, Layout, SlotMove},
+    fourth::Fourth,
     garbage::Garbage,
     growth::Growth,
     halt::Milestone,
@@ -135,6 +137,9 @@ pub struct Ledger {
     keeping: Keeping,
     #[serde(default)]
     charges: Charges,
+    /// The fields above are level 3's format, and never change.
+    #[serde(skip)]
+    fourth: Fourth,
 }
 
 impl Ledger {

@@ -14,8 +14,8 @@ use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Adoption, Age, Audit, Batch, ClusterMap, Forgotten, Garbage, Hosts, Jobs, Ledger, Lock, Mirroring,
-    Operators, Packs, Snapshot, Tombstones, WriterPacks,
+    Adoption, Age, Audit, Batch, ClusterMap, Forgotten, Fourth, Garbage, Hosts, Jobs, Ledger, Lock,
+    Mirroring, Operators, Packs, Snapshot, Tombstones, WriterPacks,
 };
 
 const WRITER_BITS: u32 = 32;
@@ -76,6 +76,8 @@ pub struct Remnant {
     pub operators: Operators,
     #[serde(default)]
     pub keeping: super::Keeping,
+    #[serde(default)]
+    pub fourth: Fourth,
 }
 
 /// The part of a lost ledger's state that is too large to fetch from every node.
@@ -120,6 +122,7 @@ impl Ledger {
             lock,
             operators,
             keeping,
+            fourth,
             // The inventory has these.
             charges: _,
             audit: _,
@@ -153,6 +156,7 @@ impl Ledger {
             keeping: keeping.clone(),
             operators: operators.clone(),
             mirroring: mirroring.clone(),
+            fourth: fourth.clone(),
         }
     }
 
@@ -205,6 +209,7 @@ impl Ledger {
             lock,
             mut operators,
             keeping,
+            fourth,
         } = remnant;
         map.settings.check()?;
         // Half a generation of slack, for the writers that left nothing on the disks.
@@ -255,6 +260,9 @@ impl Ledger {
             ledger.packs.give_up_awaited();
         } else {
             ledger.operators = operators;
+        }
+        if ledger.level() >= Level::FOURTH {
+            ledger.fourth = fourth;
         }
         Ok(ledger)
     }

@@ -2,9 +2,8 @@
 //!
 //! Entries of level 1 are only read. Its state is still encoded, for a node that replays or follows such a log.
 //!
-//! While the cluster is at a later level than that, but not the newest, both are written in that level's frozen types, so that the release that
-//! wrote them can still read them. A field that is newer than those types needs `#[serde(default)]`, and must keep
-//! its default until the level has risen.
+//! At level 2 both are written in that level's frozen types, so that the release that wrote them can still read them. Level 3's types are those in
+//! memory. Level 4 has the same entries, and its state is level 3's followed by a [`Fourth`].
 
 use cairn_core::{
     Level, Result, ensure,
@@ -14,7 +13,7 @@ use cairn_core::{
 use cairn_format::ledger::{convert, level1, level2};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Ledger, Proposal};
+use super::{Fourth, Ledger, Proposal};
 
 /// An entry above level 1 begins with this byte and its level. One of level 1 begins with a byte from 0 to 3.
 const LEVEL_MARK: u8 = 0x7f;
@@ -44,7 +43,8 @@ impl Ledger {
         match self.level() {
             Level::FIRST => format.encode(&convert::<_, level1::Ledger>(self).expect(FITS)),
             Level::SECOND => format.encode(&convert::<_, level2::Ledger>(self).expect(FITS)),
-            _ => format.encode(self),
+            Level::THIRD => format.encode(self),
+            _ => format.encode(&(self, &self.fourth)),
         }
     }
 
@@ -52,7 +52,11 @@ impl Ledger {
         match Self::level_of(bytes) {
             Level::FIRST => convert(&state_format(Level::FIRST).decode::<level1::Ledger>(bytes)?),
             Level::SECOND => convert(&state_format(Level::SECOND).decode::<level2::Ledger>(bytes)?),
-            _ => state_format(Level::NEWEST).decode(bytes),
+            Level::THIRD => state_format(Level::THIRD).decode(bytes),
+            _ => {
+                let (ledger, fourth): (Self, Fourth) = state_format(Level::FOURTH).decode(bytes)?;
+                Ok(Self { fourth, ..ledger })
+            }
         }
     }
 }
@@ -66,7 +70,7 @@ impl Proposal {
     /// The lowest level at which this can be written. It is worked out from the frozen types, so a new command, variant or
     /// field needs no entry in any list.
     pub fn level(&self) -> Level {
-        self.try_encode(Level::SECOND).map_or(Level::NEWEST, |_| Level::SECOND)
+        self.try_encode(Level::SECOND).map_or(Level::THIRD, |_| Level::SECOND)
     }
 
     /// The entry for the log of a cluster at `level`.
