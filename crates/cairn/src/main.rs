@@ -77,5 +77,5 @@ fn run(cli: Cli) -> Result<Exit> {
     context.finish();
     // Everything that matters is durable by now, so don't wait for work that is stuck on a disk.
     runtime.shutdown_background();
-    exit
+    exit.and_then(|exit| output::finish().map(|()| exit))
 }

@@ -2,17 +2,19 @@
 
 use std::{
     io::{self, Write},
-    os::unix::ffi::OsStrExt,
+    os::{fd::AsFd, unix::ffi::OsStrExt},
     path::Path,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 pub use cairn_core::escape;
 use cairn_core::{Context, Result};
+use cairn_restore::read::close_copy_of;
+use rustix::fs::{FileType, fstat};
 use serde::Serialize;
 use serde_json::json;
 
-/// Standard output. When its reader goes away, as `head` does, the process ends without a message.
+/// Standard output, unbuffered. When its reader goes away, as `head` does, the process ends without a message.
 pub struct Stdout;
 
 impl Stdout {
@@ -26,18 +28,25 @@ impl Stdout {
 
 impl Write for Stdout {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Self::unless_closed(io::stdout().write(bytes))
+        // The standard library takes `EBADF` for success here, and FUSE servers give that for a write that is lost.
+        Self::unless_closed(rustix::io::write(io::stdout(), bytes).map_err(Into::into))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Self::unless_closed(io::stdout().flush())
+        Ok(())
     }
 }
 
 /// Prints whole lines, or nothing for an empty text.
 pub fn print(text: &str) -> Result<()> {
     let end = if text.is_empty() || text.ends_with('\n') { "" } else { "\n" };
-    write!(Stdout, "{text}{end}").context(|| "can't write to standard output")
+    Stdout.write_all([text, end].concat().as_bytes()).context(|| "can't write to standard output")
+}
+
+/// Call it last, as some file systems say only now that they have failed to store the output.
+pub fn finish() -> Result<()> {
+    let is_file = fstat(io::stdout()).is_ok_and(|out| FileType::from_raw_mode(out.st_mode).is_file());
+    if is_file { close_copy_of(io::stdout().as_fd()) } else { Ok(()) }.context(|| "the output wasn't stored")
 }
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {

@@ -59,7 +59,7 @@ impl Whose {
             Purpose::Browse(paths) | Purpose::Restore(paths) => wanted.paths = paths,
             Purpose::Compare(series) => wanted.series = self.job.is_none().then_some(series),
         }
-        let Latest { chosen, is_older, others, rivals } = match mirror {
+        let Latest { chosen, is_older, others, rivals, fuller } = match mirror {
             None => wanted.find(&context.cluster()?, self.host.clone(), keys).await?,
             Some(mirror) => {
                 let candidates = mirrors::candidates(context, mirror, self.host.as_deref()).await?;
@@ -69,8 +69,9 @@ impl Whose {
         let is_restore = matches!(purpose, Purpose::Restore(_));
         let is_for_all = wanted.paths.iter().all(|path| *path == SnapshotPath::root());
         // Whoever rebuilds a host this way would get a database dump and nothing else.
+        let has_all = |candidate: &Candidate| candidate.covers(&SnapshotPath::root());
         let is_main =
-            |other: &Candidate| chosen.is_stream && !other.is_stream || other.covers(&SnapshotPath::root());
+            |other: &Candidate| chosen.is_stream && !other.is_stream || has_all(other) && !has_all(&chosen);
         ensure!(
             !(is_restore && is_for_all && others.iter().any(is_main)),
             Invalid,
@@ -86,6 +87,12 @@ impl Whose {
         }
         if is_restore && !others.is_empty() {
             output::note(&format!("note: this leaves out what other jobs saved: {}", describe(&others)));
+        }
+        for (path, id) in fuller {
+            output::note(&format!(
+                "note: {path} is empty in snapshot {}; snapshot {id} has files there",
+                chosen.id
+            ));
         }
         for rival in rivals.iter().take(JOBS_SHOWN) {
             let describe = |Candidate { id, time, details, private, .. }: &Candidate| {

@@ -1,9 +1,14 @@
 //! POSIX ACLs, in the form in which the kernel gives them as xattrs (`linux/posix_acl_xattr.h`).
 
-use crate::tree::Entry;
+use crate::tree::{Entry, Xattr};
 
 pub const ACCESS_ACL: &str = "system.posix_acl_access";
 pub const DEFAULT_ACL: &str = "system.posix_acl_default";
+
+/// XFS shows root each ACL a second time, in a form of its own. Setting that would undo any change to the first.
+pub fn is_acl_twin(xattr: &Xattr) -> bool {
+    matches!(&xattr.name[..], b"trusted.SGI_ACL_FILE" | b"trusted.SGI_ACL_DEFAULT")
+}
 
 pub struct Rule {
     /// `user`, `group`, `mask` or `other`.

@@ -1,6 +1,9 @@
 //! The flags that `chattr` sets. From level 3 an entry keeps them as an xattr, under a name that no file system has.
 
-use crate::tree::{Entry, Xattr};
+use crate::{
+    acl::is_acl_twin,
+    tree::{Entry, Xattr},
+};
 
 /// Its value is the bits of `FS_IOC_GETFLAGS` (`linux/fs.h`), as four bytes with the lowest first.
 pub const XATTR: &[u8] = b"cairn.flags";
@@ -22,8 +25,8 @@ impl Entry {
         saved.and_then(|xattr| xattr.value.first_chunk()).map_or(0, |bits| u32::from_le_bytes(*bits) & SAVED)
     }
 
-    /// Its xattrs without the flags.
+    /// Its xattrs without the flags, and with each ACL once.
     pub fn real_xattrs(&self) -> impl Iterator<Item = &Xattr> {
-        self.xattrs.iter().filter(|xattr| xattr.name != XATTR)
+        self.xattrs.iter().filter(|xattr| xattr.name != XATTR && !is_acl_twin(xattr))
     }
 }

@@ -3,10 +3,13 @@ use std::{
     os::fd::AsFd,
 };
 
-use cairn_core::{Context as _, Result, ensure, error};
+use cairn_core::{Context as _, ErrorKind, Result, ensure, error};
 use cairn_format::tree::{Entry, Kind};
-use cairn_restore::read::{Pinned, SnapshotPath, Thin, write_file, write_tar};
-use rustix::io::Errno;
+use cairn_restore::read::{Pinned, SnapshotPath, Thin, write_broken_tar, write_file, write_tar};
+use rustix::{
+    fs::{FileType, fstat},
+    io::Errno,
+};
 
 use crate::{
     context::Context,
@@ -28,22 +31,30 @@ pub struct Args {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     ensure!(!context.json(), Invalid, "dump writes a file's own bytes; leave out --json");
-    args.whose
-        .read(context, &args.snapshot, Purpose::Browse(std::slice::from_ref(&args.path)), async |pinned| {
-            dump(pinned, &args.path).await
-        })
-        .await?;
-    Ok(Exit::Complete)
+    let mut has_begun = false;
+    let purpose = Purpose::Browse(std::slice::from_ref(&args.path));
+    let find_and_dump = async |pinned: &Pinned| {
+        let entry = pinned.tree.resolve(&args.path).await?.pop();
+        has_begun = true;
+        dump(pinned, &args.path, entry).await
+    };
+    let dumped = args.whose.read(context, &args.snapshot, purpose, find_and_dump).await;
+    // The path may be a folder's, and bsdtar takes no bytes for a whole archive.
+    let is_pipe = fstat(io::stdout()).is_ok_and(|out| FileType::from_raw_mode(out.st_mode).is_fifo());
+    if is_pipe && !has_begun && dumped.as_ref().is_err_and(|error| error.is(ErrorKind::Corrupt)) {
+        write_broken_tar(&mut Stdout);
+    }
+    dumped.map(|()| Exit::Complete)
 }
 
-async fn dump(pinned: &Pinned, path: &SnapshotPath) -> Result<()> {
-    let tree = &pinned.tree;
-    let out: Box<dyn Write> = match Thin::over(io::stdout().as_fd()) {
+async fn dump(pinned: &Pinned, path: &SnapshotPath, entry: Option<Entry>) -> Result<()> {
+    let (tree, stdout) = (&pinned.tree, io::stdout());
+    let out: Box<dyn Write> = match Thin::over(stdout.as_fd()) {
         Some(thin) => Box::new(thin),
         None => Box::new(Stdout),
     };
     let mut out = BufWriter::with_capacity(256 << 10, out);
-    match tree.resolve(path).await?.pop() {
+    match entry {
         Some(file @ Entry { kind: Kind::File(_), .. }) => {
             write_file(tree, path.parent(), file, &mut out).await?
         }
@@ -53,7 +64,7 @@ async fn dump(pinned: &Pinned, path: &SnapshotPath) -> Result<()> {
                 Invalid,
                 "{path} is a folder; send its archive to a file or a pipe"
             );
-            write_tar(tree, &pinned.paths(), path.clone(), &mut out).await?;
+            write_tar(tree, &pinned.covered_paths().await?, path.clone(), &mut out).await?;
         }
         Some(_) => {
             return Err(error!(Invalid, "{path} is neither a file nor a folder; see `cairn ls --long`"));

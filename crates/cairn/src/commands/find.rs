@@ -5,9 +5,9 @@ use std::{collections::HashSet, pin::pin, sync::Arc, time::Duration};
 use cairn_backup::series::job_name;
 use cairn_client::ChunkReader;
 use cairn_core::{Result, error};
-use cairn_format::series::is_called;
+use cairn_format::{series::is_called, snapshot::Private};
 use cairn_ledger::{Snapshot, Wholeness, queries::GetPosition};
-use cairn_restore::read::{self, Version};
+use cairn_restore::read::{self, SnapshotPath, Version};
 use cairn_source::patterns::Patterns;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -49,6 +49,8 @@ struct Found {
     snapshot: String,
     snapshots: Vec<String>,
     gone: bool,
+    /// The next snapshot may have it too: it couldn't be read there.
+    unknown: bool,
 }
 
 #[derive(Default)]
@@ -104,11 +106,15 @@ async fn search(
         let (mut report, mut trees, mut searched) = (Report::default(), Vec::new(), Vec::new());
         for series in batch {
             let (keys, source) = (credential.keys_of(&series[0].0.record.host)?, series[0].0.record.source);
-            let (mut name, mut roots, mut snapshots) = (None, Vec::new(), Vec::new());
+            let (mut name, mut roots, mut snapshots, mut flaws) = (None, Vec::new(), Vec::new(), Vec::new());
             for listed @ (snapshot, _) in *series {
                 match snapshot.record.open_all(&keys) {
                     Ok((details, private)) => {
-                        name = private.and_then(|private| private.job).or(name);
+                        let Private { job, contents, .. } = private.unwrap_or_default();
+                        let flawed =
+                            contents.flaws.iter().filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok());
+                        flaws.push(Vec::from_iter(flawed));
+                        name = job.or(name);
                         roots.push(details.root);
                         snapshots.push(listed);
                     }
@@ -119,14 +125,21 @@ async fn search(
             }
             if args.job.as_ref().is_none_or(|job| is_called(job, name.as_deref(), source)) {
                 trees.push((keys, roots));
-                searched.push((job_name(name.as_deref(), source), snapshots));
+                searched.push((job_name(name.as_deref(), source), snapshots, flaws));
             }
         }
         let (reader, patterns) = (reader.clone(), patterns.clone());
         let histories =
             cluster.env.spawn(async move { read::search(&reader, &patterns, &trees).await }).await?;
-        for ((job, snapshots), history) in searched.iter().zip(histories) {
-            history.versions.iter().for_each(|version| report.add(version, job, snapshots, is_json));
+        for ((job, snapshots, flaws), history) in searched.iter().zip(histories) {
+            for version in &history.versions {
+                let next = version.snapshots.end;
+                let damaged =
+                    history.unreadable.iter().filter(|(at, ..)| *at == next).map(|(_, folder, _)| folder);
+                let mut unread = damaged.chain(flaws.get(next).into_iter().flatten());
+                let is_unknown = version.is_gone && unread.any(|unread| unread.contains(&version.path));
+                report.add(version, is_unknown, job, snapshots, is_json);
+            }
             report.problems.extend(history.unreadable.iter().map(|(at, folder, cause)| {
                 format!("can't search all of {folder} from snapshot {} on: {cause}", snapshots[*at].0.id)
             }));
@@ -151,7 +164,14 @@ async fn search(
 }
 
 impl Report {
-    fn add(&mut self, version: &Version, job: &str, series: &[&(Snapshot, Wholeness)], is_json: bool) {
+    fn add(
+        &mut self,
+        version: &Version,
+        is_unknown: bool,
+        job: &str,
+        series: &[&(Snapshot, Wholeness)],
+        is_json: bool,
+    ) {
         let (Version { path, entry, is_gone, .. }, run) = (version, &series[version.snapshots.clone()]);
         let (first, last) = (&run[0].0.record, &run[run.len() - 1].0.record);
         let best = run.iter().rfind(|(_, wholeness)| *wholeness != Wholeness::Damaged);
@@ -168,10 +188,12 @@ impl Report {
                 last: units::rfc3339(last.time),
                 snapshot,
                 snapshots: run.iter().map(|(snapshot, _)| snapshot.id.to_string()).collect(),
-                gone: *is_gone,
+                gone: *is_gone && !is_unknown,
+                unknown: is_unknown,
             });
         }
         let note = match series.get(version.snapshots.end) {
+            Some((next, _)) if is_unknown => format!("unreadable on {}", units::local_time(next.record.time)),
             Some((next, _)) if *is_gone => format!("gone by {}", units::local_time(next.record.time)),
             Some(_) => "changed".into(),
             None => "current".into(),

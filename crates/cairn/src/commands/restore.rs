@@ -4,14 +4,14 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Context as _, Result, ensure, error};
+use cairn_core::{Context as _, ErrorKind, Result, error};
 use cairn_env::OsDisk;
 use cairn_format::tree::{Entry, Kind};
 use cairn_restore::{
     read::{Difference, Pinned, SnapshotPath, View, write_file},
     restore::{Accounts, Notice, Overwrite, Owners, Problem, Progress, Request, Unsaved, restore},
 };
-use cairn_source::{filter::Filter, patterns::Patterns};
+use cairn_source::patterns::Patterns;
 use serde_json::json;
 
 use super::diff::names;
@@ -120,6 +120,11 @@ impl Args {
                 &self.old_file(pinned, "passwd").await?,
                 &self.old_file(pinned, "group").await?,
             );
+        } else if !self.map_owner.is_empty() {
+            match self.old_file(pinned, "passwd").await {
+                Err(error) if error.is(ErrorKind::NotFound) && self.old_names.is_none() => {}
+                passwd => accounts = Accounts::parse(&passwd?, b""),
+            }
         }
         let mut owners = if self.owners_by_name { Owners::by_name(&accounts)? } else { Owners::default() };
         self.map_owner.iter().try_for_each(|(old, new)| owners.map_account(old, new, &accounts))?;
@@ -144,34 +149,45 @@ impl Args {
     }
 }
 
-/// What the backup left out, couldn't read, or had lost, as when a disk wasn't mounted.
 fn unsaved(pinned: &Pinned, chosen: &[SnapshotPath]) -> Result<Unsaved> {
-    // A restore takes no paths for `/`.
-    let omissions = pinned.surroundings().omissions.filter(|_| !pinned.paths().is_empty()).ok_or_else(|| {
-        error!(
-            Invalid,
-            "this snapshot doesn't say what its backup left out, so --delete could remove the only copy of a file; \
-             restore into an empty folder instead"
-        )
-    })?;
-    let (flaws, losses) = (shortcomings(pinned, &[]).flaws, shortcomings(pinned, chosen).losses);
-    for loss in &losses {
+    let unsaved = Unsaved::of(pinned, &shortcomings(pinned, &[]))?;
+    for loss in shortcomings(pinned, chosen).losses {
         output::note(&format!(
             "nothing is deleted in {}, as the snapshot lacks much of it",
             output::escape(&loss.path)
         ));
     }
-    ensure!(
-        pinned.details.flawed_files <= flaws.len() as u64,
-        Invalid,
-        "--delete could remove files that the backup couldn't read, as this snapshot doesn't name them all; choose another"
-    );
-    let paths = flaws
-        .iter()
-        .map(|flaw| &flaw.path)
-        .chain(losses.iter().map(|loss| &loss.path))
-        .map(|path| SnapshotPath::parse(path));
-    Ok(Unsaved { paths: paths.collect::<Result<_>>()?, filter: Filter::from_record(omissions)? })
+    Ok(unsaved)
+}
+
+/// Adds what lies behind each chosen symlink that the backup was given, and names what else such links leave out.
+async fn behind_links(
+    pinned: &Pinned,
+    prefix: &SnapshotPath,
+    chosen: &[SnapshotPath],
+) -> Result<Vec<SnapshotPath>> {
+    let (links, mut all) = (pinned.links(), chosen.to_vec());
+    let is_chosen = |path| chosen.is_empty() || chosen.iter().any(|chosen| chosen.contains(path));
+    for (named, real) in links.iter().filter(|(named, real)| is_chosen(named) && !is_chosen(real)) {
+        if chosen.contains(named) && prefix.contains(real) {
+            all.push(real.clone());
+        } else {
+            output::note(&format!(
+                "note: this leaves out the files behind {named}, which are saved as {real}"
+            ));
+        }
+    }
+    // Snapshots from before version 0.4.0 don't say where it led.
+    let named = pinned.paths();
+    for path in chosen.iter().filter(|path| links.is_empty() && named.contains(path)) {
+        if let Some(Kind::Symlink(to)) = pinned.tree.kind_at(path).await? {
+            output::note(&format!(
+                "note: {path} is a symlink; for its files, restore {}",
+                output::escape(to)
+            ));
+        }
+    }
+    Ok(all)
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
@@ -192,7 +208,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         let watched = progress.clone();
         let done = move || (format!("{} files", watched.files.load(Relaxed)), watched.bytes.load(Relaxed));
         let _shown = meter.show(&pinned.tree.env, done);
-        let views = &pinned.spare_views(&chosen).await;
+        let chosen = behind_links(pinned, &prefix, &chosen).await?;
+        let views = &pinned.spare_views(&chosen, excluded.as_ref()).await;
         for View { path, origin } in views {
             meter.note(&format!(
                 "{path} is left empty: {origin} was mounted there, and is restored under that name"
@@ -202,7 +219,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             meter.set_total(pinned.details.bytes);
         }
         let request = Request {
-            backed_up: &pinned.paths(),
+            backed_up: &pinned.covered_paths().await?,
             chosen: &chosen,
             prefix,
             excluded,

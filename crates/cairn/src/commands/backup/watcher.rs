@@ -54,7 +54,13 @@ impl Watcher {
 
     pub fn take_flaws(&self) -> Vec<NamedFlaw> {
         let flaws = std::mem::take(&mut *self.flaws.lock());
-        flaws.into_iter().map(|(path, problem)| NamedFlaw { path: output::path(&path), problem }).collect()
+        flaws
+            .into_iter()
+            .map(|(path, problem)| NamedFlaw {
+                path: cairn_core::exact_text(path.as_os_str().as_bytes()).to_string(),
+                problem,
+            })
+            .collect()
     }
 
     pub fn take_losses(&self) -> Vec<Loss> {

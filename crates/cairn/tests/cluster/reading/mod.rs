@@ -1,13 +1,18 @@
 //! Everything that reads a snapshot: restore, ls, diff, dump, mount and check.
 
+mod accounts;
 mod again;
 mod amended;
 mod browsing;
 mod checking;
 mod choosing;
+mod covering;
 mod fixture;
+mod keeping;
+mod latest;
 mod linking;
 mod menagerie;
+mod output;
 mod patched;
 mod restoring;
 pub mod rogue;
@@ -72,6 +77,24 @@ impl Scene {
             self.host.run(&[&["restore", "latest", text(&target)], options].concat())?,
         ))
     }
+}
+
+/// Runs a script that must succeed, as root and with mounts of its own, in a folder `$W` of a new scene. It has
+/// `cairn`, `admin`, and `put`, which makes each file that it is given. `fails` expects a command to exit with 1.
+fn script(body: &str) -> Result<()> {
+    const PRELUDE: &str = r#"
+        W=$1; cd $W; chmod 755 . ..; export CAIRN_CACHE_DIR=$W/../cache
+        cairn() { "$0" "$@"; }
+        admin() { "$0" --config $W/../cluster/admin.toml "$@"; }
+        put() { for file; do mkdir -p $(dirname $file); echo $file >$file; done; }
+        fails() { code=0; "$@" || code=$?; [ $code = 1 ]; }
+        in_place() { cairn restore latest $W --strip-prefix $W "$@"; }
+        set -x
+    "#;
+    if let Some(finished) = targets::shell_as_root(&Scene::new()?, &[PRELUDE, body].concat())? {
+        finished.ok()?;
+    }
+    Ok(())
 }
 
 fn is_root() -> bool {

@@ -190,7 +190,7 @@ fn a_hostile_snapshot_writes_nothing_outside() -> Result<()> {
 fn another_user_gets_the_files_but_no_set_id_program() -> Result<()> {
     const NOBODY: u32 = 65_534;
     if !is_root() {
-        // The other tests then cover an ordinary user.
+        eprintln!("skipped: only root can act as another user");
         return Ok(());
     }
     let scene = Scene::new()?;
@@ -209,7 +209,7 @@ fn another_user_gets_the_files_but_no_set_id_program() -> Result<()> {
     let contents = |root: &Path| Manifest::with(root, cairn_lab::manifest::Detail::Contents);
     contents(&scene.source)?.expect_same(&contents(&scene.beneath(&target))?)?;
     let program = scene.beneath(&target).join("program").metadata()?;
-    assert_eq!((program.uid(), program.mode() & 0o7777), (NOBODY, 0o751));
+    assert_eq!((program.uid(), program.mode() & 0o7777), (NOBODY, 0o711));
     Ok(())
 }
 

@@ -64,12 +64,16 @@ pub async fn write_tar(
         Ok(()) => Ok(write_zeros(2 * tar::BLOCK_BYTES, output.out)?),
         Err(error) => {
             if output.owed_bytes == 0 {
-                // The failure to report is the first.
-                let _ = output.out.write_all(&tar::broken_end());
+                write_broken_tar(output.out);
             }
             Err(error)
         }
     }
+}
+
+/// Ends an archive so that its reader fails. The failure to report is the one that led here.
+pub fn write_broken_tar(out: &mut impl Write) {
+    let _ = out.write_all(&tar::broken_end());
 }
 
 struct Output<'a, W> {

@@ -64,13 +64,14 @@ fn add(
 
     // The rest of the record names other folders, so only what a restore of this one needs is carried over.
     let (details, private) = snapshot.record.open_all(&keys)?;
-    let Private { job, is_stream, contents: Contents { mut flaws, mut losses, .. }, .. } =
+    let Private { job, is_stream, mut emptied, contents: Contents { mut flaws, mut losses, .. }, .. } =
         private.unwrap_or_default();
     let unnamed_flaws = details.flawed_files.saturating_sub(flaws.len() as u64);
     let is_inside = |path: &[u8]| SnapshotPath::parse(path).is_ok_and(|path| folder.contains(&path));
     let is_above = |path: &[u8]| SnapshotPath::parse(path).is_ok_and(|path| path.contains(folder));
     flaws.retain(|flaw| is_inside(&flaw.path) || is_above(&flaw.path));
     losses.retain(|loss| is_inside(&loss.path) || is_above(&loss.path));
+    emptied.retain(|path| is_inside(path) || is_above(path));
     let paths = match details.paths.iter().any(|path| is_above(path)) {
         true => vec![[b"/", folder.relative()].concat()],
         false => details.paths.into_iter().filter(|path| is_inside(path)).collect(),
@@ -84,7 +85,7 @@ fn add(
     };
     let details = Details { root, paths, tags: Vec::new(), flawed_files, ..details };
     let contents = Contents { flaws, losses, parts: Vec::new() };
-    let private = Private { job, is_stream, contents, ..Private::default() };
+    let private = Private { job, is_stream, emptied, contents, ..Private::default() };
     let record = SnapshotRecord { root: root.id, ..snapshot.record.clone() };
     excerpts.records.insert(snapshot.id, record.with_additions(&open, &details, &public, &private));
     Ok(())

@@ -17,7 +17,7 @@ use cairn_format::{
 };
 use cairn_source::patterns::{Patterns, Progress};
 
-use super::{Listed, Node, SnapshotPath, read_nodes};
+use super::{Listed, Node, SnapshotPath, Tree, compare::has_same_bytes, read_nodes};
 
 /// How many tree chunks share each round trip.
 const NODES_AT_ONCE: usize = 16_384;
@@ -104,7 +104,34 @@ pub async fn search(
         }
     }
     prune(&mut all);
-    Ok(roots.iter().map(|roots| history(&all, roots)).collect())
+    let mut histories = Vec::new();
+    for (roots, (keys, nodes)) in roots.iter().zip(series) {
+        let mut history = history(&all, roots);
+        if let Some(&root) = nodes.first() {
+            let tree = Tree { env: reader.env().clone(), reader: reader.clone(), keys: *keys, root };
+            history.versions = join_equal(&tree, history.versions).await;
+        }
+        histories.push(history);
+    }
+    Ok(histories)
+}
+
+/// One version may be stored in several ways, such as with and without patches.
+async fn join_equal(tree: &Tree, versions: Vec<Version>) -> Vec<Version> {
+    let mut joined: Vec<Version> = Vec::new();
+    for next in versions {
+        if let Some(last) = joined.last_mut()
+            && (&last.path, last.snapshots.end, last.entry.mtime)
+                == (&next.path, next.snapshots.start, next.entry.mtime)
+            && let (Kind::File(old), Kind::File(new)) = (&last.entry.kind, &next.entry.kind)
+            && has_same_bytes([tree, tree], [old, new]).await == Ok(true)
+        {
+            (last.snapshots.end, last.is_gone) = (next.snapshots.end, next.is_gone);
+        } else {
+            joined.push(next);
+        }
+    }
+    joined
 }
 
 /// Drops the ways that lead to nothing. A tree may name one folder many times over, so a walk of those needn't end.

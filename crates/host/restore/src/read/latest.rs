@@ -1,15 +1,21 @@
 //! What `latest` means: the newest snapshot that has what was asked for.
 
+use std::collections::HashSet;
+
 use cairn_client::{ChunkReader, Cluster};
-use cairn_core::{Result, SnapshotId, SourceId, error};
+use cairn_core::{ErrorKind, Result, SnapshotId, SourceId, error};
 use cairn_format::{
     keys::HostKeys,
     series::is_called,
     snapshot::{Details, Private},
+    surroundings::Surroundings,
+    tree::{Entry, Kind},
 };
-use futures::future::try_join_all;
+use futures::{StreamExt, future::try_join_all, stream};
 
-use super::{SnapshotPath, Tree};
+use super::{Depth, SnapshotPath, Step, Tree, Walk};
+
+const PATHS_AT_ONCE: usize = 16;
 
 /// Narrows down what `latest` may mean.
 #[derive(Default)]
@@ -35,11 +41,61 @@ pub struct Latest {
     pub chosen: Candidate,
     /// Whether newer snapshots were passed over.
     pub is_older: bool,
-    /// The newest snapshot of each other job that has paths in the part asked for, which the chosen one wasn't given.
+    /// The newest snapshot of each other job that has paths in the part asked for, which the chosen one lacks.
     pub others: Vec<Candidate>,
     /// The newest snapshot of each other series that saved the same paths, and may be the one that was meant: it has
     /// more of them, or comes from another machine.
     pub rivals: Vec<Candidate>,
+    /// Each of several paths that is an empty folder in the chosen one, with the newest snapshot that has files there.
+    pub fuller: Vec<(SnapshotPath, SnapshotId)>,
+}
+
+/// How well a snapshot that has all the paths suits them. The first field counts most.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+struct Fit {
+    has_files: bool,
+    covers: bool,
+}
+
+/// What a snapshot has at a path.
+#[derive(PartialEq)]
+enum Held {
+    Nothing,
+    /// It holds other empty folders at most.
+    EmptyFolder,
+    FullFolder,
+    File,
+}
+
+impl Held {
+    async fn at(tree: &Tree, path: &SnapshotPath) -> Result<Self> {
+        let listing = match tree.kind_at(path).await? {
+            None => return Ok(Self::Nothing),
+            Some(Kind::Directory(listing)) => listing,
+            Some(_) => return Ok(Self::File),
+        };
+        let mut walk = Walk::inside(tree, path.clone(), listing, Depth::Entries);
+        while let Some(step) = walk.next().await? {
+            // Damage counts as files, so that the reader gets to name it.
+            if !matches!(step, Step::Leave | Step::Entry(Entry { kind: Kind::Directory(_), .. })) {
+                return Ok(Self::FullFolder);
+            }
+        }
+        Ok(Self::EmptyFolder)
+    }
+
+    fn has_files(&self) -> bool {
+        matches!(self, Self::FullFolder | Self::File)
+    }
+}
+
+/// Whether `other` has files at one of the paths, and `own` none.
+async fn fills_any(other: &Tree, own: &Tree, paths: Vec<SnapshotPath>) -> bool {
+    let fills = async |path| {
+        Held::at(own, &path).await.is_ok_and(|held| !held.has_files())
+            && Held::at(other, &path).await.is_ok_and(|held| held.has_files())
+    };
+    stream::iter(paths).map(fills).buffer_unordered(PATHS_AT_ONCE).any(std::future::ready).await
 }
 
 impl Wanted<'_> {
@@ -49,8 +105,8 @@ impl Wanted<'_> {
         self.find_among(listed.into_iter().map(|(snapshot, _)| snapshot).collect(), reader, host, keys).await
     }
 
-    /// A snapshot that was given the paths, or folders above them, goes before a newer one that was given only
-    /// something below them. If no snapshot has the paths this gives the newest, whose reader then says what it lacks.
+    /// A snapshot that has files at the paths goes before a newer one that has empty folders. Then one that was given the
+    /// paths, or folders above them, goes before a newer one that was given only something below them. If no snapshot has the paths this gives the newest, whose reader then says what it lacks.
     /// `listed` has the oldest first.
     pub async fn find_among(
         &self,
@@ -81,34 +137,73 @@ impl Wanted<'_> {
                 None => error!(NotFound, "{host} has no snapshot yet"),
             }
         })??;
-        let (newest_id, mut found) = (newest.id, None);
+        let tree_of = |candidate: &Candidate| Tree {
+            env: reader.env().clone(),
+            reader: reader.clone(),
+            keys,
+            root: candidate.details.root,
+        };
+        let (newest_id, mut best) = (newest.id, None::<(Fit, Candidate)>);
         for candidate in candidates().flatten() {
-            let is_covering = self.paths.iter().all(|path| candidate.covers(path));
-            if (is_covering || found.is_none()) && !self.paths.iter().any(|path| candidate.has_emptied(path))
+            let covers = self.paths.iter().all(|path| candidate.covers(path));
+            let is_better = |fit| best.as_ref().is_none_or(|(best, _)| fit > *best);
+            if !is_better(Fit { has_files: true, covers })
+                || self.paths.iter().any(|path| candidate.has_emptied(path))
             {
-                let (env, root) = (reader.env().clone(), candidate.details.root);
-                let tree = Tree { env, reader: reader.clone(), keys, root };
-                if try_join_all(self.paths.iter().map(|path| tree.kind_at(path)))
-                    .await?
-                    .iter()
-                    .all(Option::is_some)
+                continue;
+            }
+            let tree = tree_of(&candidate);
+            let held = match try_join_all(self.paths.iter().map(|path| Held::at(&tree, path))).await {
+                // Only a search for more than an empty folder has led this far back.
+                Err(error)
+                    if error.is(ErrorKind::Corrupt) && best.as_ref().is_some_and(|(best, _)| best.covers) =>
                 {
-                    found = Some(candidate);
-                    if is_covering {
+                    continue;
+                }
+                held => held?,
+            };
+            let fit = Fit {
+                has_files: held.is_empty() || held.iter().any(Held::has_files),
+                // A folder of dumps says nothing of the host's folder of that name.
+                covers: covers && !(candidate.is_stream && held.contains(&Held::FullFolder)),
+            };
+            if !held.contains(&Held::Nothing) && is_better(fit) {
+                best = Some((fit, candidate));
+                if fit.has_files && fit.covers {
+                    break;
+                }
+            }
+        }
+        let chosen = best.map_or(newest, |(_, candidate)| candidate);
+        let (mut seen, given, own_tree) =
+            (HashSet::from([chosen.source]), Given::by(&chosen), tree_of(&chosen));
+        let is_asked = |path: &SnapshotPath| {
+            self.paths.is_empty() || self.paths.iter().any(|asked| asked.contains(path))
+        };
+        let coverage = Surroundings::decode(&chosen.private.uptime).and_then(|recorded| recorded.coverage);
+        let gaps = coverage.unwrap_or_default().gaps;
+        let (mut others, mut rivals) = (Vec::new(), Vec::new());
+        for other in candidates().flatten().filter(|other| seen.insert(other.source)) {
+            let asked = || parse(&other.details.paths).filter(is_asked);
+            let is_apart = |path: SnapshotPath| other.is_stream != chosen.is_stream || !given.covers(path);
+            // The chosen one was given a folder above these, but may have left them out.
+            let its = Given::by(&other);
+            let in_gaps = parse(&gaps).filter(|gap| is_asked(gap) && its.covers(gap.clone()));
+            let doubtful = Vec::from_iter(asked().filter(|path| !given.0.contains(path)).chain(in_gaps));
+            let has_more = asked().any(is_apart) || fills_any(&tree_of(&other), &own_tree, doubtful).await;
+            if has_more { &mut others } else { &mut rivals }.push(other);
+        }
+        let mut fuller = Vec::new();
+        for path in self.paths.iter().filter(|_| self.paths.len() > 1) {
+            if Held::at(&own_tree, path).await == Ok(Held::EmptyFolder) {
+                for other in candidates().flatten() {
+                    if Held::at(&tree_of(&other), path).await.is_ok_and(|held| held.has_files()) {
+                        fuller.push((path.clone(), other.id));
                         break;
                     }
                 }
             }
         }
-        let chosen = found.unwrap_or(newest);
-        let (mut seen, given) = (std::collections::HashSet::from([chosen.source]), Given::by(&chosen));
-        let is_asked = |path: &SnapshotPath| {
-            self.paths.is_empty() || self.paths.iter().any(|asked| asked.contains(path))
-        };
-        let (others, mut rivals): (Vec<_>, Vec<_>) =
-            candidates().flatten().filter(|other| seen.insert(other.source)).partition(|other| {
-                parse(&other.details.paths).any(|path| is_asked(&path) && !given.covers(path))
-            });
         rivals.retain(|other| {
             let (its, own) = (&other.details, &chosen.details);
             let is_larger = (its.files > own.files || its.bytes > own.bytes)
@@ -119,7 +214,7 @@ impl Wanted<'_> {
                 && parse(&its.paths)
                     .any(|path| is_asked(&path) || self.paths.iter().any(|asked| path.contains(asked)))
         });
-        Ok(Latest { is_older: chosen.id != newest_id, others, rivals, chosen })
+        Ok(Latest { is_older: chosen.id != newest_id, others, rivals, fuller, chosen })
     }
 
     fn admits(&self, candidate: &Candidate) -> bool {
@@ -140,7 +235,7 @@ impl Candidate {
 }
 
 /// The paths that a backup was given. There may be tens of thousands.
-struct Given(std::collections::HashSet<SnapshotPath>);
+struct Given(HashSet<SnapshotPath>);
 
 impl Given {
     fn by(candidate: &Candidate) -> Self {

@@ -3,6 +3,7 @@
 mod archive;
 mod compare;
 mod content;
+mod coverage;
 mod diff;
 mod excerpt;
 mod find;
@@ -27,7 +28,7 @@ use cairn_format::{
 };
 
 pub use self::{
-    archive::{write_file, write_tar},
+    archive::{write_broken_tar, write_file, write_tar},
     content::{FirstNames, Identity},
     diff::{Change, Difference, diff},
     excerpt::excerpts,
@@ -38,7 +39,7 @@ pub use self::{
     pin::{Choice, Pinned},
     sample::restore_sample,
     scope::{Role, Scope},
-    thin::Thin,
+    thin::{Thin, close_copy_of},
     views::View,
     walk::{Depth, Step, Walk},
 };

@@ -2,22 +2,23 @@
 
 use std::{
     fs::File,
-    io::{self, Seek, SeekFrom, Write},
+    io::{self, Write},
     os::{
         fd::{AsRawFd, BorrowedFd},
-        unix::fs::{FileExt, FileTypeExt},
+        unix::fs::FileExt,
     },
 };
 
-use rustix::fs::{OFlags, fcntl_getfl};
+use rustix::fs::{FileType, OFlags, SeekFrom, fcntl_getfl, fstat, fstatfs, ftruncate, seek, tell};
 
+const FUSE_MAGIC: u32 = 0x6573_5546;
 /// The smallest hole of a usual file system.
 const BLOCK_BYTES: usize = 4096;
 
 /// Passes over the zeros that the output has already, so that a file stays sparse and a thin volume thin. It reads them
 /// to find that out, as a discard doesn't promise zeros.
-pub struct Thin {
-    out: File,
+pub struct Thin<'a> {
+    out: BorrowedFd<'a>,
     /// The same file, open for reading.
     old: File,
     is_device: bool,
@@ -25,17 +26,23 @@ pub struct Thin {
     buffer: Vec<u8>,
 }
 
-impl Thin {
-    /// `None` for a pipe, a file that is appended to, or one that can't be read.
-    pub fn over(out: BorrowedFd) -> Option<Self> {
-        let mut out = File::from(out.try_clone_to_owned().ok()?);
-        let kind = out.metadata().ok()?.file_type();
-        if !(kind.is_file() || kind.is_block_device()) || fcntl_getfl(&out).ok()?.contains(OFlags::APPEND) {
+impl<'a> Thin<'a> {
+    /// `None` for a pipe, a file that is appended to, or one that can't be read. So too on FUSE, where a server that
+    /// uploads as it is written to allows no seek, and may end the upload when any descriptor of the file is closed.
+    pub fn over(out: BorrowedFd<'a>) -> Option<Self> {
+        let kind = FileType::from_raw_mode(fstat(out).ok()?.st_mode);
+        let is_plain = kind.is_file() && fstatfs(out).ok()?.f_type as u32 != FUSE_MAGIC;
+        if !(is_plain || kind.is_block_device()) || fcntl_getfl(out).ok()?.contains(OFlags::APPEND) {
             return None;
         }
         let old = File::open(format!("/proc/self/fd/{}", out.as_raw_fd())).ok()?;
-        let offset = out.stream_position().ok()?;
-        Some(Self { out, old, is_device: kind.is_block_device(), offset, buffer: Vec::new() })
+        Some(Self {
+            out,
+            old,
+            is_device: kind.is_block_device(),
+            offset: tell(out).ok()?,
+            buffer: Vec::new(),
+        })
     }
 
     /// The length of the first blocks of `bytes` that are alike in being zeros or not, and whether they are.
@@ -48,7 +55,7 @@ impl Thin {
     }
 }
 
-impl Write for Thin {
+impl Write for Thin<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let (mut len, mut is_there) = self.first_run(bytes);
         if is_there {
@@ -61,9 +68,9 @@ impl Write for Thin {
             };
         }
         if is_there {
-            self.out.seek(SeekFrom::Current(len as i64))?;
+            seek(self.out, SeekFrom::Current(len as i64))?;
         } else {
-            len = self.out.write(&bytes[..len])?;
+            len = rustix::io::write(self.out, &bytes[..len])?;
         }
         self.offset += len as u64;
         Ok(len)
@@ -71,11 +78,16 @@ impl Write for Thin {
 
     /// Gives a file that ends in zeros its length.
     fn flush(&mut self) -> io::Result<()> {
-        if !self.is_device && self.out.metadata()?.len() < self.offset {
-            self.out.set_len(self.offset)?;
+        if !self.is_device && (fstat(self.out)?.st_size as u64) < self.offset {
+            ftruncate(self.out, self.offset)?;
         }
         Ok(())
     }
+}
+
+/// Asks for the errors that NFS and FUSE report only when a file is closed. Some FUSE servers take no write after this.
+pub fn close_copy_of(out: BorrowedFd) -> io::Result<()> {
+    Ok(nix::unistd::close(out.try_clone_to_owned()?)?)
 }
 
 #[test]

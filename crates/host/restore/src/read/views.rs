@@ -1,7 +1,8 @@
 //! Second views of a folder, such as a bind mount in a jail. A snapshot holds each in full, at little cost, but a
 //! restored host has room for only one copy.
 
-use cairn_format::{surroundings::Surroundings, tree::Kind};
+use cairn_format::tree::Kind;
+use cairn_source::patterns::{Patterns, Progress};
 
 use super::{Change, Pinned, SnapshotPath, Tree, diff};
 
@@ -11,13 +12,8 @@ pub struct View {
 }
 
 impl Pinned {
-    pub fn surroundings(&self) -> Surroundings {
-        let private = self.snapshot.record.open_all(&self.tree.keys).ok().and_then(|(_, private)| private);
-        private.and_then(|private| Surroundings::decode(&private.uptime)).unwrap_or_default()
-    }
-
     /// The views that a restore of the `chosen` paths, or of everything, can leave empty.
-    pub async fn spare_views(&self, chosen: &[SnapshotPath]) -> Vec<View> {
+    pub async fn spare_views(&self, chosen: &[SnapshotPath], excluded: Option<&Patterns>) -> Vec<View> {
         let recorded = self.surroundings();
         let parse = |path: &[u8]| SnapshotPath::parse(path).ok();
         let views: Vec<_> = (recorded.views.iter())
@@ -28,6 +24,9 @@ impl Pinned {
         for View { path, origin } in &views {
             if is_restored(path)
                 && is_restored(origin)
+                && excluded.is_none_or(|patterns| {
+                    reach(patterns, origin).is_some_and(|there| Some(there) == reach(patterns, path))
+                })
                 && !chosen.iter().any(|chosen| path.contains(chosen))
                 && !views.iter().any(|other| other.path.contains(origin))
                 && adds_nothing(&self.tree, path, origin).await == Some(true)
@@ -39,12 +38,23 @@ impl Pinned {
     }
 }
 
-/// A pattern or a mount may have kept files out of the origin, and then the view has the only copy.
+/// How far the patterns have matched inside the folder. `None` if they exclude it.
+fn reach(patterns: &Patterns, folder: &SnapshotPath) -> Option<Progress> {
+    folder.components().try_fold(patterns.start(), |progress, name| {
+        (!patterns.rules(&progress, name).exclude(true)).then(|| patterns.enter(&progress, name))
+    })
+}
+
+/// A pattern or a mount may have kept files out of the origin or put others into the view, which then has the only copy.
 async fn adds_nothing(tree: &Tree, view: &SnapshotPath, origin: &SnapshotPath) -> Option<bool> {
     let below = async |path| match tree.kind_at(path).await {
         Ok(Some(Kind::Directory(root))) => Some(Tree { root, ..tree.clone() }),
         _ => None,
     };
     let differences = diff(&below(origin).await?, &below(view).await?).await.ok()?;
-    Some(differences.iter().all(|difference| !matches!(difference.change, Change::Added | Change::Type)))
+    Some(
+        differences
+            .iter()
+            .all(|difference| !matches!(difference.change, Change::Added | Change::Type | Change::Content)),
+    )
 }

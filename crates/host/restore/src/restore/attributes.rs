@@ -6,9 +6,9 @@ use std::{
 };
 
 use cairn_format::{
-    acl::{ACCESS_ACL, permissions_without_acl},
+    acl::{ACCESS_ACL, is_acl_twin, permissions_without_acl},
     flags::LOCKING,
-    tree::{Entry, Kind, Xattr},
+    tree::{Entry, Kind, Time, Xattr},
 };
 use cairn_source::inspect::{Status, flags_of, xattrs_of};
 use rustix::{
@@ -67,25 +67,30 @@ impl Restorer {
         file: Option<BorrowedFd>,
     ) -> bool {
         let found = status.entry(Vec::new(), Kind::Symlink(Vec::new()), Vec::new(), false);
-        let uid = if self.is_root { entry.uid } else { self.uid };
         let may_set_group = self.is_root || self.groups.contains(&entry.gid);
         let mut permissions = Mode::from_raw_mode(entry.permissions.into());
         if !matches!(entry.kind, Kind::Directory(_)) {
             permissions.set(Mode::SUID, permissions.contains(Mode::SUID) && found.uid == entry.uid);
             permissions.set(Mode::SGID, permissions.contains(Mode::SGID) && found.gid == entry.gid);
         }
+        if found.gid != entry.gid {
+            permissions = for_another_group(permissions);
+        }
         let flags = entry.flags() & flags::COMMON & if self.is_root { !0 } else { !LOCKING };
         // The system labels every new file by itself.
         let is_label =
             |xattr: &Xattr| xattr.name.starts_with(b"security.") && xattr.name != b"security.capability";
         let may_set = |xattr: &&Xattr| self.is_root || needs_no_privilege(&xattr.name);
-        (found.uid, found.mtime) == (uid, entry.mtime)
+        (found.uid == entry.uid || !self.is_root && found.uid == self.uid)
+            && has_time(status, entry.mtime)
             && (found.gid == entry.gid || !may_set_group)
             && (u32::from(found.permissions) == permissions.bits() || matches!(entry.kind, Kind::Symlink(_)))
             && (flags == 0 || file.is_some_and(|file| flags_of(file) & flags == flags))
             && xattrs().is_ok_and(|found| {
                 entry.real_xattrs().filter(may_set).all(|wanted| found.contains(wanted))
-                    && found.iter().all(|found| is_label(found) || entry.xattrs.contains(found))
+                    && found
+                        .iter()
+                        .all(|found| is_label(found) || is_acl_twin(found) || entry.xattrs.contains(found))
             })
     }
 
@@ -110,7 +115,7 @@ impl Restorer {
         explain("remove its inherited ACL", cleared).and(self.adorn(made, entry))
     }
 
-    /// Gives a full folder the attributes of `entry`, in place of the ACLs and user xattrs that it had or
+    /// Gives a full folder the attributes of `entry`, in place of the ACLs and xattrs that it had or
     /// inherited. Labels that the system gave it stay, and so does all of a folder that isn't ours to change.
     pub fn adorn_folder(&self, folder: &Folder, entry: &Entry) -> io::Result<()> {
         if !self.is_root && fs::fstat(folder)?.st_uid != self.uid {
@@ -121,7 +126,8 @@ impl Restorer {
         let cleared = match fs::flistxattr(folder, rustix::buffer::spare_capacity(&mut names)) {
             Err(Errno::NOTSUP) => Ok(()),
             listed => listed.and_then(|_| {
-                let mut stale = names.split(|&byte| byte == 0).filter(|name| needs_no_privilege(name));
+                let is_ours = |name: &&[u8]| needs_no_privilege(name) || name.starts_with(b"trusted.");
+                let mut stale = names.split(|&byte| byte == 0).filter(is_ours);
                 stale.try_for_each(|name| made.remove_xattr(name))
             }),
         };
@@ -145,11 +151,10 @@ impl Restorer {
                     permissions -= Mode::SGID;
                 }
             }
+            if stat.st_gid != entry.gid && changed.is_err() {
+                permissions = for_another_group(permissions);
+            }
             if self.is_root {
-                // The rights of the group that it should have aren't meant for the one that it has.
-                if stat.st_gid != entry.gid && changed.is_err() {
-                    permissions -= Mode::from_raw_mode((!permissions.bits() & 7) << 3);
-                }
                 outcome = explain("set its owner", changed);
             }
         }
@@ -179,6 +184,20 @@ impl Restorer {
         outcome.and(explain("set its time", made.set_times(&times)))?;
         ensure_kept(&fs::fstat(made.fd())?, entry, permissions)
     }
+}
+
+/// The rights of the group that something should have aren't meant for the one that it has.
+fn for_another_group(permissions: Mode) -> Mode {
+    permissions - Mode::from_raw_mode((!permissions.bits() & 7) << 3)
+}
+
+/// Whether it has the time, as finely as its file system keeps times. The kernel's own stamp on it shows how fine that is.
+fn has_time(status: &Status, wanted: Time) -> bool {
+    [1, 100, 1_000_000_000].into_iter().any(|nanoseconds| {
+        status.stamp.ctime.nanoseconds.is_multiple_of(nanoseconds)
+            && status.mtime()
+                == Time { nanoseconds: wanted.nanoseconds / nanoseconds * nanoseconds, ..wanted }
+    })
 }
 
 /// A file system may accept a time or a mode and keep another: the nearest time that fits, or one mode for all.

@@ -95,7 +95,8 @@ impl Worker<'_> {
     }
 
     fn spares(&self, old: Option<&Old>, destination: &Destination) -> bool {
-        let is_spared = old.is_some_and(|old| self.tools.overwrite.spares(&old.status, &destination.entry));
+        let is_spared =
+            old.is_some_and(|old| self.tools.overwrite.spares(&old.status, destination.entry.mtime));
         self.tools.progress.skipped.fetch_add(is_spared.into(), Relaxed);
         is_spared
     }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use cairn_core::{Context, Error, ErrorKind, Result, error};
-use cairn_format::tree::Entry;
+use cairn_format::tree::{Entry, Time};
 use cairn_source::inspect::Status;
 use parking_lot::Mutex;
 use rustix::fs::Mode;
@@ -56,6 +56,7 @@ pub struct Covered(State);
 pub struct Ready {
     pub draft: DraftName,
     pub name: Box<[u8]>,
+    pub mtime: Time,
     pub original: Option<Arc<Original>>,
     /// Its entry, if that has `chattr`'s `i` or `a`.
     pub to_lock: Option<Box<Entry>>,
@@ -85,6 +86,7 @@ impl Ready {
         Ok(Self {
             draft,
             name: entry.name[..].into(),
+            mtime: entry.mtime,
             original: original.clone(),
             to_lock,
             is_durable,

@@ -9,18 +9,20 @@ use std::{
 
 use cairn_core::escape;
 use cairn_format::{acl::DEFAULT_ACL, flags::LOCKING};
-use cairn_source::inspect::flags_of;
+use cairn_source::inspect::{Status, flags_of};
 use rustix::{
     fs::{self, AtFlags, FileType, Mode, OFlags, RenameFlags},
     io::Errno,
-    process::{Pid, geteuid, test_kill_process},
+    process::{Pid, geteuid},
 };
 
 use super::{
+    abandoned::has_ended,
     detour,
     durable::FileSystem,
     flags,
     names::{self, Claim, Names},
+    old::Old,
     place::{Entered, Place},
     target::{Target, open_path, path_of},
 };
@@ -129,9 +131,11 @@ impl Folder {
         Ok((Self::new(self.target.clone(), child.clone(), fd), detour))
     }
 
-    /// See [`unlock`].
-    pub fn unlock(&self) -> rustix::io::Result<()> {
-        unlock(self.as_fd())
+    /// See [`unlock`]. It has its mode back afterwards.
+    pub fn while_unlocked(&self, change: impl FnOnce() -> rustix::io::Result<()>) -> rustix::io::Result<()> {
+        let mode = Mode::from_raw_mode(fs::fstat(self)?.st_mode);
+        unlock(self.as_fd())?;
+        change().and(fs::chmod(path_of(self.as_fd()), mode))
     }
 
     fn claim_for_folder(&self, name: &[u8], is_folder: bool) -> io::Result<()> {
@@ -139,9 +143,16 @@ impl Folder {
         let mut is_ours = claim == Claim::Granted;
         if claim == Claim::Unlisted && is_folder {
             // Another program, or a restore of other paths, may have made this very folder since we looked.
-            names::list(self.as_fd(), |listed, _| is_ours |= listed == name)?;
+            is_ours = self.lists(name)?;
         }
         if is_ours { Ok(()) } else { Err(io::Error::other(NAME_IS_TAKEN)) }
+    }
+
+    /// Whether it has a name of just this spelling.
+    fn lists(&self, name: &[u8]) -> io::Result<bool> {
+        let mut is_listed = false;
+        names::list(self.as_fd(), |listed, _| is_listed |= listed == name)?;
+        Ok(is_listed)
     }
 
     /// Notes what the folder holds before the restore adds to it. If it `tidies`, it removes the drafts of restores that
@@ -149,7 +160,7 @@ impl Folder {
     fn survey(self, is_new: bool, detour: Option<Vec<u8>>, tidies: bool) -> io::Result<Self> {
         let mut names = Names::none();
         let mut note = |name: &[u8], _| {
-            if tidies && is_abandoned_draft(name) {
+            if tidies && is_abandoned_draft(&self, name) {
                 let _ = fs::unlinkat(&self, name, AtFlags::empty());
             }
             names.add(name, 1);
@@ -213,7 +224,7 @@ impl Folder {
     pub fn create(&self, mode: Mode, chattr_flags: u32) -> io::Result<(File, DraftName)> {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let (file, name) = self.draft(|name| fs::openat(self, name, flags, mode).map(File::from))?;
-        flags::offer(file.as_fd(), chattr_flags & flags::BEFORE_CONTENT);
+        flags::prepare(file.as_fd(), chattr_flags);
         Ok((file, name))
     }
 
@@ -273,21 +284,39 @@ impl DraftName {
         draft_name(self.number)
     }
 
-    /// Gives the draft its real name. If that would overwrite another of the restore's files, it fails, and the
+    /// Gives the draft its real name, unless the file that has that name at this moment is one to keep. Returns whether
+    /// the name has the draft's content now. If that would overwrite another of the restore's files, it fails, and the
     /// draft is kept beside that one.
-    pub fn publish(mut self, folder: &Folder, name: &[u8]) -> io::Result<()> {
+    pub fn publish(
+        mut self,
+        folder: &Folder,
+        name: &[u8],
+        keeps: impl FnOnce(&Status) -> bool,
+    ) -> io::Result<bool> {
         match folder.rename_to_free(&self.name(), checked(name)?) {
             Err(Errno::EXIST) => {
-                if folder.entered().names.lock().claim(name) != Claim::Granted {
+                let claim = folder.entered().names.lock().claim(name);
+                // A snapshot may have one folder under two paths, as it has `/bin` and `/usr/bin`.
+                if claim == Claim::Unlisted
+                    && Old::are_alike(folder, [&self.name(), name])
+                    && folder.lists(name)?
+                {
+                    return Ok(true);
+                }
+                if claim != Claim::Granted {
                     let kept = self.publish_beside(folder, name, ".twin")?;
                     return Err(io::Error::other(format!("{NAME_IS_TAKEN}, so it is saved as {kept}")));
                 }
-                folder.rename_over(&self.name(), name)?;
+                match Status::at(folder.as_fd(), name, false) {
+                    Ok(old) if keeps(&old) => return Ok(false),
+                    Ok(_) | Err(Errno::NOENT) => folder.rename_over(&self.name(), name)?,
+                    Err(errno) => return Err(errno.into()),
+                }
             }
             renamed => renamed?,
         }
         self.is_published = true;
-        Ok(())
+        Ok(true)
     }
 
     /// Gives the draft a new name that begins like `name`, and returns that.
@@ -340,14 +369,16 @@ pub fn is_draft(name: &[u8]) -> bool {
 }
 
 /// A restore on another machine may own it all the same. That one then names the file as a failure.
-fn is_abandoned_draft(name: &[u8]) -> bool {
+fn is_abandoned_draft(folder: &Folder, name: &[u8]) -> bool {
     let owner = || {
         let (pid, number) =
             str::from_utf8(name.strip_prefix(DRAFT_PREFIX.as_bytes())?).ok()?.split_once('-')?;
         u64::from_str_radix(number, 16).ok().filter(|_| number.len() == 16)?;
         Pid::from_raw(pid.parse().ok().filter(|&pid| pid > 0)?)
     };
-    owner().is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+    owner().is_some_and(|pid| {
+        Status::at(folder.as_fd(), name, false).is_ok_and(|draft| has_ended(pid, draft.stamp.ctime))
+    })
 }
 
 /// The tree decoder refuses such names too. Confinement shouldn't rest on a check so far away.

@@ -5,6 +5,7 @@
 //!         (far ahead)     (in order)       (threads)  (by pack)         (threads)                         (in order)
 //! ```
 
+mod abandoned;
 mod attributes;
 mod compare;
 mod detour;
@@ -26,9 +27,11 @@ mod regroup;
 mod rounds;
 mod selection;
 mod source;
+mod stores;
 mod target;
 #[cfg(test)]
 mod tests;
+mod unsaved;
 mod write;
 
 use std::{path::Path, sync::Arc};
@@ -46,12 +49,12 @@ pub use self::{
     old::Overwrite,
     owners::{Accounts, Owners},
     progress::{Notice, Problem, Progress},
-    prune::Unsaved,
+    unsaved::Unsaved,
 };
 use crate::read::{Depth, Scope, SnapshotPath, Tree, View, Walk};
 
 pub struct Request<'a> {
-    /// The paths that the backup was given.
+    /// See [`Pinned::covered_paths`](crate::read::Pinned::covered_paths).
     pub backed_up: &'a [SnapshotPath],
     /// None means the whole snapshot. They lie at or beneath `prefix`, and there is one unless that is `/`.
     pub chosen: &'a [SnapshotPath],
@@ -85,7 +88,8 @@ pub async fn restore(
     let top = tree.resolve(&prefix).await?.pop().map(|entry| owners.apply(entry));
     let is_folder = top.as_ref().is_none_or(|top| matches!(top.kind, Kind::Directory(_)));
     ensure!(is_folder, Invalid, "{prefix} is not a folder in this snapshot, so it can't be stripped");
-    let selection = Arc::new(Selection { prefix, chosen: chosen.to_vec(), excluded, owners });
+    let selection =
+        Arc::new(Selection { prefix, chosen: chosen.iter().cloned().collect(), excluded, owners });
     let hollow = || views.iter().map(|view| view.path.clone());
     let walk = async |depth| {
         let walk = Walk::selected(tree, chosen, depth).await?.without_contents_of(hollow());
@@ -106,7 +110,7 @@ pub async fn restore(
     // Deleting goes first: it makes room, and can't take a restored file for a stranger where the target respells names.
     if let Some(mut unsaved) = request.delete_except {
         unsaved.paths.extend(hollow());
-        let pruner = Pruner::new(tools.clone(), selection.clone(), scope(), backed_up.to_vec(), unsaved);
+        let pruner = Pruner::new(tools.clone(), selection.clone(), scope(), backed_up, unsaved);
         pruner.run(&tree.env, walk(Depth::Entries).await?, &mut report).await?;
     }
     let root = Place::root_at(&selection.prefix);

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use cairn_format::{
     keys::HostKeys,
-    tree::{Content, Entry, Kind, Region},
+    tree::{Content, Entry, Kind, Region, Time},
 };
 use cairn_source::inspect::{self, Status};
 use rustix::{
@@ -40,8 +40,8 @@ impl Overwrite {
         matches!(self, Self::Always | Self::IfChanged)
     }
 
-    pub fn spares(self, old: &Status, entry: &Entry) -> bool {
-        self == Self::Never || self == Self::IfNewer && old.mtime() >= entry.mtime
+    pub fn spares(self, old: &Status, saved_mtime: Time) -> bool {
+        self == Self::Never || self == Self::IfNewer && old.mtime() >= saved_mtime
     }
 }
 
@@ -61,6 +61,26 @@ impl Old {
             (Status::of(file.as_fd()).ok()? == status).then(|| File::from(file))
         };
         Some(Self { status, file: (status.file_type == FileType::RegularFile).then(open).flatten() })
+    }
+
+    /// Whether two names have the same kind, content, owner, mode and time.
+    pub fn are_alike(folder: &Folder, names: [&[u8]; 2]) -> bool {
+        let [Some(one), Some(other)] = names.map(|name| Self::find(folder, name)) else { return false };
+        let outline = |Self { status, .. }: &Self| {
+            let entry = status.entry(Vec::new(), Kind::Symlink(Vec::new()), Vec::new(), false);
+            (status.file_type, status.size, status.represented_device, Entry { hard_link: None, ..entry })
+        };
+        let is_same_at = |start: u64| {
+            let range = start..one.status.size.min(start + READ_BYTES);
+            one.read(range.clone()).is_some_and(|bytes| Some(bytes) == other.read(range))
+        };
+        let [target, other_target] = names.map(|name| move || inspect::link_target(folder.as_fd(), name));
+        outline(&one) == outline(&other)
+            && match one.status.file_type {
+                FileType::RegularFile => (0..one.status.size).step_by(READ_BYTES as usize).all(is_same_at),
+                FileType::Symlink => target().is_ok_and(|target| Ok(target) == other_target()),
+                _ => true,
+            }
     }
 
     pub fn is_of_kind(&self, entry: &Entry) -> bool {

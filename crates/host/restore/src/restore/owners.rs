@@ -7,7 +7,7 @@ use cairn_format::{
     acl::{self, ACCESS_ACL, DEFAULT_ACL},
     tree::Entry,
 };
-use nix::unistd::{Group, User};
+use nix::unistd::{Group, Uid, User};
 
 /// New numbers, by the old.
 #[derive(Default)]
@@ -66,19 +66,25 @@ impl Owners {
         Ok(owners)
     }
 
-    /// Maps an account: a user, and its own group. That is the one of the same number, or for a name the one that
-    /// `/etc/passwd` gives it and no other user.
+    /// Maps an account: a user, and its own group. That is the one that `/etc/passwd` gives it and no other user. For a
+    /// number that isn't listed there, it is the group of the same number.
     pub fn map_account(&mut self, old: &str, new: &str, accounts: &Accounts) -> Result<()> {
-        let (old_user, old_group) = match (old.parse(), accounts.users.iter().find(|(name, ..)| name == old))
-        {
-            (Ok(id), _) => (id, Some(id)),
-            (_, Some(&(_, id, group))) => {
+        let number = old.parse().ok();
+        let listed =
+            accounts.users.iter().find(|(name, id, _)| number.map_or(name == old, |number| number == *id));
+        let (old_user, old_group) = match (listed, number) {
+            (Some(&(_, id, group)), _) => {
                 (id, group.filter(|_| accounts.users.iter().all(|other| other.1 == id || other.2 != group)))
             }
-            (_, None) => return Err(unknown("user", old, "the machine that was backed up")),
+            (None, Some(id)) => (id, Some(id)),
+            (None, None) => return Err(unknown("user", old, "the machine that was backed up")),
         };
         let (new_user, new_group) = match new.parse() {
-            Ok(id) => (id, id),
+            Ok(id) => {
+                let user = User::from_uid(Uid::from_raw(id));
+                let user = user.map_err(|errno| error!(Io, "can't look up the user {id}: {errno}"))?;
+                (id, user.map_or(id, |user| user.gid.as_raw()))
+            }
             Err(_) => {
                 let user = local_user(new)?.ok_or_else(|| unknown("user", new, "this machine"))?;
                 (user.uid.as_raw(), user.gid.as_raw())

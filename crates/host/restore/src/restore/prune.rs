@@ -1,15 +1,16 @@
 //! Removes from the restored folders what the snapshot lacks. See `journal/second-restores.md`.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashSet},
     os::fd::AsFd,
+    path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use cairn_core::{Context, Result, error};
 use cairn_env::Env;
-use cairn_format::tree::Kind;
-use cairn_source::filter::Filter;
+use cairn_format::tree::{Content, Entry, Kind};
+use cairn_source::mounts::Table;
 use futures::{StreamExt, TryStreamExt, stream::TryChunksError};
 use rustix::{
     fs::{self, AtFlags, FileType, StatxAttributes, StatxFlags},
@@ -23,37 +24,40 @@ use super::{
     progress::Notice,
     selection::{Position, Selection},
     source::Steps,
+    stores::is_sign_of_store,
+    target::path_of,
+    unsaved::Unsaved,
     write::{Tools, Worker},
 };
 use crate::read::{Change, Role, Scope, SnapshotPath, Step};
 
 /// How many steps a thread takes at a time.
 const LOT_STEPS: usize = 4096;
-
-/// What the target may have the only copy of.
-pub struct Unsaved {
-    /// With all that is beneath them.
-    pub paths: Vec<SnapshotPath>,
-    pub filter: Filter,
-}
+const UNKNOWN_MOUNT: &str = "nothing in this folder is deleted, as the backup didn't see the file system that is mounted on it; \
+                             if the data has moved there, make it the target, with --strip-prefix";
 
 pub struct Pruner {
     tools: Arc<Tools>,
     position: Position,
     /// The same, among the patterns of the backup.
     in_backup: Position,
-    filter: Filter,
+    unsaved: Unsaved,
     scope: Scope,
-    backed_up: Vec<SnapshotPath>,
-    spared: Vec<SnapshotPath>,
+    backed_up: Arc<Selection>,
+    /// Of this machine, as it is now.
+    mount_points: HashSet<PathBuf>,
     open: Vec<Open>,
 }
 
 /// A folder that the walk is in, or that is being removed.
 struct Open {
     place: Arc<Place>,
-    /// Whether it lies within what was asked for, but isn't ours to empty.
+    /// Whether the backup left it out, or a folder above it.
+    is_in_gap: bool,
+    /// Whether nothing in it or below it is deleted.
     is_spared: bool,
+    /// Whether a file system that the backup didn't enter is mounted on it.
+    is_unknown_mount: bool,
     /// The names that it has, less those that the walk has met so far.
     strangers: BTreeSet<Vec<u8>>,
     /// A snapshot shows a file system that it left out as an empty folder.
@@ -67,19 +71,25 @@ impl Pruner {
         tools: Arc<Tools>,
         selection: Arc<Selection>,
         scope: Scope,
-        backed_up: Vec<SnapshotPath>,
-        Unsaved { paths: spared, mut filter }: Unsaved,
+        backed_up: &[SnapshotPath],
+        mut unsaved: Unsaved,
     ) -> Self {
         let position = Position::at(selection.clone(), &selection.prefix);
-        let (prefix, excluded) = (SnapshotPath::root(), filter.patterns.take());
-        let backups = Selection { prefix, chosen: Vec::new(), excluded, owners: Default::default() };
-        let in_backup = Position::at(Arc::new(backups), &selection.prefix);
-        Self { tools, position, in_backup, filter, scope, backed_up, spared, open: Vec::new() }
+        let backed_up = Arc::new(Selection {
+            prefix: SnapshotPath::root(),
+            chosen: backed_up.iter().cloned().collect(),
+            excluded: unsaved.filter.patterns.take(),
+            owners: Default::default(),
+        });
+        let in_backup = Position::at(backed_up.clone(), &selection.prefix);
+        let mount_points = Table::read().visible().map(|row| row.point.clone()).collect();
+        Self { tools, position, in_backup, unsaved, scope, backed_up, mount_points, open: Vec::new() }
     }
 
     pub async fn run(mut self, env: &Env, steps: Steps, mut report: impl FnMut(Notice)) -> Result<()> {
         // The last step leaves the target itself.
-        let mut lots = steps.chain(futures::stream::iter([Ok(Step::Leave)])).try_chunks(LOT_STEPS);
+        let mut lots =
+            steps.map_ok(lighten).chain(futures::stream::iter([Ok(Step::Leave)])).try_chunks(LOT_STEPS);
         while let Some(lot) = lots.try_next().await.map_err(|TryChunksError(_, error)| error)? {
             let take = move || {
                 let tools = self.tools.clone();
@@ -99,17 +109,19 @@ impl Pruner {
         if self.open.is_empty() {
             let root = Place::root_at(&self.position.folder);
             let found = Folder::find_root(&self.tools.target, &root).map_err(Into::into);
-            self.begin(worker, root, found, false)?;
+            self.begin(worker, root, found)?;
         }
         let open = self.open.last_mut().expect("the target is open");
         match step {
             Step::Entry(entry) => {
                 open.may_be_left_out = false;
                 // The backup saved nothing else of this folder.
-                if self.filter.is_marker(&entry.name) && !self.backed_up.contains(&self.position.folder) {
+                if self.unsaved.filter.is_marker(&entry.name)
+                    && !self.backed_up.chosen.contains(&self.position.folder)
+                {
                     open.strangers.clear();
                 }
-                let (parent, is_spared) = (open.place.clone(), open.is_spared);
+                let parent = open.place.clone();
                 let is_folder = matches!(entry.kind, Kind::Directory(_));
                 // A folder that stands where a file belongs goes too, if files may be replaced at all.
                 let is_in_the_way = !is_folder
@@ -123,13 +135,15 @@ impl Pruner {
                     let place = parent.child(&entry.name, self.scope.enter(&entry.name));
                     self.enter(&entry.name);
                     let found = worker.find_folder(&place);
-                    self.begin(worker, place.clone(), found, is_spared && place.role != Role::Named)?;
+                    self.begin(worker, place, found)?;
                 }
             }
             Step::LostEntries(_) => open.strangers.clear(),
             Step::Leave => {
                 if open.may_be_left_out {
                     open.strangers.clear();
+                } else if open.is_unknown_mount {
+                    worker.note(|| self.position.folder.clone(), Err(error!(Io, "{UNKNOWN_MOUNT}")))?;
                 }
                 self.remove_strangers(worker)?;
                 if self.open.pop().is_some_and(|left| left.place.parent.is_some()) {
@@ -152,43 +166,80 @@ impl Pruner {
         self.in_backup.leave();
     }
 
-    /// Lists a folder's names, those of folders with a slash at their end.
-    fn begin(
-        &mut self,
-        worker: &mut Worker,
-        place: Arc<Place>,
-        found: Result<Option<Folder>>,
-        is_spared: bool,
-    ) -> Result<()> {
-        let path = &self.position.folder;
-        let is_mount = found.as_ref().is_ok_and(|found| found.as_ref().is_some_and(is_mount_point));
-        // Of such a file system, the snapshot may hold only the paths that were named.
-        let is_partial = is_mount
-            && !self.backed_up.contains(path)
-            && self.backed_up.iter().any(|named| path.contains(named));
-        let is_spared = is_spared
-            || self.scope.is_within() && is_partial
-            || self.spared.iter().any(|spared| spared.contains(path));
-        let (mut strangers, mut keeps_some) = (BTreeSet::new(), false);
-        let list = |found: Option<Folder>| {
-            let Some(folder) = found.filter(|_| self.scope.is_within() && !is_spared) else { return Ok(()) };
-            if self.filter.marker_in(folder.as_fd()).is_some() && !self.backed_up.contains(path) {
-                keeps_some = true;
-                return Ok(());
+    /// Whether the backup left out the present folder, or one above it that it lies in and no named path does.
+    fn is_in_gap(&self) -> bool {
+        let mut path = self.position.folder.clone();
+        loop {
+            let is_gap = self.unsaved.gaps.contains(&path);
+            if is_gap || self.backed_up.chosen.contains(&path) || path == SnapshotPath::root() {
+                return is_gap;
             }
+            match self.open.last() {
+                Some(above) => return above.is_in_gap,
+                None => path.pop(),
+            }
+        }
+    }
+
+    /// Lists a folder's names, those of folders with a slash at their end.
+    fn begin(&mut self, worker: &mut Worker, place: Arc<Place>, found: Result<Option<Folder>>) -> Result<()> {
+        let (path, Unsaved { paths: lacked, mounts, filter, .. }) = (&self.position.folder, &self.unsaved);
+        let is_mount =
+            found.as_ref().is_ok_and(|found| found.as_ref().is_some_and(|it| self.is_mount_point(it)));
+        let is_in_gap = self.is_in_gap();
+        let mut is_spared = self.open.last().is_some_and(|above| above.is_spared)
+            || lacked.iter().any(|lacked| lacked.contains(path));
+        let is_ours = self.scope.is_within() && !is_in_gap && !is_spared;
+        // Whoever names a mount point as the target means what is mounted there.
+        let is_unknown_mount = is_ours && is_mount && place.parent.is_some() && !mounts.contains(path);
+        is_spared |= is_unknown_mount;
+        let (mut strangers, mut keeps_some) = (BTreeSet::new(), false);
+        let list = |found: Option<Folder>| -> Result<_> {
+            let Some(folder) = found.filter(|_| is_ours && !is_unknown_mount) else { return Ok(false) };
+            if filter.marker_in(folder.as_fd()).is_some() && !self.backed_up.chosen.contains(path) {
+                keeps_some = true;
+                return Ok(false);
+            }
+            let mut is_store = Ok(false);
             let listed = names::list(folder.as_fd(), |name, kind| {
+                if matches!(is_store, Ok(false)) {
+                    is_store = is_sign_of_store(&folder, name);
+                }
                 let kind = if kind == FileType::Unknown { kind_in(&folder, name) } else { kind };
-                if self.filter.omits(folder.as_fd(), name, kind) {
+                if filter.omits(folder.as_fd(), name, kind) {
                     keeps_some = true;
                 } else if !matches!(name, b"." | b"..") && !is_draft(name) {
                     strangers.insert([name, if kind.is_dir() { b"/" } else { b"" }].concat());
                 }
             });
-            Ok(listed.map_err(std::io::Error::from)?)
+            Ok(listed.map_err(std::io::Error::from).and(is_store)?)
         };
-        worker.note(|| path.clone(), found.and_then(list).context(|| "nothing in this folder is deleted"))?;
-        self.open.push(Open { place, is_spared, strangers, may_be_left_out: is_mount, keeps_some });
+        let is_store = found.and_then(list);
+        if is_store != Ok(false) {
+            (is_spared, keeps_some) = (true, true);
+            strangers.clear();
+        }
+        worker.note(|| path.clone(), is_store.map(drop).context(|| "nothing in this folder is deleted"))?;
+        let may_be_left_out = is_mount;
+        self.open.push(Open {
+            place,
+            is_in_gap,
+            is_spared,
+            is_unknown_mount,
+            strangers,
+            may_be_left_out,
+            keeps_some,
+        });
         Ok(())
+    }
+
+    /// Before Linux 5.8, only the table of mounts shows a bind mount of the same file system. It takes `/proc`.
+    fn is_mount_point(&self, folder: &Folder) -> bool {
+        let above = folder.place.parent.as_ref().and_then(|parent| parent.entered.get());
+        above.is_some_and(|above| above.identity.0 != folder.entered().identity.0)
+            || fs::statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
+                .is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+            || std::fs::read_link(path_of(folder.as_fd())).is_ok_and(|path| self.mount_points.contains(&path))
     }
 
     /// Those of the last open folder. It keeps its own stack, as a tree may be deeper than a thread's.
@@ -211,20 +262,21 @@ impl Pruner {
             let path = self.position.folder.join(name);
             let stays = self.position.excludes(name, is_folder)
                 || self.in_backup.excludes(name, is_folder)
-                || self.spared.contains(&path);
+                || self.unsaved.gaps.contains(&path)
+                || self.unsaved.paths.contains(&path);
             if stays || !is_folder {
                 self.remove(worker, name, AtFlags::empty(), stays)?;
                 continue;
             }
             let place = open.place.child(name, Role::Within);
             let found = worker.find_folder(&place).and_then(|found| match found {
-                Some(folder) if is_mount_point(&folder) => Err(error!(Io, "a file system is mounted on it")),
+                Some(folder) if self.is_mount_point(&folder) => {
+                    Err(error!(Io, "a file system is mounted on it"))
+                }
                 found => Ok(found),
             });
-            let is_open = found.is_ok();
             self.enter(name);
-            self.begin(worker, place, found, false)?;
-            self.open.last_mut().expect("a folder is open").keeps_some |= !is_open;
+            self.begin(worker, place, found)?;
         }
     }
 
@@ -232,7 +284,7 @@ impl Pruner {
         let (open, path) = (self.open.last_mut().expect("a folder is open"), self.position.folder.join(name));
         let unlink = |folder: Arc<Folder>| match fs::unlinkat(&*folder, name, flags) {
             Err(Errno::ACCESS) if !folder.place.is_above() => {
-                folder.unlock().and_then(|()| fs::unlinkat(&*folder, name, flags))
+                folder.while_unlocked(|| fs::unlinkat(&*folder, name, flags))
             }
             Err(Errno::NOENT) => Ok(()),
             removed => removed,
@@ -253,15 +305,15 @@ impl Pruner {
     }
 }
 
+/// Keeps only an entry's name, and whether it is a folder's, so that a lot's weight is bounded.
+fn lighten(step: Step) -> Step {
+    let Step::Entry(entry) = step else { return step };
+    let is_folder = matches!(entry.kind, Kind::Directory(_));
+    let kind = if is_folder { entry.kind } else { Kind::File(Content::Inline(Default::default())) };
+    Step::Entry(Entry { kind, xattrs: Vec::new(), ..entry })
+}
+
 fn kind_in(folder: &Folder, name: &[u8]) -> FileType {
     fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW)
         .map_or(FileType::Unknown, |stat| FileType::from_raw_mode(stat.st_mode))
-}
-
-/// Before Linux 5.8, a bind mount of the same file system goes unnoticed.
-fn is_mount_point(folder: &Folder) -> bool {
-    let above = folder.place.parent.as_ref().and_then(|parent| parent.entered.get());
-    above.is_some_and(|above| above.identity.0 != folder.entered().identity.0)
-        || fs::statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
-            .is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }

@@ -1,6 +1,6 @@
 //! Turns a walk of the snapshot into the steps that a restore was asked for. It does no I/O.
 
-use std::{future, sync::Arc};
+use std::{collections::BTreeSet, future, sync::Arc};
 
 use cairn_format::tree::Kind;
 use cairn_source::patterns::{self, Patterns};
@@ -12,7 +12,7 @@ use crate::read::{SnapshotPath, Step};
 pub struct Selection {
     /// The steps begin inside this folder.
     pub prefix: SnapshotPath,
-    pub chosen: Vec<SnapshotPath>,
+    pub chosen: BTreeSet<SnapshotPath>,
     pub excluded: Option<Patterns>,
     pub owners: Owners,
 }
@@ -21,12 +21,14 @@ pub struct Selection {
 pub struct Position {
     selection: Arc<Selection>,
     pub folder: SnapshotPath,
-    reached: Vec<patterns::Progress>,
+    /// For each open folder: how far the patterns have matched, and whether it is excluded, and entered only on the way
+    /// to a chosen path.
+    reached: Vec<(patterns::Progress, bool)>,
 }
 
 impl Position {
     pub fn at(selection: Arc<Selection>, folder: &SnapshotPath) -> Self {
-        let reached = selection.excluded.iter().map(Patterns::start).collect();
+        let reached = selection.excluded.iter().map(|patterns| (patterns.start(), false)).collect();
         let mut position = Self { selection, folder: SnapshotPath::root(), reached };
         folder.components().for_each(|name| position.enter(name));
         position
@@ -34,7 +36,9 @@ impl Position {
 
     pub fn enter(&mut self, name: &[u8]) {
         self.folder.push(name);
-        let below = self.patterns().map(|(patterns, reached)| patterns.enter(reached, name));
+        let is_excluded = self.matches(name, true) && !self.selection.chosen.contains(&self.folder);
+        let below =
+            self.patterns().map(|(patterns, (reached, _))| (patterns.enter(reached, name), is_excluded));
         self.reached.extend(below);
     }
 
@@ -45,11 +49,19 @@ impl Position {
 
     /// No pattern keeps out a path that was chosen, or a folder that leads there.
     pub fn excludes(&self, name: &[u8], is_folder: bool) -> bool {
-        self.patterns().is_some_and(|(patterns, reached)| patterns.rules(reached, name).exclude(is_folder))
-            && !self.selection.chosen.iter().any(|chosen| self.folder.join(name).contains(chosen))
+        let leads_on = |path: SnapshotPath| {
+            self.selection.chosen.range(&path..).next().is_some_and(|next| path.contains(next))
+        };
+        self.matches(name, is_folder) && !leads_on(self.folder.join(name))
     }
 
-    fn patterns(&self) -> Option<(&Patterns, &patterns::Progress)> {
+    fn matches(&self, name: &[u8], is_folder: bool) -> bool {
+        self.patterns().is_some_and(|(patterns, (reached, is_excluded))| {
+            *is_excluded || patterns.rules(reached, name).exclude(is_folder)
+        })
+    }
+
+    fn patterns(&self) -> Option<(&Patterns, &(patterns::Progress, bool))> {
         self.selection.excluded.as_ref().zip(self.reached.last())
     }
 }

@@ -12,13 +12,10 @@ use cairn_core::{Context, Error, ErrorKind, Result, ensure, error};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
-    tree::{Content, Entry, Kind, Region, Special},
+    tree::{Content, Entry, Kind, Region, Special, Time},
 };
 use parking_lot::Mutex;
-use rustix::{
-    fs::{self, AtFlags, FileType, Mode},
-    io::Errno,
-};
+use rustix::fs::{self, AtFlags, FileType, Mode};
 
 use super::{
     attributes::Restorer,
@@ -186,9 +183,12 @@ impl<'a> Worker<'a> {
 
     /// The drafts must be durable by now.
     pub fn publish(&mut self, ready: Vec<Ready>) -> Result<()> {
-        ready.into_iter().try_for_each(|Ready { draft, name, original, to_lock, adorned, .. }| {
+        ready.into_iter().try_for_each(|Ready { draft, name, mtime, original, to_lock, adorned, .. }| {
             let place = draft.place.clone();
-            let published = self.publish_one(draft, &name).and_then(|()| {
+            let published = self.publish_one(draft, &name, mtime).and_then(|is_published| {
+                if !is_published {
+                    return Ok(());
+                }
                 original.inspect(|original| original.note_restored());
                 to_lock.into_iter().for_each(|entry| self.tools.to_lock.lock().push((place.clone(), *entry)));
                 Ok(adorned?)
@@ -205,8 +205,8 @@ impl<'a> Worker<'a> {
             match self.draft_link(&link).transpose() {
                 None => self.done.unlinked.push(link),
                 Some(draft) => {
-                    let linked =
-                        draft.and_then(|draft| self.publish_one(draft, &link.destination.entry.name));
+                    let Entry { name, mtime, .. } = &link.destination.entry;
+                    let linked = draft.and_then(|draft| self.publish_one(draft, name, *mtime).map(drop));
                     self.note(|| link.destination.path(), linked)?;
                 }
             }
@@ -339,11 +339,12 @@ impl<'a> Worker<'a> {
         Ready::new(Some(file), name, destination, &folder, restorer)
     }
 
-    fn publish_one(&mut self, draft: DraftName, name: &[u8]) -> Result<()> {
-        let folder = self.folder(&draft.place)?;
-        draft.publish(&folder, name)?;
-        self.tools.progress.files.fetch_add(1, Relaxed);
-        Ok(())
+    /// The file that has the name now may be another than the one that was compared, or may have been missed then.
+    fn publish_one(&mut self, draft: DraftName, name: &[u8], mtime: Time) -> Result<bool> {
+        let (folder, Tools { overwrite, progress, .. }) = (self.folder(&draft.place)?, self.tools);
+        let is_published = draft.publish(&folder, name, |old| overwrite.spares(old, mtime))?;
+        if is_published { &progress.files } else { &progress.skipped }.fetch_add(1, Relaxed);
+        Ok(is_published)
     }
 
     /// `None` if no name of the file that has been restored can be linked to from there.
@@ -356,14 +357,11 @@ impl<'a> Worker<'a> {
         let is_restored = |name: &&Arc<Original>| name.is_restored.load(Relaxed);
         for earlier in [original].into_iter().chain(&copy).filter(is_restored) {
             let from = self.tools.target.folder(&earlier.folder, Some(&to))?;
-            match to.draft(|name| fs::linkat(&from, &*earlier.name, &*to, name, AtFlags::empty())) {
-                // It is on another file system, has too many names, or the target has no hard links.
-                Err(error)
-                    if matches!(
-                        Errno::from_io_error(&error),
-                        Some(Errno::XDEV | Errno::MLINK | Errno::PERM | Errno::NOTSUP | Errno::NOSYS)
-                    ) => {}
-                linked => return Ok(Some(linked?.1)),
+            // It may be on another file system or have too many names. Targets without hard links say so in many ways.
+            if let Ok(((), draft)) =
+                to.draft(|name| fs::linkat(&from, &*earlier.name, &*to, name, AtFlags::empty()))
+            {
+                return Ok(Some(draft));
             }
         }
         Ok(None)

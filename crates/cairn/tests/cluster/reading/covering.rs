@@ -1,0 +1,123 @@
+//! `restore --delete` removes only what the snapshot shows that it covered.
+
+use anyhow::Result;
+
+use super::script;
+
+/// Each backup is followed by restores of every folder, with `--path` and with `--strip-prefix`.
+#[test]
+fn deleting_in_an_unchanged_source_removes_nothing_however_it_was_saved() -> Result<()> {
+    script(
+        r#"mkdir -p root/data; mount -t tmpfs data root/data
+        put root/etc/passwd root/data/mysql/rows root/data/home/ann/mail/inbox root/data/home/ann/www/index
+        put root/var/docker/image root/var/docker/volumes/db root/var/spool/.skip root/var/spool/job
+        ln -s data/home root/home
+        all=$(find root | sort)
+        while read -r how; do
+            id=$(cairn --json backup $how | jq -r .snapshot)
+            for folder in root root/data root/data/home/ann root/var/docker root/var/spool; do
+                cairn ls $id $W/$folder >/dev/null || continue
+                cairn restore $id $W --strip-prefix $W --path $W/$folder --delete
+                cairn restore $id $W/$folder --strip-prefix $W/$folder --delete
+                [ "$(find root | sort)" = "$all" ]
+            done
+        done <<-END
+		-x root root/home
+		-x root root/data/home/ann/www
+		root root/var/docker/volumes --exclude docker
+		END"#,
+    )
+}
+
+#[test]
+fn a_named_path_inside_what_was_left_out_is_still_rolled_back() -> Result<()> {
+    script(
+        "put var/docker/image var/docker/volumes/db; cairn backup var var/docker/volumes --exclude docker
+        put var/new var/docker/volumes/new; in_place --delete
+        [ ! -e var/new ]; [ ! -e var/docker/volumes/new ]; [ -e var/docker/image ]",
+    )
+}
+
+#[test]
+fn what_was_left_out_is_spared_after_the_reason_has_gone() -> Result<()> {
+    script(
+        "put home/notes home/spool/.skip home/spool/job; head -c 2000 /dev/urandom >home/mbox
+        cairn backup home --exclude-larger-than 1kB --exclude-if-present .skip --exclude .skip
+        truncate -s 10 home/mbox; rm home/spool/.skip; put home/new; in_place --delete
+        [ -e home/mbox ]; [ -e home/spool/job ]; [ ! -e home/new ]",
+    )
+}
+
+#[test]
+fn only_a_mount_that_the_backup_entered_is_rolled_back() -> Result<()> {
+    script(
+        "put srv/archive/NOT_MOUNTED; mkdir srv/www; mount -t tmpfs www srv/www; put srv/www/index; cairn backup srv
+        mount -t tmpfs archive srv/archive; put srv/archive/2019/ledger srv/www/new
+        fails in_place --delete 2>../said; grep \"archive: .*didn't see the file system\" ../said
+        [ -e srv/archive/2019/ledger ]; [ ! -e srv/www/new ]",
+    )
+}
+
+#[test]
+fn an_import_and_a_dump_cover_nothing() -> Result<()> {
+    script(
+        r#"put home/notes home/videos/wedding old$W/home/notes backups/shadow; chmod 700 backups
+        admin host set web --imports allow
+        cairn backup home --job home --time 2025-03-01T02:00:00Z --read-from /=$W/old
+        fails in_place --delete; [ -e home/videos/wedding ]
+        printf '[[job]]\nname = "db"\nfor_each = ["shop"]\ndump = "echo rows"\nsave_as = "%s"\n' "$W/backups/{}.sql" >../jobs.toml
+        cairn run --jobs ../jobs.toml --state-dir ../state
+        fails in_place --delete; in_place
+        [ -e backups/shadow ]; [ -e backups/shop.sql ]; [ $(stat -c %a backups) = 700 ]"#,
+    )
+}
+
+#[test]
+fn a_mirror_and_a_nodes_folder_are_spared_whole() -> Result<()> {
+    script(
+        r#"put srv/www/index; cairn backup srv; admin mirror push file://$W/srv/mirror
+        node=$(dirname $(find ../cluster -name node.toml)); cp -r $node srv/node || [ -e srv/node/node.toml ]
+        all=$(find srv | sort); put srv/www/new
+        in_place --delete; in_place --delete --mirror file://$W/srv/mirror
+        [ "$(find srv | sort)" = "$all" ]"#,
+    )
+}
+
+#[test]
+fn a_path_inside_an_excluded_folder_lifts_the_exclude_only_for_itself() -> Result<()> {
+    script(
+        "put www/index www/uploads/logo www/uploads/list; cairn backup www
+        for name in logo list new; do echo today >www/uploads/$name; done
+        in_place --path $W/www --exclude $W/www/uploads --path $W/www/uploads/logo --delete
+        grep today www/uploads/list; grep today www/uploads/new; fails grep today www/uploads/logo",
+    )
+}
+
+#[test]
+fn the_real_path_of_a_named_link_counts_as_named() -> Result<()> {
+    script(
+        "put old/mnt/data/mysql/table old/var/lib/other; ln -s ../../mnt/data/mysql old/var/lib/mysql
+        cairn backup old/var old/var/lib/mysql
+        rm old/mnt/data/mysql/table; in_place --path $W/old/var/lib/mysql; [ -e old/mnt/data/mysql/table ]
+        mkdir -p new/mnt/disk; ln -s disk new/mnt/data; chmod 700 new/mnt
+        cairn restore latest new --strip-prefix $W/old
+        [ -L new/mnt/data ]; [ -e new/mnt/disk/mysql/table ]; [ $(stat -c %a new/mnt) = 700 ]",
+    )
+}
+
+#[test]
+fn a_pipe_or_device_behind_a_named_link_is_not_replaced() -> Result<()> {
+    script(
+        "mkdir -p dev/vg; mkfifo dev/dm-3; ln -s ../dm-3 dev/vg/snap; echo volume >dev/dm-3 &
+        cairn backup dev dev/vg/snap; fails in_place; [ -p dev/dm-3 ]",
+    )
+}
+
+#[test]
+fn a_view_comes_back_if_its_origin_is_excluded() -> Result<()> {
+    script(
+        "put root/mnt/www/page; mkdir -p root/var/www; mount --bind root/mnt/www root/var/www; cairn backup root
+        cairn restore latest out --strip-prefix $W/root --exclude $W/root/mnt; [ -e out/var/www/page ]
+        cairn restore latest once --strip-prefix $W/root --exclude '*.log'; [ ! -e once/var/www/page ]",
+    )
+}

@@ -1,0 +1,72 @@
+//! What a restore finds in the target, and must judge as it is at that moment.
+
+use anyhow::Result;
+
+use super::script;
+
+/// Each look at the file fails until the draft is there, so the restore plans to write it.
+#[test]
+fn a_file_that_was_missed_at_first_is_still_not_overwritten() -> Result<()> {
+    script(
+        r#"put home/thesis; touch -d 2020-01-01 home/thesis; cairn backup home; echo today >home/thesis
+        for which in never if-newer; do
+            strace -f -o ../trace -P thesis -e trace=%stat,%fstat -e inject=%stat,%fstat:error=ESTALE:when=1 \
+                "$0" restore latest home --strip-prefix $W/home --overwrite $which || true
+            grep INJECTED ../trace; grep today home/thesis; [ "$(ls -A home)" = thesis ]
+        done"#,
+    )
+}
+
+#[test]
+fn one_folder_under_two_named_paths_is_restored_once() -> Result<()> {
+    script(
+        "for n in $(seq 20); do put usr/bin/p$n; done; ln -s p1 usr/bin/link; ln -s usr/bin bin; cairn backup bin usr
+        rm usr/bin/*; in_place; [ $(ls -A usr/bin | wc -l) = 21 ]",
+    )
+}
+
+#[test]
+fn a_draft_goes_though_its_process_id_is_in_use_again() -> Result<()> {
+    script(
+        r#"put home/notes; cairn backup home; draft=home/.cairn-draft-1-0000000000000007; put $draft; sleep 0.3
+        unshare --pid --fork --mount-proc "$0" restore latest home --strip-prefix $W/home; [ ! -e $draft ]"#,
+    )
+}
+
+#[test]
+fn a_link_that_is_refused_in_any_way_becomes_a_copy() -> Result<()> {
+    script(
+        r#"put home/a; ln home/a home/b; cairn backup home
+        strace -f -o ../trace -e trace=linkat -e inject=linkat:error=EIO "$0" restore latest out --strip-prefix $W/home
+        cmp out/a out/b; [ ! out/a -ef out/b ]"#,
+    )
+}
+
+#[test]
+fn a_target_with_coarse_times_is_not_written_again() -> Result<()> {
+    script(
+        "mkfs.ext4 -q -I 128 ../image 16M; mkdir disk; mount -o loop ../image disk
+        put home/notes; touch -d @1700000000.123456789 home/notes; cairn backup home
+        for target in disk/out out; do cairn restore latest $target --strip-prefix $W/home; done
+        touch -d @1700000000 out/notes
+        cairn --json restore latest disk/out --strip-prefix $W/home | jq -e '.unchanged == 1'
+        cairn --json restore latest out --strip-prefix $W/home | jq -e '.unchanged == 0'",
+    )
+}
+
+#[test]
+fn a_folder_loses_the_trusted_xattrs_that_it_has_gained() -> Result<()> {
+    script(
+        r#"put upper/etc/hosts; cairn backup upper; setfattr -n trusted.overlay.opaque -v y upper/etc
+        in_place; [ -z "$(getfattr -d -m trusted upper/etc)" ]"#,
+    )
+}
+
+#[test]
+fn an_inherited_flag_makes_way_for_the_files_own() -> Result<()> {
+    script(
+        "truncate -s 256M ../image; mkfs.btrfs -q ../image; mkdir disk; mount -o loop ../image disk
+        mkdir disk/vm; touch disk/vm/image; chattr +C disk/vm/image; echo data >>disk/vm/image; chattr +c disk/vm
+        cairn backup disk/vm; rm disk/vm/image; in_place; lsattr disk/vm/image | grep '^-*C'",
+    )
+}

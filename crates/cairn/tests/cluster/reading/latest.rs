@@ -1,0 +1,58 @@
+//! `latest` doesn't take an empty folder for what was asked for, and `find` doesn't guess.
+
+use anyhow::Result;
+
+use super::script;
+
+#[test]
+fn a_job_that_left_a_folder_out_does_not_stand_for_it() -> Result<()> {
+    script(
+        r#"mkdir -p root/home; mount -t tmpfs home root/home; put root/etc/passwd root/etc/group root/home/ann/notes
+        cairn backup --job customers root/home
+        for how in -x --exclude=ann; do
+            cairn backup --job system root $how
+            cairn restore latest out$how --strip-prefix $W/root --path $W/root/home; [ -e out$how/home/ann/notes ]
+            cairn restore latest ../all 2>&1 | grep 'leaves out.*customers'
+        done"#,
+    )
+}
+
+#[test]
+fn an_emptied_folder_is_passed_over_or_named_with_any_credential() -> Result<()> {
+    script(
+        r#"put home/ann/mail/inbox home/bob/a home/bob/b; first=$(cairn --json backup home | jq -r .snapshot)
+        rm home/ann/mail/inbox; cairn backup home
+        admin operator add ann --role restore --host web --path $W/home/ann --out ../ann.toml
+        cairn restore latest hosts --strip-prefix $W/home/ann; [ -e hosts/mail/inbox ]
+        cairn --config ../ann.toml restore latest hers --strip-prefix $W/home/ann; [ -e hers/mail/inbox ]
+        cairn restore latest both --path $W/home/ann --path $W/home/bob 2>&1 | grep "snapshot $first has files""#,
+    )
+}
+
+#[test]
+fn a_folder_of_dumps_does_not_stand_for_the_real_one() -> Result<()> {
+    script(
+        r#"put var/backups/shadow; cairn backup var
+        printf '[[job]]\nname = "db"\nfor_each = ["shop"]\ndump = "echo rows"\nsave_as = "%s"\n' "$W/var/backups/{}.sql" >../jobs.toml
+        cairn run --jobs ../jobs.toml --state-dir ../state
+        cairn restore latest out --strip-prefix $W/var/backups 2>&1 | grep 'leaves out.*db'; [ -e out/shadow ]"#,
+    )
+}
+
+#[test]
+fn find_joins_one_version_that_is_stored_in_two_ways() -> Result<()> {
+    script(
+        "mkdir srv; head -c 100000 /dev/urandom >srv/image; truncate -s 3M srv/image; cairn backup srv
+        cp --sparse=never -p srv/image srv/copy; chmod 600 srv/copy; mv srv/copy srv/image; cairn backup srv
+        [ $(cairn --json find image | jq length) = 1 ]",
+    )
+}
+
+#[test]
+fn find_does_not_call_a_file_gone_that_could_not_be_read() -> Result<()> {
+    script(
+        r#"put docs/invoice docs/other; cairn backup docs; chown 1234 docs/invoice; chmod 0 docs/invoice
+        code=0; setpriv --bounding-set=-dac_override,-dac_read_search "$0" backup docs || code=$?; [ $code = 3 ]
+        cairn --json find invoice | jq -e '.[0] | .unknown and (.gone | not)'"#,
+    )
+}

@@ -1,0 +1,51 @@
+//! Knows the folders in which Cairn keeps backups, so that deleting keeps out of them.
+
+use std::{io, os::fd::AsFd};
+
+use cairn_source::inspect::{self, Status};
+use rustix::{fs::FileType, io::Errno};
+
+use super::{folder::Folder, target::open_path};
+
+/// The way from such a folder to one of its files, that file's name, and its magic.
+type Sign = (&'static str, &'static str, [u8; 4]);
+
+const SIGNS: [Sign; 5] = [
+    // A node's disk, its whole folder, and its copy of the ledger.
+    ("", "label", *b"CDSK"),
+    ("data/ledger", "identity", *b"CRRI"),
+    ("", "identity", *b"CRRI"),
+    // A mirror never removes its first manifest.
+    ("manifests", "0000001", *b"CRMM"),
+    ("manifests", "0000001.copy", *b"CRMM"),
+];
+
+/// Whether `name` shows that `folder` is a node's or a mirror.
+pub fn is_sign_of_store(folder: &Folder, name: &[u8]) -> io::Result<bool> {
+    let begins_here = |(way, file, _): &&Sign| {
+        name == way.split('/').next().filter(|first| !first.is_empty()).unwrap_or(file).as_bytes()
+    };
+    for sign in SIGNS.iter().filter(begins_here) {
+        match is_there(folder, sign) {
+            // Any other error is no answer.
+            Err(error)
+                if matches!(
+                    Errno::from_io_error(&error),
+                    Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP)
+                ) => {}
+            Ok(false) => {}
+            found => return found,
+        }
+    }
+    Ok(false)
+}
+
+fn is_there(folder: &Folder, (way, file, magic): &Sign) -> io::Result<bool> {
+    let (inner, mut start) = (open_path(folder.as_fd(), way.as_bytes())?, [0; 4]);
+    // Opening a device could have effects.
+    if Status::at(inner.as_fd(), file.as_bytes(), false)?.file_type != FileType::RegularFile {
+        return Ok(false);
+    }
+    rustix::io::pread(inspect::open_file(inner.as_fd(), file.as_bytes(), false)?, &mut start, 0)?;
+    Ok(start == *magic)
+}
