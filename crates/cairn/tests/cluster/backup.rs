@@ -111,8 +111,12 @@ fn unreadable_files_are_named_give_exit_3_and_are_saved_once_readable() -> Resul
 fn an_interrupted_backup_fails_and_leaves_its_uploads_for_the_next() -> Result<()> {
     let (cluster, host, source) = host_with_files()?;
     let marker = cluster.path("written");
-    let script =
-        format!("cat {}/*/*; touch {}; while echo; do sleep 0.1; done", text(&source), text(&marker));
+    // A backup reads up to 10 MiB ahead of what it has passed on for upload, so zeros push the files through.
+    let script = format!(
+        "cat {}/*/*; head -c 12M /dev/zero; touch {}; while echo; do sleep 0.1; done",
+        text(&source),
+        text(&marker)
+    );
     let mut command = host.command(&["backup", "--stdin-from-command", "--", "sh", "-c", &script]);
     let backup = Process::start(&mut command)?;
     wait_for("the command's output", || Ok(marker.exists().then_some(())))?;
