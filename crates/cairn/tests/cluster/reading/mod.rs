@@ -11,6 +11,7 @@ mod fixture;
 mod keeping;
 mod latest;
 mod linking;
+mod memory;
 mod menagerie;
 mod output;
 mod patched;

@@ -28,3 +28,26 @@ fn flaws_in_json_are_spelt_as_names_are() -> Result<()> {
         jq -e '.flaws | map(.path) | unique | length == 2' ../said"#,
     )
 }
+
+#[test]
+fn damage_on_the_way_to_a_folder_fails_its_reader_and_a_wrong_path_writes_nothing() -> Result<()> {
+    script(
+        r#"put home/ann/notes; cairn backup home; [ $(cairn dump latest $W/typo | wc -c) = 0 ]
+        for volume in $(find ../cluster -name '*.volume'); do
+            printf rot | dd of=$volume bs=1 seek=300 conv=notrunc,fsync
+        done
+        find ../cluster -path '*/copies/*' -type f -delete
+        cairn dump latest $W/home/ann | fails bsdtar -tf -"#,
+    )
+}
+
+/// Each test reads a quarter of the file, so all would miss the damage once in 10^12 runs.
+#[test]
+fn a_test_restore_reaches_the_end_of_a_file_that_is_too_large_to_read() -> Result<()> {
+    script(
+        r#"head -c 8M /dev/urandom >dump.sql; cairn backup dump.sql; cairn job test --size 2MiB
+        volume=$(find ../cluster -name '*.volume' -size +7M)
+        printf rot | dd of=$volume bs=1 seek=7M conv=notrunc,fsync
+        for try in $(seq 100); do cairn job test --size 2MiB >../said || break; done; grep dump.sql ../said"#,
+    )
+}

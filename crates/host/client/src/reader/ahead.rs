@@ -12,7 +12,8 @@ use super::{
     schedule::{Schedule, Visit},
 };
 
-/// The chunks that wait in memory. A client may take 128 MiB on two cores, and 256 MiB on more.
+/// The chunks that wait in memory. A client may take 64 MiB on one core, 128 MiB on two, and 256 MiB on more.
+const LEAST_WINDOW_BYTES: u64 = 6 << 20;
 const SMALL_WINDOW_BYTES: u64 = 24 << 20;
 const WINDOW_BYTES: u64 = 88 << 20;
 /// How many batches one question to the index covers, and how many questions are open.
@@ -58,7 +59,11 @@ impl ChunkReader {
 
     /// How many bytes of chunks [`ChunkReader::read_ahead`] keeps waiting.
     pub fn window_bytes(&self) -> u64 {
-        if self.shared.env.cores() > 2 { WINDOW_BYTES } else { SMALL_WINDOW_BYTES }
+        match self.shared.env.cores() {
+            1 => LEAST_WINDOW_BYTES,
+            2 => SMALL_WINDOW_BYTES,
+            _ => WINDOW_BYTES,
+        }
     }
 
     /// The first half of [`ChunkReader::read_ahead`], for a caller that reorders its work by place.

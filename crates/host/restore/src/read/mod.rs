@@ -20,7 +20,7 @@ mod views;
 mod walk;
 
 use cairn_client::ChunkReader;
-use cairn_core::{Result, ensure, error};
+use cairn_core::{Error, ErrorKind, Result, ensure, error};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
@@ -69,12 +69,20 @@ impl Tree {
         futures::executor::block_on(self.env.spawn(async move { reader.read_one(&keys, chunk).await }))
     }
 
+    /// A listing that the store lacks is damage, and mustn't pass for a path that the snapshot lacks.
+    async fn listing(&self, node: ChunkRef) -> Result<Chunk> {
+        self.reader.read_one(&self.keys, node).await.map_err(|error| match error.kind {
+            ErrorKind::NotFound => Error::new(ErrorKind::Corrupt, error.message),
+            _ => error,
+        })
+    }
+
     /// `None` if the snapshot has no such path. An error means that a folder on the way can't be read.
     pub async fn kind_at(&self, path: &SnapshotPath) -> Result<Option<Kind>> {
         let mut kind = Kind::Directory(self.root);
         for name in path.components() {
             let Kind::Directory(node) = kind else { return Ok(None) };
-            match find(node, name, |node| self.reader.read_one(&self.keys, node)).await? {
+            match find(node, name, |node| self.listing(node)).await? {
                 Some(entry) => kind = entry.kind,
                 None => return Ok(None),
             }
@@ -100,8 +108,7 @@ impl Tree {
                 }
             };
             reached.push(name);
-            let read = |node| self.reader.read_one(&self.keys, node);
-            let found = find(node, name, read).await?;
+            let found = find(node, name, |node| self.listing(node)).await?;
             entries.push(
                 found.ok_or_else(|| error!(NotFound, "this snapshot has no {reached}; see `cairn ls`"))?,
             );

@@ -25,6 +25,8 @@ use super::{
 /// How many steps are handed over at a time, and how many such lots wait while the next round is read.
 const LOT_STEPS: usize = 512;
 const LOTS_AHEAD: usize = 32;
+/// Ends a lot of entries with large xattrs or long symlinks.
+const LOT_BYTES: usize = 256 << 10;
 
 pub enum Step {
     /// A folder is followed by its contents and a `Leave`. With [`Depth::Content`], a file that isn't inline is
@@ -163,7 +165,14 @@ impl Walk {
 
 async fn read_ahead(tree: Tree, mut frontier: Frontier, lots: mpsc::Sender<Result<Vec<Step>>>) {
     while !frontier.is_empty() {
-        let steps: Vec<_> = std::iter::from_fn(|| frontier.pop_step()).take(LOT_STEPS).collect();
+        let (mut steps, mut bytes) = (Vec::new(), 0);
+        while steps.len() < LOT_STEPS
+            && bytes < LOT_BYTES
+            && let Some(step) = frontier.pop_step()
+        {
+            bytes += if let Step::Entry(entry) = &step { entry.weight() } else { 0 };
+            steps.push(step);
+        }
         if steps.is_empty() {
             match read_round(&tree, frontier.wanted()).await {
                 Ok(answers) => frontier.fill(answers),
