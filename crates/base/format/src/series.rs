@@ -55,9 +55,9 @@ pub struct Hold {
 /// What only the host and the admin may know of what a snapshot has and lacks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
-    /// Each named path, and each mount below one.
+    /// Each named path, each mount below one, and each of several dumps. Named paths are left out if the record has no room.
     pub parts: Vec<Part>,
-    /// Those of earlier nights too, until they are mended, accepted or out of time.
+    /// Those of earlier nights too, until they are mended or accepted.
     pub losses: Vec<Loss>,
     /// The first of the files that were unreadable, or changed while they were read.
     pub flaws: Vec<FlawedFile>,

@@ -210,9 +210,13 @@ impl SnapshotRecord {
         Self { sealed: [preamble, &encrypted].concat().into(), ..self }
     }
 
+    pub fn most_bytes(version: u8) -> u64 {
+        MAX_SEALED_BYTES[usize::from(version >= 2)]
+    }
+
     /// Refuses a record whose `sealed` is too long for its version.
     pub fn check_size(version: u8, sealed_bytes: u64) -> Result<()> {
-        let limit = MAX_SEALED_BYTES[usize::from(version >= 2)];
+        let limit = Self::most_bytes(version);
         ensure!(sealed_bytes <= limit, Invalid, "too many paths or tags; back up a parent folder");
         Ok(())
     }

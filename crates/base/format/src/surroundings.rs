@@ -4,8 +4,13 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::envelope::{self, Envelope};
+use cairn_core::{
+    Timestamp,
+    envelope::{self, Envelope},
+};
 use serde::{Deserialize, Serialize};
+
+use crate::series::Totals;
 
 const SURROUNDINGS: Envelope = Envelope { name: "backup's surroundings", magic: *b"CRNU", version: 3 };
 
@@ -21,6 +26,21 @@ pub struct Surroundings {
     /// `None` if the backup can't tell: it saved a command's output, or what another program had saved.
     pub coverage: Option<Coverage>,
     pub links: Vec<Link>,
+    pub peaks: Vec<Peak>,
+    /// A keyed hash of the names of the files that listed its paths, if any did.
+    pub lists: Option<u64>,
+}
+
+/// A part that had more not long ago. It shows a loss that comes a little each night.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Peak {
+    pub path: Vec<u8>,
+    /// Both totals leave out the parts below it.
+    pub most: Totals,
+    /// Of the snapshot that had the most.
+    pub time: Timestamp,
+    /// What this snapshot has.
+    pub left: Totals,
 }
 
 /// What the walk met within the named paths. The paths are absolute.
@@ -76,8 +96,8 @@ impl Surroundings {
         let (version, body) = SURROUNDINGS.open_versioned(bytes).ok()?;
         // Earlier versions lack the last fields, and a zero is how each one's absence is written.
         let rest: &[u8] = match version {
-            1 => &[0; 3],
-            2 => &[0; 2],
+            1 => &[0; 5],
+            2 => &[0; 4],
             _ => &[],
         };
         envelope::decode(&[body, rest].concat(), SURROUNDINGS.name).ok()

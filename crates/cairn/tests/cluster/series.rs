@@ -1,5 +1,7 @@
 //! Jobs and their series: what expires what, what `latest` means, and which hosts need a look.
 
+mod mounts;
+
 use std::{fs, path::Path, process::Command};
 
 use anyhow::Result;
@@ -9,6 +11,7 @@ use cairn_lab::{
 };
 use serde_json::{Value, json};
 
+use self::mounts::in_namespace;
 use crate::text;
 
 fn one_host() -> Result<(LocalCluster, Client)> {
@@ -169,11 +172,6 @@ fn a_disk_below_the_named_path_is_missed_when_it_is_no_longer_mounted() -> Resul
 }
 
 fn lose_a_disk_below(name: &str) -> Result<()> {
-    let in_namespace = |script: &str| {
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--mount", "sh", "-ec", script, "sh"]);
-        command
-    };
     if !in_namespace("mount -t tmpfs none /mnt").status().is_ok_and(|status| status.success()) {
         eprintln!("skipped: this user may not make a mount namespace");
         return Ok(());

@@ -44,7 +44,7 @@ use cairn_format::{
 use cairn_ledger::{Figures, Profile};
 pub use cairn_source::{filter::Filter, patterns::Patterns, stand_ins::StandIns};
 use cairn_source::{
-    mounts::{self, Mounts, Role},
+    mounts::{self, Mounts, Role, Table},
     selection::Selection,
     trust::Trust,
     unchanged::Lists,
@@ -60,6 +60,7 @@ use self::{
         Days,
         signatures::{self, Signatures},
     },
+    mount_points::Ways,
     profile::Stopwatch,
     read::{Limits, Pipes},
     resume::Progress,
@@ -70,7 +71,7 @@ use self::{
     },
     walk::Scope,
 };
-use crate::series::{Job, Series, Survey};
+use crate::series::{Job, Layout, Series, Survey};
 
 /// Every node keeps a snapshot's record in memory. Any further views are restored as copies.
 const MOST_VIEWS_BYTES: usize = 512 << 10;
@@ -91,12 +92,15 @@ struct Files {
     filter: Filter,
     stand_ins: StandIns,
     mounts: Arc<Mounts>,
-    /// See [`mount_points::as_saved`].
-    mount_points: Vec<(PathBuf, bool)>,
+    ways: Ways,
     met: Met,
 }
 
 impl Files {
+    fn layout(&self, table: &Table) -> Layout {
+        self.ways.layout(table, &self.selection, &self.stand_ins)
+    }
+
     fn scope(&self, own_cache: Option<(u64, u64)>) -> Scope<'_> {
         Scope {
             selection: &self.selection,
@@ -119,15 +123,14 @@ impl Source {
 
     fn files_among(mounts: Mounts, stand_ins: StandIns, paths: &[PathBuf], filter: Filter) -> Result<Self> {
         let (selection, paths) = Selection::of(paths, &stand_ins, &mounts)?;
-        let mut mount_points = mount_points::as_saved(&mounts, &paths);
-        mount_points.retain(|(point, _)| !stand_ins.is_foreign(point));
+        let ways = Ways::of(&mounts, &selection, &paths);
         Ok(Self {
             kind: SourceKind::Files(Box::new(Files {
                 selection,
                 filter,
                 stand_ins,
                 mounts: mounts.into(),
-                mount_points,
+                ways,
                 met: Met::default(),
             })),
             paths,
@@ -156,8 +159,12 @@ impl Source {
         self.paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect()
     }
 
-    fn mount_points(&self) -> &[(PathBuf, bool)] {
-        if let SourceKind::Files(files) = &self.kind { &files.mount_points } else { &[] }
+    fn layout(&self) -> Layout {
+        if let SourceKind::Files(files) = &self.kind {
+            files.layout(files.mounts.table())
+        } else {
+            Layout::default()
+        }
     }
 
     fn roles(&self) -> Vec<(PathBuf, Role)> {
@@ -241,16 +248,13 @@ impl Source {
             SourceKind::Files(files) => {
                 let own_cache =
                     cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
-                walk::walk(stages, &files.scope(own_cache), cores, survey)
+                let root = walk::walk(stages, &files.scope(own_cache), cores, survey)?;
+                let table = Table::read();
+                survey.look_again(&files.layout(&table), |point| table.is_automounted(point));
+                Ok(root)
             }
             SourceKind::Stream(stream) => {
-                let root = walk::save_streams(stages, &self.paths[0], &mut stream.lock())?;
-                let Counters { files, bytes, .. } = stages.report.observer.counters();
-                survey.count_streams(cairn_format::series::Totals {
-                    files: files.load(Relaxed),
-                    bytes: bytes.load(Relaxed),
-                });
-                Ok(root)
+                walk::save_streams(stages, &self.paths[0], &mut stream.lock(), survey)
             }
         }
     }
@@ -323,7 +327,7 @@ pub async fn backup(
         observer: observer.clone(),
         stopwatch: Stopwatch::start(&observer.counters().gauges),
         last_pass: Mutex::default(),
-        uptime: Mutex::default(),
+        surroundings: Mutex::default(),
         survey: Mutex::default(),
         cache_folder,
         pipes: Arc::default(),
@@ -355,7 +359,7 @@ struct Reading<'a> {
     stopwatch: Stopwatch<'a>,
     last_pass: Mutex<Option<LastPass>>,
     /// What the last pass learnt of the machine.
-    uptime: Mutex<Vec<u8>>,
+    surroundings: Mutex<Surroundings>,
     /// And of its own tree.
     survey: Mutex<Survey>,
     cache_folder: PathBuf,
@@ -417,10 +421,15 @@ impl passes::Source for Reading<'_> {
     async fn additions(&self, attempt: &Attempt, details: &Details) -> Result<(Public, Private)> {
         let Request { keys, ref job, ref series, .. } = *self.request;
         let (opened, flaws) = (attempt.session.lease().opened(), self.observer.first_flaws());
+        let mut survey = std::mem::take(&mut *self.survey.lock());
+        if survey.has_declined(opened.time) {
+            survey.listed = series.backups(&self.cluster.ledger).await?;
+        }
+        let found = (&survey, self.surroundings.lock().clone());
         let (public, private) =
-            job.additions(&keys, series, (opened.writer, opened.time), details, &self.survey.lock(), flaws);
+            job.additions(&keys, series, (opened.writer, opened.time), details, found, flaws);
         self.observer.losses(&private.contents.losses);
-        Ok((public, Private { uptime: self.uptime.lock().clone(), ..private }))
+        Ok((public, private))
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {
@@ -449,7 +458,7 @@ impl passes::Source for Reading<'_> {
         }
         let (pipes, progress) = (self.pipes.clone(), self.progress.clone());
         let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
-        let mut survey = self.request.series.survey(&keys, &self.request.job, source.mount_points(), pinned);
+        let mut survey = self.request.series.survey(&keys, &self.request.job, source.layout(), pinned);
         let day = |milliseconds: u64| (milliseconds / 86_400_000) as u32;
         let today = day(self.cluster.env.wall_clock().0);
         // Imports are made one after another, however far apart their dates lie.
@@ -499,13 +508,13 @@ impl passes::Source for Reading<'_> {
             {
                 tracing::debug!(%error, "the file cache wasn't compacted");
             }
-            Ok((root, source.complete(setup.trust.record(), is_import).encode(), survey))
+            Ok((root, source.complete(setup.trust.record(), is_import), survey))
         };
-        let (root, uptime, survey) = tokio::select! {
+        let (root, surroundings, survey) = tokio::select! {
             read = self.cluster.env.blocking(pass) => read?,
             error = self.request.source.stall(&self.cluster.env, self.observer.counters()) => return Err(error),
         };
-        (*self.uptime.lock(), *self.survey.lock()) = (uptime, survey);
+        (*self.surroundings.lock(), *self.survey.lock()) = (surroundings, survey);
         remote.store_last_batch().await?;
         let Counters { files, bytes, flawed_files, .. } = self.observer.counters();
         Ok(Details {

@@ -1,21 +1,84 @@
 //! Where a snapshot has the mounts of its host.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::{Path, PathBuf},
+};
 
-use cairn_source::mounts::{Mounts, Role};
+use cairn_source::{
+    mounts::{Mounts, Role, Table},
+    selection::Selection,
+    stand_ins::StandIns,
+};
 
-/// The mount points at, above and below the `named` paths, each with whether its coming and going is no loss. What lies
-/// behind a symlink is saved under the name that was given, so its mounts are listed under that.
-pub fn as_saved(mounts: &Mounts, named: &[PathBuf]) -> Vec<(PathBuf, bool)> {
-    // A symlink may lead to a server that has fallen silent. The walk will name that.
-    let local = || named.iter().filter(|path| !mounts.is_on_a_server(path));
-    let answers = mounts.ensure_all_answer(local()).is_ok();
-    let followed = local().filter(|_| answers).filter_map(|path| Some((path.canonicalize().ok()?, path)));
-    let links: BTreeMap<_, _> = followed.filter(|(real, path)| real != *path).collect();
-    let behind =
-        mounts.roles(&Vec::from_iter(links.keys().cloned())).into_iter().filter_map(|(point, role)| {
-            let (real, path) = point.ancestors().find_map(|above| links.get_key_value(above))?;
-            Some((path.iter().chain(point.strip_prefix(real).ok()?).collect(), role))
-        });
-    mounts.roles(named).into_iter().chain(behind).map(|(point, role)| (point, role != Role::Data)).collect()
+use crate::series::Layout;
+
+/// What the named paths led to when the backup began.
+pub struct Ways {
+    /// The paths under which files are saved.
+    saved: Vec<PathBuf>,
+    /// What those that lead through a symlink are really called.
+    real: Vec<PathBuf>,
+    /// The last symlink of each of those, by what it leads to.
+    links: BTreeMap<PathBuf, BTreeSet<PathBuf>>,
+}
+
+impl Ways {
+    pub fn of(mounts: &Mounts, selection: &Selection, named: &[PathBuf]) -> Self {
+        let elsewhere = BTreeMap::from_iter(selection.links.iter().map(|(named, real)| (named, real)));
+        let saved = Vec::from_iter(named.iter().map(|path| (*elsewhere.get(path).unwrap_or(&path)).clone()));
+        // A symlink may lead to a server that has fallen silent. The walk will name that.
+        let local = || saved.iter().filter(|path| !mounts.is_on_a_server(path));
+        let answers = mounts.ensure_all_answer(local()).is_ok();
+        let follow = |path: &PathBuf| {
+            let real = path.canonicalize().ok().filter(|real| real != path)?;
+            let link = path.ancestors().find(|above| above.is_symlink())?;
+            Some((real, link.canonicalize().ok()?, link.to_owned()))
+        };
+        let (mut real, mut links) = (Vec::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        for (path, target, link) in local().filter(|_| answers).filter_map(follow) {
+            real.push(path);
+            links.entry(target).or_default().insert(link);
+        }
+        Self { saved, real, links }
+    }
+
+    /// What lies behind a symlink is saved under the name that was given, so its mounts are listed under that. A symlink
+    /// that leads into another file system counts as its mount point.
+    pub fn layout(&self, table: &Table, selection: &Selection, stand_ins: &StandIns) -> Layout {
+        let mut roles = table.roles(&self.saved);
+        for (point, role) in table.roles(&self.real) {
+            let role = match role {
+                Role::View(origin) => self.as_saved(&origin).next().map_or(Role::Data, Role::View),
+                role => role,
+            };
+            roles.extend(self.as_saved(&point).map(|point| (point, role.clone())));
+        }
+        for (target, links) in &self.links {
+            let Some(holder) = table.holding(target).filter(|row| row.point != *target) else { continue };
+            let leaves = |link: &&PathBuf| table.holding(link).is_none_or(|own| own.point != holder.point);
+            let is_lasting = holder.role() == Role::Data && holder.point != Path::new("/");
+            roles.extend(
+                links.iter().filter(leaves).filter(|_| is_lasting).map(|link| (link.clone(), Role::Data)),
+            );
+        }
+        roles.retain(|(point, _)| !stand_ins.is_foreign(point));
+        let view = |(point, role): &(PathBuf, Role)| {
+            let Role::View(origin) = role else { return None };
+            let is_scratch = table.holding(point).is_some_and(|row| row.role() == Role::Passing);
+            (!is_scratch).then(|| (point.clone(), origin.clone()))
+        };
+        Layout {
+            views: roles.iter().filter_map(view).collect(),
+            mounts: roles.into_iter().map(|(point, role)| (point, role != Role::Data)).collect(),
+            links: selection.links.clone(),
+        }
+    }
+
+    fn as_saved<'a>(&'a self, real: &'a Path) -> impl Iterator<Item = PathBuf> + 'a {
+        let targets = real.ancestors().filter_map(|above| self.links.get_key_value(above));
+        targets.flat_map(move |(target, links)| {
+            links.iter().map(move |link| link.iter().chain(real.iter().skip(target.iter().count())).collect())
+        })
+    }
 }

@@ -1,24 +1,15 @@
 //! Spares the last snapshot that had what a series has since lost. No I/O.
 //!
 //! Nodes have no keys, so the host compares each snapshot with the one before it, and names in the clear the snapshots
-//! to hold. A hold ends when a later snapshot no longer asks for it, or when its time is over.
+//! to hold. A hold ends when a later snapshot no longer asks for it, and never with time.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use cairn_core::{SnapshotId, Timestamp};
 use cairn_format::series::STEEP_FALL;
 use cairn_ledger::Rules;
 
-use super::rules::{self, Dated, Reason, trustworthy};
-
-/// Leaves time to notice a loss under a policy that has only a short period, or none.
-const LEAST_DAYS: u64 = 30;
-
-/// The policy's longest period.
-fn hold_time(policy: &Rules) -> Duration {
-    let hours = rules::counts(policy).map(|(_, count, hours)| u64::from(count) * hours);
-    Duration::from_secs(hours.into_iter().fold(LEAST_DAYS * 24, u64::max) * 3600).max(policy.keep_within)
-}
+use super::rules::{self, Dated, Reason};
 
 /// The snapshots to keep, out of one series' `history`, oldest first.
 ///
@@ -33,14 +24,10 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
 }
 
 fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<SnapshotId, Vec<Reason>> {
-    // Time passes only as good snapshots arrive, so a host that stops backing up loses nothing.
-    let reached = trustworthy(history, now).last().map_or(Timestamp(0), |newest| newest.time);
-    let is_recent = |time: Timestamp| reached.since(time) <= hold_time(policy);
     let places: BTreeMap<_, _> = history.iter().enumerate().map(|(at, snapshot)| (snapshot.id, at)).collect();
     let holds_of = |snapshot: &Dated| -> Vec<usize> {
         let holds = snapshot.comparison.iter().flat_map(|comparison| &comparison.holds);
-        let listed = holds.filter_map(|hold| Some((*places.get(&hold.snapshot)?, hold.since)));
-        listed.filter(|&(at, since)| is_recent(since.max(history[at].time))).map(|(at, _)| at).collect()
+        holds.filter_map(|hold| places.get(&hold.snapshot).copied()).collect()
     };
 
     // Once a loss is over, the snapshots that followed it are as good as any.
@@ -50,17 +37,33 @@ fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Sna
     }
     let mut kept = rules::keep(policy, &judged, now);
 
-    // A damaged snapshot may say that a loss is mended, and yet not have the files.
+    // A snapshot that is damaged may say that a loss is mended, and yet not have the files.
     let compared = history.iter().rev().filter(|snapshot| snapshot.comparison.is_some());
     let damaged = compared.clone().take_while(|snapshot| snapshot.is_damaged).count();
-    let mut held: Vec<usize> = compared.take(damaged + 1).flat_map(holds_of).collect();
-    // Of two runs that overlap, the second never saw the first, so only their sizes tell of a loss. Both stay, since
-    // the second is the evidence.
+    let mut held = Vec::new();
+    for hold in
+        compared.take(damaged + 1).flat_map(|snapshot| snapshot.comparison.iter().flat_map(|it| &it.holds))
+    {
+        let Some(&at) = places.get(&hold.snapshot) else { continue };
+        // A run that was still under way when the loss was found may have a later state of what was lost.
+        let was_unseen = |other: &usize| {
+            let other = &history[*other];
+            let is_sibling = other.comparison.as_ref().is_some_and(|it| it.with == history[at].writer);
+            is_sibling && other.time < hold.since && !holds_of(other).contains(&at)
+        };
+        held.extend((at + 1..history.len()).filter(was_unseen).chain([at]));
+    }
+    // Of two runs that overlap, the second never saw the first, so only their sizes tell of a loss. Both stay until the
+    // size is back, since the second is the evidence.
     for (at, [first, second]) in history.array_windows().enumerate() {
         let is_unseen = second.comparison.as_ref().is_some_and(|comparison| comparison.with < first.writer)
             && !first.is_import()
             && !second.is_import();
-        if is_unseen && second.bytes.saturating_mul(STEEP_FALL) < first.bytes && is_recent(second.time) {
+        let lacks_it = |later: &Dated| later.bytes.saturating_mul(STEEP_FALL) < first.bytes;
+        if is_unseen
+            && lacks_it(second)
+            && history[at + 2..].iter().all(|later| later.is_damaged || lacks_it(later))
+        {
             held.extend([at, at + 1]);
         }
     }
@@ -99,11 +102,11 @@ mod tests {
     }
 
     #[test]
-    fn neither_damage_nor_a_wrong_clock_ends_a_hold() {
+    fn neither_time_nor_damage_nor_a_wrong_clock_ends_a_hold() {
         let start = [night(1, 0, &[]), night(2, 1, &[1]), night(3, 2, &[1]), night(4, 3, &[1, 3])];
         let with = |last: Dated| kept(&[&start[..], &[last]].concat());
         assert_eq!(with(night(5, 4, &[])), [5]);
-        assert_eq!(with(night(50, 4, &[1, 3])), [50]);
+        assert_eq!(with(night(50, 4, &[1, 3])), [1, 3, 50]);
         assert_eq!(with(night(500, 4, &[1, 3])), [1, 3, 4, 500]);
         assert_eq!(with(Dated { is_damaged: true, ..night(5, 4, &[]) }), [1, 3, 4, 5]);
         let mut history = start.clone();
@@ -123,5 +126,24 @@ mod tests {
     fn a_run_that_overran_stays_if_the_next_is_far_smaller() {
         let history = |with| [night(1, 0, &[]), night(2, 1, &[]), Dated { bytes: 9, ..night(3, with, &[]) }];
         assert_eq!((kept(&history(1)), kept(&history(2))), (vec![2, 3], vec![3]));
+        let then = |bytes| kept(&[&history(1)[..], &[Dated { bytes, ..night(90, 3, &[]) }]].concat());
+        assert_eq!((then(9), then(1000)), (vec![2, 3, 90], vec![90]));
+    }
+
+    #[test]
+    fn a_run_that_overran_is_held_with_the_parent_of_the_one_that_found_a_loss() {
+        let holds = vec![Hold { snapshot: SnapshotId(1), since: Timestamp(3 * DAY_MS) }];
+        let finder = |number, with| {
+            let comparison = Comparison { with: WriterId(with), holds: holds.clone(), is_import: false };
+            Dated { comparison: Some(comparison), ..night(number, with, &[]) }
+        };
+        let flawed = Dated { is_flawed: true, ..night(2, 1, &[]) };
+        assert_eq!(kept(&[night(1, 0, &[]), flawed, finder(3, 1), finder(4, 3)]), [1, 2, 4]);
+    }
+
+    #[test]
+    fn a_flawed_snapshot_of_under_half_the_size_takes_no_flawed_ones_place() {
+        let flawed = |number, bytes| Dated { is_flawed: true, bytes, ..night(number, number - 1, &[]) };
+        assert_eq!(kept(&[flawed(1, 1000), flawed(2, 1000), flawed(3, 300), flawed(4, 300)]), [2, 4]);
     }
 }

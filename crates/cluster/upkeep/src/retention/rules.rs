@@ -162,8 +162,9 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
         let is_within = |snapshot: &&Dated| newest.time.since(snapshot.time) <= rules.keep_within;
         snapshots.iter().rev().take_while(is_within).for_each(|snapshot| keep(snapshot, Reason::Within));
     }
-    // From level 3 a snapshot is held by name instead.
-    for snapshot in fullest(&good).into_iter().filter(|snapshot| snapshot.comparison.is_none()) {
+    // From level 3 the snapshot from before a loss is held by name instead, but a host can't follow every flaw.
+    let is_flawed = good.last().is_some_and(|newest| newest.is_flawed);
+    for snapshot in fullest(&good).into_iter().filter(|snapshot| is_flawed || snapshot.comparison.is_none()) {
         kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Fullest]);
     }
     kept

@@ -13,7 +13,7 @@ use cairn_format::keys::HostKeys;
 use cairn_ledger::{LedgerClient, fleet::GetSeries};
 use futures::future::try_join_all;
 
-use super::{Job, Past, Series, as_path, dates::undated, hash, losses::is_within, without_digits};
+use super::{Job, Past, Series, as_path, dates::undated, hash, survey::is_within, without_digits};
 
 impl Job {
     pub async fn find_series(&self, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
@@ -31,7 +31,7 @@ impl Job {
             // An import needs the whole series, to find its place.
             if !self.is_import
                 && past.last().is_some_and(|last| {
-                    is_settled(last) && self.is_like(keys, last) && self.has_paths_of(last)
+                    is_settled(last) && self.is_like(keys, last) && self.has_paths_of(keys, last)
                 })
             {
                 return Ok(self.choose(keys, level, &past, &|_| false));
@@ -68,7 +68,7 @@ impl Job {
                 && (last.private.recipe == self.recipe(keys) || series.iter().all(is_fellow))
         };
         let alike = by_age.iter().rev().filter(|(last, series)| is_own(last, series));
-        let own = (alike.clone().find(|(last, _)| self.has_paths_of(last)))
+        let own = (alike.clone().find(|(last, _)| self.has_paths_of(keys, last)))
             .or_else(|| alike.clone().find(|(last, _)| self.has_drifted_from(last, is_gone)));
         let likeness = |last: &Past| {
             let overlap = self.overlap(last);
@@ -116,9 +116,17 @@ impl Job {
                 || (is_free || private.recipe == self.former_recipe(keys)) && has_tags())
     }
 
-    fn has_paths_of(&self, past: &Past) -> bool {
+    fn has_paths_of(&self, keys: &HostKeys, past: &Past) -> bool {
         let paths = &past.details.paths;
-        *paths == self.paths || dateless(paths, past.time) == dateless(&self.paths, self.time)
+        // A run that waited for its turn is dated later than the time of day in its names.
+        let began_alike = || {
+            let any_date =
+                |paths: &[Vec<u8>]| BTreeSet::from_iter(paths.iter().map(|path| undated(path, None)));
+            past.source == self.source(keys, 0) && any_date(paths) == any_date(&self.paths)
+        };
+        *paths == self.paths
+            || dateless(paths, past.time) == dateless(&self.paths, self.time)
+            || began_alike()
     }
 
     /// Whether the paths differ as a wildcard's do from night to night: each that came or went differs in one name from

@@ -1,17 +1,26 @@
 //! What a snapshot's record says of its job, and of what it lacks.
 
+use std::{cmp::Reverse, collections::BTreeSet, os::unix::ffi::OsStrExt};
+
 use cairn_core::{Level, Timestamp, WriterId, escape};
 use cairn_format::{
     keys::HostKeys,
     series::{Comparison, Contents, FlawedFile, Totals},
-    snapshot::{Details, Private, Public, seal_note},
+    snapshot::{Details, Private, Public, SnapshotRecord, seal_note},
+    surroundings::Surroundings,
 };
 
-use super::{Job, Series, Survey, as_path, losses::unnamed};
+use super::{
+    Job, Series, Survey, as_path,
+    losses::{Judgement, unnamed},
+};
 
 /// A record has room for this many bytes of lost paths, and of flawed files, before compression.
 const LOSSES_BYTES: usize = 128 << 10;
 const FLAWS_BYTES: usize = 32 << 10;
+const PEAKS_BYTES: usize = 16 << 10;
+/// For what the session adds to a record.
+const SPARE_BYTES: usize = 1 << 10;
 
 impl Job {
     /// `writer` began at `time`, and has saved `details`. `flaws` are the first of its flawed files.
@@ -21,14 +30,18 @@ impl Job {
         series: &Series,
         (writer, time): (WriterId, Timestamp),
         details: &Details,
-        survey: &Survey,
+        (survey, surroundings): (&Survey, Surroundings),
         mut flaws: Vec<FlawedFile>,
     ) -> (Public, Private) {
-        let mut losses = survey.losses(Totals { files: details.files, bytes: details.bytes }, time);
-        losses.retain(|loss| {
-            !series.forgotten.contains(&loss.hold.snapshot)
-                && !self.accepted.iter().any(|accepted| as_path(&loss.path).starts_with(accepted))
-        });
+        let saved = Totals { files: details.files, bytes: details.bytes };
+        let Judgement { mut losses, mut peaks, .. } = survey.judge(saved, time);
+        // A path may be accepted by the symlink that was named.
+        let behind = survey.layout.links.iter().filter(|(named, _)| self.accepted.contains(named));
+        let accepted = Vec::from_iter(behind.map(|(_, real)| real).chain(&self.accepted));
+        let is_accepted = |path: &[u8]| accepted.iter().any(|accepted| as_path(path).starts_with(accepted));
+        losses.retain(|loss| !series.forgotten.contains(&loss.hold.snapshot) && !is_accepted(&loss.path));
+        peaks.retain(|peak| !is_accepted(&peak.path));
+        peaks.truncate(fitting(peaks.iter().map(|peak| peak.path.len()), PEAKS_BYTES));
         let (emptied_paths, mut holds) =
             (losses.len() as u32, Vec::from_iter(losses.iter().map(|loss| loss.hold)));
         holds.dedup();
@@ -61,7 +74,33 @@ impl Job {
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));
         let emptied = emptied.map(|loss| loss.path.clone()).collect();
         let contents = Contents { parts: survey.parts(), losses, flaws };
-        (public, Private { mounts: survey.mounts.clone(), emptied, contents, ..self.private(keys) })
+        let mounts = survey.mounts.iter().map(|point| point.as_os_str().as_bytes().into()).collect();
+        let uptime = Surroundings { peaks, ..surroundings }.encode();
+        let mut private = Private { mounts, emptied, contents, uptime, ..self.private(keys) };
+        self.make_room(keys, details, &public, &mut private);
+        (public, private)
+    }
+
+    /// Drops the totals of the named paths with the fewest files until the record fits. The next backup counts those from
+    /// the tree.
+    fn make_room(&self, keys: &HostKeys, details: &Details, public: &Public, private: &mut Private) {
+        let blank = SnapshotRecord::seal(keys, WriterId(0), String::new(), Timestamp(0), details);
+        let named = BTreeSet::from_iter(&self.paths);
+        let fits = |private: &Private| {
+            let record = blank.clone().with_additions(keys, details, public, private);
+            SnapshotRecord::check_size(record.version(), (record.sealed.len() + SPARE_BYTES) as u64).is_ok()
+        };
+        while !fits(private) {
+            let parts = &mut private.contents.parts;
+            parts.sort_by_cached_key(|part| {
+                (named.contains(&part.path), Reverse(part.totals.map(|it| it.files)))
+            });
+            let spare = parts.iter().filter(|part| named.contains(&part.path)).count() / 2;
+            if spare == 0 {
+                return;
+            }
+            parts.truncate(parts.len() - spare);
+        }
     }
 }
 

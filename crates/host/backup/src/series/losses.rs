@@ -1,182 +1,197 @@
-//! Compares a saved tree with the one before it in its series, part by part. It never looks at the live file system.
+//! Judges a [`Survey`]: which parts have lost data, overnight or since their peak.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
+    path::Path,
+    time::Duration,
 };
 
 use cairn_core::Timestamp;
 use cairn_format::{
-    chunk::ChunkRef,
-    series::{Hold, Loss, Part, Totals},
+    series::{Hold, Loss, Totals},
+    surroundings::Peak,
 };
 
 use super::{
-    Past, as_path,
-    dates::undated,
-    totals::{Finder, Nodes, count},
+    Past, Survey, as_path,
+    dates::{has_recent_date, undated},
+    survey::Surveyed,
 };
 
-/// What a record has room for. Further mounts count with the folders that they are mounted in.
-const MOST_MOUNTS: usize = 16_384;
+/// A part is compared with the most that it had within this time.
+const PEAK_LASTS: Duration = Duration::from_secs(31 * 86_400);
+/// A smaller output of a command may well halve from night to night.
+const LARGE_DUMP_BYTES: u64 = 64 << 10;
 
-/// The parts of a new snapshot and of the one before it.
+/// What a snapshot's record says of its losses, and passes on to the next.
 #[derive(Default)]
-pub struct Survey {
-    parts: BTreeMap<PathBuf, Surveyed>,
-    /// The lasting mount points at, above and below the named paths.
-    pub(super) mounts: Vec<Vec<u8>>,
-    pub(super) before: Option<Past>,
+pub(super) struct Judgement {
+    /// The earlier ones that aren't mended, and then tonight's.
+    pub losses: Vec<Loss>,
+    /// The deepest fall comes first.
+    pub peaks: Vec<Peak>,
+    has_declined: bool,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Surveyed {
-    /// Before and now, of all that is below it.
-    totals: [Option<Totals>; 2],
-    was_passing: bool,
-    /// `None` if it is no part of the new snapshot.
-    is_passing: Option<bool>,
-}
-
-/// Whether `path` is one of `paths`, or lies below one.
-pub(super) fn is_within(path: &Path, paths: &BTreeSet<&Path>) -> bool {
-    path.ancestors().any(|above| paths.contains(above))
+struct Judge<'a> {
+    survey: &'a Survey,
+    now: Timestamp,
+    /// Each part's own totals, before and now, so that a large disk can't hide the loss of what it is mounted on.
+    own: BTreeMap<&'a Path, [Totals; 2]>,
+    /// Tonight's parts whose names differ only in a date: the last of them, and what they have together.
+    dated: BTreeMap<Vec<u8>, (&'a Path, Totals)>,
+    /// Where a named symlink led last time, and where it leads tonight.
+    moved: BTreeMap<&'a Path, &'a Path>,
+    were_mounted: BTreeSet<&'a Path>,
+    mounted: BTreeSet<&'a Path>,
+    /// The last of the mounts that are new tonight, by their names without dates.
+    newly_mounted: BTreeMap<Vec<u8>, &'a Path>,
 }
 
 impl Survey {
-    /// `mounts` has each mount point, and whether its coming and going is no loss.
-    pub fn new(named: &[Vec<u8>], mounts: &[(PathBuf, bool)], before: Option<Past>) -> Self {
-        let mut survey = Self::default();
-        if let Some(Past { details, private, .. }) = &before {
-            // Below level 3 a record has these two lists and no totals, which are then counted from its tree.
-            for path in details.paths.iter().chain(&private.mounts) {
-                survey.parts.entry(as_path(path).into()).or_default();
-            }
-            let named = details.paths.iter().map(|path| as_path(path)).collect();
-            survey.parts.retain(|path, _| is_within(path, &named));
-            // What was lost may come back as part of another path.
-            for loss in private.contents.losses.iter().filter(|loss| loss.had != Loss::UNNAMED) {
-                survey.parts.entry(as_path(&loss.path).into()).or_default();
-            }
-            for Part { path, totals, is_passing } in &private.contents.parts {
-                let part = Surveyed { totals: [*totals, None], was_passing: *is_passing, is_passing: None };
-                survey.parts.insert(as_path(path).into(), part);
-            }
+    /// `saved` is the whole of the new snapshot.
+    pub(super) fn judge(&self, saved: Totals, now: Timestamp) -> Judgement {
+        let Some(before) = &self.before else { return Judgement::default() };
+        let (judge, hold) = (Judge::new(self, before, now), Hold { snapshot: before.id, since: now });
+        let mut losses = before.private.contents.losses.clone();
+        losses.retain_mut(|loss| loss.had == Loss::UNNAMED || judge.still_lacks(loss));
+        let mut judgement = Judgement { losses, ..Judgement::default() };
+        let mut peaks = BTreeMap::<_, Vec<_>>::new();
+        for peak in &before.surroundings.peaks {
+            peaks.entry(as_path(&peak.path)).or_default().push(peak);
         }
-        let named: BTreeSet<_> = named.iter().map(|path| as_path(path)).collect();
-        for (point, is_passing) in mounts.iter().take(MOST_MOUNTS) {
-            let is_below = is_within(point, &named);
-            if is_below {
-                survey.parts.entry(point.clone()).or_default().is_passing = Some(*is_passing);
-            }
-            let is_above = named.range(point.as_path()..).next().is_some_and(|path| path.starts_with(point));
-            if !is_passing && (is_below || is_above) && point != "/" {
-                survey.mounts.push(point.as_os_str().as_bytes().into());
+        for (&path, &[had, has]) in judge.own.iter().filter(|(_, [had, _])| had.files > 0) {
+            let mut loss = Loss { path: bytes(path), had, has, unmounted: None, hold };
+            match judge.still_lacks(&mut loss) {
+                true => judgement.losses.push(loss),
+                false => {
+                    judge.follow_decline(before, loss, peaks.remove(path).unwrap_or_default(), &mut judgement)
+                }
             }
         }
-        for path in named {
-            survey.parts.entry(path.into()).or_default().is_passing = Some(false);
+        let whole = Totals { files: before.details.files, bytes: before.details.bytes };
+        if self.parts.values().any(|part| part.totals[0].is_none()) && self.has_fallen(saved, whole) {
+            judgement.losses.push(unnamed(hold));
         }
-        Self { before, ..survey }
-    }
-
-    /// Takes the totals from the tree that was saved.
-    pub fn count(&mut self, nodes: Nodes, root: ChunkRef) {
-        let mut old_tree = self.before.as_ref().map(|before| Finder::new(before.details.root));
-        let mut new_tree = Finder::new(root);
-        let afresh = |kind| count(nodes, Totals::default(), None, kind);
-        for (path, Surveyed { totals: [before, now], .. }) in &mut self.parts {
-            let old = old_tree.as_mut().and_then(|tree| tree.find(nodes, path));
-            *before = before.or_else(|| afresh(old.clone()?));
-            *now = new_tree.find(nodes, path).and_then(|new| {
-                let changed = || count(nodes, (*before)?, old?, Some(new.clone()?));
-                changed().or_else(|| afresh(new))
-            });
-        }
-    }
-
-    /// Streams lie at one path, so its totals are those of the snapshot.
-    pub fn count_streams(&mut self, saved: Totals) {
-        for (path, part) in &mut self.parts {
-            let old =
-                self.before.as_ref().filter(|old| old.details.paths.iter().any(|own| as_path(own) == path));
-            let old = old.map(|old| Totals { files: old.details.files, bytes: old.details.bytes });
-            part.totals =
-                [old, part.is_passing.map(|_| saved)].map(|totals| Some(totals.unwrap_or_default()));
-        }
-    }
-
-    pub(super) fn parts(&self) -> Vec<Part> {
-        let part = |(path, part): (&PathBuf, &Surveyed)| {
-            let path = path.as_os_str().as_bytes().into();
-            Some(Part { path, totals: part.totals[1], is_passing: part.is_passing? })
+        let share = |left: u64, most: u64| u128::from(left) * 1000 / u128::from(most.max(1));
+        let depth = |peak: &Peak| {
+            share(peak.left.bytes, peak.most.bytes).min(share(peak.left.files, peak.most.files))
         };
-        self.parts.iter().filter_map(part).collect()
+        judgement.peaks.sort_by_key(depth);
+        judgement
     }
 
-    /// Whether nothing at all was saved at or below `path`.
-    pub(super) fn is_empty(&self, path: &[u8]) -> bool {
-        self.parts.get(as_path(path)).is_some_and(|part| part.totals[1].is_some_and(|now| now.bytes == 0))
+    /// Whether a loss came slowly, so that an earlier snapshot than the parent should be held.
+    pub fn has_declined(&self, now: Timestamp) -> bool {
+        self.judge(Totals::default(), now).has_declined
     }
 
-    /// Each part's own totals, before and now, so that a large disk can't hide the loss of what it is mounted on. Parts
-    /// that differ only in a date count as one, under tonight's name. What couldn't be counted is nothing, which errs towards a loss.
-    fn own_totals(&self) -> BTreeMap<Vec<u8>, (&Path, [Totals; 2])> {
+    /// A command that stops early leaves nothing of use, so half counts for its output.
+    fn has_fallen(&self, has: Totals, had: Totals) -> bool {
+        has.has_fallen_from(had)
+            || self.is_stream && had.bytes >= LARGE_DUMP_BYTES && has.bytes.saturating_mul(2) < had.bytes
+    }
+
+    /// What couldn't be counted is nothing, which errs towards a loss.
+    fn own_totals(&self) -> BTreeMap<&Path, [Totals; 2]> {
         let totals = |part: &Surveyed| part.totals.map(Option::unwrap_or_default);
-        let combine = |sums: &mut [Totals; 2], others: [Totals; 2], how: fn(u64, u64) -> u64| {
-            for (sum, other) in sums.iter_mut().zip(others) {
-                *sum = Totals { files: how(sum.files, other.files), bytes: how(sum.bytes, other.bytes) };
-            }
-        };
-        let mut own: BTreeMap<&Path, _> = BTreeMap::new();
+        let mut own: BTreeMap<&Path, [Totals; 2]> = BTreeMap::new();
         for (path, part) in &self.parts {
             if let Some(above) = path.ancestors().find(|above| own.contains_key(above)) {
-                own.entry(above).and_modify(|own| combine(own, totals(part), u64::saturating_sub));
+                own.entry(above).and_modify(|sums| {
+                    *sums =
+                        [0, 1].map(|night| combine(sums[night], totals(part)[night], u64::saturating_sub));
+                });
             }
             own.insert(path, totals(part));
         }
-        let mut by_name = BTreeMap::new();
-        for ((path, mut own), part) in own.into_iter().zip(self.parts.values()) {
+        for (own, part) in own.values_mut().zip(self.parts.values()) {
             if part.was_passing || part.is_passing == Some(true) {
                 own[0] = Totals::default();
             }
-            let (shown, sums) = by_name.entry(name(path)).or_insert((path, Default::default()));
-            *shown = if part.is_passing.is_some() { path } else { shown };
-            combine(sums, own, u64::saturating_add);
         }
-        by_name
+        own
+    }
+}
+
+impl<'a> Judge<'a> {
+    fn new(survey: &'a Survey, before: &'a Past, now: Timestamp) -> Self {
+        let (own, mut dated) = (survey.own_totals(), BTreeMap::<_, (&Path, Totals)>::new());
+        for (path, _) in survey.parts.iter().filter(|(_, part)| part.is_passing.is_some()) {
+            let (last, sum) = dated.entry(name(path)).or_insert((path, Totals::default()));
+            (*last, *sum) = (path, combine(*sum, own[path.as_path()][1], u64::saturating_add));
+        }
+        dated.retain(|_, (last, _)| has_recent_date(last.as_os_str().as_bytes(), now));
+        let links = BTreeMap::from_iter(survey.layout.links.iter().map(|(named, real)| (&**named, &**real)));
+        let moved = before.surroundings.links.iter();
+        let moved =
+            moved.filter_map(|link| Some((as_path(&link.real), *links.get(as_path(&link.named))?))).collect();
+        let were_mounted = BTreeSet::from_iter(before.private.mounts.iter().map(|point| as_path(point)));
+        let passing =
+            survey.parts.iter().filter(|(_, part)| part.is_passing == Some(true)).map(|(path, _)| path);
+        let mounted: BTreeSet<_> =
+            survey.mounts.difference(&survey.unmounted).chain(passing).map(|it| &**it).collect();
+        let new = mounted
+            .difference(&were_mounted)
+            .filter(|point| has_recent_date(point.as_os_str().as_bytes(), now));
+        let newly_mounted = new.map(|&point| (name(point), point)).collect();
+        Self { survey, now, own, dated, moved, were_mounted, mounted, newly_mounted }
     }
 
-    /// The earlier losses that aren't mended, and then tonight's. `saved` is the whole of the new snapshot.
-    pub(super) fn losses(&self, saved: Totals, now: Timestamp) -> Vec<Loss> {
-        let Some(before) = &self.before else { return Vec::new() };
-        let (own, hold) = (self.own_totals(), Hold { snapshot: before.id, since: now });
-        let turned_passing = self.parts.iter().filter(|(_, part)| part.is_passing == Some(true));
-        let mounts =
-            self.mounts.iter().map(|point| as_path(point)).chain(turned_passing.map(|(path, _)| &**path));
-        let mounted: BTreeSet<_> = mounts.map(name).collect();
-        let were_mounted: BTreeSet<_> =
-            before.private.mounts.iter().map(|point| name(as_path(point))).collect();
-        let bytes = |path: &Path| path.as_os_str().as_bytes().to_vec();
-        let suspect = |&(path, [had, has]): &(&Path, [Totals; 2])| {
-            let unmounted = path.ancestors().find(|point| were_mounted.contains(&name(point))).map(bytes);
-            (had.files > 0).then(|| Loss { path: bytes(path), had, has, unmounted, hold })
-        };
-        let mut losses = before.private.contents.losses.clone();
-        losses.extend(own.values().filter_map(suspect));
-        losses.retain_mut(|loss| {
-            if let Some(&(path, [_, has])) = own.get(&name(as_path(&loss.path))) {
-                (loss.path, loss.has) = (bytes(path), has);
-            }
-            loss.unmounted.take_if(|point| mounted.contains(&name(as_path(point))));
-            loss.unmounted.is_some() || loss.has.has_fallen_from(loss.had)
-        });
-        let whole = Totals { files: before.details.files, bytes: before.details.bytes };
-        if self.parts.values().any(|part| part.totals[0].is_none()) && saved.has_fallen_from(whole) {
-            losses.push(unnamed(hold));
+    /// What there is tonight of `path`, and under which name. A path that is no longer named may have made way for one with
+    /// a later date, as last week's dump does, or for the new target of its symlink.
+    fn tonight<'p>(&'p self, path: &'p Path) -> (&'p Path, Totals) {
+        let own = |path| (path, self.own.get(path).map(|own| own[1]).unwrap_or_default());
+        if self.survey.parts.get(path).is_some_and(|part| part.is_passing.is_some()) || own(path).1.files > 0
+        {
+            return own(path);
         }
-        losses
+        let later = self.dated.get(&name(path)).filter(|(last, _)| *last > path).copied();
+        later.unwrap_or_else(|| own(self.moved.get(path).unwrap_or(&path)))
+    }
+
+    /// A volume's snapshot may be mounted under each night's date.
+    fn is_mounted(&self, point: &Path) -> bool {
+        self.mounted.contains(point)
+            || self.newly_mounted.get(&name(point)).is_some_and(|later| *later > point)
+    }
+
+    /// Brings a loss up to date, and says whether it is one.
+    fn still_lacks(&self, loss: &mut Loss) -> bool {
+        let path = as_path(&loss.path).to_owned();
+        let is_mount =
+            |point: &&Path| self.were_mounted.contains(point) || self.survey.unmounted.contains(*point);
+        let point = loss.unmounted.take().or_else(|| path.ancestors().find(is_mount).map(bytes));
+        loss.unmounted = point.filter(|point| !self.is_mounted(as_path(point)));
+        let (shown, has) = match loss.unmounted {
+            Some(_) => (&*path, self.own.get(&*path).map(|own| own[1]).unwrap_or_default()),
+            None => self.tonight(&path),
+        };
+        (loss.path, loss.has) = (bytes(shown), has);
+        loss.unmounted.is_some() || self.survey.has_fallen(has, loss.had)
+    }
+
+    /// For a part that has lost too little since the parent to count. Its bytes and its files each have their peak.
+    fn follow_decline(&self, before: &Past, night: Loss, earlier: Vec<&Peak>, judgement: &mut Judgement) {
+        let Loss { ref path, had, has, hold, .. } = night;
+        // Other totals than were left mean that a part has come or gone within this one.
+        let earlier =
+            earlier.iter().filter(|peak| peak.left == had && self.now.since(peak.time) <= PEAK_LASTS);
+        let measures: [fn(Totals) -> u64; 2] = [|totals| totals.bytes, |totals| totals.files];
+        let mut peaks = Vec::from_iter(measures.into_iter().filter_map(|measure| {
+            let known = earlier.clone().map(|peak| (peak.most, peak.time)).chain([(had, before.time)]);
+            let (most, time) = known.max_by_key(|&(most, _)| measure(most))?;
+            (measure(has) < measure(most)).then(|| Peak { path: path.clone(), most, time, left: has })
+        }));
+        peaks.dedup();
+        let Some(peak) = peaks.iter().find(|peak| self.survey.has_fallen(has, peak.most)) else {
+            return judgement.peaks.extend(peaks);
+        };
+        let fullest = self.survey.listed.iter().find(|(time, _)| *time >= peak.time);
+        let hold = Hold { snapshot: fullest.map_or(hold.snapshot, |&(_, id)| id), ..hold };
+        judgement.losses.push(Loss { had: peak.most, hold, ..night });
+        judgement.has_declined = true;
     }
 }
 
@@ -184,6 +199,14 @@ pub(super) fn unnamed(hold: Hold) -> Loss {
     Loss { path: b"/".into(), had: Loss::UNNAMED, has: Totals::default(), unmounted: None, hold }
 }
 
+fn combine(one: Totals, other: Totals, how: fn(u64, u64) -> u64) -> Totals {
+    Totals { files: how(one.files, other.files), bytes: how(one.bytes, other.bytes) }
+}
+
 fn name(path: &Path) -> Vec<u8> {
     undated(path.as_os_str().as_bytes(), None)
+}
+
+fn bytes(path: &Path) -> Vec<u8> {
+    path.as_os_str().as_bytes().into()
 }

@@ -1,4 +1,4 @@
-//! Jobs and their series: the [`choice`] of series and parent, and then the [`totals`] of what was saved, the
+//! Jobs and their series: the [`choice`] of series and parent, and then the [`survey`] of what was saved with its [`totals`], the
 //! [`losses`] that they show, and the record that tells of those ([`ending`]).
 
 mod choice;
@@ -6,6 +6,7 @@ mod dates;
 mod ending;
 mod losses;
 mod machine;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod totals;
@@ -23,10 +24,14 @@ use cairn_format::{
     keys::HostKeys,
     series::short_id,
     snapshot::{Details, Private, Public, SnapshotRecord, open_note, seal_note},
+    surroundings::Surroundings,
 };
-use cairn_ledger::{Intent, Snapshot};
+use cairn_ledger::{Intent, LedgerClient, Snapshot, Wholeness};
 
-pub use self::{losses::Survey, machine::this_machine};
+pub use self::{
+    machine::this_machine,
+    survey::{Layout, Survey},
+};
 
 /// What a record may gain between the start of a backup and its end: mount points, losses, flaws and a reason.
 const RECORD_GROWTH_BYTES: u64 = 64 << 10;
@@ -69,6 +74,7 @@ pub struct Past {
     hides_losses: bool,
     details: Details,
     private: Private,
+    surroundings: Surroundings,
 }
 
 pub struct Series {
@@ -112,9 +118,12 @@ impl Job {
         let details = Details { root, paths, tags, files: u64::MAX, bytes: u64::MAX, flawed_files: u64::MAX };
         let record = SnapshotRecord::seal(keys, WriterId(0), String::new(), Timestamp(0), &details);
         let record = record.with_additions(keys, &details, &Public::default(), &self.private(keys));
-        let parts = if series.level >= Level::THIRD { self.paths.len() as u64 } else { 0 };
-        let record_bytes = record.sealed.len() as u64 + parts * PART_BYTES + RECORD_GROWTH_BYTES;
+        let record_bytes = record.sealed.len() as u64 + RECORD_GROWTH_BYTES;
         SnapshotRecord::check_size(record.version(), record_bytes)?;
+        // The paths' totals are left out where they don't fit.
+        let parts = if series.level >= Level::THIRD { self.paths.len() as u64 } else { 0 };
+        let record_bytes =
+            (record_bytes + parts * PART_BYTES).min(SnapshotRecord::most_bytes(record.version()));
         let name = self.name.as_deref().unwrap_or_default();
         let label = seal_note(keys, 0, &format!("{name}\n{}\n{}", self.machine, summary(&self.paths)));
         let parent = series.parent.as_ref().map(|parent| parent.id);
@@ -136,6 +145,15 @@ impl Series {
         self.parent.as_ref().is_some_and(|parent| parent.source == self.source)
     }
 
+    /// Its listed backups that aren't damaged, oldest first.
+    pub async fn backups(&self, ledger: &LedgerClient) -> Result<Vec<(Timestamp, SnapshotId)>> {
+        let mut listed = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+        listed.retain(|(Snapshot { record, .. }, wholeness)| {
+            record.source == self.source && !record.is_import() && *wholeness != Wholeness::Damaged
+        });
+        Ok(listed.iter().map(|(snapshot, _)| (snapshot.record.time, snapshot.id)).collect())
+    }
+
     /// The machine that made the parent, if that is another one than `job`'s.
     pub fn other_machine(&self, job: &Job) -> Option<&str> {
         let machine = &self.parent.as_ref().filter(|parent| !parent.is_of_level_1)?.private.machine;
@@ -144,17 +162,13 @@ impl Series {
 
     /// Begins the comparison with the `parent` that the ledger has pinned, if that is of this series. What was lost
     /// in another program's time is no news, and an import may be months from its parent.
-    pub fn survey(
-        &self,
-        keys: &HostKeys,
-        job: &Job,
-        mounts: &[(PathBuf, bool)],
-        parent: Option<&Snapshot>,
-    ) -> Survey {
+    pub fn survey(&self, keys: &HostKeys, job: &Job, layout: Layout, parent: Option<&Snapshot>) -> Survey {
         let own = parent.filter(|parent| {
             parent.record.source == self.source && !job.is_import && !parent.record.is_import()
         });
-        Survey::new(&job.paths, mounts, own.and_then(|own| Past::open(own, keys)))
+        let mut survey = Survey::new(&job.paths, layout, own.and_then(|own| Past::open(own, keys)));
+        survey.is_stream = job.is_stream;
+        survey
     }
 }
 
@@ -163,7 +177,9 @@ impl Past {
     fn open(snapshot: &Snapshot, keys: &HostKeys) -> Option<Self> {
         let SnapshotRecord { source, writer, time, .. } = snapshot.record;
         let (public, (details, private)) = (snapshot.public(), snapshot.record.open_all(keys).ok()?);
-        let hides_losses = public.emptied_paths > 0 && public.comparison.is_none();
+        let hides_losses = public.emptied_paths > 0 && public.comparison.is_none()
+            // A record of level 1 doesn't say what it lacks, but its size shows.
+            || private.is_none() && details.bytes == 0;
         let (id, is_of_level_1, private) = (snapshot.id, private.is_none(), private.unwrap_or_default());
         Some(Self {
             id,
@@ -173,6 +189,7 @@ impl Past {
             precedence: snapshot.record.precedence(),
             is_of_level_1,
             hides_losses,
+            surroundings: Surroundings::decode(&private.uptime).unwrap_or_default(),
             details,
             private,
         })

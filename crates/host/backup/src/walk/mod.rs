@@ -115,7 +115,7 @@ pub fn walk<'a>(
     unsettled.sort();
     unsettled.iter().for_each(|path| stages.report.flaw(path, Flaw::KeptMoving));
     walk.old_trees.begin_later_look();
-    survey.count(&|node| walk.old_trees.chunk(node), root);
+    survey.conclude(&|node| walk.old_trees.chunk(node), root, stages.report);
     stages.report.verdict()?;
     Ok(root)
 }

@@ -13,7 +13,7 @@ use cairn_format::{
 use rustix::process::{getegid, geteuid};
 
 use super::old::{OldListing, OldTrees};
-use crate::{stages::Stages, store::Outbox};
+use crate::{series::Survey, stages::Stages, store::Outbox};
 
 pub enum Streams {
     One(Box<dyn Read + Send>),
@@ -21,10 +21,16 @@ pub enum Streams {
     Many(BTreeMap<Vec<u8>, Box<dyn Read + Send>>),
 }
 
-/// Returns the listing of `/`, below which the absolute `path` holds what the `streams` gave.
-pub fn save_streams<'a>(stages: &'a Stages<'a>, path: &Path, streams: &mut Streams) -> Result<ChunkRef> {
+/// Returns the listing of `/`, below which the absolute `path` holds what the `streams` gave. `survey` has
+/// the totals of each.
+pub fn save_streams<'a>(
+    stages: &'a Stages<'a>,
+    path: &Path,
+    streams: &mut Streams,
+    survey: &mut Survey,
+) -> Result<ChunkRef> {
     let names: Vec<&[u8]> = path.iter().skip(1).map(OsStrExt::as_bytes).collect();
-    let (mut outbox, trees) = (stages.outboxes.open(), OldTrees::new(stages));
+    let (mut outbox, mut trees) = (stages.outboxes.open(), OldTrees::new(stages));
     let old = old_kind(stages, &trees, &names);
     let read = |outbox: &mut Outbox<'a>, old: Option<Kind>, stream: &mut Box<dyn Read + Send>| {
         let content = stages.reader.read_stream(outbox, old.and_then(|old| old.extent()), stream, false);
@@ -39,6 +45,7 @@ pub fn save_streams<'a>(stages: &'a Stages<'a>, path: &Path, streams: &mut Strea
             // Each is dropped as soon as it is read, with its command's descriptors.
             while let Some((name, mut stream)) = streams.pop_first() {
                 let (file, bytes_before) = (path.join(OsStr::from_bytes(&name)), bytes.load(Relaxed));
+                survey.add_part(file.clone());
                 let saved = read(&mut outbox, old.take(&trees, &name).map(|old| old.kind), &mut stream);
                 stages.report.verdict()?;
                 match saved {
@@ -52,20 +59,23 @@ pub fn save_streams<'a>(stages: &'a Stages<'a>, path: &Path, streams: &mut Strea
                     }
                 }
             }
-            Kind::Directory(folder(stages, &mut outbox, files))
+            Kind::Directory(folder(stages, &trees, &mut outbox, files))
         }
     };
     let mut root = None;
     for name in names.into_iter().rev() {
-        kind = Kind::Directory(*root.insert(folder(stages, &mut outbox, vec![(name.into(), kind)])));
+        kind = Kind::Directory(*root.insert(folder(stages, &trees, &mut outbox, vec![(name.into(), kind)])));
     }
     drop(outbox);
+    let root = root.expect("the path has a name");
+    trees.begin_later_look();
+    survey.conclude(&|node| trees.chunk(node), root, stages.report);
     stages.report.verdict()?;
-    Ok(root.expect("the path has a name"))
+    Ok(root)
 }
 
 /// `entries` are sorted by name.
-fn folder(stages: &Stages, outbox: &mut Outbox, entries: Vec<(Vec<u8>, Kind)>) -> ChunkRef {
+fn folder(stages: &Stages, trees: &OldTrees, outbox: &mut Outbox, entries: Vec<(Vec<u8>, Kind)>) -> ChunkRef {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let (mut builder, mut nodes) = (DirectoryBuilder::default(), Vec::new());
     for (name, kind) in entries {
@@ -84,6 +94,7 @@ fn folder(stages: &Stages, outbox: &mut Outbox, entries: Vec<(Vec<u8>, Kind)>) -
         builder.push(&stages.keys, entry, &mut nodes);
     }
     let listing = builder.finish(&stages.keys, &mut nodes);
+    trees.keep(&nodes);
     outbox.push_nodes(nodes, |_| false);
     listing
 }

@@ -75,6 +75,10 @@ impl Mounts {
         self.table.roles(named)
     }
 
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
     pub fn is_on_a_server(&self, path: &Path) -> bool {
         path.ancestors().any(|above| self.served.contains(above))
     }

@@ -16,7 +16,7 @@ const KERNEL_TYPES: &[&str] = &[
     "hugetlbfs", "mqueue", "nfsd", "nsfs", "proc", "pstore", "resctrl", "rpc_pipefs", "securityfs", "selinuxfs",
     "sysfs", "tracefs",
 ];
-const PASSING_TYPES: &[&str] = &["autofs", "devtmpfs", "overlay", "squashfs"];
+const PASSING_TYPES: &[&str] = &["devtmpfs", "overlay", "squashfs"];
 /// A tmpfs in these, or at `/tmp` itself, is expected to start empty. Elsewhere it may be somebody's only copy.
 const SCRATCH_FOLDERS: [&str; 2] = ["/dev", "/run"];
 const DISK_TYPES: &[&str] = &["btrfs", "ext2", "ext3", "ext4", "f2fs", "xfs"];
@@ -105,9 +105,11 @@ impl Row {
         let is_scratch = self.kind == "tmpfs"
             && (self.point == Path::new("/tmp")
                 || SCRATCH_FOLDERS.iter().any(|folder| self.point.starts_with(folder)));
+        // A share from a server that is called `cairn` has a path there, and a type such as `fuse.sshfs`.
+        let is_id = |id: &[u8]| id.len() == 16 && id.iter().all(u8::is_ascii_hexdigit);
         if self.is_any(KERNEL_TYPES) {
             Role::Kernel
-        } else if self.kind.starts_with("fuse") && self.source.starts_with(b"cairn:") {
+        } else if self.kind == "fuse" && self.source.strip_prefix(b"cairn:").is_some_and(is_id) {
             Role::Cairn
         } else if self.is_any(PASSING_TYPES) || is_scratch {
             Role::Passing
@@ -151,6 +153,11 @@ impl Table {
         folders.into_iter().rev().fold(None, |holder: Option<&Row>, folder| {
             self.on(holder.map_or(self.bottom, |row| row.id), folder).or(holder)
         })
+    }
+
+    /// Whether an automounter has the folder that holds `point`.
+    pub fn is_automounted(&self, point: &Path) -> bool {
+        point.parent().and_then(|above| self.holding(above)).is_some_and(|row| row.kind == "autofs")
     }
 
     /// The table also lists mounts that a later one has hidden.
@@ -218,7 +225,7 @@ mod tests {
 nonsense
 32 21 8:1 /usr /jail/usr rw - ext4 /dev/sda1 rw
 33 21 0:4 / /jail/proc rw - proc proc rw
-34 21 0:50 / /jail/old rw - fuse cairn:1234 ro
+34 21 0:50 / /jail/old rw - fuse cairn:3f9c0a1b22d4e5f6 ro
 35 21 8:1 /srv /srv rw - ext4 /dev/sda1 rw
 36 21 8:3 / /home rw - ext4 /dev/sdc rw
 37 21 8:3 / /jail/home rw - ext4 /dev/sdc rw
@@ -255,6 +262,16 @@ nonsense
     fn a_mount_is_no_view_if_it_is_named_or_its_origin_is_not_saved() {
         assert!(roles(&["/jail"]).iter().all(|role| !role.contains("View")));
         assert_eq!(roles(&["/jail/usr", "/usr"]), ["/ Data", "/jail/usr Data"]);
+    }
+
+    #[test]
+    fn a_share_from_a_server_called_cairn_and_an_automounter_hold_data() {
+        for mount in
+            ["fuse.sshfs cairn:/export", "fuse.rclone cairn:", "fuse cairn:/export", "autofs systemd-1"]
+        {
+            let table = Table::parse(format!("21 1 0:9 / /srv rw - {mount} rw").as_bytes());
+            assert_eq!(table.rows()[0].role(), Role::Data, "{mount}");
+        }
     }
 
     #[test]

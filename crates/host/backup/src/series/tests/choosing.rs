@@ -79,6 +79,20 @@ fn only_a_date_near_tonight_is_forgiven() {
 }
 
 #[test]
+fn a_number_after_a_date_is_a_time_only_if_it_is_the_runs() {
+    let mut host = Host::at(Level::THIRD);
+    // No time zone has these minutes when the run begins.
+    let accounts =
+        ["1004", "1005", "100412"].map(|uid| host.series(&job(&format!("/2027-01-04-{uid}.tar"))).0);
+    assert_eq!(BTreeSet::from(accounts).len(), 3);
+    let first = host.series(&job("/db-2027-01-04-0159")).0;
+    // This one waited an hour for its turn.
+    host.listed.last_mut().unwrap().1.time.0 += 3_600_000;
+    host.now.0 += DAY_MS;
+    assert_eq!(host.series(&job("/db-2027-01-05-0200")).0, first);
+}
+
+#[test]
 fn a_wildcard_keeps_its_series_as_customers_come_and_go() {
     let mut host = Host::at(Level::THIRD);
     let (source, _) = host.series(&job("/etc /home/a/www"));

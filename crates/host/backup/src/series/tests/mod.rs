@@ -1,6 +1,7 @@
 //! A host without I/O: its trees, records and expiry are the real ones.
 
 mod choosing;
+mod losing;
 mod months;
 
 use std::collections::{BTreeMap, HashMap};
@@ -28,6 +29,9 @@ struct Found {
     /// Sizes by path.
     files: BTreeMap<PathBuf, u64>,
     mounts: Vec<(PathBuf, bool)>,
+    views: Vec<(PathBuf, PathBuf)>,
+    links: Vec<(PathBuf, PathBuf)>,
+    unreadable: Vec<PathBuf>,
     flawed_files: u64,
 }
 
@@ -70,15 +74,22 @@ impl Host {
         let (paths, tags, flawed_files) = (job.paths.clone(), job.all_tags(), found.flawed_files);
         let details = Details { root, paths, tags, files, bytes, flawed_files };
         let parent = series.parent.as_ref().and_then(|parent| self.get(parent.id));
-        let mut survey = series.survey(&KEYS, &job, &found.mounts, parent);
-        match job.is_stream {
-            true => survey.count_streams(cairn_format::series::Totals { files: 1, bytes }),
-            false => survey.count(&|node| self.nodes.get(&node.id).cloned(), root),
-        }
+        let layout =
+            Layout { mounts: found.mounts.clone(), views: found.views.clone(), links: found.links.clone() };
+        let mut survey = series.survey(&KEYS, &job, layout, parent);
+        let unreadable = found.unreadable.iter().map(PathBuf::as_path).collect();
+        survey.count(&|node| self.nodes.get(&node.id).cloned(), root, &unreadable);
+        let own = self.listed.iter().filter(|(_, past)| past.source == series.source);
+        survey.listed = own.map(|(_, past)| (past.time, past.id)).collect();
+        let links = found.links.iter().map(|pair| {
+            let [named, real] = [&pair.0, &pair.1].map(|path| path.as_os_str().as_bytes().to_vec());
+            cairn_format::surroundings::Link { named, real }
+        });
+        let found = (&survey, Surroundings { links: links.collect(), ..Surroundings::default() });
         self.writers += 1;
         let (writer, source) = (WriterId(self.writers), series.source);
         let (mut public, mut private) =
-            job.additions(&KEYS, &series, (writer, self.now), &details, &survey, Vec::new());
+            job.additions(&KEYS, &series, (writer, self.now), &details, found, Vec::new());
         (self.tamper)(&mut public, &mut private);
         let mut record = SnapshotRecord::seal_in(&KEYS, source, writer, "host".into(), self.now, &details);
         if self.level > Level::FIRST {
@@ -179,7 +190,11 @@ fn totals_need_none_of_the_nodes_that_a_tree_shares_with_its_parent() {
     let shared = host.tree(&[(&"/a".into(), &1)], 1);
     let files = found(&[("/srv/same/a", 1), ("/srv/turns/b", 8), ("/srv/y", 16)]).files;
     let root = host.tree(&Vec::from_iter(&files), 1);
-    let mut survey = Survey::new(&job.paths, &[], Some(host.listed[0].1.clone()));
-    survey.count(&|node| host.nodes.get(&node.id).filter(|_| node != shared).cloned(), root);
+    let mut survey = Survey::new(&job.paths, Layout::default(), Some(host.listed[0].1.clone()));
+    survey.count(
+        &|node| host.nodes.get(&node.id).filter(|_| node != shared).cloned(),
+        root,
+        &Default::default(),
+    );
     assert_eq!(survey.parts()[0].totals.map(|totals| (totals.files, totals.bytes)), Some((3, 25)));
 }

@@ -2,8 +2,7 @@
 //!
 //! - Each job keeps what its own rules pick of its snapshots, and what is on hold. One that has stopped ends when its
 //!   rules say, and no sooner.
-//! - The last snapshot that had something stays, and its job is flagged, until that is back, the loss is accepted, or
-//!   the policy's longest period has passed.
+//! - The last snapshot that had something stays, and its job is flagged, until that is back or the loss is accepted.
 //! - Nothing else is flagged, and a job that has lost nothing keeps only what the policy picks.
 //!
 //! The checker knows jobs and their data by number, and never looks at a path or a series.
@@ -16,7 +15,7 @@ use fastrand::Rng;
 use super::*;
 
 const WILD_NIGHTS: u64 = 90;
-/// Longer than any hold without a yearly rule, so that all of those must have ended.
+/// Longer than any period but a year, so that a hold which ended with time would show. The last accepts all losses.
 const CALM_NIGHTS: u64 = 70;
 const PLACES: usize = 4;
 
@@ -73,7 +72,6 @@ struct Owed {
     snapshot: SnapshotId,
     place: usize,
     bytes: u64,
-    since: Timestamp,
 }
 
 fn date(time: Timestamp, format: &str) -> String {
@@ -182,12 +180,7 @@ impl Played {
 
     fn note(&mut self, id: SnapshotId, now: Timestamp, bytes: [u64; PLACES]) {
         if let Some(&(snapshot, _)) = self.snapshots.last() {
-            self.owed.extend((0..PLACES).map(|place| Owed {
-                snapshot,
-                place,
-                bytes: self.last[place],
-                since: now,
-            }));
+            self.owed.extend((0..PLACES).map(|place| Owed { snapshot, place, bytes: self.last[place] }));
         }
         self.owed.retain(|owed| bytes[owed.place] * 4 < owed.bytes);
         self.was_ever_incomplete |= !self.owed.is_empty() || self.states.contains(&State::Hung);
@@ -228,23 +221,10 @@ impl Played {
         if has_ended {
             return Ok(());
         }
-        let days = longest_days(policy);
-        let is_due = |owed: &Owed| reached.0 - owed.since.0 <= u64::from(days) * DAY_MS;
-        need(
-            self.owed.iter().all(|owed| !is_due(owed) || is_listed(owed.snapshot)),
-            "the last copy has expired",
-        )?;
-        self.owed.retain(|owed| is_listed(owed.snapshot));
+        need(self.owed.iter().all(|owed| is_listed(owed.snapshot)), "the last copy has expired")?;
         let holds = host.get(newest).unwrap().public().comparison.unwrap().holds;
         need(holds.iter().any(|hold| is_listed(hold.snapshot)) != self.owed.is_empty(), "the flag is wrong")
     }
-}
-
-fn longest_days(rules: &Rules) -> u32 {
-    let within = (rules.keep_within.as_secs() / 86_400) as u32;
-    let days =
-        [rules.keep_daily, rules.keep_weekly * 7, rules.keep_monthly * 31, rules.keep_yearly * 366, within];
-    days.into_iter().fold(30, u32::max)
 }
 
 /// Rules of the kinds that a single job may be given, and an end for it.
@@ -315,7 +295,7 @@ fn play(seed: u64, bug: Option<Bug>) -> Result<(), String> {
                 Some(Bug::TagsAreIgnored) => job.labels = std::mem::take(&mut job.tags),
                 _ => {}
             }
-            let accepts = is_wild && rng.u32(..40) == 0;
+            let accepts = is_wild && rng.u32(..40) == 0 || night + 1 == WILD_NIGHTS + CALM_NIGHTS;
             job.accepted.extend(accepts.then(|| "/".into()));
             let saved = host.back_up(&job, &found);
             played.source = Some(saved.source);
@@ -350,12 +330,7 @@ fn play(seed: u64, bug: Option<Bug>) -> Result<(), String> {
         }
         host.now.0 += DAY_MS;
     }
-    match jobs.iter().find(|played| !played.owed.is_empty() && played.rules.keep_yearly == 0) {
-        Some(played) => {
-            Err(format!("seed {seed}, {:?}: a hold has outlived the longest period", played.shape))
-        }
-        None => Ok(()),
-    }
+    Ok(())
 }
 
 /// `CAIRN_SEEDS` plays more than one for each set of rules.

@@ -1,0 +1,102 @@
+//! Disks that go missing behind symlinks and bind mounts.
+
+use std::os::unix::fs::symlink;
+
+use cairn_lab::harness::Finished;
+
+use super::*;
+
+const MOUNT_DISK: &str = "mount -t tmpfs none mnt; mkdir mnt/data; echo rows > mnt/data/file";
+
+/// A host with the folders `mnt`, `srv/www` and `srv/sub`.
+struct Rig {
+    cluster: LocalCluster,
+    host: Client,
+}
+
+impl Rig {
+    /// `None` if this user may not make a mount namespace.
+    fn new() -> Result<Option<Self>> {
+        if !in_namespace("mount -t tmpfs none /mnt").status().is_ok_and(|status| status.success()) {
+            eprintln!("skipped: this user may not make a mount namespace");
+            return Ok(None);
+        }
+        let (cluster, host) = one_host()?;
+        fill(&cluster.path("root/srv"))?;
+        ["root/mnt", "root/srv/www"].into_iter().try_for_each(|name| fs::create_dir(cluster.path(name)))?;
+        Ok(Some(Self { cluster, host }))
+    }
+
+    /// `script` has the backup as `"$@"`.
+    fn run(&self, script: &str, args: &[&str]) -> Result<Finished> {
+        let backup = self.host.command(&[&["backup", "--json", "--machine", "one"], args].concat());
+        let mut command = in_namespace(script);
+        command.arg(backup.get_program()).args(backup.get_args()).current_dir(self.cluster.path("root"));
+        Process::run(command.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?)))))
+    }
+
+    /// One night with the disk, and two without it, of which the first runs `going`.
+    fn lose(&self, mount: &str, going: &str, args: &[&str]) -> Result<()> {
+        let good = self.run(&format!("{mount}; exec \"$@\""), args)?.snapshot()?;
+        for script in [going, PLAIN] {
+            let run = self.run(script, args)?;
+            assert!(run.code == Some(3) && run.stderr.contains("is no longer mounted"), "{}", run.stderr);
+        }
+        assert_eq!(keep_last(&self.cluster, "1")?[0], good);
+        Ok(())
+    }
+}
+
+const PLAIN: &str = r#"exec "$@""#;
+
+pub fn in_namespace(script: &str) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-ec", script, "sh"]);
+    command
+}
+
+#[test]
+fn a_disk_that_is_saved_only_through_a_bind_mount_is_missed() -> Result<()> {
+    let Some(rig) = Rig::new()? else { return Ok(()) };
+    rig.lose(&format!("{MOUNT_DISK}; mount --bind mnt/data srv/www"), PLAIN, &[".", "--exclude", "mnt"])
+}
+
+#[test]
+fn a_disk_behind_a_named_symlink_is_missed() -> Result<()> {
+    for args in [&["srv/link"][..], &["srv", "srv/link"]] {
+        let Some(rig) = Rig::new()? else { return Ok(()) };
+        symlink("../mnt/data", rig.cluster.path("root/srv/link"))?;
+        rig.lose(MOUNT_DISK, PLAIN, args)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_goes_after_the_backup_has_begun_is_missed() -> Result<()> {
+    let Some(rig) = Rig::new()? else { return Ok(()) };
+    // The backup can't end before the pipe does, and has read the table of mounts before it opens that.
+    let mount = "mount -t tmpfs none mnt; [ -p pipe ] || mkfifo pipe";
+    let feed = "(echo rows > pipe) >/dev/null 2>&1 &";
+    let args = ["--job", "all", "mnt", "pipe"];
+    rig.run(&format!("{mount}; echo rows > mnt/file; {feed} {PLAIN}"), &args)?.snapshot()?;
+    let going = "(exec > pipe; umount -l mnt; echo rows) >/dev/null 2>&1 &";
+    for script in [format!("{mount}; {going} {PLAIN}"), format!("{feed} {PLAIN}")] {
+        let run = rig.run(&script, &args)?;
+        assert!(run.code == Some(3) && run.stderr.contains("mnt is no longer mounted"), "{}", run.stderr);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_named_path_that_a_symlink_or_a_file_cuts_off_is_a_flaw() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let etc = cluster.path("etc");
+    fill(&etc)?;
+    symlink("nowhere", cluster.path("link"))?;
+    for missing in ["link", "link/db", "etc/sub/file/db"].map(|name| cluster.path(name)) {
+        let run = host.run(&["backup", "--json", text(&etc), text(&missing)])?;
+        assert_eq!(run.code, Some(3), "{missing:?}");
+        assert_eq!(field(&run.json()?["flaws"], "path"), [text(&missing)]);
+    }
+    Ok(())
+}

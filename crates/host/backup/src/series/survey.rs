@@ -1,0 +1,203 @@
+//! Counts a saved tree and the one before it in its series, part by part. It never looks at the live file system.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+
+use cairn_core::{SnapshotId, Timestamp};
+use cairn_format::{
+    chunk::ChunkRef,
+    series::{Loss, Part, Totals},
+    tree::Kind,
+};
+
+use super::{
+    Past, as_path,
+    totals::{Finder, Nodes, count},
+};
+use crate::report::Report;
+
+/// What a record has room for. Further mounts count with the folders that they are mounted in.
+const MOST_MOUNTS: usize = 16_384;
+
+/// How the host's mounts and symlinks lie in a snapshot.
+#[derive(Clone, Default)]
+pub struct Layout {
+    /// The mount points at, above and below the named paths, each with whether its coming and going is no loss.
+    pub mounts: Vec<(PathBuf, bool)>,
+    /// Those that pass only because they show another folder below the named paths, with that folder.
+    pub views: Vec<(PathBuf, PathBuf)>,
+    /// Each named path whose files are saved under another, with that other.
+    pub links: Vec<(PathBuf, PathBuf)>,
+}
+
+/// The parts of a new snapshot and of the one before it.
+#[derive(Default)]
+pub struct Survey {
+    pub(super) parts: BTreeMap<PathBuf, Surveyed>,
+    /// The lasting mount points at, above and below the named paths.
+    pub(super) mounts: BTreeSet<PathBuf>,
+    /// Those of them that were unmounted while the backup ran.
+    pub(super) unmounted: BTreeSet<PathBuf>,
+    pub(super) before: Option<Past>,
+    pub(super) layout: Layout,
+    pub(super) is_stream: bool,
+    /// Where the files of the named paths are saved.
+    named: BTreeSet<PathBuf>,
+    /// The series' listed snapshots, oldest first. They are needed only if it [has declined](Self::has_declined).
+    pub listed: Vec<(Timestamp, SnapshotId)>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Surveyed {
+    /// Before and now, of all that is below it.
+    pub totals: [Option<Totals>; 2],
+    pub was_passing: bool,
+    /// `None` if it is no part of the new snapshot.
+    pub is_passing: Option<bool>,
+}
+
+/// Whether `path` is one of `paths`, or lies below one.
+pub(super) fn is_within<P: std::borrow::Borrow<Path> + Ord>(path: &Path, paths: &BTreeSet<P>) -> bool {
+    path.ancestors().any(|above| paths.contains(above))
+}
+
+impl Survey {
+    pub fn new(typed: &[Vec<u8>], layout: Layout, before: Option<Past>) -> Self {
+        let mut survey = Self::default();
+        if let Some(Past { details, private, .. }) = &before {
+            // Where a record has no totals, as below level 3, they are counted from its tree.
+            for path in details.paths.iter().chain(&private.mounts) {
+                survey.parts.entry(as_path(path).into()).or_default();
+            }
+            let named: BTreeSet<_> = details.paths.iter().map(|path| as_path(path)).collect();
+            survey.parts.retain(|path, _| is_within(path, &named));
+            // What was lost may come back as part of another path.
+            for loss in private.contents.losses.iter().filter(|loss| loss.had != Loss::UNNAMED) {
+                survey.parts.entry(as_path(&loss.path).into()).or_default();
+            }
+            for Part { path, totals, is_passing } in &private.contents.parts {
+                let part = Surveyed { totals: [*totals, None], was_passing: *is_passing, is_passing: None };
+                survey.parts.insert(as_path(path).into(), part);
+            }
+        }
+        let typed = || typed.iter().map(|path| as_path(path).to_owned());
+        let elsewhere = BTreeMap::from_iter(layout.links.iter().cloned());
+        survey.named = typed().map(|path| elsewhere.get(&path).cloned().unwrap_or(path)).collect();
+        for (point, is_passing) in layout.mounts.iter().take(MOST_MOUNTS) {
+            if is_within(point, &survey.named) {
+                survey.parts.entry(point.clone()).or_default().is_passing = Some(*is_passing);
+            }
+        }
+        survey.mounts = survey.lasting(&layout);
+        typed().chain(elsewhere.into_values()).for_each(|path| survey.add_part(path));
+        Self { before, layout, ..survey }
+    }
+
+    /// Has `path` judged by itself, and not only with the folder that it lies in.
+    pub fn add_part(&mut self, path: PathBuf) {
+        self.parts.entry(path).or_default().is_passing = Some(false);
+    }
+
+    fn lasting(&self, layout: &Layout) -> BTreeSet<PathBuf> {
+        let is_above = |point: &PathBuf| {
+            self.named.range::<PathBuf, _>(point..).next().is_some_and(|path| path.starts_with(point))
+        };
+        let counts = |point: &&PathBuf| *point != "/" && (is_within(point, &self.named) || is_above(point));
+        let lasting = layout.mounts.iter().take(MOST_MOUNTS).filter(|(_, is_passing)| !is_passing);
+        lasting.map(|(point, _)| point).filter(counts).cloned().collect()
+    }
+
+    /// Takes in how the mounts lie once the walk has ended, which may be hours after the backup began. What an
+    /// automounter has mounted meanwhile will go again by itself.
+    pub fn look_again(&mut self, now: &Layout, is_automounted: impl Fn(&Path) -> bool) {
+        let points = BTreeSet::from_iter(now.mounts.iter().map(|(point, _)| point));
+        let has_gone = |point: &&PathBuf| !points.contains(point) && !is_automounted(point);
+        self.unmounted = self.mounts.iter().filter(has_gone).cloned().collect();
+        self.mounts.extend(self.lasting(now).into_iter().filter(|point| !is_automounted(point)));
+    }
+
+    /// Counts the tree that was saved, and reports the named paths that it lacks.
+    pub fn conclude(&mut self, nodes: Nodes, root: ChunkRef, report: &Report) {
+        let flaws = report.observer.first_flaws();
+        let flawed = BTreeSet::from_iter(flaws.iter().map(|flaw| as_path(&flaw.path)));
+        self.count(nodes, root, &flawed);
+        // Past the flaws that are listed, it can't be told which paths have been reported.
+        if report.observer.counters().flawed_files.load(std::sync::atomic::Ordering::Relaxed)
+            > flaws.len() as u64
+        {
+            return;
+        }
+        let mut tree = Finder::new(root);
+        for path in self.named.iter().filter(|path| !is_within(path, &flawed)) {
+            let cause = match tree.find(nodes, path) {
+                Some(None) => rustix::io::Errno::NOENT.into(),
+                Some(Some(Kind::Symlink(_))) => io::Error::other("it is a symlink that leads nowhere"),
+                _ => continue,
+            };
+            report.flaw(path, crate::Flaw::Unreadable(cause));
+        }
+    }
+
+    /// Takes the totals from the tree that was saved. What is missing from it for a flaw is judged by itself.
+    pub(super) fn count(&mut self, nodes: Nodes, root: ChunkRef, flawed: &BTreeSet<&Path>) {
+        let mut tree = Finder::new(root);
+        for path in flawed {
+            let part = path.ancestors().find_map(|above| self.parts.get(above)?.is_passing);
+            if part == Some(false) && matches!(tree.find(nodes, path), Some(None | Some(Kind::Directory(_))))
+            {
+                self.parts.entry(path.into()).or_default();
+            }
+        }
+        let mut old_tree = self.before.as_ref().map(|before| Finder::new(before.details.root));
+        let mut new_tree = Finder::new(root);
+        let afresh = |kind| count(nodes, Totals::default(), None, kind);
+        for (path, Surveyed { totals: [before, now], .. }) in &mut self.parts {
+            let old = old_tree.as_mut().and_then(|tree| tree.find(nodes, path));
+            *before = before.or_else(|| afresh(old.clone()?));
+            *now = new_tree.find(nodes, path).and_then(|new| {
+                let changed = || count(nodes, (*before)?, old?, Some(new.clone()?));
+                changed().or_else(|| afresh(new))
+            });
+        }
+        self.judge_views(nodes, root);
+    }
+
+    /// A view whose origin was left out has the only copy of its files, and so is a mount like any other.
+    fn judge_views(&mut self, nodes: Nodes, root: ChunkRef) {
+        let paths = BTreeSet::from_iter(self.layout.views.iter().flat_map(|(view, origin)| [view, origin]));
+        let mut tree = Finder::new(root);
+        let kinds = BTreeMap::from_iter(paths.into_iter().map(|path| (path, tree.find(nodes, path))));
+        for (view, origin) in &self.layout.views {
+            let Some(part) = self.parts.get_mut(view) else { continue };
+            let is_second_copy = || {
+                let own = part.totals[1]?;
+                let of_origin = count(nodes, own, kinds[view].clone()?, kinds[origin].clone()?)?;
+                Some(
+                    of_origin.files.saturating_mul(2) >= own.files
+                        && of_origin.bytes.saturating_mul(2) >= own.bytes,
+                )
+            };
+            if is_second_copy() != Some(true) {
+                part.is_passing = Some(false);
+                self.mounts.insert(view.clone());
+            }
+        }
+    }
+
+    pub(super) fn parts(&self) -> Vec<Part> {
+        let part = |(path, part): (&PathBuf, &Surveyed)| {
+            let path = path.as_os_str().as_bytes().into();
+            Some(Part { path, totals: part.totals[1], is_passing: part.is_passing? })
+        };
+        self.parts.iter().filter_map(part).collect()
+    }
+
+    /// Whether nothing at all was saved at or below `path`.
+    pub(super) fn is_empty(&self, path: &[u8]) -> bool {
+        self.parts.get(as_path(path)).is_some_and(|part| part.totals[1].is_some_and(|now| now.bytes == 0))
+    }
+}

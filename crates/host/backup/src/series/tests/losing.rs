@@ -1,0 +1,134 @@
+//! What counts as a loss, and what is held for it.
+
+use super::*;
+
+impl Host {
+    /// Backs up a day later, and keeps the last two. Returns the lost paths, with the snapshots that are held for them.
+    fn night(&mut self, job: &Job, found: &Found) -> Vec<(String, u64)> {
+        self.now.0 += DAY_MS;
+        let losses = self.back_up(job, found).losses;
+        self.expire(&Retention::of(Rules { keep_last: 2, ..Rules::default() }));
+        let held = |loss: &Loss| self.get(loss.hold.snapshot).expect("it is held").record.writer.0;
+        losses.iter().map(|loss| (escape(&loss.path), held(loss))).collect()
+    }
+}
+
+fn lost(path: &str, night: u64) -> Vec<(String, u64)> {
+    vec![(path.into(), night)]
+}
+
+fn pairs(paths: &[(&str, &str)]) -> Vec<(PathBuf, PathBuf)> {
+    paths.iter().map(|&(one, other)| (one.into(), other.into())).collect()
+}
+
+#[test]
+fn folders_and_mounts_with_old_dates_in_their_names_are_judged_apart() {
+    let (old, new) = (("/p/2019-07-14/a", 100), ("/p/2020-08-02/a", 100));
+    let (mut host, named) = (Host::at(Level::THIRD), job("/p/2019-07-14 /p/2020-08-02"));
+    host.night(&named, &found(&[old, new]));
+    assert_eq!(host.night(&named, &found(&[new])), lost("/p/2019-07-14", 1));
+
+    let mut host = Host::at(Level::THIRD);
+    let mounts = vec![("/p/2019-07-14".into(), false), ("/p/2020-08-02".into(), false)];
+    host.night(&job("/p"), &Found { mounts: mounts.clone(), ..found(&[old, new]) });
+    let losses = host.back_up(&job("/p"), &Found { mounts: mounts[1..].into(), ..found(&[new]) }).losses;
+    assert_eq!(
+        Vec::from_iter(losses.iter().map(ToString::to_string)),
+        ["/p/2019-07-14 is no longer mounted"]
+    );
+}
+
+#[test]
+fn a_volume_that_is_mounted_under_each_nights_date_is_no_loss() {
+    let mut host = Host::at(Level::THIRD);
+    for day in 5..8 {
+        let point = format!("/snap/2027-01-0{day}");
+        let found =
+            Found { mounts: vec![((&point).into(), false)], ..found(&[(&format!("{point}/a"), 100)]) };
+        assert_eq!(host.night(&job("/snap"), &found), []);
+    }
+}
+
+#[test]
+fn a_view_passes_only_if_its_origin_was_saved() {
+    for (origin, expected) in [(None, lost("/www", 1)), (Some(("/mnt/www/a", 100)), vec![])] {
+        let (mut host, rest) =
+            (Host::at(Level::THIRD), Vec::from_iter(origin.into_iter().chain([("/etc/a", 900)])));
+        let (mounts, views) = (vec![("/www".into(), true)], pairs(&[("/www", "/mnt/www")]));
+        host.night(&job("/"), &Found { mounts, views, ..found(&[&rest[..], &[("/www/a", 100)]].concat()) });
+        assert_eq!(host.night(&job("/"), &found(&rest)), expected);
+    }
+}
+
+#[test]
+fn what_a_named_link_leads_to_is_missed_unless_the_link_leads_elsewhere() {
+    let (mut host, job) = (Host::at(Level::THIRD), job("/srv /srv/link"));
+    let leading_to = |real: &str| Found {
+        links: pairs(&[("/srv/link", real)]),
+        ..found(&[("/srv/a", 900), (&format!("{real}/a"), 100)])
+    };
+    host.night(&job, &leading_to("/mnt/one"));
+    assert_eq!(host.night(&job, &leading_to("/mnt/two")), []);
+    assert_eq!(host.night(&job, &found(&[("/srv/a", 900)])), lost("/mnt/two", 2));
+}
+
+#[test]
+fn a_file_that_can_no_longer_be_read_holds_its_last_copy_until_it_is_back() {
+    let (mut host, job) = (Host::at(Level::THIRD), job("/srv"));
+    let flawed = |unreadable: &[&str], files| Found {
+        unreadable: unreadable.iter().map(PathBuf::from).collect(),
+        flawed_files: unreadable.len() as u64,
+        ..found(files)
+    };
+    let all = [("/srv/a", 900), ("/srv/b", 1)];
+    assert_eq!(host.night(&job, &flawed(&["/srv/lock"], &all)), []);
+    for _ in 0..40 {
+        assert_eq!(host.night(&job, &flawed(&["/srv/b", "/srv/lock"], &all[..1])), lost("/srv/b", 1));
+    }
+    assert_eq!(host.night(&job, &flawed(&["/srv/lock"], &all)), []);
+}
+
+#[test]
+fn a_slow_decline_holds_the_fullest_snapshot_that_is_left() {
+    let (mut host, job) = (Host::at(Level::THIRD), job("/www"));
+    for bytes in [1000, 700, 500, 300] {
+        assert_eq!(host.night(&job, &found(&[("/www/a", bytes)])), []);
+    }
+    for _ in 0..3 {
+        assert_eq!(host.night(&job, &found(&[("/www/a", 200)])), lost("/www", 3));
+    }
+    let accepting = Job { accepted: vec!["/www".into()], ..job.clone() };
+    for job in [accepting, job] {
+        assert_eq!(host.night(&job, &found(&[("/www/a", 200)])), []);
+    }
+}
+
+#[test]
+fn a_dump_that_has_halved_is_a_loss() {
+    let (mut host, job) = (Host::at(Level::THIRD), Job { is_stream: true, ..job("/stdin") });
+    host.night(&job, &found(&[("/stdin", 1_000_000)]));
+    assert_eq!(host.night(&job, &found(&[("/stdin", 490_000)])), lost("/stdin", 1));
+    assert_eq!(host.night(&job, &found(&[("/stdin", 990_000)])), []);
+}
+
+#[test]
+fn a_path_that_was_emptied_at_level_1_is_still_missed() {
+    let (mut host, job) = (Host::at(Level::FIRST), job("/srv"));
+    host.night(&job, &found(&[("/srv/a", 100)]));
+    host.night(&job, &found(&[]));
+    host.level = Level::THIRD;
+    assert_eq!(host.night(&job, &found(&[])), lost("/srv", 1));
+}
+
+#[test]
+fn a_record_that_fits_with_its_paths_fits_with_their_totals_and_misses_none() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut name = || format!("/{}", String::from_iter((0..400).map(|_| rng.alphanumeric())));
+    let paths = Vec::from_iter(std::collections::BTreeSet::from_iter((0..6000).map(|_| name())));
+    let (mut host, job) = (Host::at(Level::THIRD), job(&paths.join(" ")));
+    let all = Vec::from_iter(paths.iter().map(|path| (path.as_str(), 100)));
+    job.intent(&KEYS, &job.choose(&KEYS, Level::THIRD, &[], &|_| false)).unwrap();
+    host.night(&job, &found(&all));
+    SnapshotRecord::check_size(3, host.listed[0].0.record.sealed.len() as u64).unwrap();
+    assert_eq!(host.night(&job, &found(&all[..5999])), lost(&paths[5999], 1));
+}
