@@ -26,6 +26,8 @@ const RECORD_BYTES_PER_ADOPTION: usize = 4 << 20;
 /// Nodes have just restarted, and take a while to serve.
 const ATTEMPTS: u32 = 8;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
+/// A node notices within this time that a disk has died.
+const DISK_FAULT_NOTICE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Adopted {
@@ -50,10 +52,11 @@ pub async fn adopt(
 ) -> Result<Adopted> {
     let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
     let output = ObjectWriter::new(&cluster.objects, &lease, None);
-    let (mut adopted, mut count) = (Adopted::default(), FIRST_PAGE_SHARDS);
+    let (mut adopted, mut count, mut doubted_page) = (Adopted::default(), FIRST_PAGE_SHARDS, None);
     while let Some((lineage, Recovery::Adopting { next: first })) = cluster.ledger.ask(GetRecovery).await? {
         let (objects, mut next) = list(cluster, &lineage, ListShards { first, count }).await?;
         count = PAGE_SHARDS.min(count * 4);
+        let unreadable_before = adopted.unreadable;
         let (mut packs, mut entries, mut snapshots, mut record_bytes) =
             (Vec::new(), Vec::new(), Vec::new(), 0);
         let finds =
@@ -76,6 +79,12 @@ pub async fn adopt(
                 }
                 Find::Unreadable => adopted.unreadable += 1,
             }
+        }
+        // What can't be read is given up for good. If a disk has just dropped off, the second listing fails.
+        if adopted.unreadable > unreadable_before && doubted_page.replace(first) != Some(first) {
+            adopted.unreadable = unreadable_before;
+            sleep(DISK_FAULT_NOTICE).await;
+            continue;
         }
         adopted.packs += packs.len() as u64;
         adopted.snapshots += snapshots.len() as u64;

@@ -103,8 +103,18 @@ impl Witness {
         let witness = Arc::new(Self { spec, replica, service, disks: OnceLock::new() });
         router.on(&witness, Self::examine);
         router.on(&witness, async |witness: Arc<Self>, _, ListShards { first, count }| {
-            let loading = || error!(Unavailable, "node {} is loading its disk", witness.spec.name);
-            Ok(witness.disks.get().ok_or_else(loading)?.list(first.., count.min(PAGE_SHARDS)))
+            let loaded = || {
+                let disks = witness.disks.get().filter(|disks| disks.are_all_loaded());
+                disks.ok_or_else(|| {
+                    error!(
+                        Unavailable,
+                        "it can't read one of its disks; mend that, or take it out of `disks`"
+                    )
+                })
+            };
+            // Before and after, since a disk may drop off or come back in between.
+            let page = loaded()?.list(first.., count.min(PAGE_SHARDS));
+            loaded().map(|_| page)
         });
         router.on(&witness, async |witness: Arc<Self>, peer, RecallSnapshots(id, first)| {
             let all = ListSnapshots { host: None, ids: first..=SnapshotId(u64::MAX) };

@@ -150,6 +150,9 @@ rpc!(MendParity, "store.mend_parity", Nodes, ());
 pub struct Survey {
     pub objects: Vec<ObjectId>,
     pub verify: bool,
+    /// The caller will do something that can't be undone, so the node mustn't answer unless it has listed all its disks.
+    #[serde(default)]
+    pub is_final: bool,
 }
 rpc!(Survey, "store.survey", Readers, Vec<Option<Held>>);
 

@@ -131,6 +131,10 @@ impl ShardHeader {
         body.chunks(FRAME_BYTES).enumerate().try_for_each(|(index, frame)| self.verify_frame(index, frame))
     }
 
+    pub fn has_sound_block(&self, body: &[u8]) -> bool {
+        body.chunks(FRAME_BYTES).enumerate().any(|(index, frame)| self.verify_frame(index, frame).is_ok())
+    }
+
     /// Checks `frames`, which are the [`Self::frames`] of `range`, and returns that range of the payload.
     pub fn unframe(&self, mut frames: Vec<u8>, range: &Range<u32>) -> Result<Bytes> {
         let first = range.start as usize / BLOCK_BYTES;

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{Error, ErrorKind, HostId, Level, Result, SnapshotId, ensure};
-use cairn_ledger::{Command, Hosts, Lease, Role, Snapshot, queries::ListHosts};
+use cairn_ledger::{Command, Hosts, Lease, PackSet, Role, Snapshot, queries::ListHosts};
 
 pub use self::{
     context::Options,
@@ -100,11 +100,13 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
         // Any other id is that of a host that a recovery could not identify.
         None => (options.is_admin && id == HostId(0)).then(|| Hosts::ADMIN.to_owned()),
     };
+    let mut wrong_packs = PackSet::new();
     for fault in faults.into_iter().filter(|fault| now.packs.is_live(fault.pack)) {
         if fault.error.is(ErrorKind::Unavailable) {
             report.unchecked_packs += 1;
             continue;
         }
+        wrong_packs.extend(fault.is_wrong.then_some(fault.pack));
         let uploader = now.packs.of_writer(fault.pack.writer()).and_then(|packs| packs.host);
         let mut culprits: Vec<_> =
             fault.origins.iter().filter_map(|&origin| name_of(uploader.or(origin)?)).collect();
@@ -118,7 +120,8 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
         });
     }
     let marked = report.bad_packs.iter().filter(|bad| bad.is_marked_lost);
-    let (wrong, gone): (Vec<_>, Vec<_>) = marked.partition(|bad| bad.error.is(ErrorKind::Corrupt));
+    // A rejection is for ever, whereas a pack that is marked lost is found again if it can be read.
+    let (wrong, gone): (Vec<_>, Vec<_>) = marked.partition(|bad| wrong_packs.contains(&bad.pack));
     let ids = |packs: Vec<&BadPack>| (!packs.is_empty()).then(|| packs.iter().map(|bad| bad.pack).collect());
     for command in [ids(wrong).map(Command::Reject), ids(gone).map(Command::MarkLost)].into_iter().flatten() {
         cluster.ledger.submit(command).await?;

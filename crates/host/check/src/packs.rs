@@ -30,6 +30,8 @@ const PACKS_AT_ONCE: usize = 64;
 pub struct Fault {
     pub pack: ObjectId,
     pub error: Error,
+    /// Its bytes were read, and are wrong. Bytes that can't be read may come back, as after a disk's outage.
+    pub is_wrong: bool,
     /// One for each lie found in it, with the host that the header credits that chunk to, if it lists it.
     pub origins: Vec<Option<HostId>>,
 }
@@ -57,6 +59,7 @@ pub fn convict(suspects: Vec<Suspect>, gaps: &Gaps, faults: &mut Vec<Fault>) {
 #[derive(Default)]
 struct Findings {
     error: Option<Error>,
+    is_wrong: bool,
     origins: Vec<Option<HostId>>,
     doubts: Vec<Need>,
     suspects: Vec<Suspect>,
@@ -123,10 +126,17 @@ pub async fn examine(
             let is_counted = !check.scope.leaves(pack);
             report.packs += u64::from(is_counted);
             report.bytes_read += findings.bytes_read;
-            report.degraded_packs += u64::from(is_counted && shards.is_readable() && !shards.is_complete());
+            // The nodes' inspection has counted missing shards, but reads too little to meet rot.
+            let is_degraded = if is_counted { !shards.is_complete() } else { shards.rotten > 0 };
+            report.degraded_packs += u64::from(is_degraded && shards.is_readable());
             sets.doubts.add(&findings.doubts)?;
             suspects.extend(findings.suspects);
-            faults.extend(findings.error.map(|error| Fault { pack, error, origins: findings.origins }));
+            faults.extend(findings.error.map(|error| Fault {
+                pack,
+                error,
+                is_wrong: findings.is_wrong,
+                origins: findings.origins,
+            }));
         }
     }
     Ok((faults, suspects))
@@ -175,7 +185,7 @@ async fn add_index(check: &Check<'_>, copies: &Mutex<&mut Sorter<StoredCopy>>) -
     while let Some(mut entries) = union.next().await? {
         entries.retain(|entry| {
             let pack = entry.place.pack.id;
-            check.scope.answers_for(pack) && packs.is_sound(pack)
+            check.scope.answers_for(pack, check.options.read_share) && packs.is_sound(pack)
         });
         let added = entries.iter().try_for_each(|entry| copies.lock().add(&[StoredCopy::of_entry(entry)]));
         if added.is_err() {
@@ -212,6 +222,7 @@ impl Findings {
         if self.origins.is_empty() {
             self.error = None;
         }
+        self.is_wrong = true;
         self.origins.push(origin);
         self.note(need, Some(error));
     }
@@ -249,7 +260,8 @@ impl Exam {
             )),
             PackCondition::InDoubt | PackCondition::Readable => self.read_header(pack).await,
         };
-        let listed = match header {
+        findings.is_wrong = matches!(&header, Ok(Err(error)) if error.is(ErrorKind::Corrupt));
+        let listed = match header.flatten() {
             Ok(listed) => listed,
             Err(error) => {
                 self.copies.iter().for_each(|copy| findings.note(copy.need, Some(error.clone())));
@@ -296,7 +308,8 @@ impl Exam {
                 Ok(Some((error, true))) => findings.note_lie(copy.need, origin_of(copy), error),
                 Ok(Some((error, false))) => {
                     findings.note(copy.need, None);
-                    let fault = Fault { pack: pack.id, error, origins: vec![origin_of(copy)] };
+                    let fault =
+                        Fault { pack: pack.id, error, is_wrong: true, origins: vec![origin_of(copy)] };
                     findings.suspects.push(Suspect { need: copy.need, fault });
                 }
                 Err(error) => findings.note(copy.need, Some(error)),
@@ -306,13 +319,14 @@ impl Exam {
     }
 
     /// Parity comes first, so that what is read after a node's failure doesn't come from a shard that could be mended.
-    async fn read_header(&self, pack: ObjectRef) -> Result<Vec<Listed>> {
+    /// The inner error is about bytes that could be read.
+    async fn read_header(&self, pack: ObjectRef) -> Result<Result<Vec<Listed>>> {
         if self.reads && self.objects.verify_parity(pack, true).await? == Parity::Disputed {
-            return Err(error!(
+            return Ok(Err(error!(
                 Corrupt,
                 "its shards contradict each other, so its writer may have faulty memory"
-            ));
+            )));
         }
-        self.objects.read_pack_header(pack).await
+        self.objects.examine_pack_header(pack).await
     }
 }

@@ -47,8 +47,8 @@ impl Scope {
     }
 
     /// Whether to examine this pack for its entries' sake, even if no snapshot of this step needs it.
-    pub fn answers_for(&self, pack: ObjectId) -> bool {
-        self.packs.contains(&part_of(pack.0)) && !self.leaves(pack)
+    pub fn answers_for(&self, pack: ObjectId, read_share: f64) -> bool {
+        self.packs.contains(&part_of(pack.0)) && (!self.leaves(pack) || self.draws(pack, read_share))
     }
 
     /// Whether the pack is in this check's random `share`.

@@ -71,8 +71,12 @@ pub async fn check_in_steps(cluster: &Cluster, options: Options<'_>, plan: Plan)
             .replace(&name, &PROGRESS.encode(progress))
             .context(|| "can't note how far the check has come")
     };
+    let forget = || plan.folder.read(&name)?.map_or(Ok(()), |_| plan.folder.remove(&name));
+    if plan.share >= 1.0 && !plan.resumes {
+        forget()?;
+    }
     let saved = plan.folder.read(&name)?.and_then(|bytes| PROGRESS.decode::<Progress>(&bytes).ok());
-    let saved = saved.filter(|saved| saved.ledger == ledger && (plan.resumes || plan.share < 1.0));
+    let saved = saved.filter(|saved| saved.ledger == ledger);
     let mut progress = saved.unwrap_or_else(|| Progress::new(ledger, 0));
     let end = PARTS.min(progress.first_part + (plan.share * f64::from(PARTS)).ceil() as u32);
     let packs = if options.is_admin { cluster.ledger.ask(GetStatus).await?.summary.packs } else { 0 };
@@ -94,7 +98,9 @@ pub async fn check_in_steps(cluster: &Cluster, options: Options<'_>, plan: Plan)
 
     let mut report = Report::with_counts(progress.counts);
     let (covered, seed) = (progress.first_part..end, cluster.env.random());
-    let mut reads_index = options.is_admin && !(is_inspected && progress.inspected.suspects.is_empty());
+    // Only the index leads to the packs that no listed snapshot needs, and the nodes have read just their headers.
+    let is_cleared = is_inspected && progress.inspected.suspects.is_empty() && options.read_share == 0.0;
+    let mut reads_index = options.is_admin && !is_cleared;
     while let Some(series) = step_from(progress.next_parts[1]) {
         progress.next_parts[1] = series.end;
         let inspected = is_inspected.then_some(&progress.inspected);
@@ -113,8 +119,8 @@ pub async fn check_in_steps(cluster: &Cluster, options: Options<'_>, plan: Plan)
     // Damage stays until somebody acts, and mustn't keep the rest of the store from its turn. Silence passes.
     if plan.share < 1.0 && (report.is_clean() || report.has_damage()) {
         save(&Progress::new(ledger, end % PARTS))?;
-    } else if plan.share >= 1.0 && report.is_clean() && plan.folder.read(&name)?.is_some() {
-        plan.folder.remove(&name)?;
+    } else if plan.share >= 1.0 {
+        forget()?;
     }
     report.share =
         (plan.share < 1.0).then(|| [covered.start, covered.end].map(|it| f64::from(it) / f64::from(PARTS)));

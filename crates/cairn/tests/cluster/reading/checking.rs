@@ -23,7 +23,7 @@ use super::{
 };
 
 /// Flips a bit wherever the files beneath `folder` hold `needle`, and counts those places.
-fn rot(folder: &Path, needle: &[u8]) -> Result<usize> {
+pub fn rot(folder: &Path, needle: &[u8]) -> Result<usize> {
     let mut count = 0;
     for path in fs::read_dir(folder)?.map(|entry| Ok::<_, anyhow::Error>(entry?.path())) {
         let path = path?;

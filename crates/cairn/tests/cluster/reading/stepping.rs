@@ -58,13 +58,17 @@ impl Store {
 
     /// Commits a pack that no snapshot needs, with an entry for a chunk that it doesn't hold.
     async fn lie(&self) -> Result<ObjectId> {
+        self.commit_garbage(&[0; 40], ChunkId([2; 32])).await
+    }
+
+    /// Its one chunk is called `[1; 32]` in the pack, and `indexed_as` in the index.
+    async fn commit_garbage(&self, chunk: &[u8], indexed_as: ChunkId) -> Result<ObjectId> {
         let lease = Lease::open(&self.admin.ledger, Role::Backup { source: SourceId(1) }).await?;
         let (output, mut pack) =
             (ObjectWriter::new(&self.admin.objects, &lease, None), PackBuilder::default());
-        pack.push(ChunkId([1; 32]), &[0; 40], Default::default());
+        pack.push(ChunkId([1; 32]), chunk, Default::default());
         let (stored, pack) = output.put_pack(pack).await?;
-        let entries =
-            pack.entries(stored).map(|entry| cairn_core::Entry { chunk: ChunkId([2; 32]), ..entry });
+        let entries = pack.entries(stored).map(|entry| cairn_core::Entry { chunk: indexed_as, ..entry });
         let segments = vec![cairn_index::write_delta(&output, entries.collect()).await?];
         let batch = Batch { packs: vec![stored], segments };
         self.admin
@@ -125,5 +129,31 @@ async fn a_lying_entry_and_a_lost_pack_get_past_the_nodes_to_the_report() -> Res
     store.admin.ledger.submit(Command::Reject(vec![pack])).await?;
     let report = store.check(Some(1.0), 0.0, false).await?;
     assert_eq!(Vec::from_iter(report.damaged_snapshots.iter().map(|hit| &*hit.host)), ["host0"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reading_data_meets_rot_in_a_pack_that_no_snapshot_needs_and_does_not_reject_it() -> Result<()> {
+    let (store, chunk) = (Store::new()?, noise(99, 60_000));
+    let pack = store.commit_garbage(&chunk, ChunkId([1; 32])).await?;
+    for node in 0..3 {
+        assert!(super::checking::rot(store.local.node_dir(node), &chunk[100..116])? > 0);
+    }
+    let report = store.check(Some(1.0), 1.0, false).await?;
+    assert_eq!(Vec::from_iter(report.bad_packs.iter().map(|bad| bad.pack)), [pack]);
+    // The disks may only have failed to give it, so it counts again if they ever do.
+    let lease = Lease::open(&store.admin.ledger, Role::Reader { snapshot: None }).await?;
+    assert!(lease.pin(false).await?.packs.may_be_found(pack));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_check_that_came_to_its_end_is_not_resumed() -> Result<()> {
+    let store = Store::new()?;
+    let lease = Lease::open(&store.admin.ledger, Role::Reader { snapshot: None }).await?;
+    let (pack, _) = lease.pin(false).await?.packs.iter().next().expect("there are packs");
+    store.admin.ledger.submit(Command::Reject(vec![pack])).await?;
+    assert!(store.check(Some(1.0), 0.0, false).await?.has_damage());
+    assert_eq!(std::fs::read_dir(store.local.path("notes"))?.count(), 0);
     Ok(())
 }

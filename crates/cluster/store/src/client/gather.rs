@@ -24,9 +24,10 @@ impl Objects {
         Box::pin(async move {
             let (block, span) = (BLOCK_BYTES as u32, ranges.span());
             let middle = ((span.start / block + span.end.div_ceil(block)) / 2) * block;
-            match self.gather_at_once(at, wanted, &ranges).await {
+            let mut is_for_rot = false;
+            match self.gather_at_once(at, wanted, &ranges, &mut is_for_rot).await {
                 // Too many shards are rotten, but perhaps not in the same blocks.
-                Err(error) if error.is(ErrorKind::Corrupt) && span.start < middle => {
+                Err(error) if (is_for_rot || error.is(ErrorKind::Corrupt)) && span.start < middle => {
                     let front = self.gather(at, wanted, ranges.within(0..middle)).await?;
                     let back = self.gather(at, wanted, ranges.within(middle..span.end)).await?;
                     Ok(front
@@ -40,7 +41,14 @@ impl Objects {
         })
     }
 
-    async fn gather_at_once(&self, at: Located<'_>, wanted: &[u8], ranges: &Ranges) -> Result<Vec<Bytes>> {
+    /// It sets `is_for_rot` if it fails, and the damaged shards alone would have made up the number.
+    async fn gather_at_once(
+        &self,
+        at: Located<'_>,
+        wanted: &[u8],
+        ranges: &Ranges,
+        is_for_rot: &mut bool,
+    ) -> Result<Vec<Bytes>> {
         let (code, node_of) = (at.group.code(), |slot: u8| at.group.slots[usize::from(slot)].node);
         // A plain copy is read as it is, unless it is to stand in for another.
         let cross_checks =
@@ -84,7 +92,11 @@ impl Objects {
                         failures.push(error);
                     }
                     None if arrived.len() >= least => break,
-                    None => return Err(verdict(at.object, least - arrived.len(), &failures)),
+                    None => {
+                        let lacking = least - arrived.len();
+                        *is_for_rot = failures.iter().filter(|error| error.is(ErrorKind::Corrupt)).count() >= lacking;
+                        return Err(verdict(at.object, lacking, &failures));
+                    }
                 },
                 slow = &mut found_slow, if can_hedge && !is_judged => {
                     is_judged = true;

@@ -61,12 +61,20 @@ impl Objects {
 
     /// The chunks that a pack holds.
     pub async fn read_pack_header(&self, object: ObjectRef) -> Result<Vec<Listed>> {
+        self.examine_pack_header(object).await?
+    }
+
+    /// The same. The outer error says that the bytes can't be read now, and the inner one that they were, and are wrong.
+    pub async fn examine_pack_header(&self, object: ObjectRef) -> Result<Result<Vec<Listed>>> {
         let mut tail = self.read(object, object.len.saturating_sub(PACK_TAIL_BYTES)..object.len).await?;
-        let len = pack::header_len(object, &tail)?;
+        let len = match pack::header_len(object, &tail) {
+            Ok(len) => len,
+            Err(error) => return Ok(Err(error)),
+        };
         if len as usize > tail.len() {
             tail = self.read(object, object.len - len..object.len).await?;
         }
-        self.ledger.judge_newer(pack::decode_header(object, &tail)).await
+        Ok(self.ledger.judge_newer(pack::decode_header(object, &tail)).await)
     }
 
     /// The whole payload of one shard, read or rebuilt.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, iter::repeat_n};
 
 use cairn_core::{Code, Error, ErrorKind, GroupId, NodeId, ObjectId, ObjectRef, Position, Result, ensure};
-use cairn_ledger::{ClusterMap, Group, NodeCondition, PackCondition, Replica, waits::Purpose};
+use cairn_ledger::{ClusterMap, Group, Node, NodeCondition, PackCondition, Replica, waits::Purpose};
 use futures::future::join_all;
 
 use super::{Objects, objects::endpoint};
@@ -105,6 +105,18 @@ impl Objects {
         Ok(counts)
     }
 
+    /// What one node holds of each object.
+    pub(crate) async fn survey_node(&self, node: &Node, survey: &Survey) -> Result<Vec<Option<Held>>> {
+        let held = self.env.call(&node.endpoint(), survey).await?;
+        ensure!(
+            held.len() == survey.objects.len(),
+            Unavailable,
+            "the answer of node {} is cut short",
+            node.id
+        );
+        Ok(held)
+    }
+
     /// Waits until each node that is up has removed what was garbage at `position`. Returns those that have failed
     /// to, and why. They go on trying, as silent nodes do when they return.
     pub async fn wait_swept(&self, position: Position, replica: &Replica) -> Vec<(NodeId, Error)> {
@@ -133,7 +145,8 @@ impl Objects {
             if map.is_gone(node) {
                 return Ok((node, BTreeMap::new()));
             }
-            let held = self.env.call(&endpoint(map, node)?, &Survey { objects, verify }).await?;
+            let held =
+                self.env.call(&endpoint(map, node)?, &Survey { objects, verify, is_final: false }).await?;
             Ok((node, held.into_iter().flatten().map(|held| (held.header.object.id, held)).collect()))
         };
         let replies: Vec<Result<_>> = join_all(by_node.into_iter().map(ask)).await;

@@ -295,7 +295,10 @@ impl Shared {
 
     /// Every node has had its shard by now. So one that loses it after this answer will find the object on the others.
     async fn confirm(&self, map: &ClusterMap, node: NodeId, id: ObjectId) -> Result<()> {
-        let held = self.env.call(&endpoint(map, node)?, &Survey { objects: vec![id], verify: false }).await?;
+        let held = self
+            .env
+            .call(&endpoint(map, node)?, &Survey { objects: vec![id], verify: false, is_final: false })
+            .await?;
         ensure!(
             matches!(held[..], [Some(Held { rotten: false, .. })]),
             Unavailable,

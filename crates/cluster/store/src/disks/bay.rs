@@ -103,8 +103,13 @@ impl Bay {
         let (disks, claim) = (self.disks.clone(), Arc::new(()));
         id.map_or(Ok(()), |id| disks.claims.claim(id, Arc::downgrade(&claim) as _))?;
         self.note(Event::Loading);
-        let load =
-            LoadedDisk::load(disks.env.clone(), self.place.folder.clone(), id, disks.rot_found.clone());
+        let load = LoadedDisk::load(
+            disks.env.clone(),
+            self.place.folder.clone(),
+            id,
+            disks.home.clone(),
+            disks.gaps.clone(),
+        );
         // A large disk may take minutes, so it is the looks that tell whether it hangs.
         let watch = async {
             loop {
@@ -160,6 +165,7 @@ impl Bay {
             is_spare = self.watch(&disk) => is_spare,
             never = scrub(&disk, period) => match never {},
             never = reread(&disk) => match never {},
+            never = disk.keep_rot_noted() => match never {},
         };
         self.disk = None;
         self.note(if self.is_listed() { Event::Loading } else { Event::Unlisted });

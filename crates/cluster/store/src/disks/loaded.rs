@@ -1,6 +1,7 @@
 //! A disk whose shards have been loaded. Every read and write of a shard goes through here, and waits for its turn.
 
 use std::{
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
@@ -14,13 +15,15 @@ use cairn_env::{Disk, Env, Space};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::Instant,
+    time::{Instant, timeout},
 };
 
 use super::{
     backlog::Backlog,
+    gaps::Gaps,
     health::{LOOK_EVERY, LOOKS_TO_GIVE_UP, Service},
     label::DiskId,
+    rot::RotNote,
     schedule::{Purpose, Schedule, Turn, Work},
     space::Room,
 };
@@ -68,11 +71,15 @@ pub struct LoadedDisk {
     pub writes: AtomicU64,
     /// How many have failed since, other than for want of room.
     pub failed_writes: AtomicU32,
-    /// A write has failed since the disk was last looked at.
+    /// A write or a read has failed since the disk was last looked at.
     pub is_suspect: AtomicBool,
     errors: AtomicU64,
     is_too_full_to_tidy: AtomicBool,
-    rot_found: Arc<Notify>,
+    gaps: Arc<Gaps>,
+    rot_note: RotNote,
+    /// How many of the shelf's findings of rot the node's report has been told of.
+    announced_rot: AtomicU64,
+    has_new_rot: Notify,
 }
 
 impl LoadedDisk {
@@ -80,7 +87,8 @@ impl LoadedDisk {
         env: Env,
         folder: Arc<dyn Disk>,
         id: Option<DiskId>,
-        rot_found: Arc<Notify>,
+        home: Arc<dyn Disk>,
+        gaps: Arc<Gaps>,
     ) -> Result<Arc<Self>> {
         let (shelf, asked) = (Shelf::open(&env, folder.clone()).await?, folder.clone());
         let disk = Arc::new(Self {
@@ -88,6 +96,10 @@ impl LoadedDisk {
             loaded_at: Instant::now(),
             errors: (shelf.unread_count() as u64).into(),
             is_too_full_to_tidy: false.into(),
+            rot_note: RotNote::load(&env, home, id, &shelf).await?,
+            // A disk that enters service is counted anyway.
+            announced_rot: shelf.rot_findings().into(),
+            has_new_rot: Notify::new(),
             shelf,
             schedule: Schedule::default(),
             backlog: Backlog::default(),
@@ -100,8 +112,10 @@ impl LoadedDisk {
             env,
             folder,
             id,
-            rot_found,
+            gaps,
         });
+        // Before any table is written, since that lists a rotten shard like any other.
+        disk.save_rot().await;
         disk.measure().await?;
         Ok(disk)
     }
@@ -130,6 +144,33 @@ impl LoadedDisk {
         Wear { rotten_shards: self.shelf.rot_findings(), io_errors: self.errors.load(Relaxed) }
     }
 
+    /// Call it after anything that may have found rot.
+    fn announce_rot(&self) {
+        let findings = self.shelf.rot_findings();
+        if self.announced_rot.fetch_max(findings, Relaxed) < findings {
+            // It may be the whole disk that can't be read.
+            self.is_suspect.store(true, Relaxed);
+            self.gaps.note();
+            self.has_new_rot.notify_one();
+        }
+    }
+
+    /// If this fails, the next call tries again. The store's own folder has a bay that reports its faults.
+    pub async fn save_rot(&self) {
+        if let Err(error) = self.rot_note.save(&self.env, &self.shelf).await {
+            tracing::debug!(%error, "can't note which shards are rotten");
+        }
+    }
+
+    pub async fn keep_rot_noted(&self) -> Infallible {
+        loop {
+            // The shelf also finds rot while it tidies in the background.
+            let _ = timeout(LOOK_EVERY, self.has_new_rot.notified()).await;
+            self.announce_rot();
+            self.save_rot().await;
+        }
+    }
+
     /// The shard, and whether it counts.
     pub fn find(&self, id: ObjectId) -> Option<(ShardHeader, bool)> {
         self.shelf.find(id).map(|(header, is_sound)| (header, is_sound && self.is_in_service()))
@@ -144,7 +185,16 @@ impl LoadedDisk {
     /// Stores a verified shard durably, as [`Shelf::put_within`] does.
     pub async fn put(&self, _turn: Turn, header: ShardHeader, body: Bytes, patience: Duration) -> Result<()> {
         let put = async {
-            let stored = self.shelf.put_within(header, body, patience).await;
+            let replaces_rot = self.shelf.find(header.object.id).is_some_and(|(_, is_sound)| !is_sound);
+            let mut stored = self.shelf.put_within(header, body, patience).await;
+            // A disk may take writes that it can't give back.
+            if replaces_rot && stored.is_ok() {
+                stored = self.shelf.verify(header).await.or_else(|error| match error.kind {
+                    ErrorKind::Corrupt => Err(error!(Io, "{error}, just after it was written")),
+                    _ => Ok(()),
+                });
+                self.announce_rot();
+            }
             match &stored {
                 Ok(()) => {
                     self.writes.fetch_add(1, Relaxed);
@@ -175,8 +225,8 @@ impl LoadedDisk {
         };
         let results = self.until(|service| service == Service::None, read).await;
         let results = results.unwrap_or_else(|error| vec![Err(error); count]);
-        if results.iter().any(|result| result.as_ref().is_err_and(|error| error.is(ErrorKind::Corrupt))) {
-            self.rot_found.notify_one();
+        if results.iter().any(Result::is_err) {
+            self.announce_rot();
         }
         results
     }
@@ -190,7 +240,7 @@ impl LoadedDisk {
         };
         match self.until(|service| service != Service::Full, verify).await {
             Ok(Err(error)) if error.is(ErrorKind::Io) => return Err(error),
-            Ok(Err(error)) if error.is(ErrorKind::Corrupt) => self.rot_found.notify_one(),
+            Ok(Err(error)) if error.is(ErrorKind::Corrupt) => self.announce_rot(),
             _ => {}
         }
         Ok(())
@@ -224,11 +274,8 @@ impl LoadedDisk {
                 drop(self.schedule.enter(Purpose::Collection, work).await);
             }
             ids.retain(|&id| self.shelf.find(id).is_some_and(|(header, _)| is_unwanted(&header)));
-            let rot_findings = self.shelf.rot_findings();
             let removed = self.shelf.remove(ids).await;
-            if self.shelf.rot_findings() > rot_findings {
-                self.rot_found.notify_one();
-            }
+            self.announce_rot();
             // The shards are unlisted all the same. Each later sweep tries again, and none is held up meanwhile.
             let is_too_full = removed.as_ref().is_err_and(|error| error.is(ErrorKind::Full));
             let was_too_full = self.is_too_full_to_tidy.swap(is_too_full, Relaxed);
@@ -281,7 +328,8 @@ fn a_shard_that_is_wanted_again_while_its_removal_waits_is_kept() {
     cairn_world::World::run(0, async |world| {
         let (process, shard) = (world.start("node", cairn_core::Principal::Admin), header(1, 0, 100));
         let folder = process.mount(&world.drive());
-        let disk = LoadedDisk::load(process.env(), folder, None, Arc::default()).await.unwrap();
+        let gaps = Gaps::new(cairn_ledger::Replica::new(cairn_core::NodeId(1)));
+        let disk = LoadedDisk::load(process.env(), folder.clone(), None, folder, gaps).await.unwrap();
         disk.shelf.put(shard, shard.frame(&content(100))).await.unwrap();
         let backup = disk.wait_for_turn(Purpose::Backup, 1).await.unwrap();
         drop(disk.wait_for_turn(Purpose::Collection, 64 << 20).await);

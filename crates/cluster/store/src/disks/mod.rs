@@ -8,11 +8,13 @@ mod backlog;
 mod bay;
 mod choice;
 mod evening;
+mod gaps;
 mod health;
 mod label;
 mod loaded;
 mod probe;
 mod report;
+mod rot;
 mod routing;
 mod schedule;
 mod scrub;
@@ -28,16 +30,18 @@ use cairn_core::{Context, ErrorKind, ObjectId, Result, WriterId};
 use cairn_env::{Disk, Env};
 use cairn_ledger::{Group, Replica};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
 use self::{
     bay::{Bay, Claims},
+    gaps::Gaps,
     health::{Condition, Service},
     label::Mounts,
     loaded::Wear,
 };
 pub(crate) use self::{
     evening::{Cursors, Shift},
+    gaps::Basis,
     loaded::LoadedDisk,
     routing::{Berth, affinity},
     schedule::{Purpose, Turn},
@@ -71,7 +75,9 @@ pub struct Disks {
     life: watch::Sender<u64>,
     /// The last writer that had opened when this life began.
     last_earlier_writer: AtomicU64,
-    pub(crate) rot_found: Arc<Notify>,
+    pub(crate) gaps: Arc<Gaps>,
+    /// The store's own folder.
+    home: Arc<dyn Disk>,
 }
 
 impl Disks {
@@ -86,6 +92,8 @@ impl Disks {
             (options.disks.clone(), DiskFolder { path: options.home_path.clone(), folder: home });
         let disks = Arc::new(Self {
             env,
+            gaps: Gaps::new(replica.clone()),
+            home: home.folder.clone(),
             replica,
             mounts: Mounts([home.folder.clone()].into_iter().chain(options.site.notes.clone()).collect()),
             options,
@@ -96,7 +104,6 @@ impl Disks {
             changed: watch::Sender::default(),
             life: watch::Sender::default(),
             last_earlier_writer: u64::MAX.into(),
-            rot_found: Arc::default(),
         });
         // The home goes first, so that it keeps its shelf if another path leads to the same folder.
         disks.add_bay(home, true);

@@ -9,6 +9,7 @@ use super::{LoadedDisk, label::Label};
 use crate::shelf::from_io;
 
 const PROBE_FILE: &str = "probe";
+const PROBE: &[u8] = b"cairn";
 /// A disk that refuses a write for want of room although this much is free isn't merely full.
 const AMPLE_BYTES: u64 = 64 << 20;
 
@@ -47,9 +48,11 @@ pub fn probe(folder: &dyn Disk, loaded: Option<Arc<LoadedDisk>>, must_write: boo
     check().map_err(Fault::Failing)
 }
 
-/// It writes in place, which costs a spinning disk least.
+/// It writes in place, which costs a spinning disk least, and reads that back from the medium.
 fn write(folder: &dyn Disk) -> Result<()> {
     let file = folder.open_or_create(PROBE_FILE);
-    let written = file.and_then(|file| file.write_at(b"cairn", 0).and_then(|()| file.sync()));
-    written.map_err(from_io).context(|| "it takes no writes")
+    let written = file.and_then(|file| file.write_at(PROBE, 0).and_then(|()| file.sync()));
+    written.map_err(from_io).context(|| "it takes no writes")?;
+    let read = folder.read_uncached(PROBE_FILE, &mut [0; PROBE.len()], 0);
+    read.map_err(from_io).context(|| "it can't read what it has written")
 }

@@ -149,12 +149,24 @@ impl Disks {
         Ok(())
     }
 
-    /// Whether [`Self::list`] covers every disk in the node's settings.
+    /// Fails unless the node's lack of a shard is for good. A disk that is away or unread may yet bring any back.
+    pub(crate) fn check_all_listed(&self) -> Result<()> {
+        self.check_absence_is_proof()?;
+        let is_unlisted = |entry: &&Entry| {
+            entry.disk.as_ref().map_or(entry.is_listed, |disk| disk.shelf.unread_count() > 0)
+        };
+        let (entries, node) = (self.entries.read(), self.replica.node());
+        let unread = entries.iter().find(is_unlisted);
+        unread
+            .map_or(Ok(()), |entry| Err(error!(Unavailable, "node {node} can't read all of {}", entry.path)))
+    }
+
+    /// Whether [`Self::list`] covers every disk in the node's settings, and none of them is out of service.
     pub fn are_all_loaded(&self) -> bool {
-        self.entries
-            .read()
-            .iter()
-            .all(|entry| entry.disk.as_ref().map_or(!entry.is_listed, |disk| !disk.may_hold_more()))
+        self.entries.read().iter().all(|entry| {
+            entry.condition.problem().is_none()
+                && entry.disk.as_ref().map_or(!entry.is_listed, |disk| !disk.may_hold_more())
+        })
     }
 
     /// Whether repair should rebuild now. It waits for a disk that is likely to bring its shards back within minutes.

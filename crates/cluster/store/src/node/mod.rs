@@ -113,6 +113,7 @@ impl Store {
             self.env.spawn(self.clone().evacuate()),
             self.env.spawn(self.clone().evacuate_if_failed()),
             self.env.spawn(self.clone().finish_verifying()),
+            self.env.spawn(self.clone().watch_for_found_packs()),
         ];
         loop {
             // These start over in each life, since what they have learnt of the disks no longer holds.

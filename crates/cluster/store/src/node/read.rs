@@ -101,11 +101,16 @@ impl Store {
                 for held in shards {
                     disk.verify(held.header).await?;
                 }
+                disk.save_rot().await;
                 Result::<()>::Ok(())
             });
             try_join_all(verifications).await?;
         }
+        // Before and after, since a disk may be loaded or dropped in between.
+        let check_listed = || if request.is_final { self.disks.check_all_listed() } else { Ok(()) };
+        check_listed()?;
         let held: Vec<_> = request.objects.iter().map(|&id| self.disks.find(id)).collect();
+        check_listed()?;
         if held.iter().any(Option::is_none) {
             self.disks.check_absence_is_proof()?;
         }

@@ -1,7 +1,7 @@
 //! Removing the shards that the ledger no longer wants (rule 16).
 //!
 //! A shard becomes garbage when its writer settles, when a segment or snapshot is let go, when packs are
-//! retired, or when its slot has moved. Only the last, which is rare, makes the node look at all shards.
+//! retired, or when its slot has moved and its pack isn't lost. Only the last, which is rare, makes the node look at all shards.
 
 use std::{
     collections::BTreeSet,
@@ -61,12 +61,14 @@ struct Seen {
     position: Position,
     /// `None` while it is halted or recovering, since it then spares shards for which no retirement will follow.
     ledger: Option<LedgerId>,
+    lost_packs: usize,
 }
 
 impl Seen {
     fn of(ledger: &Ledger) -> Self {
         Self {
             position: ledger.position(),
+            lost_packs: ledger.packs().lost().len(),
             ledger: ledger.check_not_recovering().is_ok().then(|| ledger.id()),
         }
     }
@@ -75,8 +77,11 @@ impl Seen {
 /// Whether `node` may remove this shard.
 fn is_unwanted(ledger: &Ledger, node: NodeId, header: &ShardHeader) -> bool {
     let id = header.object.id;
-    let has_moved =
-        || ledger.map().group(header.object.group).is_some_and(|group| group.slot_of(node).is_none());
+    // The shard of a lost pack may be the last of its slot, on a disk that was thought to be gone for good.
+    let has_moved = || {
+        ledger.map().group(header.object.group).is_some_and(|group| group.slot_of(node).is_none())
+            && !ledger.packs().may_be_found(id)
+    };
     // A host that went back in time may have given the name of a committed pack to another (rule 26).
     let is_namesake = || {
         header.kind == ObjectKind::Pack
@@ -224,7 +229,10 @@ impl Store {
                     listings.extract_if(.., |&(kind, id)| ledger.is_garbage(kind, id)).map(|(_, id)| id..=id),
                 );
             }
-            if seen.is_none_or(|seen| (has_retired && seen.ledger != Some(ledger.id())) || has_lost_slot) {
+            let has_spared = |seen: Seen| {
+                (has_retired && seen.ledger != Some(ledger.id())) || seen.lost_packs > now.lost_packs
+            };
+            if has_lost_slot || seen.is_none_or(has_spared) {
                 ranges = vec![ALL];
             }
         }

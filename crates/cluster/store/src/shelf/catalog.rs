@@ -94,7 +94,7 @@ pub struct Catalog {
     volume_keys: BTreeMap<VolumeName, u32>,
     /// The volumes whose tables list removed shards, or lack some although the volume is closed.
     outdated_tables: BTreeSet<VolumeName>,
-    /// The shards that have failed a checksum since they were loaded or stored.
+    /// The shards that are known to have a damaged block.
     rotten: BTreeSet<ObjectId>,
     rot_findings: u64,
     /// The shards that may be only in the page cache.
@@ -134,6 +134,15 @@ impl Catalog {
         let is_news = self.entries.get(id).is_some() && self.rotten.insert(id);
         self.rot_findings += u64::from(is_news);
         is_news.then_some(self.rotten.len())
+    }
+
+    /// Marks a shard as rotten without holding that against the disk: it has been counted before, or may be a torn write.
+    pub fn doubt(&mut self, id: ObjectId) {
+        self.rotten.extend(self.entries.get(id).map(|_| id));
+    }
+
+    pub fn rotten(&self) -> &BTreeSet<ObjectId> {
+        &self.rotten
     }
 
     pub fn rot_findings(&self) -> u64 {
@@ -322,6 +331,10 @@ impl Catalog {
     pub fn volume_from(&self, name: VolumeName, offset: u64) -> Option<VolumeName> {
         let is_left = |(other, key): &(&VolumeName, &u32)| **other > name || self.volumes[key].len > offset;
         self.volume_keys.range(name..).find(is_left).map(|(name, _)| *name)
+    }
+
+    pub fn last_volume_number(&self) -> u32 {
+        self.volume_keys.last_key_value().map_or(0, |(name, _)| name.number)
     }
 
     pub fn volumes_with_garbage(&self) -> Vec<VolumeName> {

@@ -30,7 +30,7 @@ use self::{
     reading::Source,
 };
 pub(crate) use self::{
-    failures::{from_io, unless_damaged},
+    failures::{from_io, remove_if_there, unless_damaged},
     owner::LONGEST_LINGER,
     scrubbing::{Lap, Stretch},
 };
@@ -101,6 +101,20 @@ impl Shelf {
 
     pub fn unsound(&self) -> Vec<ShardHeader> {
         self.catalog.lock().unsound()
+    }
+
+    pub fn rotten(&self) -> Vec<ObjectId> {
+        self.catalog.lock().rotten().iter().copied().collect()
+    }
+
+    pub fn rotten_count(&self) -> usize {
+        self.catalog.lock().rotten().len()
+    }
+
+    /// Marks shards that were found rotten before this load.
+    pub fn recall_rot(&self, ids: &[ObjectId]) {
+        let mut catalog = self.catalog.lock();
+        ids.iter().for_each(|&id| catalog.doubt(id));
     }
 
     /// How often a shard has turned out to be rotten.

@@ -129,8 +129,7 @@ impl Shelf {
     }
 
     /// Call this when the disk is idle. In the background it closes the open volume's file, so that the disk can be
-    /// unmounted, and puts the newest shards in a table. A scan takes a shard with one rotten block for a torn write, and
-    /// drops its sound blocks too.
+    /// unmounted, and puts the newest shards in a table.
     pub fn rest(self: &Arc<Self>) {
         self.blocking(|shelf| drop(shelf.log.rest().then(|| shelf.log.tidy()))).detach();
     }

@@ -20,8 +20,22 @@ const GAP_BYTES: u64 = 1 << 20;
 /// What comes next in a lap: first the volumes, oldest first, and then the shards that have files of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Cursor {
-    Volume { number: u32, mark: u64, offset: u64 },
-    Files { after: Option<ObjectId> },
+    /// The lap has yet to choose its last volume.
+    Volume {
+        number: u32,
+        mark: u64,
+        offset: u64,
+    },
+    Files {
+        after: Option<ObjectId>,
+    },
+    /// Volumes after number `last` are left for the next lap, or a busy disk's would never end.
+    VolumeUpTo {
+        number: u32,
+        mark: u64,
+        offset: u64,
+        last: u32,
+    },
 }
 
 const START: Cursor = Cursor::Volume { number: 0, mark: 0, offset: 0 };
@@ -71,8 +85,11 @@ impl Lap {
     /// The next stretch, of up to `bytes` or one shard. It may be empty. `None` ends a lap.
     pub fn next(&mut self, bytes: u64) -> Option<Stretch> {
         let catalog = self.shelf.catalog.lock();
-        let (mut name, mut offset) = match self.cursor {
-            Cursor::Volume { number, mark, offset } => (VolumeName { number, mark }, offset),
+        let (mut name, mut offset, last) = match self.cursor {
+            Cursor::Volume { number, mark, offset } => {
+                (VolumeName { number, mark }, offset, catalog.last_volume_number())
+            }
+            Cursor::VolumeUpTo { number, mark, offset, last } => (VolumeName { number, mark }, offset, last),
             Cursor::Files { after } => {
                 let start = after.map_or(Bound::Unbounded, Bound::Excluded);
                 let page = catalog.list((start, Bound::Unbounded), MAX_BATCH);
@@ -85,7 +102,7 @@ impl Lap {
             }
         };
         if self.ahead.is_empty() {
-            let Some(next) = catalog.volume_from(name, offset) else {
+            let Some(next) = catalog.volume_from(name, offset).filter(|next| next.number <= last) else {
                 self.cursor = Cursor::Files { after: None };
                 return Some(Stretch { volume: None, records: Vec::new() });
             };
@@ -108,7 +125,7 @@ impl Lap {
         }
         // What is appended from now on is left for the next lap, or this one might never end.
         let offset = self.ahead.front().map_or(u64::MAX, |record| record.offset);
-        self.cursor = Cursor::Volume { number: name.number, mark: name.mark, offset };
+        self.cursor = Cursor::VolumeUpTo { number: name.number, mark: name.mark, offset, last };
         Some(Stretch { volume: Some(name), records })
     }
 }
@@ -164,5 +181,27 @@ fn a_lap_takes_each_shard_once_in_the_order_of_the_disk_across_restarts() {
         }
         stretches.retain(|ids| !ids.is_empty());
         assert_eq!(stretches, [vec![9, 2, 7], vec![4], vec![8, 1, 6], vec![3]]);
+    });
+}
+
+#[test]
+fn a_lap_ends_although_volumes_come_as_fast_as_it_goes() {
+    use crate::shard::tests::{content, header};
+
+    cairn_world::World::run(0, async |world| {
+        let (drive, mut scrubbed) = (world.drive(), Vec::new());
+        for id in 0..20 {
+            // Each start begins a new volume.
+            let process = world.start("node", cairn_core::Principal::Admin);
+            let shelf = Shelf::open(&process.env(), process.mount(&drive)).await.unwrap();
+            let mut shard = header(1, 0, 1000);
+            shard.object.id = ObjectId(id);
+            shelf.put(shard, shard.frame(&content(1000))).await.unwrap();
+            let mut lap = Lap::resume(shelf).await;
+            scrubbed.extend(lap.next(1).iter().flat_map(Stretch::headers).map(|header| header.object.id.0));
+            lap.save().await;
+            process.crash();
+        }
+        assert!(scrubbed.iter().filter(|&&id| id == 0).count() > 1, "{scrubbed:?}");
     });
 }

@@ -50,9 +50,10 @@ impl VolumeName {
         [&self.mark.to_le_bytes()[..], &header.encode()].concat()
     }
 
-    /// The whole records in `bytes`, which start at offset `start` of a volume of `len` bytes. If the volume goes on,
+    /// The records in `bytes`, each with whether it is whole. One that isn't has some sound block, and may overlap the next.
+    /// The bytes start at offset `start` of a volume of `len` bytes. If the volume goes on,
     /// it also gives the stretch that the next call must at least be given.
-    pub fn scan(self, bytes: &[u8], start: u64, len: u64) -> Result<(Vec<Record>, Option<Range<u64>>)> {
+    pub fn scan(self, bytes: &[u8], start: u64, len: u64) -> Result<(Vec<Scanned>, Option<Range<u64>>)> {
         let (mut records, mut at, mark) = (Vec::new(), 0, self.mark.to_le_bytes());
         while let Some(skipped) = bytes[at..].windows(PREFIX_BYTES).position(|it| it.starts_with(&mark)) {
             at += skipped;
@@ -63,10 +64,11 @@ impl VolumeName {
                     return Ok((records, Some(record.offset..record.end())));
                 };
                 if record.header.verify(body).is_ok() {
-                    records.push(record);
+                    records.push((record, true));
                     at += PREFIX_BYTES + body.len();
                     continue;
                 }
+                records.extend(record.header.has_sound_block(body).then_some((record, false)));
             }
             at += 1;
         }
@@ -89,6 +91,9 @@ pub struct Record {
     pub header: ShardHeader,
     pub offset: u64,
 }
+
+/// A record, and whether all its blocks are sound.
+pub type Scanned = (Record, bool);
 
 impl Record {
     pub fn end(&self) -> u64 {
@@ -190,7 +195,7 @@ mod tests {
             let found;
             let bytes = &volume[start as usize..end.max(start + window).min(len) as usize];
             (found, next) = name.scan(bytes, start, len).unwrap();
-            all.extend(found);
+            all.extend(found.into_iter().map(|(record, _)| record));
         }
         all
     }

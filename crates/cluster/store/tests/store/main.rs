@@ -2,6 +2,7 @@
 
 mod changing;
 mod cluster;
+mod gaps;
 mod links;
 mod newer;
 mod reading;

@@ -39,9 +39,15 @@ pub async fn open(world: &World, drive: &Drive) -> (Process, Arc<Shelf>) {
     (process, shelf)
 }
 
-/// Every shard that is listed, each checked against what was put.
+/// Every shard that is listed, each checked against what was put. A torn write may be listed too, but only as rotten.
 pub async fn sound_shards(shelf: &Arc<Shelf>) -> Vec<u32> {
-    let lens: Vec<u32> = shelf.list(.., usize::MAX).iter().map(|header| header.object.len).collect();
+    let (rotten, mut lens) = (shelf.rotten(), Vec::new());
+    for shard in shelf.list(.., usize::MAX) {
+        let len = shard.object.len;
+        if !rotten.contains(&shard.object.id) || shelf.read(vec![(shard, 0..len)]).await[0].is_ok() {
+            lens.push(len);
+        }
+    }
     for (len, read) in
         lens.iter().zip(shelf.read(lens.iter().map(|&len| (header(len), 0..len)).collect()).await)
     {

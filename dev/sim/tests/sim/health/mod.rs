@@ -4,6 +4,7 @@ mod disks;
 mod domains;
 mod gone;
 mod growth;
+mod outages;
 mod reshaping;
 mod seating;
 pub mod unreadable;

@@ -84,9 +84,12 @@ impl Duties {
         count
     }
 
-    /// Adds those of `objects` that lie in the node's groups, and that are no duty yet.
+    /// Adds those of `objects` that lie in the node's groups or in slots that it is giving away, and that are no duty yet.
     pub fn add_uncommitted(&mut self, objects: impl Iterator<Item = Duty>) {
-        let is_new = |duty: &Duty| self.groups.contains_key(&duty.group) && !self.packs.is_live(duty.id);
+        let is_new = |duty: &Duty| {
+            (self.groups.contains_key(&duty.group) || self.given.contains_key(&duty.group))
+                && !self.packs.is_live(duty.id)
+        };
         self.uncommitted.extend(objects.filter(is_new).map(|duty| (duty.id, duty)));
         for listing in &self.listings {
             self.uncommitted.remove(&listing.id);

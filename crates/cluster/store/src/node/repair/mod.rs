@@ -3,15 +3,20 @@
 
 mod duties;
 mod evening;
+mod handover;
 mod rebuild;
 mod round;
 mod sharing;
 mod unsettled;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use cairn_core::{GroupId, ObjectId, Position, Result, WriterId};
-use cairn_ledger::{Command, Group, Ledger};
+use cairn_ledger::{Command, Group, Ledger, PackSet};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::{
@@ -20,7 +25,12 @@ use self::{
     unsettled::Unsettled,
 };
 use super::Store;
-use crate::{Redundancy, ShardHeader, disks::Cursors, messages::MAX_BATCH, pace::Pace};
+use crate::{
+    Redundancy, ShardHeader,
+    disks::{Basis, Cursors},
+    messages::MAX_BATCH,
+    pace::Pace,
+};
 
 /// While work is left undone, the pause between passes doubles from the first of these to the second.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
@@ -42,7 +52,7 @@ struct Prompt {
 /// One go through the node's duties.
 struct Pass<'a> {
     store: &'a Arc<Store>,
-    life: u64,
+    basis: Basis,
     pace: &'a Pace,
     duties: Duties,
     /// The groups whose slots were already moving here when this life began.
@@ -53,7 +63,7 @@ struct Pass<'a> {
     /// How many of the shards that it is giving away the node may have lost, and their new nodes don't have yet.
     unhanded: u64,
     /// The objects that can't be rebuilt, unless a lost disk returns.
-    gone: BTreeSet<ObjectId>,
+    gone: BTreeMap<ObjectId, Duty>,
 }
 
 impl Store {
@@ -69,8 +79,8 @@ impl Store {
         // A disk that returns may bring any number of spare copies.
         let mut spares = self.disks.search_for_spares(..);
         let (mut cursors, mut even_at) = (Cursors::default(), Instant::now());
-        let mut may_have_lost = true;
         loop {
+            let basis = self.disks.basis(life);
             let (prompt, mut duties) = {
                 let ledger = self.replica.read();
                 unsettled.follow(&ledger);
@@ -82,18 +92,17 @@ impl Store {
             duties.add_uncommitted(unsettled.lacking().chain(rotten.iter().copied().map(Duty::from)));
             let pending = duties.count(|duty| self.needs_mending(&duties, duty)).await;
             let rest = (began.elapsed() * REST_PER_SCAN).clamp(SHORTEST_PAUSE, LONGEST_PAUSE * REST_PER_SCAN);
-            let unhanded = if may_have_lost { self.count_unhanded(&duties).await } else { 0 };
-            may_have_lost &= pending + unhanded > 0;
+            let unhanded = self.count_unhanded(&duties).await;
             let pass = Pass {
                 store: &self,
-                life,
+                basis,
                 pace: &pace,
                 duties,
                 earlier_moves: &earlier_moves,
                 unsettled: &mut unsettled,
                 pending,
                 unhanded,
-                gone: BTreeSet::new(),
+                gone: BTreeMap::new(),
             };
             // A pass can take days. It mustn't go on copying a slot that has since been given to another node.
             let has_moved_on = |ledger: &Ledger| {
@@ -118,7 +127,7 @@ impl Store {
             pause = loop {
                 tokio::select! {
                     biased;
-                    () = self.disks.rot_found.notified() => break SHORTEST_PAUSE,
+                    () = self.disks.gaps.until_noted_after(basis) => break SHORTEST_PAUSE,
                     () = self.replica.until(|ledger| self.prompt(ledger) != prompt) => break SHORTEST_PAUSE,
                     () = sleep_until(retry_at), if !is_done || !prompt.earlier_writers.is_empty() => break (pause * 2).min(LONGEST_PAUSE),
                     () = std::future::ready(()), if may_search && !spares.is_over() => {
@@ -148,15 +157,25 @@ impl Store {
         Ok(())
     }
 
-    /// A slot counts while it moves only if its giver is whole. A giver also lacks what was written since the move
-    /// began, so only the other nodes can tell whether it has lost anything.
-    async fn count_unhanded(&self, duties: &Duties) -> u64 {
-        let lacking = || {
-            duties
-                .given()
-                .filter(|&duty| !self.holds(duties, duty) && !duties.packs.lost().contains(&duty.id))
-        };
-        if self.are_complete(lacking()).await { 0 } else { lacking().count() as u64 }
+    /// A lost pack's shards don't count as missing. Once it is found, those that this node lacks do.
+    pub(super) async fn watch_for_found_packs(self: Arc<Self>) {
+        let news = |ledger: &Ledger| (ledger.snapshots().last_loss(), ledger.packs().lost().len());
+        let mut lost = PackSet::new();
+        loop {
+            let (seen, found) = {
+                let ledger = self.replica.read();
+                let was_lost = std::mem::replace(&mut lost, ledger.packs().lost().clone());
+                let is_duty = |&&pack: &&ObjectId| {
+                    let group = ledger.packs().group_of(pack).and_then(|id| ledger.map().group(id));
+                    group.is_some_and(|group| group.slot_of(self.replica.node()).is_some())
+                };
+                (news(&ledger), Vec::from_iter(was_lost.difference(&lost).filter(is_duty).copied()))
+            };
+            if found.into_iter().any(|pack| self.disks.sound(pack).is_none()) {
+                self.disks.gaps.note();
+            }
+            self.replica.until(|ledger| news(ledger) != seen).await;
+        }
     }
 
     async fn are_complete(&self, mut objects: impl Iterator<Item = Duty>) -> bool {
@@ -188,7 +207,7 @@ impl Store {
 impl Pass<'_> {
     /// Whether nothing is left to try again.
     async fn run(mut self) -> Result<bool> {
-        let store = self.store;
+        let (store, mut is_only_filling) = (self.store, false);
         if self.pending > 0 {
             // No backup relies on a lost pack, so its shards don't count.
             let duties = &self.duties;
@@ -197,27 +216,25 @@ impl Pass<'_> {
                     && !store.holds(duties, duty)
                     && !duties.packs.lost().contains(&duty.id)
             };
-            let is_only_filling =
+            is_only_filling =
                 self.unhanded == 0 && duties.count(is_gap).await == 0 && self.givers_have_the_rest().await;
-            store.replica.report(|report| report.is_only_filling = is_only_filling);
-            self.report();
+            self.report(is_only_filling);
             store.env.step("store.counted_missing").await;
             // Without a disk to write to, it would only read the others' shards again and again.
             if store.disks.can_store() {
-                let outcome = Rounds::new(store, self.life, self.pace, duties, self.pending).run().await?;
+                let outcome = Rounds::new(store, self.basis, self.pace, duties, self.pending).run().await?;
                 outcome.dealt_with.into_iter().for_each(|id| self.unsettled.forget(id));
                 self.gone = outcome.gone;
             }
             // Rounds may meet an object twice or never, as nodes come and go, so only a recount is exact.
-            let is_owed = |duty: Duty| {
-                !self.gone.contains(&duty.id) && !store.replica.read().is_garbage(duty.kind, duty.id)
+            let is_lacking = |duty: Duty| {
+                !store.holds(duties, duty) && !store.replica.read().is_garbage(duty.kind, duty.id)
             };
-            self.pending = self.duties.count(|duty| !store.holds(&self.duties, duty) && is_owed(duty)).await;
+            let gone = self.gone.values().copied().filter(|&duty| is_lacking(duty));
+            self.pending = store.count_left_behind(duties, gone).await
+                + duties.count(|duty| !self.gone.contains_key(&duty.id) && is_lacking(duty)).await;
         }
-        self.report();
-        if self.pending == 0 {
-            store.replica.report(|report| report.is_only_filling = false);
-        }
+        self.report(is_only_filling && self.pending > 0);
         if self.pending == 0 && self.duties.is_filling() {
             store
                 .ledger
@@ -244,9 +261,9 @@ impl Pass<'_> {
         store.are_complete(duties.iter().filter(is_in_doubt)).await
     }
 
-    fn report(&self) {
+    fn report(&self, is_only_filling: bool) {
         let missing = self.pending + self.unhanded;
-        self.store
-            .report_missing(self.life, (missing > 0 || self.unsettled.is_searched()).then_some(missing));
+        let missing = (missing > 0 || self.unsettled.is_searched()).then_some(missing);
+        self.store.disks.report_missing(self.basis, missing, Some(is_only_filling));
     }
 }

@@ -47,6 +47,7 @@ impl Store {
                 {
                     return Mending::Later;
                 }
+                // If this fails, the slot stays unfilled: see `count_left_behind`.
                 if let Err(error) = self.take_over_shard(duties, duty, state, pace).await {
                     tracing::debug!(%error, object = %duty.id, "can't copy a shard of a lost object");
                 }

@@ -1,7 +1,11 @@
 //! Mending the least protected objects first. A pass goes in rounds, each for the objects with one number of spare
 //! shards. Asking the peers again in each round is cheap beside rebuilding, and needs no queue.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use cairn_core::{ObjectId, Result};
 use cairn_ledger::Command;
@@ -15,7 +19,7 @@ use super::{
 };
 use crate::{
     Redundancy, Store,
-    disks::affinity,
+    disks::{Basis, affinity},
     messages::{MAX_BATCH, Suspect},
     node::allowance::Allowance,
     pace::Pace,
@@ -34,7 +38,7 @@ const SHORTEST_SAMPLE: Duration = Duration::from_millis(250);
 /// The rounds of one pass.
 pub struct Rounds<'a> {
     store: &'a Arc<Store>,
-    life: u64,
+    basis: Basis,
     pace: &'a Pace,
     duties: &'a Duties,
     room: Allowance,
@@ -56,17 +60,23 @@ struct Tally {
 #[derive(Default)]
 pub struct Outcome {
     /// The objects that can't be rebuilt, unless a lost disk returns.
-    pub gone: BTreeSet<ObjectId>,
+    pub gone: BTreeMap<ObjectId, Duty>,
     /// The uncommitted objects that are mended or gone.
     pub dealt_with: Vec<ObjectId>,
 }
 
 impl<'a> Rounds<'a> {
-    pub fn new(store: &'a Arc<Store>, life: u64, pace: &'a Pace, duties: &'a Duties, pending: u64) -> Self {
+    pub fn new(
+        store: &'a Arc<Store>,
+        basis: Basis,
+        pace: &'a Pace,
+        duties: &'a Duties,
+        pending: u64,
+    ) -> Self {
         let disks = store.replica.report(|report| report.disks.len()).max(1) as u32;
         let room = Allowance::new((disks * MEBIBYTES_PER_DISK).min(MOST_MEBIBYTES));
         let tally = Mutex::new(Tally { pending, ..Tally::default() });
-        Self { store, life, pace, duties, room, began: Instant::now(), tally }
+        Self { store, basis, pace, duties, room, began: Instant::now(), tally }
     }
 
     pub async fn run(self) -> Result<Outcome> {
@@ -142,7 +152,7 @@ impl<'a> Rounds<'a> {
                     continue;
                 }
                 Mending::Gone => {
-                    self.tally.lock().outcome.gone.insert(id);
+                    self.tally.lock().outcome.gone.insert(id, duty);
                     let is_news = duties.packs.is_live(id) && !duties.packs.lost().contains(&id);
                     lost.extend(is_news.then_some(id));
                 }
@@ -174,20 +184,11 @@ impl<'a> Rounds<'a> {
             tally.pending
         };
         // Only the recount at the end may say that nothing is missing.
-        self.store.report_missing(self.life, Some(pending.max(1)));
+        self.store.disks.report_missing(self.basis, Some(pending.max(1)), None);
     }
 }
 
 impl Store {
-    /// A pass that began before a disk was lost mustn't say that nothing is missing.
-    pub(super) fn report_missing(&self, life: u64, shards: Option<u64>) {
-        self.replica.report(|report| {
-            if self.disks.life() == life {
-                (report.missing_shards, report.has_counted) = (shards, true);
-            }
-        });
-    }
-
     async fn tell_ledger(&self, lost: Vec<ObjectId>, found: Vec<ObjectId>) -> Result<()> {
         if !lost.is_empty() {
             tracing::error!(packs = ?lost, "too few shards are left of these packs; run `cairn check`");

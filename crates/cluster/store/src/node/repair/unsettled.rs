@@ -49,7 +49,9 @@ impl Unsettled {
         for writer in ledger.writers() {
             for granted in writer.groups.iter().filter(|granted| is_suspect(granted)) {
                 let group = ledger.map().group(granted.id).expect("groups are never removed");
-                if group.nodes().any(|member| member == self.node) {
+                let is_in = |group: &Group| group.nodes().any(|member| member == self.node);
+                // A node that is giving its slot away is counted on for what the writer had sent it.
+                if is_in(group) || (is_in(granted) && group.slot_of(self.node).is_some()) {
                     let holders = group.slots.iter().flat_map(|slot| slot.holders());
                     let peers = holders.filter(|&holder| holder != self.node);
                     self.unasked.entry((writer.id, group.id)).or_insert_with(|| peers.collect());

@@ -12,7 +12,7 @@ use crate::{
     shelf::{
         catalog::{Catalog, Home, MAX_VOLUME_BYTES},
         failures::{from_io, is_damage, unless_damaged},
-        volume::{PREFIX_BYTES, Record, Table, VolumeName, record_bytes},
+        volume::{PREFIX_BYTES, Record, Scanned, Table, VolumeName, record_bytes},
     },
 };
 
@@ -78,10 +78,19 @@ impl Log {
         let unwritten = count_unwritten(&*file, &table.records, len);
         let unwritten = table.records[table.records.len() - unwritten..].to_vec();
         let (has_tail, mut unsynced, mut unread) = (table.covered < len, Vec::new(), Vec::new());
+        let mut damaged = Vec::new();
         if has_tail {
             // This frees the blocks beyond the end that were reserved for a batch which a crash cut short.
             let _ = file.set_size(size);
-            let (mut found, failed) = scan(&*file, name, table.covered..len)?;
+            let (scanned, failed) = scan(&*file, name, table.covered..len)?;
+            let mut found = Vec::new();
+            for (at, &(record, is_whole)) in scanned.iter().enumerate() {
+                if is_whole {
+                    found.push(record);
+                } else if scanned.get(at + 1).is_none_or(|(next, _)| next.offset >= record.end()) {
+                    damaged.push(record);
+                }
+            }
             // A shard that begins or ends in a stretch that failed wasn't found, so all up to its neighbours is kept.
             for between in stretches_between(&found, table.covered..len) {
                 let overlaps =
@@ -116,6 +125,13 @@ impl Log {
         }
         for Record { header, offset } in unsynced {
             catalog.insert_unsynced(header, Home::Volume { name, offset });
+        }
+        // Rot looks like a torn write. The sound blocks may be needed, but mustn't displace another copy.
+        for Record { header, offset } in damaged {
+            if catalog.get(header.object.id).is_none() {
+                catalog.insert(header, Home::Volume { name, offset });
+                catalog.doubt(header.object.id);
+            }
         }
         if !unread.is_empty() {
             tracing::warn!(volume = name.file(), "can't read all of a volume; it is kept, and tried again");
@@ -164,8 +180,8 @@ fn count_unwritten(file: &dyn File, records: &[Record], len: u64) -> usize {
     records.iter().rev().take_while(is_unwritten).count()
 }
 
-/// The whole records in `tail`, which reaches to the end of the volume, and the stretches that couldn't be read.
-fn scan(file: &dyn File, name: VolumeName, tail: Range<u64>) -> Result<(Vec<Record>, Vec<Range<u64>>)> {
+/// The records in `tail`, which reaches to the end of the volume, and the stretches that couldn't be read.
+fn scan(file: &dyn File, name: VolumeName, tail: Range<u64>) -> Result<(Vec<Scanned>, Vec<Range<u64>>)> {
     let (mut records, mut failed, mut next) = (Vec::new(), Vec::new(), Some(tail.start..tail.start));
     while let Some(Range { start, end }) = next {
         let mut window = vec![0; (end.max(start + WINDOW_BYTES).min(tail.end) - start) as usize];

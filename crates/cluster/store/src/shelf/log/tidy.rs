@@ -207,14 +207,21 @@ impl Log {
         let mut batch = Vec::new();
         for &Record { header, offset } in records {
             let (mut body, home) = (vec![0; header.body_len()], Home::Volume { name, offset });
-            match self.body(name, offset).read_unchecked(&mut body) {
-                Ok(()) => batch.push(Append { header, body: body.into(), from: Some(home) }),
-                Err(error) if is_damage(&error) => {
-                    let (mut catalog, id) = (self.catalog.lock(), header.object.id);
-                    if catalog.get(id) == Some((header, home)) {
-                        catalog.note_rotten(id);
-                    }
+            let note_rotten = || {
+                let (mut catalog, id) = (self.catalog.lock(), header.object.id);
+                if catalog.get(id) == Some((header, home)) {
+                    catalog.note_rotten(id);
                 }
+            };
+            match self.body(name, offset).read_unchecked(&mut body) {
+                Ok(()) => {
+                    // The copy lies beyond the end of the scrub's lap, so this is its turn.
+                    if header.verify(&body).is_err() {
+                        note_rotten();
+                    }
+                    batch.push(Append { header, body: body.into(), from: Some(home) });
+                }
+                Err(error) if is_damage(&error) => note_rotten(),
                 Err(error) => return Err(error),
             }
         }
