@@ -9,6 +9,7 @@ for ever on any read error.
 
 **Fix.** The index is read whenever data is. A pack is rejected only for bytes that were read and are wrong, and else marked lost.
 
-**Cost.** The checking process goes through the index, and reads those packs too.
+**Cost.** The checking process goes through the index, and the nodes read every pack. In a check of several steps or shares,
+they read most packs twice.
 
 **Test.** `reading::stepping::reading_data_meets_rot_in_a_pack_that_no_snapshot_needs_and_does_not_reject_it`.

@@ -8,4 +8,6 @@
 
 **Fix.** The cursor names the last volume of the lap. Compaction verifies what it moves beyond that.
 
+**Cost.** The cursor has a new format, so each scrub starts over once.
+
 **Test.** `a_lap_ends_although_volumes_come_as_fast_as_it_goes`.

@@ -19,7 +19,7 @@ pub struct Redundancy<'a> {
 impl Redundancy<'_> {
     /// Adds its fields to the status.
     pub fn extend_json(&self, value: &mut Value) {
-        let status = self.status;
+        let (status, domains) = (self.status, Domains::of(&self.status.map));
         // A node has one shard of an object at most, so one of its disks costs no more than all of it.
         let losses =
             |Margin { nodes, domains }| json!({ "disks": nodes, "nodes": nodes, "domains": domains });
@@ -28,10 +28,11 @@ impl Redundancy<'_> {
             let (began, holds_up) = (units::rfc3339(writer.began), holds_up(writer));
             json!({ "host": writer.host, "node": node, "to": to, "began": began, "holds_up": holds_up })
         };
-        value["bears"] = json!(status.margin().filter(|_| status.summary.lost_packs == 0).map(losses));
+        value["bears"] = json!(status.margin().filter(|_| !self.has_lost_data()).map(losses));
         value["data"] = json!(status.condition_of_data());
         value["ledger_bears"] = json!(status.ledger_margin());
-        value["layout_bears_domain"] = json!(Domains::of(&status.map).can_bear_a_loss());
+        value["layout_bears_domain"] =
+            json!(domains.can_bear_a_loss() && domains.can_seat(status.voters.len()));
         value["gone_nodes"] = json!(self.gone());
         value["waiting_for"] = self.awaited.iter().map(writer).collect();
     }
@@ -104,7 +105,7 @@ impl Redundancy<'_> {
                 } else {
                     format!("or of {}", count(domains, "domain"))
                 };
-                let data = if self.status.summary.lost_packs == 0 { "all data" } else { "what isn't lost" };
+                let data = if self.has_lost_data() { "what isn't lost" } else { "all data" };
                 format!(
                     "code {code}; {data} survives the loss of any {} or {}, {or}",
                     count(nodes, "disk"),
@@ -112,6 +113,11 @@ impl Redundancy<'_> {
                 )
             }
         }
+    }
+
+    /// A recovery lists no lost packs, and knows only of damaged snapshots.
+    fn has_lost_data(&self) -> bool {
+        self.status.summary.lost_packs > 0 || self.status.summary.damaged_snapshots > 0
     }
 
     fn is_below_data(&self, ledger: Margin) -> bool {
@@ -133,7 +139,15 @@ impl Redundancy<'_> {
                 ) + if domains.can_bear_a_server() { "; data is spread over their servers instead" } else { "" }
             });
         }
-        domains.crowded().next()?;
+        let voters = self.status.voters.len();
+        if domains.crowded().next().is_none() {
+            return (!domains.can_seat(voters)).then(|| {
+                format!(
+                    "one domain has most of the ledger's {voters} voters, so its loss stops backups and restores; \
+                     add a node to another domain"
+                )
+            });
+        }
         let is_stuck = !map.has_moves() && domains.plan(&self.status.usage(), |_| true).is_empty();
         let outlook = if is_stuck {
             "it is spread out once other domains have nodes up with room"

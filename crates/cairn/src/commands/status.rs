@@ -234,6 +234,8 @@ fn describe(
             "DAMAGE",
             format!("{packs} packs lost, {snapshots} snapshots hit; `cairn check` names the files"),
         );
+    } else if let count @ 1.. = summary.damaged_snapshots {
+        line("DAMAGE", format!("{count} snapshots lack data; `cairn check` names the files"));
     }
     if let count @ 1.. = summary.unverified_snapshots {
         line(

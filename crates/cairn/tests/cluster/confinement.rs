@@ -166,6 +166,7 @@ async fn a_host_can_neither_see_anothers_snapshots_nor_act_as_its_writer() -> Re
                 .call(
                     &node,
                     &Put {
+                        abandoned_bytes: 0,
                         header,
                         staged: 0,
                         trees_from: None,

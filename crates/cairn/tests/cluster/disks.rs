@@ -1,6 +1,11 @@
 //! Nodes with many disks, here as folders.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use anyhow::Result;
 use cairn_lab::harness::{Client, ClusterSpec, LocalCluster, Process, wait_for};
@@ -67,5 +72,101 @@ fn dev_deals_its_disks_in_turn_and_refuses_those_of_another_cluster() -> Result<
     };
     assert_eq!([dealt(0), dealt(1)], [vec![path("a")?, path("c")?], vec![path("b")?]]);
     expect_failure(dev("two")?.wait()?, &["belongs to another cluster"]);
+    Ok(())
+}
+
+/// Makes this the only disk of the first node.
+fn with_disk(cluster: &LocalCluster, disk: &Path) -> Result<()> {
+    let file = cluster.node_dir(0).join("node.toml");
+    let settings = fs::read_to_string(&file)?;
+    let others = Vec::from_iter(settings.lines().filter(|line| !line.starts_with("disks"))).join("\n");
+    fs::write(&file, format!("disks = [{disk:?}]\n{others}"))?;
+    until_disk_is(cluster, disk, "up")
+}
+
+fn until_disk_is(cluster: &LocalCluster, path: &Path, state: &str) -> Result<()> {
+    let is_so = |status: &Value| {
+        let mut disks = status["nodes"][0]["disks"].as_array().into_iter().flatten();
+        disks.any(|disk| disk["path"] == text(path) && disk["state"] == state)
+            && status["healthy"] == (state == "up")
+    };
+    cluster.admin().wait_for_status(&format!("the disk is {state}"), is_so).map(drop)
+}
+
+#[test]
+fn a_disk_may_get_a_new_path_while_the_old_one_still_leads_to_it() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (old, new) = (cluster.path("old"), cluster.path("new"));
+    fs::create_dir(&old)?;
+    with_disk(&cluster, &old)?;
+    cluster.host("host")?.snapshot(&source(&cluster, 0, 2)?)?;
+    symlink(&old, &new)?;
+    with_disk(&cluster, &new)
+}
+
+/// A small ext4 of its own, until it is dropped.
+struct Mounted(PathBuf);
+
+impl Mounted {
+    /// `None` unless this is root.
+    fn at(path: PathBuf) -> Result<Option<Self>> {
+        if !rustix::process::geteuid().is_root() {
+            eprintln!("skipped: only root can mount");
+            return Ok(None);
+        }
+        let mounted = Self(path);
+        mounted.run("truncate -s 200M $0.img; mkfs.ext4 -q $0.img; mkdir $0; mount -o loop $0.img $0")?;
+        Ok(Some(mounted))
+    }
+
+    fn run(&self, script: &str) -> Result<()> {
+        Process::run(Command::new("sh").args(["-ec", script]).arg(&self.0))?.ok().map(drop)
+    }
+}
+
+impl Drop for Mounted {
+    fn drop(&mut self) {
+        let _ = self.run("fsfreeze -u $0 || true; umount -l $0");
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_can_be_replaced() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (Some(old), Some(new)) = (Mounted::at(cluster.path("old"))?, Mounted::at(cluster.path("new"))?)
+    else {
+        return Ok(());
+    };
+    let bay = cluster.path("bay");
+    symlink(&old.0, &bay)?;
+    with_disk(&cluster, &bay)?;
+    cluster.host("host")?.snapshot(&source(&cluster, 0, 2)?)?;
+    old.run("fsfreeze -f $0")?;
+    until_disk_is(&cluster, &bay, "failed")?;
+    fs::remove_file(&bay)?;
+    symlink(&new.0, &bay)?;
+    until_disk_is(&cluster, &bay, "up")
+}
+
+#[test]
+fn status_names_the_damage_that_a_recovery_has_found() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (host, files) = (cluster.host("host")?, source(&cluster, 0, 2)?);
+    host.snapshot(&files)?;
+    let volumes = fs::read_dir(cluster.node_dir(0).join("data/store/volumes"))?;
+    let first = Vec::from_iter(volumes.flatten().map(|file| file.path()));
+    cluster.kill(0)?;
+    cluster.restart(0)?;
+    // Its record goes to another volume than the data that it reuses.
+    host.snapshot(&files)?;
+    cluster.kill(0)?;
+    first.iter().filter(|file| file.exists()).try_for_each(fs::remove_file)?;
+    fs::remove_dir_all(cluster.node_dir(0).join("data/ledger"))?;
+    cluster.restart(0)?;
+    crate::recovery::await_plan(cluster.admin(), 0)?;
+    assert_eq!(cluster.admin().run(&["recover", "--yes"])?.code, Some(1));
+    let status = cluster.admin().wait_for_status("the damage", |status| status["damaged_snapshots"] == 1)?;
+    let shown = cluster.admin().run(&["status"])?.stdout;
+    assert!(status["lost_packs"] == 0 && status["bears"].is_null() && shown.contains("DAMAGE"), "{shown}");
     Ok(())
 }

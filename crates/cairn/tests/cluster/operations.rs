@@ -284,3 +284,31 @@ fn a_credential_that_names_one_follower_is_enough_and_an_early_one_outlives_the_
     }
     Ok(())
 }
+
+#[test]
+fn a_layout_bears_no_domain_if_one_has_most_of_the_voters() -> Result<()> {
+    let site = Site::init("3")?;
+    let mut nodes = vec![site.start("a")?];
+    for (name, domain) in [("b", "b"), ("c", "c"), ("d", "c"), ("e", "c")] {
+        site.join(name, &site.invite(name, "1h")?)?.ok()?;
+        site.edit(name, |file| file.replace(&format!("domain = {name:?}"), &format!("domain = {domain:?}")))?;
+        nodes.push(site.start(name)?);
+    }
+    let status = site.settle(&["a", "b", "c", "d", "e"])?;
+    assert_eq!(
+        (&status["ledger_bears"]["domains"], &status["layout_bears_domain"]),
+        (&json!(0), &json!(false))
+    );
+    Ok(())
+}
+
+#[test]
+fn status_does_not_say_that_every_node_answers_if_only_a_restarted_follower_does() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(4))?;
+    let status = cluster.admin().wait_for_status("health", |status| status["healthy"] == true)?;
+    let follower = (0..4).find(|&node| status["nodes"][node]["role"] == "follower").expect("three vote");
+    (0..4).try_for_each(|node| cluster.kill(node))?;
+    cluster.restart(follower)?;
+    expect_failure(cluster.admin().run(&["status"])?, &["start the nodes"]);
+    Ok(())
+}

@@ -1,5 +1,7 @@
 //! The leader's care of space: it keeps the sizes that placement needs, evens out the fill, and dissolves empty groups.
 
+mod standstill;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{Level, NodeId, Principal};
@@ -12,6 +14,7 @@ use cairn_ledger::{
 };
 use tokio::time::{Instant, sleep};
 
+use self::standstill::Standstills;
 use crate::{LedgerService, requests::REPORT_LIFE};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
@@ -34,6 +37,7 @@ impl LedgerService {
         // The last leader may have been between two moves, and this one plans none until the nodes have reported.
         let mut making_room_until = Instant::now() + REPORT_LIFE * 2;
         let (mut last_room, mut last_progress) = (Vec::new(), Instant::now());
+        let mut standstills = Standstills::default();
         loop {
             let began = Instant::now();
             let ledger = self.replica.read().clone();
@@ -47,6 +51,11 @@ impl LedgerService {
             }
             last_room = room;
             usage.is_making_room = began < making_room_until;
+            let taken_back = {
+                let liveness = self.liveness.lock();
+                standstills.take_back(ledger.map(), |node| liveness.report(node, REPORT_LIFE))
+            };
+            usage.stuck_pairs = standstills.stuck_pairs();
             let usage = Arc::new(usage);
             *self.usage.lock() = usage.clone();
             let mut commands = Vec::new();
@@ -59,7 +68,10 @@ impl LedgerService {
                     commands.extend(dissolve(&ledger, is_tidying));
                     commands.extend(narrow(&ledger));
                 }
-                if Plan::may_have_moves(ledger.map(), &usage) {
+                if !taken_back.is_empty() {
+                    tracing::warn!(moves = ?taken_back, "moves stand still, so they are taken back; check the network");
+                    commands.push(Command::MoveSlots(taken_back));
+                } else if Plan::may_have_moves(ledger.map(), &usage) {
                     commands.extend(self.env.blocking(move || even_out(&ledger, &usage)).await);
                 }
             }

@@ -43,6 +43,9 @@ pub struct NodeReport {
     pub last_earlier_writer: Option<WriterId>,
     #[serde(default)]
     pub readings: crate::slowness::Readings,
+    /// The groups whose slots are moving to it, and of which its last pass of repair couldn't get every shard.
+    #[serde(default)]
+    pub stuck_groups: Vec<GroupId>,
 }
 
 /// One of a node's folders for shards. The ledger itself knows nothing of them.

@@ -45,7 +45,12 @@ impl RollCall {
         let env = ledger.env();
         let map_of = async |seed| timeout(PATIENCE, env.call(&seed, &GetOwnMap)).await.ok()?.ok();
         let maps = join_all(ledger.seeds().into_iter().map(map_of)).await;
-        let map = maps.into_iter().flatten().max_by_key(|map| map.version)?;
+        // A node that has restarted, and has heard from no leader since, may have an empty one.
+        let map = maps
+            .into_iter()
+            .flatten()
+            .filter(|map| map.members().next().is_some())
+            .max_by_key(|map| map.version)?;
         let answers = join_all(map.members().map(async |node| ask(env, &node.endpoint()).await)).await;
         Some(
             map.members()

@@ -26,6 +26,9 @@ pub struct Put {
     /// How long the shard may wait for others to share its sync, without holding up its writer.
     #[serde(default)]
     pub patience: std::time::Duration,
+    /// The length of all the objects that the writer has given up, to write them again under other names.
+    #[serde(default)]
+    pub abandoned_bytes: u64,
 }
 rpc!(Put, "store.put", Writers, Stored);
 
@@ -56,6 +59,9 @@ pub struct Progress {
 pub struct Stage {
     pub header: ShardHeader,
     pub offset: u32,
+    /// As in [`Put`].
+    #[serde(default)]
+    pub abandoned_bytes: u64,
 }
 rpc!(Stage, "store.stage", Writers, ());
 

@@ -1,6 +1,6 @@
 //! Checking a mirror. Trees, patches and damage are dealt with as in a cluster; the objects are examined here.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use cairn_core::{Entry, Error, ErrorKind, Result, error};
 use cairn_ledger::Snapshot;
@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::{
     Options, Reading, Report,
     damage::{self, Gaps},
-    records::{Need, Sets, StoredCopy, pages},
+    records::{Need, Sets, StoredCopy, fingerprint, pages},
     trees,
 };
 
@@ -84,6 +84,7 @@ pub async fn check_mirror(
     sets.doubts.add(&Vec::from_iter(sets.copies.between(first, u64::MAX)?.iter().map(|copy| copy.need)))?;
 
     damage::confirm(&reading, &mut sets, &mut gaps).await?;
+    bad.extend(examine_packs_of(site, &reading, &mut sets, &gaps.missing, &bad).await?);
     report.damaged_snapshots = damage::trace(&reading, &mut sets, gaps.missing, Vec::new()).await?;
     report.damaged_snapshots.extend(damage::without_roots(&reading));
     report.unchecked_snapshots = damage::trace(&reading, &mut sets, gaps.silent, Vec::new()).await?;
@@ -93,6 +94,28 @@ pub async fn check_mirror(
         return Err(error!(Stale, "pushes have changed the mirror during the check; run it again"));
     }
     Ok((report, bad))
+}
+
+/// Reads the packs of the chunks that didn't open, unless they are `known` to be bad. Only a pack that is named gets mended.
+async fn examine_packs_of(
+    site: &Site,
+    reading: &Reading,
+    sets: &mut Sets,
+    missing: &[u64],
+    known: &[BadObject],
+) -> Result<Vec<BadObject>> {
+    let (missing, mut bad) = (HashSet::<_>::from_iter(missing), Vec::new());
+    let is_missing =
+        |copy: &StoredCopy| copy.need.reference().is_some_and(|chunk| missing.contains(&fingerprint(&chunk)));
+    for page in pages(&mut sets.copies).take_while(|_| !missing.is_empty()) {
+        for copies in page?.chunk_by(|a, b| a.pack() == b.pack()) {
+            let (pack, name) = (copies[0].pack(), Name::Object(Kind::Pack, copies[0].pack().id));
+            if copies.iter().any(is_missing) && !known.iter().any(|object| object.name == name) {
+                bad.extend(judge(site, name, read_pack(site, reading, name, pack.len, copies).await).await?);
+            }
+        }
+    }
+    Ok(bad)
 }
 
 /// The manifest's two copies, its catalogue and its index.
@@ -133,8 +156,17 @@ async fn examine_pack(
     if !reads {
         return look(site, pack.name(), pack.len).await;
     }
-    let (body, copies, keys) =
-        (site.read(pack.name(), pack.len).await?, copies.to_vec(), reading.keys.clone());
+    read_pack(site, reading, pack.name(), pack.len, copies).await
+}
+
+async fn read_pack(
+    site: &Site,
+    reading: &Reading,
+    name: Name,
+    len: u32,
+    copies: &[StoredCopy],
+) -> Result<()> {
+    let (body, copies, keys) = (site.read(name, len).await?, copies.to_vec(), reading.keys.clone());
     let verify = move |copy: &StoredCopy| {
         let Entry { chunk, place } = copy.entry();
         let stored = body.get(place.offset as usize..place.range().end as usize);

@@ -117,6 +117,8 @@ pub async fn examine(
                     copies: copies.to_vec(),
                     shards,
                     reads: number < drawn.len(),
+                    is_left_to_nodes: check.scope.leaves(copies[0].pack().id)
+                        && copies.iter().all(|copy| copy.need.reference().is_none()),
                 };
                 let pack = copies[0].pack().id;
                 env.spawn(async move { (pack, exam.run().await) })
@@ -205,6 +207,8 @@ struct Exam {
     copies: Vec<StoredCopy>,
     shards: Redundancy,
     reads: bool,
+    /// No key is at hand for any of its chunks, so downloading it shows no more than the nodes' own reading.
+    is_left_to_nodes: bool,
 }
 
 impl Findings {
@@ -282,7 +286,7 @@ impl Exam {
             is_listed
         });
         // Damaged shards may still make up every block between them. Only reading tells.
-        if !self.reads && self.shards.is_readable() {
+        if (!self.reads || self.is_left_to_nodes) && self.shards.is_readable() {
             return findings;
         }
 

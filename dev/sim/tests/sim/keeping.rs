@@ -95,3 +95,21 @@ fn a_quota_binds_a_host_that_commits_nothing_or_understates_its_packs() {
         assert_eq!(cluster.ledger().charges().of(WEB), 10 * u64::from(first.len));
     });
 }
+
+#[test]
+fn a_pack_that_is_sent_again_around_a_dead_node_counts_once_against_the_quota() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(4)).await;
+        let (_process, host) = cluster.enrol("web").await.connect();
+        submit(&cluster, Command::SetQuota { host: "web".into(), bytes: Some(1_050_000) }).await.unwrap();
+        let lease = Lease::open(&host.ledger, Role::Backup { source: SourceId(1) }).await.unwrap();
+        let output = ObjectWriter::new(&host.objects, &lease, None);
+        let leader = cluster.leader().unwrap().id;
+        let victim = lease.opened().grant.as_ref().unwrap().wide.nodes().find(|&node| node != leader);
+        cluster.machine(victim.unwrap()).process.crash();
+        let mut pack = PackBuilder::default();
+        pack.push(ChunkId([1; 32]), &vec![0; 1_000_000], Default::default());
+        output.put_pack(pack).await.unwrap();
+        assert!(output.retries() > 0);
+    });
+}

@@ -228,3 +228,18 @@ fn a_collection_that_is_asked_for_during_an_assessment_frees_what_was_forgotten_
         Ok(())
     });
 }
+
+#[test]
+fn the_scrub_mends_wrong_parity_in_a_pack_that_no_other_host_reuses() {
+    let configure = |config: &mut cairn_node::Config| config.store.scrub_period = Duration::from_secs(86_400);
+    scenario(
+        Blueprint { configure: std::sync::Arc::new(configure), ..Blueprint::new(6) },
+        async |cluster, host| {
+            let (snapshot, pack) = miscode(cluster, &host, 4).await?;
+            cluster.until("it is mended", async || agrees(cluster, pack).await).await;
+            [0, 5].into_iter().for_each(|slot| empty(cluster, holder(cluster, pack, slot)));
+            cluster.until_healthy().await;
+            host.restore(snapshot, &Tree::of(FILES)).await
+        },
+    );
+}

@@ -188,6 +188,7 @@ fn a_mixture_of_two_packs_is_never_indexed() {
                     _ => cluster.world.dice().bytes(shard_len),
                 };
                 let put = Put {
+                    abandoned_bytes: 0,
                     header,
                     staged: 0,
                     trees_from: None,

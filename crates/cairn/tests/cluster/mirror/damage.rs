@@ -161,3 +161,20 @@ fn a_push_that_has_been_overtaken_neither_commits_nor_removes() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn a_plain_check_that_meets_a_rotten_tree_has_the_next_push_mend_it() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url), files) = (cluster.admin(), in_folder(&cluster), cluster.path("small"));
+    // Such files lie in their folder's trees.
+    for number in 0..200 {
+        cairn_lab::fleet::write(&files.join(number.to_string()), &cairn_lab::fleet::noise(number, 200))?;
+    }
+    cluster.host("web")?.snapshot(&files)?;
+    push(admin, &url, &[])?;
+    let packs = files_in(&folder.join("packs"));
+    harm(packs.iter().max_by_key(|pack| fs::metadata(pack).map_or(0, |it| it.len())).unwrap(), "flipped")?;
+    assert_eq!(admin.run(&["check", "--mirror", &url])?.code, Some(1));
+    push(admin, &url, &[])?;
+    admin.run(&["check", "--read-data", "--mirror", &url])?.ok().map(drop)
+}

@@ -23,11 +23,14 @@ pub struct Plan<'a> {
     map: &'a ClusterMap,
     usage: &'a Usage,
     moves: Vec<SlotMove>,
+    /// The groups that may not move. Their moves so far can't end before their writers let go.
+    in_use: BTreeSet<GroupId>,
 }
 
 impl<'a> Plan<'a> {
     /// Slots go from the fullest node to the emptiest that may have them.
     pub fn of(map: &'a ClusterMap, usage: &'a Usage, may_move: impl Fn(&Group) -> bool) -> Self {
+        let in_use = map.standing_groups().filter(|group| !may_move(group)).map(|group| group.id).collect();
         let mut draft = Draft::new(map, usage, may_move);
         let mut by_fill: BTreeSet<_> = draft.groups_of.keys().map(|&node| draft.key(node)).collect();
         let (mut givers, mut moves) = (by_fill.clone(), Vec::new());
@@ -42,7 +45,7 @@ impl<'a> Plan<'a> {
             givers.extend([from, step.to].map(|node| draft.key(node)));
             moves.push(step);
         }
-        Self { map, usage, moves }
+        Self { map, usage, moves, in_use }
     }
 
     /// A quick look, which spares an even cluster the planning.
@@ -76,7 +79,8 @@ impl<'a> Plan<'a> {
         for group in &self.map.groups {
             for slot in group.slots.iter().filter(|slot| slot.filling.is_some()) {
                 groups.extend((loads.fill(slot.node) <= 1.0).then_some(group.id));
-                busy.insert(slot.node);
+                // That move waits for a writer, which may itself be waiting for the room that the next would make.
+                busy.extend((!self.in_use.contains(&group.id)).then_some(slot.node));
             }
         }
         let mut incoming = BTreeMap::<NodeId, u64>::new();
@@ -153,6 +157,9 @@ impl<'a> Draft<'a> {
         let mut allowed = BTreeMap::<&str, Vec<GroupId>>::new();
         let mut takers = emptiest_first.take_while(|&to| fill(from) - fill(to) > TOLERANCE).filter(is_whole);
         takers.find_map(|to| {
+            if self.loads.usage.stuck_pairs.contains(&(from, to)) {
+                return None;
+            }
             let may_go =
                 |id: &GroupId| self.domains.allows(self.group(*id).code(), &self.nodes_of[id], from, to);
             let groups = allowed

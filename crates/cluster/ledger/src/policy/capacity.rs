@@ -8,7 +8,7 @@ use super::{
     domains::Domains,
     usage::{Loads, Usage},
 };
-use crate::ClusterMap;
+use crate::{ClusterMap, NodeSpec};
 
 /// A warning comes at this fill, or this many days before the cluster is full. Hardware takes weeks to arrive.
 const WARNING_FILL: f64 = 0.8;
@@ -71,14 +71,16 @@ pub fn total_bytes(map: &ClusterMap, usage: &Usage) -> Option<u64> {
     Some(most_bytes(map.settings.code, &sizes_by_domain(map, |id| size(id).or(smallest))?))
 }
 
-/// Each node stands alone if the racks are too few to matter.
+/// By rack, or by server if the racks are too few to matter. If those are too, each node stands alone.
 fn sizes_by_domain(map: &ClusterMap, size: impl Fn(NodeId) -> Option<u64>) -> Option<Vec<Vec<u64>>> {
-    let (by_rack, mut sizes) = (Domains::of(map).can_bear_a_loss(), BTreeMap::<&str, Vec<u64>>::new());
+    let (domains, mut sizes) = (Domains::of(map), BTreeMap::<&str, Vec<u64>>::new());
+    let domain: fn(&NodeSpec) -> &str = match (domains.can_bear_a_loss(), domains.can_bear_a_server()) {
+        (true, _) => NodeSpec::rack,
+        (false, true) => |spec| &spec.domain,
+        (false, false) => |spec| &spec.name,
+    };
     for node in map.active() {
-        sizes
-            .entry(if by_rack { node.spec.rack() } else { &node.spec.name })
-            .or_default()
-            .push(size(node.id)?);
+        sizes.entry(domain(&node.spec)).or_default().push(size(node.id)?);
     }
     Some(sizes.into_values().collect())
 }

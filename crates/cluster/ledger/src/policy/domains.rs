@@ -46,7 +46,13 @@ impl<'a> Domains<'a> {
         self.tiers[0].can_bear_a_loss()
     }
 
-    /// The same for any one server.
+    /// Whether this many voters could be placed so that most of them survive the loss of any one rack.
+    pub fn can_seat(&self, voters: usize) -> bool {
+        let most_in_one = voters.saturating_sub(1) / 2;
+        self.tiers[0].nodes.values().map(|nodes| nodes.len().min(most_in_one)).sum::<usize>() >= voters
+    }
+
+    /// Like [`Self::can_bear_a_loss`], for any one server.
     pub fn can_bear_a_server(&self) -> bool {
         self.tiers[1].can_bear_a_loss()
     }

@@ -354,3 +354,26 @@ fn wide_groups_fall_short_once_a_narrower_code_could_survive_a_rack() {
     model.map.settings.code = "1+2".parse().unwrap();
     assert!(Domains::of(&model.map).can_bear_a_loss() && !Domains::of(&model.map).are_used_in_full());
 }
+
+#[test]
+fn room_is_made_beside_a_move_that_waits_for_a_writer() {
+    let mut model = Model::apart("4+2", [TB; 6]);
+    model.write(0.9, TB / 200);
+    model.add("new".into(), TB);
+    let usage = model.report();
+    let waiting = Plan::of(&model.map, &usage, |_| true).next_batch()[0];
+    model.map.move_slots(&[waiting], Position(1));
+    let usage = model.report();
+    assert_eq!(Plan::of(&model.map, &usage, |_| true).next_batch(), []);
+    assert_ne!(Plan::of(&model.map, &usage, |group| group.id != waiting.group).next_batch(), []);
+}
+
+#[test]
+fn the_capacity_is_that_of_the_servers_if_the_racks_are_too_few() {
+    let total = |rack: &str| {
+        let mut model = Model::new("4+2", "aabbcccccc".chars().map(|server| (format!("{rack}{server}"), TB)));
+        let usage = model.report();
+        Capacity::of(&model.map, &usage, None).unwrap().total_bytes
+    };
+    assert_eq!([total(""), total("rack/")], [6 * TB; 2]);
+}

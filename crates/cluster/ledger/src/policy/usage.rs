@@ -1,6 +1,6 @@
 //! How large the nodes and groups are. The ledger doesn't know, so this is put together from the nodes' reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{GroupId, NodeId};
 
@@ -25,6 +25,8 @@ pub struct Usage {
     weights: BTreeMap<NodeId, u64>,
     /// Shards are moving to nodes with room, or just have, so nodes that are full won't stay so.
     pub is_making_room: bool,
+    /// A move from the first of these nodes to the second has lately stood still, so evening out plans no other.
+    pub stuck_pairs: BTreeSet<(NodeId, NodeId)>,
 }
 
 #[derive(Clone, Copy, Debug)]

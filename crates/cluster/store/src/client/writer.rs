@@ -73,6 +73,7 @@ struct Shared {
     next_sequence: AtomicU32,
     bytes_sent: AtomicU64,
     retries: AtomicU64,
+    abandoned_bytes: AtomicU64,
     has_warned: AtomicBool,
 }
 
@@ -89,6 +90,7 @@ impl ObjectWriter {
             next_sequence: 0.into(),
             bytes_sent: 0.into(),
             retries: 0.into(),
+            abandoned_bytes: 0.into(),
             has_warned: false.into(),
         }))
     }
@@ -228,6 +230,7 @@ impl Shared {
             return Err(cause.clone());
         }
         self.retries.fetch_add(1, Relaxed);
+        self.abandoned_bytes.fetch_add(len as u64, Relaxed);
         *start = shard::decode(header, &bodies, start_len)
             .context(|| "a shard changed before it was stored; test this machine's memory")?;
         // When many nodes go silent at once, the fault is likelier our own link or a restart, and it would be
@@ -269,15 +272,24 @@ impl Shared {
             let calls = (0..).zip(group.nodes()).map(|(slot, node)| async move {
                 let (header, bulk) =
                     (ShardHeader { slot, ..header }, bodies[usize::from(slot)].slice(offset..end));
-                let to = endpoint(map, node)?;
+                let (to, abandoned_bytes) = (endpoint(map, node)?, self.abandoned_bytes.load(Relaxed));
                 if end == len {
                     let staged_digest =
                         (offset > 0).then(|| Digest::of(&bodies[usize::from(slot)][..offset]));
-                    let put = Put { header, staged: offset as u32, trees_from, staged_digest, patience };
+                    let put = Put {
+                        header,
+                        staged: offset as u32,
+                        trees_from,
+                        staged_digest,
+                        patience,
+                        abandoned_bytes,
+                    };
                     let (stored, _) = self.env.call_bulk(&to, &put, bulk).await?;
                     needs_confirming.fetch_or(stored.needs_confirming, Relaxed);
                 } else {
-                    self.env.call_bulk(&to, &Stage { header, offset: offset as u32 }, bulk).await?;
+                    self.env
+                        .call_bulk(&to, &Stage { header, offset: offset as u32, abandoned_bytes }, bulk)
+                        .await?;
                 }
                 Ok(())
             });

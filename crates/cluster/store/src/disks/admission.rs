@@ -20,11 +20,19 @@ pub struct Admission {
     pub listed: Vec<DiskFolder>,
     /// The disk that was last loaded from this path, if it had no shards left.
     pub empty: Option<DiskId>,
+    /// Whether the node started with this path, and without any of its shards. `None` until the ledger has told.
+    pub began_without_shards: Option<bool>,
+}
+
+pub enum Verdict {
+    /// With its id, unless it has no label, and may not or can't be given one.
+    Taken(Option<DiskId>),
+    /// It is a new folder if the node is new, and else more likely a bare mount point. Nothing is noted of it yet.
+    OnTrial,
 }
 
 impl Admission {
-    /// The disk's id. `None` if it has no label, and may not or can't be given one.
-    pub fn examine(&self, may_label: bool) -> Result<Option<DiskId>> {
+    pub fn examine(&self, may_label: bool) -> Result<Verdict> {
         let DiskFolder { path, folder } = &self.place;
         let (point, label) = (folder.mount_point()?, Label::read(&**folder)?);
         label.map_or(Ok(()), |label| label.check_owner(self.new.cluster, self.new.node))?;
@@ -34,10 +42,10 @@ impl Admission {
                 let is_same =
                     mount.disk.is_some() && mounts.last(path)?.is_some_and(|last| last.disk == mount.disk);
                 ensure!(is_same, NotFound, "the disk that is leaving isn't there");
-                return Ok(mount.disk);
+                return Ok(Verdict::Taken(mount.disk));
             }
-            if folder.size_of(MARKER_FILE).is_err() {
-                self.check_mounted(mounts, &mount)?;
+            if folder.size_of(MARKER_FILE).is_err() && !self.check_mounted(mounts, &mount)? {
+                return Ok(Verdict::OnTrial);
             }
         }
         // The shards of a disk that is too full for a label must still be served, and swept.
@@ -47,18 +55,19 @@ impl Admission {
         if let Some(Err(error)) = self.mounts.as_ref().map(|mounts| mounts.note(&mount)) {
             tracing::warn!(%error, path, "can't note where a disk is mounted");
         }
-        Ok(mount.disk)
+        Ok(Verdict::Taken(mount.disk))
     }
 
-    /// Naming a plain folder is enough only on a node that shows no sign of using mounts.
-    fn check_mounted(&self, mounts: &Mounts, now: &Mount) -> Result<()> {
+    /// Naming a plain folder is enough only on a node that shows no sign of using mounts. Says whether it can tell yet.
+    fn check_mounted(&self, mounts: &Mounts, now: &Mount) -> Result<bool> {
         let advice =
             format!("mount the disk, or make a file called {MARKER_FILE} there to use the folder as it is");
-        if let Some(last) = mounts.last(&now.path)? {
-            ensure!(!now.is_beneath(&last), NotFound, "nothing is mounted on {}; {advice}", last.point);
+        let last = mounts.last(&now.path)?;
+        if let Some(last) = &last {
+            ensure!(!now.is_beneath(last), NotFound, "nothing is mounted on {}; {advice}", last.point);
             // Each node of a cluster may have been set up the same way, so the others may lack their shards too.
             ensure!(
-                !now.hides(&last) || last.disk == self.empty,
+                !now.hides(last) || last.disk == self.empty,
                 NotFound,
                 "the disk on {} hides the folder that was in use there; unmount it and move the folder's contents \
                  onto it, or make a file called {MARKER_FILE} on it to have those shards rebuilt",
@@ -75,7 +84,16 @@ impl Admission {
                 NotFound,
                 "nothing is mounted there, unlike at the node's other disks; {advice}"
             );
+            // A new system disk has taken the notes with it.
+            if last.is_none() && system.contains(&now.point) {
+                let Some(began_without_shards) = self.began_without_shards else { return Ok(false) };
+                ensure!(
+                    !began_without_shards,
+                    NotFound,
+                    "nothing is mounted there, and the node's shards are missing; {advice}"
+                );
+            }
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -6,7 +6,10 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     pin::pin,
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use cairn_core::{Result, ensure};
@@ -15,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     Disks, LoadedDisk,
-    admission::Admission,
+    admission::{Admission, Verdict},
     health::{Condition, Event, Health, LOOK_EVERY, LOOKS_TO_STALL},
     label::{DiskId, Label},
     probe::{Fault, probe},
@@ -36,6 +39,8 @@ pub struct Claims {
     holders: Mutex<BTreeMap<DiskId, Weak<dyn Any + Send + Sync>>>,
     /// Held to label a disk, since two paths may lead to one empty folder.
     labelling: tokio::sync::Mutex<()>,
+    /// The disk that each path has last led to. A path that is leaving gives its disk up to one that is listed.
+    found: Mutex<BTreeMap<String, DiskId>>,
 }
 
 impl Claims {
@@ -56,36 +61,73 @@ pub struct Bay {
     disk: Option<Arc<LoadedDisk>>,
     /// The disk that was last loaded here, if it had no shards left.
     empty: Option<DiskId>,
+    is_from_start: bool,
+    is_on_trial: bool,
+    /// Whether a call to the disk hangs.
+    is_silent: Arc<AtomicBool>,
 }
 
 impl Bay {
     pub fn new(disks: Arc<Disks>, place: DiskFolder, is_home: bool) -> Self {
-        Self { disks, place, is_home, health: Health::default(), disk: None, empty: None }
+        let is_from_start = disks.began_without_shards.borrow().is_none();
+        Self {
+            is_from_start,
+            disks,
+            place,
+            is_home,
+            health: Health::default(),
+            disk: None,
+            empty: None,
+            is_on_trial: false,
+            is_silent: Arc::default(),
+        }
     }
 
     /// Ends once the path has left the node's settings, and its shards are no longer needed.
     pub async fn tend(mut self) {
-        let (least, most) = LOOKS_TO_RETRY;
-        let (mut looks_to_retry, mut is_spare) = (least, false);
-        while !self.try_to_leave(std::mem::take(&mut is_spare)).await {
-            let identified = self.identify().await;
-            // Reading a label costs nothing, but a load may.
-            looks_to_retry = if identified.is_ok() { (looks_to_retry * 2).min(most) } else { least };
-            let loaded = match identified {
-                Ok(id) => self.load(id).await,
-                Err(error) => Err(error),
+        let (mut looks_to_retry, mut is_spare) = (LOOKS_TO_RETRY.0, false);
+        while !self.try_to_leave(is_spare).await {
+            let abandoned = until_abandoned(self.disks.clone(), self.place.clone(), self.is_silent.clone());
+            is_spare = tokio::select! {
+                biased;
+                is_spare = self.use_once(&mut looks_to_retry) => is_spare,
+                () = abandoned => {
+                    tracing::warn!(path = self.place.path, "a disk that hangs is left behind");
+                    self.disk = None;
+                    self.note(Event::Loading);
+                    false
+                }
             };
-            match loaded {
-                Ok(disk) => {
-                    is_spare = self.serve(disk).await;
-                    looks_to_retry = least;
-                }
-                Err(error) => {
-                    self.note(if self.is_listed() { Event::Broke(error) } else { Event::Unlisted });
-                    sleep(LOOK_EVERY * looks_to_retry).await;
-                }
+        }
+    }
+
+    /// Loads what is at the path, and serves it for as long as that lasts. Says whether it is no longer needed.
+    async fn use_once(&mut self, looks_to_retry: &mut u32) -> bool {
+        let (least, most) = LOOKS_TO_RETRY;
+        let identified = self.identify().await;
+        // Reading a label costs nothing, but a load may.
+        *looks_to_retry = if identified.is_ok() { (*looks_to_retry * 2).min(most) } else { least };
+        let loaded = match identified {
+            Ok(id) => self.load(id).await,
+            Err(error) => Err(error),
+        };
+        match loaded {
+            Ok(disk) => {
+                *looks_to_retry = least;
+                self.serve(disk).await
+            }
+            Err(error) => {
+                self.note(if self.is_listed() { Event::Broke(error) } else { Event::Unlisted });
+                sleep(LOOK_EVERY * *looks_to_retry).await;
+                false
             }
         }
+    }
+
+    /// Whether this path has left the settings, and one that is in them leads to the same disk.
+    fn is_displaced(&self, id: Option<DiskId>) -> bool {
+        let found = self.disks.claims.found.lock().clone();
+        !self.is_listed() && found.iter().any(|(path, &disk)| Some(disk) == id && self.disks.is_listed(path))
     }
 
     /// `is_spare` says that the disk was found not to be needed while it was loaded.
@@ -101,6 +143,8 @@ impl Bay {
 
     async fn load(&mut self, id: Option<DiskId>) -> Result<Arc<LoadedDisk>> {
         let (disks, claim) = (self.disks.clone(), Arc::new(()));
+        disks.claims.found.lock().extend(id.map(|id| (self.place.path.clone(), id)));
+        ensure!(!self.is_displaced(id), Stale, "it has another path now");
         id.map_or(Ok(()), |id| disks.claims.claim(id, Arc::downgrade(&claim) as _))?;
         self.note(Event::Loading);
         let load = LoadedDisk::load(
@@ -130,6 +174,7 @@ impl Bay {
     /// Finds out whether the node may use what is at the path, and labels it if it is new.
     async fn identify(&mut self) -> Result<Option<DiskId>> {
         let disks = self.disks.clone();
+        disks.claims.found.lock().remove(&self.place.path);
         let admission = Admission {
             place: self.place.clone(),
             new: Label {
@@ -140,16 +185,23 @@ impl Bay {
             mounts: (!self.is_home).then(|| disks.mounts.clone()),
             listed: disks.options.disks.borrow().clone(),
             empty: self.empty,
+            began_without_shards: disks.began_without_shards.borrow().map(|did| did && self.is_from_start),
         };
         let examine = |may_label| {
             let admission = admission.clone();
             disks.env.blocking(move || admission.examine(may_label))
         };
-        if let Some(id) = self.patiently(examine(false)).await? {
-            return Ok(Some(id));
+        let mut verdict = self.patiently(examine(false)).await?;
+        if matches!(verdict, Verdict::Taken(None)) {
+            let _turn = timeout(LOOK_EVERY * LOOKS_TO_STALL, disks.claims.labelling.lock()).await;
+            verdict = self.patiently(examine(true)).await?;
         }
-        let _turn = timeout(LOOK_EVERY * LOOKS_TO_STALL, disks.claims.labelling.lock()).await;
-        self.patiently(examine(true)).await
+        self.is_on_trial = matches!(verdict, Verdict::OnTrial);
+        if let Verdict::Taken(id) = verdict {
+            return Ok(id);
+        }
+        disks.set_on_trial(&self.place.path, true);
+        Ok(None)
     }
 
     /// Returns once the disk must be loaded again, or else says that it is no longer needed.
@@ -159,11 +211,13 @@ impl Bay {
             self.health.note(Event::Broke(error.clone()));
         }
         self.disk = Some(disk.clone());
-        let period = self.disks.options.scrub_period;
+        let (period, unproved) = (self.disks.options.scrub_period, self.disks.unproved.clone());
+        let (mut told, is_on_trial) = (self.disks.began_without_shards.subscribe(), self.is_on_trial);
         let is_spare = tokio::select! {
             biased;
             is_spare = self.watch(&disk) => is_spare,
-            never = scrub(&disk, period) => match never {},
+            () = async { drop(told.wait_for(Option::is_some).await) }, if is_on_trial => false,
+            never = scrub(&disk, period, unproved) => match never {},
             never = reread(&disk) => match never {},
             never = disk.keep_rot_noted() => match never {},
         };
@@ -184,10 +238,13 @@ impl Bay {
     }
 
     async fn watch(&mut self, disk: &Arc<LoadedDisk>) -> bool {
-        let (mut idle_looks, mut writes, mut was_spare) = (0, 0, false);
+        let (mut idle_looks, mut writes, mut was_spare, mut is_first_look) = (0, 0, false, true);
         loop {
             if !self.is_listed() {
                 self.note(Event::Unlisted);
+                if self.is_displaced(disk.id) {
+                    return false;
+                }
                 // Twice, since the replica may hear of a lost pack a moment after repair has given it up.
                 let is_spare = self.disks.can_do_without(Some(disk));
                 if std::mem::replace(&mut was_spare, is_spare) && is_spare {
@@ -222,6 +279,9 @@ impl Bay {
                 Ok(()) if self.health.is_silent() && !disk.shelf.is_idle() => self.note(Event::Silence),
                 Ok(()) => self.note(Event::Passed),
             }
+            if !self.is_on_trial && std::mem::take(&mut is_first_look) {
+                self.disks.set_on_trial(&self.place.path, false);
+            }
             let has_written = std::mem::replace(&mut writes, disk.writes.load(Relaxed)) < writes;
             idle_looks = if is_due || has_written { 0 } else { idle_looks + 1 };
             sleep(LOOK_EVERY).await;
@@ -244,6 +304,9 @@ impl Bay {
                 return done;
             }
             self.note(if writes() == before { Event::Silence } else { Event::Progress });
+            if !self.is_listed() {
+                self.note(Event::Unlisted);
+            }
         }
     }
 
@@ -253,8 +316,51 @@ impl Bay {
 
     fn note(&mut self, event: Event) {
         self.health.note(event);
+        self.is_silent.store(self.health.is_silent(), Relaxed);
         let disk = self.disk.as_ref().map(|disk| (disk, self.health.service()));
         self.disks.set(&self.place.path, disk, self.health.condition());
+    }
+}
+
+/// Ends once a disk that hangs has been replaced at its path, or has left the settings and isn't needed.
+async fn until_abandoned(disks: Arc<Disks>, place: DiskFolder, is_silent: Arc<AtomicBool>) {
+    let mount_id = || {
+        let folder = place.folder.clone();
+        disks.env.blocking(move || folder.mount_id().ok())
+    };
+    let until_silent = async || {
+        loop {
+            sleep(LOOK_EVERY * LOOKS_TO_RETRY.0).await;
+            if is_silent.load(Relaxed) {
+                return;
+            }
+        }
+    };
+    let replaced = async {
+        let mut patience = LOOK_EVERY * LOOKS_TO_STALL;
+        let first = timeout(patience, mount_id()).await.ok();
+        loop {
+            until_silent().await;
+            match timeout(patience, mount_id()).await {
+                Ok(now) if first.is_none_or(|first| first != now) && is_silent.load(Relaxed) => return,
+                Ok(_) => {}
+                // Even this may hang, and each such call ties up a thread.
+                Err(_) => patience *= 2,
+            }
+        }
+    };
+    let unneeded = async {
+        loop {
+            until_silent().await;
+            if !disks.is_listed(&place.path) && disks.can_do_without(None) {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = replaced => {}
+        () = unneeded => {}
     }
 }
 

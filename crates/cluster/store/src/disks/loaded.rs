@@ -29,6 +29,8 @@ use super::{
 };
 use crate::{Ranges, ShardHeader, Shelf, shelf::Stretch};
 
+/// Holds the beginnings of shards that are still arriving.
+pub const STAGING_FOLDER: &str = "staging";
 /// About what removing shards costs: a new table, and the file system's records of their blocks.
 const TABLE_SEEKS: usize = 8;
 const REMOVALS_A_SEEK: usize = 4;
@@ -53,7 +55,7 @@ impl Wear {
 
 pub struct LoadedDisk {
     env: Env,
-    folder: Arc<dyn Disk>,
+    pub folder: Arc<dyn Disk>,
     /// `None` if the disk had no label, and couldn't take one.
     pub id: Option<DiskId>,
     /// Disks with the same number share their free space.
@@ -74,7 +76,7 @@ pub struct LoadedDisk {
     /// A write or a read has failed since the disk was last looked at.
     pub is_suspect: AtomicBool,
     errors: AtomicU64,
-    is_too_full_to_tidy: AtomicBool,
+    pub is_too_full_to_tidy: AtomicBool,
     gaps: Arc<Gaps>,
     rot_note: RotNote,
     /// How many of the shelf's findings of rot the node's report has been told of.
@@ -91,8 +93,15 @@ impl LoadedDisk {
         gaps: Arc<Gaps>,
     ) -> Result<Arc<Self>> {
         let (shelf, asked) = (Shelf::open(&env, folder.clone()).await?, folder.clone());
+        let prepare = move || {
+            // A disk that takes no writes can still be read.
+            let _ = asked
+                .folder(STAGING_FOLDER)
+                .and_then(|staging| staging.list()?.iter().try_for_each(|name| staging.remove(name)));
+            asked.file_system()
+        };
         let disk = Arc::new(Self {
-            file_system: env.blocking(move || asked.file_system()).await?,
+            file_system: env.blocking(prepare).await?,
             loaded_at: Instant::now(),
             errors: (shelf.unread_count() as u64).into(),
             is_too_full_to_tidy: false.into(),

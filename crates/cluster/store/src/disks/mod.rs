@@ -26,11 +26,11 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::SeqCst},
 };
 
-use cairn_core::{Context, ErrorKind, ObjectId, Result, WriterId};
+use cairn_core::{Context, ErrorKind, ObjectId, ObjectRef, Result, WriterId};
 use cairn_env::{Disk, Env};
-use cairn_ledger::{Group, Replica};
+use cairn_ledger::{Group, Replica, Slot};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use self::{
     bay::{Bay, Claims},
@@ -42,7 +42,7 @@ use self::{
 pub(crate) use self::{
     evening::{Cursors, Shift},
     gaps::Basis,
-    loaded::LoadedDisk,
+    loaded::{LoadedDisk, STAGING_FOLDER},
     routing::{Berth, affinity},
     schedule::{Purpose, Turn},
 };
@@ -53,6 +53,8 @@ use crate::{DiskFolder, Options};
 struct Entry {
     path: String,
     is_listed: bool,
+    /// It may be a bare mount point, which only the ledger can tell. No shard is stored before that is settled.
+    is_on_trial: bool,
     condition: Condition,
     disk: Option<Arc<LoadedDisk>>,
     /// Of the disks that this process had loaded here before.
@@ -78,6 +80,10 @@ pub struct Disks {
     pub(crate) gaps: Arc<Gaps>,
     /// The store's own folder.
     home: Arc<dyn Disk>,
+    /// Takes the packs that a scrub meets for the first time.
+    unproved: mpsc::Sender<ObjectRef>,
+    /// Whether the node had none of its shards when it first caught up with the ledger. `None` until then.
+    began_without_shards: watch::Sender<Option<bool>>,
 }
 
 impl Disks {
@@ -87,6 +93,7 @@ impl Disks {
         replica: Replica,
         options: Options,
         home: Arc<dyn Disk>,
+        unproved: mpsc::Sender<ObjectRef>,
     ) -> Result<Arc<Self>> {
         let (mut listed, home) =
             (options.disks.clone(), DiskFolder { path: options.home_path.clone(), folder: home });
@@ -97,6 +104,8 @@ impl Disks {
             replica,
             mounts: Mounts([home.folder.clone()].into_iter().chain(options.site.notes.clone()).collect()),
             options,
+            unproved,
+            began_without_shards: watch::Sender::default(),
             claims: Claims::default(),
             entries: RwLock::default(),
             changing: Mutex::default(),
@@ -170,6 +179,7 @@ impl Disks {
         entries.push(Entry {
             path,
             is_listed,
+            is_on_trial: false,
             condition: Condition::Loading,
             disk: None,
             earlier_wear: Wear::default(),
@@ -195,6 +205,15 @@ impl Disks {
 
     fn is_listed(&self, path: &str) -> bool {
         self.entries.read().iter().any(|entry| entry.path == path && entry.is_listed)
+    }
+
+    fn set_on_trial(&self, path: &str, is_on_trial: bool) {
+        self.entries
+            .write()
+            .iter_mut()
+            .filter(|it| it.path == path)
+            .for_each(|it| it.is_on_trial = is_on_trial);
+        self.changed.send_replace(());
     }
 
     /// Drops the entry of a path that is no longer listed, and says whether it did. Its bay must then end.
@@ -244,8 +263,21 @@ impl Disks {
         self.report();
     }
 
-    /// Call it once the replica has caught up.
-    pub(crate) fn begin_first_life(&self) {
+    /// Call it once the replica has caught up. It first has the bays judge the folders that they took on trial.
+    pub(crate) async fn begin_first_life(&self) {
+        let should_have_shards = {
+            let (ledger, node) = (self.replica.read(), self.replica.node());
+            let is_own = |slot: &Slot| slot.node == node && slot.filling.is_none();
+            let mut groups = ledger.groups_in_use().filter_map(|id| ledger.map().group(id));
+            groups.any(|group| group.slots.iter().any(is_own))
+        };
+        self.began_without_shards.send_replace(Some(should_have_shards && self.list(.., 1).is_empty()));
+        let is_on_trial =
+            |entry: &Entry| entry.is_on_trial && entry.is_listed && entry.condition.problem().is_none();
+        let mut changes = self.changed.subscribe();
+        while self.entries.read().iter().any(is_on_trial) {
+            changes.changed().await.expect("this holds the sender");
+        }
         let _changing = self.changing.lock();
         self.begin_life_with(0, || {});
     }

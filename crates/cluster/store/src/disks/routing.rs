@@ -306,6 +306,15 @@ impl Disks {
         outcomes.into_iter().try_fold(false, |has_worked, outcome| Ok(outcome? || has_worked))
     }
 
+    /// Fails if a disk has kept the space of removed shards for want of room.
+    pub(crate) fn check_tidied(&self) -> Result<()> {
+        let entries = self.entries.read();
+        let is_stuck = |entry: &&Entry| entry.disk.iter().any(|disk| disk.is_too_full_to_tidy.load(Relaxed));
+        entries.iter().find(is_stuck).map_or(Ok(()), |Entry { path, .. }| {
+            Err(error!(Full, "{path} is too full to give all the space back; remove some other file from it"))
+        })
+    }
+
     fn loaded(&self) -> Vec<Arc<LoadedDisk>> {
         self.entries.read().iter().filter_map(|entry| entry.disk.clone()).collect()
     }

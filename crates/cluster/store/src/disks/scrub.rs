@@ -2,7 +2,11 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use tokio::time::{Instant, sleep};
+use cairn_core::{ObjectKind, ObjectRef};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
 
 use super::LoadedDisk;
 use crate::{ShardHeader, shelf::Lap};
@@ -16,7 +20,8 @@ const STRETCH_BYTES: u64 = 32 << 20;
 /// How often the cursor is saved. Nor does a read cover more than is due in this time.
 const SAVE_EVERY: Duration = Duration::from_secs(20 * 60);
 
-pub async fn scrub(disk: &LoadedDisk, period: Duration) -> Infallible {
+/// It waits for `unproved` to take the packs that it meets for the first time.
+pub async fn scrub(disk: &LoadedDisk, period: Duration, unproved: mpsc::Sender<ObjectRef>) -> Infallible {
     let rest = SHORTEST_PAUSE.max(period.mul_f64(LONGEST_PAUSE_SHARE));
     sleep(rest.min(SAVE_EVERY)).await;
     let (mut lap, mut saved_at) = (Lap::resume(disk.shelf.clone()).await, Instant::now());
@@ -33,8 +38,14 @@ pub async fn scrub(disk: &LoadedDisk, period: Duration) -> Infallible {
                     (header.stored_bytes() as f64 / used_bytes).min(LONGEST_PAUSE_SHARE)
                 };
                 owed += period.mul_f64(stretch.headers().map(share).sum());
+                let is_new_pack =
+                    |header: &ShardHeader| header.kind == ObjectKind::Pack && lap.is_new(&stretch);
+                let new_packs = Vec::from_iter(stretch.headers().filter(is_new_pack));
                 if let Err(error) = disk.verify_all(stretch).await {
                     tracing::warn!(%error, "can't scrub a shard");
+                }
+                for header in new_packs {
+                    let _ = unproved.send(header.object).await;
                 }
                 owed = owed.saturating_sub(began.elapsed());
                 if saved_at.elapsed() + owed >= SAVE_EVERY && disk.is_in_service() {

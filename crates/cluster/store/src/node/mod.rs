@@ -61,13 +61,14 @@ impl Store {
         options: Options,
         router: &mut Router,
     ) -> Result<Arc<Self>> {
-        let disks = Disks::open(env.clone(), replica.clone(), options.clone(), disk.clone())
+        let (scrubbed, unproved) = tokio::sync::mpsc::channel(1);
+        let disks = Disks::open(env.clone(), replica.clone(), options.clone(), disk.clone(), scrubbed)
             .await
             .context(|| "loading the shards")?;
         let store = Arc::new(Self {
             objects: Objects::new(env.clone(), ledger.clone()),
             copies: Copies::open(&env, disk.clone(), options.disks.clone()).await,
-            staging: Staging::open(&env, disk.clone()).await?,
+            staging: Staging::new(&env),
             digests: Digests::default(),
             verifier: Verifier::default(),
             sources: Default::default(),
@@ -82,6 +83,7 @@ impl Store {
             disk,
             disks,
         });
+        store.env.spawn(store.clone().compare_scrubbed(unproved)).detach();
         router.on_bulk(&store, Self::put);
         router.on_bulk(&store, Self::stage);
         router.on_bulk(&store, Self::read);
@@ -108,7 +110,7 @@ impl Store {
     /// started: that is what keeps a seal across restarts.
     pub async fn run(self: Arc<Self>) {
         self.replica.until(|ledger| ledger.is_initialised()).await;
-        self.disks.begin_first_life();
+        self.disks.begin_first_life().await;
         let _jobs = [
             self.env.spawn(self.clone().evacuate()),
             self.env.spawn(self.clone().evacuate_if_failed()),

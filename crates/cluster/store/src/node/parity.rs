@@ -14,7 +14,10 @@ use std::{
 use cairn_core::{NodeId, ObjectId, ObjectKind, ObjectRef, Principal, Result, error};
 use cairn_ledger::{ClusterMap, Command};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 
 use super::Store;
 use crate::{
@@ -31,6 +34,8 @@ const GENERATION_PACKS: usize = 500_000;
 /// How many packs a node keeps in mind to verify again once their silent nodes are back, and how often it looks.
 const MOST_UNFINISHED: usize = 100_000;
 const UNFINISHED_PAUSE: Duration = Duration::from_secs(10);
+/// The scrubs wait no longer than this for one comparison.
+const SCRUB_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub struct Verifier {
@@ -195,6 +200,25 @@ impl Store {
         let host = self.replica.read().packs().of_writer(pack.id.writer()).and_then(|packs| packs.host);
         tracing::warn!(pack = %pack.id, ?host, "mended wrong parity; its writer may have faulty memory");
         Ok(())
+    }
+
+    /// A host's pack that no other host reuses would never be compared, and wrong parity would show only once it is
+    /// needed. So the node of its first slot compares it when the scrub first comes by.
+    pub(super) async fn compare_scrubbed(self: Arc<Self>, mut packs: mpsc::Receiver<ObjectRef>) {
+        self.disks.until_after_life(0).await;
+        while let Some(pack) = packs.recv().await {
+            let is_due = {
+                let ledger = self.replica.read();
+                let slots = ledger.map().group(pack.group).map_or(&[][..], |group| &group.slots);
+                matches!(slots, [first, _, ..] if first.node == self.replica.node())
+                    && ledger.packs().is_sound(pack.id)
+                    && ledger.packs().of_writer(pack.id.writer()).is_some_and(|packs| packs.host.is_some())
+            };
+            if is_due && !matches!(timeout(SCRUB_PATIENCE, self.compare_shards(pack, false)).await, Ok(Ok(_)))
+            {
+                tracing::warn!(pack = %pack.id, "can't verify parity; run `cairn check --read-data`");
+            }
+        }
     }
 
     /// Compares the shards that were on silent nodes when their packs were verified, once those nodes are back.

@@ -25,9 +25,9 @@ impl Store {
         request: Put,
         mut body: Bytes,
     ) -> Result<(Stored, Bytes)> {
-        let Put { header, staged, trees_from, patience, .. } = request;
+        let Put { header, staged, trees_from, patience, abandoned_bytes, .. } = request;
         let id = header.object.id;
-        let role = self.authorise(peer, &header).await?;
+        let role = self.authorise(peer, &header, abandoned_bytes).await?;
         ensure!(staged as usize + body.len() == header.body_len(), Invalid, "{header} has the wrong length");
         let arrival = self.arrivals.enter(id).await;
         if !self.holds_already(&request, &body, purpose(role)).await? {
@@ -87,14 +87,15 @@ impl Store {
         request: Stage,
         part: Bytes,
     ) -> Result<((), Bytes)> {
-        let Stage { header, offset } = request;
-        let role = self.authorise(peer, &header).await?;
+        let Stage { header, offset, abandoned_bytes } = request;
+        let role = self.authorise(peer, &header, abandoned_bytes).await?;
         ensure!(offset as usize + part.len() <= header.body_len(), Invalid, "{header} has the wrong length");
         // The upload may take minutes, so it is refused now if no disk could take it.
-        drop(self.disks.place(&header, role == Role::Maintenance)?);
-        let berth = self.disks.place_at_home(&header, role == Role::Maintenance)?;
+        let on_disk = self.disks.place_for_writer(&header, role == Role::Maintenance, Duration::ZERO)?;
+        // The SSD spares a spinning disk the small writes, while it has room.
+        let berth = self.disks.place_at_home(&header, role == Role::Maintenance).unwrap_or(on_disk);
         let _turn = berth.disk.wait_for_turn(purpose(role), part.len()).await?;
-        self.staging.write(header.object.id, offset, part).await?;
+        self.staging.write(&berth.disk, header.object.id, offset, part).await?;
         berth.disk.backlog.note_stored();
         Ok(((), Bytes::new()))
     }
@@ -180,7 +181,7 @@ impl Store {
     }
 
     /// The role of the writer, if `peer` may store this shard here.
-    async fn authorise(&self, peer: Principal, header: &ShardHeader) -> Result<Role> {
+    async fn authorise(&self, peer: Principal, header: &ShardHeader, abandoned_bytes: u64) -> Result<Role> {
         self.admit(peer)?;
         ensure!(header.is_valid(), Invalid, "the shard's header is malformed");
         let mut ruling = None;
@@ -190,7 +191,7 @@ impl Store {
         };
         let _ = timeout(REPLICA_PATIENCE, self.replica.until(is_decided)).await;
         let role = ruling.unwrap_or_else(|| Err(self.lagging()))?;
-        self.uncommitted.admit(&self.replica.read(), peer, header).map(|()| role)
+        self.uncommitted.admit(&self.replica.read(), peer, header, abandoned_bytes).map(|()| role)
     }
 
     fn lagging(&self) -> Error {

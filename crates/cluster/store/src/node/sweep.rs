@@ -175,7 +175,7 @@ impl Store {
                 |ledger: &Ledger| ledger.map().node(self.replica.node()).is_some_and(|node| !node.full);
             let _ = timeout(REPLICA_PATIENCE, self.replica.until(has_room)).await;
         }
-        Ok(())
+        self.disks.check_tidied()
     }
 
     /// Tells the sweeper of a new shard, which may be garbage already if it was long in coming.

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{ShardHeader, messages::MAX_BATCH};
 
-const CURSOR: Envelope = Envelope { name: "scrub's cursor", magic: *b"CSCR", version: 1 };
+const CURSOR: Envelope = Envelope { name: "scrub's cursor", magic: *b"CSCR", version: 2 };
 const CURSOR_FILE: &str = "scrub";
 /// A read goes on across a gap of up to this size, which costs less than a seek.
 const GAP_BYTES: u64 = 1 << 20;
@@ -20,22 +20,16 @@ const GAP_BYTES: u64 = 1 << 20;
 /// What comes next in a lap: first the volumes, oldest first, and then the shards that have files of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Cursor {
-    /// The lap has yet to choose its last volume.
-    Volume {
-        number: u32,
-        mark: u64,
-        offset: u64,
-    },
-    Files {
-        after: Option<ObjectId>,
-    },
-    /// Volumes after number `last` are left for the next lap, or a busy disk's would never end.
-    VolumeUpTo {
-        number: u32,
-        mark: u64,
-        offset: u64,
-        last: u32,
-    },
+    Volume { number: u32, mark: u64, offset: u64 },
+    Files { after: Option<ObjectId> },
+}
+
+/// The numbers of the volumes that a lap is the first to read to their ends.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct News {
+    first: u32,
+    /// Later volumes are left for the next lap, or a busy disk's would never end. `None` until the lap begins.
+    last: Option<u32>,
 }
 
 const START: Cursor = Cursor::Volume { number: 0, mark: 0, offset: 0 };
@@ -44,6 +38,7 @@ const START: Cursor = Cursor::Volume { number: 0, mark: 0, offset: 0 };
 pub struct Lap {
     shelf: Arc<Shelf>,
     cursor: Cursor,
+    news: News,
     /// What was left of the cursor's volume when the lap came to it.
     ahead: VecDeque<Record>,
 }
@@ -69,27 +64,31 @@ impl Lap {
     /// Goes on from where the cursor was last saved, or else from the start.
     pub async fn resume(shelf: Arc<Shelf>) -> Self {
         let saved = shelf.blocking(|shelf| shelf.folder.read(CURSOR_FILE).ok().flatten()).await;
-        let cursor = saved.and_then(|bytes| CURSOR.decode(&bytes).ok()).unwrap_or(START);
-        Self { shelf, cursor, ahead: VecDeque::new() }
+        let (cursor, news) =
+            saved.and_then(|bytes| CURSOR.decode(&bytes).ok()).unwrap_or((START, News::default()));
+        Self { shelf, cursor, news, ahead: VecDeque::new() }
     }
 
     /// A failure costs only some reading after a restart.
     pub async fn save(&self) {
-        let bytes = CURSOR.encode(&self.cursor);
+        let bytes = CURSOR.encode(&(self.cursor, self.news));
         let save = move |shelf: &Arc<Shelf>| {
             shelf.log.check_disk().and_then(|()| shelf.folder.replace(CURSOR_FILE, &bytes))
         };
         let _ = self.shelf.blocking(save).await;
     }
 
+    /// Whether no earlier lap is known to have read these shards.
+    pub fn is_new(&self, stretch: &Stretch) -> bool {
+        stretch.volume.map_or(0, |name| name.number) >= self.news.first
+    }
+
     /// The next stretch, of up to `bytes` or one shard. It may be empty. `None` ends a lap.
     pub fn next(&mut self, bytes: u64) -> Option<Stretch> {
         let catalog = self.shelf.catalog.lock();
-        let (mut name, mut offset, last) = match self.cursor {
-            Cursor::Volume { number, mark, offset } => {
-                (VolumeName { number, mark }, offset, catalog.last_volume_number())
-            }
-            Cursor::VolumeUpTo { number, mark, offset, last } => (VolumeName { number, mark }, offset, last),
+        let last_volume = *self.news.last.get_or_insert_with(|| catalog.last_volume_number());
+        let (mut name, mut offset) = match self.cursor {
+            Cursor::Volume { number, mark, offset } => (VolumeName { number, mark }, offset),
             Cursor::Files { after } => {
                 let start = after.map_or(Bound::Unbounded, Bound::Excluded);
                 let page = catalog.list((start, Bound::Unbounded), MAX_BATCH);
@@ -97,12 +96,17 @@ impl Lap {
                 let found = page.iter().find(has_file);
                 let last = found.or(page.last()).map(|header| header.object.id);
                 self.cursor = last.map_or(START, |last| Cursor::Files { after: Some(last) });
+                if last.is_none() {
+                    // The last volume may have grown since the lap came to it.
+                    self.news = News { first: last_volume, last: None };
+                }
                 let records = Vec::from_iter(found.map(|&header| Record { header, offset: 0 }));
                 return last.map(|_| Stretch { volume: None, records });
             }
         };
         if self.ahead.is_empty() {
-            let Some(next) = catalog.volume_from(name, offset).filter(|next| next.number <= last) else {
+            let Some(next) = catalog.volume_from(name, offset).filter(|next| next.number <= last_volume)
+            else {
                 self.cursor = Cursor::Files { after: None };
                 return Some(Stretch { volume: None, records: Vec::new() });
             };
@@ -125,7 +129,7 @@ impl Lap {
         }
         // What is appended from now on is left for the next lap, or this one might never end.
         let offset = self.ahead.front().map_or(u64::MAX, |record| record.offset);
-        self.cursor = Cursor::VolumeUpTo { number: name.number, mark: name.mark, offset, last };
+        self.cursor = Cursor::Volume { number: name.number, mark: name.mark, offset };
         Some(Stretch { volume: Some(name), records })
     }
 }
@@ -198,7 +202,9 @@ fn a_lap_ends_although_volumes_come_as_fast_as_it_goes() {
             shard.object.id = ObjectId(id);
             shelf.put(shard, shard.frame(&content(1000))).await.unwrap();
             let mut lap = Lap::resume(shelf).await;
-            scrubbed.extend(lap.next(1).iter().flat_map(Stretch::headers).map(|header| header.object.id.0));
+            let mut stretches = std::iter::repeat_with(|| lap.next(1)).flatten();
+            let next = stretches.find_map(|stretch| stretch.headers().next());
+            scrubbed.extend(next.map(|header| header.object.id.0));
             lap.save().await;
             process.crash();
         }

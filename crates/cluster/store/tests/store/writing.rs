@@ -161,6 +161,7 @@ fn a_node_takes_only_sound_new_shards_from_the_writers_owner_for_its_own_slot() 
             ShardHeader { ledger: map.ledger, object, kind: ObjectKind::Pack, code: group.code(), slot: 0 };
         let put = async |from: &Client, header: ShardHeader, body: Bytes| {
             let request = Put {
+                abandoned_bytes: 0,
                 header,
                 staged: 0,
                 trees_from: None,

@@ -287,3 +287,22 @@ fn a_node_without_room_for_its_dead_disks_shards_gives_slots_away() {
         customer.restore_all().await;
     });
 }
+
+#[test]
+fn moves_between_nodes_that_cannot_reach_each_other_hold_up_no_others() {
+    each_seed(2, async |world| {
+        let cluster = TestCluster::start(&world, small_nodes(6, |node| format!("node{node}"))).await;
+        let mut customer = Customer::enrol(&cluster).await;
+        customer.fill().await;
+        let leader = cluster.leader().unwrap().id;
+        let cut_off = (1..=6).filter(|&node| node != leader.0).take(3).map(|node| format!("node{node}"));
+        world.net().partition(&Vec::from_iter(cut_off), &["node7"]);
+        let new = cluster.add_node().await.unwrap();
+        let has_taken_much = |status: &Status| {
+            !status.map.has_moves()
+                && status.reports.get(&new).is_some_and(|it| it.used_bytes > NODE_BYTES / 3)
+        };
+        first(&cluster, MINUTE * 10, has_taken_much).await.expect("the others' slots move");
+        customer.restore_all().await;
+    });
+}

@@ -1,12 +1,13 @@
-//! Disks that can't be read for a while, and come back unharmed.
+//! Disks that can't be read for a while, and come back unharmed, and disks without room.
 
-use cairn_core::NodeId;
+use cairn_core::{NodeId, ObjectKind, SourceId};
 use cairn_ledger::{
-    Command,
+    Command, Lease, Role,
     messages::{DiskState, Status},
 };
 use cairn_node::LEDGER_FOLDER;
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
+use cairn_store::ObjectWriter;
 use cairn_world::Drive;
 use tokio::time::sleep;
 
@@ -111,4 +112,57 @@ fn a_recovery_gives_nothing_up_that_lies_on_a_disk_that_drops_off_meanwhile() {
             assert!(cluster.ledger().recovery().is_none());
         });
     }
+}
+
+#[test]
+fn a_node_with_a_new_system_disk_does_not_fill_the_mount_point_of_its_only_disk() {
+    each_seed(2, async |world| {
+        let ((cluster, host), node) = (backed_up(&world, 6, 1).await, NodeId(6));
+        let machine = cluster.machine(node);
+        machine.process.lose_power();
+        machine.drive.wipe();
+        machine.disks[0].set_mounted(false);
+        cluster.restart(node);
+        sleep(MINUTE * 2).await;
+        assert!(!has_shards(&machine.disks[0]) && !cluster.is_healthy().await);
+        machine.disks[0].set_mounted(true);
+        cluster.until_healthy().await;
+        assert_all_restore(&cluster, &host).await;
+    });
+}
+
+#[test]
+fn a_slow_upload_waits_on_the_shards_disk_while_the_ssd_is_down_to_its_reserve() {
+    each_seed(1, async |world| {
+        let (cluster, host) = backed_up(&world, 1, 1).await;
+        let ssd = cluster.machine(NodeId(1)).drive;
+        // Another program takes most of it.
+        ssd.set_capacity(Some(ssd.used_bytes() + (20 << 20)));
+        ssd.mount().replace("other", &vec![0; 17 << 20]).unwrap();
+        sleep(ms(2000)).await;
+        let (_process, connection) = host.connect();
+        let lease = Lease::open(&connection.ledger, Role::Backup { source: SourceId(1) }).await.unwrap();
+        let output = ObjectWriter::new(&connection.objects, &lease, Some(100_000));
+        let stored = output.put(ObjectKind::Pack, 300_000, |_| vec![vec![7; 300_000].into()]).await.unwrap();
+        assert_eq!(cluster.admin.objects.read(stored, 0..stored.len).await.unwrap(), vec![7; 300_000]);
+    });
+}
+
+#[test]
+fn a_sweep_names_a_disk_that_is_too_full_to_give_space_back() {
+    each_seed(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint { disks: 1, ..Blueprint::new(1) }).await;
+        let (machine, admin) = (cluster.machine(NodeId(1)), &cluster.admin);
+        machine.disks[0].make_holes_useless();
+        cluster.restart(machine.id);
+        cluster.enrol("web").await.back_up(&tree(0)).await.unwrap();
+        let lease = Lease::open(&admin.ledger, Role::Maintenance).await.unwrap();
+        let output = ObjectWriter::new(&admin.objects, &lease, None);
+        output.put(ObjectKind::Pack, 300_000, |_| vec![vec![7; 300_000].into()]).await.unwrap();
+        machine.disks[0].set_capacity(Some(0));
+        lease.close().await.unwrap();
+        let replica = cluster.machine(machine.id).replica().unwrap().clone();
+        let failed = admin.objects.wait_swept(cluster.ledger().position(), &replica).await;
+        assert!(matches!(&failed[..], [(_, error)] if error.message.contains("disk0")), "{failed:?}");
+    });
 }

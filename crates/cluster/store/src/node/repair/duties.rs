@@ -73,7 +73,7 @@ impl Duties {
         others.chain(packs.map(|(id, group)| Duty { kind: ObjectKind::Pack, id, group }))
     }
 
-    pub async fn count(&self, counts: impl Fn(Duty) -> bool) -> u64 {
+    pub async fn count(&self, mut counts: impl FnMut(Duty) -> bool) -> u64 {
         let mut count = 0;
         for (index, duty) in self.iter().enumerate() {
             count += u64::from(counts(duty));

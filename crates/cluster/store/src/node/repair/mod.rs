@@ -207,7 +207,7 @@ impl Store {
 impl Pass<'_> {
     /// Whether nothing is left to try again.
     async fn run(mut self) -> Result<bool> {
-        let (store, mut is_only_filling) = (self.store, false);
+        let (store, mut is_only_filling, mut stuck_groups) = (self.store, false, BTreeSet::new());
         if self.pending > 0 {
             // No backup relies on a lost pack, so its shards don't count.
             let duties = &self.duties;
@@ -230,10 +230,15 @@ impl Pass<'_> {
             let is_lacking = |duty: Duty| {
                 !store.holds(duties, duty) && !store.replica.read().is_garbage(duty.kind, duty.id)
             };
+            let is_owed = |duty: Duty| {
+                let is_owed = !self.gone.contains_key(&duty.id) && is_lacking(duty);
+                stuck_groups.extend((is_owed && duties.is_moving(duty)).then_some(duty.group));
+                is_owed
+            };
             let gone = self.gone.values().copied().filter(|&duty| is_lacking(duty));
-            self.pending = store.count_left_behind(duties, gone).await
-                + duties.count(|duty| !self.gone.contains_key(&duty.id) && is_lacking(duty)).await;
+            self.pending = store.count_left_behind(duties, gone).await + duties.count(is_owed).await;
         }
+        store.replica.report(|report| report.stuck_groups = stuck_groups.into_iter().collect());
         self.report(is_only_filling && self.pending > 0);
         if self.pending == 0 && self.duties.is_filling() {
             store

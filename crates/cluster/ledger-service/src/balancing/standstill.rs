@@ -1,0 +1,66 @@
+//! Taking back the moves that get nowhere, as when two nodes can't reach each other. A node's slots are filled all at once,
+//! so one such move would hold up all its others. No I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cairn_core::NodeId;
+use cairn_ledger::{ClusterMap, SlotMove, messages::NodeReport, policy::domains::Domains};
+use tokio::time::Instant;
+
+/// A node that has failed to get some shards, and gets no others for this long, stands still.
+const PATIENCE: Duration = Duration::from_secs(40);
+/// Each new try may cost the cluster its `healthy` for a minute.
+const AVOIDED_FOR: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub struct Standstills {
+    /// How many shards each node lacks, and since when.
+    lacking: BTreeMap<NodeId, (u64, Instant)>,
+    /// By giver and taker. A slot that has been taken back isn't taken back in turn.
+    stuck_pairs: BTreeMap<(NodeId, NodeId), Instant>,
+}
+
+impl Standstills {
+    pub fn stuck_pairs(&self) -> BTreeSet<(NodeId, NodeId)> {
+        self.stuck_pairs.keys().copied().collect()
+    }
+
+    /// The moves that undo those of a node that stands still. A slot goes back only to a node that may keep it.
+    pub fn take_back<'a>(
+        &mut self,
+        map: &ClusterMap,
+        report_of: impl Fn(NodeId) -> Option<&'a NodeReport>,
+    ) -> Vec<SlotMove> {
+        let now = Instant::now();
+        self.stuck_pairs.retain(|_, since| now - *since < AVOIDED_FOR);
+        let lack = |node: NodeId| {
+            let count = report_of(node)?.missing_shards.filter(|&count| count > 0)?;
+            let known = self.lacking.get(&node).copied().filter(|&(known, _)| known == count);
+            Some((node, known.unwrap_or((count, now))))
+        };
+        self.lacking = map.members().filter_map(|node| lack(node.id)).collect();
+        let stands_still = |node| self.lacking.get(&node).is_some_and(|&(_, since)| now - since >= PATIENCE);
+        let (mut moves, domains) = (Vec::new(), std::cell::LazyCell::new(|| Domains::of(map)));
+        for group in map.standing_groups() {
+            let back = (0..).zip(&group.slots).find_map(|(at, slot)| {
+                let (taker, giver) = (slot.node, *slot.previous.first()?);
+                let is_due = slot.filling.is_some()
+                    && stands_still(taker)
+                    && report_of(taker).is_some_and(|report| report.stuck_groups.contains(&group.id))
+                    && map.active().any(|node| node.id == giver && node.up)
+                    && !self.stuck_pairs.contains_key(&(taker, giver))
+                    && domains.allows(group.code(), &Vec::from_iter(group.nodes()), taker, giver);
+                is_due.then_some(SlotMove { group: group.id, slot: at, from: Some(taker), to: giver })
+            });
+            moves.extend(back);
+        }
+        for (taker, giver) in moves.iter().filter_map(|step| step.from.map(|from| (from, step.to))) {
+            self.stuck_pairs.insert((giver, taker), now);
+            self.lacking.remove(&taker);
+        }
+        moves
+    }
+}
