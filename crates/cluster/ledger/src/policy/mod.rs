@@ -11,7 +11,7 @@ pub mod slots;
 mod tests;
 pub mod usage;
 
-use cairn_core::{NodeId, Principal, Result};
+use cairn_core::{NodeId, Principal, Result, ensure};
 
 use self::{forecast::Forecast, groups::Placer, usage::Usage};
 use crate::{ClusterMap, Command, Decision, Ledger, NodeState, Role, Writer};
@@ -51,6 +51,16 @@ pub fn decide(
                 decision.moves = slots::widen(&map, usage, |_| true);
                 decision.index_servers = Some(index_servers(map));
             }
+        }
+        // The newcomer would get the old one's id, and pass for its return with an empty disk.
+        Command::InviteNode(spec) => {
+            ensure!(
+                !map.gone().any(|node| node.spec.name == spec.name),
+                Invalid,
+                "{} was given up, but its disks may yet bring back lost packs; give the new node another name",
+                spec.name
+            );
+            return Ok(None);
         }
         Command::SetNodeHealth { node, up, full } => {
             let mut map = map.clone();

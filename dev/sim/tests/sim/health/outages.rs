@@ -166,3 +166,18 @@ fn a_sweep_names_a_disk_that_is_too_full_to_give_space_back() {
         assert!(matches!(&failed[..], [(_, error)] if error.message.contains("disk0")), "{failed:?}");
     });
 }
+
+#[test]
+fn a_new_node_cannot_take_the_name_of_one_that_may_bring_back_lost_packs() {
+    each_seed(1, async |world| {
+        let (cluster, _host) = backed_up(&world, 9, 0).await;
+        let away = one_too_many(&cluster).await;
+        super::unreadable::switch_off(&cluster, &away).await;
+        for command in away.iter().flat_map(|&node| [Command::Drain(node), Command::GiveUp(node)]) {
+            cluster.admin.ledger.submit(command).await.unwrap();
+        }
+        let spec = cluster.ledger().map().gone().next().unwrap().spec.clone();
+        let refusal = cluster.admin.ledger.submit(Command::InviteNode(spec)).await.unwrap_err();
+        assert!(refusal.message.contains("another name"), "{refusal}");
+    });
+}
