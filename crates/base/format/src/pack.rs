@@ -4,17 +4,22 @@
 //! chunk* envelope(pack_id:u64 (id[32] len:u32 origin:u32)*) header_len:u32
 //! ```
 //!
+//! Version 2 has a checksum of the id and one of the chunks in place of the id. The shards' own checksums can't show that
+//! they all belong to one pack, if a host that went back in time has given two packs one name.
+//!
 //! The header comes last so that a second attempt to write, which takes a new id, redoes only the header.
 
 use bytes::Bytes;
 use cairn_core::{
-    ChunkId, Entry, HostId, ObjectId, ObjectRef, Place, Result, Spares, ensure, envelope::Envelope, error,
+    ChunkId, Entry, HostId, ObjectId, ObjectRef, Place, Result, Spares, ensure,
+    envelope::{Envelope, checksum},
+    error,
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32};
 
 use crate::chunk::is_tree;
 
-const HEADER: Envelope = Envelope { name: "pack header", magic: *b"CRNP", version: 1 };
+const HEADER: Envelope = Envelope { name: "pack header", magic: *b"CRNP", version: 2 };
 
 /// A pack is closed once it holds this much.
 pub const TARGET_BYTES: usize = 8 << 20;
@@ -85,7 +90,7 @@ impl PackBuilder {
     }
 
     pub fn finish(self) -> Pack {
-        Pack { body: self.spares.lend(self.body), records: self.records }
+        Pack { body: self.spares.lend(self.body), records: self.records, body_sum: None }
     }
 }
 
@@ -94,12 +99,22 @@ impl PackBuilder {
 pub struct Pack {
     body: Bytes,
     records: Vec<Record>,
+    body_sum: Option<u32>,
 }
 
 impl Pack {
+    /// Has the header vouch for the chunks. Only level 4 can read that.
+    pub fn add_checksum(&mut self) {
+        self.body_sum = Some(checksum(&self.body));
+    }
+
     /// The pack's bytes under the name `id`, in two parts.
     pub fn encode(&self, id: ObjectId) -> Vec<Bytes> {
-        let mut header = HEADER.wrap(&[&id.0.to_le_bytes(), self.records.as_bytes()].concat());
+        let (version, start) = match self.body_sum {
+            Some(sum) => (2, [id_sum(id), sum.to_le_bytes()].concat()),
+            None => (1, id.0.to_le_bytes().to_vec()),
+        };
+        let mut header = HEADER.at(version).wrap(&[&start, self.records.as_bytes()].concat());
         header.extend((header.len() as u32).to_le_bytes());
         vec![self.body.clone(), header.into()]
     }
@@ -155,31 +170,61 @@ pub fn header_len(pack: ObjectRef, tail: &[u8]) -> Result<u32> {
 
 /// Lists a pack's chunks, given its end or all of it.
 pub fn decode_header(pack: ObjectRef, tail: &[u8]) -> Result<Vec<Listed>> {
+    open_header(pack, tail).map(|(listed, _)| listed)
+}
+
+/// The same, given all of it. It also fails if the chunks aren't those that the header was written for.
+pub fn decode_whole(pack: ObjectRef, bytes: &[u8]) -> Result<Vec<Listed>> {
+    let (listed, body_sum) = open_header(pack, bytes)?;
+    let body = &bytes[..bytes.len() - header_len(pack, bytes)? as usize];
+    let fits = body_sum.is_none_or(|sum| sum == checksum(body).to_le_bytes());
+    ensure!(fits, Corrupt, "the chunks of pack {} aren't those of its header", pack.id);
+    Ok(listed)
+}
+
+fn id_sum(id: ObjectId) -> [u8; 4] {
+    checksum(&id.0.to_le_bytes()).to_le_bytes()
+}
+
+/// The chunks, and their checksum if it has one.
+fn open_header(pack: ObjectRef, tail: &[u8]) -> Result<(Vec<Listed>, Option<[u8; 4]>)> {
     let len = header_len(pack, tail)?;
     ensure!(tail.len() >= len as usize, Corrupt, "the header of pack {} is cut short", pack.id);
-    let header = HEADER.open(&tail[tail.len() - len as usize..tail.len() - FOOTER_BYTES])?;
-    let records = header
-        .strip_prefix(&pack.id.0.to_le_bytes())
+    let (version, header) =
+        HEADER.open_versioned(&tail[tail.len() - len as usize..tail.len() - FOOTER_BYTES])?;
+    let (records, body_sum) = match version {
+        1 => (header.strip_prefix(&pack.id.0.to_le_bytes()), None),
+        _ => {
+            let (sum, records) =
+                header.strip_prefix(&id_sum(pack.id)).and_then(<[u8]>::split_first_chunk).unzip();
+            (records, sum.copied())
+        }
+    };
+    let records = records
         .and_then(|records| <[Record]>::ref_from_bytes(records).ok())
         .filter(|records| {
             records.iter().map(|r| u64::from(r.len.get())).sum::<u64>() == u64::from(pack.len - len)
         })
         .ok_or_else(|| error!(Corrupt, "the header of pack {} describes another pack", pack.id))?;
-    Ok(list(pack, records).collect())
+    Ok((list(pack, records).collect(), body_sum))
 }
 
 #[cfg(test)]
 proptest::proptest! {
     #[test]
-    fn headers_round_trip_and_refuse_damage(chunks: Vec<Vec<u8>>, at: proptest::sample::Index, flip in 1u8..) {
+    fn headers_round_trip_and_refuse_damage(chunks: Vec<Vec<u8>>, at: proptest::sample::Index, flip in 1u8.., has_sum: bool) {
         let mut builder = PackBuilder::default();
         for chunk in &chunks {
             builder.push(ChunkId(blake3::hash(chunk).into()), chunk, HostId(3));
         }
         let pack = ObjectRef { id: ObjectId(77), group: cairn_core::GroupId(1), len: builder.len() as u32 };
-        let mut bytes = builder.finish().encode(pack.id).concat();
+        let mut finished = builder.finish();
+        if has_sum {
+            finished.add_checksum();
+        }
+        let mut bytes = finished.encode(pack.id).concat();
         let place_of = |listed: &Listed| listed.entry.place.offset as usize..listed.entry.place.range().end as usize;
-        let found: Vec<_> = decode_header(pack, &bytes).unwrap().iter().map(|l| bytes[place_of(l)].to_vec()).collect();
+        let found: Vec<_> = decode_whole(pack, &bytes).unwrap().iter().map(|l| bytes[place_of(l)].to_vec()).collect();
         assert_eq!(found, chunks);
         assert!(decode_header(ObjectRef { id: ObjectId(78), ..pack }, &bytes).is_err());
         let at = bytes.len() - 1 - at.index(header_len(pack, &bytes).unwrap() as usize);

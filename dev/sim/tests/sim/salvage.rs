@@ -158,13 +158,17 @@ fn the_salvager_may_lose_power_or_freeze_at_any_step() {
 /// Two lives of a host that went back in time have each sent some shards of a pack with one name and length.
 #[test]
 fn a_mixture_of_two_packs_is_never_indexed() {
-    for sent in [4, 5, 6] {
+    // Nodes that have restarted can't say that the pack was never acknowledged, and then only its checksum tells.
+    for (sent, others_restart) in [(4, false), (5, false), (6, false), (4, true)] {
         on_six_nodes(async |cluster| {
             let (process, connection) = cluster.enrol("web").await.connect();
             let lease = Lease::open(&connection.ledger, Role::Backup { source: SourceId(1) }).await.unwrap();
             let (chunk, mut builder) = (ChunkId([1; 32]), PackBuilder::default());
             builder.push(chunk, &cluster.world.dice().bytes(200_000), HostId(0));
-            let (len, pack) = (builder.len(), builder.finish());
+            let (len, mut pack) = (builder.len(), builder.finish());
+            if others_restart {
+                pack.add_checksum();
+            }
             let output = ObjectWriter::new(&connection.objects, &lease, None);
             let whole = output.put(ObjectKind::Pack, len, |id| pack.encode(id)).await.unwrap();
 
@@ -199,6 +203,7 @@ fn a_mixture_of_two_packs_is_never_indexed() {
                 connection.env.call_bulk(&to, &put, header.frame(&payload)).await.unwrap();
             }
             process.crash();
+            group.nodes().skip(sent.into()).filter(|_| others_restart).for_each(|node| cluster.restart(node));
             cluster
                 .until("the writer is settled", async || cluster.ledger().is_settled(lease.writer()))
                 .await;

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use cairn_core::{
-    Context, Error, ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef, Result, Spares, ensure, error,
+    Context, Error, ErrorKind, Level, NodeId, ObjectId, ObjectKind, ObjectRef, Result, Spares, ensure, error,
 };
 use cairn_env::Env;
 use cairn_format::pack::{Pack, PackBuilder};
@@ -127,6 +127,9 @@ impl ObjectWriter {
     /// The same, for a caller that loses nothing if it takes `patience` longer. Nodes then need fewer syncs.
     pub async fn put_pack_within(&self, pack: PackBuilder, patience: Duration) -> Result<(ObjectRef, Pack)> {
         let (len, mut pack) = (pack.len(), pack.finish());
+        if self.0.lease.ledger().map().await?.client_level >= Level::FOURTH {
+            pack.add_checksum();
+        }
         let (advice, body) = (Advice { trees_from: pack.trees_from(), patience }, pack.take_body());
         let stored = self.put_after((ObjectKind::Pack, advice), len, body, |id| pack.encode(id)).await?;
         Ok((stored, pack))

@@ -31,7 +31,6 @@ fn nothing_is_acknowledged_after_a_volume_or_its_disk_is_deleted_or_swapped() {
             World::run(0, async |world| {
                 let drive = world.drive();
                 let (_process, shelf) = open(&world, &drive).await;
-                // The second leaves zeros ahead, so that the third doesn't lengthen the file.
                 for len in [5_000_000, 100] {
                     put(&shelf, len).await.unwrap();
                 }
@@ -162,7 +161,6 @@ fn a_start_notices_an_older_copy_of_a_volume_that_is_as_long_as_its_table() {
     World::run(0, async |world| {
         let drive = world.drive();
         let (process, shelf) = open(&world, &drive).await;
-        // The second leaves zeros ahead, which the last two overwrite.
         for len in [5_000_000, 100] {
             put(&shelf, len).await.unwrap();
         }
@@ -173,12 +171,40 @@ fn a_start_notices_an_older_copy_of_a_volume_that_is_as_long_as_its_table() {
         shelf.rest();
         sleep(SECOND).await;
         process.crash();
-        drive.put_back(&volumes(&drive)[0], &old);
+        let path = &volumes(&drive)[0];
+        drive.put_back(path, &old);
+        // Earlier releases wrote zeros ahead.
+        let file = drive.mount().folder("volumes").unwrap().open(path.rsplit('/').next().unwrap()).unwrap();
+        file.set_size(file.size().unwrap() + 32_000).unwrap();
         let (_process, shelf) = open(&world, &drive).await;
         let is_sound = |id| shelf.find(id).is_some_and(|(_, is_sound)| is_sound);
         let listed = shelf.list(.., usize::MAX).into_iter().map(|header| header.object);
         let mut sound = Vec::from_iter(listed.filter(|it| is_sound(it.id)).map(|it| it.len));
         sound.sort_unstable();
         assert_eq!(sound, [100, 5_000_000]);
+    });
+}
+
+#[test]
+fn a_volume_that_was_copied_while_it_was_written_has_no_gap_that_passes_for_a_shard() {
+    World::run(0, async |world| {
+        let drive = world.drive();
+        let (process, shelf) = open(&world, &drive).await;
+        for len in [5_000_000, 100] {
+            put(&shelf, len).await.unwrap();
+        }
+        let (folder, path) = (drive.mount().folder("volumes").unwrap(), volumes(&drive).remove(0));
+        let name = path.rsplit('/').next().unwrap();
+        // The copier comes to the end of the file, and goes on once there is more.
+        let mut copy = folder.read(name).unwrap().unwrap();
+        for len in [200, 3_000_000] {
+            put(&shelf, len).await.unwrap();
+        }
+        shelf.rest();
+        sleep(SECOND).await;
+        copy.extend(folder.read(name).unwrap().unwrap().split_off(copy.len()));
+        process.crash();
+        drive.mount().folder("volumes").unwrap().replace(name, &copy).unwrap();
+        assert_eq!(sound_shards(&open(&world, &drive).await.1).await, [100, 200, 3_000_000, 5_000_000]);
     });
 }

@@ -63,7 +63,7 @@ type Workload = [u32; 6];
 const MIXED: Workload = [1, 700, 20_000, 150_000, 160_000, 1_100_000];
 /// Their space comes back by compaction.
 const SMALL: Workload = [1, 700, 20_000, 150_000, 160_000, 170_000];
-/// Enough for small batches to write zeros ahead.
+/// Small batches after a large one.
 const AHEAD: Workload = [1, 700, 4_300_000, 9000, 300_000, 3000];
 
 /// Puts and removes shards, some at once, and carries on after errors.

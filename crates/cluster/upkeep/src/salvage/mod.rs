@@ -175,7 +175,7 @@ impl Salvager {
             "it was never acknowledged, and has too few shards to show that they belong together"
         );
         let bytes = compared.bytes.get(0..pack.len);
-        let listed = self.ledger.judge_newer(pack::decode_header(pack, &bytes)).await?;
+        let listed = self.ledger.judge_newer(pack::decode_whole(pack, &bytes)).await?;
         if way == Way::Adopt && compared.is_unanimous {
             return Ok((pack, listed.iter().map(|listed| listed.entry).collect()));
         }

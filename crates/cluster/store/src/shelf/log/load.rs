@@ -6,7 +6,7 @@ use cairn_core::{Context, Result};
 use cairn_env::{Disk, Env, File};
 use parking_lot::Mutex;
 
-use super::{BATCH_BYTES, Log, RUNWAY_BYTES, Roll};
+use super::{BATCH_BYTES, Log, Roll};
 use crate::{
     ShardHeader,
     shelf::{
@@ -22,6 +22,8 @@ const WINDOW_BYTES: u64 = 8 << 20;
 const STRETCH_BYTES: usize = 256 << 10;
 /// This much of a record's end includes its last checksum.
 const END_BYTES: usize = 16;
+/// Releases before 0.4.0 wrote up to this many zeros ahead of their records.
+const RUNWAY_BYTES: u64 = 2 << 20;
 
 impl Log {
     /// Loads the volumes into the catalog. None of them is appended to again, since its tail may be torn.
@@ -173,7 +175,7 @@ impl Log {
 fn count_unwritten(file: &dyn File, records: &[Record], len: u64) -> usize {
     let is_unwritten = |record: &&Record| {
         let mut end = [0; END_BYTES];
-        record.end() + RUNWAY_BYTES.1 > len
+        record.end() + RUNWAY_BYTES > len
             && file.read_at(&mut end, record.end() - END_BYTES as u64).is_ok()
             && end == [0; END_BYTES]
     };

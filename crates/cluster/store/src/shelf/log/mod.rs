@@ -43,9 +43,6 @@ const BUFFERED_BYTES: usize = 16 << 10;
 /// The disk is set to work at each multiple of this, or it would idle until the sync. No page lies across one, so none
 /// is written twice.
 const EARLY_BYTES: u64 = 2 << 20;
-/// The least and the most zeros that are written ahead, and their greatest share of what the disk stores.
-const RUNWAY_BYTES: (u64, u64) = (32 << 10, 2 << 20);
-const RUNWAY_DIVISOR: u64 = 128;
 
 #[derive(Clone)]
 pub struct Append {
@@ -85,8 +82,6 @@ struct Open {
     file: Option<Arc<dyn File>>,
     /// Where the records end.
     len: u64,
-    /// Where the zeros after them end.
-    size: u64,
     records: usize,
     is_long: bool,
     /// It has taken a large shard since it was last given a table for that reason.
@@ -149,7 +144,8 @@ impl Log {
         Ok(Appended { spare_files, needs_table })
     }
 
-    /// Writes, syncs, and then checks that a restart would find what was written.
+    /// Writes, syncs, and then checks that a restart would find what was written. Nothing is ever written ahead, so a copy of
+    /// the file that is made meanwhile can only be too short, which a start notices.
     fn write_durably(&self, open: &mut Open, batch: &[Append], end: u64) -> io::Result<Arc<dyn File>> {
         let file = match &open.file {
             Some(file) => file.clone(),
@@ -166,7 +162,6 @@ impl Log {
             file.reserve(open.len..end);
         }
         write(open, &*file, batch)?;
-        self.lay_runway(open, &*file, end);
         file.sync()?;
         self.roll.check_open(open.name, &*file, end)?;
         Ok(file)
@@ -187,7 +182,6 @@ impl Log {
         if self.roll.outdated().is_none() && file.size().map_or(true, |size| size > open.len) {
             let _ = file.set_size(open.len);
         }
-        open.size = open.len;
         self.roll.enter(open.name, file.size().map_or(open.len, |size| size.max(open.len)));
     }
 
@@ -195,18 +189,6 @@ impl Log {
     fn finish(&self, mut open: Open) {
         self.put_down(&mut open);
         self.catalog.lock().outdate_table(open.name);
-    }
-
-    /// A sync that lengthens a file also commits the file system's journal, which triples its cost. So a small batch
-    /// that has to do that writes zeros ahead, and the next ones only overwrite them.
-    fn lay_runway(&self, open: &mut Open, file: &dyn File, end: u64) {
-        let (least, most) = RUNWAY_BYTES;
-        let bytes = most.min(self.catalog.lock().used_bytes() / RUNWAY_DIVISOR);
-        let is_worthwhile = end > open.size && bytes >= least && end - open.len < bytes / 2;
-        // A full disk does without.
-        if is_worthwhile && file.write_at(&vec![0; bytes as usize], end).is_ok() {
-            open.size = end + bytes;
-        }
     }
 
     fn list(&self, open: &mut Open, batch: &[Append], end: u64) -> Vec<ShardHeader> {
@@ -242,7 +224,7 @@ impl Log {
             || (self.allows_long_volumes.load(Relaxed)
                 && self.catalog.lock().has_large(open.name)
                 && self.holes_free_space
-                && file.punch_hole(open.len.max(open.size), 1).is_ok());
+                && file.punch_hole(open.len, 1).is_ok());
         open.is_long && is_within(LONG_VOLUME)
     }
 
@@ -282,7 +264,7 @@ impl Log {
         let file = self.folder.open_or_create(&name.file())?;
         self.catalog.lock().extend_volume(name, 0);
         self.folder.sync_dir().inspect_err(|_| self.catalog.lock().outdate_table(name))?;
-        Ok(Open { name, file: Some(file), len: 0, size: 0, records: 0, is_long: false, is_unsettled: false })
+        Ok(Open { name, file: Some(file), len: 0, records: 0, is_long: false, is_unsettled: false })
     }
 
     /// Fails unless this is the disk that was loaded.
