@@ -6,6 +6,6 @@
 
 **Cause.** Damage was shown only beside lost packs, and a recovery lists none.
 
-**Fix.** Damaged snapshots alone give a `DAMAGE` line, and no `bears`.
+**Fix.** Damaged snapshots alone give a `DAMAGE` line, no `bears` and no `healthy`.
 
 **Test.** `disks::status_names_the_damage_that_a_recovery_has_found`.

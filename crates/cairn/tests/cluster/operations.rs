@@ -304,11 +304,18 @@ fn a_layout_bears_no_domain_if_one_has_most_of_the_voters() -> Result<()> {
 
 #[test]
 fn status_does_not_say_that_every_node_answers_if_only_a_restarted_follower_does() -> Result<()> {
-    let mut cluster = crate::start(ClusterSpec::nodes(4))?;
-    let status = cluster.admin().wait_for_status("health", |status| status["healthy"] == true)?;
-    let follower = (0..4).find(|&node| status["nodes"][node]["role"] == "follower").expect("three vote");
-    (0..4).try_for_each(|node| cluster.kill(node))?;
-    cluster.restart(follower)?;
-    expect_failure(cluster.admin().run(&["status"])?, &["start the nodes"]);
+    let site = Site::init("3")?;
+    let mut nodes = vec![site.start("a")?, site.add("b")?, site.add("c")?];
+    site.settle(&["a", "b", "c"])?;
+    nodes.push(site.add("d")?);
+    let status = site.settle(&["a", "b", "c", "d"])?;
+    assert_eq!(status["nodes"][3]["role"], "follower");
+    drop(nodes);
+    let _follower = site.start("d")?;
+    let settings = fs::read_to_string(&site.admin.config)?;
+    let (first, last) =
+        (status["nodes"][0]["address"].to_string(), status["nodes"][3]["address"].to_string());
+    fs::write(&site.admin.config, settings.replace(&first, &last))?;
+    expect_failure(site.admin.run(&["status"])?, &["start the nodes"]);
     Ok(())
 }

@@ -309,12 +309,19 @@ impl LedgerService {
     async fn get_status(self: Arc<Self>, _: Principal, _: GetStatus) -> Result<Status> {
         self.raft.confirm().await?;
         let mut status = self.status_as_reported();
+        let ask = async |node: &cairn_ledger::Node| {
+            let report = timeout(REPORT_LIFE, self.env.call(&node.endpoint(), &GetReport)).await;
+            Some((node.id, report.ok()?.ok()?))
+        };
+        // A follower mustn't pass for silent just because its first report to a new leader is on its way.
+        if status.voters.iter().all(|voter| status.reports.contains_key(voter)) {
+            let is_unheard =
+                |node: &&cairn_ledger::Node| node.up && self.liveness.lock().last_report(node.id).is_none();
+            let first_reports = join_all(status.map.members().filter(is_unheard).map(ask)).await;
+            status.reports.extend(first_reports.into_iter().flatten());
+        }
         // "Healthy" tells an operator that the next disk may go, so it mustn't rest on a dead process's last report.
         if status.is_healthy() {
-            let ask = async |node: &cairn_ledger::Node| {
-                let report = timeout(REPORT_LIFE, self.env.call(&node.endpoint(), &GetReport)).await;
-                Some((node.id, report.ok()?.ok()?))
-            };
             status.reports = join_all(status.map.members().map(ask)).await.into_iter().flatten().collect();
             // Backups mustn't go on relying on a node that this answer calls silent.
             let mut liveness = self.liveness.lock();

@@ -309,6 +309,7 @@ impl Status {
             && !self.map.has_moves()
             && Domains::of(&self.map).are_used_in_full()
             && self.summary.lost_packs == 0
+            && self.summary.damaged_snapshots == 0
             && !self.summary.recovering
     }
 }

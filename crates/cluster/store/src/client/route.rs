@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{Error, ErrorKind, NodeId, Result, error};
+use cairn_core::{Error, ErrorKind, NodeId, ObjectKind, Result, error};
 use cairn_ledger::{ClusterMap, Grant, Group, Lease, Node};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,6 +33,8 @@ struct Shun {
 
 pub struct Route {
     grant: Option<Grant>,
+    /// Of the last grant, until one of its nodes fails a write other than for want of room.
+    last_copies: Option<Group>,
     /// The nodes that `grant` was asked to leave out, and the version of the map then.
     basis: (Vec<NodeId>, u64),
     shunned: BTreeMap<NodeId, Shun>,
@@ -47,6 +49,7 @@ impl Route {
         let version = lease.ledger().known_map().map_or(0, |map| map.version);
         Self {
             grant: lease.opened().grant.clone(),
+            last_copies: lease.opened().grant.as_ref().map(|grant| grant.copies.clone()),
             basis: (Vec::new(), version),
             shunned: BTreeMap::new(),
             spread: None,
@@ -56,7 +59,22 @@ impl Route {
     }
 
     pub fn shun(&mut self, node: NodeId, cause: Error) {
+        self.last_copies
+            .take_if(|group| !cause.is(ErrorKind::Full) && group.nodes().any(|member| member == node));
         self.shunned.insert(node, Shun { since: Instant::now(), cause, was_marked_full: false });
+    }
+
+    /// The group for the next small object. A segment doesn't wait for room if it can help it, since the moves that make room
+    /// may be waiting for its commit.
+    pub async fn copies(&mut self, lease: &Lease, kind: ObjectKind) -> Result<Group> {
+        match self.grant(lease).await {
+            Err(error) if error.is(ErrorKind::Stale) && kind == ObjectKind::Segment => {
+                let map = lease.ledger().map().await?;
+                let has_room = |node| map.node(node).is_some_and(|node| !node.full);
+                self.last_copies.clone().filter(|group| group.nodes().all(has_room)).ok_or(error)
+            }
+            granted => Ok(granted?.copies),
+        }
     }
 
     /// The group for the next large object. Tell the [`Upload`] when that is stored.
@@ -151,6 +169,7 @@ impl Route {
             self.shunned.clear();
             return Err(full());
         }
+        self.last_copies = Some(grant.copies.clone());
         Ok(self.grant.insert(grant).clone())
     }
 

@@ -16,7 +16,7 @@ use cairn_env::Env;
 use cairn_format::pack::{Pack, PackBuilder};
 use cairn_ledger::{ClusterMap, Group, Lease};
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard},
     time::{Instant, sleep},
 };
 
@@ -55,6 +55,9 @@ const SMALLEST_STEP_BYTES: usize = 1 << 10;
 #[derive(Clone)]
 pub struct ObjectWriter(Arc<Shared>);
 
+/// Until it is dropped, [`ObjectWriter::pause_packs`] waits.
+pub type OnItsWay<'a> = Option<RwLockReadGuard<'a, ()>>;
+
 /// The fields of [`Put`] that only help a node to store an object cheaply.
 #[derive(Clone, Copy, Default)]
 struct Advice {
@@ -69,6 +72,8 @@ struct Shared {
     pace: Option<Pace>,
     /// Under a limit, packs go one after another, so that a crash leaves one unfinished and not all.
     pack_turn: Mutex<()>,
+    /// Each attempt to store a pack holds it for reading.
+    packs_gate: RwLock<()>,
     spares: Spares,
     next_sequence: AtomicU32,
     bytes_sent: AtomicU64,
@@ -86,6 +91,7 @@ impl ObjectWriter {
             route: Mutex::new(Route::new(lease)),
             pace: limit_bytes_per_second.map(Pace::new),
             pack_turn: Mutex::new(()),
+            packs_gate: RwLock::default(),
             spares: Spares::default(),
             next_sequence: 0.into(),
             bytes_sent: 0.into(),
@@ -116,23 +122,34 @@ impl ObjectWriter {
         len: usize,
         content: impl FnMut(ObjectId) -> Vec<Bytes>,
     ) -> Result<ObjectRef> {
-        self.put_after((kind, Advice::default()), len, Bytes::new(), content).await
+        self.put_after((kind, Advice::default()), len, Bytes::new(), content).await.map(|(stored, _)| stored)
     }
 
     /// Stores a pack, and returns what is left of it to list its entries.
     pub async fn put_pack(&self, pack: PackBuilder) -> Result<(ObjectRef, Pack)> {
-        self.put_pack_within(pack, Duration::ZERO).await
+        self.put_pack_within(pack, Duration::ZERO).await.map(|(stored, pack, _)| (stored, pack))
     }
 
-    /// The same, for a caller that loses nothing if it takes `patience` longer. Nodes then need fewer syncs.
-    pub async fn put_pack_within(&self, pack: PackBuilder, patience: Duration) -> Result<(ObjectRef, Pack)> {
+    /// Waits for the packs that are on their way, but not for those that wait for room. None is sent until the result is
+    /// dropped.
+    pub async fn pause_packs(&self) -> RwLockWriteGuard<'_, ()> {
+        self.0.packs_gate.write().await
+    }
+
+    /// Like [`Self::put_pack`], for a caller that loses nothing if it takes `patience` longer. Nodes then need fewer syncs.
+    pub async fn put_pack_within(
+        &self,
+        pack: PackBuilder,
+        patience: Duration,
+    ) -> Result<(ObjectRef, Pack, OnItsWay<'_>)> {
         let (len, mut pack) = (pack.len(), pack.finish());
         if self.0.lease.ledger().map().await?.client_level >= Level::FOURTH {
             pack.add_checksum();
         }
         let (advice, body) = (Advice { trees_from: pack.trees_from(), patience }, pack.take_body());
-        let stored = self.put_after((ObjectKind::Pack, advice), len, body, |id| pack.encode(id)).await?;
-        Ok((stored, pack))
+        let (stored, on_its_way) =
+            self.put_after((ObjectKind::Pack, advice), len, body, |id| pack.encode(id)).await?;
+        Ok((stored, pack, on_its_way))
     }
 
     /// Like [`Self::put`], for an object that begins with `start` whatever its id. That is freed as soon as the
@@ -143,7 +160,7 @@ impl ObjectWriter {
         len: usize,
         mut start: Bytes,
         mut rest: impl FnMut(ObjectId) -> Vec<Bytes>,
-    ) -> Result<ObjectRef> {
+    ) -> Result<(ObjectRef, OnItsWay<'_>)> {
         ensure!(
             len <= MAX_OBJECT_BYTES,
             Invalid,
@@ -156,8 +173,11 @@ impl ObjectWriter {
         };
         let (mut attempt, mut first_failure) = (0, None);
         loop {
+            let on_its_way = if kind == ObjectKind::Pack { Some(this.packs_gate.read().await) } else { None };
             this.lease.epoch()?;
-            let error = match this.attempt((kind, advice), len, &mut start, &mut rest, attempt).await {
+            let outcome = this.attempt((kind, advice), len, &mut start, &mut rest, attempt).await;
+            let on_its_way = on_its_way.filter(|_| outcome.is_ok());
+            let error = match outcome {
                 Err(error) if error.is(ErrorKind::Unavailable) => error,
                 // Making room may take hours. The leader ends this wait if the moves stop getting anywhere.
                 Err(error) if error.is(ErrorKind::Stale) => {
@@ -168,7 +188,7 @@ impl ObjectWriter {
                     sleep(ROOM_POLL).await;
                     continue;
                 }
-                outcome => return outcome,
+                outcome => return outcome.map(|stored| (stored, on_its_way)),
             };
             attempt += 1;
             // The count spares a process that was frozen between two attempts.
@@ -198,7 +218,7 @@ impl Shared {
     ) -> Result<ObjectRef> {
         let mut route = self.route.lock().await;
         let (group, upload) = match len <= SMALL_OBJECT_BYTES {
-            true => (route.grant(&self.lease).await?.copies, None),
+            true => (route.copies(&self.lease, kind).await?, None),
             false => route.wide(&self.lease).await?,
         };
         drop(route);

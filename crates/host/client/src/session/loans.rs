@@ -6,7 +6,7 @@
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Lending begins once this much content in a row has mostly been found stored.
 const STREAK_BYTES: usize = 4 << 20;
@@ -71,29 +71,18 @@ impl Loans {
     pub fn count(&self) -> usize {
         self.most - self.lendable.available_permits()
     }
-
-    /// Waits for the loans to end, and makes no more until the result is dropped. Whoever waits for all the uploads
-    /// must do this first, or content on loan would queue behind it for an upload.
-    pub async fn call_in(&self) -> SemaphorePermit<'_> {
-        self.lendable.acquire_many(self.most as u32).await.expect("the semaphore is never closed")
-    }
 }
 
 #[test]
 fn all_idle_uploads_but_one_are_lent_while_content_is_found_stored() {
-    use futures::FutureExt;
-
     let uploads = Arc::new(Semaphore::new(3));
     let loans = Loans::new(uploads.clone(), 10);
     assert!(loans.borrow(5).is_none());
     loans.note_looked_up(STREAK_BYTES, STREAK_BYTES);
     let borrowed: Vec<_> = std::iter::from_fn(|| loans.borrow(5)).collect();
     assert_eq!((borrowed.len(), loans.count(), uploads.available_permits()), (4, 2, 1));
-    assert!(loans.call_in().now_or_never().is_none());
     drop(borrowed);
-    let called_in = loans.call_in().now_or_never().unwrap();
-    assert!(loans.borrow(5).is_none() && uploads.available_permits() == 3);
-    drop(called_in);
+    assert_eq!(uploads.available_permits(), 3);
     loans.note_looked_up(100, 49);
     assert!(loans.borrow(5).is_none());
 }

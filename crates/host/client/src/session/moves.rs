@@ -30,7 +30,7 @@ impl Shared {
             return Ok(());
         }
         // With both held, every object that this writer counts on is committed, and so repair knows of it.
-        let _no_uploads = self.packer.pause_uploads().await;
+        let _no_uploads = self.objects.pause_packs().await;
         let _turn = self.checkpoints.turn.lock().await;
         self.publish().await?;
         while let Some(map_version) = ledger.ask(HoldsUpMoves(writer)).await? {

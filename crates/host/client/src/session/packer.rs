@@ -98,15 +98,6 @@ impl Packer {
         self.uploads.available_permits() + self.loans.count() < self.max_uploads
     }
 
-    /// Waits for the uploads under way. No other starts until the result is dropped.
-    pub(super) async fn pause_uploads(&self) -> [impl Sized; 2] {
-        let loans = self.loans.call_in().await;
-        [
-            self.uploads.acquire_many(self.max_uploads as u32).await.expect("the semaphore is never closed"),
-            loans,
-        ]
-    }
-
     /// Adds chunks to the open packs, and returns those that this fills, and what the chunks came to.
     fn add(&self, chunks: &[(Chunk, Nature)], effort: Effort) -> Result<(Vec<PackBuilder>, Uploaded)> {
         let bytes: usize = chunks.iter().map(|(chunk, _)| chunk.most_stored_bytes()).sum();
@@ -211,7 +202,7 @@ impl Shared {
 
     async fn upload(self: Arc<Self>, pack: PackBuilder, _turn: OwnedSemaphorePermit) -> Result<()> {
         let patience = self.packer.patience(&pack);
-        let (stored, pack) = self.objects.put_pack_within(pack, patience).await?;
+        let (stored, pack, _on_its_way) = self.objects.put_pack_within(pack, patience).await?;
         tracing::debug!(pack = %stored.id, chunks = ?pack.entries(stored).map(|entry| entry.chunk).collect::<Vec<_>>(), "pack stored");
         self.cluster.env.step("backup.pack_stored").await;
         self.reuse.lock().note_written(stored.id);

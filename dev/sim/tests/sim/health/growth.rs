@@ -306,3 +306,44 @@ fn moves_between_nodes_that_cannot_reach_each_other_hold_up_no_others() {
         customer.restore_all().await;
     });
 }
+
+#[test]
+fn a_backup_that_waits_for_room_lets_go_of_a_node_that_is_drained() {
+    each_seed(2, async |world| {
+        let configure = |config: &mut cairn_node::Config| {
+            config.store.capacity_bytes = Some(NODE_BYTES);
+            config.store.repair_bytes_per_second = 100;
+        };
+        let blueprint = Blueprint { configure: Arc::new(configure), disks: 1, ..Blueprint::new(6) };
+        let cluster = TestCluster::start(&world, blueprint).await;
+        let (mut customer, waiter) = (Customer::numbered(&cluster, 1).await, cluster.enrol("waiter").await);
+        let slow = Backup {
+            folder_time: MINUTE * 3,
+            flushes: true,
+            checkpoint_interval: MINUTE * 10,
+            ..Tree::of(0..24).into()
+        };
+        let (_process, _backup) = waiter.start_backup(slow);
+        sleep(MINUTE * 3 + ms(5000)).await;
+        let writer = cluster.ledger().writers().next().unwrap().clone();
+        // With less than half left, a node takes no new writers while room is being made.
+        let has_ample_room =
+            |status: Status| status.reports.values().any(|it| it.used_bytes < NODE_BYTES * 45 / 100);
+        while has_ample_room(cluster.admin.ledger.ask(GetStatus).await.unwrap()) {
+            customer.back_up().await.unwrap();
+        }
+        let full = writer.groups[0].nodes().find(|&node| writer.groups[1].slot_of(node).is_none());
+        cluster.machine(full.unwrap()).disks[0].fill();
+        for _ in 0..3 {
+            cluster.add_node().await.unwrap();
+            sleep(ms(5000)).await;
+        }
+        // Its next pack finds no room.
+        sleep(MINUTE * 3).await;
+        cluster.admin.ledger.submit(Command::Drain(writer.groups[0].slots[0].node)).await.unwrap();
+        sleep(MINUTE / 2).await;
+        let ledger = cluster.ledger();
+        let writer = ledger.writer(writer.id).filter(|it| it.closed.is_none()).expect("it still waits");
+        assert!(!ledger.map().waits_for(writer));
+    });
+}
