@@ -16,7 +16,7 @@ const AS_ANN: &str = r#"
 #[test]
 fn a_file_that_loses_its_group_gives_the_new_one_no_right() -> Result<()> {
     let body = "put www/config; chown -R 1234:33 www; chmod 640 www/config; cairn backup www; rm www/config
-        as_ann; [ $(stat -c %g:%a www/config) = 100:600 ]; as_ann --json | jq -e '.unchanged == 1'";
+        as_ann; [ $(stat -c %g:%a www/config) = 100:600 ]; as_ann --json | holds '.unchanged == 1'";
     script(&[AS_ANN, body].concat())
 }
 
@@ -51,5 +51,15 @@ fn an_acl_is_renumbered_on_xfs_too() -> Result<()> {
         mkdir -p disk/ann/www; setfacl -m d:u:61001:rwx disk/ann/www; cairn backup disk/ann
         cairn restore latest disk/anna --strip-prefix $W/disk/ann --map-owner 61001:62002
         getfacl -n disk/anna/www | grep default:user:62002:rwx",
+    )
+}
+
+#[test]
+fn an_owner_that_the_target_only_pretends_to_set_is_named_and_gets_no_set_id_bit() -> Result<()> {
+    script(
+        r#"put ann/tool; chown 1234:1234 ann/tool; chmod 4755 ann/tool; cairn backup ann
+        fails strace -f -o ../trace -e trace=fchownat -e inject=fchownat:retval=0 \
+            "$0" restore latest out --strip-prefix $W/ann
+        [ $(stat -c %u:%a out/tool) = 0:755 ]"#,
     )
 }

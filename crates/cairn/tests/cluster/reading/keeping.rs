@@ -49,8 +49,8 @@ fn a_target_with_coarse_times_is_not_written_again() -> Result<()> {
         put home/notes; touch -d @1700000000.123456789 home/notes; cairn backup home
         for target in disk/out out; do cairn restore latest $target --strip-prefix $W/home; done
         touch -d @1700000000 out/notes
-        cairn --json restore latest disk/out --strip-prefix $W/home | jq -e '.unchanged == 1'
-        cairn --json restore latest out --strip-prefix $W/home | jq -e '.unchanged == 0'",
+        cairn --json restore latest disk/out --strip-prefix $W/home | holds '.unchanged == 1'
+        cairn --json restore latest out --strip-prefix $W/home | holds '.unchanged == 0'",
     )
 }
 
@@ -68,5 +68,38 @@ fn an_inherited_flag_makes_way_for_the_files_own() -> Result<()> {
         "truncate -s 256M ../image; mkfs.btrfs -q ../image; mkdir disk; mount -o loop ../image disk
         mkdir disk/vm; touch disk/vm/image; chattr +C disk/vm/image; echo data >>disk/vm/image; chattr +c disk/vm
         cairn backup disk/vm; rm disk/vm/image; in_place; lsattr disk/vm/image | grep '^-*C'",
+    )
+}
+
+/// Mounts a file system that ignores case on `usb`.
+const USB: &str = r#"truncate -s 32M ../image; mkntfs -FQq ../image; mkdir usb
+    lowntfs-3g -o ignore_case ../image usb; trap "umount $W/usb" EXIT
+"#;
+
+#[test]
+fn deleting_knows_a_name_in_another_spelling() -> Result<()> {
+    let body = "put data/Photos/small data/Photos/raw/only data/Report; cairn backup data --exclude raw
+        cp -r data usb; echo today >usb/data/report; put usb/data/stray
+        cairn restore latest usb/data --strip-prefix $W/data --delete --overwrite never
+        [ -e usb/data/photos/raw/only ]; grep today usb/data/report; [ ! -e usb/data/stray ]";
+    script(&[USB, body].concat())
+}
+
+#[test]
+fn a_file_that_is_spared_is_not_replaced_under_another_spelling() -> Result<()> {
+    let body =
+        "put src/Makefile src/makefile; touch -d 2020-01-01 src/Makefile; chmod 777 src/*; cairn backup src
+        cp -p src/Makefile usb; fails cairn restore latest usb --strip-prefix $W/src --overwrite if-newer
+        grep src/Makefile usb/*; grep src/makefile usb/*";
+    script(&[USB, body].concat())
+}
+
+#[test]
+fn xattrs_that_outgrow_their_block_do_not_stop_the_restore() -> Result<()> {
+    script(
+        r#"mkdir home disk; mount -t tmpfs home home; mkfs.ext4 -q -b 4096 ../image 32M; mount -o loop ../image disk
+        put home/a home/b; setfattr -n user.stream -v $(printf %05000d 7) home/a; cairn backup home
+        fails cairn --json restore latest disk/home --strip-prefix $W/home >../said
+        holds '.failed == 1 and .files == 2' <../said"#,
     )
 }

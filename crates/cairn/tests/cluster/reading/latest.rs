@@ -53,6 +53,6 @@ fn find_does_not_call_a_file_gone_that_could_not_be_read() -> Result<()> {
     script(
         r#"put docs/invoice docs/other; cairn backup docs; chown 1234 docs/invoice; chmod 0 docs/invoice
         code=0; setpriv --bounding-set=-dac_override,-dac_read_search "$0" backup docs || code=$?; [ $code = 3 ]
-        cairn --json find invoice | jq -e '.[0] | .unknown and (.gone | not)'"#,
+        cairn --json find invoice | holds '.[0] | .unknown and (.gone | not)'"#,
     )
 }

@@ -81,7 +81,8 @@ impl Scene {
 }
 
 /// Runs a script that must succeed, as root and with mounts of its own, in a folder `$W` of a new scene. It has
-/// `cairn`, `admin`, and `put`, which makes each file that it is given. `fails` expects a command to exit with 1.
+/// `cairn`, `admin`, and `put`, which makes each file that it is given. `fails` expects a command to exit with 1,
+/// and `holds` asserts something of the JSON that it reads.
 fn script(body: &str) -> Result<()> {
     const PRELUDE: &str = r#"
         W=$1; cd $W; chmod 755 . ..; export CAIRN_CACHE_DIR=$W/../cache
@@ -89,6 +90,7 @@ fn script(body: &str) -> Result<()> {
         admin() { "$0" --config $W/../cluster/admin.toml "$@"; }
         put() { for file; do mkdir -p $(dirname $file); echo $file >$file; done; }
         fails() { code=0; "$@" || code=$?; [ $code = 1 ]; }
+        holds() { [ "$(jq "$1")" = true ]; }
         in_place() { cairn restore latest $W --strip-prefix $W "$@"; }
         set -x
     "#;

@@ -25,7 +25,7 @@ fn an_error_at_closing_is_a_failure_and_nothing_is_closed_before_the_end() -> Re
 fn flaws_in_json_are_spelt_as_names_are() -> Result<()> {
     script(
         r#"put home/notes; cairn --json backup home "$(printf 'a\nb')" 'a\nb' >../said || [ $? = 3 ]
-        jq -e '.flaws | map(.path) | unique | length == 2' ../said"#,
+        holds '.flaws | map(.path) | unique | length == 2' <../said"#,
     )
 }
 

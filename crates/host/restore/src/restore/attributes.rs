@@ -141,7 +141,11 @@ impl Restorer {
         let mut permissions = Mode::from_raw_mode(entry.permissions.into());
         let mut outcome = Ok(());
         if (stat.st_uid, stat.st_gid) != (entry.uid, entry.gid) {
-            let changed = made.set_owner(self.is_root.then_some(entry.uid), entry.gid);
+            // A file system may accept an owner and keep another.
+            let has_owner = |now: Stat| now.st_gid == entry.gid && (now.st_uid == entry.uid || !self.is_root);
+            let changed = (made.set_owner(self.is_root.then_some(entry.uid), entry.gid))
+                .and_then(|()| fs::fstat(made.fd()))
+                .and_then(|now| if has_owner(now) { Ok(()) } else { Err(Errno::NOTSUP) });
             // Under another owner, a set-id program would grant rights that it never had.
             if !matches!(entry.kind, Kind::Directory(_)) {
                 if stat.st_uid != entry.uid && !(self.is_root && changed.is_ok()) {
@@ -218,8 +222,9 @@ fn needs_no_privilege(xattr: &[u8]) -> bool {
     xattr.starts_with(b"user.") || xattr.starts_with(b"system.posix_acl_")
 }
 
+/// It drops the error's kind: `ENOSPC` may only mean that a file's xattrs outgrow their block, and mustn't stop the restore.
 fn explain(doing: &str, result: rustix::io::Result<()>) -> io::Result<()> {
-    result.map_err(|errno| io::Error::new(errno.kind(), format!("restored, but couldn't {doing}: {errno}")))
+    result.map_err(|errno| io::Error::other(format!("restored, but couldn't {doing}: {errno}")))
 }
 
 impl<'a> Made<'a> {

@@ -97,6 +97,10 @@ impl Worker<'_> {
     fn spares(&self, old: Option<&Old>, destination: &Destination) -> bool {
         let is_spared =
             old.is_some_and(|old| self.tools.overwrite.spares(&old.status, destination.entry.mtime));
+        // It uses the name up, so that no file whose name the target takes for the same replaces it.
+        let names = destination.folder.entered.get().map(|entered| &entered.names);
+        let is_spared = is_spared
+            && names.is_none_or(|names| names.lock().claim(&destination.entry.name) != Claim::Spent);
         self.tools.progress.skipped.fetch_add(is_spared.into(), Relaxed);
         is_spared
     }

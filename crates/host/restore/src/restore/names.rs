@@ -58,7 +58,8 @@ impl Names {
     }
 }
 
-fn key(name: &[u8]) -> u64 {
+/// Equal for names that differ only in case.
+pub fn key(name: &[u8]) -> u64 {
     let mut hasher = DefaultHasher::new();
     // A sigma's small form depends on its place in the word.
     String::from_utf8_lossy(name).to_lowercase().replace('ς', "σ").hash(&mut hasher);

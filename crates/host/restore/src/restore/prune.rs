@@ -60,10 +60,25 @@ struct Open {
     is_unknown_mount: bool,
     /// The names that it has, less those that the walk has met so far.
     strangers: BTreeSet<Vec<u8>>,
+    /// Of the snapshot's names that lead somewhere without being listed, as where the target ignores case.
+    respelt: HashSet<Trait>,
     /// A snapshot shows a file system that it left out as an empty folder.
     may_be_left_out: bool,
     /// Whether any of its strangers stays.
     keeps_some: bool,
+}
+
+/// What two spellings of one name may share. FUSE may give each its own inode.
+#[derive(PartialEq, Eq, Hash)]
+enum Trait {
+    Letters(u64),
+    Identity((u64, u64)),
+}
+
+impl Trait {
+    fn of(name: &[u8], identity: (u64, u64)) -> [Self; 2] {
+        [Self::Letters(names::key(name)), Self::Identity(identity)]
+    }
 }
 
 impl Pruner {
@@ -127,7 +142,22 @@ impl Pruner {
                 let is_in_the_way = !is_folder
                     && self.tools.overwrite.changes_folders()
                     && open.strangers.contains(&[&entry.name[..], b"/"].concat());
-                open.strangers.remove(&entry.name);
+                let is_listed = open.strangers.remove(&entry.name)
+                    || open.strangers.contains(&[&entry.name[..], b"/"].concat());
+                if !is_listed && !open.strangers.is_empty() {
+                    match identity_of(worker, &parent, &entry.name) {
+                        Ok(found) => {
+                            open.respelt.extend(found.into_iter().flat_map(|it| Trait::of(&entry.name, it)))
+                        }
+                        Err(cause) => {
+                            open.strangers.clear();
+                            worker.note(
+                                || parent.path(),
+                                Err(cause).context(|| "nothing in this folder is deleted"),
+                            )?;
+                        }
+                    }
+                }
                 if !is_in_the_way {
                     open.strangers.remove(&[&entry.name[..], b"/"].concat());
                 }
@@ -226,6 +256,7 @@ impl Pruner {
             is_in_gap,
             is_spared,
             is_unknown_mount,
+            respelt: HashSet::new(),
             strangers,
             may_be_left_out,
             keeps_some,
@@ -260,7 +291,15 @@ impl Pruner {
             let (name, is_folder) =
                 marked.strip_suffix(b"/").map_or((&marked[..], false), |name| (name, true));
             let path = self.position.folder.join(name);
-            let stays = self.position.excludes(name, is_folder)
+            let is_respelt = !open.respelt.is_empty()
+                && identity_of(worker, &open.place, name).map_or(true, |found| {
+                    found
+                        .into_iter()
+                        .flat_map(|it| Trait::of(name, it))
+                        .any(|its| open.respelt.contains(&its))
+                });
+            let stays = is_respelt
+                || self.position.excludes(name, is_folder)
                 || self.in_backup.excludes(name, is_folder)
                 || self.unsaved.gaps.contains(&path)
                 || self.unsaved.paths.contains(&path);
@@ -311,6 +350,15 @@ fn lighten(step: Step) -> Step {
     let is_folder = matches!(entry.kind, Kind::Directory(_));
     let kind = if is_folder { entry.kind } else { Kind::File(Content::Inline(Default::default())) };
     Step::Entry(Entry { kind, xattrs: Vec::new(), ..entry })
+}
+
+fn identity_of(worker: &mut Worker, folder: &Arc<Place>, name: &[u8]) -> Result<Option<(u64, u64)>> {
+    match fs::statat(&*worker.folder(folder)?, name, AtFlags::SYMLINK_NOFOLLOW) {
+        Ok(found) => Ok(Some((found.st_dev, found.st_ino))),
+        // The target may also refuse the name for its length or its letters.
+        Err(Errno::NOENT | Errno::NAMETOOLONG | Errno::INVAL | Errno::ILSEQ) => Ok(None),
+        Err(errno) => Err(std::io::Error::from(errno).into()),
+    }
 }
 
 fn kind_in(folder: &Folder, name: &[u8]) -> FileType {
