@@ -25,6 +25,12 @@ cd '%{buildroot}/usr/share/zsh' && mv vendor-completions site-functions
 # The scripts are the Debian package's, given the arguments that dpkg would give. RPM's own argument is
 # the number of versions that will be left installed.
 %post
+# Unlike dpkg, RPM sets edited files aside at a removal. The timer that is started again must run the same jobs.
+if [ "$1" = 1 ] && [ -e "${DPKG_ROOT:-}/var/lib/cairn.removed" ]; then
+    for saved in "${DPKG_ROOT:-}"/etc/cairn/*.rpmsave; do
+        [ ! -e "$saved" ] || mv -f "$saved" "${saved%%.rpmsave}"
+    done
+fi
 set -- configure
 %include %{packaging}/debian/postinst
 
