@@ -27,6 +27,16 @@ pub fn sectors_read() -> i64 {
     usage(libc::RUSAGE_SELF).ru_inblock as _
 }
 
+/// Whether this process ignores SIGHUP, as under `nohup`.
+pub fn ignores_hangups() -> bool {
+    // SAFETY: zeros are a valid `sigaction`, and without a new action the call only writes the old one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
 /// What one thread has done so far.
 pub struct ThreadUsage {
     pub sectors_read: i64,

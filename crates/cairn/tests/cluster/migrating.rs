@@ -51,8 +51,7 @@ impl Scene {
         let path = |name| self.cluster.path(name);
         let script = script.replace(" /home", &format!(" {}", text(&self.home)));
         let script = script.replace("/mnt/old", text(&path("mounted")));
-        let start =
-            r#"set -e; trap 'fusermount3 -uqz mounted || true' EXIT; cairn() { "$BINARY" "$@" --json; }"#;
+        let start = r#"set -e; cairn() { "$BINARY" "$@" --json; }"#;
         let mut shell = Command::new("bash");
         shell.args(["-c", &format!("{start}\n{script}")]).current_dir(path(""));
         shell.env("BINARY", &client.binary).env("CAIRN_CONFIG", &client.config);
@@ -66,13 +65,17 @@ impl Scene {
 
     /// Runs the guide's block of commands that has these words.
     fn follow(&self, client: &Client, words: &str) -> Result<Vec<Value>> {
-        let mut blocks = GUIDE.split("```").filter_map(|part| part.strip_prefix("sh\n"));
-        self.shell(client, blocks.find(|block| block.contains(words)).expect("the guide has it"))
+        self.shell(client, block_with(words))
     }
 
     fn back_up(&self, options: &[&str]) -> Result<Value> {
         self.host.json(&[&["backup", text(&self.home), "--job", "home"], options].concat())
     }
+}
+
+fn block_with(words: &str) -> &'static str {
+    let mut blocks = GUIDE.split("```").filter_map(|part| part.strip_prefix("sh\n"));
+    blocks.find(|block| block.contains(words)).expect("the guide has it")
 }
 
 /// `save` has the old program save a snapshot dated `DATE`.
@@ -110,11 +113,20 @@ fn move_in(program: &str, init: &str, save: &str) -> Result<()> {
     let health = || anyhow::Ok((admin.json(&["host", "list"])?, host.json(&["job", "list"])?));
     let before = health()?;
 
+    assert!(scene.follow(host, &format!("{program} mount")).is_err(), "the host may not import yet");
     scene.follow(admin, "--imports allow")?;
     let imports = scene.follow(host, &format!("{program} mount"))?;
     assert!(scene.follow(host, &format!("{program} mount"))?.is_empty(), "a second run has nothing to do");
     scene.follow(admin, "--imports deny")?;
     assert_eq!(health()?, before);
+    scene.follow(admin, "--imports allow")?;
+    let of_other_job = block_with(&format!("{program} mount")).replace("--job home", "--job other");
+    let others = scene.shell(host, &of_other_job)?;
+    assert_eq!(others.len(), DATES.len());
+    others
+        .iter()
+        .try_for_each(|other| admin.json(&["forget", other["snapshot"].as_str().unwrap()]).map(drop))?;
+    scene.follow(admin, "--imports deny")?;
     for (night, import) in imports.iter().enumerate().skip(1) {
         eprintln!("{program}: read {}, uploaded {}", import["bytes_read"], import["uploaded"]);
         assert!(

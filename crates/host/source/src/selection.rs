@@ -7,7 +7,7 @@ use std::{
     path::{Component, Path, PathBuf},
 };
 
-use cairn_core::{Context, Result, ensure};
+use cairn_core::{Context, Result, ensure, error};
 
 use super::{
     mounts::Mounts,
@@ -20,10 +20,17 @@ pub struct Selection {
     pub named: bool,
     /// The folder that is read in its place.
     pub stand_in: Option<StandIn>,
+    /// It is a symlink in a stand-in, at or above a named path. See [`REFUSED_SYMLINK`].
+    pub is_refused: bool,
+    /// At the root only, if it reads snapshots that Cairn made: a tree of the stand-ins that nobody named.
+    pub inner: Option<Box<Selection>>,
     pub children: BTreeMap<Vec<u8>, Selection>,
     /// At the root only: each named path whose files are saved under another, with that other.
     pub links: Vec<(PathBuf, PathBuf)>,
 }
+
+pub const REFUSED_SYMLINK: &str =
+    "it is a symlink in the folder that is read; back up the path that it leads to";
 
 /// The tree is dropped by recursion.
 const MAX_DEPTH: usize = 2048;
@@ -47,26 +54,40 @@ impl Selection {
         resolved.dedup();
         // If a mount is silent, the walk will name it.
         let located: Vec<_> = resolved.iter().map(|path| stand_ins.locate(path)).collect();
-        if mounts.ensure_all_answer(located.iter()).is_ok() {
-            if let Some(first) =
-                located.first().filter(|_| !located.iter().any(|path| path.symlink_metadata().is_ok()))
-            {
-                first.symlink_metadata().context(|| about(first))?;
-            }
-            resolved.iter().try_for_each(|path| stand_ins.refuse_symlinks(path))?;
+        let answers = mounts.ensure_all_answer(located.iter()).is_ok();
+        if let Some(first) =
+            located.first().filter(|_| answers && !located.iter().any(|path| path.symlink_metadata().is_ok()))
+        {
+            first.symlink_metadata().context(|| about(&resolved[0]))?;
         }
         let mut root = Self::default();
         let (covered, live): (Vec<_>, Vec<_>) =
-            resolved.iter().cloned().partition(|path| stand_ins.covers(path));
+            resolved.iter().cloned().partition(|path| stand_ins.is_foreign(path));
         let real = real_paths(&live, mounts)?;
         for path in real.iter().chain(&covered) {
             root.node(path).named = true;
         }
+        let symlinks =
+            real.iter().chain(&covered).filter(|_| answers).filter_map(|path| stand_ins.symlink_above(path));
+        let symlinks: Vec<_> = symlinks.collect();
+        if let Some(first) = symlinks.first().filter(|_| symlinks.len() == resolved.len()) {
+            return Err(error!(Invalid, "{}: {REFUSED_SYMLINK}", about(first)));
+        }
+        symlinks.into_iter().for_each(|path| root.node(path).is_refused = true);
+        if !stand_ins.origins.is_empty() {
+            let inner = root.inner.insert(Box::default());
+            stand_ins
+                .inner
+                .iter()
+                .for_each(|(path, stand_in)| inner.node(path).stand_in = Some(stand_in.clone()));
+        }
+        let mut saved = [&real[..], &covered].concat();
+        saved.sort();
         root.links = live.into_iter().zip(real).filter(|(named, real)| named != real).collect();
-        let is_named = |path: &Path| resolved.binary_search_by(|named| named.as_path().cmp(path)).is_ok();
+        let is_named = |path: &Path| saved.binary_search_by(|named| named.as_path().cmp(path)).is_ok();
         let is_inside = |path: &Path| path.ancestors().skip(1).any(is_named);
         for (path, stand_in) in stand_ins.iter() {
-            let next_named = resolved.get(resolved.partition_point(|named| named < path));
+            let next_named = saved.get(saved.partition_point(|named| named < path));
             ensure!(
                 is_inside(path) || next_named.is_some_and(|named| named.starts_with(path)),
                 Invalid,
@@ -108,7 +129,7 @@ fn about(path: &Path) -> String {
 }
 
 /// Where the files of each of the sorted paths will be in the snapshot.
-fn real_paths(paths: &[PathBuf], mounts: &Mounts) -> Result<Vec<PathBuf>> {
+pub fn real_paths(paths: &[PathBuf], mounts: &Mounts) -> Result<Vec<PathBuf>> {
     // In sorted order, a path comes just before all those inside it.
     let (mut outers, mut nested) = (Vec::<&PathBuf>::new(), Vec::new());
     for (number, path) in paths.iter().enumerate() {

@@ -3,20 +3,31 @@
 
 use std::{
     collections::BTreeMap,
+    ffi::OsStr,
     fs::File,
-    os::unix::fs::MetadataExt,
+    io,
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::fs::MetadataExt,
+    },
     path::{Component, Path, PathBuf},
     sync::Arc,
 };
 
 use cairn_core::{Context, Result, ensure};
 
-use crate::trust::Clock;
+use rustix::{
+    fs::{CWD, OFlags},
+    io::Errno,
+};
+
+use crate::{inspect, mounts::Mount, trust::Clock};
 
 #[derive(Clone, Default)]
 pub struct StandIns {
     /// By the absolute path that each is saved under.
     by_path: BTreeMap<PathBuf, StandIn>,
+    pub(crate) inner: Vec<(PathBuf, StandIn)>,
     /// The snapshots that Cairn made, by their devices.
     pub(crate) origins: BTreeMap<u64, Origin>,
 }
@@ -28,6 +39,38 @@ pub struct StandIn {
     is_own: bool,
     /// Whether other folders than those above the path decide who can reach its files.
     pub is_detour: bool,
+    /// What is mounted at its path on this machine. A snapshot shows only the folder beneath.
+    pub mount: Option<Mount>,
+    _open: Option<Arc<OwnedFd>>,
+}
+
+/// A name that is reached from an open folder, so that no rename, symlink or unmounting can put another in its place.
+pub struct Held {
+    open: Arc<OwnedFd>,
+    rest: PathBuf,
+}
+
+impl Held {
+    /// The walk doesn't follow `name` if it becomes a symlink.
+    pub fn named(folder: OwnedFd, name: &OsStr) -> Self {
+        Self { open: folder.into(), rest: name.into() }
+    }
+
+    /// Nothing below `top` can change. It fails if the way leads through a symlink.
+    pub fn beneath(top: Arc<OwnedFd>, rest: &Path) -> io::Result<Self> {
+        let start = Self { open: top, rest: PathBuf::new() };
+        for way in rest.ancestors().filter(|way| *way != "") {
+            if start.path().join(way).symlink_metadata()?.is_symlink() {
+                return Err(Errno::LOOP.into());
+            }
+        }
+        Ok(Self { rest: rest.into(), ..start })
+    }
+
+    pub fn path(&self) -> PathBuf {
+        let rest = if self.rest == Path::new("") { ".".as_ref() } else { self.rest.as_path() };
+        Path::new(&format!("/proc/self/fd/{}", self.open.as_raw_fd())).join(rest)
+    }
 }
 
 #[derive(Clone)]
@@ -39,6 +82,10 @@ pub(crate) struct Origin {
 }
 
 impl StandIn {
+    fn own(folder: Held, is_detour: bool) -> Self {
+        Self { folder: folder.path(), is_own: true, is_detour, mount: None, _open: Some(folder.open) }
+    }
+
     /// For a folder on the way here that is missing. Where this machine's own won't do, it looks like this one.
     pub(crate) fn for_way(&self, above: &Path) -> Self {
         Self { folder: if self.is_own { above.join(".") } else { self.folder.clone() }, ..self.clone() }
@@ -48,22 +95,26 @@ impl StandIn {
 impl StandIns {
     /// Nothing is known of `folder`.
     pub fn add(&mut self, path: &Path, folder: &Path) -> Result<()> {
-        self.insert(path, folder, false, true)
+        // The final dot has a symlink followed, and anything but a folder refused.
+        let folder = absolute(folder)?.join(".");
+        self.insert(path, StandIn { folder, is_own: false, is_detour: true, mount: None, _open: None })
     }
 
-    /// `folder` is what `path` leads to, or a snapshot of that, without symlinks. It may be a regular file that is mounted.
-    pub fn add_own(&mut self, path: &Path, folder: &Path, has_symlink: bool) -> Result<()> {
-        self.insert(path, folder, true, has_symlink)
+    /// `folder` is a snapshot of what the named `path` leads to. It may be a regular file.
+    pub fn add_own(&mut self, path: &Path, folder: Held, has_symlink: bool) -> Result<()> {
+        self.insert(path, StandIn::own(folder, has_symlink))
     }
 
-    fn insert(&mut self, path: &Path, folder: &Path, is_own: bool, is_detour: bool) -> Result<()> {
-        let absolute = |path| std::path::absolute(path).context(|| format!("can't find {path:?}"));
+    /// `folder` is the mount or subvolume that lies at `path` below a named folder, or a snapshot of it. Unlike the
+    /// others, it is read only if the backup's options let the walk get there.
+    pub fn add_inner(&mut self, path: PathBuf, folder: Held, mount: Option<Mount>) {
+        self.inner.push((path, StandIn { mount, ..StandIn::own(folder, false) }));
+    }
+
+    fn insert(&mut self, path: &Path, stand_in: StandIn) -> Result<()> {
         let path: PathBuf = absolute(path)?.components().collect();
         let has_dots = path.components().any(|part| part == Component::ParentDir);
         ensure!(!has_dots, Invalid, "write {path:?} without `..`");
-        // The final dot has a symlink followed, and anything but a folder refused.
-        let folder = if is_own { folder.components().collect() } else { absolute(folder)?.join(".") };
-        let stand_in = StandIn { folder, is_own, is_detour };
         let earlier = self.by_path.insert(path.clone(), stand_in);
         ensure!(earlier.is_none(), Invalid, "{path:?} can be read from only one folder");
         Ok(())
@@ -72,7 +123,11 @@ impl StandIns {
     /// The folder `snapshot` lies in a snapshot of the volume that holds `origin`, made after `clock` was read (rule 28).
     pub fn count_as_origin(&mut self, snapshot: &Path, origin: &Path, clock: Clock) -> Result<()> {
         let device = snapshot.metadata().context(|| format!("the snapshot of {origin:?} lacks it"))?.dev();
-        let folder = File::open(origin).context(|| format!("can't open {origin:?}"))?.into();
+        // A user may have put a pipe or a link to a device there by now.
+        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY;
+        let folder =
+            inspect::open(CWD, origin.as_os_str().as_encoded_bytes(), flags).map_err(io::Error::from);
+        let folder = File::from(folder.context(|| format!("can't open {origin:?}"))?).into();
         self.origins.insert(device, Origin { folder, clock });
         Ok(())
     }
@@ -86,10 +141,6 @@ impl StandIns {
         path.ancestors().find_map(|above| Some((self.by_path.get(above)?, path.strip_prefix(above).ok()?)))
     }
 
-    pub(crate) fn covers(&self, path: &Path) -> bool {
-        self.holding(path).is_some()
-    }
-
     /// Whether this machine's mounts say nothing of what is saved under `path`.
     pub fn is_foreign(&self, path: &Path) -> bool {
         self.holding(path).is_some_and(|(stand_in, _)| !stand_in.is_own)
@@ -97,15 +148,19 @@ impl StandIns {
 
     /// Where the files that are saved under `path` lie.
     pub(crate) fn locate(&self, path: &Path) -> PathBuf {
-        self.holding(path).map_or_else(|| path.into(), |(at, rest)| at.folder.iter().chain(rest).collect())
+        let below =
+            |(at, rest): (&StandIn, &Path)| if rest == "" { at.folder.clone() } else { at.folder.join(rest) };
+        self.holding(path).map_or_else(|| path.into(), below)
     }
 
-    /// A symlink in a stand-in leads to this machine's live files, which must not be saved in its place.
-    pub(crate) fn refuse_symlinks(&self, path: &Path) -> Result<()> {
-        let Some((stand_in, rest)) = self.holding(path) else { return Ok(()) };
-        for way in rest.ancestors().filter(|way| *way != "").map(|way| stand_in.folder.join(way)) {
-            ensure!(!way.is_symlink(), Invalid, "{way:?} is a symlink; back up the path that it leads to");
-        }
-        Ok(())
+    /// The first symlink on the way to `path` inside a stand-in. It leads to this machine's live files, which must not
+    /// be saved in its place.
+    pub(crate) fn symlink_above<'p>(&self, path: &'p Path) -> Option<&'p Path> {
+        let ways = path.ancestors().take(self.holding(path)?.1.iter().count());
+        ways.filter(|way| self.locate(way).is_symlink()).last()
     }
+}
+
+fn absolute(path: &Path) -> Result<PathBuf> {
+    std::path::absolute(path).context(|| format!("can't find {path:?}"))
 }

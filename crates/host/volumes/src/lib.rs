@@ -1,32 +1,43 @@
-//! Makes the snapshots of LVM, Btrfs and ZFS that a job reads, by a [`plan`] and with each kind's [`tools`].
+//! Makes the snapshots of LVM, Btrfs and ZFS that a job reads, by a [`plan`] and with [`btrfs`] or the others' [`tools`].
 //!
 //! A snapshot is noted in a file, durably, before it is made. Its maker keeps that file locked. So a note that is
 //! unlocked tells of a snapshot that a crash has left, and nothing is ever removed that Cairn didn't make.
 
 #![forbid(unsafe_code)]
 
+mod btrfs;
 mod plan;
 mod tools;
 
 use std::{
+    collections::{BTreeMap, HashMap},
     fs::{self, DirBuilder, File},
     io::{self, Write},
-    os::unix::fs::DirBuilderExt,
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::fs::DirBuilderExt,
+    },
     path::{Path, PathBuf},
+    sync::Arc,
     thread,
     time::Duration,
 };
 
 use cairn_core::{Context, Result};
 use cairn_source::{
-    filter::{Filter, SNAPSHOT_ID_BYTES, SNAPSHOT_PREFIX},
-    mounts::Table,
-    stand_ins::StandIns,
+    filter::{SNAPSHOT_ID_BYTES, SNAPSHOT_PREFIX},
+    stand_ins::{Held, StandIns},
     trust::Clock,
 };
+use cairn_sys::btrfs::file_system_id;
 use rustix::fs::{FlockOperation, flock};
 
-use self::tools::{Snapshot, Volume};
+pub use self::plan::Plan;
+use self::{
+    btrfs::Shelf,
+    plan::{Part, Within},
+    tools::{Snapshot, Volume},
+};
 
 /// A backup that was stopped takes a moment to close its files.
 const REMOVAL_TRIES: u32 = 10;
@@ -36,10 +47,13 @@ const REMOVAL_PAUSE: Duration = Duration::from_millis(500);
 pub struct Snapshots {
     state_folder: PathBuf,
     notes: Vec<Note>,
+    tops: HashMap<(Volume, PathBuf), Arc<OwnedFd>>,
 }
 
 struct Note {
     snapshot: Snapshot,
+    /// Only its maker has this.
+    shelf: Option<Shelf>,
     path: PathBuf,
     _lock: File,
 }
@@ -47,42 +61,97 @@ struct Note {
 impl Snapshots {
     /// The notes lie in `state_folder`, and snapshots are mounted there.
     pub fn new(state_folder: &Path) -> Self {
-        Self { state_folder: state_folder.into(), notes: Vec::new() }
+        Self { state_folder: state_folder.into(), notes: Vec::new(), tops: HashMap::new() }
     }
 
-    /// Makes a snapshot of each volume that has files of the absolute `paths`. Call [`Self::remove`] even if it fails.
-    pub fn make(&mut self, paths: &[PathBuf], filter: &Filter, size_bytes: Option<u64>) -> Result<StandIns> {
-        let parts = plan::parts(paths, filter, &Table::read(), &tools::run)?;
+    /// Makes the plan's snapshots. Call [`Self::remove`] even if it fails, and drop the stand-ins before that.
+    pub fn make(&mut self, Plan { named, inner }: Plan, size_bytes: Option<u64>) -> Result<StandIns> {
         let (mut stand_ins, before) = (StandIns::default(), Clock::default());
-        for (path, plan::Part { real, within }) in parts {
-            let mut folder = real.clone();
-            if let Some((volume, rest)) = within {
-                folder = Path::new(self.folder_of(volume, size_bytes)?).join(rest);
-                stand_ins.count_as_origin(&folder, &real, before)?;
+        let mut in_snapshot = |stand_ins: &mut StandIns, real: &Path, within: &Within| -> Result<Held> {
+            let folder = Held::beneath(self.top_of(within, size_bytes)?, &within.rest);
+            let folder = folder.context(|| format!("the snapshot of {real:?} lacks it"))?;
+            stand_ins.count_as_origin(&folder.path(), real, before).map(|()| folder)
+        };
+        // Whether each part is read from a snapshot. Inside one that is read live, the walk finds the mounts by itself.
+        let mut is_frozen = BTreeMap::new();
+        for (path, Part { real, within, .. }) in &named {
+            let folder =
+                in_snapshot(&mut stand_ins, real, within.as_ref().expect("a named path has a volume"))?;
+            stand_ins.add_own(path, folder, path != real)?;
+            is_frozen.insert(path.clone(), true);
+        }
+        for (path, Part { real, within, mount }) in inner {
+            let frozen = match within.map(|within| in_snapshot(&mut stand_ins, &real, &within)).transpose() {
+                // One user's subvolume mustn't cost the others their backup.
+                Err(cause) if mount.is_none() => {
+                    plan::warn_of_live(&real, &cause);
+                    None
+                }
+                frozen => frozen?,
+            };
+            let lies_in_snapshot =
+                path.ancestors().skip(1).find_map(|above| is_frozen.get(above)) == Some(&true);
+            is_frozen.entry(path.clone()).or_insert(frozen.is_some());
+            let live = || {
+                let (folder, name) = real.parent().zip(real.file_name()).expect("it lies below a named path");
+                btrfs::open_real(folder).map(|folder| Held::named(folder, name))
+            };
+            match frozen.map(Ok).or_else(|| lies_in_snapshot.then(live)) {
+                Some(Ok(folder)) => stand_ins.add_inner(path, folder, mount),
+                Some(Err(cause)) if mount.is_some() => {
+                    return Err(cause).context(|| format!("can't find {real:?}"));
+                }
+                // The walk names a subvolume that has nothing in its place.
+                Some(Err(_)) | None => {}
             }
-            stand_ins.add_own(&path, &folder, path != real)?;
         }
         Ok(stand_ins)
     }
 
-    fn folder_of(&mut self, volume: Volume, size_bytes: Option<u64>) -> Result<&str> {
-        let made = self.notes.iter().position(|note| note.snapshot.of == volume);
-        if made.is_none() {
-            let note = Note::write(&self.state_folder, volume);
-            self.notes.push(note.context(|| format!("can't note a snapshot in {:?}", self.state_folder))?);
-            self.notes[self.notes.len() - 1].snapshot.make(size_bytes, &tools::run)?;
+    /// The top of the volume's snapshot, which is made at the first call.
+    fn top_of(
+        &mut self,
+        Within { volume, top, home, .. }: &Within,
+        size_bytes: Option<u64>,
+    ) -> Result<Arc<OwnedFd>> {
+        let key = (volume.clone(), top.clone());
+        if let Some(made) = self.tops.get(&key) {
+            return Ok(made.clone());
         }
-        Ok(&self.notes[made.unwrap_or(self.notes.len() - 1)].snapshot.folder)
+        let cannot = || format!("can't make a snapshot of {top:?}");
+        let is_btrfs = matches!(volume, Volume::Btrfs(_));
+        let shelf_home = is_btrfs.then(|| btrfs::open_real(home)).transpose().context(cannot)?;
+        let id = shelf_home.as_ref().map(|home| file_system_id(home.as_fd()).map_err(io::Error::from));
+        let note = Note::write(&self.state_folder, volume.clone(), home, id.transpose().context(cannot)?);
+        let note = self
+            .notes
+            .push_mut(note.context(|| format!("can't note a snapshot in {:?}", self.state_folder))?);
+        let made = match shelf_home {
+            Some(home) => Shelf::make(home, &note.snapshot.name)
+                .and_then(|shelf| note.shelf.insert(shelf).put_snapshot_of(top))
+                .context(cannot)?,
+            None => {
+                note.snapshot.make(size_bytes, &tools::run)?;
+                btrfs::open_real(note.snapshot.folder.as_ref())?
+            }
+        };
+        Ok(self.tops.entry(key).or_insert(made.into()).clone())
     }
 
     /// What can't be removed stays noted, for [`remove_leftovers`].
     pub fn remove(self) -> Result<()> {
+        drop(self.tops);
         Vec::from_iter(self.notes.iter().rev().map(Note::remove)).into_iter().collect()
     }
 }
 
 impl Note {
-    fn write(state_folder: &Path, of: Volume) -> io::Result<Self> {
+    fn write(
+        state_folder: &Path,
+        of: Volume,
+        home: &Path,
+        file_system: Option<[u8; 16]>,
+    ) -> io::Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(state_folder)?;
         let state_folder = state_folder.canonicalize()?;
         let mut draft = tempfile::Builder::new()
@@ -91,17 +160,17 @@ impl Note {
             .tempfile_in(&state_folder)?;
         let name = draft.path().file_name().unwrap_or_default().to_string_lossy().into_owned();
         let folder = match &of {
-            Volume::Btrfs(top) => Path::new(top).join(&name),
+            Volume::Btrfs(_) => home.join(&name),
             _ => state_folder.join(&name),
         };
         let path = state_folder.join(format!("{name}.json"));
-        let snapshot = Snapshot { of, name, folder: folder.to_string_lossy().into() };
+        let snapshot = Snapshot { of, name, folder: folder.to_string_lossy().into(), file_system };
         flock(draft.as_file(), FlockOperation::LockExclusive)?;
         draft.write_all(&serde_json::to_vec(&snapshot)?)?;
         draft.as_file().sync_all()?;
         let _lock = draft.persist(&path)?;
         state_folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())?;
-        Ok(Self { snapshot, path, _lock })
+        Ok(Self { snapshot, shelf: None, path, _lock })
     }
 
     /// `None` while its maker runs.
@@ -111,12 +180,17 @@ impl Note {
         let snapshot = serde_json::from_reader(&file)
             .map_err(io::Error::from)
             .context(|| format!("can't read {path:?}"));
-        Some(snapshot.map(|snapshot| Self { snapshot, path: path.into(), _lock: file }))
+        Some(snapshot.map(|snapshot| Self { snapshot, shelf: None, path: path.into(), _lock: file }))
     }
 
     fn remove(&self) -> Result<()> {
-        let remove = || self.snapshot.remove(&tools::run);
-        let removed = (1..REMOVAL_TRIES).fold(remove(), |last, _| {
+        let remove = || match &self.shelf {
+            Some(shelf) => Ok(shelf.remove()?),
+            None => self.snapshot.remove(&tools::run),
+        };
+        // Open files don't keep a subvolume from being removed.
+        let tries = if matches!(self.snapshot.of, Volume::Btrfs(_)) { 1 } else { REMOVAL_TRIES };
+        let removed = (1..tries).fold(remove(), |last, _| {
             last.or_else(|_| {
                 thread::sleep(REMOVAL_PAUSE);
                 remove()

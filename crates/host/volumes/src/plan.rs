@@ -2,123 +2,209 @@
 //! subvolume there, so each of those needs a snapshot of its own, or must be read live.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    ptr,
 };
 
-use cairn_core::{Context, Result, ensure, error};
+use cairn_core::{Context, Error, Result, ensure, error};
 use cairn_source::{
     filter::{Filter, is_snapshot_name},
-    mounts::{Role, Row, Table},
+    mounts::{self, Mount, Mounts, Role, Row, Table},
+    selection::real_paths,
 };
 use rustix::{fs::Access, io::Errno};
 
-use crate::tools::{Run, Volume};
+use crate::{
+    btrfs,
+    tools::{Run, Volume},
+};
 
 const SUBVOLUME_INODE: u64 = 256;
 
-/// A folder that the backup enters.
-pub struct Part {
+/// Where a job's files lie.
+pub struct Plan {
+    /// Each named path, or the folder of a named file, by the path that it is saved under.
+    pub(crate) named: BTreeMap<PathBuf, Part>,
+    /// Likewise each mount and subvolume below a named folder.
+    pub(crate) inner: BTreeMap<PathBuf, Part>,
+}
+
+pub(crate) struct Part {
     /// Its path without symlinks.
     pub real: PathBuf,
-    /// Its volume, and its path from the top of that. Without one it is read live.
-    pub within: Option<(Volume, PathBuf)>,
+    /// Without one it is read live, if at all.
+    pub within: Option<Within>,
+    /// Set if it is a mount point below a named folder.
+    pub mount: Option<Mount>,
 }
 
-/// The parts, by the paths that they are saved under.
-pub fn parts(paths: &[PathBuf], filter: &Filter, table: &Table, run: Run) -> Result<BTreeMap<PathBuf, Part>> {
-    let mut parts = BTreeMap::new();
-    // A list of paths may be long, and LVM is slow to answer.
-    let answers = std::cell::RefCell::new(BTreeMap::new());
-    let run =
-        &|words: &[&str]| answers.borrow_mut().entry(words.join("\0")).or_insert_with(|| run(words)).clone();
-    for path in paths {
-        // The backup names a path that is missing.
-        let Ok(real) = path.canonicalize() else { continue };
-        let folder = path.parent().filter(|_| !real.is_dir());
-        let real = folder.map_or(Ok(real), Path::canonicalize).context(|| format!("can't find {path:?}"))?;
-        let within = volume_of(&real, table, run).context(|| format!("can't make a snapshot of {path:?}"))?;
-        parts.insert(folder.unwrap_or(path).into(), Part { real: real.clone(), within: Some(within) });
-        if folder.is_some() {
-            continue;
-        }
-        let saved_as = |inner: &Path| {
-            let rest = inner.strip_prefix(&real).ok().filter(|rest| *rest != "")?;
-            let is_own = rest.iter().any(|name| is_snapshot_name(name.as_encoded_bytes()));
-            Some(path.join(rest)).filter(|inner| !is_own && !filter.excludes_folder(path, inner))
+pub(crate) struct Within {
+    pub volume: Volume,
+    /// The top of the subvolume on Btrfs, and else empty.
+    pub top: PathBuf,
+    /// The folder of the same file system in which a snapshot of Btrfs is kept.
+    pub home: PathBuf,
+    /// The way from the top of the volume.
+    pub rest: PathBuf,
+}
+
+impl Plan {
+    /// `paths` are absolute and sorted. It changes nothing, but a server that is silent can keep it waiting.
+    pub fn draw(paths: &[PathBuf], filter: &Filter) -> Result<Self> {
+        let mounts = Mounts::read(mounts::PATIENCE);
+        Self::among(&real_paths(paths, &mounts)?, filter, &Table::read(), &crate::tools::run)
+    }
+
+    fn among(paths: &[PathBuf], filter: &Filter, table: &Table, run: Run) -> Result<Self> {
+        let (mut named, mut inner) = (BTreeMap::new(), BTreeMap::new());
+        // A list of paths may be long, and LVM is slow to answer.
+        let answers = std::cell::RefCell::new(BTreeMap::new());
+        let run = &|words: &[&str]| {
+            answers.borrow_mut().entry(words.join("\0")).or_insert_with(|| run(words)).clone()
         };
-        let mut mounts = Vec::from_iter(table.holding(&real));
-        mounts.extend(table.visible().filter(|row| {
-            !filter.one_file_system
-                && saved_as(&row.point).is_some()
-                && !matches!(row.role(), Role::Kernel | Role::Cairn)
-        }));
-        for row in mounts {
-            for inner in subvolumes(row, table, run)?.into_iter().chain([row.point.clone()]) {
-                let Some(saved_as) = saved_as(&inner) else { continue };
-                // The rest are devices and sockets, which hold nothing.
-                if !row.has_server() && !inner.is_dir() && !inner.is_file() {
+        let mut candidates = Candidates::new(table);
+        for path in paths {
+            // The backup names a path that is missing.
+            let Ok(real) = path.canonicalize() else { continue };
+            let (is_folder, is_mounted) =
+                (real.is_dir(), table.holding(&real).is_some_and(|row| row.point == real));
+            // The files of one folder share its part, as there may be very many.
+            let folder = path.parent().filter(|_| !is_folder && !is_mounted && !path.is_symlink());
+            let real =
+                folder.map_or(Ok(real), Path::canonicalize).context(|| format!("can't find {path:?}"))?;
+            let within =
+                volume_of(&real, table, run).context(|| format!("can't make a snapshot of {path:?}"))?;
+            named.insert(
+                folder.unwrap_or(path).into(),
+                Part { real: real.clone(), within: Some(within), mount: None },
+            );
+            if !is_folder {
+                continue;
+            }
+            let mut is_entered = |point: &Path| {
+                let saved_as = path.join(point.strip_prefix(&real).unwrap_or(point));
+                !filter.one_file_system && !filter.excludes_folder(path, &saved_as)
+            };
+            for (found, row) in candidates.below(&real, &mut is_entered)? {
+                let rest = found.strip_prefix(&real).expect("it lies below");
+                if rest.iter().any(|name| is_snapshot_name(name.as_encoded_bytes())) {
                     continue;
                 }
-                let within = volume_of(&inner, table, run).inspect_err(|cause| {
-                    if row.role() == Role::Data {
-                        tracing::warn!("{inner:?} is read live: {}", cairn_core::escape(&cause.message));
-                    }
+                let (saved_as, is_mount) = (path.join(rest), found == row.point);
+                let is_left_out = matches!(row.role(), Role::Kernel | Role::Cairn);
+                let is_skipped = is_mount && (filter.one_file_system || is_left_out)
+                    || filter.excludes_folder(path, &saved_as);
+                if is_skipped && !is_mount && !paths.iter().any(|named| named.starts_with(&saved_as)) {
+                    continue;
+                }
+                // The rest are devices and sockets, which hold nothing.
+                let has_files = !is_skipped && (row.has_server() || found.is_dir() || found.is_file());
+                let within = has_files.then(|| volume_of(&found, table, run)).and_then(|within| {
+                    within
+                        .inspect_err(|cause| {
+                            if row.role() == Role::Data {
+                                warn_of_live(&found, cause)
+                            }
+                        })
+                        .ok()
                 });
-                parts.entry(saved_as).or_insert(Part { real: inner, within: within.ok() });
+                let mount = is_mount.then(|| Mount {
+                    path: found.clone(),
+                    has_server: row.has_server(),
+                    is_left_out,
+                });
+                let part = inner.entry(saved_as).or_insert(Part { real: found, within: None, mount });
+                part.within = part.within.take().or(within);
             }
         }
+        Ok(Self { named, inner })
     }
-    Ok(parts)
 }
 
-fn volume_of(real: &Path, table: &Table, run: Run) -> Result<(Volume, PathBuf)> {
+pub fn warn_of_live(real: &Path, cause: &Error) {
+    tracing::warn!("{real:?} is read live: {}", cairn_core::escape(&cause.message));
+}
+
+/// The mounts, and the subvolumes of those that have been looked into.
+struct Candidates<'t> {
+    table: &'t Table,
+    known: BTreeMap<PathBuf, &'t Row>,
+    listed: BTreeSet<&'t Path>,
+}
+
+impl<'t> Candidates<'t> {
+    fn new(table: &'t Table) -> Self {
+        Self {
+            table,
+            known: table.visible().map(|row| (row.point.clone(), row)).collect(),
+            listed: BTreeSet::new(),
+        }
+    }
+
+    /// Each mount and subvolume below a folder, with the mount that it is or lies in. It passes over the subvolumes of
+    /// mounts that aren't entered.
+    fn below(
+        &mut self,
+        folder: &Path,
+        is_entered: &mut dyn FnMut(&Path) -> bool,
+    ) -> Result<Vec<(PathBuf, &'t Row)>> {
+        let inside = |known: &BTreeMap<PathBuf, &'t Row>| -> Vec<_> {
+            let later = known.range::<Path, _>((Bound::Excluded(folder), Bound::Unbounded));
+            later
+                .take_while(|(path, _)| path.starts_with(folder))
+                .map(|(path, row)| (path.clone(), *row))
+                .collect()
+        };
+        let (table, holder) = (self.table, self.table.holding(folder));
+        let mut is_read =
+            |row: &Row| holder.is_some_and(|holder| ptr::eq(holder, row)) || is_entered(&row.point);
+        for row in inside(&self.known).into_iter().map(|(_, row)| row).chain(holder) {
+            if row.kind == "btrfs" && is_read(row) && self.listed.insert(&row.point) && row.point.is_dir() {
+                let all = btrfs::subvolumes(row)
+                    .context(|| format!("can't list the subvolumes in {:?}", row.point))?;
+                let shown =
+                    all.into_iter().filter(|path| table.holding(path).is_some_and(|it| ptr::eq(it, row)));
+                self.known.extend(shown.map(|path| (path, row)));
+            }
+        }
+        Ok(inside(&self.known).into_iter().filter(|(path, row)| *path == row.point || is_read(row)).collect())
+    }
+}
+
+fn volume_of(real: &Path, table: &Table, run: Run) -> Result<Within> {
     let row = table.holding(real).ok_or_else(|| error!(Invalid, "the table of mounts doesn't list it"))?;
     let source = String::from_utf8_lossy(&row.source);
     let below = |top: &Path| real.iter().skip(top.iter().count()).collect::<PathBuf>();
-    let within = row.root.iter().skip(1).collect::<PathBuf>().join(below(&row.point));
-    match &*row.kind {
+    let volume = match &*row.kind {
         "btrfs" => {
             let mut ways = real.ancestors().take_while(|above| above.starts_with(&row.point));
-            let top = ways.find(|above| is_subvolume(above)).and_then(Path::to_str);
+            let top = ways.find(|above| is_subvolume(above));
             let top = top.ok_or_else(|| error!(Invalid, "the top of its subvolume isn't mounted there"))?;
             let is_read_only = rustix::fs::access(top, Access::WRITE_OK) == Err(Errno::ROFS);
             ensure!(!is_read_only, Invalid, "its subvolume is read-only, so it has no room for a snapshot");
-            Ok((Volume::Btrfs(top.into()), below(top.as_ref())))
+            let home =
+                if rustix::fs::access(&row.point, Access::WRITE_OK).is_ok() { &row.point } else { top };
+            let volume = Volume::Btrfs(top.to_string_lossy().into());
+            return Ok(Within { volume, top: top.into(), home: home.into(), rest: below(top) });
         }
         "zfs" => {
             ensure!(!source.contains('@'), Invalid, "it is a snapshot already");
-            Ok((Volume::Zfs(source.into()), within))
+            Volume::Zfs(source.into())
         }
         kind @ ("ext2" | "ext3" | "ext4" | "f2fs" | "xfs") => {
-            let volume =
-                Volume::of_device(&source, kind, run).context(|| "it is on none of LVM, Btrfs and ZFS")?;
-            Ok((volume, within))
+            Volume::of_device(&source, kind, run).context(|| "it is on none of LVM, Btrfs and ZFS")?
         }
-        kind => Err(error!(Invalid, "it is on {kind}, which is none of LVM, Btrfs and ZFS")),
-    }
+        kind => return Err(error!(Invalid, "it is on {kind}, which is none of LVM, Btrfs and ZFS")),
+    };
+    let rest = row.root.iter().skip(1).chain(&below(&row.point)).collect();
+    Ok(Within { volume, top: PathBuf::new(), home: PathBuf::new(), rest })
 }
 
 fn is_subvolume(path: &Path) -> bool {
     path.symlink_metadata().is_ok_and(|found| found.is_dir() && found.ino() == SUBVOLUME_INODE)
-}
-
-/// The subvolumes that show in a mount, without being mounted themselves.
-fn subvolumes(row: &Row, table: &Table, run: Run) -> Result<Vec<PathBuf>> {
-    let Some(point) = row.point.to_str().filter(|_| row.kind == "btrfs") else { return Ok(Vec::new()) };
-    let listed = run(&["btrfs", "subvolume", "list", point])?;
-    // The tool counts some paths from the mounted subvolume, and the others from the top of the file system.
-    let places = listed.lines().filter_map(|line| line.split_once(" path ")).flat_map(|(_, path)| {
-        let from_top = Path::new("/").join(path).strip_prefix(&row.root).map(|rest| row.point.join(rest));
-        [row.point.join(path)].into_iter().chain(from_top)
-    });
-    let is_here = |path: &PathBuf| {
-        table.holding(path).is_some_and(|holder| std::ptr::eq(holder, row))
-            && is_subvolume(path)
-            && path.canonicalize().is_ok_and(|real| real == *path)
-    };
-    Ok(places.filter(is_here).collect())
 }
 
 #[test]
@@ -132,13 +218,18 @@ fn each_dataset_gets_a_snapshot_and_other_mounts_are_read_live_unless_excluded()
     }
     let patterns = cairn_source::patterns::Patterns::new(&["junk".into()], &[""; 0]).unwrap();
     let (table, filter) = (Table::parse(table.as_bytes()), Filter { patterns, ..Filter::default() });
-    let found = parts(std::slice::from_ref(&top), &filter, &table, &|_| unreachable!()).unwrap();
+    let found = Plan::among(std::slice::from_ref(&top), &filter, &table, &|_| unreachable!()).unwrap();
     let zfs = |dataset: &str, within: PathBuf| Some((Volume::Zfs(dataset.into()), within));
     let expected = [
         (top.clone(), zfs("tank", Path::new("sub").join(top.strip_prefix("/").unwrap()))),
         (top.join("db"), zfs("tank/db", PathBuf::new())),
         (top.join("efi"), None),
+        (top.join("junk"), None),
+        (top.join("proc"), None),
     ];
-    assert!(found.into_iter().map(|(path, part)| (path, part.within)).eq(expected));
-    assert!(parts(&[top.join("efi")], &filter, &table, &|_| unreachable!()).is_err());
+    let parts = found.named.into_iter().chain(found.inner);
+    assert!(
+        parts.map(|(path, part)| (path, part.within.map(|within| (within.volume, within.rest)))).eq(expected)
+    );
+    assert!(Plan::among(&[top.join("efi")], &filter, &table, &|_| unreachable!()).is_err());
 }

@@ -1,4 +1,4 @@
-//! The commands that make and remove each kind of snapshot.
+//! The commands that make and remove snapshots of LVM and ZFS.
 
 use std::{
     fs,
@@ -9,6 +9,8 @@ use std::{
 
 use cairn_core::{Context, Result, ensure, error};
 use serde::{Deserialize, Serialize};
+
+use crate::btrfs;
 
 /// Runs a program with its arguments, and returns what it printed.
 pub type Run<'a> = &'a dyn Fn(&[&str]) -> Result<String>;
@@ -31,7 +33,7 @@ pub fn run(words: &[&str]) -> Result<String> {
 }
 
 /// What a snapshot is made of.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Volume {
     /// The folder at the top of a subvolume.
     Btrfs(String),
@@ -52,6 +54,9 @@ pub struct Snapshot {
     pub name: String,
     /// Where its files show.
     pub folder: String,
+    /// The id of its Btrfs.
+    #[serde(default)]
+    pub file_system: Option<[u8; 16]>,
 }
 
 impl Volume {
@@ -74,13 +79,13 @@ impl Volume {
 impl Snapshot {
     /// LVM freezes the file system by itself. `size_bytes` is the room for changes, where it needs some set aside.
     pub fn make(&self, size_bytes: Option<u64>, run: Run) -> Result<()> {
-        let Self { of, name, folder } = self;
+        let Self { of, name, folder, .. } = self;
         let mount = |kind: &str, options: &str, source: &str| {
             fs::create_dir(folder).context(|| format!("can't make {folder}"))?;
             run(&["mount", "-t", kind, "-o", options, source, folder])
         };
         match of {
-            Volume::Btrfs(top) => run(&["btrfs", "subvolume", "snapshot", "-r", top, folder])?,
+            Volume::Btrfs(_) => unreachable!("a shelf makes those"),
             Volume::Zfs(dataset) => {
                 run(&["zfs", "snapshot", &format!("{dataset}@{name}")])?;
                 mount("zfs", "ro", &format!("{dataset}@{name}"))?
@@ -103,7 +108,7 @@ impl Snapshot {
 
     /// Removes as much of it as there is.
     pub fn remove(&self, run: Run) -> Result<()> {
-        let Self { of, name, folder } = self;
+        let Self { of, name, folder, file_system } = self;
         let exists = Path::new(folder).try_exists().context(|| format!("can't look at {folder}"))?;
         let unmount = || {
             // A folder that is mounted on can't be removed.
@@ -118,8 +123,9 @@ impl Snapshot {
             if run(list)?.lines().any(|line| line.trim() == wanted) { run(remove).map(drop) } else { Ok(()) }
         };
         match of {
-            Volume::Btrfs(_) if exists => run(&["btrfs", "subvolume", "delete", folder]).map(drop),
-            Volume::Btrfs(_) => Ok(()),
+            Volume::Btrfs(_) => {
+                Ok(btrfs::remove_lost(name, *file_system).map(|()| _ = fs::remove_dir(folder))?)
+            }
             Volume::Zfs(dataset) => {
                 let name = format!("{dataset}@{name}");
                 let list = ["zfs", "list", "-H", "-o", "name", "-t", "snapshot", "-d", "1", dataset];
@@ -150,7 +156,7 @@ fn each_kind_is_made_and_removed_by_its_documented_commands() {
             log.borrow_mut().extend((!is_query).then(|| words.join(" ").replace(&folder, "M")));
             Ok(if words.contains(&"--options=lv_path") { "  /dev/vg/s\n" } else { listed }.to_owned())
         };
-        let snapshot = Snapshot { of, name: "s".into(), folder: folder.clone() };
+        let snapshot = Snapshot { of, name: "s".into(), folder: folder.clone(), file_system: None };
         snapshot.make(size_bytes, &run).and_then(|()| snapshot.remove(&run)).unwrap();
         log.into_inner().join("; ")
     };

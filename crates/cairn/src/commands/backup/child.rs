@@ -10,9 +10,14 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Result, error};
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use cairn_core::{Result, ensure, error};
+use parking_lot::Mutex;
+use rustix::{
+    fs::{MemfdFlags, memfd_create},
+    process::{Pid, Signal, kill_process, set_parent_process_death_signal},
+};
 
+use super::Leash;
 use crate::output;
 
 /// Of what the command wrote to its standard error, the last so much.
@@ -24,6 +29,9 @@ const POLL: Duration = Duration::from_millis(20);
 /// Waits for the end of its input, which comes when the backup is gone, and then ends its process group.
 const GUARD_SCRIPT: &str = "trap '' TERM; read -r _; kill -TERM 0; kill -CONT 0; sleep 5; kill -KILL 0";
 
+/// They take a while to end, and are reaped later.
+static ENDING_GUARDS: Mutex<Vec<process::Child>> = Mutex::new(Vec::new());
+
 pub struct Child {
     /// What messages call it.
     name: String,
@@ -34,39 +42,49 @@ pub struct Child {
     guard: Option<process::Child>,
     /// Takes its standard error. A pipe would break under whatever it leaves running.
     messages: Option<File>,
+    leash: Leash,
 }
 
 impl Child {
     pub fn new(name: &str, command: Command) -> Self {
-        Self { name: name.into(), command, process: None, guard: None, messages: None }
+        Self {
+            name: name.into(),
+            command,
+            process: None,
+            guard: None,
+            messages: None,
+            leash: Leash::default(),
+        }
+    }
+
+    pub fn on(mut self, leash: &Leash) -> Self {
+        self.leash = leash.clone();
+        self
     }
 
     /// Runs it to its end. All that it prints counts as messages.
-    pub async fn run(self) -> Result<()> {
-        self.wait(None).await.map_err(|cause| error!(Io, "{cause}"))
-    }
-
-    /// Runs it to its end, and returns what it printed.
-    pub async fn output(self) -> Result<Vec<u8>> {
-        let read = async {
-            let (file, name) = (tempfile::tempfile()?, self.name.clone());
-            self.wait(Some(file.try_clone()?.into())).await?;
-            match file.metadata()?.len() > LISTED_BYTES {
-                true => Err(io::Error::other(format!("the command {name} printed over 16 MiB"))),
-                false => last_bytes(&file, LISTED_BYTES),
+    pub async fn run(mut self) -> Result<()> {
+        let wait = async {
+            self.start(None)?;
+            loop {
+                match self.process.as_mut().expect("it was just started").try_wait()? {
+                    Some(status) => return self.finish(status),
+                    None => tokio::time::sleep(POLL).await,
+                }
             }
         };
-        read.await.map_err(|cause| error!(Io, "{cause}"))
+        wait.await.map_err(|cause| error!(Io, "{cause}"))
     }
 
-    async fn wait(mut self, stdout: Option<Stdio>) -> io::Result<()> {
-        self.start(stdout)?;
-        loop {
-            match self.process.as_mut().expect("it was just started").try_wait()? {
-                Some(status) => return self.finish(status),
-                None => tokio::time::sleep(POLL).await,
-            }
-        }
+    /// Runs it to its end, and returns what it printed. It blocks.
+    pub fn output(mut self) -> Result<Vec<u8>> {
+        let mut printed = Vec::new();
+        self.by_ref()
+            .take(LISTED_BYTES + 1)
+            .read_to_end(&mut printed)
+            .map_err(|cause| error!(Io, "{cause}"))?;
+        ensure!(printed.len() as u64 <= LISTED_BYTES, Io, "the command {} printed over 16 MiB", self.name);
+        Ok(printed)
     }
 
     fn failed(&self, cause: &str) -> io::Error {
@@ -74,8 +92,14 @@ impl Child {
     }
 
     fn start(&mut self, stdout: Option<Stdio>) -> io::Result<()> {
-        self.process =
-            Some(self.spawn(stdout).map_err(|cause| self.failed(&format!("didn't start: {cause}")))?);
+        let leash = self.leash.clone();
+        let mut state = leash.state();
+        if state.is_cut {
+            return Err(self.failed("wasn't started, as its job has ended"));
+        }
+        let process = self.spawn(stdout).map_err(|cause| self.failed(&format!("didn't start: {cause}")))?;
+        state.process = Some(Pid::from_child(self.process.insert(process)));
+        state.lifeline = self.guard.as_mut().and_then(|guard| guard.stdin.take());
         Ok(())
     }
 
@@ -92,11 +116,11 @@ impl Child {
             let guard = guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
             self.command.process_group(self.guard.insert(guard).id() as i32);
         }
-        // Someone at a terminal reads the messages as they come. A full disk is no reason not to back up.
-        self.messages = match output::NOTES_ARE_JSON.load(Relaxed) {
-            true => Some(tempfile::tempfile()?),
-            false => (!io::stderr().is_terminal()).then(tempfile::tempfile).and_then(Result::ok),
-        };
+        // Someone at a terminal reads the messages as they come. Otherwise they lie in memory, as a command that
+        // can't print to a full disk would fail.
+        if output::NOTES_ARE_JSON.load(Relaxed) || !io::stderr().is_terminal() {
+            self.messages = Some(memfd_create("messages", MemfdFlags::CLOEXEC)?.into());
+        }
         let messages = || -> io::Result<Stdio> {
             self.messages.as_ref().map_or(Ok(io::stderr().into()), |file| Ok(file.try_clone()?.into()))
         };
@@ -113,11 +137,25 @@ impl Child {
 
     fn finish(&mut self, status: ExitStatus) -> io::Result<()> {
         let messages = self.log_messages();
+        // What a command that succeeded has left running, such as a database that it restarted, stays.
+        let spared = self.guard.take_if(|_| status.success());
+        let spared = spared.map_or(Ok(()), |mut guard| guard.kill().and_then(|()| guard.wait()).map(drop));
+        self.let_go();
         if !status.success() {
             return Err(self.failed(format!("failed ({status})\n{}", last_lines(&messages)).trim_end()));
         }
-        // What a command that succeeded has left running, such as a database that it restarted, stays.
-        self.guard.take().map_or(Ok(()), |mut guard| guard.kill().and_then(|()| guard.wait()).map(drop))
+        spared
+    }
+
+    /// Its guard, if it still has one, then ends its process group.
+    fn let_go(&mut self) {
+        let mut state = self.leash.state();
+        if self.process.as_ref().is_some_and(|process| state.process == Some(Pid::from_child(process))) {
+            (state.process, state.lifeline) = (None, None);
+        }
+        let mut guards = ENDING_GUARDS.lock();
+        guards.extend(self.guard.take());
+        guards.retain_mut(|guard| matches!(guard.try_wait(), Ok(None)));
     }
 }
 
@@ -155,6 +193,7 @@ impl Drop for Child {
         {
             let _ = kill_process(Pid::from_child(process), Signal::TERM);
         }
+        self.let_go();
         self.log_messages();
     }
 }

@@ -3,6 +3,7 @@
 mod child;
 mod environment;
 mod job;
+mod leash;
 mod path_list;
 mod stop;
 mod systemd;
@@ -28,7 +29,9 @@ use self::watcher::{NamedFlaw, Watcher};
 pub use self::{
     child::Child,
     job::note_failure,
+    leash::Leash,
     stop::{StopTime, out_of_time, signal_or_time, signalled, time_of_day},
+    systemd::report_step,
 };
 use crate::{context::Context, exit::Exit, output, units};
 
@@ -321,11 +324,27 @@ fn trusted_devices(source: &Source, paths: &[PathBuf]) -> Vec<u64> {
 }
 
 impl Args {
-    /// Adds what `--files-from` lists to the paths.
-    pub fn read_lists(&mut self) -> Result<()> {
-        for file in std::mem::take(&mut self.files_from) {
-            self.paths.extend(path_list::read(&file)?);
+    /// Returns work for any thread, which reads the paths that `--files-from` lists, and the filter.
+    pub fn reading_of_lists(&self) -> impl FnOnce() -> Result<(Vec<OsString>, Filter)> + use<> {
+        let (lists, exclude, exclude_files) =
+            (self.files_from.clone(), self.exclude.clone(), self.exclude_file.clone());
+        let filter = Filter {
+            patterns: None,
+            skip_caches: self.exclude_caches,
+            markers: self.exclude_if_present.iter().map(|name| name.as_bytes().into()).collect(),
+            most_file_bytes: self.exclude_larger_than,
+            one_file_system: self.one_file_system,
+        };
+        move || {
+            let listed: Vec<_> = lists.iter().map(|file| path_list::read(file)).collect::<Result<_>>()?;
+            Ok((listed.concat(), Filter { patterns: Patterns::new(&exclude, &exclude_files)?, ..filter }))
         }
+    }
+
+    /// Adds the listed paths to the others, in place of their lists.
+    pub fn take_listed(&mut self, listed: Vec<OsString>) -> Result<()> {
+        self.files_from.clear();
+        self.paths.extend(listed);
         ensure!(
             !self.paths.is_empty(),
             Invalid,
@@ -346,16 +365,6 @@ impl Args {
         self.stdin_filename.clone().unwrap_or_else(|| "stdin".into())
     }
 
-    pub fn filter(&self) -> Result<Filter> {
-        Ok(Filter {
-            patterns: Patterns::new(&self.exclude, &self.exclude_file)?,
-            skip_caches: self.exclude_caches,
-            markers: self.exclude_if_present.iter().map(|name| name.as_bytes().into()).collect(),
-            most_file_bytes: self.exclude_larger_than,
-            one_file_system: self.one_file_system,
-        })
-    }
-
     fn source(&mut self) -> Result<Source> {
         if self.stdin_from_command {
             let mut command = std::process::Command::new(&self.paths[0]);
@@ -363,10 +372,11 @@ impl Args {
             let named = || Streams::One(Box::new(Child::new(&format!("{:?}", self.paths[0]), command)));
             return Source::streams(&self.stream_name(), self.dumps.take().unwrap_or_else(named));
         }
-        self.read_lists()?;
+        let (listed, filter) = self.reading_of_lists()()?;
+        self.take_listed(listed)?;
         let mut stand_ins = std::mem::take(&mut self.stand_ins);
         self.read_from.iter().try_for_each(|(path, folder)| stand_ins.add(path, folder))?;
-        Source::files_from(stand_ins, &Vec::from_iter(self.paths.iter().map(PathBuf::from)), self.filter()?)
+        Source::files_from(stand_ins, &Vec::from_iter(self.paths.iter().map(PathBuf::from)), filter)
     }
 }
 

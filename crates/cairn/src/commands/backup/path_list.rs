@@ -1,6 +1,10 @@
 //! Reads a list of paths or names, as `find` prints it or as a person writes it.
 
-use std::{ffi::OsString, os::unix::ffi::OsStringExt, path::Path};
+use std::{
+    ffi::{OsStr, OsString},
+    os::unix::ffi::{OsStrExt, OsStringExt},
+    path::Path,
+};
 
 use cairn_core::{Context, Result, ensure};
 
@@ -16,16 +20,36 @@ pub fn parse(bytes: &[u8]) -> Result<Vec<OsString>> {
     ensure!(!is_utf16, Invalid, "it is in UTF-16; save it as UTF-8");
     let entries: Vec<_> = match bytes.contains(&0) {
         true => bytes.split(|&byte| byte == 0).collect(),
-        false => (bytes.split(|byte| b"\r\n".contains(byte)))
-            .map(|line| line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii())
-            .filter(|line| !line.starts_with(b"#"))
-            .collect(),
+        false => bytes.split(|&byte| byte == b'\n').flat_map(entries_on).collect(),
     };
     Ok(entries
         .into_iter()
         .filter(|entry| !entry.is_empty())
         .map(|entry| OsString::from_vec(entry.into()))
         .collect())
+}
+
+/// Spaces around an entry, and a line that begins with `#`, are a person's, unless a file has just that name.
+fn entries_on(line: &[u8]) -> Vec<&[u8]> {
+    let entries = line.split(|&byte| byte == b'\r');
+    let entries = entries.map(|entry| entry.strip_prefix("\u{feff}".as_bytes()).unwrap_or(entry));
+    let exists = |name: &[u8]| Path::new(OsStr::from_bytes(name)).symlink_metadata().is_ok();
+    if line.contains(&b'\r') && exists(line) {
+        return vec![line];
+    }
+    let exact_or_tidy = |entry| match <[u8]>::trim_ascii(entry) {
+        trimmed if trimmed == entry && !entry.starts_with(b"#") || exists(entry) => Some(entry),
+        trimmed => (!trimmed.starts_with(b"#")).then_some(trimmed),
+    };
+    entries.filter_map(exact_or_tidy).collect()
+}
+
+#[test]
+fn a_name_that_only_looks_untidy_is_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let names = ["notes", "notes ", "Icon\r"].map(|name| folder.path().join(name).into_os_string());
+    names.iter().for_each(|name| std::fs::write(name, "").unwrap());
+    assert_eq!(parse(names.join("\n".as_ref()).as_bytes()).unwrap(), names);
 }
 
 #[test]

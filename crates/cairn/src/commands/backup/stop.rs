@@ -48,7 +48,7 @@ impl StopTime {
     }
 }
 
-/// From its first poll on, Ctrl-C and SIGTERM end this instead of the process.
+/// From its first poll on, Ctrl-C, SIGTERM and a hang-up end this instead of the process.
 pub async fn signalled() -> Error {
     let arrival = async |kind| match signal(kind) {
         Ok(mut listener) => _ = listener.recv().await,
@@ -57,6 +57,7 @@ pub async fn signalled() -> Error {
     tokio::select! {
         () = arrival(SignalKind::interrupt()) => {}
         () = arrival(SignalKind::terminate()) => {}
+        () = arrival(SignalKind::hangup()), if !cairn_sys::ignores_hangups() => {}
     }
     cairn_client::passes::interrupted()
 }

@@ -30,6 +30,13 @@ pub fn report_progress(cluster: &Cluster, observer: Arc<dyn Observer>) -> Option
     Some(cluster.env.spawn(async move { extend_while_moving(&socket, &*observer, queued).await }))
 }
 
+/// For the start of each job, which may be too short to report by itself.
+pub fn report_step() {
+    if let Some(Err(error)) = std::env::var_os("NOTIFY_SOCKET").map(|socket| extend(&socket)) {
+        tracing::debug!(%error, "systemd wasn't told of the progress");
+    }
+}
+
 /// A backup that the cluster tells to wait for its turn doesn't hang.
 async fn extend_while_moving(socket: &OsStr, observer: &dyn Observer, mut queued: watch::Receiver<u64>) {
     let counters = observer.counters();

@@ -1,6 +1,10 @@
 //! What a job's dumps are called in its snapshot.
 
-use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
+use std::{
+    ffi::OsStr,
+    io::{self, Read},
+    os::unix::ffi::OsStrExt,
+};
 
 /// A job's `save_as`.
 pub enum Names {
@@ -49,4 +53,19 @@ pub fn file_name(start: &str, item: &OsStr, end: &str) -> Vec<u8> {
     }
     name.extend(end.bytes());
     name
+}
+
+/// An item whose name no restore could give a file fails, as a dump that broke does.
+pub fn unless_unfit(name: &[u8], dump: impl Read + Send + 'static) -> Box<dyn Read + Send> {
+    struct Unfit;
+    impl Read for Unfit {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            Err(io::Error::other("no file can have this name; change `save_as`, or the item"))
+        }
+    }
+    if matches!(name, b"" | b"." | b"..") || name.len() > 255 || name.contains(&0) {
+        Box::new(Unfit)
+    } else {
+        Box::new(dump)
+    }
 }

@@ -7,7 +7,7 @@ use clap::{Args as _, FromArgMatches};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::{dumps::Names, hours::Hours};
+use super::{dumps::Names, hours::Hours, shell::Script};
 use crate::{
     commands::backup::{self, StopTime},
     output, units,
@@ -54,25 +54,33 @@ struct Written {
 pub struct Job {
     pub name: String,
     pub backup: backup::Args,
-    pub before: Option<String>,
-    pub after: Option<String>,
+    pub before: Option<Script>,
+    pub after: Option<Script>,
     pub hours: Option<Hours>,
     pub snapshot: Option<Snapshot>,
     pub dump: Option<Dump>,
 }
 
+impl Job {
+    pub fn has_hooks(&self) -> bool {
+        self.before.is_some()
+            || self.after.is_some()
+            || self.snapshot.as_ref().is_some_and(|its| its.after.is_some())
+    }
+}
+
 pub struct Snapshot {
     /// The room for changes in a snapshot of LVM that isn't thin.
     pub size_bytes: Option<u64>,
-    pub after: Option<String>,
+    pub after: Option<Script>,
 }
 
 pub struct Dump {
-    pub script: String,
+    pub script: Script,
     pub names: Names,
     pub items: Vec<String>,
     /// A command that prints more items.
-    pub lister: Option<String>,
+    pub lister: Option<Script>,
 }
 
 pub fn read(path: &Path) -> Result<Vec<Job>> {
@@ -111,8 +119,8 @@ fn value<T, E: ToString>(text: &Text, parse: impl Fn(&str) -> Result<T, E>) -> R
 }
 
 /// A file from Windows has its line ends inside the long strings too, where a shell would take them for letters.
-fn script(text: &Text) -> Option<String> {
-    text.as_ref().map(|text| text.get_ref().replace("\r\n", "\n"))
+fn script(text: &Text) -> Option<Script> {
+    text.as_ref().map(|text| Script::new(&text.get_ref().replace("\r\n", "\n")))
 }
 
 fn refuse<'t>(found: impl IntoIterator<Item = &'t Spanned<String>>, problem: &str) -> Result<(), Mistake> {
@@ -139,6 +147,10 @@ impl Written {
                 let has_list = !self.for_each.is_empty() || self.for_each_from.is_some();
                 let names = value(&self.save_as, |text| Names::parse(text, has_list))?;
                 let names = names.ok_or_else(|| lacks("`save_as`, the dump's path in the snapshot"))?;
+                refuse(
+                    self.for_each.iter().filter(|item| item.get_ref().is_empty()),
+                    "an item can't be empty",
+                )?;
                 let items = self.for_each.iter().map(|item| item.get_ref().clone()).collect();
                 Some(Dump { script: command, names, items, lister: script(&self.for_each_from) })
             }
@@ -197,6 +209,11 @@ impl Written {
             self.options.iter().filter(is_malformed),
             "write each option as one word, such as \"--limit-read=50MB\"",
         )?;
+        let is_dry = |word: &&Spanned<String>| word.get_ref() == "--dry-run";
+        refuse(
+            self.options.iter().filter(is_dry),
+            "a job must save something; try it with `cairn backup --dry-run`",
+        )?;
         words.extend(self.exclude_caches.then(|| (header.clone(), "--exclude-caches".into())));
         words.extend(self.one_file_system.then(|| (header.clone(), "--one-file-system".into())));
         let command = backup::Args::augment_args(clap::Command::new("backup"))
@@ -219,8 +236,9 @@ impl Written {
 
 #[test]
 fn each_mistake_is_found_on_its_line() {
-    let good = "\u{feff}[[job]]\r\nname = 'a'\r\npaths = ['/']\r\nbefore = '''\r\nx\r\ny'''\r\n";
-    assert_eq!(parse(good).ok().unwrap()[0].before.as_deref(), Some("x\ny"));
+    let good = "\u{feff}[[job]]\r\nname = 'a'\r\npaths = ['/']\r\nbefore = '''\r\necho x\r\necho y'''\r\n";
+    let printed = parse(good).ok().unwrap()[0].before.as_ref().unwrap().command("a").output().unwrap().stdout;
+    assert_eq!(printed, b"x\ny\n");
     assert!(parse(include_str!("../../../../../packaging/etc/jobs.toml")).is_ok());
     for (wrong, problem) in [
         ("exlude = []", "unknown field `exlude`"),
@@ -229,6 +247,7 @@ fn each_mistake_is_found_on_its_line() {
         ("exclude_larger_than = 'big'", "write a size"),
         ("options = ['--limit-reed=1']", "--limit-reed"),
         ("options = ['--limit-read 1']", "one word"),
+        ("options = ['--dry-run']", "must save something"),
         ("stop_at = '6pm'", "time of day"),
         ("hours = '22:00'", "22:00-06:00"),
         ("for_each = ['x']", "`dump`"),

@@ -3,23 +3,31 @@
 mod dumps;
 mod file;
 mod hours;
+mod runner;
+mod shell;
 mod tries;
+mod turn;
 
-use std::{collections::BTreeSet, ffi::OsString, path::PathBuf, process::Command};
-
-use cairn_backup::Streams;
-use cairn_core::{Error, Result, ensure};
-use cairn_volumes::Snapshots;
-use futures::{
-    FutureExt,
-    future::{LocalBoxFuture, Shared},
+use std::{
+    io::{self, IsTerminal, Write},
+    path::PathBuf,
+    time::Duration,
 };
-use jiff::{Timestamp, Zoned, tz::TimeZone};
-use serde::Serialize;
 
-use self::{dumps::Names, file::Job, tries::Tries};
-use super::backup::{self, Child, Report, StopTime};
+use cairn_core::{Context as _, Error, Result, ensure, error};
+use futures::FutureExt;
+use jiff::{Timestamp, Zoned, tz::TimeZone};
+
+use self::{
+    file::Job,
+    runner::{Ending, Outcome, Runner},
+    tries::Tries,
+};
+use super::backup::{self, StopTime};
 use crate::{context::Context, exit::Exit, logging, output};
+
+/// How long a run that was told to stop goes on telling the cluster of the jobs that it leaves undone.
+const LAST_WORDS: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,27 +54,6 @@ pub struct Args {
     state_dir: PathBuf,
 }
 
-/// From the best to the worst.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Ending {
-    Saved,
-    Incomplete,
-    OutOfTime,
-    Failed,
-}
-
-#[derive(Serialize)]
-struct Outcome {
-    job: String,
-    result: Ending,
-    reason: Option<String>,
-    backup: Option<Report>,
-}
-
-/// Gives the reason, once the job must stop.
-type Stop = Shared<LocalBoxFuture<'static, Error>>;
-
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let are_removed = args.check || remove_leftovers(&args);
     if args.clean {
@@ -87,33 +74,68 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     }
     // Without a credential no command should stop a service.
     backup::keys(context)?;
-    let (mut tries, mut outcomes) = (Tries::read(args.tries.as_deref()), Vec::new());
+    run_all(jobs, &args, context).await
+}
+
+async fn run_all(mut jobs: Vec<Job>, args: &Args, context: &Context) -> Result<Exit> {
+    let (path, mut outcomes, mut printed) = (args.tries.as_deref(), Vec::new(), Ok(()));
+    let mut tries = Tries::read(path);
+    jobs.sort_by_key(|job| tries.unfinished.contains(&job.name));
     let signal = backup::signalled().boxed_local().shared();
-    for job in jobs {
-        if signal.clone().now_or_never().is_some() {
-            context.print(&outcomes, String::new)?;
-            return Err(cairn_client::passes::interrupted());
-        }
-        if tries.saved.contains(&job.name) {
-            output::note(&format!("{}: an earlier try saved it", job.name));
-            continue;
-        }
-        let name = job.name.clone();
-        let outcome = match if args.now { Some(Timestamp::MAX) } else { end_of(&job, tries.began()) } {
-            Some(end) => {
-                let stop = backup::signal_or_time(signal.clone(), Some(end)).boxed_local().shared();
-                Runner { args: &args, context, stop }.run(job).await
+    let is_signalled = || signal.clone().now_or_never().is_some();
+    let last_words = signal.clone().then(|_| tokio::time::sleep(LAST_WORDS)).boxed_local().shared();
+    // Whoever sits at a terminal sees what wasn't run, and may only have come at the wrong hour.
+    let skip = async |job: Job, result, cause: Error| {
+        if !io::stdin().is_terminal() {
+            tokio::select! {
+                biased;
+                () = last_words.clone() => {}
+                () = backup::note_failure(&job.backup, context, &cause) => {}
             }
-            None => Outcome {
-                job: name.clone(),
-                result: Ending::OutOfTime,
-                reason: Some("not run, as this is outside its hours; --now runs it anyway".into()),
-                backup: None,
-            },
+        }
+        Outcome { job: job.name, result, reason: Some(cause.message), backup: None }
+    };
+    let mut may_mend = false;
+    for job in jobs {
+        let name = job.name.clone();
+        backup::report_step();
+        let end = if args.now { Some(Timestamp::MAX) } else { end_of(&job, tries.began()) };
+        let outcome = match (tries.saved.get(&name), end) {
+            (Some(None), _) => {
+                output::note(&format!("{name}: an earlier try saved it"));
+                continue;
+            }
+            // A late `after` might clear away what has come since the snapshot.
+            (Some(Some(failure)), _) => {
+                let reason = Some(format!("an earlier try saved it, but then {failure}"));
+                Outcome { job: name.clone(), result: Ending::Failed, reason, backup: None }
+            }
+            (None, _) if is_signalled() => {
+                may_mend = true;
+                skip(job, Ending::Failed, error!(Io, "not run, as the run was stopped before its turn")).await
+            }
+            (None, None) => {
+                let cause = error!(Io, "not run, as this is outside its hours; --now runs it anyway");
+                skip(job, Ending::OutOfTime, cause).await
+            }
+            (None, Some(end)) => {
+                tries.unfinished.insert(name.clone());
+                tries.write(path);
+                let stop = backup::signal_or_time(signal.clone(), Some(end)).boxed_local().shared();
+                let runner = Runner { state_dir: &args.state_dir, context, stop, leash: Default::default() };
+                let outcome = runner.run(job).await;
+                may_mend |= outcome.result == Ending::Failed;
+                if !is_signalled() {
+                    tries.unfinished.remove(&name);
+                }
+                tries.saved.extend(outcome.backup.as_ref().map(|_| (name.clone(), outcome.reason.clone())));
+                tries.write(path);
+                outcome
+            }
         };
+        // Neither a full log nor a closed pipe keeps the other jobs from running.
         if let Some(report) = outcome.backup.as_ref().filter(|_| !context.json()) {
-            // A closed pipe would end the process, but only here, between two jobs.
-            output::print(&format!("{name}: {}", report.to_text()))?;
+            printed = printed.and(writeln!(io::stdout(), "{name}: {}", report.to_text()));
         }
         if let Some(reason) = &outcome.reason {
             output::note_as(
@@ -121,17 +143,17 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
                 &format!("error: {name}: {}", output::escape(reason.lines().next().unwrap_or_default())),
             );
         }
-        tries.saved.extend((outcome.result <= Ending::Incomplete).then_some(name));
-        tries.write(args.tries.as_deref());
         outcomes.push(outcome);
     }
-    context.print(&outcomes, String::new)?;
-    Ok(match outcomes.iter().map(|outcome| outcome.result).max().unwrap_or(Ending::Saved) {
-        Ending::Saved => Exit::Complete,
-        Ending::Incomplete => Exit::Incomplete,
-        Ending::Failed if args.tries.is_none() || !tries.are_over() => Exit::Failed,
-        Ending::Failed | Ending::OutOfTime => Exit::OutOfTime,
-    })
+    tries.end(path);
+    let printed =
+        printed.context(|| "can't write to standard output").and(context.print(&outcomes, String::new));
+    match outcomes.iter().map(|outcome| outcome.result).max().unwrap_or(Ending::Saved) {
+        Ending::Saved => printed.map(|()| Exit::Complete),
+        Ending::Incomplete => printed.map(|()| Exit::Incomplete),
+        Ending::Failed if may_mend && (path.is_none() || !tries.are_over()) => Ok(Exit::Failed),
+        Ending::Failed | Ending::OutOfTime => Ok(Exit::OutOfTime),
+    }
 }
 
 fn remove_leftovers(args: &Args) -> bool {
@@ -165,124 +187,4 @@ fn end_of(job: &Job, began: Timestamp) -> Option<Timestamp> {
     ];
     let end = ends.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
     (end > now.timestamp() && job.hours.is_none_or(|hours| hours.contain(now.time()))).then_some(end)
-}
-
-/// A pipeline fails if any part of it does, so that a filter can't hide a dump that broke off.
-fn shell(job: &str, script: &str) -> Command {
-    let mut command = Command::new("bash");
-    command.args(["-e", "-o", "pipefail", "-c", script, job]).current_dir("/").env("CAIRN_JOB", job);
-    command.env_remove("NOTIFY_SOCKET").stdin(std::process::Stdio::null());
-    command
-}
-
-/// Runs one job.
-struct Runner<'a> {
-    args: &'a Args,
-    context: &'a Context,
-    stop: Stop,
-}
-
-impl Runner<'_> {
-    async fn run(&self, mut job: Job) -> Outcome {
-        let mut snapshots = Snapshots::new(&self.args.state_dir);
-        let saved = match self.prepare(&mut job, &mut snapshots).await {
-            Ok(()) => backup::save(&mut job.backup, self.context, self.stop.clone()).await,
-            Err(cause) => Err(self.note(&job, cause).await),
-        };
-        let removed = snapshots.remove();
-        let word = if saved.is_ok() { "saved" } else { "failed" };
-        let mut failure = saved.as_ref().err().cloned();
-        for cause in
-            [removed, undo(&job.name, "after", &job.after, word).await].into_iter().filter_map(Result::err)
-        {
-            match failure {
-                Some(_) => logging::report_failure(&self.note(&job, cause).await),
-                None => failure = Some(self.note(&job, cause).await),
-            }
-        }
-        let result = match (&failure, &saved) {
-            (Some(cause), _) if *cause == backup::out_of_time() => Ending::OutOfTime,
-            (None, Ok((_, Exit::Complete))) => Ending::Saved,
-            (None, _) => Ending::Incomplete,
-            (Some(_), _) => Ending::Failed,
-        };
-        let (reason, backup) = (failure.map(|cause| cause.message), saved.ok().map(|(report, _)| report));
-        Outcome { job: job.name, result, reason, backup }
-    }
-
-    /// Tells the cluster of a failure that the backup itself didn't meet.
-    async fn note(&self, job: &Job, cause: Error) -> Error {
-        backup::note_failure(&job.backup, self.context, &cause).await;
-        cause
-    }
-
-    async fn unless_stopped<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        tokio::select! {
-            done = work => done,
-            cause = self.stop.clone() => Err(cause),
-        }
-    }
-
-    async fn prepare(&self, job: &mut Job, snapshots: &mut Snapshots) -> Result<()> {
-        let ready = async {
-            if let Some(script) = &job.before {
-                self.unless_stopped(Child::new("`before`", shell(&job.name, script)).run()).await?;
-            }
-            job.backup.read_lists()?;
-            if let Some(snapshot) = &job.snapshot {
-                job.backup.stand_ins =
-                    snapshots.make(&job.backup.paths(), &job.backup.filter()?, snapshot.size_bytes)?;
-            }
-            Ok(())
-        };
-        let ready: Result<()> = ready.await;
-        let resumed = match &job.snapshot {
-            Some(snapshot) => {
-                undo(
-                    &job.name,
-                    "after_snapshot",
-                    &snapshot.after,
-                    if ready.is_ok() { "made" } else { "failed" },
-                )
-                .await
-            }
-            None => Ok(()),
-        };
-        ready.and(resumed)?;
-        if let Some(dump) = &job.dump {
-            job.backup.dumps = Some(self.dumps(&job.name, dump).await?);
-        }
-        Ok(())
-    }
-
-    async fn dumps(&self, job: &str, dump: &file::Dump) -> Result<Streams> {
-        let Names::Many { start, end, .. } = &dump.names else {
-            return Ok(Streams::One(Box::new(Child::new("`dump`", shell(job, &dump.script)))));
-        };
-        let mut items: BTreeSet<OsString> = dump.items.iter().map(Into::into).collect();
-        if let Some(script) = &dump.lister {
-            let listed =
-                self.unless_stopped(Child::new("`for_each_from`", shell(job, script)).output()).await?;
-            // A name that begins with `#`, or ends with a space, is a name like any other here.
-            let separator = if listed.contains(&0) { 0 } else { b'\n' };
-            let lines = listed.split(|&byte| byte == separator).filter(|item| !item.is_empty());
-            items.extend(lines.map(|item| std::os::unix::ffi::OsStringExt::from_vec(item.into())));
-        }
-        ensure!(!items.is_empty(), Invalid, "there is nothing to dump, as `for_each_from` printed no item");
-        let file = |item: OsString| {
-            // The item is never part of the script, so nothing in it is run.
-            let mut command = shell(job, &dump.script);
-            command.arg(&item);
-            (dumps::file_name(start, &item, end), Box::new(Child::new("`dump`", command)) as _)
-        };
-        Ok(Streams::Many(items.into_iter().map(file).collect()))
-    }
-}
-
-/// Runs a command that undoes `before`. It runs whatever has failed, and to its end.
-async fn undo(job: &str, key: &str, script: &Option<String>, result: &str) -> Result<()> {
-    let Some(script) = script else { return Ok(()) };
-    let mut command = shell(job, script);
-    command.env("CAIRN_RESULT", result);
-    Child::new(&format!("`{key}`"), command).run().await
 }

@@ -40,9 +40,9 @@ const POSTGRES: Database = Database {
 const MARIADB: Database = Database {
     heading: "### MariaDB",
     programs: "mkfs.btrfs mariadbd mariadb-dump",
-    create: "mariadb-install-db --no-defaults --user=mysql --datadir=$D --innodb-log-file-size=16M --skip-test-db",
+    create: "mariadb-install-db --no-defaults --user=mysql --datadir=$D --innodb-log-file-size=16M --skip-test-db --tmpdir=$W/sockets",
     serve: "exec mariadbd --no-defaults --user=mysql --datadir=$D --innodb-log-file-size=16M --skip-networking \
-        --socket=$W/sockets/mariadb",
+        --socket=$W/sockets/mariadb --tmpdir=$W/sockets",
     client: "mariadb -NB",
     dump: "/mariadb/shop.sql",
 };
@@ -147,4 +147,47 @@ fn postgresql_starts_from_a_dump_and_from_a_snapshot() -> Result<()> {
 #[test]
 fn mariadb_starts_from_a_dump_and_from_a_snapshot() -> Result<()> {
     MARIADB.survives()
+}
+
+#[test]
+fn the_postgresql_recipe_saves_or_names_every_database() -> Result<()> {
+    let Some(host) = Host::as_root_with(POSTGRES.programs)? else { return Ok(()) };
+    host.sh(
+        "mkdir -m 777 sockets; printf '[local]\\ndbname=postgres\\n' >service.conf; chmod 644 service.conf",
+    )?;
+    let _server = POSTGRES.create(&host, "$W/data")?;
+    let odd = r"it's a=b \ c";
+    let sql = format!(
+        "create database \"{odd}\"; create database model is_template true; create database closed allow_connections false;"
+    );
+    std::fs::write(host.path("setup.sql"), sql)?;
+    host.sh(&format!("{} <setup.sql", POSTGRES.client))?;
+    host.write_jobs(recipe(POSTGRES.heading))?;
+    let ended = host
+        .command(&[])
+        .env("PGSERVICE", "local")
+        .env("PGSERVICEFILE", host.path("service.conf"))
+        .output()?;
+    let said = String::from_utf8(ended.stderr)?;
+    assert!(ended.status.code() == Some(3) && said.contains("/postgres/closed.sql"), "{said}");
+    for (name, quoted) in [(odd, format!("\"{odd}\"")), ("model", "model".into())] {
+        let dump = host.cairn(&["dump", "latest", &format!("/postgres/{name}.sql")])?;
+        assert!(dump.contains(&format!("CREATE DATABASE {quoted} ")), "{dump}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_mariadb_recipe_saves_every_database_with_its_history() -> Result<()> {
+    let Some(host) = Host::as_root_with(MARIADB.programs)? else { return Ok(()) };
+    host.sh("mkdir -m 777 sockets; printf '[client]\\nsocket=%s\\n' $W/sockets/mariadb >.my.cnf")?;
+    let _server = MARIADB.create(&host, "$W/data")?;
+    let sql = "set names utf8mb4; create database `two\nlines`; create database café; use café;
+        create table prices (x int) with system versioning; insert into prices values (4711); update prices set x = 2;";
+    std::fs::write(host.path("setup.sql"), sql)?;
+    host.sh("mariadb <setup.sql; echo default-character-set=latin1 >>.my.cnf")?;
+    host.write_jobs(recipe(MARIADB.heading))?;
+    host.run(&[], 0)?;
+    assert!(host.cairn(&["dump", "latest", "/mariadb/café.sql"])?.contains("(4711,"));
+    host.cairn(&["dump", "latest", "/mariadb/two\nlines.sql"]).map(drop)
 }

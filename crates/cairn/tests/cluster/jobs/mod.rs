@@ -1,6 +1,8 @@
 //! `cairn run` and its file of jobs.
 
 mod databases;
+mod endings;
+mod subvolumes;
 mod volumes;
 
 use std::{

@@ -92,3 +92,16 @@ fn a_snapshot_of_btrfs_is_saved_as_its_origin_and_removed_even_after_a_crash() -
 fn so_is_one_of_lvm() -> Result<()> {
     back_up_nights("ext4").and_then(|()| back_up_nights("xfs"))
 }
+
+/// LVM unmounts a snapshot that has filled up.
+#[test]
+fn a_snapshot_that_is_unmounted_is_not_taken_for_empty() -> Result<()> {
+    let Some(host) = Host::as_root_with("mkfs.ext4 fsfreeze")? else { return Ok(()) };
+    host.mount("ext4")?;
+    host.sh(&format!("{LVM}; echo rows >disk/data"))?;
+    let hook = "after_snapshot = 'umount --lazy $W/state/cairn-snapshot-*/'";
+    host.write_jobs(&format!("[[job]]\nname = 'a'\npaths = ['$W/disk']\nsnapshot = true\n{hook}"))?;
+    host.run(&[], 0)?;
+    assert_eq!(host.saved("disk/data")?, "rows\n");
+    Ok(())
+}

@@ -44,7 +44,12 @@ impl Pipes {
         }
         begun.push(identity);
         drop(begun);
-        reader.read_stream(outbox, old, &mut Pipe { file, is_socket, report: reader.report }, true)
+        reader.read_stream(
+            outbox,
+            old,
+            &mut Pipe { file, is_socket, has_had_writer: false, report: reader.report },
+            true,
+        )
     }
 }
 
@@ -52,6 +57,7 @@ struct Pipe<'p> {
     file: File,
     /// A socket is shared with whoever started us, so unlike a pipe it can't be made not to block.
     is_socket: bool,
+    has_had_writer: bool,
     report: &'p Report<'p>,
 }
 
@@ -65,12 +71,14 @@ impl Read for Pipe<'_> {
                 continue;
             }
             match self.file.read(buffer) {
+                // `poll` doesn't report the end if the writer had gone before we opened the pipe.
+                Ok(0) if self.has_had_writer => return Ok(0),
                 Ok(0) if !is_ready && pauses == PAUSES_FOR_A_WRITER => {
                     return Err(io::Error::other("no program writes to this pipe"));
                 }
                 Ok(0) if !is_ready => pauses += 1,
                 Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {}
-                read => return read,
+                read => return read.inspect(|_| self.has_had_writer = true),
             }
         }
         Ok(0)

@@ -9,7 +9,11 @@ use rustix::fs::OFlags;
 
 use super::names::Page;
 use crate::coverage::Met;
-use cairn_source::{filter::Filter, mounts::Mounts, selection::Selection};
+use cairn_source::{
+    filter::Filter,
+    mounts::{Mount, Mounts},
+    selection::Selection,
+};
 
 pub struct Scope<'a> {
     pub selection: &'a Selection,
@@ -25,6 +29,8 @@ pub struct Scope<'a> {
 pub struct Standing<'a> {
     /// Set if it is one of them, or on the way to one.
     pub selection: Option<&'a Selection>,
+    /// The same in [`Selection::inner`].
+    inner: Option<&'a Selection>,
     /// Whether it is wanted for itself, with all that is below it.
     pub is_wanted: bool,
     pub follows_symlink: bool,
@@ -40,11 +46,18 @@ impl<'a> Standing<'a> {
         let is_wanted = self.is_wanted || selection.is_none_or(|selection| selection.named);
         let follows_symlink =
             selection.is_some_and(|selection| !self.is_wanted || selection.stand_in.is_some());
-        Self { selection, is_wanted, follows_symlink }
+        let inner = self.inner.and_then(|inner| inner.children.get(name));
+        Self { selection, inner, is_wanted, follows_symlink }
     }
 
     pub fn stand_in(self) -> Option<&'a Path> {
-        Some(&self.selection?.stand_in.as_ref()?.folder)
+        let stand_in = [self.selection, self.inner].into_iter().find_map(|node| node?.stand_in.as_ref());
+        Some(&stand_in?.folder)
+    }
+
+    /// What is mounted here on this machine, if the folder above is a snapshot and can't show it.
+    pub fn hidden_mount(self) -> Option<Mount> {
+        self.inner?.stand_in.as_ref()?.mount.clone()
     }
 
     /// Whether the folders that really are above it may be others than its path says.
@@ -75,7 +88,12 @@ impl<'a> Standing<'a> {
 
 impl<'a> Scope<'a> {
     pub(super) fn root(&self) -> Standing<'a> {
-        Standing { selection: Some(self.selection), is_wanted: self.selection.named, follows_symlink: true }
+        Standing {
+            selection: Some(self.selection),
+            inner: self.selection.inner.as_deref(),
+            is_wanted: self.selection.named,
+            follows_symlink: true,
+        }
     }
 
     /// The only names to look at in a directory that was just opened, or `None` for all that it has.

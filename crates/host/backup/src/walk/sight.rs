@@ -19,6 +19,7 @@ use cairn_source::{
     filter::is_cairns_own,
     inspect::{self, Status},
     patterns::Progress,
+    selection::REFUSED_SYMLINK,
 };
 
 const BTRFS_MAGIC: u32 = 0x9123_683e;
@@ -79,7 +80,9 @@ impl<'a> Scope<'a> {
         let rules =
             filter.patterns.as_ref().map(|patterns| patterns.rules(site.progress, name)).unwrap_or_default();
         let is_optional = standing.selection.is_none();
-        let mount = mounts.at(site.directory, name);
+        let hidden_mount = standing.hidden_mount();
+        let shows_mount = hidden_mount.is_some() || standing.stand_in().is_none();
+        let mount = hidden_mount.or_else(|| mounts.at(site.directory, name));
         let is_folder = match hint.file_type {
             FileType::Unknown => mount.as_ref().map(|_| true),
             known => Some(known == FileType::Directory),
@@ -99,7 +102,10 @@ impl<'a> Scope<'a> {
             self.met.note_gap(path);
             return Ok(if is_folder == Some(true) { Sight::MountPoint } else { Sight::LeftOut });
         }
-        if let Some(folder) = standing.stand_in() {
+        if standing.selection.is_some_and(|selection| selection.is_refused) {
+            return Err(io::Error::other(REFUSED_SYMLINK));
+        }
+        if let Some(folder) = standing.stand_in().filter(|_| !shows_mount) {
             if mounts.is_on_a_server(folder) {
                 mounts.ensure_answers(site.directory, standing.location(name), folder)?;
             }
@@ -108,7 +114,9 @@ impl<'a> Scope<'a> {
                 self.met.note_gap(path);
                 return Ok(Sight::MountPoint);
             }
-            mounts.ensure_answers(site.directory, name, &mount.path)?;
+            // In a snapshot, the name leads only to the folder beneath.
+            let location = standing.stand_in().map_or(name, |_| mount.path.as_os_str().as_encoded_bytes());
+            mounts.ensure_answers(site.directory, location, &mount.path)?;
         } else if standing.follows_symlink
             && mounts.has_servers
             && Status::at(site.directory, name, false)?.file_type == FileType::Symlink
@@ -139,6 +147,11 @@ impl<'a> Scope<'a> {
         {
             standing = standing.excluded();
         }
+        if self.selection.inner.is_some() && standing.is_wanted && hides_subvolume(site, name, &status) {
+            return Err(io::Error::other(
+                "it is a subvolume that got no snapshot, as when it has just been made or renamed",
+            ));
+        }
         if site.standing.is_wanted && !standing.is_wanted {
             self.met.note_gap(path);
         } else if standing.is_wanted && is_folder && (mount.is_some() || is_on_other_device) {
@@ -146,6 +159,14 @@ impl<'a> Scope<'a> {
         }
         Ok(Sight::Seen(Seen { standing, status }))
     }
+}
+
+/// A snapshot shows each subvolume in it as an empty folder. That is the truth only if the live folder is such a one too.
+fn hides_subvolume(site: &Site, name: &[u8], status: &Status) -> bool {
+    let is_stub = |status: &Status| status.stamp.inode == SUBVOLUME_INODES[1];
+    let live =
+        || Status::at(rustix::fs::CWD, site.folder.path_of(name).as_os_str().as_encoded_bytes(), false);
+    is_stub(status) && is_subvolume(site.directory, status) && !live().is_ok_and(|live| is_stub(&live))
 }
 
 /// Each subvolume has a device number of its own, though it is part of its parent's file system.

@@ -52,6 +52,7 @@ pub struct Mounts {
     fallen: AtomicU32,
 }
 
+#[derive(Clone)]
 pub struct Mount {
     pub path: PathBuf,
     pub has_server: bool,

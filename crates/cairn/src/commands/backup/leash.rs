@@ -1,0 +1,49 @@
+//! Lets a job end its command from outside, since the thread that owns a silent one is stuck reading it.
+
+use std::{
+    process::ChildStdin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Mutex, MutexGuard};
+use rustix::process::{Pid, Signal, kill_process};
+
+/// A little more than a command gets between SIGTERM and SIGKILL.
+const PATIENCE: Duration = Duration::from_secs(6);
+const POLL: Duration = Duration::from_millis(20);
+
+/// For commands that run one after another.
+#[derive(Clone, Default)]
+pub struct Leash(Arc<Mutex<State>>);
+
+#[derive(Default)]
+pub struct State {
+    /// No command starts any more.
+    pub is_cut: bool,
+    /// Of the command that runs.
+    pub process: Option<Pid>,
+    /// Closing this has its guard end its process group.
+    pub lifeline: Option<ChildStdin>,
+}
+
+impl Leash {
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock()
+    }
+
+    /// Ends the command that runs, waits for that, and lets no other start.
+    pub async fn end_command(&self) {
+        {
+            let mut state = self.state();
+            state.is_cut = true;
+            if let (None, Some(process)) = (state.lifeline.take(), state.process) {
+                let _ = kill_process(process, Signal::TERM);
+            }
+        }
+        let began = Instant::now();
+        while self.state().process.is_some() && began.elapsed() < PATIENCE {
+            tokio::time::sleep(POLL).await;
+        }
+    }
+}
