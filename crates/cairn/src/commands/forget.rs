@@ -128,6 +128,7 @@ async fn by_rules(args: &Args, context: &Context, ledger: &LedgerClient) -> Resu
             NotFound,
             "no snapshot is of that job or has those paths; see `cairn snapshots`"
         );
+        retention::judge_alone(ledger, &rules, &mut verdicts).await?;
     }
     Ok(verdicts)
 }

@@ -111,12 +111,15 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
                 ));
             }
             names.retain(|name| !revoked.contains(name));
-            let is_handed_over = |host: &&Host| {
-                !host.revoked
-                    && host.last_success.is_some()
-                    && !out_dir.join(format!("{}.toml", host.name)).exists()
-            };
-            for Host { name, .. } in known.iter().filter(is_handed_over) {
+            let is_handed_over =
+                |host: &&Host| !host.revoked && !out_dir.join(format!("{}.toml", host.name)).exists();
+            for Host { name, last_success, .. } in known.iter().filter(is_handed_over) {
+                // An import is no success.
+                if last_success.is_none()
+                    && context.ledger()?.snapshots(Some(name.clone()), ANY_ID).await?.is_empty()
+                {
+                    continue;
+                }
                 output::note(&format!(
                     "warning: {name} has backed up before, and the new credential reads those backups"
                 ));

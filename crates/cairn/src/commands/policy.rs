@@ -89,19 +89,21 @@ fn parse_hours(text: &str) -> Result<CollectAt, &'static str> {
 }
 
 impl Whose {
-    async fn scopes(self, context: &Context) -> Result<Vec<Scope>> {
-        let Some(name) = self.host else { return Ok(vec![Scope::Fleet]) };
+    /// Where the rules are stored, each with the scope whose rules they begin as.
+    async fn scopes(self, context: &Context) -> Result<Vec<(Scope, Scope)>> {
+        let Some(name) = self.host else { return Ok(vec![(Scope::Fleet, Scope::Fleet)]) };
         let hosts = context.ledger_of_third_level().await?.ask(ListHosts).await?;
         let host = hosts.iter().find(|host| host.name == name && !host.is_removed).map(|host| host.id);
         let host = host.or((name == Hosts::ADMIN).then(Default::default));
         let host =
             host.ok_or_else(|| error!(NotFound, "no host is called {name:?}; see `cairn host list`"))?;
-        let Some(job) = self.job else { return Ok(vec![Scope::Host(host)]) };
-        Ok(super::job::series_called(context, name, &job)
-            .await?
-            .into_iter()
-            .map(|source| Scope::Job(host, source))
-            .collect())
+        let Some(job) = self.job else { return Ok(vec![(Scope::Host(host), Scope::Host(host))]) };
+        let (series, name) = super::job::series_called(context, name, &job).await?;
+        // The ledger may not know yet that these series have that name, which their successors will go by.
+        let takes_names = context.ledger()?.map().await?.level >= Level::FOURTH;
+        let of_name = name.filter(|_| takes_names).zip(series.last().copied());
+        let all = series.into_iter().map(|source| (source, source)).chain(of_name);
+        Ok(all.map(|(source, base)| (Scope::Job(host, source), Scope::Job(host, base))).collect())
     }
 }
 
@@ -118,7 +120,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         Some(Action::Clear(whose)) => {
             let is_for_fleet = whose.host.is_none();
             if !is_for_fleet || before.fleet != Rules::default().with_counts_of(&stored) {
-                for scope in whose.scopes(context).await? {
+                for (scope, _) in whose.scopes(context).await? {
                     ledger.submit(Command::SetRules { scope, rules: None }).await?;
                 }
             }
@@ -151,8 +153,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
                 "only rules of retention can be set for a host; set the rest without --host"
             );
             let (mut policy, mut can_expire) = (stored, false);
-            for scope in whose.scopes(context).await? {
-                let old = before.rules_for(scope);
+            for (scope, base) in whose.scopes(context).await? {
+                let old = before.rules_for(base);
                 let new = Rules { end_after: end_after.unwrap_or(old.end_after), ..rules.over(old.clone()) };
                 can_expire |= new.can_expire();
                 if scope == Scope::Fleet {

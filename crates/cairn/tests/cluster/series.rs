@@ -1,5 +1,6 @@
 //! Jobs and their series: what expires what, what `latest` means, and which hosts need a look.
 
+mod identity;
 mod mounts;
 
 use std::{fs, path::Path, process::Command};

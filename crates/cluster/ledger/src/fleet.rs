@@ -135,7 +135,10 @@ impl Query for GetSeries {
     fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply> {
         let mut series: Vec<_> = ledger.snapshots().series(peer.host(), self.0).collect();
         series.sort_by_cached_key(|snapshot| snapshot.record.precedence());
-        let full = series.iter().rfind(|snapshot| snapshot.public().emptied_paths == 0);
+        // A record of level 1 doesn't say what it lacks, but its size shows.
+        let is_emptied =
+            |it: &Snapshot| it.public().emptied_paths > 0 || it.record.version() == 1 && it.bytes == 0;
+        let full = series.iter().rfind(|snapshot| !is_emptied(snapshot));
         let mut found: Vec<_> = full.into_iter().chain(series.last()).copied().cloned().collect();
         found.dedup_by_key(|snapshot| snapshot.id);
         Ok(found)

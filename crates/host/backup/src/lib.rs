@@ -21,8 +21,12 @@ mod tests;
 mod walk;
 
 use std::{
+    fs::Metadata,
     io::Read,
-    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{FileTypeExt, MetadataExt},
+    },
     path::{Component, Path, PathBuf},
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
@@ -207,6 +211,15 @@ impl Source {
         views.take_while(fits).collect()
     }
 
+    /// Whether a named path is a pipe or a socket, which may bring anything.
+    pub fn has_pipe(&self) -> bool {
+        let SourceKind::Files(files) = &self.kind else { return false };
+        let local = || self.paths.iter().filter(|path| !files.mounts.is_on_a_server(path));
+        let is_pipe = |found: Metadata| found.file_type().is_fifo() || found.file_type().is_socket();
+        files.mounts.ensure_all_answer(local()).is_ok()
+            && local().any(|path| path.metadata().is_ok_and(is_pipe))
+    }
+
     /// The device of the file system that holds `path`. It fails rather than wait long for a server.
     pub fn device_of(&self, path: &Path) -> std::io::Result<u64> {
         match &self.kind {
@@ -341,6 +354,9 @@ pub async fn backup(
     };
     if let (Err(error), false) = (&summary, request.dry_run) {
         reading.note_failed_run(error).await;
+    }
+    if summary.as_ref().is_ok_and(|summary| summary.snapshot.is_some()) {
+        request.series.drop_note(&request.keys, &request.job, &reading.cache_folder);
     }
     reading.progress.inspect(|progress| if summary.is_ok() { progress.discard() } else { progress.save() });
     summary

@@ -135,7 +135,7 @@ pub async fn back_up(
     saved
 }
 
-/// Tells the ledger why a job has made no snapshot, if it can.
+/// Tells the ledger why a job has made no snapshot, and says whether it could.
 pub async fn note_failure(
     ledger: &LedgerClient,
     keys: &HostKeys,
@@ -143,13 +143,15 @@ pub async fn note_failure(
     label: Bytes,
     writer: Option<WriterId>,
     cause: &Error,
-) {
+) -> bool {
     let reason = seal_note(keys, ledger.env().random(), &cause.message);
     let note = ledger.submit(Command::NoteFailure { source, writer, label, reason });
-    if tokio::time::timeout(NOTE_PATIENCE, note).await.is_ok() && writer.is_none() {
+    let is_noted = tokio::time::timeout(NOTE_PATIENCE, note).await.is_ok_and(|noted| noted.is_ok());
+    if is_noted && writer.is_none() {
         note_figures(ledger, source, None, Figures { cause: Some(cause_of(cause)), ..Figures::default() })
             .await;
     }
+    is_noted
 }
 
 /// Adds to what the ledger has noted of a run that has failed, if it can.

@@ -5,31 +5,68 @@ use std::{
     time::Duration,
 };
 
-use cairn_backup::series::{Job, this_machine};
+use cairn_backup::{
+    Source,
+    series::{Job, this_machine},
+};
 use cairn_client::passes;
 use cairn_core::{Context as _, Error, Result, ensure};
 use cairn_env::Env;
 use cairn_format::keys::HostKeys;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    fs::FileType,
+};
 
-use super::Args;
-use crate::context::Context;
+use super::{Args, environment};
+use crate::{context::Context, output};
 
 /// Tags are kept in the ledger, which every node holds in memory.
 const MAX_TAGS: usize = 256;
 /// Someone who has mistyped a path shouldn't wait long to hear so.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A job that nobody watches must be heard of, also from the far end of a slow link.
+const PATIENCE_OF_A_JOB: Duration = Duration::from_secs(20);
+/// Cron gives every command a pipe, and closes its end within this.
+const CRON_CLOSES: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
-/// Whether it reads whatever its caller opened for it, and has no name. Nothing then says what it is a backup of.
-pub fn is_anonymous(args: &Args, paths: &[Vec<u8>]) -> bool {
+/// The job of a backup that is about to read `source`.
+pub fn of_source(args: &Args, env: &Env, keys: &HostKeys, source: &Source) -> Result<Job> {
+    let mut job = describe(args, env, keys, source.paths())?;
+    if job.name.is_none() && reads_a_pipe(&job, source) {
+        job.options.push([&b"once "[..], &env.random().to_le_bytes()].concat());
+        output::note(
+            "warning: all pipes look alike, so this snapshot won't expire by any rule; name its job with --job",
+        );
+    }
+    Ok(job)
+}
+
+/// Whether it saves whatever someone else feeds it. Nothing but a name then says what it is a backup of.
+fn reads_a_pipe(job: &Job, source: &Source) -> bool {
     let is_descriptor = |path: &Vec<u8>| {
         path == b"/dev/stdin"
             || [&b"/dev/fd/"[..], b"/proc/self/fd/"].iter().any(|folder| path.starts_with(folder))
     };
-    args.job.is_none() && !args.stdin_from_command && paths.iter().any(is_descriptor)
+    if job.is_stream { may_have_input() } else { job.paths.iter().any(is_descriptor) || source.has_pipe() }
+}
+
+/// Whether a command may get anything from the standard input that it inherits, a terminal apart.
+fn may_have_input() -> bool {
+    let input = std::io::stdin();
+    match rustix::fs::fstat(&input).map(|found| (FileType::from_raw_mode(found.st_mode), found.st_size)) {
+        Ok((FileType::CharacterDevice, _) | (FileType::RegularFile, 0)) | Err(_) => false,
+        Ok((FileType::Fifo | FileType::Socket, _)) => {
+            let is_ready = poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&CRON_CLOSES)) == Ok(1);
+            // What is ready and has nothing to read is at its end.
+            !is_ready || rustix::io::ioctl_fionread(&input) != Ok(0)
+        }
+        Ok(_) => true,
+    }
 }
 
 /// `paths` are absolute and sorted.
-pub fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Result<Job> {
+fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Result<Job> {
     let tags = args.tag.len() + args.label.len();
     ensure!(tags <= MAX_TAGS, Invalid, "a snapshot may have {MAX_TAGS} tags at most, not {tags}");
     let word = |option: &str, value: &[u8]| [option.as_bytes(), value].concat();
@@ -44,12 +81,17 @@ pub fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) ->
     options.extend(args.exclude_if_present.iter().map(|name| word("exclude-if-present ", name.as_bytes())));
     options.extend(args.exclude_larger_than.map(|bytes| word("exclude-larger-than ", &bytes.to_le_bytes())));
     options.extend(args.one_file_system.then(|| word("one-file-system", b"")));
-    options.extend(is_anonymous(args, &paths).then(|| word("once ", &env.random().to_le_bytes())));
     // The same command gives other output in another folder. One that has been deleted has no path.
     let origin = (args.stdin_from_command && !args.is_of_jobs)
         .then(std::env::current_dir)
         .and_then(Result::ok)
         .unwrap_or_default();
+    let mut origin = origin.into_os_string().into_vec();
+    if args.stdin_from_command && args.job.is_none() {
+        origin.extend(environment::deciding(std::env::vars_os()));
+    }
+    let list =
+        |file: &std::path::PathBuf| std::path::absolute(file).unwrap_or_default().into_os_string().into_vec();
     let accepted = args
         .accept_loss
         .iter()
@@ -59,11 +101,12 @@ pub fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) ->
         name: args.job.clone(),
         machine: args.machine.clone().unwrap_or_else(|| this_machine(keys)),
         paths,
+        lists: args.lists_read.iter().chain(&args.files_from).map(list).collect(),
         tags: args.tag.clone(),
         options,
         is_stream: args.stdin_from_command,
         labels: args.label.clone(),
-        origin: origin.into_os_string().into_vec(),
+        origin,
         accepted: accepted.chain(everything).collect::<Result<_>>()?,
         time: args.time.unwrap_or_else(|| env.wall_clock()),
         is_import: args.time.is_some(),
@@ -83,14 +126,21 @@ pub async fn note_failure(args: &Args, context: &Context, cause: &Error) {
             paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect(),
         )
         .ok()?;
-        let series = job.find_series(ledger, keys).await.ok()?;
-        let intent = job.intent(keys, &series).ok()?;
-        if job.name.is_some() || series.has_snapshots() {
-            passes::note_failure(ledger, keys, series.source, intent.label, None, cause).await;
+        let mut series = job.find_failed_series(ledger, keys).await.ok()?;
+        if job.name.is_none() && !series.has_snapshots() {
+            return Some(());
         }
-        Some(())
+        series.carry_on(keys, &job, &context.cache_dir());
+        let intent = job.intent(keys, &series).ok()?;
+        passes::note_failure(ledger, keys, series.source, intent.label, None, cause).await.then_some(())
     };
-    if !args.dry_run && args.time.is_none() {
-        let _ = tokio::time::timeout(PATIENCE, note).await;
+    if args.dry_run || args.time.is_some() {
+        return;
+    }
+    let patience = if args.job.is_some() { PATIENCE_OF_A_JOB } else { PATIENCE };
+    if tokio::time::timeout(patience, note).await.ok().flatten().is_none() && args.job.is_some() {
+        output::note(
+            "warning: the cluster couldn't be told of this failure, so `cairn status` won't show it",
+        );
     }
 }

@@ -133,6 +133,9 @@ pub struct Args {
     /// Room in the cache for the signatures by which large files are patched; 0 makes no patches [default: a tenth of the free space]
     #[arg(long, value_name = "BYTES", env = "CAIRN_BASE_CACHE", value_parser = units::parse_bytes)]
     base_cache: Option<u64>,
+    /// Those of `files_from` whose paths have been added.
+    #[arg(skip)]
+    lists_read: Vec<PathBuf>,
     /// Whether it comes from the file of jobs, whose commands always run in `/`. Only such a job has the fields below.
     #[arg(skip)]
     pub is_of_jobs: bool,
@@ -227,17 +230,9 @@ pub async fn save(
             return Err(cause);
         }
     };
-    let mut job = job::describe(args, ledger.env(), &keys, source.paths())?;
+    let job = job::of_source(args, ledger.env(), &keys, &source)?;
     let is_unnamed_command = job.is_stream && job.name.is_none();
-    if is_unnamed_command {
-        job.origin.extend(environment::deciding(std::env::vars_os()));
-    }
-    if job::is_anonymous(args, &job.paths) {
-        output::note(
-            "warning: all pipes look alike, so this snapshot won't expire by any rule; name its job with --job",
-        );
-    }
-    let series = tokio::select! {
+    let mut series = tokio::select! {
         found = job.find_series(&ledger, &keys) => found?,
         cause = &mut stop => {
             // Whoever pressed Ctrl-C shouldn't wait again for a cluster that doesn't answer.
@@ -247,6 +242,9 @@ pub async fn save(
             return Err(cause);
         }
     };
+    if !args.dry_run {
+        series.carry_on(&keys, &job, &context.cache_dir());
+    }
     if is_unnamed_command && !series.has_snapshots() && !args.quiet {
         output::note(
             "this command begins a new series; if its environment changes each night, name its job with --job",
@@ -343,7 +341,7 @@ impl Args {
 
     /// Adds the listed paths to the others, in place of their lists.
     pub fn take_listed(&mut self, listed: Vec<OsString>) -> Result<()> {
-        self.files_from.clear();
+        self.lists_read.append(&mut self.files_from);
         self.paths.extend(listed);
         ensure!(
             !self.paths.is_empty(),

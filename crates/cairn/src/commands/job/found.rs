@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use cairn_backup::series::{Label, job_name};
+use cairn_backup::series::{Label, job_name, name_id};
 use cairn_core::{Result, SnapshotId, SourceId, Timestamp};
 use cairn_env::Access;
 use cairn_format::{
@@ -89,6 +89,11 @@ pub fn seconds(millis: u64) -> f64 {
 impl Found {
     pub fn name(&self) -> String {
         job_name(self.label.name.as_deref(), self.listed.source)
+    }
+
+    /// The ledger knows it only once the job has run at level 3, and only the host and the admin can work it out.
+    pub fn name_id(&self) -> Option<SourceId> {
+        self.listed.job.name.or_else(|| Some(name_id(&self.keys, self.label.name.as_ref()?)))
     }
 
     pub fn is_called(&self, wanted: &str) -> bool {

@@ -139,9 +139,24 @@ pub async fn run(Args { action, host }: Args, context: &Context) -> Result<Exit>
     Ok(Exit::Complete)
 }
 
-pub async fn series_called(context: &Context, host: String, job: &str) -> Result<Vec<SourceId>> {
+/// The series that share the rules of `job`, the last to run last, and what the ledger knows their name by.
+pub async fn series_called(
+    context: &Context,
+    host: String,
+    job: &str,
+) -> Result<(Vec<SourceId>, Option<SourceId>)> {
     let jobs = found::fetch(context, Some(host), Timestamp(0)).await?;
-    Ok(called(jobs, job)?.iter().map(|job| job.listed.source).collect())
+    let names = Vec::from_iter(jobs.iter().filter_map(Found::name_id));
+    let called = called(jobs, job)?;
+    let name = called.last().and_then(Found::name_id);
+    let namesakes = names.iter().filter(|&&other| Some(other) == name).count();
+    ensure!(
+        namesakes <= called.len(),
+        Invalid,
+        "{job} is one of {namesakes} series of one name, and those share their rules. To change them all, the admin \
+         gives that name; to thin out only this one, use `cairn forget --job {job}`"
+    );
+    Ok((called.iter().map(|job| job.listed.source).collect(), name))
 }
 
 /// The series of that name, or the one with that id.

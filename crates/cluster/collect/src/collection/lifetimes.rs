@@ -57,6 +57,7 @@ fn days_left(retention: &Retention, verdict: &Verdict, now: Timestamp) -> u64 {
         Reason::Hourly => policy.keep_hourly.div_ceil(24).into(),
         Reason::Yearly => u64::from(policy.keep_yearly) * 365,
         Reason::Within => policy.keep_within.as_secs() / DAY.as_secs(),
+        Reason::Parent => 0,
         Reason::OnHold | Reason::NoRule => u64::MAX,
         Reason::Loss | Reason::Fullest | Reason::Held => 30,
     });

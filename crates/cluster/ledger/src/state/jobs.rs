@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Decision, Figures, Ledger, Outcome, Role, Snapshot, TestRestore};
 
-/// A week of nights, and one more.
+/// A week of nights, and one more. From level 4 the last successes are among them.
 const RUNS_KEPT: usize = 8;
 /// Allows a job for each customer of a shared server. Past this, the job that ran longest ago makes room.
 const MAX_JOBS_PER_HOST: usize = 4096;
@@ -33,7 +33,7 @@ pub struct Job {
     pub(super) last_tried: super::Age,
     /// See [`Intent::name`].
     #[serde(default)]
-    pub(super) name: Option<SourceId>,
+    pub name: Option<SourceId>,
     #[serde(default)]
     pub test: Option<TestRestore>,
 }
@@ -94,12 +94,17 @@ impl Job {
             && now.since(last) > old_after.max(longest_gap + longest_gap / 2)
     }
 
-    fn push(&mut self, run: Run) {
+    fn push(&mut self, run: Run, level: Level) {
         if run.ending != Ending::Failed {
             self.first_success.get_or_insert(run.time);
         }
         if self.runs.len() == RUNS_KEPT {
-            self.runs.remove(0);
+            // One night's retries mustn't push out the successes that show the job's rhythm.
+            let successes = self.runs.iter().chain([&run]).filter(|run| run.ending != Ending::Failed).count();
+            let failure = self.runs.iter().position(|run| run.ending == Ending::Failed);
+            self.runs.remove(
+                failure.filter(|_| level >= Level::FOURTH && successes <= RUNS_FOR_RHYTHM).unwrap_or(0),
+            );
         }
         self.runs.push(run);
         self.is_dismissed = false;
@@ -126,25 +131,49 @@ impl Jobs {
         self.0.remove(&host);
     }
 
+    /// Only the names of the jobs that are `wanted`.
+    pub(super) fn names(&self, wanted: impl Fn(HostId, SourceId) -> bool) -> Self {
+        let mut names = Self::default();
+        for &host in self.0.keys() {
+            for (source, job) in
+                self.of_host(host).filter(|(source, job)| job.name.is_some() && wanted(host, *source))
+            {
+                names.entry(host, source).name = job.name;
+            }
+        }
+        names
+    }
+
     fn entry(&mut self, host: HostId, source: SourceId) -> &mut Job {
-        let jobs = self.0.entry(host).or_default();
+        self.0.entry(host).or_default().entry(source).or_default()
+    }
+
+    /// The job that must go before `source` can have one.
+    fn in_the_way_of(&self, host: HostId, source: SourceId) -> Option<SourceId> {
+        let jobs = self.0.get(&host)?;
         if jobs.len() >= MAX_JOBS_PER_HOST && !jobs.contains_key(&source) {
             // A failure that nobody has seen goes last, and so does a job that is on its first run.
             let worth = |job: &Job| {
                 let is_news = job.runs.is_empty() || job.failure().is_some();
                 (is_news && !job.is_dismissed, job.runs.last().map(|run| run.time))
             };
-            let least = jobs.iter().min_by_key(|(_, job)| worth(job)).map(|(&source, _)| source);
-            jobs.remove(&least.expect("there are many jobs"));
+            return jobs.iter().min_by_key(|(_, job)| worth(job)).map(|(&source, _)| source);
         }
-        jobs.entry(source).or_default()
+        None
     }
 }
 
 impl Ledger {
     /// `None` at level 1, whose state has no jobs.
     pub(super) fn job_mut(&mut self, host: HostId, source: SourceId) -> Option<&mut Job> {
-        (self.level() >= Level::SECOND).then(|| self.hosts.jobs.entry(host, source))
+        if self.level() < Level::SECOND {
+            return None;
+        }
+        if let Some(least) = self.hosts.jobs.in_the_way_of(host, source) {
+            self.keep_rules_without_name(host, least);
+            self.hosts.jobs.0.entry(host).or_default().remove(&least);
+        }
+        Some(self.hosts.jobs.entry(host, source))
     }
 
     fn job_that_runs(&mut self, host: HostId, source: SourceId) -> Option<&mut Job> {
@@ -176,6 +205,7 @@ impl Ledger {
         if let Some(job) = self.job_that_runs(by.host(), source) {
             (job.label, job.name) = (intent.label, intent.name.or(job.name));
         }
+        self.move_rules_to_name(by.host(), source);
         Ok(opened)
     }
 
@@ -190,6 +220,7 @@ impl Ledger {
             bytes_uploaded,
             ..timed
         });
+        let level = self.level();
         let Some(job) = self.job_that_runs(snapshot.host, snapshot.record.source) else { return };
         // An import is no run: it says nothing of how the job is doing.
         if public.comparison.as_ref().is_some_and(|comparison| comparison.is_import) {
@@ -199,7 +230,7 @@ impl Ledger {
         // The limits have passed a committed record's reason, but not that of one which a recovery found.
         let reason = Some(public.reason).filter(|reason| reason.len() <= MAX_NOTE_BYTES);
         let (writer, reason) = (Some(snapshot.record.writer), reason.unwrap_or_default());
-        job.push(Run { writer, time, ending: ending(snapshot.id), reason, figures });
+        job.push(Run { writer, time, ending: ending(snapshot.id), reason, figures }, level);
     }
 
     /// Notes a snapshot that a recovery found, unless the lost ledger's remains know of it or of a later run.
@@ -216,12 +247,15 @@ impl Ledger {
         let Some(writer) = self.writers.get(&writer).filter(|writer| writer.date.is_none()) else { return };
         let (id, host, began) = (writer.id, writer.owner.host(), writer.opened_time);
         let Role::Backup { source } = writer.role else { return };
-        let figures = self.figures_of(id, time);
+        let (figures, level) = (self.figures_of(id, time), self.level());
         let Some(job) = self.job_mut(host, source) else { return };
         // A crashed backup may be evicted only after the job's next run has succeeded.
         let is_known = |run: &Run| run.writer == Some(id) || run.ending != Ending::Failed && run.time > began;
         if !job.runs.iter().any(is_known) {
-            job.push(Run { writer: Some(id), time, ending: Ending::Failed, reason: Bytes::new(), figures });
+            job.push(
+                Run { writer: Some(id), time, ending: Ending::Failed, reason: Bytes::new(), figures },
+                level,
+            );
         }
     }
 
@@ -234,6 +268,7 @@ impl Ledger {
         label: Bytes,
         reason: Bytes,
     ) {
+        let level = self.level();
         let Some(job) = self.job_that_runs(by.host(), source) else { return };
         job.label = label;
         let is_same = |run: &&mut Run| run.writer == writer && (writer.is_some() || run.reason == reason);
@@ -241,7 +276,7 @@ impl Ledger {
             Some(run) if run.ending == Ending::Failed => run.reason = reason,
             // Its snapshot was committed, though the host never heard so.
             Some(_) => {}
-            None => job.push(Run { writer, time, ending: Ending::Failed, reason, figures: None }),
+            None => job.push(Run { writer, time, ending: Ending::Failed, reason, figures: None }, level),
         }
     }
 

@@ -87,7 +87,8 @@ impl Ledger {
         remnant.map.client_level = old.client_level.min(remnant.map.level);
         // A cluster that was filled as a drill mustn't take the mirror over by itself.
         remnant.mirroring = Mirroring { awaits_fill: true, ..Mirroring::default() };
-        Self::succeeding(remnant, &Inventory::default(), last_writer)
+        let inventory = Inventory { jobs: remnant.hosts.jobs.clone(), ..Inventory::default() };
+        Self::succeeding(remnant, &inventory, last_writer)
     }
 
     pub(super) fn check_not_awaiting_fill(&self) -> Result<()> {

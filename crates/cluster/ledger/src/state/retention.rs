@@ -6,11 +6,11 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{HostId, Result, SnapshotId, SourceId, Timestamp, check_name, ensure, error};
+use cairn_core::{HostId, Level, Result, SnapshotId, SourceId, Timestamp, check_name, ensure, error};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, Policy, Snapshot};
+use super::{Job, Ledger, Policy, Remnant, Snapshot};
 
 /// Every check of a snapshot looks at each hold.
 const MAX_HOLDS: usize = 256;
@@ -105,6 +105,9 @@ pub struct Retention {
     pub holds: Holds,
     /// The series that haven't tried a backup for their `end_after`, by the ledger's age, which no clock can hasten.
     pub silent: BTreeSet<(HostId, SourceId)>,
+    /// The snapshots that running backups compare themselves with, and may ask to hold.
+    #[serde(default)]
+    pub parents: BTreeSet<SnapshotId>,
 }
 
 impl Retention {
@@ -147,15 +150,28 @@ impl Ledger {
         let fleet = stored.get(&Scope::Fleet).cloned().unwrap_or_default();
         let mut retention = Retention::of(fleet.with_counts_of(&self.settings().policy));
         retention.holds = self.holds().clone();
+        let open = || self.writers().filter(|writer| writer.closed.is_none());
+        let running = BTreeSet::from_iter(open().filter_map(|writer| writer.series()));
+        let parents =
+            open().filter_map(|writer| Some((writer.series()?, self.snapshots.get(writer.parent?)?)));
+        let own = parents.filter(|((_, source), parent)| parent.record.source == *source);
+        retention.parents = own.map(|(_, parent)| parent.id).collect();
         for host in self.hosts.iter().map(|host| host.id).chain([HostId(0)]) {
+            // A run that fails before it knows its paths may be noted under another series than its own.
+            let is_stray = |&(source, job): &(SourceId, &Job)| {
+                job.failure().is_some() && !job.is_dismissed && self.snapshots.newest(host, source).is_none()
+            };
+            let last_stray =
+                self.hosts.jobs.of_host(host).filter(is_stray).map(|(_, job)| job.last_tried).max();
             retention.own.extend(stored.get(&Scope::Host(host)).map(|own| (Scope::Host(host), own.clone())));
             for source in self.sources(host) {
                 let scope = Scope::Job(host, source);
                 let own = stored.get(&scope).or_else(|| stored.get(&self.stored_under(scope)));
                 retention.own.extend(own.map(|own| (scope, own.clone())));
                 let end_after = retention.rules_for(scope).end_after;
-                let last_tried = self.hosts.jobs.get(host, source).map(|job| job.last_tried);
-                if !end_after.is_zero() && self.age >= last_tried.unwrap_or_default().after(end_after) {
+                let last_tried = self.hosts.jobs.get(host, source).map(|job| job.last_tried).max(last_stray);
+                let is_over = self.age >= last_tried.unwrap_or_default().after(end_after);
+                if !end_after.is_zero() && is_over && !running.contains(&(host, source)) {
                     retention.silent.insert((host, source));
                 }
             }
@@ -163,11 +179,13 @@ impl Ledger {
         retention
     }
 
-    /// With each job's rules listed under its series too, for a successor that doesn't know the jobs' names.
-    pub fn keeping_by_series(&self) -> Keeping {
-        let mut keeping = self.keeping.clone();
-        keeping.rules.extend(self.retention().own);
-        keeping
+    /// For a successor that gets no jobs: lists each job's rules under its series too, and adds the names that lead to them.
+    pub fn add_rules_by_series(&self, remnant: &mut Remnant) {
+        let own = self.retention().own;
+        remnant.hosts.jobs = self.hosts.jobs.names(|host, source| {
+            own.contains_key(&Scope::Job(host, source)) && self.snapshots.newest(host, source).is_some()
+        });
+        remnant.keeping.rules.extend(own);
     }
 
     /// A program of an earlier release chooses what to forget by the policy's four counts alone, and takes an import for
@@ -194,12 +212,38 @@ impl Ledger {
         Scope::Job(host, self.hosts.jobs.get(host, source).and_then(|job| job.name).unwrap_or(source))
     }
 
+    /// Rules that were set before the series' name was known now cover its later series too.
+    pub(super) fn move_rules_to_name(&mut self, host: HostId, source: SourceId) {
+        let scope = Scope::Job(host, source);
+        let (name, may_move) = (self.stored_under(scope), self.level() >= Level::FOURTH);
+        let rules = &mut self.keeping.rules;
+        if may_move
+            && rules.get(&scope).is_some_and(|own| rules.get(&name).is_none_or(|shared| shared == own))
+            && let Some(own) = rules.remove(&scope)
+        {
+            rules.insert(name, own);
+        }
+    }
+
+    /// For a series whose job is about to be dropped, and with it the name.
+    pub(super) fn keep_rules_without_name(&mut self, host: HostId, source: SourceId) {
+        let scope = Scope::Job(host, source);
+        if self.level() >= Level::FOURTH
+            && let Some(rules) = self.keeping.rules.get(&self.stored_under(scope)).cloned()
+            && self.snapshots.kept().any(|kept| (kept.host, kept.record.source) == (host, source))
+        {
+            self.keeping.rules.entry(scope).or_insert(rules);
+        }
+    }
+
     pub(super) fn set_rules(&mut self, scope: Scope, rules: Option<Rules>) -> Result<()> {
         let zone = rules.as_ref().and_then(|rules| rules.time_zone.as_deref());
         ensure!(zone.is_none_or(|zone| zone.len() <= MAX_ZONE_BYTES), Invalid, "that is no time zone");
         let is_known = match scope {
             Scope::Fleet => true,
             Scope::Host(host) => self.hosts.knows(host),
+            // It may be the hash of a name that no backup has given yet.
+            Scope::Job(host, _) if self.level() >= Level::FOURTH => self.hosts.knows(host),
             Scope::Job(host, source) => self.sources(host).contains(&source),
         };
         ensure!(is_known, NotFound, "there is no such host or job; see `cairn job list`");

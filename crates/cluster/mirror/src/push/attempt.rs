@@ -337,7 +337,7 @@ fn bits_for(entries: u64) -> u8 {
 fn remnant_of(ledger: &Ledger) -> Remnant {
     let mut remnant =
         Remnant { tombstones: Default::default(), mirroring: Default::default(), ..ledger.remnant() };
-    remnant.keeping = ledger.keeping_by_series();
+    ledger.add_rules_by_series(&mut remnant);
     let old = std::mem::take(&mut remnant.map);
     (remnant.map.ledger, remnant.map.settings, remnant.map.client_level) =
         (old.ledger, old.settings, old.client_level);

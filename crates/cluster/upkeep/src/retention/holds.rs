@@ -137,8 +137,12 @@ mod tests {
             let comparison = Comparison { with: WriterId(with), holds: holds.clone(), is_import: false };
             Dated { comparison: Some(comparison), ..night(number, with, &[]) }
         };
-        let flawed = Dated { is_flawed: true, ..night(2, 1, &[]) };
-        assert_eq!(kept(&[night(1, 0, &[]), flawed, finder(3, 1), finder(4, 3)]), [1, 2, 4]);
+        // It has a loss of its own, so no rule keeps it as the last without one.
+        let overran = night(2, 1, &[0]);
+        assert_eq!(
+            kept(&[night(0, 0, &[]), night(1, 0, &[]), overran, finder(3, 1), finder(4, 3)]),
+            [1, 2, 4]
+        );
     }
 
     #[test]

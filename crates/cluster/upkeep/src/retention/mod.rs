@@ -41,7 +41,22 @@ pub async fn judge(
     Ok(plan(retention, snapshots, agreed_time(ledger).await?))
 }
 
-/// The same without I/O. `now` is the time that most nodes agree on.
+/// Judges some snapshots once more as if they were all, and keeps what either judgement keeps.
+pub async fn judge_alone(
+    ledger: &LedgerClient,
+    retention: &Retention,
+    verdicts: &mut [Verdict],
+) -> Result<()> {
+    let snapshots = verdicts.iter().map(|verdict| (verdict.snapshot.clone(), verdict.wholeness)).collect();
+    let alone = plan(retention, snapshots, agreed_time(ledger).await?).into_iter();
+    let mut reasons = std::collections::BTreeMap::from_iter(alone.map(|it| (it.snapshot.id, it.reasons)));
+    for verdict in verdicts.iter_mut().filter(|verdict| verdict.reasons.is_empty()) {
+        verdict.reasons = reasons.remove(&verdict.snapshot.id).unwrap_or_default();
+    }
+    Ok(())
+}
+
+/// A judgement without I/O. `now` is the time that most nodes agree on.
 pub fn plan(
     retention: &Retention,
     mut snapshots: Vec<(Snapshot, Wholeness)>,
@@ -76,6 +91,8 @@ pub fn plan(
                 .remove(&snapshot.id)
                 .unwrap_or_else(|| Vec::from_iter(is_in_doubt.then_some(Reason::Loss)));
             reasons.extend(retention.holds.on(&snapshot).map(|_| Reason::OnHold));
+            let is_parent = reasons.is_empty() && retention.parents.contains(&snapshot.id);
+            reasons.extend(is_parent.then_some(Reason::Parent));
             verdicts.push(Verdict { snapshot, wholeness, reasons });
         }
     }

@@ -67,6 +67,8 @@ pub enum Reason {
     OnHold,
     /// Its series has no rule that picks snapshots, or one whose time zone this build doesn't know.
     NoRule,
+    /// A running backup is compared with it.
+    Parent,
 }
 
 impl Reason {
@@ -117,6 +119,7 @@ impl fmt::Display for Reason {
             Self::Within => "within",
             Self::OnHold => "on hold",
             Self::NoRule => "no rule applies",
+            Self::Parent => "a running backup follows it",
             Self::Daily => "daily",
             Self::Weekly => "weekly",
             Self::Monthly => "monthly",

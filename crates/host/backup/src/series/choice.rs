@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    os::unix::ffi::OsStrExt,
     path::Path,
 };
 
@@ -14,6 +15,20 @@ use cairn_ledger::{LedgerClient, fleet::GetSeries};
 use futures::future::try_join_all;
 
 use super::{Job, Past, Series, as_path, dates::undated, hash, survey::is_within, without_digits};
+
+/// What makes a name a shell's wildcard.
+const WILD: &[u8] = b"*?[]";
+/// A command line has few. A wildcard may match any number of names that look like one.
+const MOST_PATTERNS: usize = 64;
+
+/// Those of an earlier run, and its time.
+type Paths<'a> = (&'a [Vec<u8>], Timestamp);
+
+impl Past {
+    fn paths(&self) -> Paths<'_> {
+        (&self.details.paths, self.time)
+    }
+}
 
 impl Job {
     pub async fn find_series(&self, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
@@ -37,15 +52,53 @@ impl Job {
                 return Ok(self.choose(keys, level, &past, &|_| false));
             }
         }
+        self.among_all(ledger, keys, move |job, keys, past| job.choose(keys, level, past, &is_gone)).await
+    }
+
+    /// The series of a run that couldn't begin, and whose paths may be unknown.
+    pub async fn find_failed_series(&self, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
+        if self.is_stream {
+            return self.find_series(ledger, keys).await;
+        }
+        let level = ledger.level_to_write().await?;
+        self.among_all(ledger, keys, move |job, keys, past| {
+            job.choose_failed(keys, level, past, &|path| !path.exists())
+        })
+        .await
+    }
+
+    async fn among_all(
+        &self,
+        ledger: &LedgerClient,
+        keys: &HostKeys,
+        choose: impl FnOnce(&Job, &HostKeys, &[Past]) -> Series + Send + 'static,
+    ) -> Result<Series> {
         let listed = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
         let (job, keys) = (self.clone(), *keys);
-        let is_gone = |path: &Path| path.try_exists().is_ok_and(|exists| !exists);
         let choose = move || {
             let past: Vec<_> =
                 listed.iter().filter_map(|(snapshot, _)| Past::open(snapshot, &keys)).collect();
-            job.choose(&keys, level, &past, &is_gone)
+            choose(&job, &keys, &past)
         };
         Ok(ledger.env().blocking(choose).await)
+    }
+
+    /// A job with lists goes by those. An earlier release didn't record them, so there the job's name must do.
+    pub(super) fn choose_failed(
+        &self,
+        keys: &HostKeys,
+        level: Level,
+        past: &[Past],
+        is_gone: &dyn Fn(&Path) -> bool,
+    ) -> Series {
+        let (series, lists) = (self.choose(keys, level, past, is_gone), self.lists(keys));
+        let alike = past.iter().filter(|past| lists.is_some() && self.is_like(keys, past));
+        let alike = alike.filter(|past| past.surroundings.lists == lists || self.name.is_some());
+        let is_chosen = |past: &Past| past.source == series.source;
+        match alike.max_by_key(|past| (past.surroundings.lists == lists, is_chosen(past), past.precedence)) {
+            Some(last) => Series { source: last.source, parent: Some(last.clone()), ..series },
+            None => series,
+        }
     }
 
     /// `past` has the host's snapshots, oldest first.
@@ -63,15 +116,15 @@ impl Job {
         by_age.sort_by_key(|(last, _)| last.precedence);
         // Earlier releases put some jobs together that are now apart. None of them may expire such a series.
         let is_own = |last: &Past, series: &[&Past]| {
-            let is_fellow = |past: &&Past| self.is_like(keys, past) && self.overlap(past) > 0;
+            let is_fellow = |past: &&Past| self.is_like(keys, past) && self.overlap(past.paths()) > 0;
             self.is_like(keys, last)
                 && (last.private.recipe == self.recipe(keys) || series.iter().all(is_fellow))
         };
         let alike = by_age.iter().rev().filter(|(last, series)| is_own(last, series));
         let own = (alike.clone().find(|(last, _)| self.has_paths_of(keys, last)))
-            .or_else(|| alike.clone().find(|(last, _)| self.has_drifted_from(last, is_gone)));
+            .or_else(|| alike.clone().find(|(last, _)| self.has_drifted_from(last.paths(), is_gone)));
         let likeness = |last: &Past| {
-            let overlap = self.overlap(last);
+            let overlap = self.overlap(last.paths());
             // Yesterday's dump, under yesterday's number, has the bases for today's patches.
             let is_numbered = matches!((&last.details.paths[..], &self.paths[..]), ([old], [new]) if without_digits(old).eq(without_digits(new)));
             (overlap > 0 || is_numbered).then_some((
@@ -98,7 +151,7 @@ impl Job {
         // The same job may have begun a series before, which has since drifted to other paths.
         let fresh = (0..).map(|attempt| self.source(keys, attempt)).find(|source| !all.contains_key(source));
         let source = own.map(|(last, _)| last.source).or(fresh).expect("a host has only so many series");
-        Series { source, parent, level, forgotten }
+        Series { source, parent, level, forgotten, taken: all.keys().copied().collect() }
     }
 
     /// Whether `past` was made by a job that differs from this one in its paths at most.
@@ -131,18 +184,35 @@ impl Job {
 
     /// Whether the paths differ as a wildcard's do from night to night: each that came or went differs in one name from
     /// one that stayed. A named job may gain any path. A job that leaves out a path which is still there is another job.
-    fn has_drifted_from(&self, past: &Past, is_gone: &dyn Fn(&Path) -> bool) -> bool {
-        let [old, new] = [&past.details.paths, &self.paths]
-            .map(|paths| BTreeSet::from_iter(paths.iter().map(|path| as_path(path))));
+    /// A shell passes on a wildcard that matches nothing as it is, and that stands for what it would match.
+    pub(super) fn has_drifted_from(&self, past: Paths, is_gone: &dyn Fn(&Path) -> bool) -> bool {
+        let [old, new] =
+            [past.0, &self.paths].map(|paths| BTreeSet::from_iter(paths.iter().map(|path| as_path(path))));
         let known: BTreeSet<_> = old.intersection(&new).flat_map(|path| wildcards(path)).collect();
-        let is_sibling = |path: &&Path| wildcards(path).any(|wildcard| known.contains(&wildcard));
-        (self.name.is_some() && self.overlap(past) > 0 || old.symmetric_difference(&new).all(is_sibling))
+        let changed = || old.symmetric_difference(&new).copied();
+        let is_pattern = |path: &&Path| {
+            path.as_os_str().as_bytes().iter().any(|byte| WILD.contains(byte)) && is_gone(path)
+        };
+        let mut unmatched = BTreeSet::new();
+        for pattern in changed().filter(is_pattern).take(MOST_PATTERNS) {
+            let others = if old.contains(pattern) { &new } else { &old };
+            unmatched.extend(
+                others
+                    .iter()
+                    .filter(|path| may_match(pattern, path) && !is_pattern(path))
+                    .flat_map(|&path| [pattern, path]),
+            );
+        }
+        let is_sibling = |path: &Path| {
+            unmatched.contains(path) || wildcards(path).any(|wildcard| known.contains(&wildcard))
+        };
+        (self.name.is_some() && self.overlap(past) > 0 || changed().all(is_sibling))
             && old.iter().all(|path| is_within(path, &new) || is_gone(path))
     }
 
     /// How many paths of this job and of `past` lie within the other's.
-    fn overlap(&self, past: &Past) -> usize {
-        let [old, new] = [dateless(&past.details.paths, past.time), dateless(&self.paths, self.time)];
+    fn overlap(&self, (paths, time): Paths) -> usize {
+        let [old, new] = [dateless(paths, time), dateless(&self.paths, self.time)];
         let [old, new] =
             [&old, &new].map(|paths| BTreeSet::from_iter(paths.iter().map(|path| as_path(path))));
         old.iter().filter(|path| is_within(path, &new)).count()
@@ -182,4 +252,21 @@ fn dateless(words: &[impl AsRef<[u8]>], time: Timestamp) -> BTreeSet<Vec<u8>> {
 /// What comes before and after each of the path's names.
 fn wildcards(path: &Path) -> impl Iterator<Item = (&Path, &Path)> {
     path.ancestors().filter_map(move |name| Some((name.parent()?, path.strip_prefix(name).ok()?)))
+}
+
+pub(super) fn is_gone(path: &Path) -> bool {
+    path.try_exists().is_ok_and(|exists| !exists)
+}
+
+/// Goes by what each name of the pattern has before and after its wildcards.
+fn may_match(pattern: &Path, path: &Path) -> bool {
+    let matches = |(pattern, name): (&[u8], &[u8])| {
+        let mut fixed = pattern.split(|byte| WILD.contains(byte));
+        match (fixed.next(), fixed.next_back()) {
+            (Some(start), Some(end)) => name.starts_with(start) && name.ends_with(end),
+            _ => pattern == name,
+        }
+    };
+    pattern.iter().count() == path.iter().count()
+        && pattern.iter().map(OsStrExt::as_bytes).zip(path.iter().map(OsStrExt::as_bytes)).all(matches)
 }

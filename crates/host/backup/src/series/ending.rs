@@ -75,7 +75,7 @@ impl Job {
         let emptied = emptied.map(|loss| loss.path.clone()).collect();
         let contents = Contents { parts: survey.parts(), losses, flaws };
         let mounts = survey.mounts.iter().map(|point| point.as_os_str().as_bytes().into()).collect();
-        let uptime = Surroundings { peaks, ..surroundings }.encode();
+        let uptime = Surroundings { peaks, lists: self.lists(keys), ..surroundings }.encode();
         let mut private = Private { mounts, emptied, contents, uptime, ..self.private(keys) };
         self.make_room(keys, details, &public, &mut private);
         (public, private)

@@ -10,8 +10,10 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod totals;
+mod unfinished;
 
 use std::{
+    collections::BTreeSet,
     ffi::OsStr,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
@@ -45,6 +47,8 @@ pub struct Job {
     pub machine: String,
     /// Absolute.
     pub paths: Vec<Vec<u8>>,
+    /// The files that list more of them.
+    pub lists: Vec<Vec<u8>>,
     pub tags: Vec<String>,
     /// More tags for the snapshot, which don't tell one job from another.
     pub labels: Vec<String>,
@@ -84,6 +88,8 @@ pub struct Series {
     pub level: Level,
     /// The snapshots that were held for the parent's losses, and are no longer listed. Those losses are over.
     forgotten: Vec<SnapshotId>,
+    /// The host's series that have snapshots. All are here if this one has none.
+    taken: BTreeSet<SourceId>,
 }
 
 /// What the ledger keeps of a job for people to know it by.
@@ -98,6 +104,11 @@ pub struct Label {
 impl Job {
     pub fn all_tags(&self) -> Vec<String> {
         [&self.tags[..], &self.labels].concat()
+    }
+
+    fn lists(&self, keys: &HostKeys) -> Option<u64> {
+        let names = Vec::from_iter(self.lists.iter().map(|name| dates::undated(name, None)));
+        (!names.is_empty()).then(|| hash(keys, "lists", &names))
     }
 
     /// The part of its record that is known before the pass.
@@ -127,8 +138,8 @@ impl Job {
         let name = self.name.as_deref().unwrap_or_default();
         let label = seal_note(keys, 0, &format!("{name}\n{}\n{}", self.machine, summary(&self.paths)));
         let parent = series.parent.as_ref().map(|parent| parent.id);
-        let hash = |name: &String| keys.source(&[[b"job ", name.as_bytes()].concat()]);
-        let name = self.name.as_ref().filter(|_| series.level >= Level::THIRD).map(hash);
+        let name =
+            self.name.as_ref().filter(|_| series.level >= Level::THIRD).map(|name| name_id(keys, name));
         Ok(Intent {
             parent,
             label,
@@ -218,6 +229,11 @@ pub fn summary(paths: &[Vec<u8>]) -> String {
         0 => first.join(" "),
         more => format!("{} and {more} more", first.join(" ")),
     }
+}
+
+/// What the ledger knows a job's name by.
+pub fn name_id(keys: &HostKeys, name: &str) -> SourceId {
+    keys.source(&[[b"job ", name.as_bytes()].concat()])
 }
 
 /// What users call a job: the name that they gave it, or else the start of its series' id.

@@ -210,3 +210,104 @@ fn a_record_that_claims_to_be_an_import_is_the_next_parent_at_level_2() {
     bench.run(ALICE, command).unwrap();
     assert_eq!(bench.open(ALICE, BACKUP).parent.map(|parent| parent.snapshot.id), Some(id));
 }
+
+const HOST: HostId = HostId(1);
+const NAME: SourceId = SourceId(1 << 60);
+
+fn run_named(bench: &mut Bench, source: u64) {
+    bench.run(ALICE, open_backup(source, Intent { name: Some(NAME), ..Intent::default() })).unwrap();
+}
+
+fn set_keep_last(bench: &mut Bench, source: SourceId, count: Option<u32>) {
+    let rules = count.map(|keep_last| Rules { keep_last, ..Rules::default() });
+    bench.run(Principal::Admin, Command::SetRules { scope: Scope::Job(HOST, source), rules }).unwrap();
+}
+
+fn keep_last(ledger: &Ledger, source: u64) -> u32 {
+    ledger.retention().rules_for(Scope::Job(HOST, SourceId(source))).keep_last
+}
+
+#[test]
+fn rules_that_were_set_before_the_ledger_knew_a_jobs_name_cover_its_later_series() {
+    let mut bench = Bench::small();
+    bench.back_up(ALICE);
+    set_keep_last(&mut bench, SourceId(1), Some(100));
+    [1001, 1, 1002].into_iter().for_each(|source| run_named(&mut bench, source));
+    assert_eq!([1, 1001, 1002].map(|source| keep_last(&bench.0, source)), [100; 3]);
+    set_keep_last(&mut bench, SourceId(1002), None);
+    assert_eq!(keep_last(&bench.0, 1), 0);
+}
+
+#[test]
+fn a_job_that_makes_room_for_others_keeps_its_rules() {
+    let mut bench = Bench::small();
+    bench.back_up(ALICE);
+    run_named(&mut bench, 1);
+    set_keep_last(&mut bench, SourceId(1), Some(100));
+    for source in 2..4200 {
+        apply(&mut bench.0, source, failure(source, None, "why".into())).unwrap();
+    }
+    assert!(bench.0.hosts.jobs.get(HOST, SourceId(1)).is_none());
+    assert_eq!(keep_last(&bench.0, 1), 100);
+}
+
+#[test]
+fn rules_that_are_cleared_after_a_fill_stay_cleared() {
+    let mut old = Bench::small();
+    old.back_up(ALICE);
+    run_named(&mut old, 1);
+    set_keep_last(&mut old, SourceId(1), Some(2));
+    let mut remnant = old.0.remnant();
+    old.0.add_rules_by_series(&mut remnant);
+    let mut new = Bench::small().0.awaiting_fill(remnant, old.0.last_writer).unwrap();
+    assert_eq!(keep_last(&new, 1), 2);
+    new.set_rules(Scope::Job(HOST, SourceId(1)), None).unwrap();
+    new.job_mut(HOST, SourceId(2)).unwrap().name = Some(NAME);
+    assert_eq!([1, 2].map(|source| keep_last(&new, source)), [0; 2]);
+}
+
+#[test]
+fn a_series_has_not_stopped_while_it_runs_or_a_job_that_may_be_it_fails() {
+    let mut bench = Bench::small();
+    let (_, snapshot) = bench.back_up(ALICE);
+    let rules = Some(Rules { end_after: Duration::from_secs(100), ..Rules::default() });
+    bench.run(Principal::Admin, Command::SetRules { scope: Scope::Fleet, rules }).unwrap();
+    let is_silent_after = |bench: &mut Bench, seconds| {
+        bench.0.age = bench.0.age.after(Duration::from_secs(seconds));
+        bench.0.retention().silent.contains(&(HOST, SourceId(1)))
+    };
+    assert!(is_silent_after(&mut bench, 100));
+    bench.run(ALICE, failure(2, None, "no list".into())).unwrap();
+    assert!(!is_silent_after(&mut bench, 99) && is_silent_after(&mut bench, 1));
+    assert!(bench.0.retention().parents.is_empty());
+    run_named(&mut bench, 1);
+    assert!(!is_silent_after(&mut bench, 1000));
+    assert_eq!(bench.0.retention().parents, [snapshot].into());
+}
+
+#[test]
+fn a_night_of_retries_hides_no_rhythm() {
+    let mut ledger = Bench::small().0;
+    (0..5).for_each(|day| drop(commit(&mut ledger, day * DAY_MS, Bytes::new()).unwrap()));
+    for retry in 0..20 {
+        apply(&mut ledger, 5 * DAY_MS, failure(1, None, retry.to_string().into())).unwrap();
+    }
+    commit(&mut ledger, 5 * DAY_MS, Bytes::new()).unwrap();
+    let job = ledger.hosts.jobs.get(HOST, SourceId(1)).unwrap();
+    let is_overdue = |day| job.is_overdue(Timestamp(day * DAY_MS), Duration::from_secs(26 * 3600));
+    assert_eq!(([6, 7].map(is_overdue), job.runs.len()), ([false, true], 8));
+}
+
+#[test]
+fn a_backup_learns_of_the_last_snapshot_of_level_1_that_had_anything() {
+    use crate::{fleet::GetSeries, queries::Query};
+    let mut bench = Bench::small();
+    let mut command = finish(&bench.open(ALICE, BACKUP));
+    let Command::Finish { bytes, snapshot, .. } = &mut command else { unreachable!() };
+    *bytes = 100;
+    let full = snapshot.id();
+    bench.run(ALICE, command).unwrap();
+    let (_, empty) = bench.back_up(ALICE);
+    let found = GetSeries(SourceId(1)).answer(&bench.0, ALICE).unwrap();
+    assert_eq!(Vec::from_iter(found.iter().map(|snapshot| snapshot.id)), [full, empty]);
+}

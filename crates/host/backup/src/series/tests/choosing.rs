@@ -130,3 +130,44 @@ fn a_dump_with_a_numbered_name_starts_from_the_last_one() {
     let names = ["/shop-09.sql", "/crm-09.sql", "/shop-10.sql", "/shop-11.sql"];
     assert_eq!(names.map(|name| host.series(&dump(name, "")).1), [None, None, Some(1), Some(3)]);
 }
+
+#[test]
+fn a_wildcard_that_matches_nothing_stays_in_its_series() {
+    for (before, after) in [("/home/a /home/b", "/home/*"), ("/etc /home/a/www", "/etc /home/*/www")] {
+        let mut host = Host::at(Level::THIRD);
+        let (source, _) = host.series(&job(before));
+        host.gone = format!("{before} {after} /home/*.sql").split(' ').map(PathBuf::from).collect();
+        assert_ne!(host.series(&job("/home/*.sql")).0, source);
+        assert_eq!([after, before].map(|paths| host.series(&job(paths)).0), [source; 2]);
+    }
+}
+
+#[test]
+fn a_run_without_its_list_fails_in_the_series_that_had_that_list() {
+    let listed = |paths: &str| Job { lists: vec![b"/list".into()], ..job(paths) };
+    let mut host = Host::at(Level::THIRD);
+    let sources = [listed("/etc /srv"), named(job("/opt /var")), job("/etc")].map(|job| host.series(&job).0);
+    let past = Vec::from_iter(host.listed.iter().map(|(_, past)| past.clone()));
+    let failed = |job: Job| job.choose_failed(&KEYS, Level::THIRD, &past, &|_| false).source;
+    assert_eq!([listed("/etc"), named(listed("/etc")), job("/etc")].map(failed), sources);
+}
+
+#[test]
+fn the_attempts_at_a_first_backup_share_a_series_while_their_paths_drift() {
+    let (mut host, cache) = (Host::at(Level::THIRD), tempfile::tempdir().unwrap());
+    let attempt = |host: &Host, job: Job| {
+        let past = Vec::from_iter(host.listed.iter().map(|(_, past)| past.clone()));
+        let mut series = job.choose(&KEYS, Level::THIRD, &past, &|_| false);
+        series.carry_on(&KEYS, &job, cache.path());
+        series.source
+    };
+    let first = attempt(&host, job("/proc/self/fd /proc/self/net"));
+    assert_eq!(attempt(&host, job("/proc/self/fd /proc/self/net /proc/self/ns")), first);
+    // The other two are still there, so this is another job.
+    let other = attempt(&host, job("/proc/self/fd"));
+    assert_ne!(other, first);
+    assert_eq!(host.series(&job("/proc/self/fd")).0, other);
+    let lists = vec![b"/list".to_vec()];
+    let without_list = attempt(&host, Job { lists: lists.clone(), ..Job::default() });
+    assert_eq!(attempt(&host, Job { lists, ..job("/srv") }), without_list);
+}

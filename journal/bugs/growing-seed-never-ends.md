@@ -1,0 +1,15 @@
+# A first backup whose paths grew never ended
+
+Found by an independent test of the core, by a model. `--job sites /home/*` needed four nights and gained a customer each day. Each day's
+collection freed all but the last night's uploads.
+
+**Cause.** Drift was recognised only from a snapshot, so each attempt was a series of its own.
+
+**Fix.** The host notes a first backup's series and paths in its cache, and the next attempt takes that series by the usual rule of drift.
+So it also finds its log of progress.
+
+**Test.** `the_attempts_at_a_first_backup_share_a_series_while_their_paths_drift` in `host/backup/src/series/tests/choosing.rs`, and
+`a_first_run_without_its_list_is_mended_by_the_next` in `cairn/tests/cluster/series/identity.rs`.
+
+Taking any series of the same name that has no snapshot needs no cache, but would join two jobs of one name that begin at once. A host that
+keeps no cache still has the bug.
