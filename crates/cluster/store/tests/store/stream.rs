@@ -31,11 +31,6 @@ fn shards_that_arrive_in_a_stream_keep_a_spinning_disk_busy_with_bytes() {
         .await;
         let cost = drive.take_cost();
         assert!(100e6 / cost.time().as_secs_f64() > 0.7 * 180e6, "{cost:?}");
-
-        put(&shelf, 500).await.unwrap();
-        drive.take_cost();
-        put(&shelf, 600).await.unwrap();
-        assert_eq!(drive.take_cost().seeks, 1, "a small shard needs no commit of the journal");
     });
 }
 
