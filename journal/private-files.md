@@ -117,3 +117,5 @@ Counting only what a trusted host stored would be safe, but the index doesn't sa
 
 The switch belongs to the host and not to the ledger, since a node could otherwise turn it on and guess. Turning it off must take back what was shared, and a shared file
 below a closed folder otherwise passes for common property. So the switch counts among the privileges under which a stamp was taken, and a change of it reads every file once.
+
+Common property was later taken out again: see [the bug](bugs/secret-in-three-homes-is-guessable.md).

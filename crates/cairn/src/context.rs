@@ -15,6 +15,7 @@ use crate::{
 
 /// Where the credential is looked for when none is named.
 const SYSTEM_CREDENTIAL: &str = "/etc/cairn/credential.toml";
+const SYSTEM_CACHE: &str = "/var/cache/cairn";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -33,13 +34,14 @@ pub struct Options {
 
 pub struct Context {
     options: Options,
+    cache_dir: OnceLock<PathBuf>,
     credential: OnceLock<Result<Credential>>,
     connected: OnceLock<(LedgerClient, KnownNodes, SeenLedger, KeptMap)>,
 }
 
 impl Context {
     pub fn new(options: Options) -> Self {
-        Self { options, credential: OnceLock::new(), connected: OnceLock::new() }
+        Self { options, cache_dir: OnceLock::new(), credential: OnceLock::new(), connected: OnceLock::new() }
     }
 
     pub fn json(&self) -> bool {
@@ -66,10 +68,19 @@ impl Context {
     /// The folder may not exist yet.
     pub fn cache_dir(&self) -> PathBuf {
         let folder = |name| env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
-        self.options.cache_dir.clone().unwrap_or_else(|| {
-            let caches = folder("XDG_CACHE_HOME").or_else(|| Some(folder("HOME")?.join(".cache")));
-            caches.unwrap_or_else(|| "/var/cache".into()).join("cairn")
-        })
+        let choose = || {
+            let own = || {
+                Some(folder("XDG_CACHE_HOME").or_else(|| Some(folder("HOME")?.join(".cache")))?.join("cairn"))
+            };
+            let wanted = self.options.cache_dir.clone().or_else(own)?;
+            let warn = |cause: &_| {
+                output::note(&format!(
+                    "warning: root's cache holds keys, so it is kept in {SYSTEM_CACHE}: {cause}"
+                ))
+            };
+            cairn_backup::guarded::check_folder(&wanted).inspect_err(warn).ok().map(|()| wanted)
+        };
+        self.cache_dir.get_or_init(|| choose().unwrap_or_else(|| SYSTEM_CACHE.into())).clone()
     }
 
     pub fn cluster(&self) -> Result<Cluster> {

@@ -33,8 +33,6 @@ const SEARCH: u16 = 1;
 pub enum Access {
     Public,
     Closed,
-    /// Only a folder above it is closed, and was so for the parent too. If that shared the file, it is common property.
-    Enclosed,
     /// The parent may have saved it as public. Closing a folder moves the ctime of no file below it.
     NewlyClosed,
 }
@@ -50,7 +48,7 @@ pub fn of_unchanged(folder: &Arc<Folder>, old: &Entry, status: &Status, follows_
     } else if folder.was_public() {
         Access::NewlyClosed
     } else {
-        Access::Enclosed
+        Access::Closed
     }
 }
 

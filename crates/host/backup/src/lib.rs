@@ -46,7 +46,9 @@ use cairn_format::{
     surroundings::{Link, Surroundings, View},
 };
 use cairn_ledger::{Figures, Profile};
-pub use cairn_source::{filter::Filter, patterns::Patterns, stand_ins::StandIns};
+pub use cairn_source::{
+    filter::Filter, guarded, patterns::Patterns, selection::names_a_descriptor, stand_ins::StandIns,
+};
 use cairn_source::{
     mounts::{self, Mounts, Role, Table},
     selection::Selection,
@@ -102,7 +104,10 @@ struct Files {
 
 impl Files {
     fn layout(&self, table: &Table) -> Layout {
-        self.ways.layout(table, &self.selection, &self.stand_ins)
+        Layout {
+            exact: self.filter.exact.clone(),
+            ..self.ways.layout(table, &self.selection, &self.stand_ins)
+        }
     }
 
     fn scope(&self, own_cache: Option<(u64, u64)>) -> Scope<'_> {
@@ -126,7 +131,7 @@ impl Source {
     }
 
     fn files_among(mounts: Mounts, stand_ins: StandIns, paths: &[PathBuf], filter: Filter) -> Result<Self> {
-        let (selection, paths) = Selection::of(paths, &stand_ins, &mounts)?;
+        let (selection, paths) = Selection::of(paths, &stand_ins, &filter, &mounts)?;
         let ways = Ways::of(&mounts, &selection, &paths);
         Ok(Self {
             kind: SourceKind::Files(Box::new(Files {
@@ -468,6 +473,7 @@ impl passes::Source for Reading<'_> {
             attempt.session.parent().and_then(|parent| parent.snapshot.record.open_all(&keys).ok()?.1);
         let uptime = earlier.unwrap_or_default().uptime;
         let mut trust = Trust::new(self.request.trusted_devices.clone(), &uptime)
+            .at_level(level)
             .sharing_closed_folders(self.request.shares_closed_folders);
         if let SourceKind::Files(files) = &source.kind {
             trust = trust.reading(&files.stand_ins);
@@ -486,9 +492,6 @@ impl passes::Source for Reading<'_> {
         let parent_source = pinned.map(|parent| cached_as(parent.record.source, parent.record.is_import()));
         // Counting the totals brings the parent's listings into the cache, even if nothing is taken from them.
         let must_clean = reread || (parent.is_some() && days.is_cleaning_due());
-        let parent_has_commons = pinned.is_some_and(|parent| {
-            matches!(parent.record.public(), Ok(Some(Public { comparison: Some(_), .. })))
-        });
         let pass = move || -> Result<_> {
             let _reading = observer.counters().gauges.for_source.join();
             let cache = FileCache::of(&folder, source_id).ok();
@@ -509,7 +512,7 @@ impl passes::Source for Reading<'_> {
             let mut setup = Setup::new(keys, chunk_bytes, &*observer);
             (setup.destination, setup.parent, setup.cache) =
                 (Some(&*destination as _), parent, cache.as_ref());
-            (setup.trust, setup.pipes, setup.parent_has_commons) = (trust, pipes, parent_has_commons);
+            (setup.trust, setup.pipes) = (trust, pipes);
             // This takes up what an earlier pass of this run had read.
             setup.progress = progress.as_deref().inspect(|progress| progress.save());
             (setup.level, setup.limits) = (level, Limits { cores, bytes_per_second: read_bytes_per_second });

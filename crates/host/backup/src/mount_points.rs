@@ -72,6 +72,7 @@ impl Ways {
             views: roles.iter().filter_map(view).collect(),
             mounts: roles.into_iter().map(|(point, role)| (point, role != Role::Data)).collect(),
             links: selection.links.clone(),
+            ..Layout::default()
         }
     }
 

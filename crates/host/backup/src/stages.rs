@@ -36,7 +36,6 @@ pub struct Setup<'a> {
     /// Without it no patches are made.
     pub signatures: Option<&'a Signatures>,
     pub days: Days,
-    pub parent_has_commons: bool,
     pub observer: &'a dyn Observer,
 }
 
@@ -73,7 +72,6 @@ impl<'a> Setup<'a> {
             pipes,
             limits,
             always_scouts: false,
-            parent_has_commons: false,
             progress: None,
             lists: None,
             destination,
@@ -96,7 +94,6 @@ impl<'a> Setup<'a> {
             signatures,
             days,
             always_scouts,
-            parent_has_commons,
             ..
         } = *self;
         let report = &Report::new(self.observer);
@@ -113,7 +110,7 @@ impl<'a> Setup<'a> {
         let chunker = Chunker::new(&keys, self.chunk_bytes);
         let (max_chunk_bytes, spares) = (chunker.max_bytes(), Spares::default());
         let outboxes = &Outboxes { destination, cache, inventory, report, max_chunk_bytes, spares };
-        let cutter = &Cutter { parent_has_commons, keys, chunker, level, signatures, days, parent, report };
+        let cutter = &Cutter { keys, chunker, level, signatures, days, parent, report };
         let resumption = self.progress.map(|progress| Resumption::new(progress, parent, inventory));
         let reader = &Reader::new(trust, cutter, self.limits, resumption, self.lists.as_ref());
         let outcome = pass(&Stages {

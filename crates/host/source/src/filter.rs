@@ -1,6 +1,10 @@
 //! What a backup leaves out.
 
-use std::{os::fd::BorrowedFd, path::Path};
+use std::{
+    collections::BTreeSet,
+    os::fd::BorrowedFd,
+    path::{Path, PathBuf},
+};
 
 use cairn_core::Result;
 use cairn_format::surroundings::Omissions;
@@ -31,6 +35,8 @@ pub struct Filter {
     pub most_file_bytes: Option<u64>,
     /// Save mount points as empty directories. A btrfs subvolume that isn't mounted is no mount point.
     pub one_file_system: bool,
+    /// Named paths, absolute, that are saved as symlinks if they are such. Their folders are followed as usual.
+    pub exact: BTreeSet<PathBuf>,
 }
 
 impl Filter {
@@ -47,7 +53,7 @@ impl Filter {
     pub fn from_record(recorded: Omissions) -> Result<Self> {
         let Omissions { patterns, skips_caches, markers, most_file_bytes } = recorded;
         let patterns = Patterns::new(&patterns, &[] as &[&Path])?;
-        Ok(Self { patterns, skip_caches: skips_caches, markers, most_file_bytes, one_file_system: false })
+        Ok(Self { patterns, skip_caches: skips_caches, markers, most_file_bytes, ..Self::default() })
     }
 
     /// Whether `name` is left out for what it is, whatever the patterns say.
@@ -91,13 +97,16 @@ impl Filter {
 pub fn is_cairns_own(directory: BorrowedFd, name: &[u8], file_type: FileType) -> bool {
     match (file_type, name) {
         (FileType::Directory, b"volumes" | b"shards" | b"staging" | b"copies") => {
-            begins_with(directory, b"label", b"CDSK")
+            // In a folder that several may write to, one user's label mustn't hide another's files.
+            let owner = |name| Status::at(directory, name, false).ok().map(|found| found.uid());
+            begins_with(directory, b"label", b"CDSK") && owner(b"label") == owner(name)
         }
         (FileType::Directory, _) => name == CACHE_FOLDER_NAME.as_bytes() || is_snapshot_name(name),
         // These notes of the cluster lie beside a cache's folder.
         (FileType::RegularFile, _) if name.starts_with(b"nodes-") => begins_with(directory, name, b"CRNK"),
         (FileType::RegularFile, _) if name.starts_with(b"ledger-") => begins_with(directory, name, b"CRNE"),
         (FileType::RegularFile, _) if name.starts_with(b"map-") => begins_with(directory, name, b"CRMP"),
+        (FileType::RegularFile, _) if name.starts_with(b"checked-") => begins_with(directory, name, b"CRCK"),
         _ => false,
     }
 }

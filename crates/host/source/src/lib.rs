@@ -10,6 +10,7 @@
 pub mod device;
 pub mod device_writes;
 pub mod filter;
+pub mod guarded;
 pub mod inspect;
 pub mod mounts;
 pub mod page_cache;

@@ -117,11 +117,13 @@ impl Medium {
 
     /// Drops these pages from the cache.
     pub fn evict(&self, pages: &[Range<u64>]) {
-        for range in pages.iter().filter(|_| self.shows_cache()) {
-            // It is only advice.
-            let _ =
-                fadvise(&self.file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed);
-        }
+        pages.iter().filter(|_| self.shows_cache()).for_each(|range| self.forget(range));
+    }
+
+    /// Drops a range from the cache, whoever brought it in. That takes no ownership of the file.
+    pub fn forget(&self, range: &Range<u64>) {
+        // It is only advice.
+        let _ = fadvise(&self.file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed);
     }
 
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {

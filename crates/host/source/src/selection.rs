@@ -10,6 +10,8 @@ use std::{
 use cairn_core::{Context, Result, ensure, error};
 
 use super::{
+    filter::Filter,
+    guarded,
     mounts::Mounts,
     stand_ins::{StandIn, StandIns},
 };
@@ -37,7 +39,12 @@ const MAX_DEPTH: usize = 2048;
 
 impl Selection {
     /// Also returns the paths, absolute and sorted. It fails if none exists.
-    pub fn of(paths: &[PathBuf], stand_ins: &StandIns, mounts: &Mounts) -> Result<(Self, Vec<PathBuf>)> {
+    pub fn of(
+        paths: &[PathBuf],
+        stand_ins: &StandIns,
+        filter: &Filter,
+        mounts: &Mounts,
+    ) -> Result<(Self, Vec<PathBuf>)> {
         let mut resolved = Vec::new();
         for path in paths {
             let has_dots = path.components().any(|part| part == Component::ParentDir);
@@ -63,7 +70,7 @@ impl Selection {
         let mut root = Self::default();
         let (covered, live): (Vec<_>, Vec<_>) =
             resolved.iter().cloned().partition(|path| stand_ins.is_foreign(path));
-        let real = real_paths(&live, mounts)?;
+        let real = real_paths(&live, filter, mounts)?;
         for path in real.iter().chain(&covered) {
             root.node(path).named = true;
         }
@@ -124,12 +131,23 @@ impl Selection {
     }
 }
 
+/// Whether a backup follows all the symlinks that this named path has.
+pub fn follows(path: &Path, filter: &Filter) -> bool {
+    !(filter.exact.contains(path) && path.is_symlink()) && guarded::check_links(path).is_ok()
+}
+
+/// Whether it stands for whatever the caller has opened.
+pub fn names_a_descriptor(path: &Path) -> bool {
+    path == "/dev/stdin"
+        || path.parent().is_some_and(|folder| folder == "/dev/fd" || folder == "/proc/self/fd")
+}
+
 fn about(path: &Path) -> String {
     format!("can't back up {path:?}")
 }
 
 /// Where the files of each of the sorted paths will be in the snapshot.
-pub fn real_paths(paths: &[PathBuf], mounts: &Mounts) -> Result<Vec<PathBuf>> {
+pub fn real_paths(paths: &[PathBuf], filter: &Filter, mounts: &Mounts) -> Result<Vec<PathBuf>> {
     // In sorted order, a path comes just before all those inside it.
     let (mut outers, mut nested) = (Vec::<&PathBuf>::new(), Vec::new());
     for (number, path) in paths.iter().enumerate() {
@@ -146,6 +164,9 @@ pub fn real_paths(paths: &[PathBuf], mounts: &Mounts) -> Result<Vec<PathBuf>> {
     }
     let mut real = paths.to_vec();
     for (number, outers) in nested {
+        if !follows(&paths[number], filter) {
+            continue;
+        }
         if let Some(behind) = outers.iter().find_map(|outer| behind_symlink(outer, &paths[number])) {
             real[number] = behind;
         }

@@ -13,7 +13,7 @@ use cairn_core::{Context, Error, Result, ensure, error};
 use cairn_source::{
     filter::{Filter, is_snapshot_name},
     mounts::{self, Mount, Mounts, Role, Row, Table},
-    selection::real_paths,
+    selection::{follows, real_paths},
 };
 use rustix::{fs::Access, io::Errno};
 
@@ -55,7 +55,7 @@ impl Plan {
     /// `paths` are absolute and sorted. It changes nothing, but a server that is silent can keep it waiting.
     pub fn draw(paths: &[PathBuf], filter: &Filter) -> Result<Self> {
         let mounts = Mounts::read(mounts::PATIENCE);
-        Self::among(&real_paths(paths, &mounts)?, filter, &Table::read(), &crate::tools::run)
+        Self::among(&real_paths(paths, filter, &mounts)?, filter, &Table::read(), &crate::tools::run)
     }
 
     fn among(paths: &[PathBuf], filter: &Filter, table: &Table, run: Run) -> Result<Self> {
@@ -67,8 +67,8 @@ impl Plan {
         };
         let mut candidates = Candidates::new(table);
         for path in paths {
-            // The backup names a path that is missing.
-            let Ok(real) = path.canonicalize() else { continue };
+            // The backup names a path that is missing, or saves a symlink that it doesn't follow.
+            let Some(real) = path.canonicalize().ok().filter(|_| follows(path, filter)) else { continue };
             let (is_folder, is_mounted) =
                 (real.is_dir(), table.holding(&real).is_some_and(|row| row.point == real));
             // The files of one folder share its part, as there may be very many.

@@ -1,12 +1,14 @@
 //! The job that a backup's arguments describe.
 
 use std::{
+    ffi::OsStr,
     os::unix::ffi::{OsStrExt, OsStringExt},
+    path::Path,
     time::Duration,
 };
 
 use cairn_backup::{
-    Source,
+    Source, names_a_descriptor,
     series::{Job, this_machine},
 };
 use cairn_client::passes;
@@ -44,10 +46,7 @@ pub fn of_source(args: &Args, env: &Env, keys: &HostKeys, source: &Source) -> Re
 
 /// Whether it saves whatever someone else feeds it. Nothing but a name then says what it is a backup of.
 fn reads_a_pipe(job: &Job, source: &Source) -> bool {
-    let is_descriptor = |path: &Vec<u8>| {
-        path == b"/dev/stdin"
-            || [&b"/dev/fd/"[..], b"/proc/self/fd/"].iter().any(|folder| path.starts_with(folder))
-    };
+    let is_descriptor = |path: &Vec<u8>| names_a_descriptor(Path::new(OsStr::from_bytes(path)));
     if job.is_stream { may_have_input() } else { job.paths.iter().any(is_descriptor) || source.has_pipe() }
 }
 

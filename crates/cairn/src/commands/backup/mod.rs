@@ -328,14 +328,23 @@ impl Args {
             (self.files_from.clone(), self.exclude.clone(), self.exclude_file.clone());
         let filter = Filter {
             patterns: None,
+            exact: BTreeSet::new(),
             skip_caches: self.exclude_caches,
             markers: self.exclude_if_present.iter().map(|name| name.as_bytes().into()).collect(),
             most_file_bytes: self.exclude_larger_than,
             one_file_system: self.one_file_system,
         };
         move || {
-            let listed: Vec<_> = lists.iter().map(|file| path_list::read(file)).collect::<Result<_>>()?;
-            Ok((listed.concat(), Filter { patterns: Patterns::new(&exclude, &exclude_files)?, ..filter }))
+            let (mut listed, mut exact) = (Vec::new(), BTreeSet::new());
+            for file in &lists {
+                let (entries, are_exact) = path_list::read(file)?;
+                // `find /data/` prints `/data/`, and means what that leads to.
+                let names =
+                    entries.iter().filter(|entry| are_exact && !entry.as_encoded_bytes().ends_with(b"/"));
+                exact.extend(names.filter_map(|entry| std::path::absolute(entry).ok()));
+                listed.extend(entries);
+            }
+            Ok((listed, Filter { patterns: Patterns::new(&exclude, &exclude_files)?, exact, ..filter }))
         }
     }
 

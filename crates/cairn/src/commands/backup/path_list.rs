@@ -8,10 +8,11 @@ use std::{
 
 use cairn_core::{Context, Result, ensure};
 
-/// `-` is standard input.
-pub fn read(file: &Path) -> Result<Vec<OsString>> {
+/// `-` is standard input. Also says whether its entries are exact, as those that end with a zero byte are.
+pub fn read(file: &Path) -> Result<(Vec<OsString>, bool)> {
     let bytes = std::fs::read(if file == "-" { "/dev/stdin".as_ref() } else { file });
-    parse(&bytes.context(|| format!("can't read {file:?}"))?).context(|| format!("{file:?}"))
+    let bytes = bytes.context(|| format!("can't read {file:?}"))?;
+    Ok((parse(&bytes).context(|| format!("{file:?}"))?, bytes.contains(&0)))
 }
 
 /// Entries that end with a zero byte are taken exactly. Otherwise there is one on each line.

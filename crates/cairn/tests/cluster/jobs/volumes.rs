@@ -59,13 +59,15 @@ fn back_up_nights(kind: &str) -> Result<()> {
     let bytes_read =
         || Ok::<_, anyhow::Error>(host.run(&[], 0)?[0]["backup"]["bytes_read"].as_u64().unwrap());
     assert!(bytes_read()? > 1_000_000);
+    // Btrfs doesn't wait for a write to end, so a file that changed within the hour gets no stamp.
+    let is_due = |bytes| if kind == "btrfs" { bytes > 1_000_000 } else { bytes < 100 };
     let saved =
         ["late", "sub/late", "memory/file", "bound"].map(|name| host.saved(&format!("disk/{name}")).unwrap());
     assert_eq!(saved, ["old\n", "old\n", "live\n", "bound\n"]);
     assert_eq!(host.snapshots_left()?, "");
 
     host.sh("touch -r disk/small time; echo new >disk/small; touch -r time disk/small")?;
-    assert!(bytes_read()? < 100);
+    assert!(is_due(bytes_read()?));
     assert_eq!(host.saved("disk/small")?, "new\n");
 
     host.sh("touch hang")?;
@@ -75,7 +77,7 @@ fn back_up_nights(kind: &str) -> Result<()> {
     assert!(!in_use.is_empty() && host.snapshots_left()? == in_use);
     run.kill().and_then(|()| run.wait())?;
     host.sh("rm hang")?;
-    assert!(bytes_read()? < 100);
+    assert!(is_due(bytes_read()?));
     assert_eq!(host.snapshots_left()?, "");
 
     host.write_jobs(&JOB.replace("$W/disk\"", "$W/disk/memory\""))?;

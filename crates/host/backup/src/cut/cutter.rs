@@ -3,12 +3,7 @@
 use cairn_core::Level;
 use cairn_format::keys::HostKeys;
 
-use super::{
-    chunker::Chunker,
-    days::Days,
-    sharing::{PRIVATE_BYTES, Privacy},
-    signatures::Signatures,
-};
+use super::{chunker::Chunker, days::Days, sharing::Privacy, signatures::Signatures};
 use crate::{report::Report, store::ParentSnapshot};
 
 /// A file of fewer mean chunks isn't patched: what it could save doesn't repay the longer restore.
@@ -22,8 +17,6 @@ pub struct Cutter<'a> {
     /// Without it no patches are made.
     pub signatures: Option<&'a Signatures>,
     pub days: Days,
-    /// Whether what the parent shares below a closed folder is common property. The first release shared all of it.
-    pub parent_has_commons: bool,
     pub parent: &'a ParentSnapshot<'a>,
     pub report: &'a Report<'a>,
 }
@@ -35,11 +28,6 @@ impl Cutter<'_> {
             true => Privacy::Nothing,
             false => Privacy::of_closed_file(size, self.chunker.least_bytes()),
         }
-    }
-
-    /// Whether a file of this size in a closed home is shared if other owners have it too. A larger one is anyway.
-    pub fn may_be_common(&self, size: u64) -> bool {
-        self.level >= Level::THIRD && size <= PRIVATE_BYTES && size < self.chunker.section_bytes()
     }
 
     /// Whether a file of this size is signed, and may then be patched.

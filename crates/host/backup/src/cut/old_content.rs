@@ -92,9 +92,7 @@ impl Cutter<'_> {
     /// Whether an unchanged file must be read again, since it keeps a base for too long or shares what it shouldn't.
     pub fn must_cut_again(&self, old: &Entry, access: Access) -> bool {
         let Some(file) = old.kind.extent() else { return false };
-        let may_be_common =
-            access == Access::Enclosed && self.parent_has_commons && self.may_be_common(file.len);
-        let privacy = self.privacy_of_file(file.len, access == Access::Public || may_be_common);
+        let privacy = self.privacy_of_file(file.len, access == Access::Public);
         let mut is_sound = privacy.allows(&file.into());
         // Its tree may be large, so it isn't searched every night.
         let is_due = access == Access::NewlyClosed

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     access,
-    cut::{self, FileCut, Section},
+    cut::{self, FileCut, Section, sharing::Privacy},
     folder::Folder,
     report::Flaw,
     resume::Version,
@@ -36,6 +36,7 @@ use cairn_source::{
     inspect::{self, Status},
     page_cache::Medium,
     prefetch::Prefetch,
+    selection::names_a_descriptor,
     trust::Assurance,
 };
 
@@ -67,8 +68,6 @@ pub struct OpenFile<'a> {
     version: Option<Version>,
     old: Option<Extent>,
     unchanged: Option<Unchanged<'a>>,
-    /// The bytes that other owners were found to have too. They are saved in place of a second read.
-    common: Option<Vec<u8>>,
     cut: FileCut<'a>,
 }
 
@@ -115,21 +114,12 @@ impl<'a> OpenFile<'a> {
             access::is_readable_by_all(&file, &status)
                 && (!follows_symlink || access::is_own_name(&folder, &name, &status))
         };
-        // What the parent has kept private at this size most likely is the same, and is stored already.
-        let may_be_common = !folder.is_public()
-            && (size > INLINE_BYTES && reader.cutter.may_be_common(size))
-            && (assurance.is_local && !status.may_have_holes())
-            && old.is_none_or(|old| old.len != size || old.chunk.is_some_and(|chunk| !chunk.is_private()));
-        let read_all = || {
-            let (mut bytes, missing) = (vec![0; size as usize], file.missing(&(0..size)));
-            let read =
-                is_readable().then(|| reader.pace.of(&mut Span::of(&file, 0..size)).read_exact(&mut bytes));
-            file.evict(&missing);
-            read?.ok().map(|()| bytes)
+        let is_public = size <= INLINE_BYTES || folder.is_public() && is_readable();
+        let privacy = match follows_symlink && names_a_descriptor(&folder.path_of(&name)) {
+            // It is a stream, though it comes from a file.
+            true => Privacy::Everything,
+            false => reader.cutter.privacy_of_file(size, is_public),
         };
-        let common = may_be_common.then(|| reader.commons.find(&folder, &name, &status, read_all)).flatten();
-        let is_public = size <= INLINE_BYTES || common.is_some() || folder.is_public() && is_readable();
-        let privacy = reader.cutter.privacy_of_file(size, is_public);
         let cut = FileCut::new(reader.cutter, old, privacy).with_other_names(status.has_other_names);
         let watched = match file_type {
             FileType::BlockDevice => Some(status.represented_device),
@@ -162,7 +152,6 @@ impl<'a> OpenFile<'a> {
             version,
             old,
             unchanged,
-            common,
             cut,
         })
     }
@@ -269,13 +258,10 @@ impl<'a> OpenFile<'a> {
         let plan = |unchanged: &Unchanged| unchanged.plan(&section, &between(range, holes));
         let kept = self.unchanged.as_ref().map(plan).unwrap_or_default();
         let unread = unchanged::unread(&kept);
-        let mut cut = |bytes: &mut dyn Read| {
+        let cut = |bytes: &mut dyn Read| {
             self.cut_around(&mut section, buffer, range.end, holes, &kept, Summed(bytes, sum))
         };
-        match &self.common {
-            Some(bytes) => cut(&mut &bytes[..]),
-            None => self.content.read(&stretches(range, holes, &unread), || self.seems_to_grow(), cut),
-        }?;
+        self.content.read(&stretches(range, holes, &unread), || self.seems_to_grow(), cut)?;
         unchanged.inspect(|_| {
             self.content.release(range.start..range.end.next_multiple_of(self.content.file.alignment()))
         });
@@ -341,7 +327,10 @@ impl<'a> OpenFile<'a> {
         let (content, verdict) = self.judge(outbox, whole.as_deref().unwrap_or(parts))?;
         // What an earlier backup read may be older than a write that came just before the comparison.
         let is_current = verdict == Verdict::Untouched || !parts.iter().any(|part| part.is_recalled);
-        self.unchanged.as_ref().filter(|_| is_current).inspect(|unchanged| unchanged.save(content.extent()));
+        let is_sound = |unchanged: &&Unchanged| {
+            is_current && (verdict != Verdict::Torn || unchanged.shows_every_write())
+        };
+        self.unchanged.as_ref().filter(is_sound).inspect(|unchanged| unchanged.save(content.extent()));
         let stamped = verdict == Verdict::Untouched && content.size() == self.size && xattrs.is_ok();
         let flaw = match (verdict, &xattrs) {
             (Verdict::Torn, _) => Some(Flaw::ChangedWhileRead),
@@ -362,15 +351,23 @@ impl<'a> OpenFile<'a> {
                 && self.content.file.read_at(&mut [0], self.size).is_ok_and(|read| read > 0));
         let after = Status::of(self.content.file.as_fd())?;
         if has_more && after.size == self.status.size {
-            // It didn't grow, so its size is made up, and so is its content at each read.
+            // Its size is made up, or else is one that a share has cached.
+            let (file, mut sums) = (&self.content.file, [0, 1].map(|_| Digest::new(CrcAlgorithm::Crc64Nvme)));
+            let mut bytes = Span::of(file, 0..u64::MAX);
             let content = cut::read_to_end(
                 self.reader.cutter,
                 outbox,
                 self.old,
-                &mut Span::of(&self.content.file, 0..u64::MAX),
+                &mut Summed(&mut bytes, &mut sums[0]),
                 false,
-            );
-            return Ok((content?, Verdict::Consistent));
+            )?;
+            if self.assurance.is_generated {
+                return Ok((content, Verdict::Consistent));
+            }
+            file.forget(&(0..content.size().next_multiple_of(file.alignment())));
+            io::copy(&mut Summed(&mut Span::of(file, 0..content.size()), &mut sums[1]), &mut io::sink())?;
+            let is_same = sums[0].finalize() == sums[1].finalize();
+            return Ok((content, if is_same { Verdict::Consistent } else { Verdict::Torn }));
         }
         let content = match parts {
             [whole] if self.size <= INLINE_BYTES => whole.content.clone(),
@@ -432,6 +429,12 @@ impl<'a> OpenFile<'a> {
             }
             Ok(())
         };
+        if !self.assurance.size {
+            // The cache of a share would only repeat the first read.
+            self.content
+                .file
+                .forget(&(range.start..range.end.next_multiple_of(self.content.file.alignment())));
+        }
         let stretches = stretches(range, holes, unread);
         match self.assurance.awaits_direct_write {
             true => self.content.read_from_disk(&stretches, add_up),

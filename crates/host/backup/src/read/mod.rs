@@ -4,7 +4,6 @@
 //! still. It knows nothing of listings, chunks or patches.
 
 mod blocks;
-mod commons;
 mod content;
 mod fetch;
 mod file;

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use cairn_format::tree::Extent;
 use rustix::fs::FileType;
 
-use super::{commons::Commons, content::Allowance, fetch::Fetcher, pace::Pace};
+use super::{content::Allowance, fetch::Fetcher, pace::Pace};
 use crate::{cut::Cutter, folder::Folder, report::Report, resume::Resumption};
 use cairn_source::{trust::Trust, unchanged::Lists};
 
@@ -16,7 +16,6 @@ pub struct Reader<'a> {
     pub(super) resumption: Option<Resumption<'a>>,
     /// Without them every changed file is read whole.
     pub(super) lists: Option<&'a Lists>,
-    pub(super) commons: Commons,
     pub(super) fetcher: Fetcher,
     pub(super) pace: Pace<'a>,
     pub(super) allowance: LazyLock<Allowance>,
@@ -42,17 +41,7 @@ impl<'a> Reader<'a> {
         let fetcher = Fetcher::new(if limits.bytes_per_second.is_some() { 1 } else { limits.cores });
         let pace = Pace::new(limits.bytes_per_second, report);
         let allowance = LazyLock::new(Allowance::default as _);
-        Self {
-            trust,
-            cutter,
-            report,
-            resumption,
-            lists,
-            commons: Commons::default(),
-            fetcher,
-            pace,
-            allowance,
-        }
+        Self { trust, cutter, report, resumption, lists, fetcher, pace, allowance }
     }
 }
 

@@ -81,6 +81,10 @@ impl<'a> Unchanged<'a> {
         self.comparison.unchanged.is_empty()
     }
 
+    pub fn shows_every_write(&self) -> bool {
+        self.comparison.shows_every_write()
+    }
+
     fn is_checked(&self, region: &Range<u64>) -> bool {
         let stripe = region.start / (STRIPE_CHUNKS * self.reader.cutter.chunker.mean_bytes() as u64);
         stripe % TURNS == self.comparison.turn() % TURNS
@@ -100,6 +104,13 @@ impl<'a> Unchanged<'a> {
             // On Btrfs each section has pages wherever any night put them, so one section at a time would be all seeks.
             // The sweep takes in more until it finds a section that lies in order, or has no room.
             while is_before(*fetched, u64::MAX) && bytes < most_bytes / 2 {
+                let Some(data) =
+                    self.comparison.next_place(cursor, *fetched).filter(|&data| data < self.size)
+                else {
+                    *fetched = self.size;
+                    break;
+                };
+                *fetched = (data - data % section_bytes).max(*fetched);
                 let next = *fetched..self.size.min(*fetched + section_bytes);
                 let unread = self.likely_unread(&next, content.file.alignment());
                 let found = self.comparison.places(cursor, &without(&content.file.missing(&next), &unread));

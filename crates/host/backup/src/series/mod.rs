@@ -30,6 +30,7 @@ use cairn_format::{
 };
 use cairn_ledger::{Intent, LedgerClient, Snapshot, Wholeness};
 
+pub(crate) use self::dates::undated;
 pub use self::{
     machine::this_machine,
     survey::{Layout, Survey},

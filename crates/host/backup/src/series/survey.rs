@@ -32,6 +32,8 @@ pub struct Layout {
     pub views: Vec<(PathBuf, PathBuf)>,
     /// Each named path whose files are saved under another, with that other.
     pub links: Vec<(PathBuf, PathBuf)>,
+    /// The named paths that are meant to be saved as symlinks if they are such.
+    pub exact: BTreeSet<PathBuf>,
 }
 
 /// The parts of a new snapshot and of the one before it.
@@ -135,7 +137,9 @@ impl Survey {
         for path in self.named.iter().filter(|path| !is_within(path, &flawed)) {
             let cause = match tree.find(nodes, path) {
                 Some(None) => rustix::io::Errno::NOENT.into(),
-                Some(Some(Kind::Symlink(_))) => io::Error::other("it is a symlink that leads nowhere"),
+                Some(Some(Kind::Symlink(_))) if !self.layout.exact.contains(path) => io::Error::other(
+                    "it is a symlink that leads nowhere, or that another user can have put there",
+                ),
                 _ => continue,
             };
             report.flaw(path, crate::Flaw::Unreadable(cause));

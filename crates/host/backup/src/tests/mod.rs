@@ -224,7 +224,7 @@ impl Host {
         };
         let signatures = Signatures::open(&KEYS, options).ok();
         let mut setup = Setup::new(KEYS, self.chunk_bytes, &record);
-        (setup.always_scouts, setup.parent_has_commons) = (self.always_scouts, self.level >= Level::THIRD);
+        setup.always_scouts = self.always_scouts;
         setup.limits.bytes_per_second = self.read_bytes_per_second;
         (setup.signatures, setup.days) = (signatures.as_ref(), self.days);
         (setup.destination, setup.parent, setup.cache) =

@@ -110,7 +110,7 @@ fn a_file_becomes_private_when_a_folder_above_it_is_closed() {
 }
 
 #[test]
-fn closed_homes_share_only_what_three_owners_have_under_open_modes() {
+fn closed_homes_share_nothing_however_many_owners_have_it() {
     if !rustix::process::geteuid().is_root() {
         return eprintln!("skipped: only root can make other users' files");
     }
@@ -133,7 +133,8 @@ fn closed_homes_share_only_what_three_owners_have_under_open_modes() {
         host.set_mode(home, 0o750);
     }
     host.back_up();
-    let private = homes.map(|(home, _)| ["closed", "own", "pair"].map(|name| format!("{home}/www/{name}")));
+    let private =
+        homes.map(|(home, _)| ["app", "closed", "own", "pair"].map(|name| format!("{home}/www/{name}")));
     assert_eq!(host.private_names(), private.as_flattened());
     assert_eq!(host.content(&host.entry(&host.path("ann/www/app"))), noise(50_000, 50_000));
     assert_eq!(host.back_up().read, [""; 0]);
@@ -278,4 +279,60 @@ fn a_deleted_secret_leaves_the_cache_within_four_weeks_or_when_it_is_erased() {
         host.back_up();
         assert!(!host.cache_shows(b"correct-horse"));
     }
+}
+
+#[test]
+fn a_folder_that_takes_the_place_of_a_closed_one_becomes_private() {
+    let mut host = Host::open_to_all();
+    ["home/site/old", "staging/config"].iter().for_each(|name| host.write_public(name, 5000));
+    host.set_mode("home", 0o700);
+    host.back_up();
+    fs::rename(host.path("home/site"), host.path("home/site.old")).unwrap();
+    fs::rename(host.path("staging"), host.path("home/site")).unwrap();
+    host.back_up();
+    assert!(host.shared_contents().is_empty());
+}
+
+#[test]
+fn a_file_that_comes_as_a_descriptor_is_private_at_any_size() {
+    let mut host = Host::open_to_all();
+    host.write_public("dump", 600 << 10);
+    let file = fs::File::open(host.path("dump")).unwrap();
+    let path = PathBuf::from(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file)));
+    host.try_back_up(&Source::files(std::slice::from_ref(&path), Filter::default()).unwrap()).unwrap();
+    assert!(host.is_private(&path));
+}
+
+#[test]
+fn a_new_account_rests_on_nothing_of_its_neighbours() {
+    let mut host = Host::new();
+    let mut table = noise(1, 600 << 10);
+    for account in ["c1001", "c1002"] {
+        table.iter_mut().step_by(701).for_each(|byte| *byte ^= 1);
+        host.write(&format!("{account}/table"), &table);
+        host.back_up();
+    }
+    let regions = host.extents(host.entry(&host.path("c1002/table")).kind.extent().unwrap());
+    assert!(regions.iter().all(|region| region.patch.is_none()));
+}
+
+#[test]
+fn another_users_symlink_or_label_is_not_believed_and_an_exact_path_is_not_followed() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can make other users' files");
+    }
+    let mut host = Host::new();
+    ["bob/secret", "shared/staging/work", "shared/label"].iter().for_each(|name| host.write(name, "CDSK"));
+    ["planted", "listed", "shared/planted"]
+        .iter()
+        .for_each(|name| symlink(host.path("bob"), host.path(name)).unwrap());
+    for name in ["planted", "shared/planted", "shared/label"] {
+        std::os::unix::fs::lchown(host.path(name), Some(2001), None).unwrap();
+    }
+    let filter = Filter { exact: [host.path("listed")].into(), ..Filter::default() };
+    let flaws = host.back_up_only(&["listed", "planted", "shared", "shared/planted"], filter).flaws;
+    assert!(flaws.len() == 1 && flaws[0].contains("another user"), "{flaws:?}");
+    let saved =
+        ["listed", "shared", "shared/label", "shared/planted", "shared/staging", "shared/staging/work"];
+    assert_eq!(host.saved_names(), saved);
 }

@@ -210,3 +210,40 @@ fn the_page_cache_keeps_what_it_had_and_nothing_that_the_backup_read() {
     assert!(host.back_up().read.contains(&"short".into()));
     assert!(page_cache::bytes_seen_by_cache(&short, 400_000) < 100_000);
 }
+
+#[test]
+fn a_cached_file_that_is_open_for_direct_writes_gets_no_stamp() {
+    let Some(mut rig) = Rig::with("mkfs.ext4 losetup") else { return };
+    rig.run("mkfs.ext4 -b 4096 image 16M; mount image $M");
+    ["guest", "plain", "table"].iter().for_each(|name| rig.host.write(name, [1; 64 << 10]));
+    let device = rig.run("losetup --direct-io=on --find --show $M/guest");
+    let _writer =
+        fs::File::options().write(true).custom_flags(libc::O_DIRECT).open(rig.host.path("table")).unwrap();
+    rig.run("cat $M/guest $M/table >/dev/null");
+    rig.host.back_up();
+    let read = rig.host.back_up().read;
+    rig.run(&format!("losetup --detach {device}"));
+    assert_eq!(read, ["guest", "table"]);
+}
+
+#[test]
+fn every_file_is_read_once_when_the_level_lets_flags_be_saved() {
+    let mut host = Host::new();
+    host.write("file", [1; 5000]);
+    for (level, read) in [(Level::SECOND, 1), (Level::SECOND, 0), (Level::THIRD, 1), (Level::FOURTH, 0)] {
+        host.trust = Some(Trust::new(Vec::new(), &host.uptime).at_level(level));
+        assert_eq!(host.back_up().read.len(), read);
+    }
+}
+
+#[test]
+fn a_dump_to_a_device_clears_what_its_cache_takes_for_zeros() {
+    let Some(rig) = Rig::with("losetup") else { return };
+    let device = rig.run("truncate -s 1M image; losetup --find --show image");
+    let out = fs::File::options().write(true).open(&device).unwrap();
+    rig.run(&format!("cat {device} >/dev/null; yes | head -c 8192 | dd of=image conv=notrunc status=none"));
+    let mut thin = cairn_restore::read::Thin::over(std::os::fd::AsFd::as_fd(&out)).unwrap();
+    thin.write_all(&[0; 1 << 20]).and_then(|()| out.sync_all()).unwrap();
+    rig.run(&format!("losetup --detach {device}"));
+    assert!(fs::read(rig.work.path().join("image")).unwrap() == [0; 1 << 20]);
+}

@@ -61,7 +61,7 @@ fn only_an_unbroken_run_of_clean_restarts_spares_the_reading() {
             rig.host.trust = Some(trust);
             rig.host.back_up().read.len()
         };
-        let clean = usize::from(kind == "btrfs");
+        let clean = usize::from(kind != "ext4");
         let histories: [(&[Restart], usize); 11] = [
             (&[], 1),
             (&[CLEAN], clean),

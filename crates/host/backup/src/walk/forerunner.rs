@@ -20,7 +20,7 @@ use rustix::{
 };
 
 use super::found::Found;
-use crate::{folder::Folder, stages::Stages, store::Namesake};
+use crate::{folder::Folder, series::undated, stages::Stages, store::Namesake};
 use cairn_source::inspect::Status;
 
 pub fn listing_of(entry: &Entry) -> Option<ChunkRef> {
@@ -42,18 +42,22 @@ impl Forerunners<'_> {
         let renamed = if may_have_parts { self.renamed(found) } else { Vec::new() };
         let similar = || found.similar.as_deref().filter(|old| (size / 2..size * 2).contains(&old.size()));
         let mut entries = renamed.iter().map(|old| &old.entry).chain(&found.old).chain(similar());
-        entries.find_map(|old| old.kind.extent())
+        entries.find_map(|old| old.kind.extent().filter(|_| is_owners(old, &found.status)))
     }
 
     /// The parent's listing that a folder should be compared with.
     pub fn old_listing(&self, found: &Found) -> Option<ChunkRef> {
         let Found { folder: above, status, standing, .. } = found;
-        let by_name = found.old.as_ref().and_then(listing_of);
+        let by_name = found
+            .old
+            .as_ref()
+            .filter(|old| !self.is_first_look || is_owners(old, status))
+            .and_then(listing_of);
         if status.device != above.status.device || !standing.is_wanted {
             return by_name;
         }
         let moved = self.renamed(found).into_iter().find_map(|old| {
-            listing_of(&old.entry).filter(|_| {
+            listing_of(&old.entry).filter(|_| is_owners(&old.entry, status)).filter(|_| {
                 self.stages
                     .inventory
                     .old_path(&old)
@@ -62,7 +66,17 @@ impl Forerunners<'_> {
         });
         moved.or(by_name).or_else(|| {
             let similar = found.similar.as_deref().filter(|_| self.is_first_look)?;
-            listing_of(similar).filter(|_| stays_in_mount(above, &similar.name))
+            let is_gone = || {
+                above
+                    .descriptor()
+                    .and_then(|open| Status::at(open.as_fd(), &similar.name, false))
+                    .is_err_and(|cause| cause == Errno::NOENT)
+            };
+            // Two numbered accounts may well have one owner, such as root or the web server.
+            let is_successor = || undated(&similar.name, None) == undated(&found.name, None) || is_gone();
+            listing_of(similar).filter(|_| {
+                is_owners(similar, status) && stays_in_mount(above, &similar.name) && is_successor()
+            })
         })
     }
 
@@ -80,6 +94,11 @@ impl Forerunners<'_> {
         }
         namesakes
     }
+}
+
+/// Whoever may read what is stored as a change can read what it changes, so that must not be another owner's.
+fn is_owners(old: &Entry, status: &Status) -> bool {
+    old.uid == status.uid()
 }
 
 /// The number of a removed inode is soon used again. A wrong answer costs only time.

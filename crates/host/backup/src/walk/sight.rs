@@ -17,6 +17,7 @@ use super::{
 use crate::{access, folder::Folder, stages::Stages};
 use cairn_source::{
     filter::is_cairns_own,
+    guarded,
     inspect::{self, Status},
     patterns::Progress,
     selection::REFUSED_SYMLINK,
@@ -122,6 +123,14 @@ impl<'a> Scope<'a> {
             && Status::at(site.directory, name, false)?.file_type == FileType::Symlink
         {
             mounts.ensure_answers(site.directory, name, &site.folder.path_of(name))?;
+        }
+        if standing.follows_symlink && standing.stand_in().is_none() {
+            let is_last = standing.selection.is_some_and(|selection| selection.children.is_empty());
+            // What is no symlink now isn't followed if it becomes one.
+            standing.follows_symlink = Status::at(site.directory, name, false)?.file_type
+                == FileType::Symlink
+                && !(is_last && filter.exact.contains(&path()));
+            standing.follows_symlink.then(|| guarded::check_links(&path())).transpose()?;
         }
         let status = match Status::at(site.directory, standing.location(name), standing.follows_symlink) {
             Err(_) if is_optional && is_folder.is_none() && rules.exclude(true) => return Ok(Sight::LeftOut),

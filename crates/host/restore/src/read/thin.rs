@@ -3,12 +3,10 @@
 use std::{
     fs::File,
     io::{self, Write},
-    os::{
-        fd::{AsRawFd, BorrowedFd},
-        unix::fs::FileExt,
-    },
+    os::fd::{AsRawFd, BorrowedFd},
 };
 
+use cairn_source::{inspect::Status, page_cache::Medium};
 use rustix::fs::{FileType, OFlags, SeekFrom, fcntl_getfl, fstat, fstatfs, ftruncate, seek, tell};
 
 const FUSE_MAGIC: u32 = 0x6573_5546;
@@ -19,8 +17,8 @@ const BLOCK_BYTES: usize = 4096;
 /// to find that out, as a discard doesn't promise zeros.
 pub struct Thin<'a> {
     out: BorrowedFd<'a>,
-    /// The same file, open for reading.
-    old: File,
+    /// The same file, open for reading. A device's cache misses what was written through a partition, and is passed by.
+    old: Medium,
     is_device: bool,
     offset: u64,
     buffer: Vec<u8>,
@@ -36,6 +34,7 @@ impl<'a> Thin<'a> {
             return None;
         }
         let old = File::open(format!("/proc/self/fd/{}", out.as_raw_fd())).ok()?;
+        let old = Medium::new(old, &Status::of(out).ok()?).ok()?;
         Some(Self {
             out,
             old,
@@ -92,7 +91,10 @@ pub fn close_copy_of(out: BorrowedFd) -> io::Result<()> {
 
 #[test]
 fn zeros_take_no_room_and_old_bytes_beneath_them_are_cleared() -> io::Result<()> {
-    use std::os::{fd::AsFd, unix::fs::MetadataExt};
+    use std::os::{
+        fd::AsFd,
+        unix::fs::{FileExt, MetadataExt},
+    };
 
     let file = tempfile::NamedTempFile::new_in("/dev/shm").or_else(|_| tempfile::NamedTempFile::new())?;
     file.as_file().write_all_at(&[7; 5000], 1 << 20)?;

@@ -17,6 +17,7 @@ use std::{
     os::fd::{AsFd, BorrowedFd},
 };
 
+use cairn_core::Level;
 use cairn_format::{
     surroundings::{Surroundings, Volume},
     tree::Entry,
@@ -38,6 +39,8 @@ use super::{
 
 /// Every node keeps a snapshot's record in memory. Files on any further volumes are read each time.
 const MOST_VOLUMES: usize = 2000;
+/// Raise this when a release has stamped files that it shouldn't have. Every host then reads everything once.
+const STAMP_RULES: u32 = 1;
 
 /// What can be relied on while one open file is read.
 #[derive(Clone, Copy, Default)]
@@ -110,8 +113,13 @@ impl Trust {
         Self { lives, privileges: privileges(), parent, vouched_for, ..Self::default() }
     }
 
-    /// For a fleet whose hosts trust each other. It saves each host its own copy of an application that lies in fewer than
-    /// three homes. It is off by default, since any host can then test guesses at a password in a file of mode 0644 in a
+    /// Below level 3 a snapshot has no `chattr` flags, so its stamps don't vouch for those of a later one.
+    pub fn at_level(self, level: Level) -> Self {
+        Self { privileges: self.privileges ^ (u64::from(level < Level::THIRD) << 1), ..self }
+    }
+
+    /// For a fleet whose hosts trust each other. It saves each host its own copy of an application that lies in
+    /// closed homes. It is off by default, since any host can then test guesses at a password in a file of mode 0644 in a
     /// closed home. See `journal/private-files.md`.
     pub fn sharing_closed_folders(self, shares: bool) -> Self {
         // No stamp counts across a change of this, so each file is read once more and named by the new rule.
@@ -195,11 +203,15 @@ impl Trust {
         let ctime = status.stamp.ctime;
         if let Some(Origin { clock, .. }) = self.origins.get(&status.device) {
             // The file holds still, but its stamp will be compared with the origin's. There a write may have been under way
-            // when the snapshot was made. LVM and Btrfs first write back what is mapped, and ZFS doesn't.
+            // when the snapshot was made. LVM and Btrfs first write back what is mapped, and ZFS doesn't. Only LVM waits for a
+            // buffered write to end.
+            let waits_for_writes = !matches!(kind, FileSystem::Zfs | FileSystem::Local("btrfs"));
             let is_zfs = kind == FileSystem::Zfs;
             let may_be_direct = status.size.is_multiple_of(settle::SECTOR_BYTES) && clock.is_fresh(ctime);
             return Assurance {
-                writes_show: clock.had_left(ctime) && !may_be_direct && !(is_zfs && clock.is_recent(ctime)),
+                writes_show: clock.had_left(ctime)
+                    && !may_be_direct
+                    && (waits_for_writes || !clock.is_recent(ctime)),
                 later_writes_show: true,
                 stamp_scope: known.scope(status).map(|scope| [self.privileges, scope]),
                 is_local: !is_zfs,
@@ -260,5 +272,5 @@ fn privileges() -> u64 {
     let sets = rustix::thread::capabilities(None).ok();
     let is_admin = sets.map(|sets| sets.effective.contains(CapabilitySet::SYS_ADMIN));
     let maps = ["/proc/self/uid_map", "/proc/self/gid_map"].map(|map| fs::read(map).ok());
-    volume::hash((rustix::process::geteuid().as_raw(), is_admin, maps))
+    volume::hash((rustix::process::geteuid().as_raw(), is_admin, maps, STAMP_RULES))
 }

@@ -5,8 +5,12 @@
 //! a lease, which can fail another program's `open`, or collects a write error that its owner has yet to see.
 
 use std::{
+    ffi::OsStr,
     fs::{self, DirEntry, File},
-    os::{fd::AsFd, unix::fs::MetadataExt},
+    os::{
+        fd::AsFd,
+        unix::{ffi::OsStrExt, fs::MetadataExt},
+    },
     path::Path,
     sync::OnceLock,
 };
@@ -46,7 +50,7 @@ pub fn has_birth_time(file: &File) -> bool {
 /// A write with `O_DIRECT` can't be waited for, and may be queued for long. It has thrown its pages out of the cache
 /// first, though, and its writer has the file open. This holds such open files, once it has had to look, and when.
 #[derive(Default)]
-pub struct DirectWriters(OnceLock<(Clock, Option<Identities>)>);
+pub struct DirectWriters(OnceLock<(Clock, Identities)>);
 
 type Identities = Vec<(u64, u64)>;
 
@@ -64,15 +68,21 @@ impl DirectWriters {
         let Status { size, allocated_bytes, stamp, .. } = *status;
         let is_cached =
             || page_cache::bytes_seen_by_cache(file, size) >= size.min(allocated_bytes / 512 * 511);
-        if size < SECTOR_BYTES || !clock.is_recent(stamp.ctime) || is_cached() {
+        if size < SECTOR_BYTES || !clock.is_recent(stamp.ctime) {
             return DirectWrite::None;
         }
         let (looked, open) = self.0.get_or_init(|| (Clock::default(), open_directly()));
-        if !looked.is_after(stamp.ctime) || open.as_ref().is_none_or(|open| open.contains(&status.identity()))
-        {
+        // Any reader brings the old pages back while such a write waits.
+        if open.contains(&status.identity()) {
             return DirectWrite::Possible;
         }
-        // The kernel itself writes to disk images, for a loop device, and no process shows that.
+        if is_cached() {
+            return DirectWrite::None;
+        }
+        if !looked.is_after(stamp.ctime) || !sees_all_processes() {
+            return DirectWrite::Possible;
+        }
+        // The kernel itself writes to disk images, as for an iSCSI target, and no process shows that.
         match size.is_multiple_of(SECTOR_BYTES) && clock.is_fresh(stamp.ctime) {
             true if device::stays_busy_writing(status.device) => DirectWrite::Possible,
             true => DirectWrite::Unlikely,
@@ -81,11 +91,13 @@ impl DirectWriters {
     }
 }
 
-/// The device and inode of each file that is open for direct writes. Only root, outside a container, can tell.
-fn open_directly() -> Option<Identities> {
-    if !geteuid().is_root() || fs::metadata("/proc/self/ns/pid").ok()?.ino() != FIRST_PID_NAMESPACE {
-        return None;
-    }
+/// Only root does, outside a container.
+fn sees_all_processes() -> bool {
+    geteuid().is_root() && fs::metadata("/proc/self/ns/pid").is_ok_and(|own| own.ino() == FIRST_PID_NAMESPACE)
+}
+
+/// The device and inode of each file that is seen to be open for direct writes, by a process or by a loop device.
+fn open_directly() -> Identities {
     let identity = |process: &Path, link: DirEntry| {
         // The link's mode tells whether the file is open for writing.
         link.metadata().ok().filter(|link| link.mode() & 0o200 != 0)?;
@@ -96,9 +108,15 @@ fn open_directly() -> Option<Identities> {
         (flags & OFlags::DIRECT.bits() != 0).then(|| inspect::remembered_identity(&link.path()))?
     };
     let mut open = Vec::new();
-    for process in fs::read_dir("/proc").ok()?.flatten().map(|process| process.path()) {
+    for process in fs::read_dir("/proc").into_iter().flatten().flatten().map(|process| process.path()) {
         let links = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
         open.extend(links.filter_map(|link| identity(&process, link)));
     }
-    Some(open)
+    let image = |disk: DirEntry| {
+        let about = |name| Some(fs::read(disk.path().join(name)).ok()?.strip_suffix(b"\n")?.to_vec());
+        let path = about("loop/backing_file").filter(|_| about("loop/dio").is_some_and(|dio| dio == b"1"))?;
+        inspect::remembered_identity(Path::new(OsStr::from_bytes(&path)))
+    };
+    open.extend(fs::read_dir("/sys/block").into_iter().flatten().flatten().filter_map(image));
+    open
 }

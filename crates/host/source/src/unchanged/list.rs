@@ -82,6 +82,14 @@ impl List {
         Some(*last)
     }
 
+    /// The first offset from `offset` on that has a place.
+    pub fn next_from(&self, cursor: &mut Cursor, offset: u64) -> Option<u64> {
+        while cursor.last.end() <= offset {
+            self.next(cursor)?;
+        }
+        Some(cursor.last.start.max(offset))
+    }
+
     /// Adds to `found` where the bytes of `range` lie. With one cursor, the ranges must come in order.
     pub fn find(&self, cursor: &mut Cursor, range: &Range<u64>, found: &mut Vec<Place>) {
         loop {

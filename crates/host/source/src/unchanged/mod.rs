@@ -191,6 +191,16 @@ impl Comparison<'_> {
         found
     }
 
+    /// Where the hole at `offset` ends, if it does. The cursor is that of [`Self::places`].
+    pub fn next_place(&self, cursor: &mut Cursor, offset: u64) -> Option<u64> {
+        self.new.lock().next_from(cursor, offset)
+    }
+
+    /// Btrfs shows only where a range lies, and one that is cloned away and back lies where it lay.
+    pub fn shows_every_write(&self) -> bool {
+        matches!(self.way, Way::Sectors { .. })
+    }
+
     /// The ranges that are unchanged even now.
     pub fn unchanged_now(&self, file: &File) -> Vec<Range<u64>> {
         self.list(file, true).and_then(|list| self.unchanged_in(&list)).unwrap_or_default()

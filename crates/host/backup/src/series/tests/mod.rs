@@ -74,8 +74,12 @@ impl Host {
         let (paths, tags, flawed_files) = (job.paths.clone(), job.all_tags(), found.flawed_files);
         let details = Details { root, paths, tags, files, bytes, flawed_files };
         let parent = series.parent.as_ref().and_then(|parent| self.get(parent.id));
-        let layout =
-            Layout { mounts: found.mounts.clone(), views: found.views.clone(), links: found.links.clone() };
+        let layout = Layout {
+            mounts: found.mounts.clone(),
+            views: found.views.clone(),
+            links: found.links.clone(),
+            ..Layout::default()
+        };
         let mut survey = series.survey(&KEYS, &job, layout, parent);
         let unreadable = found.unreadable.iter().map(PathBuf::as_path).collect();
         survey.count(&|node| self.nodes.get(&node.id).cloned(), root, &unreadable);

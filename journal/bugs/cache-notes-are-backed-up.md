@@ -1,0 +1,9 @@
+# A check's note in the cache was backed up
+
+Found by an independent test of the known bugs of hosts, by a model. `checked-*` lies beside the cache's folder.
+
+**Cause.** It was missing from the list of Cairn's own notes.
+
+**Fix.** It is on that list.
+
+**Test.** Only the script. There is no Rust test yet.
