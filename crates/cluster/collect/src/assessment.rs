@@ -2,11 +2,11 @@
 
 mod blame;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cairn_client::Cluster;
 use cairn_core::{Level, Result, SnapshotId};
-use cairn_ledger::{Command, Lease, Ledger, Replica, Role, View};
+use cairn_ledger::{Command, Lease, Ledger, PackSet, Replica, Role, View};
 use cairn_mark::{Coordinator, Enlistment};
 use tokio::{
     sync::Mutex,
@@ -36,7 +36,7 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica, assessi
         })
     };
     let (mut assessed_with, mut rested) = (None, Instant::now());
-    let mut enlistment = Enlistment::default();
+    let (mut enlistment, mut lost_before) = (Enlistment::default(), None);
     loop {
         let may_have_healed = async {
             loop {
@@ -54,7 +54,7 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica, assessi
         }
         let (began, means) = (Instant::now(), means_of_healing(&replica.read()));
         let turn = assessing.lock().await;
-        let assessed = assess(cluster, replica, &mut enlistment).await;
+        let assessed = assess(cluster, replica, &mut enlistment, &mut lost_before).await;
         drop(turn);
         match assessed {
             Ok(()) => {
@@ -70,7 +70,13 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica, assessi
     }
 }
 
-async fn assess(cluster: &Cluster, replica: &Replica, enlistment: &mut Enlistment) -> Result<()> {
+/// `lost_before` has the packs that were lost at the last assessment, if this leader made it.
+async fn assess(
+    cluster: &Cluster,
+    replica: &Replica,
+    enlistment: &mut Enlistment,
+    lost_before: &mut Option<PackSet>,
+) -> Result<()> {
     let (lease, view, mut coordinator) = trace(cluster, replica, enlistment).await?;
     // It goes by the view, which may have a loss that came after this assessment began.
     let is_new_loss = {
@@ -82,16 +88,35 @@ async fn assess(cluster: &Cluster, replica: &Replica, enlistment: &mut Enlistmen
     if !damaged.is_empty() {
         tracing::error!(snapshots = damaged.len(), "snapshots lack chunks; `cairn check` names them");
     }
-    // This comes before the verdict, so that no backup takes such a snapshot for whole in between. Copies that arrive
-    // later are the healing backups' own, and distrusting those would have every host that shares them read everything.
+    // This comes before the verdict, so that no backup takes such a snapshot for whole in between.
     let has_survivors = is_new_loss && blame::find_survivors(&mut coordinator, &view).await?;
     drop(coordinator);
     if has_survivors {
         distrust_survivors(cluster, replica, enlistment).await?;
     }
+    let are_all_found =
+        lost_before.as_ref().is_some_and(|lost| lost.iter().all(|&pack| view.packs.is_sound(pack)));
+    let healed = healed_by_others(&replica.read(), &damaged);
+    if !are_all_found && !healed.is_empty() {
+        cluster.ledger.submit(Command::Distrust(healed)).await?;
+    }
     cluster.ledger.submit(Command::Assess { loss: view.last_loss, damaged }).await?;
+    *lost_before = Some(view.packs.lost().clone());
     cluster.env.step("collect.assessed").await;
     lease.close().await
+}
+
+/// The snapshots that are no longer `damaged`, although their own series has had no backup since. So no host with their
+/// files at hand has verified the new copies.
+fn healed_by_others(ledger: &Ledger, damaged: &[SnapshotId]) -> Vec<SnapshotId> {
+    let (snapshots, damaged) = (ledger.snapshots(), BTreeSet::from_iter(damaged));
+    let has_no_backup_since = |id: &SnapshotId| {
+        let last =
+            snapshots.get_kept(*id).and_then(|kept| snapshots.last_begun(kept.host, kept.record.source));
+        last.is_none_or(|last| last.checked_loss < snapshots.last_loss())
+    };
+    let healed = snapshots.damaged().iter().filter(|id| !damaged.contains(id)).copied();
+    healed.filter(|id| ledger.level() >= Level::THIRD && has_no_backup_since(id)).collect()
 }
 
 /// A node can't tell whether the copy that outlasted a loss is forged, so the hosts that need it must verify it. This

@@ -41,6 +41,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+pub use self::vouching::SURVEY_PATIENCE;
 use self::{liveness::Liveness, machine::Applier};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);

@@ -8,14 +8,13 @@ use std::time::Duration;
 use cairn_core::{ObjectRef, Principal, Result, WriterId};
 use cairn_ledger::{Batch, Command, Slot};
 use futures::future::BoxFuture;
-use tokio::time::timeout;
 
 use crate::{LedgerService, requests::REPORT_LIFE};
 
-/// A node whose disk hangs may never answer. That proves no loss, so the commit then goes ahead.
-const SURVEY_PATIENCE: Duration = Duration::from_secs(2);
+/// A node that hangs may never answer. After this long it counts as silent.
+pub const SURVEY_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Asks the nodes whether any of these packs has too few shards left, whatever the silent nodes hold. A pack of
+/// Asks the nodes whether any of these packs has lost shards, and too few are left on the nodes that answer. A pack of
 /// another length than the one named counts as gone.
 pub type IsAnyGone = Box<dyn Fn(Vec<ObjectRef>) -> BoxFuture<'static, bool> + Send + Sync>;
 
@@ -25,7 +24,7 @@ impl LedgerService {
         assert!(self.is_any_gone.set(is_any_gone).is_ok(), "a node starts once");
     }
 
-    /// Closes the writer if `command` would commit a pack that is gone. The ledger then refuses the command, and a backup
+    /// Closes the writer if `command` would commit a pack that may be gone. The ledger then refuses the command, and a backup
     /// makes its pass again (rule 4).
     pub(crate) async fn fence_if_packs_are_gone(&self, peer: Principal, command: &Command) -> Result<()> {
         let (writer, batch) = match command {
@@ -35,7 +34,7 @@ impl LedgerService {
         };
         let packs = self.unvouched(writer, batch);
         if let Some(is_any_gone) = self.is_any_gone.get().filter(|_| !packs.is_empty())
-            && timeout(SURVEY_PATIENCE, is_any_gone(packs)).await == Ok(true)
+            && is_any_gone(packs).await
             // In the caller's name, since a host may close no writer but its own.
             && self.propose(peer, Command::Close(writer)).await?.is_ok()
         {

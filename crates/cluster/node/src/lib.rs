@@ -98,11 +98,12 @@ impl Node {
         )
         .await?;
         let objects = Objects::new(env.clone(), ledger.clone());
+        let objects = objects.surveying_within(cairn_ledger_service::SURVEY_PATIENCE);
         ledger_service.survey_with(Box::new(move |packs| {
             let objects = objects.clone();
             Box::pin(async move {
                 let is_gone = |(found, named): (&Redundancy, &cairn_core::ObjectRef)| {
-                    found.is_gone() || found.header.is_some_and(|header| header.object.len != named.len)
+                    found.may_be_gone() || found.header.is_some_and(|header| header.object.len != named.len)
                 };
                 objects
                     .count_shards(&packs, false)

@@ -140,3 +140,37 @@ fn after_a_loss_a_forged_copy_is_no_survivor_and_the_next_backup_replaces_it() {
         });
     }
 }
+
+#[test]
+fn a_forged_copy_that_comes_after_a_loss_is_not_taken_for_the_parents() {
+    // With a second file lost too, the parent stays damaged.
+    for files in [&[8][..], &[8, 16]] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (forger, tree) = (cluster.enrol("forger").await, Tree::of(files.iter().copied()));
+            let back_up = async || {
+                let backup = cairn_sim::Backup { verify_reuse: true, ..tree.clone().into() };
+                host.start_backup(backup).1.await.expect("nothing kills it")
+            };
+            let good =
+                plant(cluster, &host, &Vec::from_iter(files.iter().map(|&file| sealed(&host, file)))).await?;
+            let first = back_up().await?;
+            cluster.admin.ledger.submit(cairn_ledger::Command::Reject(vec![good])).await?;
+            crate::collection::damage::until_damaged_are(cluster, &[first]).await;
+            let mut forgery = [sealed(&forger, 8)];
+            forgery[0].1[100] ^= 1;
+            plant(cluster, &forger, &forgery).await?;
+            // A finished backup has the cluster look for healing.
+            forger.back_up(&Tree::of([99])).await?;
+            if files.len() == 1 {
+                crate::collection::damage::until_damaged_are(cluster, &[]).await;
+                assert!(cluster.ledger().snapshots().is_distrusted(first));
+            }
+            let (_process, connection) = host.connect();
+            let source = cluster.ledger().snapshots().get(first).expect("it is listed").record.source;
+            let session = Session::open(&connection, host.keys, Options::new(source)).await?;
+            assert_eq!(session.holds(&[Tree::file(&host.keys, 8).reference]).await?, [false]);
+            session.abandon().await?;
+            host.restore(back_up().await?, &tree).await
+        });
+    }
+}

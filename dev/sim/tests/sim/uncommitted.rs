@@ -218,3 +218,35 @@ fn salvage_finds_packs_on_the_nodes_that_replaced_dead_ones() {
         cluster.until_healthy().await;
     });
 }
+
+#[test]
+fn a_pack_that_has_gone_is_not_committed_on_the_hope_of_a_silent_node() {
+    let silences: [fn(&Process); 2] = [Process::crash, Process::pause];
+    for silence in silences {
+        with_long_leases(async |cluster, _| {
+            let (_process, host) = cluster.enrol("web").await.connect();
+            let lease = Lease::open(&host.ledger, BACKUP).await.unwrap();
+            let output = ObjectWriter::new(&host.objects, &lease, None);
+            let mut pack = cairn_format::pack::PackBuilder::default();
+            pack.push(cairn_core::ChunkId([1; 32]), &vec![7; 200_000], Default::default());
+            let (stored, pack) = output.put_pack(pack).await.unwrap();
+            let leader = cluster.leader().unwrap().id;
+            let wiped =
+                Vec::from_iter(cluster.machines().into_iter().rev().filter(|it| it.id != leader).take(3));
+            for machine in &wiped {
+                machine.process.crash();
+                let shards = machine.drive.files().into_iter().filter(|(path, _)| path.contains("volumes/"));
+                shards.for_each(|(path, _)| machine.drive.lose_file(&path));
+                cluster.restart(machine.id);
+            }
+            cluster.until_healthy().await;
+            let segments =
+                vec![cairn_index::write_delta(&output, pack.entries(stored).collect()).await.unwrap()];
+            silence(&cluster.machine(wiped[0].id).process);
+            let batch = cairn_ledger::Batch { packs: vec![stored], segments };
+            let commit = Command::Checkpoint { writer: lease.writer(), batch, acknowledge: None };
+            let refusal = host.ledger.submit(commit).await.unwrap_err();
+            assert!(refusal.is(cairn_core::ErrorKind::Fenced), "{refusal}");
+        });
+    }
+}

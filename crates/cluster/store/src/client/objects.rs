@@ -1,6 +1,6 @@
 //! The reader of objects: what all its reads share, and the map that they go by.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cairn_core::{Error, ErrorKind, GroupId, NodeId, Result, ensure, error};
 use cairn_env::{Endpoint, Env};
@@ -22,6 +22,8 @@ pub struct Objects {
     pub(super) errand: Errand,
     /// Whether it reads one shard more than it needs to rebuild a range, and compares them.
     pub(super) cross_checks: bool,
+    /// After this long, a survey counts a node as silent.
+    pub(super) survey_patience: Option<Duration>,
     /// Of many reads that meet a new group, one fetches the map.
     map_turn: Arc<Mutex<()>>,
 }
@@ -37,7 +39,16 @@ pub(super) enum Errand {
 impl Objects {
     pub fn new(env: Env, ledger: LedgerClient) -> Self {
         let (health, batches, map_turn) = Default::default();
-        Self { env, ledger, health, batches, errand: Errand::Plain, cross_checks: false, map_turn }
+        Self {
+            env,
+            ledger,
+            health,
+            batches,
+            errand: Errand::Plain,
+            cross_checks: false,
+            survey_patience: None,
+            map_turn,
+        }
     }
 
     /// For a reader that stores what it reads, and has no key to verify it. Wrong parity would become wrong data, so
@@ -45,6 +56,12 @@ impl Objects {
     #[must_use]
     pub fn cross_checking(&self) -> Self {
         Self { cross_checks: true, ..self.clone() }
+    }
+
+    /// For a caller whose surveys can't wait for a node that hangs.
+    #[must_use]
+    pub fn surveying_within(&self, patience: Duration) -> Self {
+        Self { survey_patience: Some(patience), ..self.clone() }
     }
 
     /// For a node that reads nothing but tree chunks with it. Their holders then copy them to their SSDs.

@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeMap, iter::repeat_n};
 
-use cairn_core::{Code, Error, ErrorKind, GroupId, NodeId, ObjectId, ObjectRef, Position, Result, ensure};
+use cairn_core::{
+    Code, Error, ErrorKind, GroupId, NodeId, ObjectId, ObjectRef, Position, Result, ensure, error,
+};
 use cairn_ledger::{ClusterMap, Group, Node, NodeCondition, PackCondition, Replica, waits::Purpose};
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::{Objects, objects::endpoint};
 use crate::{
@@ -61,6 +64,11 @@ impl Redundancy {
     /// Whether it has lost shards, and one more failure may lose it.
     pub fn is_in_peril(&self) -> bool {
         self.sound <= self.code.data.into() && !self.is_complete()
+    }
+
+    /// Whether it has lost shards, and only silent nodes could make up the number. They may have lost theirs too.
+    pub fn may_be_gone(&self) -> bool {
+        !self.is_readable() && self.sound + self.silent < self.code.width()
     }
 
     /// Whether too few shards are left, whatever the silent nodes hold.
@@ -145,8 +153,13 @@ impl Objects {
             if map.is_gone(node) {
                 return Ok((node, BTreeMap::new()));
             }
-            let held =
-                self.env.call(&endpoint(map, node)?, &Survey { objects, verify, is_final: false }).await?;
+            let (to, survey) = (endpoint(map, node)?, Survey { objects, verify, is_final: false });
+            let held = match self.survey_patience {
+                Some(patience) => timeout(patience, self.env.call(&to, &survey))
+                    .await
+                    .unwrap_or_else(|_| Err(error!(Unavailable, "node {node} doesn't answer")))?,
+                None => self.env.call(&to, &survey).await?,
+            };
             Ok((node, held.into_iter().flatten().map(|held| (held.header.object.id, held)).collect()))
         };
         let replies: Vec<Result<_>> = join_all(by_node.into_iter().map(ask)).await;

@@ -290,7 +290,19 @@ impl Session {
     /// Which of these chunks of the parent the snapshot may refer to without storing them. It reads none of them,
     /// just as a whole parent's aren't read. A tree chunk being held says nothing about its children (rule 6).
     pub async fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
-        Ok(self.locate(chunks).await?.iter().map(Option::is_some).collect())
+        let packs = self.locate(chunks).await?;
+        let remembered = self.0.cache.get(&Vec::from_iter(chunks.iter().map(|chunk| chunk.id))).await;
+        // The parent can't vouch for a copy that another writer has stored since, unless this host has verified it.
+        let is_later = |pack: ObjectId| {
+            self.0.parent.as_ref().is_some_and(|parent| pack.writer() > parent.snapshot.record.writer)
+                && pack.writer() != self.0.lease.writer()
+        };
+        let held = packs.into_iter().zip(remembered);
+        Ok(held
+            .map(|(pack, hit)| {
+                pack.is_some_and(|pack| !is_later(pack) || hit.is_some_and(|hit| hit.pack == pack))
+            })
+            .collect())
     }
 
     /// For each chunk, an offered pack with a copy, which stays until the commit. The copy isn't verified, so the caller
