@@ -31,7 +31,7 @@ pub struct RuleArgs {
     #[arg(long, value_name = "N")]
     keep_yearly: Option<u32>,
     /// Keep all snapshots from this long before a job's newest, such as 14d
-    #[arg(long, value_name = "DURATION", value_parser = parse_span)]
+    #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
     keep_within: Option<Duration>,
     /// Where days begin, such as Europe/Berlin [default: the policy's, or UTC]
     #[arg(long, value_name = "ZONE", value_parser = parse_zone)]
@@ -41,14 +41,6 @@ pub struct RuleArgs {
 fn parse_zone(name: &str) -> Result<String, &'static str> {
     let name = retention::time_zone(Some(name)).and_then(|zone| Some(zone.iana_name()?.to_owned()));
     name.ok_or("write a name such as UTC or Europe/Berlin; see `timedatectl list-timezones`")
-}
-
-/// In restic `6m` is six months. Taken as minutes, it would expire nearly everything.
-pub fn parse_span(text: &str) -> Result<Duration, String> {
-    match text.split(|letter: char| !letter.is_alphabetic()).any(|unit| unit == "m") {
-        true => Err("`m` could be minutes or months; write `min` or `months`".into()),
-        false => units::parse_duration(text),
-    }
 }
 
 impl RuleArgs {

@@ -45,21 +45,31 @@ pub fn render(notice: &str, settings: &impl Serialize) -> String {
 
 /// Writes a file that only its owner can read, whole or not at all, and durably.
 pub fn write_private(path: &Path, text: &str) -> Result<()> {
-    let folder = path.parent().filter(|parent| *parent != "").unwrap_or(".".as_ref());
     let write = || -> io::Result<()> {
-        if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
-            return Err(io::Error::other("it is not a regular file"));
-        }
         if text.len() as u64 > MAX_FILE_BYTES {
             return Err(io::Error::other("it would be too large to read"));
         }
-        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        let (mut draft, folder) = draft_for(path)?;
         draft.write_all(text.as_bytes())?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
         fs::File::open(folder)?.sync_all()
     };
     write().context(|| format!("can't write {}", output::path(path)))
+}
+
+/// Fails where [`write_private`] would, unless the disk fills, and changes nothing.
+pub fn check_writable(path: &Path) -> Result<()> {
+    draft_for(path).map(drop).context(|| format!("can't write {}", output::path(path)))
+}
+
+/// With the folder that it lies in.
+fn draft_for(path: &Path) -> io::Result<(tempfile::NamedTempFile, &Path)> {
+    if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
+        return Err(io::Error::other("it is not a regular file"));
+    }
+    let folder = path.parent().filter(|parent| *parent != "").unwrap_or(".".as_ref());
+    Ok((tempfile::NamedTempFile::new_in(folder)?, folder))
 }
 
 /// The `version = 1` line of a file.

@@ -5,9 +5,27 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use cairn_core::Timestamp;
 
-/// For clap: `500ms`, `30s`, `24h`.
+/// Longer than anything is kept, and short enough to add to any time.
+const LONGEST_DURATION: Duration = Duration::from_secs(1000 * 366 * 86_400);
+const SHORTEST_MONTH: Duration = Duration::from_secs(28 * 86_400);
+
+/// For clap: `500ms`, `30s`, `10min`, `24h`, `6months`.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
-    humantime::parse_duration(text).map_err(|_| "write a duration such as 500ms, 30s or 24h".into())
+    parse_duration_up_to(LONGEST_DURATION, text)
+}
+
+/// In restic `6m` is six months, and as six minutes it would keep or lock next to nothing. So a bare `m` is taken only
+/// where `longest` rules months out.
+pub fn parse_duration_up_to(longest: Duration, text: &str) -> Result<Duration, String> {
+    if longest >= SHORTEST_MONTH && text.split(|letter: char| !letter.is_alphabetic()).any(|unit| unit == "m")
+    {
+        return Err("`m` could be minutes or months; write `min` or `months`".into());
+    }
+    match humantime::parse_duration(text) {
+        Ok(duration) if duration <= longest => Ok(duration),
+        Ok(_) => Err(format!("it may be at most {}", period(longest))),
+        Err(_) => Err("write a duration such as 500ms, 30s, 10min or 24h".into()),
+    }
 }
 
 /// For clap: `65536`, `64KiB`, `10MB`.
@@ -37,13 +55,20 @@ pub fn parse_name(text: &str) -> cairn_core::Result<String> {
     cairn_core::check_name(text).map(|()| text.into())
 }
 
+/// In a form that [`parse_duration`] reads back.
+pub fn duration(duration: Duration) -> String {
+    let text = humantime::format_duration(duration).to_string();
+    let spell = |part: &str| if part.ends_with('m') { format!("{part}in") } else { part.to_owned() };
+    Vec::from_iter(text.split(' ').map(spell)).join(" ")
+}
+
 /// Rounded up to a second.
 pub fn period(period: Duration) -> String {
     let seconds = period.as_secs().saturating_add((period.subsec_nanos() > 0).into());
-    let (days, rest) = (seconds / 86_400, humantime::format_duration(Duration::from_secs(seconds % 86_400)));
+    let (days, rest) = (seconds / 86_400, duration(Duration::from_secs(seconds % 86_400)));
     // The library would speak of months and years, which aren't whole days.
     match (days, seconds % 86_400) {
-        (0, _) => rest.to_string(),
+        (0, _) => rest,
         (_, 0) => format!("{days}d"),
         _ => format!("{days}d {rest}"),
     }
@@ -66,4 +91,17 @@ pub fn local_time(time: Timestamp) -> String {
 fn instant(time: Timestamp) -> jiff::Timestamp {
     let millis = i64::try_from(time.0).unwrap_or(i64::MAX);
     jiff::Timestamp::from_millisecond(millis).unwrap_or(jiff::Timestamp::MAX)
+}
+
+#[test]
+fn no_duration_is_ambiguous_or_endless_and_what_is_shown_can_be_typed() {
+    let (minute, day) = (Duration::from_secs(60), Duration::from_secs(86_400));
+    for text in ["6m", "1h 6m", "1y6m", "18446744073709551615s", "584542046090y", "6", ""] {
+        assert!(parse_duration(text).is_err(), "{text}");
+    }
+    assert_eq!(parse_duration_up_to(day, "6m"), Ok(6 * minute));
+    assert!(parse_duration_up_to(day, "25h").is_err());
+    for span in [6 * minute, 61 * minute, 40 * day + minute, minute + Duration::from_secs(1)] {
+        assert_eq!([period(span), duration(span)].map(|text| parse_duration(&text)), [Ok(span), Ok(span)]);
+    }
 }

@@ -187,6 +187,8 @@ impl Connection {
         on_ready: impl FnOnce(),
     ) -> io::Result<Infallible> {
         let socket = addresses::connect(addresses).await?;
+        // Otherwise the kernel goes on sending a request after we have given it up, and asked again elsewhere.
+        socket.set_zero_linger()?;
         // The peer's kernel answers even if the peer is frozen, so this counts only if it was slow to come.
         if self.silent_checks.load(Relaxed) > 1 {
             self.heard.store(true, Relaxed);

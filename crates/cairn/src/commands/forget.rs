@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cairn_core::{Result, ensure, error};
+use cairn_core::{Level, Result, ensure, error};
 use cairn_format::series::is_called;
 use cairn_ledger::{LedgerClient, Rules, Wholeness};
 use cairn_restore::read::Choice;
@@ -45,12 +45,16 @@ pub struct Args {
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     context.credential()?.require(cairn_env::Access::Managers)?;
     let ledger = context.ledger()?;
-    let verdicts = match args.ids.is_empty() {
-        true => by_rules(&args, context, &ledger).await?,
-        false => by_id(&args.ids, &ledger).await?,
+    // The level never falls, so what is forgotten after this goes to the trash.
+    let has_trash = ledger.map().await?.level >= Level::THIRD;
+    let for_good = if has_trash { "" } else { " for good: `cairn undelete` needs format level 3" };
+    let verdicts = match (args.ids.is_empty(), args.dry_run) {
+        (true, true) => by_rules(&args, context, &ledger).await?,
+        (true, false) => retention::expire(&ledger, || by_rules(&args, context, &ledger)).await?,
+        (false, _) => by_id(&args.ids, &ledger).await?,
     };
-    if !args.dry_run {
-        retention::expire(&ledger, &verdicts).await?;
+    if !args.dry_run && !args.ids.is_empty() {
+        ledger.change(retention::forgetting(&verdicts)).await?;
     }
     let (dropped, kept): (Vec<_>, Vec<_>) = verdicts.iter().partition(|verdict| verdict.reasons.is_empty());
     let list = |verdicts: &[&Verdict]| verdicts.iter().copied().map(to_json).collect::<Vec<_>>();
@@ -58,8 +62,9 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     context.print(&report, || match args.dry_run {
         true => {
             let table = output::table(["ID", "HOST", "TIME", "VERDICT"], verdicts.iter().map(to_row));
-            format!("{table}would forget {} snapshots", dropped.len())
+            format!("{table}would forget {} snapshots{for_good}", dropped.len())
         }
+        false if !has_trash => format!("forgot {} snapshots{for_good}", dropped.len()),
         false => {
             format!("forgot {} snapshots; `cairn undelete` brings them back, until a collection after the grace period frees their space", dropped.len())
         }

@@ -7,8 +7,7 @@ use std::{
 };
 
 use cairn_collect::{Options, Phase, Progress, Update};
-use cairn_core::{Level, Result};
-use cairn_ledger::Command;
+use cairn_core::Result;
 use serde_json::json;
 
 use crate::{context::Context, exit::Exit, output, units};
@@ -18,7 +17,7 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How long to spare forgotten snapshots, and the uploads of a crashed backup [default: the policy's, or 24h]
+    /// How long to spare forgotten snapshots, and the uploads of a crashed backup. Only the admin may shorten it [default: the policy's, or 24h]
     #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
     grace: Option<Duration>,
     /// Rewrite every pack that holds a chunk which nothing needs, however little that frees; implies --grace 0s
@@ -37,7 +36,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let shows_progress = args.progress || std::io::stderr().is_terminal();
     let mut shown = (Phase::Waiting, Instant::now());
     let mut told = BTreeSet::new();
-    let mut show = |Update { progress, waits, notices }: &Update| {
+    let show = |Update { progress, waits, notices }: &Update| {
         for notice in notices.iter().filter(|notice| told.insert(notice.to_string())) {
             output::note(&output::escape(notice).to_string());
         }
@@ -48,20 +47,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     };
     let grace = args.grace.or(args.purge.then_some(Duration::ZERO));
     let (options, ledger) = (Options { grace, dry_run: args.dry_run, purge: args.purge }, context.ledger()?);
-    let map = ledger.map().await?;
-    if !args.dry_run && map.level >= Level::THIRD {
-        // The round would do this too, but the record would then not say who asked.
-        ledger.submit(Command::Discard { grace: options.grace(&map.settings.policy) }).await?;
-    }
-    let mut done = Progress::default();
-    loop {
-        let round = cairn_collect::collect(&ledger, options, &mut show).await?;
-        done = round.after(&done);
-        // A round takes only so many packs.
-        if !args.purge || args.dry_run || round.packs_deferred == 0 || round.packs_retired == 0 {
-            break;
-        }
-    }
+    let done = cairn_collect::collect(&ledger, options, show).await?;
     let report = json!({
         "dry_run": args.dry_run,
         "epoch": done.epoch,

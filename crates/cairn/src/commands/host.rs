@@ -93,11 +93,11 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     context.credential()?.require(cairn_env::Access::Monitors)?;
     match args.action {
         Action::Add { name, out } => {
-            if let Some(host) = context.ledger()?.ask(ListHosts).await?.iter().find(|host| host.name == name)
-            {
+            let known = context.ledger()?.ask(ListHosts).await?.into_iter().find(|host| host.name == name);
+            if let Some(host) = &known {
                 confirm_handover(context, host).await?;
             }
-            enrol(context, vec![(name, out)]).await?
+            enrol(context, vec![(name, out)], known.is_some_and(|host| host.revoked)).await?
         }
         Action::Import { names, out_dir } => {
             let mut names = read_names(&names).context(|| output::path(&names))?;
@@ -127,18 +127,16 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&out_dir);
             made.context(|| format!("can't create {}", output::path(&out_dir)))?;
             let with_file = |name: String| (name.clone(), out_dir.join(name + ".toml"));
-            enrol(context, names.into_iter().map(with_file).collect()).await?;
+            enrol(context, names.into_iter().map(with_file).collect(), false).await?;
             return Ok(if revoked.is_empty() { Exit::Complete } else { Exit::Incomplete });
         }
         Action::List => list(context).await?,
         Action::Stop { name } => running::stop(context, name).await?,
         Action::Set { name, quota, imports } => {
-            if let Some(Quota(bytes)) = quota {
-                context.ledger()?.submit(Command::SetQuota { host: name.clone(), bytes }).await?;
-            }
-            if let Some(is_allowed) = imports.map(|imports| imports == "allow") {
-                context.ledger()?.submit(Command::AllowImports { host: name.clone(), is_allowed }).await?;
-            }
+            let quota = quota.map(|Quota(bytes)| Command::SetQuota { host: name.clone(), bytes });
+            let imports = imports
+                .map(|imports| Command::AllowImports { host: name.clone(), is_allowed: imports == "allow" });
+            context.ledger()?.change(quota.into_iter().chain(imports).collect()).await?;
             usage(context, Some(&name)).await?;
         }
         Action::Usage => usage(context, None).await?,
@@ -166,9 +164,11 @@ fn read_names(path: &Path) -> Result<Vec<String>> {
     Ok(names)
 }
 
-async fn enrol(context: &Context, hosts: Vec<(String, PathBuf)>) -> Result<()> {
+/// Enrolling lifts a revocation. If a file can't be written, `were_revoked` puts that back.
+async fn enrol(context: &Context, hosts: Vec<(String, PathBuf)>, were_revoked: bool) -> Result<()> {
     for (_, file) in &hosts {
         credential::check_is_not_admins(file)?;
+        settings_file::check_writable(file)?;
     }
     let admin = context.credential()?.admin()?;
     let ledger = context.ledger()?;
@@ -179,7 +179,11 @@ async fn enrol(context: &Context, hosts: Vec<(String, PathBuf)>) -> Result<()> {
     let map = ledger.map().await?;
     for ((name, file), (id, credential)) in hosts.iter().zip(enrolled) {
         let credential = admin.enrol(name, Principal::Host { id, credential }, settings_file::seeds(&map));
-        settings_file::write_private(file, &credential.render())?;
+        let written = settings_file::write_private(file, &credential.render());
+        if written.is_err() && were_revoked {
+            ledger.submit(Command::RevokeHost(name.clone())).await?;
+        }
+        written?;
     }
     let written = hosts.iter().map(|(name, file)| json!({ "name": name, "file": file.to_string_lossy() }));
     context.print(&written.collect::<Vec<_>>(), || match &hosts[..] {
@@ -247,7 +251,7 @@ async fn remove(context: &Context, name: String, yes: bool) -> Result<()> {
     context.print(&json!({ "removed": name, "forgotten": count }), || {
         format!(
             "removed {name}, and forgot its {count} snapshots. Collection erases their data once the grace period and \
-             any lock are over; `cairn gc --purge` waits only for the lock"
+             any lock are over; the admin's `cairn gc --purge` waits only for the lock"
         )
     })
 }

@@ -88,9 +88,7 @@ impl Args {
 }
 
 fn parse_validity(text: &str) -> Result<Duration, String> {
-    Some(units::parse_duration(text)?)
-        .filter(|&span| span <= LONGEST_VALIDITY)
-        .ok_or("the most is 24h".into())
+    units::parse_duration_up_to(LONGEST_VALIDITY, text)
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
@@ -205,10 +203,10 @@ async fn drain(context: &Context, name: &str, consent: &Consent) -> Result<()> {
         let value = json!({ "draining": null, "gone": is_down, "plan": plan });
         return context.print(&value, || format!("{text}{name} {fate}; nothing has changed"));
     }
-    ledger.submit(Command::Drain(node)).await?;
-    if is_down && ledger.map().await?.level >= Level::SECOND {
-        ledger.submit(Command::GiveUp(node)).await?;
-    }
+    let gives_up = is_down && ledger.map().await?.level >= Level::SECOND;
+    ledger
+        .change([Command::Drain(node)].into_iter().chain(gives_up.then_some(Command::GiveUp(node))).collect())
+        .await?;
     let is_gone = ledger.map().await?.is_gone(node);
     context.print(&json!({ "draining": name, "gone": is_gone, "plan": plan }), || match is_gone {
         true => format!(

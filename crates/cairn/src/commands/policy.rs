@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use cairn_collect::Options;
 use cairn_core::{Level, Result, ensure, error};
 use cairn_format::series::short_id;
 use cairn_ledger::{
@@ -10,7 +9,6 @@ use cairn_ledger::{
     team::GetLock,
 };
 use cairn_upkeep::{hours, retention};
-use humantime::format_duration;
 use serde_json::json;
 
 use crate::{
@@ -38,32 +36,35 @@ enum Action {
     Show,
     /// Change the settings named, and keep the others. A count of 0 removes its rule
     #[command(arg_required_else_help = true)]
-    Set {
-        #[command(flatten)]
-        rules: RuleArgs,
-        /// Expire all snapshots of a job that hasn't run for this long, such as 180d. 0s is never [default: 0s]
-        #[arg(long, value_name = "DURATION", value_parser = rules::parse_span)]
-        end_after: Option<Duration>,
-        #[command(flatten)]
-        whose: Whose,
-        /// How often to expire and collect [default: 24h, once there is a rule]
-        #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
-        collect_every: Option<Duration>,
-        /// When that may begin, in the policy's time zone: 22:00-04:00, 22:00 for the two hours from then, or `any`
-        #[arg(long, value_name = "TIME", value_parser = parse_hours)]
-        collect_at: Option<CollectAt>,
-        /// How long to spare forgotten snapshots, and the uploads of a crashed backup [default: 24h]
-        #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
-        grace: Option<Duration>,
-        /// Let nobody destroy a snapshot sooner than this after it was forgotten. A shorter lock waits out the old one
-        #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
-        lock: Option<Duration>,
-        /// Let at most N backups run at once. The others wait their turn [default: 0, no limit]
-        #[arg(long, value_name = "N")]
-        max_backups: Option<u32>,
-    },
-    /// Stop expiring and collecting. The lock stays. With --host, only drop that host's or job's own rules
+    Set(Box<Settings>),
+    /// Stop expiring and collecting. The lock and a longer grace period stay. With --host, only drop that host's or job's own rules
     Clear(Whose),
+}
+
+#[derive(clap::Args)]
+struct Settings {
+    #[command(flatten)]
+    rules: RuleArgs,
+    /// Expire all snapshots of a job that hasn't run for this long, such as 180d. 0s is never [default: 0s]
+    #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
+    end_after: Option<Duration>,
+    #[command(flatten)]
+    whose: Whose,
+    /// How often to expire and collect [default: 24h, once there is a rule]
+    #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
+    collect_every: Option<Duration>,
+    /// When that may begin, in the policy's time zone: 22:00-04:00, 22:00 for the two hours from then, or `any`
+    #[arg(long, value_name = "TIME", value_parser = parse_hours)]
+    collect_at: Option<CollectAt>,
+    /// How long to spare forgotten snapshots, and the uploads of a crashed backup. Only the admin may shorten it [default: 24h]
+    #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
+    grace: Option<Duration>,
+    /// Let nobody destroy a snapshot sooner than this after it was forgotten. A shorter lock waits out the old one
+    #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
+    lock: Option<Duration>,
+    /// Let at most N backups run at once. The others wait their turn [default: 0, no limit]
+    #[arg(long, value_name = "N")]
+    max_backups: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -90,15 +91,15 @@ fn parse_hours(text: &str) -> Result<CollectAt, &'static str> {
 
 impl Whose {
     /// Where the rules are stored, each with the scope whose rules they begin as.
-    async fn scopes(self, context: &Context) -> Result<Vec<(Scope, Scope)>> {
-        let Some(name) = self.host else { return Ok(vec![(Scope::Fleet, Scope::Fleet)]) };
+    async fn scopes(&self, context: &Context) -> Result<Vec<(Scope, Scope)>> {
+        let Some(name) = self.host.clone() else { return Ok(vec![(Scope::Fleet, Scope::Fleet)]) };
         let hosts = context.ledger_of_third_level().await?.ask(ListHosts).await?;
         let host = hosts.iter().find(|host| host.name == name && !host.is_removed).map(|host| host.id);
         let host = host.or((name == Hosts::ADMIN).then(Default::default));
         let host =
             host.ok_or_else(|| error!(NotFound, "no host is called {name:?}; see `cairn host list`"))?;
-        let Some(job) = self.job else { return Ok(vec![(Scope::Host(host), Scope::Host(host))]) };
-        let (series, name) = super::job::series_called(context, name, &job).await?;
+        let Some(job) = &self.job else { return Ok(vec![(Scope::Host(host), Scope::Host(host))]) };
+        let (series, name) = super::job::series_called(context, name, job).await?;
         // The ledger may not know yet that these series have that name, which their successors will go by.
         let takes_names = context.ledger()?.map().await?.level >= Level::FOURTH;
         let of_name = name.filter(|_| takes_names).zip(series.last().copied());
@@ -110,78 +111,21 @@ impl Whose {
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     context.credential()?.require(cairn_env::Access::Monitors)?;
     let ledger = context.ledger()?;
+    let plan = || async {
+        let stored = ledger.map().await?.settings.policy;
+        let before = retention::stored(&ledger).await?;
+        let commands = match &args.action {
+            None | Some(Action::Show) => Vec::new(),
+            Some(Action::Clear(whose)) => clear(whose, stored, &before, context).await?,
+            Some(Action::Set(settings)) => set(settings, stored, &before, context).await?,
+        };
+        Ok((commands, ()))
+    };
     if !matches!(args.action, None | Some(Action::Show)) {
         context.credential()?.require(cairn_env::Access::Managers)?;
+        ledger.decide(plan).await?;
     }
-    let stored = ledger.map().await?.settings.policy;
-    let before = retention::stored(&ledger).await?;
-    let policy = match args.action {
-        None | Some(Action::Show) => stored,
-        Some(Action::Clear(whose)) => {
-            let is_for_fleet = whose.host.is_none();
-            if !is_for_fleet || before.fleet != Rules::default().with_counts_of(&stored) {
-                for (scope, _) in whose.scopes(context).await? {
-                    ledger.submit(Command::SetRules { scope, rules: None }).await?;
-                }
-            }
-            if is_for_fleet {
-                Policy { max_backups: stored.max_backups, ..Policy::default() }
-            } else {
-                stored
-            }
-        }
-        Some(Action::Set {
-            rules,
-            end_after,
-            whose,
-            collect_every,
-            collect_at,
-            grace,
-            lock,
-            max_backups,
-        }) => {
-            ensure!(
-                collect_every.is_none_or(|every| every >= SHORTEST_INTERVAL),
-                Invalid,
-                "--collect-every must be at least 1s; `cairn policy clear` ends the schedule"
-            );
-            ensure!(
-                whose.host.is_none()
-                    || collect_at.is_none()
-                        && (collect_every, grace, lock, max_backups) == (None, None, None, None),
-                Invalid,
-                "only rules of retention can be set for a host; set the rest without --host"
-            );
-            let (mut policy, mut can_expire) = (stored, false);
-            for (scope, base) in whose.scopes(context).await? {
-                let old = before.rules_for(base);
-                let new = Rules { end_after: end_after.unwrap_or(old.end_after), ..rules.over(old.clone()) };
-                can_expire |= new.can_expire();
-                if scope == Scope::Fleet {
-                    policy = new.put_counts_in(stored);
-                }
-                // A change of only the policy's own counts works at every level.
-                if scope != Scope::Fleet || new != old.clone().with_counts_of(&policy) {
-                    ledger.submit(Command::SetRules { scope, rules: Some(new) }).await?;
-                }
-            }
-            if let Some(period) = lock {
-                ledger.submit(Command::SetLock(period)).await?;
-            }
-            let implied =
-                (can_expire || matches!(collect_at, Some(CollectAt(Some(_))))).then_some(DEFAULT_INTERVAL);
-            Policy {
-                collect_every: collect_every.or(stored.collect_every).or(implied),
-                collect_at: collect_at.map_or(stored.collect_at, |at| at.0),
-                grace: grace.or(stored.grace),
-                max_backups: max_backups.unwrap_or(stored.max_backups),
-                ..policy
-            }
-        }
-    };
-    if policy != stored {
-        ledger.submit(Command::SetPolicy(policy)).await?;
-    }
+    let policy = ledger.refresh_map().await?.settings.policy;
     let has_lock = ledger.map().await?.level >= Level::THIRD;
     let (retention, hosts) = (retention::stored(&ledger).await?, ledger.ask(ListHosts).await?);
     let mirror =
@@ -195,6 +139,76 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         if has_lock { ledger.ask(GetLock).await? } else { Default::default() },
     )?;
     Ok(Exit::Complete)
+}
+
+async fn clear(whose: &Whose, stored: Policy, before: &Retention, context: &Context) -> Result<Vec<Command>> {
+    let is_for_fleet = whose.host.is_none();
+    let mut commands = Vec::new();
+    if !is_for_fleet || before.fleet != Rules::default().with_counts_of(&stored) {
+        commands.extend(
+            whose.scopes(context).await?.into_iter().map(|(scope, _)| Command::SetRules { scope, rules: None }),
+        );
+    }
+    let grace = stored.grace.filter(|&grace| grace > Policy::DEFAULT_GRACE);
+    let policy = Policy { max_backups: stored.max_backups, grace, ..Policy::default() };
+    commands.extend((is_for_fleet && policy != stored).then_some(Command::SetPolicy(policy)));
+    Ok(commands)
+}
+
+/// A leader can die between two commands. So what protects comes first, and what starts the schedule last.
+async fn set(
+    settings: &Settings,
+    stored: Policy,
+    before: &Retention,
+    context: &Context,
+) -> Result<Vec<Command>> {
+    let &Settings { ref rules, end_after, ref whose, collect_every, collect_at, grace, lock, max_backups } =
+        settings;
+    ensure!(
+        collect_every.is_none_or(|every| every >= SHORTEST_INTERVAL),
+        Invalid,
+        "--collect-every must be at least 1s; `cairn policy clear` ends the schedule"
+    );
+    ensure!(
+        whose.host.is_none()
+            || collect_at.is_none() && (collect_every, grace, lock, max_backups) == (None, None, None, None),
+        Invalid,
+        "only rules of retention can be set for a host; set the rest without --host"
+    );
+    let has_hours = matches!(collect_at, Some(CollectAt(Some(_))));
+    let (mut policy, mut can_expire, mut new_rules) = (stored, false, Vec::new());
+    for (scope, base) in whose.scopes(context).await? {
+        let old = before.rules_for(base);
+        let new = Rules { end_after: end_after.unwrap_or(old.end_after), ..rules.over(old.clone()) };
+        can_expire |= new.can_expire();
+        if scope == Scope::Fleet {
+            policy = new.put_counts_in(stored);
+        }
+        // A change of only the policy's own counts works at every level.
+        if scope != Scope::Fleet || new != old.clone().with_counts_of(&policy) {
+            new_rules.push(Command::SetRules { scope, rules: Some(new) });
+        }
+    }
+    // A leader of an earlier release would store the rest without a word.
+    if has_hours || max_backups.is_some_and(|count| count > 0) || lock.is_some() || !new_rules.is_empty() {
+        context.ledger_of_third_level().await?;
+    }
+    let policy = Policy {
+        collect_every: collect_every
+            .or(stored.collect_every)
+            .or((can_expire || has_hours).then_some(DEFAULT_INTERVAL)),
+        collect_at: collect_at.map_or(stored.collect_at, |at| at.0),
+        grace: grace.or(stored.grace),
+        max_backups: max_backups.unwrap_or(stored.max_backups),
+        ..policy
+    };
+    let mut commands = Vec::from_iter(lock.map(Command::SetLock));
+    if !new_rules.is_empty() && policy.grace() > stored.grace() {
+        commands.push(Command::SetPolicy(Policy { grace, ..stored }));
+    }
+    commands.extend(new_rules);
+    commands.extend((policy != stored).then_some(Command::SetPolicy(policy)));
+    Ok(commands)
 }
 
 fn show(
@@ -215,8 +229,8 @@ fn show(
     let own_json = own
         .clone()
         .map(|(host, job, rules)| json!({ "host": host, "job": job, "rules": rules::to_json(rules) }));
-    let every = policy.collect_every.map(|every| format_duration(every).to_string());
-    let grace = format_duration(policy.grace.unwrap_or(Options::DEFAULT_GRACE)).to_string();
+    let every = policy.collect_every.map(units::duration);
+    let grace = units::duration(policy.grace());
     let mut report = json!({
         "own_rules": Vec::from_iter(own_json),
         "collect_every": every,

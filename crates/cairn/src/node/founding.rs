@@ -26,12 +26,16 @@ pub struct Shape {
     /// Data and parity shards [default: 1+2 for three nodes, 4+2 from six, 8+3 from twelve]
     #[arg(long, value_name = "K+M")]
     code: Option<cairn_core::Code>,
-    /// How long a backup may be silent before it is evicted [default: 60s]
-    #[arg(long, value_parser = units::parse_duration, value_name = "DURATION")]
+    /// How long a backup may be silent before it is evicted; at most 24h [default: 60s]
+    #[arg(long, value_parser = parse_lease, value_name = "DURATION")]
     lease: Option<std::time::Duration>,
     /// The mean size of a chunk, a power of two [default: 64KiB]
     #[arg(long, value_parser = units::parse_bytes, value_name = "BYTES")]
     chunk_size: Option<u64>,
+}
+
+fn parse_lease(text: &str) -> Result<std::time::Duration, String> {
+    units::parse_duration_up_to(std::time::Duration::from_hours(24), text)
 }
 
 #[derive(clap::Args)]

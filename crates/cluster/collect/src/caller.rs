@@ -1,7 +1,7 @@
 //! Asking the cluster for a collection.
 
-use cairn_core::{Result, ensure};
-use cairn_ledger::{LedgerClient, leader_rpc};
+use cairn_core::{Level, Result, ensure};
+use cairn_ledger::{Command, LedgerClient, leader_rpc};
 use serde::{Deserialize, Serialize};
 
 use crate::collection::{Options, Progress, Retired};
@@ -40,14 +40,34 @@ pub struct Update {
     pub notices: Vec<String>,
 }
 
-/// Runs a collection in the cluster and waits for it, through changes of leader.
+/// Empties the trash of what is due, runs a collection in the cluster, and waits for it, through changes of leader.
 pub async fn collect(
     ledger: &LedgerClient,
     options: Options,
     mut show: impl FnMut(&Update),
 ) -> Result<Progress> {
     // The wait may outlast every node that the credential names.
-    ledger.map().await?;
+    let map = ledger.refresh_map().await?;
+    if !options.dry_run && map.level >= Level::THIRD {
+        // Once, and now. A round may begin much later, or again, when more has been forgotten.
+        ledger.submit(Command::Discard { grace: options.grace(&map.settings.policy) }).await?;
+    }
+    let mut done = Progress::default();
+    loop {
+        let round = run_round(ledger, options, &mut show).await?;
+        done = round.after(&done);
+        // A round takes only so many packs.
+        if !options.purge || options.dry_run || round.packs_deferred == 0 || round.packs_retired == 0 {
+            return Ok(done);
+        }
+    }
+}
+
+async fn run_round(
+    ledger: &LedgerClient,
+    options: Options,
+    show: &mut impl FnMut(&Update),
+) -> Result<Progress> {
     let request = Collect { ticket: ledger.env().random(), options };
     let (mut job, mut earlier, mut total) = (None, Progress::default(), Progress::default());
     loop {

@@ -11,15 +11,12 @@ use cairn_ledger::{
     waits::Purpose,
 };
 use cairn_mark::Worker;
-use cairn_upkeep::{
-    clock::{ReadClock, agreed_time},
-    hours, recoding, retention,
-};
+use cairn_upkeep::{clock::ReadClock, recoding};
 use futures::{FutureExt, future::Shared};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -27,6 +24,7 @@ use crate::{
     caller::{Collect, Report},
     collection::{self, Attempt, Collection, Ending, Notices, Options, Progress},
     inspection::{self, Inspect, Inspected, Inspection},
+    schedule,
 };
 
 /// How often a caller hears of progress.
@@ -40,8 +38,6 @@ const FINISHED_JOBS_KEPT: usize = 64;
 const RESUME_DELAY: Duration = Duration::from_secs(5);
 /// The same for a round that has a bookmark. Leaders may be changing often, and a late caller loses little.
 const BOOKMARK_DELAY: Duration = Duration::from_secs(1);
-/// The longest that the schedule trusts the wall clock not to have been corrected.
-const LONGEST_NAP: Duration = Duration::from_secs(600);
 
 /// Every job first finishes a round that was interrupted.
 #[derive(Clone, Copy, PartialEq)]
@@ -108,7 +104,8 @@ impl Collector {
             let duties = async {
                 tokio::join!(
                     self.resume(),
-                    self.follow_schedule(),
+                    schedule::follow(&self.cluster.ledger, &self.replica, || self
+                        .collect_unasked(Goal::OwnRound)),
                     recoding::keep_recoding(
                         &self.replica,
                         &self.cluster.ledger,
@@ -127,13 +124,19 @@ impl Collector {
         }
     }
 
-    async fn serve(self: Arc<Self>, _: Principal, call: ToLeader<Collect>) -> Result<Routed<Report>> {
+    async fn serve(self: Arc<Self>, peer: Principal, call: ToLeader<Collect>) -> Result<Routed<Report>> {
         if !self.replica.is_leader() {
             return Ok(Routed::Redirect(None));
         }
         call.check_ledger(self.replica.read().id())?;
+        if let Options { grace: Some(grace), dry_run: false, .. } = call.request.options {
+            self.replica.read().settings().policy.check_may_spare_only(peer, grace)?;
+        }
         let job = self.job(call.request, Goal::OwnRound);
-        let outcome = timeout(REPORT_INTERVAL, job.outcome).await.ok();
+        let Some(outcome) = self.replica.as_leader(timeout(REPORT_INTERVAL, job.outcome)).await else {
+            return Ok(Routed::Redirect(None));
+        };
+        let outcome = outcome.ok();
         let retired = self.ending_of(job.ticket).map(|ending| ending.retired).unwrap_or_default();
         let (mut waits, mut notices) = (Vec::new(), Vec::from_iter(job.notices.lock().values().cloned()));
         for wait in self.replica.waits().named() {
@@ -165,7 +168,8 @@ impl Collector {
             return Ok(Routed::Redirect(None));
         }
         call.check_ledger(self.replica.read().id())?;
-        Ok(Routed::Served(inspection::inspect(&self.cluster, &self.replica, call.request.0).await))
+        let inspecting = inspection::inspect(&self.cluster, &self.replica, call.request.0);
+        Ok(self.replica.as_leader(inspecting).await.map_or(Routed::Redirect(None), Routed::Served))
     }
 
     fn ending_of(&self, ticket: u64) -> Option<Ending> {
@@ -199,11 +203,6 @@ impl Collector {
     ) -> Result<()> {
         let _collecting = (!request.options.dry_run).then(|| self.replica.note_collecting());
         let _turn = self.turn.lock().await;
-        let grace = request.options.grace(&self.replica.read().settings().policy);
-        if !request.options.dry_run && self.replica.read().snapshots().forgotten().next().is_some() {
-            self.replica.read().check_not_recovering()?;
-            self.cluster.ledger.submit(Command::Discard { grace }).await?;
-        }
         // An admin forgets a damaged snapshot and then collects. Beside the assessment of that loss, the round would keep it.
         if goal == Goal::OwnRound && self.replica.read().snapshots().has_pinned() {
             drop(self.assessing.lock().await);
@@ -293,52 +292,6 @@ impl Collector {
         sleep(delay).await;
         if self.jobs.lock().is_empty() {
             self.collect_unasked(Goal::AnyRound).await;
-        }
-    }
-
-    async fn follow_schedule(self: &Arc<Self>) {
-        let interval = |ledger: &Ledger| ledger.settings().policy.collect_every;
-        let mut last_began: Option<Instant> = None;
-        loop {
-            self.replica.until(|ledger| interval(ledger).is_some()).await;
-            let (policy, last_collected, zone) = {
-                let ledger = self.replica.read();
-                (ledger.settings().policy, ledger.last_collected(), retention::time_zone(ledger.time_zone()))
-            };
-            let Some(every) = policy.collect_every else { continue };
-            // The wall clock only bridges a change of leader. A date in the future says nothing.
-            let now = agreed_time(&self.cluster.ledger).await.ok();
-            let elapsed = match (last_began, now) {
-                (Some(began), _) => began.elapsed(),
-                (None, Some(now)) => {
-                    last_collected.filter(|&last| last <= now).map_or(every, |last| now.since(last))
-                }
-                (None, None) => every.saturating_sub(RESUME_DELAY),
-            };
-            let wait = match (policy.collect_at, now) {
-                (None, _) => every.saturating_sub(elapsed),
-                (Some(at), Some(now)) => hours::wait(at, zone, now, every, elapsed),
-                (Some(_), None) => RESUME_DELAY,
-            };
-            if !wait.is_zero() {
-                let changed = self.replica.until(|ledger| ledger.settings().policy != policy);
-                let _ = timeout(wait.min(LONGEST_NAP), changed).await;
-                continue;
-            }
-            last_began = Some(Instant::now());
-            let rules = self.replica.read().retention();
-            if rules.can_expire() {
-                let ledger = &self.cluster.ledger;
-                match async {
-                    retention::expire(ledger, &retention::judge(ledger, &rules, None).await?).await
-                }
-                .await
-                {
-                    Ok(snapshots) => tracing::info!(snapshots, "expired snapshots by policy"),
-                    Err(error) => tracing::error!(%error, "can't expire snapshots"),
-                }
-            }
-            self.collect_unasked(Goal::OwnRound).await;
         }
     }
 }

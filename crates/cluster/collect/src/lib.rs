@@ -7,6 +7,7 @@ mod caller;
 mod collection;
 mod collector;
 mod inspection;
+mod schedule;
 
 pub use caller::{Update, collect};
 pub use collection::{Options, Phase, Progress};

@@ -9,8 +9,12 @@ use cairn_ledger::{
     messages::{Heartbeat, Pulse},
     queries::host_meant,
 };
+use tokio::time::Instant;
 
-use crate::{LedgerService, queue::Places};
+use crate::{
+    LedgerService,
+    queue::{LONGEST_HOLD, Places},
+};
 
 /// A host that is this many heartbeats late with asking again, or with taking its place, has left the queue.
 const HEARTBEATS_OF_SLACK: u32 = 3;
@@ -27,6 +31,17 @@ fn places(ledger: &Ledger, now: Timestamp) -> Places {
 }
 
 impl LedgerService {
+    /// Every node runs this. If each new leader held the queue back afresh, none might ever get to admit anyone.
+    pub(crate) async fn keep_timing_terms(self: Arc<Self>) {
+        loop {
+            let leader = self.raft.status().until(|status| status.leader.is_some()).await.leader;
+            let began = Instant::now();
+            self.raft.status().until(|status| status.leader != leader).await;
+            let mut sum = self.short_terms.lock();
+            *sum = if began.elapsed() < LONGEST_HOLD { *sum + began.elapsed() } else { Duration::ZERO };
+        }
+    }
+
     /// It needs no quorum, since the ledger has the last word when the backup opens.
     pub(crate) async fn ask_turn(self: Arc<Self>, peer: Principal, request: AskTurn) -> Result<Turn> {
         let (ledger, host) = (self.replica.read(), peer.host());

@@ -2,13 +2,16 @@
 
 mod admitting;
 mod balancing;
+mod changing;
 mod comparing;
 mod doubts;
+mod guards;
 mod halting;
 mod levels;
 mod liveness;
 mod long_replies;
 mod machine;
+mod openings;
 mod overdue;
 mod passing_on;
 mod proposing;
@@ -104,6 +107,10 @@ pub struct LedgerService {
     /// Of the map with this version.
     map_pieces: Mutex<Option<(u64, Arc<cairn_ledger::map_pieces::MapPieces>)>>,
     under_way: proposing::UnderWay,
+    /// How long the last few leaders led in all, since one led for long.
+    short_terms: Mutex<Duration>,
+    changes: changing::Changes,
+    openings: Mutex<openings::Openings>,
     last_comparison: comparing::LastComparison,
     long_replies: Mutex<long_replies::LongReplies>,
     voters_down_since: Mutex<BTreeMap<NodeId, Instant>>,
@@ -152,6 +159,9 @@ impl LedgerService {
             usage: Mutex::default(),
             map_pieces: Mutex::default(),
             under_way: Default::default(),
+            short_terms: Mutex::default(),
+            changes: Default::default(),
+            openings: Mutex::default(),
             voters_down_since,
             caught_up,
             disk: Mutex::new(disk),
@@ -162,6 +172,7 @@ impl LedgerService {
         });
         service.route(router);
         router.on_bulk(&service, Self::try_link);
+        service.env.spawn(service.clone().keep_timing_terms()).detach();
         service.env.spawn(service.clone().keep_supervising()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();
         service.env.spawn(service.clone().keep_metering()).detach();

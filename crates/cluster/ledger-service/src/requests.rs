@@ -2,12 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, Level, Position, Principal, Result, Timestamp, ensure, error};
-use cairn_env::{Access, Router};
+use cairn_core::{ErrorKind, Position, Principal, Result, Timestamp, ensure, error};
+use cairn_env::Router;
 use cairn_ledger::{
-    Age, ClusterMap, Command, Lock, Role,
+    Age, ClusterMap, Command, Lock, Outcome,
     fleet::{GetFleet, GetSeries, ListJobs},
-    map_pieces::{GetMapChanges, MapChanges, MapPieces},
+    map_pieces::{GetMapChanges, MapChanges, MapPieces, PieceName},
     messages::{
         GetReport, GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit, Submitted,
         Supersede, ToLeader, WhoLeads,
@@ -23,7 +23,7 @@ use cairn_ledger::{
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
-use crate::{LedgerService, long_replies::LongReplies, supervision::SUSPICIOUS_SILENCE};
+use crate::{LedgerService, long_replies::LongReplies, openings::Step, supervision::SUSPICIOUS_SILENCE};
 
 /// How long a request waits at a node that knows no leader, or is about to lead. Most elections end sooner.
 const ELECTION_WAIT: Duration = Duration::from_millis(200);
@@ -54,6 +54,8 @@ impl LedgerService {
             .on(self, |service, peer, part| std::future::ready(service.long_replies.lock().part(peer, part)));
         self.on_leader(router, Self::compare);
         self.on_leader(router, Self::submit);
+        self.on_leader(router, Self::get_ticket);
+        self.on_leader(router, Self::change);
         self.on_leader(router, Self::heartbeat);
         self.on_leader(router, Self::report_activity);
         self.on_leader(router, Self::ask_turn);
@@ -154,57 +156,45 @@ impl LedgerService {
     }
 
     async fn submit(self: Arc<Self>, peer: Principal, request: Submit) -> Result<Submitted> {
-        // The state machine would refuse it too, but only after every voter had stored it.
-        request.command.check_access(peer)?;
-        self.check_sender(peer, &request.command).await?;
-        self.replica.read().check_limits(peer, &request.command)?;
-        // Logs of level 1 may hold such commands, so the state machine can't refuse them. A ledger adopts only at
-        // the start of its life, so none slips past. Nodes may read, since index servers load what is adopted.
-        if matches!(request.command, Command::Open { role: Role::Reader { .. }, .. })
-            && !matches!(peer, Principal::Node(_))
-        {
-            self.replica.read().check_not_adopting()?;
+        let Submit { command, map_version, build, link, held_pieces } = request;
+        command.check_access(peer)?;
+        if command.is_change() {
+            let outcome = self.change_in_turn(peer, build, None, vec![command]).await?;
+            return Ok(self.submitted(outcome.expect("only a ticket lapses"), map_version, held_pieces));
         }
-        if let Command::Forget(ids) = &request.command
-            && request.build.level < Level::THIRD
-        {
-            self.replica.read().check_earlier_release_may_forget(ids)?;
+        self.check_request(peer, &build, &command).await?;
+        self.note_build(peer, build).await?;
+        self.fence_if_packs_are_gone(peer, &command).await?;
+        let (is_second_mark, step) = (matches!(command, Command::Mark { .. }), Step::of(&command));
+        step.map_or(Ok(()), |step| self.openings.lock().check(peer, step))?;
+        let outcome = self.propose_linked(peer, command, link).await?;
+        if let (Some(step), Ok(outcome)) = (step, &outcome) {
+            self.openings.lock().note(peer, step, outcome);
         }
-        let is_raise = matches!(request.command, cairn_ledger::Command::RaiseLevel { .. });
-        ensure!(
-            !is_raise,
-            Denied,
-            "the level rises by itself once every node supports it; see `cairn level`"
-        );
-        if request.command.leads_to_deletion() {
-            self.check_no_divergence(peer)?;
-        }
-        self.note_build(peer, request.build).await?;
-        self.fence_if_packs_are_gone(peer, &request.command).await?;
-        let is_second_mark = matches!(request.command, cairn_ledger::Command::Mark { .. });
-        let nonce = if let Command::OpenBackup { nonce, .. } = request.command { Some(nonce) } else { None };
-        // The ledger's own record is bounded, and a log need not be.
-        let is_change =
-            matches!(request.command.access(), Access::Admin | Access::Managers | Access::ManagersAndLeader);
-        let change = is_change.then(|| request.command.summary());
-        let outcome = self.propose_linked(peer, request.command, request.link).await?;
-        if let Some(change) = change {
-            tracing::info!(by = ?self.replica.read().actor(peer), done = outcome.is_ok(), "asked to {change}");
-        }
-        if let Some(nonce) = nonce {
+        if let Some(Step::Open(nonce)) = step {
             self.liveness.lock().queue.leave((peer.host(), nonce));
         }
         if is_second_mark && outcome.is_ok() {
             // Every node deletes what this replica's view leaves out.
             self.replica.confirm().await?;
         }
+        Ok(self.submitted(outcome, map_version, held_pieces))
+    }
+
+    /// The answer to a caller that has this version of the map, and holds these pieces of it.
+    pub(crate) fn submitted(
+        &self,
+        outcome: Result<Outcome>,
+        map_version: u64,
+        held: Option<Vec<PieceName>>,
+    ) -> Submitted {
         let ledger = self.replica.read();
-        let (map, map_changes) = match request.held_pieces {
-            _ if request.map_version >= ledger.map().version => (None, None),
+        let (map, map_changes) = match held {
+            _ if map_version >= ledger.map().version => (None, None),
             Some(held) => (None, Some(self.pieces_of(ledger.map()).changes_from(&held))),
             None => (Some(ledger.map().clone()), None),
         };
-        Ok(Submitted { outcome, position: ledger.position(), map, map_changes })
+        Submitted { outcome, position: ledger.position(), map, map_changes }
     }
 
     async fn get_map_changes(self: Arc<Self>, _: Principal, request: GetMapChanges) -> Result<MapChanges> {

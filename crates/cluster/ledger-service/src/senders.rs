@@ -26,7 +26,11 @@ impl LedgerService {
             Principal::Admin if is_locked && matches!(access, Access::Leader | Access::Trusted) => {
                 let is_harmless = matches!(
                     command,
-                    Command::Open { .. } | Command::MarkLost(_) | Command::MarkFound(_) | Command::Halt
+                    Command::Open { .. }
+                        | Command::MarkLost(_)
+                        | Command::MarkFound(_)
+                        | Command::Distrust(_)
+                        | Command::Halt
                 );
                 ensure!(is_harmless, Denied, "while a lock is set, only the nodes may do that");
                 Ok(())

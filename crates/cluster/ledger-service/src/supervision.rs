@@ -9,7 +9,7 @@ use cairn_raft::Members;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{LedgerService, liveness::Liveness, voters};
+use crate::{LedgerService, liveness::Liveness, queue::Queue, voters};
 
 const ROUND: Duration = Duration::from_millis(50);
 /// A leader that hears from no quorum for this long may have missed heartbeats that were sent in time.
@@ -49,7 +49,9 @@ impl LedgerService {
     pub(crate) async fn keep_supervising(self: Arc<Self>) {
         loop {
             let term = self.status().leading;
-            let liveness = Liveness::after(&self.overdue.lock(), self.replica.read().settings());
+            let settings = self.replica.read().settings().clone();
+            let mut liveness = Liveness::after(&self.overdue.lock(), &settings);
+            liveness.queue = Queue::held_for(*self.short_terms.lock());
             *self.liveness.lock() = liveness;
             self.replica.set_leader(term.is_some());
             // This starts the term's clock.

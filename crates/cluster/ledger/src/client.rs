@@ -11,9 +11,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     ClusterMap, Command, Link, Outcome, Replica, Seen, Snapshot, Wholeness,
-    asking::Asking,
+    asking::{Asked, Asking},
     map_pieces::{GetMapChanges, MapChanges, MapPieces},
-    messages::{LeaderRpc, Routed, Submit, ToLeader, WhoLeads},
+    messages::{LeaderRpc, Routed, Submit, Submitted, ToLeader, WhoLeads},
     queries::{GetMap, ListSnapshots},
 };
 
@@ -126,18 +126,31 @@ impl LedgerClient {
 
     /// Commits a command. After `Unavailable` it may or may not have been committed.
     pub async fn submit(&self, command: Command) -> Result<Outcome> {
-        self.submit_linked(command, None).await
+        match command.is_change() {
+            true => Box::pin(self.change(vec![command])).await,
+            false => self.submit_linked(command, None).await,
+        }
     }
 
     pub(crate) async fn submit_linked(&self, command: Command, link: Option<Link>) -> Result<Outcome> {
-        let map_version = self.known_map().map_or(0, |map| map.version);
-        let held = self.map_pieces();
-        let held_pieces = Some(held.names());
-        let _asked = self.asking.as_ref().map(|asking| asking.begin(&command));
-        let submitted =
-            self.ask(Submit { command, map_version, build: Build::this(), link, held_pieces }).await?;
+        let _asked = self.note_asking(&command);
+        let (request, held) = self.request_for(command, link);
+        self.learn_outcome(&held, self.ask(request).await?)
+    }
+
+    pub(crate) fn note_asking(&self, command: &Command) -> Option<Asked<'_>> {
+        self.asking.as_ref().map(|asking| asking.begin(command))
+    }
+
+    /// With the pieces of the map that the answer builds on.
+    pub(crate) fn request_for(&self, command: Command, link: Option<Link>) -> (Submit, Arc<MapPieces>) {
+        let (map_version, held) = (self.known_map().map_or(0, |map| map.version), self.map_pieces());
+        (Submit { command, map_version, build: Build::this(), link, held_pieces: Some(held.names()) }, held)
+    }
+
+    pub(crate) fn learn_outcome(&self, held: &MapPieces, submitted: Submitted) -> Result<Outcome> {
         if let Some(changes) = submitted.map_changes {
-            self.learn_changes(&held, changes)?;
+            self.learn_changes(held, changes)?;
         }
         if let Some(map) = submitted.map {
             self.learn_map(map);

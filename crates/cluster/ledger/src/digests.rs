@@ -35,6 +35,8 @@ impl Command {
                 | Self::Settle { .. }
                 | Self::Filled { .. }
                 | Self::Forget(_)
+                | Self::Discard { .. }
+                | Self::EndRecovery
                 | Self::RemoveHost(_)
         )
     }

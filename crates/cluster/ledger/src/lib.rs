@@ -5,6 +5,7 @@
 
 pub mod admission;
 pub mod asking;
+pub mod changes;
 mod client;
 mod condition;
 pub mod digests;

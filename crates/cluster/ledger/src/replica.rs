@@ -166,6 +166,16 @@ impl Replica {
         changes.wait_for(|&leading| leading == this_node).await.expect("this replica holds the sender");
     }
 
+    /// Runs a job of the leader's. `None` if this node doesn't lead from its start to its end: the outcome is then the
+    /// next leader's to tell.
+    pub async fn as_leader<T>(&self, job: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.until_leader_is(false) => None,
+            outcome = job => self.is_leader().then_some(outcome),
+        }
+    }
+
     /// Has the status say that a collection runs, until the result is dropped. The ledger itself shows a round only
     /// while packs are condemned.
     pub fn note_collecting(&self) -> impl Send + use<> {

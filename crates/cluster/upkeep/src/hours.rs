@@ -55,8 +55,8 @@ pub fn wait(
     let opened = zone.to_timestamp(local.saturating_sub(by_the_clock)).unwrap_or(now);
     let open_for =
         Duration::try_from(now.duration_since(opened)).unwrap_or_default() + Duration::from_secs(1);
-    let is_due_today =
-        elapsed > open_for && elapsed - open_for + Duration::from_mins(DAY_MINUTES.into()) > every;
+    let is_due_today = elapsed > open_for
+        && (elapsed - open_for).saturating_add(Duration::from_mins(DAY_MINUTES.into())) > every;
     if is_due_today { Duration::ZERO } else { every.saturating_sub(elapsed).min(GLANCE) }
 }
 

@@ -166,9 +166,9 @@ fn parse_marker(text: &str) -> Result<String, String> {
 }
 
 fn parse_interval(text: &str) -> Result<Duration, String> {
-    Some(units::parse_duration(text)?)
-        .filter(|interval| !interval.is_zero() && *interval <= Options::MAX_CHECKPOINT_INTERVAL)
-        .ok_or_else(|| "it must be above zero and at most 10m".into())
+    Some(units::parse_duration_up_to(Options::MAX_CHECKPOINT_INTERVAL, text)?)
+        .filter(|interval| !interval.is_zero())
+        .ok_or_else(|| "it must be above zero".into())
 }
 
 fn parse_limit(text: &str) -> Result<u64, String> {

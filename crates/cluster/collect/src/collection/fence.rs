@@ -4,6 +4,9 @@ use cairn_core::{Epoch, Level, Result, WriterId, ensure};
 use cairn_ledger::{Command, Lease, Outcome, PackSet, Replica, View, unexpected};
 use futures::future::try_join_all;
 
+/// The drain counts its own wake-ups, as the leases' clock does. A stall of this process then costs a backup one step.
+const PATIENCE_STEPS: u32 = 64;
+
 /// Victims that are condemned. They are offered again if the collector's writer closes first.
 pub struct Fence<'a> {
     lease: &'a Lease,
@@ -28,8 +31,12 @@ impl<'a> Fence<'a> {
     pub async fn drain(&self) -> Result<u64> {
         self.replica.reach(self.lease.ledger().position()).await;
         let patience = self.replica.read().settings().lease;
-        let drained = self.replica.until(|ledger| ledger.undrained(self.epoch).next().is_none());
-        let _ = tokio::time::timeout(patience, drained).await;
+        for _ in 0..PATIENCE_STEPS {
+            let drained = self.replica.until(|ledger| ledger.undrained(self.epoch).next().is_none());
+            if tokio::time::timeout(patience / PATIENCE_STEPS, drained).await.is_ok() {
+                break;
+            }
+        }
         let laggards: Vec<WriterId> =
             self.replica.read().undrained(self.epoch).map(|writer| writer.id).collect();
         let evictions = laggards.iter().map(|&writer| {

@@ -19,12 +19,9 @@ pub struct Options {
 }
 
 impl Options {
-    /// Lets the next night's backup reuse what a crashed one uploaded.
-    pub const DEFAULT_GRACE: Duration = Duration::from_secs(24 * 3600);
-
     /// How long the round spares forgotten snapshots, and the uploads of crashed backups.
     pub fn grace(&self, policy: &cairn_ledger::Policy) -> Duration {
-        self.grace.or(policy.grace).unwrap_or(Self::DEFAULT_GRACE)
+        self.grace.unwrap_or(policy.grace())
     }
 }
 

@@ -188,25 +188,6 @@ impl Ledger {
         remnant.keeping.rules.extend(own);
     }
 
-    /// A program of an earlier release chooses what to forget by the policy's four counts alone, and takes an import for
-    /// the newest backup. Its choice looks like a list that a person typed, so both are refused where it may be wrong.
-    pub fn check_earlier_release_may_forget(&self, ids: &[SnapshotId]) -> Result<()> {
-        let (retention, known) = (self.retention(), Rules::default().with_counts_of(&self.settings().policy));
-        let snapshots = ids.iter().filter_map(|&id| self.snapshots.get(id));
-        for (host, source) in BTreeSet::from_iter(snapshots.map(|it| (it.host, it.record.source))) {
-            let is_import = |it: &Snapshot| it.record.source == source && it.record.is_import();
-            ensure!(
-                *retention.rules_for(Scope::Job(host, source)) == known
-                    && !self.snapshots.of_host(host).any(is_import),
-                Denied,
-                "host {} has rules of retention or imports that this release of Cairn doesn't know; upgrade it on this \
-                 machine to forget that host's snapshots",
-                self.hosts.name_of(host)
-            );
-        }
-        Ok(())
-    }
-
     fn stored_under(&self, scope: Scope) -> Scope {
         let Scope::Job(host, source) = scope else { return scope };
         Scope::Job(host, self.hosts.jobs.get(host, source).and_then(|job| job.name).unwrap_or(source))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{Code, Result, ensure};
+use cairn_core::{Code, Principal, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +61,27 @@ pub struct Policy {
     /// From level 3, when a scheduled collection may begin, in the time zone of the fleet's rules.
     #[serde(default)]
     pub collect_at: Option<Hours>,
+}
+
+impl Policy {
+    /// Lets the next night's backup reuse what a crashed one uploaded.
+    pub const DEFAULT_GRACE: Duration = Duration::from_secs(24 * 3600);
+
+    /// How long forgotten snapshots, and the uploads of crashed backups, are spared.
+    pub fn grace(&self) -> Duration {
+        self.grace.unwrap_or(Self::DEFAULT_GRACE)
+    }
+
+    /// Only the admin may cut the grace period short, by a command or by a policy.
+    pub fn check_may_spare_only(&self, by: Principal, grace: Duration) -> Result<()> {
+        ensure!(
+            by == Principal::Admin || grace >= self.grace(),
+            Denied,
+            "only the admin may cut the grace period short; use the admin's credential, or a --grace no shorter than \
+             `cairn policy` shows"
+        );
+        Ok(())
+    }
 }
 
 /// A part of each day, in minutes after midnight. It may run past midnight.

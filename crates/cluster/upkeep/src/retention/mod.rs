@@ -99,12 +99,33 @@ pub fn plan(
     verdicts
 }
 
-/// Forgets the snapshots that no rule keeps, and says how many those were.
-pub async fn expire(ledger: &LedgerClient, verdicts: &[Verdict]) -> Result<usize> {
+/// The commands that forget the snapshots which no rule keeps.
+pub fn forgetting(verdicts: &[Verdict]) -> Vec<Command> {
     let expired = verdicts.iter().filter(|verdict| verdict.reasons.is_empty());
     let expired: Vec<_> = expired.map(|verdict| verdict.snapshot.id).collect();
-    for batch in expired.chunks(FORGET_BATCH) {
-        ledger.submit(Command::Forget(batch.to_vec())).await?;
-    }
-    Ok(expired.len())
+    expired.chunks(FORGET_BATCH).map(|batch| Command::Forget(batch.to_vec())).collect()
+}
+
+/// Forgets the snapshots that `judge` finds no reason to keep. It reads the rules and the list, and runs again if
+/// anyone changes those meanwhile.
+pub async fn expire<F>(ledger: &LedgerClient, judge: impl Fn() -> F) -> Result<Vec<Verdict>>
+where
+    F: Future<Output = Result<Vec<Verdict>>>,
+{
+    let last = std::sync::Mutex::new(Vec::<Verdict>::new());
+    let plan = || async {
+        let mut verdicts = judge().await?;
+        let commands = forgetting(&verdicts);
+        // A leader may have forgotten them, and died before it answered.
+        let listed =
+            std::collections::BTreeSet::from_iter(verdicts.iter().map(|verdict| verdict.snapshot.id));
+        let mut last = last.lock().expect("a panic aborts");
+        verdicts.extend(
+            last.drain(..).filter(|old| old.reasons.is_empty() && !listed.contains(&old.snapshot.id)),
+        );
+        *last = verdicts;
+        Ok((commands, ()))
+    };
+    ledger.decide(plan).await?;
+    Ok(last.into_inner().expect("a panic aborts"))
 }

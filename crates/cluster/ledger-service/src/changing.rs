@@ -1,0 +1,176 @@
+//! The leader's side of [`cairn_ledger::changes`]: changes go one at a time, and each ticket counts once (rule 41).
+
+use std::{collections::VecDeque, sync::Arc};
+
+use cairn_core::{Build, ErrorKind, Position, Principal, Result, ensure, error};
+use cairn_ledger::{
+    Command, Outcome, Proposal,
+    changes::{Change, GetTicket, Ticket},
+    messages::Submitted,
+    policy,
+};
+use cairn_raft::Term;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::LedgerService;
+
+/// An older ticket lapses, and its sender takes a new one.
+const ANSWERS_KEPT: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Changes {
+    turn: Arc<tokio::sync::Mutex<()>>,
+    tickets: Mutex<Tickets>,
+}
+
+/// Those of one term.
+#[derive(Default)]
+struct Tickets {
+    term: Term,
+    next: u64,
+    /// The tickets below this were issued before the last change to what is kept had ended.
+    first_current: u64,
+    /// The tickets below this may have been used, and their answers dropped.
+    first_remembered: u64,
+    answers: VecDeque<(Principal, u64, Result<Outcome>)>,
+}
+
+impl Tickets {
+    fn issue(&mut self, term: Term) -> Ticket {
+        if term > self.term {
+            *self = Self { term, ..Self::default() };
+        }
+        self.next += 1;
+        Ticket { term, number: self.next - 1 }
+    }
+
+    fn answer(&self, by: Principal, ticket: Ticket) -> Option<Result<Outcome>> {
+        let found = self.answers.iter().find(|(peer, number, _)| (*peer, *number) == (by, ticket.number));
+        found.filter(|_| ticket.term == self.term).map(|(.., answer)| answer.clone())
+    }
+
+    fn counts(&self, ticket: Ticket, rests_on_reading: bool) -> bool {
+        ticket.term == self.term
+            && (self.first_remembered..self.next).contains(&ticket.number)
+            && (!rests_on_reading || ticket.number >= self.first_current)
+    }
+
+    fn remember(&mut self, by: Principal, ticket: Ticket, answer: Result<Outcome>) {
+        if ticket.term != self.term {
+            return;
+        }
+        self.answers.push_back((by, ticket.number, answer));
+        if self.answers.len() > ANSWERS_KEPT
+            && let Some((_, dropped, _)) = self.answers.pop_front()
+        {
+            self.first_remembered = self.first_remembered.max(dropped + 1);
+        }
+    }
+}
+
+impl LedgerService {
+    pub(crate) async fn get_ticket(self: Arc<Self>, _: Principal, _: GetTicket) -> Result<Ticket> {
+        let term = self.status().leading.ok_or_else(deposed)?;
+        Ok(self.changes.tickets.lock().issue(term))
+    }
+
+    pub(crate) async fn change(
+        self: Arc<Self>,
+        peer: Principal,
+        change: Change,
+    ) -> Result<Option<Submitted>> {
+        let Change { ticket, rests_on_reading, earlier: mut commands, last } = change;
+        commands.push(last.command);
+        ensure!(commands.iter().all(Command::is_change), Invalid, "that command takes no ticket");
+        commands.iter().try_for_each(|command| command.check_access(peer))?;
+        let outcome =
+            self.change_in_turn(peer, last.build, Some((ticket, rests_on_reading)), commands).await?;
+        Ok(outcome.map(|outcome| self.submitted(outcome, last.map_version, last.held_pieces)))
+    }
+
+    /// `None` if the ticket doesn't count. An earlier release sends none.
+    pub(crate) async fn change_in_turn(
+        self: &Arc<Self>,
+        peer: Principal,
+        build: Build,
+        ticket: Option<(Ticket, bool)>,
+        commands: Vec<Command>,
+    ) -> Result<Option<Result<Outcome>>> {
+        let turn = self.changes.turn.clone().lock_owned().await;
+        let term = self.status().leading.ok_or_else(deposed)?;
+        if let Some((ticket, rests_on_reading)) = ticket {
+            let tickets = self.changes.tickets.lock();
+            let answer = tickets.answer(peer, ticket);
+            if answer.is_some() || ticket.term != term || !tickets.counts(ticket, rests_on_reading) {
+                return Ok(answer);
+            }
+        }
+        // A task of its own, so that a caller who goes away neither leaves half a change nor ends the turn early.
+        let (service, (tell, told)) = (self.clone(), oneshot::channel());
+        let work = async move {
+            let answer = service.commit_all(peer, &build, term, commands).await;
+            let is_final = !answer.as_ref().is_err_and(|error| error.is(ErrorKind::Unavailable));
+            if let Some((ticket, _)) = ticket.filter(|_| is_final) {
+                service.changes.tickets.lock().remember(peer, ticket, answer.clone());
+            }
+            drop(turn);
+            let _ = tell.send(if is_final { Ok(Some(answer)) } else { answer.map(|_| None) });
+        };
+        self.env.spawn(work).detach();
+        told.await.unwrap_or_else(|_| Err(deposed()))
+    }
+
+    async fn commit_all(
+        &self,
+        peer: Principal,
+        build: &Build,
+        term: Term,
+        commands: Vec<Command>,
+    ) -> Result<Outcome> {
+        // The checks mustn't rest on the state of a leader that has been deposed, or has yet to apply its log.
+        self.raft.confirm().await?;
+        for command in &commands {
+            self.check_request(peer, build, command).await?;
+        }
+        if commands.len() > 1 {
+            self.rehearse(peer, commands.clone()).await?;
+        }
+        let mut outcome = Outcome::Done;
+        for command in commands {
+            if self.status().leading != Some(term) {
+                return Err(deposed());
+            }
+            let (summary, changes_what_is_kept) = (command.summary(), command.changes_what_is_kept());
+            let verdict = self.propose(peer, command).await;
+            if changes_what_is_kept {
+                let mut tickets = self.changes.tickets.lock();
+                tickets.first_current = tickets.next;
+            }
+            let verdict = verdict?;
+            // The ledger's own record is bounded, and a log need not be.
+            tracing::info!(by = ?self.replica.read().actor(peer), done = verdict.is_ok(), "asked to {summary}");
+            outcome = verdict?;
+        }
+        Ok(outcome)
+    }
+
+    /// Tries the commands on a copy of the ledger.
+    async fn rehearse(&self, peer: Principal, commands: Vec<Command>) -> Result<()> {
+        let (time, usage) = (self.env.wall_clock(), self.usage.lock().clone());
+        let mut ledger = self.replica.read().clone();
+        let apply_all = move || {
+            commands.into_iter().try_for_each(|command| {
+                let decision = policy::decide(&ledger, &usage, peer, &command, 0)?;
+                let proposal = Proposal { decision, ..Proposal::new(peer, time, command) };
+                proposal.encode(ledger.level())?;
+                ledger.apply(Position(ledger.position().0 + 1), proposal).map(drop)
+            })
+        };
+        self.env.compute(apply_all).await
+    }
+}
+
+fn deposed() -> cairn_core::Error {
+    error!(Unavailable, "the ledger's leader has changed")
+}

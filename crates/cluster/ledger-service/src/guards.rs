@@ -1,0 +1,75 @@
+//! What the leader refuses before it logs a command. The state machine can't: what it does with a released command
+//! never changes (rule 24).
+
+use cairn_core::{Build, Level, Principal, Result, ensure};
+use cairn_ledger::{Command, Ledger, Role};
+
+use crate::LedgerService;
+
+impl LedgerService {
+    pub(crate) async fn check_request(
+        &self,
+        peer: Principal,
+        build: &Build,
+        command: &Command,
+    ) -> Result<()> {
+        // The state machine would refuse it too, but only after every voter had stored it.
+        command.check_access(peer)?;
+        self.check_sender(peer, command).await?;
+        check_state(&self.replica.read(), peer, command)?;
+        check_build(&self.replica.read(), peer, build, command)?;
+        if command.leads_to_deletion() {
+            self.check_no_divergence(peer)?;
+        }
+        Ok(())
+    }
+}
+
+fn check_state(ledger: &Ledger, peer: Principal, command: &Command) -> Result<()> {
+    ledger.check_limits(peer, command)?;
+    let policy = &ledger.settings().policy;
+    match command {
+        // A ledger adopts only at the start of its life, so none slips past. Nodes may read, since index servers load
+        // what is adopted.
+        Command::Open { role: Role::Reader { .. }, .. } if !matches!(peer, Principal::Node(_)) => {
+            ledger.check_not_adopting()
+        }
+        Command::Discard { grace } => {
+            ledger.check_not_recovering().and_then(|()| policy.check_may_spare_only(peer, *grace))
+        }
+        Command::SetPolicy(new) => policy.check_may_spare_only(peer, new.grace()),
+        Command::RaiseLevel { .. } => Err(cairn_core::error!(
+            Denied,
+            "the level rises by itself once every node supports it; see `cairn level`"
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// An older build passes over what it can't read, and then decides as if that weren't there.
+fn check_build(ledger: &Ledger, peer: Principal, build: &Build, command: &Command) -> Result<()> {
+    match command {
+        // What it has chosen to forget looks like a list that a person typed, so both are refused.
+        Command::Forget(_) | Command::SetPolicy(_) | Command::SetRules { .. } => ensure!(
+            build.level >= ledger.level(),
+            Denied,
+            "the cluster is at format level {}, and this release of Cairn doesn't know all that it keeps snapshots by; \
+             upgrade it on this machine",
+            ledger.level()
+        ),
+        // It would compare with no parent, and so never notice a loss.
+        Command::OpenBackup { source, .. } | Command::Open { role: Role::Backup { source }, .. }
+            if build.level < Level::NEWEST =>
+        {
+            let mut series = ledger.snapshots().series(peer.host(), *source);
+            ensure!(
+                series.all(|snapshot| snapshot.record.version() <= build.level.0),
+                Denied,
+                "a later release of Cairn has backed these paths up, and this one can't read its snapshots; upgrade it \
+                 on this machine"
+            );
+        }
+        _ => {}
+    }
+    Ok(())
+}

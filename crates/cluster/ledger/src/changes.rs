@@ -1,0 +1,153 @@
+//! What people and the schedule change: rules, holds, the list of snapshots, hosts and nodes (rule 41).
+//!
+//! A request can arrive twice, or long after its sender has asked again and gone on. So each change carries a
+//! [`Ticket`], which counts once, and only with the leader that issued it.
+
+use std::time::Duration;
+
+use cairn_core::{ErrorKind, Result, ensure};
+use cairn_env::Access;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Command, LedgerClient, Outcome, leader_rpc,
+    messages::{Submit, Submitted},
+};
+
+/// How long to go on deciding anew while others change the same things.
+const PATIENCE: Duration = Duration::from_secs(300);
+const PAUSE: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub term: u64,
+    pub number: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetTicket;
+leader_rpc!(GetTicket, "ledger.ticket", Members, Ticket);
+
+/// Commits some commands in order, or none if any would be refused. A repeat gets the first answer again.
+///
+/// The reply is `None` if the ticket no longer counts. This request has then changed nothing.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Change {
+    pub ticket: Ticket,
+    /// The commands rest on what the sender has read since it got the ticket. The ticket then lapses as soon as
+    /// anyone else [changes what is kept](Command::changes_what_is_kept).
+    pub rests_on_reading: bool,
+    pub earlier: Vec<Command>,
+    pub last: Submit,
+}
+
+impl crate::messages::LeaderRpc for Change {
+    const METHOD: &'static str = "ledger.change";
+    const ACCESS: Access = Access::Members;
+    type Reply = Option<Submitted>;
+
+    fn access(&self) -> Access {
+        Access::ManagersAndLeader
+    }
+}
+
+impl Command {
+    /// Whether it goes in a [`Change`]. The steps of a longer job don't: the ledger knows whose turn it is.
+    pub fn is_change(&self) -> bool {
+        matches!(self.access(), Access::Admin | Access::Managers | Access::ManagersAndLeader)
+            && !matches!(self, Self::Adopt { .. } | Self::Fill { .. } | Self::Verified { .. })
+    }
+
+    /// Whether it alters what an expiry or a change of the policy goes by.
+    pub fn changes_what_is_kept(&self) -> bool {
+        matches!(
+            self,
+            Self::SetPolicy(_)
+                | Self::SetRules { .. }
+                | Self::SetLock(_)
+                | Self::AddHold { .. }
+                | Self::ReleaseHold(_)
+                | Self::Forget(_)
+                | Self::Undelete(_)
+                | Self::RemoveHost(_)
+        )
+    }
+}
+
+impl LedgerClient {
+    /// Commits the commands in order, or none if any would be refused, and returns the last one's outcome. A leader
+    /// can die between two of them, so put first what protects.
+    pub async fn change(&self, commands: Vec<Command>) -> Result<Outcome> {
+        let plan = || std::future::ready(Ok((commands.clone(), ())));
+        Ok(self.until_changed(false, plan).await?.0)
+    }
+
+    /// The same for commands that `plan` works out from what it reads. It runs again if that has changed meanwhile.
+    pub async fn decide<T, F>(&self, plan: impl FnMut() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<(Vec<Command>, T)>>,
+    {
+        Ok(self.until_changed(true, plan).await?.1)
+    }
+
+    async fn until_changed<T, F>(
+        &self,
+        rests_on_reading: bool,
+        mut plan: impl FnMut() -> F,
+    ) -> Result<(Outcome, T)>
+    where
+        F: Future<Output = Result<(Vec<Command>, T)>>,
+    {
+        let mut first_lapse = None;
+        loop {
+            let ticket = unless_older(self.ask(GetTicket).await)?;
+            if rests_on_reading {
+                self.refresh_map().await?;
+            }
+            let (commands, value) = plan().await?;
+            let outcome = match ticket {
+                Some(ticket) => self.send_change(ticket, rests_on_reading, commands).await?,
+                None => Some(self.submit_each(commands).await?),
+            };
+            if let Some(outcome) = outcome {
+                return Ok((outcome, value));
+            }
+            ensure!(
+                first_lapse.get_or_insert_with(Instant::now).elapsed() < PATIENCE,
+                Unavailable,
+                "others keep changing the policy or the list of snapshots; see `cairn audit`, and try again"
+            );
+            sleep(PAUSE).await;
+        }
+    }
+
+    async fn send_change(
+        &self,
+        ticket: Ticket,
+        rests_on_reading: bool,
+        mut earlier: Vec<Command>,
+    ) -> Result<Option<Outcome>> {
+        let _asked = Vec::from_iter(earlier.iter().map(|command| self.note_asking(command)));
+        let Some(last) = earlier.pop() else { return Ok(Some(Outcome::Done)) };
+        let (last, held) = self.request_for(last, None);
+        let reply = unless_older(self.ask(Change { ticket, rests_on_reading, earlier, last }).await)?;
+        reply.flatten().map(|submitted| self.learn_outcome(&held, submitted)).transpose()
+    }
+
+    /// In the middle of an upgrade, the node that was asked may know no tickets.
+    async fn submit_each(&self, commands: Vec<Command>) -> Result<Outcome> {
+        let mut outcome = Outcome::Done;
+        for command in commands {
+            outcome = self.submit_linked(command, None).await?;
+        }
+        Ok(outcome)
+    }
+}
+
+fn unless_older<T>(reply: Result<T>) -> Result<Option<T>> {
+    match reply {
+        Err(error) if error.is(ErrorKind::Newer) => Ok(None),
+        reply => reply.map(Some),
+    }
+}
