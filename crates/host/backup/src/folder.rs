@@ -29,6 +29,20 @@ const SHALLOW_DEPTH: usize = 16;
 /// How many deeper ones stay open. The others are opened again when the walk comes back to them.
 const DEEP_OPEN: usize = 32;
 
+/// Stands for a whole path, and takes no longer to make for a deep one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, serde::Serialize)]
+pub struct PathHash([u8; 16]);
+
+impl PathHash {
+    /// That of a name, or of a relative path, below this one.
+    pub fn of(self, path: &[u8]) -> Self {
+        path.split(|&byte| byte == b'/').fold(self, |above, name| {
+            let hash = blake3::Hasher::new().update(&above.0).update(name).finalize();
+            Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        })
+    }
+}
+
 pub struct Folder {
     parent: Option<Arc<Folder>>,
     name: Vec<u8>,
@@ -37,8 +51,12 @@ pub struct Folder {
     depth: usize,
     /// The length of its path, with a slash at the end.
     pub path_bytes: usize,
+    pub path_hash: PathHash,
     flags: OFlags,
     pub status: Status,
+    pub is_mount_root: bool,
+    /// See [`Folder::view`]. It is set as soon as the folder is open.
+    pub view: OnceLock<u64>,
     /// Whether everyone on this host may reach what is in it. It is set once its ACL has been read.
     pub public: OnceLock<bool>,
     /// Whether that may have been so for the parent snapshot.
@@ -69,7 +87,7 @@ impl Folder {
             None => inspect::open(rustix::fs::CWD, location, flags)?,
         };
         let listed = list(descriptor.as_fd())?;
-        let folder = Self::new(parent, name, stand_in, flags, Status::of(descriptor.as_fd())?);
+        let folder = Self::new(parent, name, stand_in, flags, Status::of_folder(descriptor.as_fd())?);
         folder.keep(Arc::new(descriptor));
         Ok((folder, listed))
     }
@@ -79,7 +97,7 @@ impl Folder {
         name: &[u8],
         stand_in: Option<&Path>,
         flags: OFlags,
-        status: Status,
+        (status, is_mount_root): (Status, bool),
     ) -> Arc<Self> {
         Arc::new(Self {
             parent: parent.cloned(),
@@ -87,8 +105,11 @@ impl Folder {
             stand_in: stand_in.map(Into::into),
             depth: parent.map_or(0, |parent| parent.depth + 1),
             path_bytes: parent.map_or(1, |parent| parent.path_bytes + name.len() + 1),
+            path_hash: parent.map(|parent| parent.path_hash).unwrap_or_default().of(name),
             flags,
             status,
+            is_mount_root,
+            view: OnceLock::new(),
             public: OnceLock::new(),
             public_before: OnceLock::new(),
             ground: OnceLock::new(),
@@ -147,7 +168,7 @@ impl Folder {
             return Ok(self.clone());
         }
         let (descriptor, status) = self.open_below(path, inode)?;
-        let folder = Self::new(Some(self), path, None, OFlags::PATH, status);
+        let folder = Self::new(Some(self), path, None, OFlags::PATH, (status, false));
         *folder.descriptor.lock() = Some(descriptor);
         folder.public.get_or_init(|| is_public);
         folder.ground.get_or_init(|| self.ground());
@@ -207,6 +228,11 @@ impl Folder {
 
     pub fn ground(&self) -> Ground {
         self.ground.get().copied().unwrap_or_default()
+    }
+
+    /// A bind mount or a named symlink can show a folder a second time. Each showing has a number of its own.
+    pub fn view(&self) -> u64 {
+        self.view.get().copied().unwrap_or_default()
     }
 
     pub fn name(&self) -> &[u8] {

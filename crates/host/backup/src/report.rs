@@ -29,6 +29,8 @@ pub enum Flaw {
     XattrsUnreadable(io::Error),
     /// It, or something in it, may be left out.
     KeptMoving,
+    /// It is saved as it was first found. A later look couldn't make sure that nothing in it was missed.
+    WentAway,
     /// It is saved whole, but the record of changed ranges was wrong about it. That isn't used while this file exists.
     ChangeMissed(PathBuf),
 }
@@ -44,6 +46,9 @@ impl fmt::Display for Flaw {
         match self {
             Self::Unreadable(cause) => write!(f, "can't be read: {cause}"),
             Self::KeptMoving => f.write_str("it or its files kept being renamed, so some may be missing"),
+            Self::WentAway => f.write_str(
+                "it was renamed, removed or unmounted while files were moving, so some may be missing",
+            ),
             Self::ChangeMissed(note) => write!(
                 f,
                 "part of it changed without the file system showing that, so recent snapshots of large files may hold old \

@@ -16,6 +16,8 @@ use rustix::{
     io::{Errno, Result, retry_on_intr},
 };
 
+mod leases;
+
 /// The kernel's limit both on a list of xattr names and on a value.
 const XATTR_BYTES: usize = 64 << 10;
 
@@ -46,6 +48,20 @@ impl Status {
             Err(Errno::NOENT) if follow => Self::at(directory, name, false),
             stat => stat.map(Self::from),
         }
+    }
+
+    /// Like [`Self::at`], but a file server is asked, whatever the mount has cached.
+    pub fn fresh_at(directory: BorrowedFd, name: &[u8], follow: bool) -> Result<Self> {
+        let flags = if follow { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
+        match extended(directory, name, flags | AtFlags::STATX_FORCE_SYNC) {
+            Err(Errno::NOENT) if follow => Self::fresh_at(directory, name, false),
+            found => found.map(|(status, _)| status),
+        }
+    }
+
+    /// Also returns whether it is the root of a mount, which kernels before 5.8 don't tell.
+    pub fn of_folder(folder: BorrowedFd) -> Result<(Self, bool)> {
+        extended(folder, b"", AtFlags::EMPTY_PATH)
     }
 
     pub fn mtime(&self) -> Time {
@@ -135,6 +151,41 @@ impl From<Stat> for Status {
     }
 }
 
+/// A status, and whether it is that of a mount's root.
+fn extended(directory: BorrowedFd, name: &[u8], flags: AtFlags) -> Result<(Status, bool)> {
+    let flags = flags | AtFlags::NO_AUTOMOUNT;
+    let found = match retry_on_intr(|| fs::statx(directory, name, flags, fs::StatxFlags::BASIC_STATS)) {
+        // Linux before 4.11, or a container that forbids the call.
+        Err(Errno::NOSYS) => {
+            let stat = retry_on_intr(|| fs::statat(directory, name, flags - AtFlags::STATX_FORCE_SYNC))?;
+            return Ok((stat.into(), false));
+        }
+        found => found?,
+    };
+    let file_type = FileType::from_raw_mode(found.stx_mode.into());
+    let time =
+        |time: fs::StatxTimestamp| Time { seconds: time.tv_sec, nanoseconds: time.tv_nsec.min(999_999_999) };
+    let status = Status {
+        file_type,
+        size: found.stx_size,
+        device: fs::makedev(found.stx_dev_major, found.stx_dev_minor),
+        stamp: Stamp { inode: found.stx_ino, ctime: time(found.stx_ctime) },
+        allocated_bytes: found.stx_blocks.saturating_mul(512),
+        permissions: found.stx_mode & 0o7777,
+        uid: found.stx_uid,
+        gid: found.stx_gid,
+        mtime: time(found.stx_mtime),
+        has_other_names: found.stx_nlink > 1 && file_type != FileType::Directory,
+        represented_device: fs::makedev(found.stx_rdev_major, found.stx_rdev_minor),
+    };
+    Ok((status, found.stx_attributes.contains(fs::StatxAttributes::MOUNT_ROOT)))
+}
+
+/// Whether something is mounted on `name`. Kernels before 5.8 don't tell.
+pub fn is_mount_point(directory: BorrowedFd, name: &[u8]) -> bool {
+    extended(directory, name, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(|(_, is_root)| is_root)
+}
+
 /// The device and inode that a path leads to, without asking any server.
 pub fn remembered_identity(path: &std::path::Path) -> Option<(u64, u64)> {
     let found = fs::statx(fs::CWD, path, AtFlags::STATX_DONT_SYNC, fs::StatxFlags::INO).ok()?;
@@ -166,9 +217,10 @@ pub fn open(directory: BorrowedFd, name: &[u8], flags: OFlags) -> Result<OwnedFd
 
 pub fn open_file(directory: BorrowedFd, name: &[u8], follow: bool) -> Result<OwnedFd> {
     let flags = OFlags::NOCTTY | if follow { OFlags::empty() } else { OFlags::NOFOLLOW };
-    // The file may have become a FIFO, which would block for ever. One under a lease is worth the wait.
-    match open(directory, name, flags | OFlags::NONBLOCK) {
-        Err(Errno::WOULDBLOCK) => open(directory, name, flags),
+    // The name may have become a FIFO's at any time, so no attempt may block. A lease is worth a wait.
+    let attempt = || open(directory, name, flags | OFlags::NONBLOCK);
+    match attempt() {
+        Err(Errno::WOULDBLOCK) => leases::wait(Status::at(directory, name, follow)?.uid, attempt),
         opened => opened,
     }
 }

@@ -130,10 +130,10 @@ impl<'a> OpenFile<'a> {
             .stamp_scope
             .filter(|_| reader.resumption.is_some() && size > INLINE_BYTES)
             .map(|scope| {
-                let (path, times) = (folder.path_of(&name), [status.stamp.ctime, status.mtime()]);
+                let (path, times) = (folder.path_hash.of(&name), [status.stamp.ctime, status.mtime()]);
                 let times = times.map(|time| (time.seconds, time.nanoseconds));
                 let naming = (is_public, reader.cutter.level);
-                Version::of(&(path.as_os_str().as_bytes(), scope, status.stamp.inode, times, size, naming))
+                Version::of(&(path, scope, status.stamp.inode, times, size, naming))
             });
         let unchanged = Unchanged::of(reader, &file, &status, old);
         let mut content = FileContent::new(reader, file, &status, size, assurance.is_local);

@@ -7,6 +7,7 @@ use cairn_format::tree::{Entry, Kind};
 use rustix::fs::FileType;
 
 use super::{
+    identity::{Identity, Saved},
     job::SMALL_FILE_BYTES,
     moment::Birth,
     names::Hint,
@@ -14,22 +15,22 @@ use super::{
     sight::{Seen, Sight, Site},
     worker::Worker,
 };
-use crate::folder::Folder;
-use cairn_source::inspect::Status;
+use crate::{folder::Folder, report::Flaw};
+use cairn_source::inspect::{self, Status};
 
 /// From this look on, large files that were created during the backup are left to the next one. They could
 /// arrive faster than they are read.
 const LOOKS_FOR_NEW_FILES: u32 = 4;
+/// A new file may be the next version of one that was missed, since editors write a copy and rename it. So up to this
+/// sweep it takes the place of what is saved under its name. After that it doesn't, or a file that is replaced all the
+/// time would be a setback for ever.
+const SWEEPS_FOR_NEW_VERSIONS: u32 = 3;
 
 pub enum Verdict<'a> {
     /// The name's entry, if it is to have one.
     Settled(Option<Entry>),
     /// Reads it. The entry is that of the same folder in the last look.
     Read(Seen<'a>, Option<Entry>),
-}
-
-fn is_folder(entry: &Entry) -> bool {
-    matches!(entry.kind, Kind::Directory(_))
 }
 
 impl<'a> Worker<'_, 'a> {
@@ -44,7 +45,7 @@ impl<'a> Worker<'_, 'a> {
     ) -> Verdict<'a> {
         let folder = site.folder;
         let Some(old) = old else {
-            let sight = (!self.moves.is_flawed(folder, name)).then(|| self.see(site, name, hint));
+            let sight = (!self.moves.is_flawed(folder, name)).then(|| self.see_again(site, name, hint));
             return match sight {
                 Some(Sight::Seen(seen)) => self.judge_arrival(site, name, seen),
                 Some(Sight::MountPoint) => Verdict::Settled(Some(self.mount_point(site, name))),
@@ -55,111 +56,127 @@ impl<'a> Worker<'_, 'a> {
                 Some(Sight::LeftOut | Sight::Own) | None => Verdict::Settled(None),
             };
         };
-        let old_inode =
-            old.stamp.map(|stamp| stamp.inode).or_else(|| self.moves.inode_of_unstamped(folder, name));
-        let seems_the_same = !is_listed || old_inode == Some(hint.inode);
-        let way = is_folder(&old).then(|| self.moves.way_into(folder, name)).flatten();
+        let old = self.moves.saved(folder, old);
+        let way = old.is_folder().then(|| self.moves.way_into(folder, name)).flatten();
         // A named device or pipe is saved as a file, and must not be read twice.
-        if way.is_none() && seems_the_same || !is_folder(&old) && site.standing.child(name).is_named() {
-            return Verdict::Settled(Some(old));
+        if way.is_none() && !is_listed || !old.is_folder() && site.standing.child(name).is_named() {
+            return Verdict::Settled(Some(old.entry));
         }
-        let seen = match self.see(site, name, hint) {
+        let seen = match self.see_again(site, name, hint) {
             Sight::Seen(seen) => seen,
             Sight::Gone if is_listed => {
-                if hint.inode != 0 {
+                if hint.inode != 0 && old.stamp.is_none_or(|stamp| stamp.inode != hint.inode) {
                     self.moves.note_escape(folder, name, hint.inode);
                 }
-                return Verdict::Settled(self.judge_departure(folder, old, old_inode));
+                return Verdict::Settled(self.judge_departure(folder, old));
             }
             Sight::Gone => return self.keep_for_now(site, old),
-            Sight::LeftOut | Sight::Own | Sight::MountPoint => return Verdict::Settled(Some(old)),
+            Sight::LeftOut | Sight::Own | Sight::MountPoint => return Verdict::Settled(Some(old.entry)),
         };
-        match self.is_the_same(&old, old_inode, &seen.status) {
-            true if way.is_some_and(|must| must || self.moves.has_changed(&seen.status)) => {
-                Verdict::Read(seen, Some(old))
-            }
-            true => Verdict::Settled(Some(old)),
-            false if is_listed => self.judge_replacement(site, old, old_inode, seen),
-            false => self.keep_for_now(site, old),
+        if old.is(folder, site.directory, &seen.status, self.moves.pass_start) {
+            let must_enter = old.is_folder()
+                && (way == Some(true) || self.moves.has_changed(Some(folder), name, old.stamp, &seen.status));
+            return match must_enter {
+                true => Verdict::Read(seen, Some(old.entry)),
+                false => Verdict::Settled(Some(old.entry)),
+            };
         }
+        // No rename can have done that. What was saved is hidden or unmounted, and so can't turn up elsewhere.
+        if old.is_mount() || inspect::is_mount_point(site.directory, name) {
+            return Verdict::Settled(Some(self.keep_out_of_reach(folder, old)));
+        }
+        if is_listed { self.judge_replacement(site, old, seen) } else { self.keep_for_now(site, old) }
     }
 
-    /// The folder has changed since this look found it unchanged.
-    fn keep_for_now(&self, site: &Site, old: Entry) -> Verdict<'a> {
-        if site.standing.is_wanted {
-            self.moves.note_disturbed(site.folder);
+    fn see_again(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
+        let sight = self.see(site, name, hint);
+        if !matches!(sight, Sight::Gone) {
+            self.moves.note_seen(site.folder, name);
         }
-        Verdict::Settled(Some(old))
+        sight
     }
 
-    fn is_the_same(&self, old: &Entry, old_inode: Option<u64>, status: &Status) -> bool {
-        let looks_alike = old.mtime == status.mtime() && (is_folder(old) || old.size() == status.size);
-        // A rename moves the ctime. Some file systems make up a new inode number for a file that they forgot.
-        let has_stayed = !self.moves.may_have_moved(status.stamp.ctime);
-        is_folder(old) == (status.file_type == FileType::Directory)
-            && (old_inode == Some(status.stamp.inode)
-                || looks_alike && has_stayed
-                || is_folder(old) && old_inode.is_none())
+    /// The name leads elsewhere, though its folder wasn't listed.
+    fn keep_for_now(&self, site: &Site, old: Saved) -> Verdict<'a> {
+        if !site.standing.is_wanted {
+            // That folder is only on the way to a named path, so no look will search it for this one.
+            return Verdict::Settled(Some(self.keep_out_of_reach(site.folder, old)));
+        }
+        self.moves.note_disturbed(site.folder);
+        Verdict::Settled(Some(old.entry))
+    }
+
+    /// Keeps what can't be looked at again, and names it if a file may have moved into it unseen.
+    fn keep_out_of_reach(&self, folder: &Folder, old: Saved) -> Entry {
+        // No file moves from one mount to another, so one that held still until its turn is whole.
+        let is_whole = old.border.is_some_and(|border| border.is_mount && !border.has_server)
+            && !self.moves.has_seen_change_in(folder, &old.entry.name);
+        if old.is_folder() && !is_whole {
+            self.flaw(folder, &old.entry.name, Flaw::WentAway);
+        }
+        old.entry
     }
 
     /// A name that the last look didn't have.
     fn judge_arrival(&self, site: &Site, name: &[u8], seen: Seen<'a>) -> Verdict<'a> {
-        let Status { file_type, size, .. } = seen.status;
-        let is_too_late = self.moves.number >= LOOKS_FOR_NEW_FILES
-            && size > SMALL_FILE_BYTES
-            && self.moves.pass_start.birth_of(site.directory, name) == Birth::After;
-        // A hard link that has been here all along was no arrival, unless its whole folder is one.
-        let is_saved = site.was_saved && self.is_saved_elsewhere(site.folder, name, &seen.status);
-        if file_type != FileType::Directory && (is_too_late || is_saved) {
+        // In a folder that has moved, each file is saved anew, since the folder's old copy will be dropped.
+        let is_saved = || site.was_saved && self.is_saved_elsewhere(site.folder, name, &seen.status);
+        let is_too_late = || {
+            self.is_too_late_for(&seen.status)
+                && self.moves.pass_start.birth_of(site.directory, name) == Birth::After
+        };
+        if seen.status.file_type != FileType::Directory && (is_saved() || is_too_late()) {
             self.moves.note_caught(site.folder, seen.status.stamp.inode);
             return Verdict::Settled(None);
         }
         Verdict::Read(seen, None)
     }
 
+    fn is_too_late_for(&self, new_file: &Status) -> bool {
+        self.moves.number >= LOOKS_FOR_NEW_FILES && new_file.size > SMALL_FILE_BYTES
+    }
+
     fn is_saved_elsewhere(&self, folder: &Folder, name: &[u8], status: &Status) -> bool {
-        status.device == folder.status.device
-            && self.moves.has_home_elsewhere(folder, name, status.stamp.inode)
+        Identity::of(folder, status).is_some_and(|file| self.moves.has_home_elsewhere(folder, name, file))
     }
 
     /// A name that is gone stays in the snapshot, unless its file is there under another.
-    fn judge_departure(&self, folder: &Folder, old: Entry, old_inode: Option<u64>) -> Option<Entry> {
-        let Some(inode) = old_inode else { return Some(old) };
-        let has_moved = match is_folder(&old) {
-            true => self.moves.has_folder_moved(folder, &old.name, inode),
-            false => !self.moves.claim_file_home(folder, &old.name, inode),
+    fn judge_departure(&self, folder: &Folder, old: Saved) -> Option<Entry> {
+        if old.is_mount() {
+            return Some(self.keep_out_of_reach(folder, old));
+        }
+        let has_moved = match old.is_folder() {
+            true => self.moves.has_folder_moved(folder, &old),
+            false => !self.moves.claim_file_home(folder, &old),
         };
         if !has_moved {
-            return Some(old);
+            return Some(old.entry);
         }
-        self.give_up(folder, old, true);
+        self.give_up(folder, old.entry, true);
         None
     }
 
     /// A name that now leads to something else. The snapshot has room for only one of the two.
-    fn judge_replacement(
-        &self,
-        site: &Site,
-        old: Entry,
-        old_inode: Option<u64>,
-        seen: Seen<'a>,
-    ) -> Verdict<'a> {
-        let (folder, name) = (site.folder, &old.name[..]);
-        let is_old_safe = !is_folder(&old)
-            && old_inode.is_some_and(|inode| !self.moves.claim_file_home(folder, name, inode));
-        let is_new_safe = seen.status.file_type != FileType::Directory
-            && (self.is_saved_elsewhere(folder, name, &seen.status)
+    fn judge_replacement(&self, site: &Site, old: Saved, seen: Seen<'a>) -> Verdict<'a> {
+        let (folder, name, status) = (site.folder, &old.entry.name[..], &seen.status);
+        let is_old_safe = !old.is_folder() && !self.moves.claim_file_home(folder, &old);
+        let is_late = self.moves.sweeps > SWEEPS_FOR_NEW_VERSIONS || self.is_too_late_for(status);
+        let is_new_version = || {
+            old.may_have_become(folder, status)
                 || match self.moves.pass_start.birth_of(site.directory, name) {
                     Birth::Before => false,
                     Birth::After => true,
-                    // A file that is replaced all the time would be a setback in every look.
-                    Birth::Unknown(time) => self.moves.put_off(folder, name, (seen.status.stamp.inode, time)),
-                });
+                    // It counts as new if it doesn't last until the next look.
+                    Birth::Unknown(time) => self.moves.put_off(folder, name, (status.stamp.inode, time)),
+                }
+        };
+        let is_new_safe = status.file_type != FileType::Directory
+            && (self.is_saved_elsewhere(folder, name, status) || is_late && is_new_version());
         if is_new_safe && !is_old_safe {
-            self.moves.note_caught(folder, seen.status.stamp.inode);
-            return Verdict::Settled(Some(old));
+            self.moves.note_caught(folder, status.stamp.inode);
+            return Verdict::Settled(Some(old.entry));
         }
-        self.give_up(folder, old, is_old_safe);
+        self.give_up(folder, old.entry, is_old_safe);
         Verdict::Read(seen, None)
     }
 
@@ -167,7 +184,7 @@ impl<'a> Worker<'_, 'a> {
     fn give_up(&self, folder: &Folder, old: Entry, is_saved_elsewhere: bool) {
         let (name, counters) = (old.name.clone(), self.stages.report.observer.counters());
         // What a folder held when it was saved may have left it before it was saved again.
-        let mut is_setback = !is_saved_elsewhere && !is_folder(&old);
+        let mut is_setback = !is_saved_elsewhere && !matches!(old.kind, Kind::Directory(_));
         let (mut listings, mut next) = (Vec::new(), Some(old));
         loop {
             match next.map(|entry| entry.kind) {

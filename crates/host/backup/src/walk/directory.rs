@@ -2,7 +2,10 @@
 
 use std::{io, os::fd::AsFd, sync::Arc};
 
-use cairn_format::{chunk::ChunkRef, tree::Entry};
+use cairn_format::{
+    chunk::ChunkRef,
+    tree::{Entry, Stamp},
+};
 use rustix::{fs::FileType, io::Errno};
 
 use super::{
@@ -10,6 +13,7 @@ use super::{
     assembly::{Assembly, OpenRun, Target},
     forerunner::listing_of,
     found::Found,
+    identity::Border,
     job::{Job, SMALL_FILE_BYTES, Slot},
     listing::{Listing, Name},
     looks::Look,
@@ -38,24 +42,28 @@ impl<'a> Worker<'_, 'a> {
     /// `old` is the root of the parent snapshot, or of the last look.
     pub fn enter_root(&mut self, old: Option<ChunkRef>, target: Target<Box<Listing<'a>>>) -> io::Result<()> {
         let standing = self.scope.root();
-        let seen = Seen { standing, status: Status::at(rustix::fs::CWD, standing.location(b"/"), true)? };
-        let opened = self.open_folder(None, b"/", &seen, old.is_some())?;
+        let seen =
+            Seen { standing, status: Status::fresh_at(rustix::fs::CWD, standing.location(b"/"), true)? };
+        let opened = self.open_folder(None, b"/", &seen, old.is_some(), None)?;
         let progress =
             self.scope.filter.patterns.as_ref().map(|patterns| patterns.start()).unwrap_or_default();
         self.begin(opened, seen.standing, progress, old, target);
         Ok(())
     }
 
+    /// `old_stamp` is the folder's in the last look.
     fn open_folder(
         &self,
         above: Option<&Arc<Folder>>,
         name: &[u8],
         seen: &Seen,
         has_old: bool,
+        old_stamp: Option<Stamp>,
     ) -> io::Result<Opened> {
         let Seen { standing, status: before } = *seen;
         let was_saved = has_old && self.moves.look != Look::First;
-        let must_list = !was_saved || self.moves.has_changed(&before);
+        let must_list =
+            !was_saved || self.moves.has_changed(above.map(|above| &**above), name, old_stamp, &before);
         let ctime = before.stamp.ctime;
         // Within the tick of its last change, another would leave the same ctime.
         let changes_show = must_list
@@ -75,14 +83,21 @@ impl<'a> Worker<'_, 'a> {
         let below = above.map(|above| above.ground()).unwrap_or_default();
         let ground = self.stages.trust.folder(&below, name, folder.descriptor()?.as_fd(), &folder.status);
         folder.ground.get_or_init(|| ground);
-        // Opening an automounter's folder leads to the file system that it then mounts.
-        if folder.status.device == before.device && folder.status.stamp.inode != before.stamp.inode {
+        if let Some(above) = above {
+            self.note_border(above, &folder, standing)?;
+        }
+        // An automounter's folder differs too, since opening it mounts something. That costs one more look.
+        if folder.status.identity() != before.identity() {
             if let Some(above) = above {
                 self.moves.note_escape(above, name, before.stamp.inode);
             }
             if was_saved {
                 return Err(io::ErrorKind::NotFound.into());
             }
+        }
+        if was_saved && !must_list && standing.is_wanted && folder.status.stamp != before.stamp {
+            // Its entry will have a stamp under which it wasn't listed.
+            self.moves.note_disturbed(&folder);
         }
         if is_listed {
             self.moves.note_listed(
@@ -98,18 +113,38 @@ impl<'a> Worker<'_, 'a> {
         Ok(Opened { folder, names, is_listed })
     }
 
+    /// Notes whether another device, mount or view begins at this folder.
+    fn note_border(&self, above: &Arc<Folder>, folder: &Folder, standing: Standing) -> io::Result<()> {
+        let (directory, name) = (above.descriptor()?, folder.name());
+        let is_mount = folder.is_mount_root || self.scope.mounts.at(directory.as_fd(), name).is_some();
+        let is_link = standing.follows_symlink
+            && Status::at(directory.as_fd(), name, false).is_ok_and(|it| it.file_type == FileType::Symlink);
+        let is_new_view = is_mount || is_link || standing.stand_in().is_some();
+        folder.view.get_or_init(|| if is_new_view { self.moves.place_of(folder) } else { above.view() });
+        let (device, has_server) = (folder.status.device, folder.ground().has_foreign_clock());
+        let is_border = is_mount || device != above.status.device;
+        self.moves.note_border(folder, is_border.then_some(Border { device, is_mount, has_server }));
+        Ok(())
+    }
+
     pub fn enter(&mut self, slot: Slot<'a>, found: Found<'a>, progress: Progress) {
         let old_top = self.forerunners().old_listing(&found);
         let Found { folder: above, name, status, old, standing, .. } = found;
-        let opened =
-            match self.open_folder(Some(&above), &name, &Seen { standing, status }, old_top.is_some()) {
-                Ok(opened) => opened,
-                Err(cause) => {
-                    self.unreadable(&above, &name, standing, &status, cause);
-                    let kept = old.filter(|_| self.moves.look != Look::First);
-                    return self.with_tools(|tools| slot.fill(kept, tools));
-                }
-            };
+        let old_stamp = old.as_ref().and_then(|old| self.moves.stamp_of(&above, old));
+        let opened = match self.open_folder(
+            Some(&above),
+            &name,
+            &Seen { standing, status },
+            old_top.is_some(),
+            old_stamp,
+        ) {
+            Ok(opened) => opened,
+            Err(cause) => {
+                self.unreadable(&above, &name, standing, &status, cause);
+                let kept = old.filter(|_| self.moves.look != Look::First);
+                return self.with_tools(|tools| slot.fill(kept, tools));
+            }
+        };
         let (folder, status) = (&opened.folder, opened.folder.status);
         folder.public_before.get_or_init(|| access::was_public_folder(&above, old.as_ref()));
         if !opened.is_listed && standing.selection.is_none() {
@@ -125,6 +160,8 @@ impl<'a> Worker<'_, 'a> {
                 folder.xattrs(self.stages.cutter.level)
             }),
         };
+        // A folder on the way to a path can't be asked for its flags, so no later backup may take it from this one.
+        let stamped = stamped && standing.is_wanted;
         folder.public.get_or_init(|| {
             access::is_public_folder(self.stages.trust, &above, folder, &xattrs, standing.may_be_detour())
         });
@@ -172,7 +209,7 @@ impl<'a> Worker<'_, 'a> {
             folder.descriptor().is_ok_and(|own| moves.pass_start.birth_of(own.as_fd(), b".") != Birth::Before)
         };
         if moves.may_have_moved(status.stamp.ctime) && !is_newborn() {
-            moves.set_folder_home(above, name, status.identity(), is_arrival);
+            moves.set_folder_home(above, name, status, is_arrival);
         }
     }
 
@@ -212,7 +249,13 @@ impl<'a> Worker<'_, 'a> {
         let (folder, progress) = (listing.folder.clone(), listing.progress.clone());
         self.territory.clone_from(&listing.territory);
         self.note_waits(&folder);
-        let descriptor = folder.descriptor().and_then(|open| listing.names.turn(open.as_fd()).map(|()| open));
+        let descriptor = folder.descriptor().and_then(|open| {
+            // A name may have left this page for one that is over.
+            if listing.names.turn(open.as_fd())? && Status::of(open.as_fd())?.stamp != folder.status.stamp {
+                self.moves.note_disturbed(&folder);
+            }
+            Ok(open)
+        });
         let descriptor = descriptor.map_err(|cause| self.lost_folder(&folder, cause.into())).ok();
         if descriptor.is_none() {
             listing.names = Page::default();

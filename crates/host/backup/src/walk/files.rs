@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use cairn_format::tree::{Entry, Extent, Kind, Stamp};
+use cairn_format::tree::{Entry, Extent, Kind};
 use parking_lot::Mutex;
 
 use super::{
@@ -43,6 +43,12 @@ impl<'a> Worker<'_, 'a> {
             None => inspect::link_target(directory, &name).map(Kind::Symlink),
         };
         let kind = kind.map_err(|cause| self.unreadable(&folder, &name, standing, &status, cause)).ok()?;
+        // These calls went by the name, which another file may have taken meanwhile.
+        let now = Status::at(directory, standing.location(&name), standing.follows_symlink);
+        if !now.is_ok_and(|now| now.stamp.inode == status.stamp.inode) {
+            self.moves.note_escape(&folder, &name, status.stamp.inode);
+            return None;
+        }
         let entry = status.entry(name, kind, xattrs, stamped);
         self.note_saved(&folder, &status, &entry);
         Some(entry)
@@ -50,14 +56,13 @@ impl<'a> Worker<'_, 'a> {
 
     /// Notes what a later look needs, to tell whether the file has moved.
     fn note_saved(&self, folder: &Folder, status: &Status, entry: &Entry) {
-        let Stamp { inode, ctime } = status.stamp;
         if entry.stamp.is_none() {
             self.moves.note_unstamped(folder, &entry.name, status.stamp);
         }
-        if self.moves.may_have_moved(ctime) && status.device == folder.status.device {
-            self.moves.set_file_home(folder, &entry.name, inode);
+        if self.moves.may_have_moved(status.stamp.ctime) {
+            self.moves.set_file_home(folder, &entry.name, status);
         }
-        self.moves.note_caught(folder, inode);
+        self.moves.note_caught(folder, status.stamp.inode);
     }
 
     fn finish(&mut self, found: &Found, file: &OpenFile<'a>, parts: io::Result<Vec<Part>>) -> Option<Entry> {

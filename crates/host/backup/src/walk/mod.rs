@@ -13,6 +13,7 @@ mod directory;
 mod files;
 mod forerunner;
 mod found;
+mod identity;
 mod job;
 mod line;
 mod listing;

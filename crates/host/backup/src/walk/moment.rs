@@ -27,6 +27,10 @@ impl Moment {
         Self { exact, tick }
     }
 
+    pub fn at(time: Time) -> Self {
+        Self { exact: time, tick: time }
+    }
+
     pub fn time(self) -> Time {
         self.exact
     }

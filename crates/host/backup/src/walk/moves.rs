@@ -12,37 +12,38 @@ use std::{
     sync::Arc,
 };
 
-use cairn_format::tree::{Stamp, Time};
+use cairn_format::tree::{Entry, Kind, Stamp, Time};
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::{
     departures::Departures,
+    identity::{Border, Identity, Saved},
     looks::{Look, Outcome},
     moment::Moment,
 };
 use crate::folder::Folder;
 use cairn_source::inspect::Status;
 
-/// At most some 6 MB for each table. It just fills a hash table of a power of two.
+/// At most some 7 MB for each table. It just fills a hash table of a power of two.
 const MOST_ROWS: usize = 114_000;
-/// Some 18 MB. Any further folders of file servers are judged by this machine's clock.
-const MOST_SERVED_FOLDERS: usize = 1_800_000;
 /// How many paths are kept to be named.
 const MOST_PATHS: usize = 1000;
 /// A short-lived file can slip away a few times, since each new one may get the same inode.
 const ESCAPES_TO_CHASE: u32 = 2;
 const ESCAPES_TO_NAME: u32 = 6;
 
-/// A device and an inode.
-type Identity = (u64, u64);
-/// A hash of a name and its folder's identity. It stays the same when a folder above is moved.
+/// A view, a device and an inode. That is all that a listing tells of a file.
+type Listed = (u64, u64, u64);
+/// A hash of a path.
 type Place = u64;
 
 pub struct Moves {
     pub look: Look,
     /// The looks before this one.
     pub number: u32,
+    /// The sweeps so far, with this one.
+    pub sweeps: u32,
     pub pass_start: Moment,
     look_start: Moment,
     hasher: RandomState,
@@ -52,14 +53,12 @@ pub struct Moves {
 #[derive(Default)]
 struct State {
     /// The folders that changed during the pass, each with its stamp if it held still while it was last read.
-    changed: Table<Identity, Option<Stamp>>,
-    /// The devices whose clocks can't be compared with ours, and a hash of each of their folders as it was listed.
-    servers: FxHashSet<u64>,
-    served: FxHashSet<u64>,
+    changed: Table<Place, Option<Stamp>>,
+    borders: Table<Place, Border>,
     /// The changed folders and the ones above them, each with whether one of them lies below it.
     ways: Table<Place, bool>,
-    /// The inodes of the entries that were saved without a stamp.
-    unstamped: Table<Place, u64>,
+    /// The stamps of the entries that were saved without one.
+    unstamped: Table<Place, Stamp>,
     /// Where the tree has the files, and the folders, that may have moved.
     file_homes: Table<Identity, Place>,
     folder_homes: Table<Identity, Place>,
@@ -68,7 +67,7 @@ struct State {
     /// Names that were reported, and aren't tried again.
     flawed: Table<Place, ()>,
     /// Files that were listed and then gone: how often, and where last. `None` once they were caught.
-    fugitives: Table<Identity, Option<(u32, PathBuf)>>,
+    fugitives: Table<Listed, Option<(u32, PathBuf)>>,
     /// Has the next look list every changed folder, also those that have been still since the last.
     must_list_again: bool,
     departures: Departures,
@@ -104,7 +103,7 @@ impl<K: Hash + Eq, V> Table<K, V> {
 impl Moves {
     pub fn new() -> Self {
         let (now, hasher, state) = (Moment::now(), RandomState::new(), Mutex::default());
-        Self { look: Look::First, number: 0, pass_start: now, look_start: now, hasher, state }
+        Self { look: Look::First, number: 0, sweeps: 0, pass_start: now, look_start: now, hasher, state }
     }
 
     pub fn outcome(&mut self) -> Outcome {
@@ -117,29 +116,30 @@ impl Moves {
         if mem::take(&mut state.outcome).had_setback {
             // Files were passed over because they had a home, which may just have been given up.
             (state.file_homes, state.fugitives) = Default::default();
+            state.departures.forget_movers();
             state.must_list_again = true;
         }
         if mem::take(&mut state.must_list_again) {
             state.changed.rows.values_mut().for_each(|stamp| *stamp = None);
         }
         state.restless = Table::default();
-        state.departures.begin_look();
+        state.departures.begin_look(self.number + 1);
         let knows_the_way = !state.ways.has_overflowed;
         self.look = if knows_the_way { look } else { Look::Sweep };
+        self.sweeps += u32::from(self.look == Look::Sweep);
         (self.number, self.look_start) = (self.number + 1, Moment::now());
     }
 
-    /// The files that were listed again and again, and never saved.
+    /// The files that were listed again and again and never saved, and the folders of those that dodged the listings too.
     pub fn uncaught(&mut self) -> Vec<PathBuf> {
-        self.fugitives(ESCAPES_TO_NAME).cloned().collect()
+        let mut paths = self.state.get_mut().departures.hiding_places(ESCAPES_TO_NAME);
+        paths.extend(self.fugitives(ESCAPES_TO_NAME).cloned());
+        paths
     }
 
     fn fugitives(&mut self, least_escapes: u32) -> impl Iterator<Item = &PathBuf> {
-        let State { fugitives, file_homes, .. } = self.state.get_mut();
-        fugitives.rows.iter().filter_map(move |(identity, fugitive)| {
-            let (escapes, path) = fugitive.as_ref()?;
-            (*escapes >= least_escapes && !file_homes.rows.contains_key(identity)).then_some(path)
-        })
+        let fugitives = self.state.get_mut().fugitives.rows.values().flatten();
+        fugitives.filter_map(move |(escapes, path)| (*escapes >= least_escapes).then_some(path))
     }
 
     /// Where the last look met trouble. `/` stands for any that there was no room for.
@@ -149,36 +149,29 @@ impl Moves {
     }
 
     fn place(&self, folder: &Folder, name: &[u8]) -> Place {
-        self.hasher.hash_one((folder.status.identity(), name))
+        self.hasher.hash_one(folder.path_hash.of(name))
     }
 
-    fn version(&self, status: &Status) -> u64 {
-        let Time { seconds, nanoseconds } = status.stamp.ctime;
-        self.hasher.hash_one((status.identity(), seconds, nanoseconds))
+    pub fn place_of(&self, folder: &Folder) -> Place {
+        self.hasher.hash_one(folder.path_hash)
     }
 
-    /// A server's ctime doesn't tell whether a change came before this look or in it. So only a later look that finds
-    /// every such folder as it was listed proves that nothing is missing. Returns whether that is how it is judged.
-    fn note_served(&self, folder: &Folder) -> bool {
-        let mut state = self.state.lock();
-        let has_room = state.served.len() < MOST_SERVED_FOLDERS;
-        if has_room {
-            state.servers.insert(folder.status.device);
-            state.served.insert(self.version(&folder.status));
-            state.outcome.was_disturbed = true;
-        }
-        has_room
-    }
-
-    /// Whether the folder may hold other names than the last look saved.
-    pub fn has_changed(&self, status: &Status) -> bool {
-        let state = self.state.lock();
-        match state.changed.rows.get(&status.identity()) {
-            Some(stamp) => *stamp != Some(status.stamp),
-            None if state.servers.contains(&status.device) && state.served.len() < MOST_SERVED_FOLDERS => {
-                !state.served.contains(&self.version(status))
+    /// Whether the folder may hold other names than the last look saved, when it had `old_stamp`. It is compared with
+    /// itself, so no clock matters. Nothing is above `/`.
+    pub fn has_changed(
+        &self,
+        above: Option<&Folder>,
+        name: &[u8],
+        old_stamp: Option<Stamp>,
+        now: &Status,
+    ) -> bool {
+        let path = above.map(|above| above.path_hash).unwrap_or_default().of(name);
+        let changed = &self.state.lock().changed;
+        match changed.rows.get(&self.hasher.hash_one(path)) {
+            Some(stamp) => *stamp != Some(now.stamp),
+            None => {
+                old_stamp != Some(now.stamp) || changed.has_overflowed && self.may_have_moved(now.stamp.ctime)
             }
-            None => self.pass_start.may_precede(status.stamp.ctime),
         }
     }
 
@@ -186,18 +179,22 @@ impl Moves {
     /// `is_whole` says that no page of it is still to be read.
     pub fn note_listed(&self, folder: &Arc<Folder>, held_still: bool, is_whole: bool) {
         let Stamp { ctime, .. } = folder.status.stamp;
-        if folder.ground().has_foreign_clock() && self.note_served(folder) {
+        let stamp = held_still.then_some(folder.status.stamp);
+        if folder.ground().has_foreign_clock() {
+            // A server's ctime doesn't tell whether a change came before this look or in it. So only a later look that
+            // finds every such folder as it was listed proves that nothing is missing.
+            self.state.lock().outcome.was_disturbed = true;
             if self.look != Look::First || !held_still {
-                self.note_change(folder, held_still.then_some(folder.status.stamp), true);
+                self.note_change(folder, stamp, true);
             }
         } else if self.pass_start.may_precede(ctime) || !held_still {
             let is_disturbing = (!held_still || self.look_start.may_precede(ctime))
                 && !self.has_only_gained(folder, is_whole);
-            self.note_change(folder, held_still.then_some(folder.status.stamp), is_disturbing);
+            self.note_change(folder, stamp, is_disturbing);
         } else if self.look != Look::First
-            && let Some(stamp) = self.state.lock().changed.rows.get_mut(&folder.status.identity())
+            && let Some(row) = self.state.lock().changed.rows.get_mut(&self.place_of(folder))
         {
-            *stamp = Some(folder.status.stamp);
+            *row = stamp;
         }
     }
 
@@ -205,8 +202,13 @@ impl Moves {
     fn has_only_gained(&self, folder: &Arc<Folder>, is_whole: bool) -> bool {
         let descriptor = folder.descriptor().ok().filter(|_| folder.ground().shows_all_changes());
         let (identity, departures) = (folder.status.identity(), &mut self.state.lock().departures);
-        descriptor.inspect(|open| departures.watch(identity, open.as_fd(), self.number));
-        is_whole && departures.has_kept_all_names(identity, self.number)
+        descriptor.inspect(|open| departures.watch(identity, open.as_fd(), || folder.path()));
+        is_whole && departures.has_kept_all_names(identity)
+    }
+
+    /// A later look has found something under this name.
+    pub fn note_seen(&self, folder: &Folder, name: &[u8]) {
+        self.state.lock().departures.note_seen(folder.status.identity(), name);
     }
 
     /// A name in the folder is no longer what its listing said.
@@ -216,21 +218,21 @@ impl Moves {
 
     fn note_change(&self, folder: &Folder, stamp: Option<Stamp>, is_disturbing: bool) {
         let state = &mut *self.state.lock();
-        state.outcome.found_new_change |= !state.changed.rows.contains_key(&folder.status.identity());
-        state.changed.set(folder.status.identity(), stamp);
+        state.outcome.found_new_change |= !state.changed.rows.contains_key(&self.place_of(folder));
+        state.changed.set(self.place_of(folder), stamp);
         if is_disturbing {
             state.outcome.was_disturbed = true;
             state
                 .restless
-                .row(self.place(folder, b""), MOST_PATHS)
+                .row(self.place_of(folder), MOST_PATHS)
                 .map(|row| row.or_insert_with(|| folder.path()));
         }
         self.mark_way(state, folder, false);
     }
 
     fn mark_way(&self, state: &mut State, folder: &Folder, mut is_above: bool) {
-        for (below, above) in folder.chain().zip(folder.chain().skip(1)) {
-            let Some(row) = state.ways.row(self.place(above, below.name()), MOST_ROWS) else { return };
+        for folder in folder.chain() {
+            let Some(row) = state.ways.row(self.place_of(folder), MOST_ROWS) else { return };
             let was_known = matches!(row, hash_map::Entry::Occupied(_));
             *row.or_default() |= is_above;
             if was_known {
@@ -248,6 +250,12 @@ impl Moves {
         }
     }
 
+    /// Whether any look has found a change in the folder of this name, or below it.
+    pub fn has_seen_change_in(&self, folder: &Folder, name: &[u8]) -> bool {
+        let ways = &self.state.lock().ways;
+        ways.has_overflowed || ways.rows.contains_key(&self.place(folder, name))
+    }
+
     /// Returns whether the name is reported for the first time.
     pub fn note_flaw(&self, folder: &Folder, name: &[u8]) -> bool {
         let is_new = !self.is_flawed(folder, name);
@@ -259,14 +267,34 @@ impl Moves {
         self.state.lock().flawed.rows.contains_key(&self.place(folder, name))
     }
 
-    pub fn note_unstamped(&self, folder: &Folder, name: &[u8], Stamp { inode, ctime }: Stamp) {
+    pub fn note_unstamped(&self, folder: &Folder, name: &[u8], stamp: Stamp) {
         // On some file systems nothing gets a stamp. Room is kept for what is changing, which needs it most.
-        let most = if self.may_have_moved(ctime) { MOST_ROWS } else { MOST_ROWS / 2 };
-        self.state.lock().unstamped.row(self.place(folder, name), most).map(|row| row.insert_entry(inode));
+        let most = if self.may_have_moved(stamp.ctime) { MOST_ROWS } else { MOST_ROWS / 2 };
+        let place = self.place(folder, name);
+        self.state.lock().unstamped.row(place, most).map(|row| row.insert_entry(stamp));
     }
 
-    pub fn inode_of_unstamped(&self, folder: &Folder, name: &[u8]) -> Option<u64> {
-        self.state.lock().unstamped.rows.get(&self.place(folder, name)).copied()
+    pub fn note_border(&self, folder: &Folder, border: Option<Border>) {
+        match border {
+            Some(border) => self.state.lock().borders.set(self.place_of(folder), border),
+            None if self.look != Look::First => {
+                _ = self.state.lock().borders.rows.remove(&self.place_of(folder))
+            }
+            None => {}
+        }
+    }
+
+    /// For an entry that the last look has in `folder`.
+    pub fn stamp_of(&self, folder: &Folder, entry: &Entry) -> Option<Stamp> {
+        entry
+            .stamp
+            .or_else(|| self.state.lock().unstamped.rows.get(&self.place(folder, &entry.name)).copied())
+    }
+
+    pub fn saved(&self, folder: &Folder, entry: Entry) -> Saved {
+        let border = || self.state.lock().borders.rows.get(&self.place(folder, &entry.name)).copied();
+        let border = matches!(entry.kind, Kind::Directory(_)).then(border).flatten();
+        Saved { stamp: self.stamp_of(folder, &entry), border, entry }
     }
 
     /// Whether a file that is saved now may be met again under another name.
@@ -274,36 +302,41 @@ impl Moves {
         self.pass_start.may_precede(ctime)
     }
 
-    pub fn set_file_home(&self, folder: &Folder, name: &[u8], inode: u64) {
-        self.state.lock().file_homes.set((folder.status.device, inode), self.place(folder, name));
+    pub fn set_file_home(&self, folder: &Folder, name: &[u8], status: &Status) {
+        if let Some(file) = Identity::of(folder, status) {
+            self.state.lock().file_homes.set(file, self.place(folder, name));
+        }
     }
 
-    pub fn has_home_elsewhere(&self, folder: &Folder, name: &[u8], inode: u64) -> bool {
-        let home = self.state.lock().file_homes.rows.get(&(folder.status.device, inode)).copied();
+    pub fn has_home_elsewhere(&self, folder: &Folder, name: &[u8], file: Identity) -> bool {
+        let home = self.state.lock().file_homes.rows.get(&file).copied();
         home.is_some_and(|home| home != self.place(folder, name))
     }
 
-    /// Makes this the file's home, unless it has another. One lock covers both, or two of its names could each
+    /// Makes its saved name the file's home, unless it has another. One lock covers both, or two of its names could each
     /// be given up for the other.
-    pub fn claim_file_home(&self, folder: &Folder, name: &[u8], inode: u64) -> bool {
-        let (place, mut state) = (self.place(folder, name), self.state.lock());
-        let row = state.file_homes.row((folder.status.device, inode), MOST_ROWS);
+    pub fn claim_file_home(&self, folder: &Folder, old: &Saved) -> bool {
+        old.stamp.inspect(|stamp| self.note_caught(folder, stamp.inode));
+        let (place, mut state) = (self.place(folder, &old.entry.name), self.state.lock());
+        let row = old.identity(folder).and_then(|file| state.file_homes.row(file, MOST_ROWS));
         row.is_none_or(|row| *row.or_insert(place) == place)
     }
 
     /// `is_arrival` says that the last look didn't have the folder here.
-    pub fn set_folder_home(&self, above: &Folder, name: &[u8], identity: Identity, is_arrival: bool) {
+    pub fn set_folder_home(&self, above: &Folder, name: &[u8], status: &Status, is_arrival: bool) {
         let state = &mut *self.state.lock();
-        state.folder_homes.set(identity, self.place(above, name));
+        if let Some(identity) = Identity::of(above, status) {
+            state.folder_homes.set(identity, self.place(above, name));
+        }
         if is_arrival {
             // Its old name may have been kept, in a folder that would not be listed again.
             (state.must_list_again, state.outcome.was_disturbed) = (true, true);
         }
     }
 
-    pub fn has_folder_moved(&self, above: &Folder, name: &[u8], inode: u64) -> bool {
-        let home = self.state.lock().folder_homes.rows.get(&(above.status.device, inode)).copied();
-        home.is_some_and(|home| home != self.place(above, name))
+    pub fn has_folder_moved(&self, above: &Folder, old: &Saved) -> bool {
+        let home = old.identity(above).and_then(|it| self.state.lock().folder_homes.rows.get(&it).copied());
+        home.is_some_and(|home| home != self.place(above, &old.entry.name))
     }
 
     /// Leaves a file that has replaced another to the next look, unless the last look has done so already.
@@ -336,7 +369,8 @@ impl Moves {
         let mut state = self.state.lock();
         if self.look != Look::First
             && inode != 0
-            && let Some(row) = state.fugitives.row((folder.status.device, inode), 10 * MOST_PATHS)
+            && let Some(row) =
+                state.fugitives.row((folder.view(), folder.status.device, inode), 10 * MOST_PATHS)
             && let Some((escapes, path)) = row.or_insert(Some(Default::default()))
         {
             (*escapes, *path) = (*escapes + 1, folder.path_of(name));
@@ -347,7 +381,7 @@ impl Moves {
     pub fn note_caught(&self, folder: &Folder, inode: u64) {
         if self.look != Look::First {
             let mut state = self.state.lock();
-            let row = state.fugitives.row((folder.status.device, inode), 10 * MOST_PATHS);
+            let row = state.fugitives.row((folder.view(), folder.status.device, inode), 10 * MOST_PATHS);
             row.map(|row| row.insert_entry(None));
         }
     }
@@ -373,7 +407,10 @@ fn a_servers_folder_is_compared_with_itself_and_not_with_our_clock() {
     moves.note_listed(&before, true, true);
     assert!(moves.outcome().was_disturbed);
     moves.begin(Look::Sweep);
-    assert!(!moves.has_changed(&before.status) && moves.has_changed(&after.status));
+    let has_changed = |moves: &Moves, now: &Folder| {
+        moves.has_changed(None, now.name(), Some(before.status.stamp), &now.status)
+    };
+    assert!(!has_changed(&moves, &before) && has_changed(&moves, &after));
     moves.note_listed(&after, true, true);
-    assert!(moves.outcome().was_disturbed && !moves.has_changed(&after.status));
+    assert!(moves.outcome().was_disturbed && !has_changed(&moves, &after));
 }

@@ -9,7 +9,7 @@ use rustix::{
 
 /// Nearly a million names. A directory that holds more is read again for each page, which needs no scratch
 /// space on a host whose disk may be full.
-const PAGE_BYTES: usize = 32 << 20;
+const PAGE_BYTES: usize = if cfg!(test) { 1 << 20 } else { 32 << 20 };
 /// What one `getdents` call may return.
 const READ_BYTES: usize = 32 << 10;
 
@@ -67,14 +67,13 @@ impl Page {
         self.next.is_none()
     }
 
-    /// Reads the next page, if all of this one was taken.
-    pub fn turn(&mut self, directory: BorrowedFd) -> Result<()> {
-        if let Some(from) = self.next.take_if(|_| self.spans.is_empty()) {
-            let page_bytes = std::mem::take(self).most_bytes;
-            rustix::fs::seek(directory, SeekFrom::Start(0))?;
-            *self = Self::read(directory, &from, page_bytes)?;
-        }
-        Ok(())
+    /// Reads the next page, if all of this one was taken. Returns whether it did.
+    pub fn turn(&mut self, directory: BorrowedFd) -> Result<bool> {
+        let Some(from) = self.next.take_if(|_| self.spans.is_empty()) else { return Ok(false) };
+        let page_bytes = std::mem::take(self).most_bytes;
+        rustix::fs::seek(directory, SeekFrom::Start(0))?;
+        *self = Self::read(directory, &from, page_bytes)?;
+        Ok(true)
     }
 
     /// Whether the directory is known not to have this name. None may have been taken yet.

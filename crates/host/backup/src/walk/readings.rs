@@ -36,7 +36,7 @@ impl Subject {
         let is_any_name = status.has_other_names
             && status.device == folder.status.device
             && !folder.ground().has_foreign_clock();
-        let place = (!is_any_name).then_some((folder.status.identity(), name));
+        let place = (!is_any_name).then_some((folder.path_hash, name));
         let times = [status.stamp.ctime, status.mtime()].map(|time| (time.seconds, time.nanoseconds));
         // A name in a closed folder must not share the chunks of one in an open folder.
         let all = (status.identity(), times, status.size, place, folder.is_public());

@@ -13,11 +13,12 @@ impl<'a> Worker<'_, 'a> {
     pub fn see(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
         let sight = self.scope.see(site, name, hint).and_then(|sight| {
             // An overlay may list other inodes than its files have, so the folder must have changed too.
+            // A server's folder is compared with itself by the next look anyway.
             if let Sight::Seen(Seen { status, standing }) = &sight
                 && hint.inode != 0
                 && standing.stand_in().is_none()
                 && hint.inode != status.stamp.inode
-                && self.moves.may_have_moved(status.stamp.ctime)
+                && !site.folder.ground().has_foreign_clock()
                 && Status::of(site.directory)?.stamp != site.folder.status.stamp
             {
                 self.moves.note_disturbed(site.folder);

@@ -132,7 +132,9 @@ impl<'a> Scope<'a> {
                 && !(is_last && filter.exact.contains(&path()));
             standing.follows_symlink.then(|| guarded::check_links(&path())).transpose()?;
         }
-        let status = match Status::at(site.directory, standing.location(name), standing.follows_symlink) {
+        // What a mount has cached may be what the last look saw.
+        let status_at = if site.was_saved { Status::fresh_at } else { Status::at };
+        let status = match status_at(site.directory, standing.location(name), standing.follows_symlink) {
             Err(_) if is_optional && is_folder.is_none() && rules.exclude(true) => return Ok(Sight::LeftOut),
             status => status?,
         };

@@ -71,7 +71,7 @@ impl<'a> Scout<'_, 'a> {
     pub(super) fn list(&self, each: &mut Unlisted) -> Option<Box<(Page, OldListing)>> {
         let descriptor = each.folder.descriptor().ok().filter(|_| !self.stages.report.is_stopped())?;
         if let Some(mut listing) = each.listing.take() {
-            return listing.0.turn(self.open(each)?.as_fd()).ok().map(|()| listing);
+            return listing.0.turn(self.open(each)?.as_fd()).ok().map(|_| listing);
         }
         let names = match self.scope.chosen_names(descriptor.as_fd(), each.standing) {
             Some(chosen) => chosen,
