@@ -9,8 +9,12 @@ use cairn_ledger::LedgerClient;
 use serde::Serialize;
 
 use crate::{
-    credential::Credential, current_seeds, kept_map::KeptMap, known_nodes::KnownNodes, output,
-    seen_ledger::SeenLedger,
+    credential::Credential,
+    current_seeds,
+    kept_map::KeptMap,
+    known_nodes::KnownNodes,
+    output,
+    seen_ledger::{LastSnapshots, SeenLedger},
 };
 
 /// Where the credential is looked for when none is named.
@@ -36,7 +40,7 @@ pub struct Context {
     options: Options,
     cache_dir: OnceLock<PathBuf>,
     credential: OnceLock<Result<Credential>>,
-    connected: OnceLock<(LedgerClient, KnownNodes, SeenLedger, KeptMap)>,
+    connected: OnceLock<(LedgerClient, KnownNodes, SeenLedger, LastSnapshots, KeptMap)>,
 }
 
 impl Context {
@@ -98,9 +102,13 @@ impl Context {
             .limited_to(credential.excerpts()?);
         let seen = SeenLedger(self.cache_dir().join(format!("ledger-{}", credential.fingerprint())));
         ledger.recall(seen.read());
+        let last = LastSnapshots::read(
+            self.cache_dir().join(format!("ledger-{}", credential.lasting_fingerprint())),
+        );
+        ledger.recall_confirmed(last.at_start.clone());
         let kept = KeptMap(self.cache_dir().join(format!("map-{}", credential.fingerprint())));
         ledger.keep_pieces(kept.read());
-        Ok(self.connected.get_or_init(|| (ledger, known, seen, kept)).0.clone())
+        Ok(self.connected.get_or_init(|| (ledger, known, seen, last, kept)).0.clone())
     }
 
     /// For questions that a leader of an earlier release doesn't know.
@@ -117,11 +125,12 @@ impl Context {
 
     /// Keeps what the command has learnt of the cluster, for the next one.
     pub fn finish(&self) {
-        if let Some((ledger, known, seen, kept)) = self.connected.get()
+        if let Some((ledger, known, seen, last, kept)) = self.connected.get()
             && let Some(map) = ledger.known_map()
         {
             known.save(&map, ledger.known_leader());
             seen.save(ledger.seen());
+            last.save(&ledger.confirmed());
             // A host's file is left to whatever deployed it.
             if self.credential().is_ok_and(|credential| credential.may(Access::Monitors)) {
                 let path = self.options.config.clone().unwrap_or(SYSTEM_CREDENTIAL.into());

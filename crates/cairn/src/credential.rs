@@ -144,6 +144,11 @@ impl Credential {
         short_hash(&(&self.checksum, &self.nodes))
     }
 
+    /// Stays the same when its addresses are edited.
+    pub fn lasting_fingerprint(&self) -> String {
+        short_hash(&self.checksum)
+    }
+
     pub fn seeds(&self) -> Vec<Endpoint> {
         self.nodes.iter().map(Address::endpoint).collect()
     }

@@ -18,6 +18,8 @@ use crate::output;
 
 /// Enough for one folder's keys in 10,000 snapshots. It keeps a mistaken path from filling memory.
 const MAX_FILE_BYTES: u64 = 32 << 20;
+/// Keys are in hex or base64, and twice as long.
+const SHORTEST_KEY_TEXT: usize = 32;
 
 /// Errors name the line and never quote the file, which holds secrets.
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
@@ -30,7 +32,12 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let settings = toml::from_str(&text).map_err(|cause| {
         let before = cause.span().and_then(|span| text.get(..span.start)).filter(|before| !before.is_empty());
         let line = before.map(|before| format!(", line {}", before.matches('\n').count() + 1));
-        error!(Invalid, "{name}{}: {}", line.unwrap_or_default(), cause.message())
+        // The library quotes a value of the wrong kind.
+        let mut words = cause.message().split(|c: char| !c.is_ascii_alphanumeric() && !"+/".contains(c));
+        let may_show_key = words.any(|word| word.len() >= SHORTEST_KEY_TEXT);
+        let cause =
+            if may_show_key { "this setting is damaged, or in the wrong place" } else { cause.message() };
+        error!(Invalid, "{name}{}: {cause}", line.unwrap_or_default())
     })?;
     if metadata.is_file() && metadata.permissions().mode() & 0o007 != 0 {
         tracing::warn!("{name} holds keys, but every user can reach it; run `chmod 600` on it");

@@ -91,7 +91,10 @@ fn key_pair(seed: &[u8; 32]) -> KeyPair {
 }
 
 pub(crate) fn parse_pem<T: PemObject>(text: &str, setting: &str) -> Result<T> {
-    T::from_pem_slice(text.as_bytes()).map_err(|cause| error!(Invalid, "`{setting}` is damaged ({cause})"))
+    // The library's error may quote the text, which can be a private key.
+    T::from_pem_slice(text.as_bytes()).map_err(|_| {
+        error!(Invalid, "`{setting}` is damaged; it must be PEM, with its line breaks as they were issued")
+    })
 }
 
 /// Reads a certificate's principal. It checks no signature: TLS has done that.

@@ -12,6 +12,6 @@ mod transfer;
 mod voters;
 
 pub use driver::{Machine, Raft, Settings, Status, StatusBoard};
-pub use log::{Index, Term};
+pub use log::{EntryId, Index, Term};
 pub use storage::Genesis;
 pub use voters::{Members, Voters};

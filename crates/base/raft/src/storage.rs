@@ -157,6 +157,15 @@ impl Storage {
             .context(|| "saving the ledger's id")
     }
 
+    /// From the next start the disk counts as empty, though it still belongs to its ledger.
+    pub fn discard(&self) -> Result<()> {
+        *self.snapshot_index.lock() = Index::MAX;
+        self.disk
+            .remove(SNAPSHOT_FILE)
+            .and_then(|()| self.disk.sync_dir())
+            .context(|| "removing the ledger's snapshot")
+    }
+
     /// Does nothing if a newer snapshot is there already.
     pub fn save_snapshot(&self, ledger: LedgerId, snapshot: &Snapshot) -> Result<()> {
         let mut index = self.snapshot_index.lock();

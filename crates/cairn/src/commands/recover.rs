@@ -2,12 +2,14 @@
 
 use cairn_core::{Code, Level, Result, error};
 use cairn_format::snapshot::SnapshotRecord;
-use cairn_ledger::{Command, Settings, messages::GetStatus};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, Settings, keeping::GetRetention, messages::GetStatus};
 use cairn_recovery::{Adopted, Plan, adopt, take_over};
 use serde_json::json;
 
 use super::check;
 use crate::{context::Context, exit::Exit, output, settings_file::Address, units};
+
+const RESUMING: &str = "A recovery is under way. It will be finished, and if its check passes, whatever it hasn't found is deleted.";
 
 #[derive(clap::Args)]
 #[command(
@@ -39,12 +41,14 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let env = credential.env()?;
     credential.admin()?;
     let seeds = credential.seeds().into_iter().chain(args.nodes.iter().map(Address::endpoint));
-    let approve = |plan: &Plan| {
+    let approve = |plan: Option<&Plan>| {
+        let text = plan.map_or(RESUMING.into(), describe);
         if !args.yes {
-            context.print(&json!({ "ok": false, "silent_nodes": names(plan, false) }), || describe(plan))?;
+            let silent = plan.map(|plan| names(plan, false)).unwrap_or_default();
+            context.print(&json!({ "ok": false, "silent_nodes": silent }), || text)?;
             return Err(error!(Invalid, "nothing has changed; to go ahead, add --yes"));
         }
-        output::note(&describe(plan));
+        output::note(&text);
         Ok(())
     };
     let cluster = take_over(&env, seeds.collect(), args.anew, |known| args.over(known), approve).await?;
@@ -71,7 +75,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         "Recovered. Drain the nodes that are gone, and revoke again any host that was revoked lately."
     } else {
         "Backups and restores work, but nothing is deleted yet. Bring missing nodes back, or mend or forget what is \
-         damaged, and run `cairn recover` again."
+         damaged, and run `cairn recover --yes` again. If a node was slow or lacked a disk the first time, add --anew."
     };
     let unverified = cluster.ledger.ask(GetStatus).await?.summary.unverified_snapshots;
     if unverified > 0 {
@@ -80,7 +84,15 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
              everything, unless `cairn check --read-data` has done so first."
         ));
     }
-    let value = json!({ "ok": report.is_clean(), "ledger": map.ledger.to_string(), "unverified_snapshots": unverified, "check": check::value(&report) });
+    let is_on_hold = map.level >= Level::THIRD
+        && cluster.ledger.ask(GetRetention).await?.holds.0.contains_key(LOST_LEDGER_HOLD);
+    if is_on_hold {
+        output::note(&format!(
+            "The old ledger's holds, lock and rules may not all be known, so its snapshots are on hold. Set those again, \
+             and then run `cairn hold release {LOST_LEDGER_HOLD}`. Snapshots that were forgotten may be listed again."
+        ));
+    }
+    let value = json!({ "ok": report.is_clean(), "on_hold": is_on_hold, "ledger": map.ledger.to_string(), "unverified_snapshots": unverified, "check": check::value(&report) });
     context.print(&value, || format!("{}\n{verdict}", check::text(&report)))?;
     check::exit(&report)
 }
@@ -111,5 +123,14 @@ fn describe(plan: &Plan) -> String {
             units::bytes((*chunk_bytes).into())
         ),
     });
+    lines.extend(plan.has_merged.then(|| {
+        "The nodes remember different ledgers. The snapshots, holds and revocations of all are kept, with the longer lock \
+         and rules; see `cairn policy` afterwards."
+            .into()
+    }));
+    lines.extend(plan.may_lack_protections.then(|| {
+        "No node that answers has all of the old ledger's commits, so holds, a lock, longer rules or revocations may be lost."
+            .into()
+    }));
     lines.join("\n")
 }

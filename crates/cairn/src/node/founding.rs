@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use cairn_core::{LedgerId, NodeId, Principal, Result, WriterId, ensure};
+use cairn_core::{LedgerId, Principal, Result, WriterId, ensure};
 use cairn_env::{OsRuntime, Runtime};
 use cairn_ledger::{NodeSpec, Remnant, Settings};
 use cairn_mirror::SnapshotRow;
@@ -133,7 +133,7 @@ pub fn found(
     // The credential goes first: if it can't be written, no node is left that nobody has the key to.
     settings_file::write_private(admin_file, &credential.render())?;
     let authority = credential.admin()?.authority;
-    for (id, (spec, dir)) in (1..).map(NodeId).zip(nodes) {
+    for (id, (spec, dir)) in genesis.map().members().map(|node| node.id).zip(nodes) {
         cairn_node::found(&*settings::data_disk(dir)?, &genesis, id)?;
         let node = NodeSettings::new(spec.clone(), seeds.clone(), authority.issue(Principal::Node(id)));
         settings_file::write_private(&dir.join(SETTINGS_FILE), &node.render())?;

@@ -8,11 +8,12 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::envelope::Envelope;
+use cairn_core::envelope::{self, Envelope};
 use cairn_env::Env;
-use cairn_ledger::{Milestone, Replica};
+use cairn_ledger::Milestone;
+use cairn_node::Node;
 
-const MILESTONE: Envelope = Envelope { name: "ledger milestone", magic: *b"CRNM", version: 1 };
+const MILESTONE: Envelope = Envelope { name: "ledger milestone", magic: *b"CRNM", version: 2 };
 /// Gathers the commits of a busy ledger into few writes.
 const PAUSE: Duration = Duration::from_millis(200);
 
@@ -27,24 +28,32 @@ impl MilestoneFile {
     }
 
     pub fn read(&self) -> Option<Milestone> {
-        MILESTONE.decode(&fs::read(&self.0).ok()?).ok()
+        let bytes = fs::read(&self.0).ok()?;
+        match MILESTONE.open_versioned(&bytes).ok()? {
+            (1, body) => envelope::decode(body, MILESTONE.name).ok(),
+            (_, body) => {
+                let (mut milestone, entry): (Milestone, _) = envelope::decode(body, MILESTONE.name).ok()?;
+                milestone.entry = entry;
+                Some(milestone)
+            }
+        }
     }
 
     /// Start it once the replica has caught up, and so has been compared with the last milestone.
-    pub async fn follow(&self, env: &Env, replica: &Replica) -> Infallible {
+    pub async fn follow(&self, env: &Env, node: &Node) -> Infallible {
         loop {
-            let (file, milestone) = (self.clone(), replica.read().milestone());
+            let (file, milestone) = (self.clone(), node.milestone());
             let position = milestone.position;
             let _ = env.blocking(move || file.write(&milestone)).await;
             tokio::time::sleep(PAUSE).await;
-            replica.until(|ledger| ledger.position() > position).await;
+            node.replica().until(|ledger| ledger.position() > position).await;
         }
     }
 
     /// In place, since a process that is killed between truncating and writing would leave nothing.
     fn write(&self, milestone: &Milestone) -> io::Result<()> {
         let file = fs::File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.0)?;
-        let bytes = MILESTONE.encode(milestone);
+        let bytes = MILESTONE.encode(&(milestone, milestone.entry));
         file.write_all_at(&bytes, 0)?;
         file.set_len(bytes.len() as u64)
     }

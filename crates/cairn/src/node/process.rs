@@ -39,7 +39,7 @@ pub async fn run(dir: &Path) -> Result<()> {
     let seeds = known.before(settings.nodes.iter().map(Address::endpoint).collect());
     let mut config = Config::new(id, settings.spec(), seeds);
     let milestones = MilestoneFile::of(dir);
-    config.ledger.seen = milestones.read();
+    config.ledger.seen = milestones.read().filter(|seen| !seen.may_be_given_up());
     let _following = disks::configure(&env, dir, &settings, &mut config);
     config.buckets = Some(Arc::new(crate::buckets::RealBuckets));
     config.store.capacity_bytes = settings.capacity.map(|capacity| capacity.0);
@@ -61,7 +61,7 @@ pub async fn run(dir: &Path) -> Result<()> {
     tokio::select! {
         ended = node.clone().run() => match ended? {},
         never = keep_known(&node, &known) => match never {},
-        never = node.caught_up().then(|()| milestones.follow(&env, node.replica())) => match never {},
+        never = node.caught_up().then(|()| milestones.follow(&env, &node)) => match never {},
         () = node.succeeded() => return Err(start_again()),
         () = stop => tracing::info!("stopping"),
     }
@@ -80,7 +80,7 @@ async fn keep_known(node: &Node, known: &KnownNodes) -> Infallible {
 /// Replaces this process with a fresh one, so that nothing of the old ledger stays in memory. It returns only if
 /// that fails.
 fn start_again() -> Error {
-    tracing::warn!("starting again, with the ledger that `cairn recover` has made");
+    tracing::warn!("starting again, with another ledger");
     let mut arguments = std::env::args_os();
     // Unlike its path, this names the running program even after an upgrade.
     let cause =

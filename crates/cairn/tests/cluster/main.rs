@@ -20,6 +20,7 @@ mod membership;
 mod migrating;
 mod mirror;
 mod mistakes;
+mod old_copies;
 mod operations;
 mod reading;
 mod readme;

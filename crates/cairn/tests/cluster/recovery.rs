@@ -11,7 +11,7 @@ use cairn_lab::{
 use crate::{client_crashes::source, text};
 
 /// Ample for nodes to note how far the ledger has come, which they do five times a second.
-const MILESTONE_LAG: Duration = Duration::from_secs(2);
+pub const MILESTONE_LAG: Duration = Duration::from_secs(2);
 
 /// Restarts the nodes without their copies of the ledger.
 pub fn lose_ledger(cluster: &mut LocalCluster, nodes: impl Iterator<Item = usize> + Clone) -> Result<()> {
@@ -32,7 +32,7 @@ pub fn await_plan(admin: &Client, silent: usize) -> Result<()> {
     })
 }
 
-fn expect_refusal(client: &Client, args: &[&str], cause: &str) -> Result<()> {
+pub fn expect_refusal(client: &Client, args: &[&str], cause: &str) -> Result<()> {
     let refusal = client.run(args)?;
     assert!(refusal.code == Some(1) && refusal.stderr.contains(cause), "{}", refusal.stderr);
     Ok(())
@@ -65,7 +65,9 @@ fn snapshots_hosts_and_deduplication_survive_the_loss_of_the_majority() -> Resul
     }
     expect_refusal(&admin, &["check"], "is being recovered")?;
     expect_refusal(&admin, &["gc", "--grace", "0s"], "until a check has passed")?;
-    admin.run(&["recover", "--read-data"])?.ok()?;
+    expect_refusal(&admin, &["recover"], "add --yes")?;
+    assert_eq!(admin.json(&["status"])?["recovering"], true);
+    admin.run(&["recover", "--yes", "--read-data"])?.ok()?;
     host.expect_restores(&snapshot, &kept)?;
     expect_refusal(&revoked, &["snapshots"], "revoked")?;
     assert_eq!(
@@ -155,7 +157,7 @@ fn a_snapshot_whose_record_is_not_found_is_not_given_up_unasked() -> Result<()> 
         expect_refusal(&admin, &["gc", "--grace", "0s"], "until a check has passed")?;
     }
     admin.run(&["forget", &snapshot])?.ok()?;
-    admin.run(&["recover"])?.ok().map(drop)
+    admin.run(&["recover", "--yes"])?.ok().map(drop)
 }
 
 #[test]

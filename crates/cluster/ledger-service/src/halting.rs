@@ -3,9 +3,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Build, Position, Principal, Result};
+use cairn_core::{Build, Position, Principal, Result, error};
 use cairn_ledger::{
-    Command, Seen,
+    Command, Confirmed, Milestone, Seen,
     messages::{Routed, Submit, Submitted, ToLeader},
 };
 use tokio::time::sleep;
@@ -15,11 +15,52 @@ use crate::LedgerService;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 impl LedgerService {
+    pub fn milestone(&self) -> Milestone {
+        let entry = self.raft.last_applied();
+        let mut milestone = self.replica.read().milestone();
+        milestone.entry = Some((entry.term, entry.index));
+        milestone
+    }
+
+    /// The one that this node had when it started.
+    pub fn earlier_milestone(&self) -> Option<Milestone> {
+        self.settings.seen.clone()
+    }
+
     /// Call it once the replica has caught up.
     pub(crate) async fn halt_if_short_of_milestone(&self) {
-        if self.settings.seen.as_ref().is_some_and(|seen| self.replica.read().falls_short_of(seen)) {
+        let is_short =
+            self.settings.seen.as_ref().is_some_and(|seen| self.replica.read().falls_short_of(seen));
+        if is_short || self.status().is_contradicted {
             self.halt("it has not come as far as this node saw before it was started").await;
         }
+    }
+
+    /// Call it before anything else that `peer` asks. An image of the first node from before the others joined leads alone,
+    /// and the call of a node that it has never heard of proves it old. If it has stored nothing, it gives way to the others,
+    /// before its log or its term can contradict theirs.
+    pub fn give_way_if_outgrown(self: &Arc<Self>, peer: Principal) -> Result<()> {
+        let Principal::Node(caller) = peer else { return Ok(()) };
+        let is_outgrown = {
+            let ledger = self.replica.read();
+            ledger.is_blank() && ledger.map().node(caller).is_none() && ledger.map().members().count() < 3
+        };
+        if !is_outgrown || !*self.caught_up.borrow() || !self.status().voters.is_only(self.settings.node) {
+            return Ok(());
+        }
+        if self.raft.withdraw() {
+            tracing::warn!(
+                "this node's disk is from before node {caller} joined, so it fetches the ledger anew"
+            );
+            let service = self.clone();
+            let discard = move || match service.raft.discard_log() {
+                Ok(()) => drop(service.has_successor.send_replace(true)),
+                Err(error) => tracing::error!(%error, "stop this node, and remove its data/ledger/"),
+            };
+            let env = self.env.clone();
+            self.env.spawn(async move { env.blocking(discard).await }).detach();
+        }
+        Err(error!(Unavailable, "node {} has an old disk, and is starting again", self.settings.node))
     }
 
     pub(crate) async fn halt_once_contradicted(self: Arc<Self>) {
@@ -45,11 +86,15 @@ impl LedgerService {
     }
 
     /// On the leader. A host's word can't halt the ledger, since any host could then stop all the others.
-    pub(crate) async fn refuse_if_behind(&self, seen: &Seen) -> Result<()> {
-        if seen.check(&self.replica.read()).is_err() {
+    pub(crate) async fn refuse_if_behind(&self, seen: &Seen, confirmed: &Confirmed) -> Result<()> {
+        let check = || {
+            let ledger = self.replica.read();
+            seen.check(&ledger).and_then(|()| confirmed.check(&ledger))
+        };
+        if check().is_err() {
             // The host may have heard from a later leader.
             self.raft.confirm().await?;
-            return seen.check(&self.replica.read());
+            return check();
         }
         Ok(())
     }
@@ -68,6 +113,8 @@ impl LedgerService {
                 matches!(self.propose(Principal::Node(self.settings.node), Command::Halt).await, Ok(Ok(_)))
             }
             Some(leader) => {
+                // Under a lock the leader asks this process whether it sent the command.
+                let _asked = self.replica.asking().begin(&Command::Halt);
                 let ledger = Some(self.replica.read().id());
                 let request = ToLeader::new(
                     ledger,

@@ -8,6 +8,7 @@ use cairn_ledger::{
     Command, Host, Ledger,
     level::{self, GetLevels, Hold, Levels, Patience, Raise},
 };
+use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{LedgerService, supervision::SUSPICIOUS_SILENCE};
 
@@ -50,6 +51,29 @@ impl LedgerService {
             Ok(())
         };
         self.env.blocking(save).await.context(|| "saving the hold on the level")
+    }
+
+    /// A node that joins, or has lost its disk, takes up the others' hold. It would otherwise end with the last of them.
+    pub(crate) async fn take_up_hold(self: Arc<Self>) {
+        self.caught_up().await;
+        let voters = self.status().voters;
+        let others = {
+            let ledger = self.replica.read();
+            let others = voters.nodes().filter(|&node| node != self.settings.node);
+            Vec::from_iter(others.filter_map(|node| Some(ledger.map().node(node)?.endpoint())))
+        };
+        let mut answers =
+            FuturesUnordered::from_iter(others.iter().map(|node| self.env.call(node, &GetLevels)));
+        while let Some(answer) = answers.next().await {
+            let is_holding = self.replica.report(|report| report.support.held.is_some());
+            if let Ok(Levels { support, level, .. }) = answer
+                && support.holds(level)
+                && !is_holding
+                && let Err(error) = self.clone().hold(Principal::Admin, Hold(support.held)).await
+            {
+                tracing::warn!(%error, "this node lacks the others' hold on the level");
+            }
+        }
     }
 
     pub(crate) async fn raise(self: Arc<Self>, peer: Principal, Raise { clients }: Raise) -> Result<()> {

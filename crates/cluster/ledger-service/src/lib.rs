@@ -5,6 +5,7 @@ mod balancing;
 mod changing;
 mod comparing;
 mod doubts;
+mod enrolment;
 mod guards;
 mod halting;
 mod levels;
@@ -37,7 +38,7 @@ use cairn_ledger::{
     messages::{Report, ToLeader},
     policy::usage::Usage,
 };
-use cairn_raft::{Genesis, Raft};
+use cairn_raft::{EntryId, Genesis, Raft};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -135,13 +136,17 @@ impl LedgerService {
         router: &mut Router,
     ) -> Result<Arc<Self>> {
         let Settings { node, address, seeds, log_bytes, seen, newest_level, .. } = settings.clone();
-        let least_to_lead_alone = seen.and_then(|seen| seen.least_to_lead_alone());
+        let least_to_lead_alone = seen.as_ref().and_then(Milestone::least_to_lead_alone);
+        let seen =
+            seen.and_then(|seen| seen.entry.map(|(term, index)| (seen.ledger(), EntryId { term, index })));
         let raft_settings =
-            cairn_raft::Settings { node, address, seeds, log_bytes, least_to_lead_alone, newest_level };
+            cairn_raft::Settings { node, address, seeds, log_bytes, least_to_lead_alone, seen, newest_level };
         let folder = disk.clone();
         env.blocking(move || succession::take_up_successor(folder, node)).await?;
         let folder = disk.clone();
         let held = env.blocking(move || levels::read_hold(&*folder)).await?;
+        let folder = disk.clone();
+        let replacement = env.blocking(move || succession::read_replacement(&*folder)).await?;
         replica.report(|report| report.version = cairn_core::Build::VERSION.into());
         replica.report(|report| report.support = cairn_ledger::level::Support { newest: newest_level, held });
         let raft =
@@ -170,6 +175,9 @@ impl LedgerService {
             has_successor,
             is_any_gone: OnceLock::new(),
         });
+        if let Some(replacement) = replacement {
+            service.withdraw(replacement);
+        }
         service.route(router);
         router.on_bulk(&service, Self::try_link);
         service.env.spawn(service.clone().keep_timing_terms()).detach();
@@ -178,6 +186,7 @@ impl LedgerService {
         service.env.spawn(service.clone().keep_metering()).detach();
         service.env.spawn(service.clone().keep_comparing()).detach();
         service.env.spawn(service.clone().halt_once_contradicted()).detach();
+        service.env.spawn(service.clone().take_up_hold()).detach();
         Ok(service)
     }
 

@@ -42,6 +42,7 @@ impl LedgerService {
         router.on(self, Self::await_verdict);
         router.on(self, Self::succeed);
         router.on(self, Self::greet);
+        router.on(self, Self::which_predecessors);
         router.on(self, Self::is_asking);
         router.on(self, Self::note_overdue);
         self.on_leader(router, Self::query::<GetRecovery>);
@@ -109,9 +110,10 @@ impl LedgerService {
                 call.check_ledger(ours.id())?;
                 ours.admit_at(peer, service.env.wall_clock())?;
             }
+            service.check_enrolled(peer).await?;
             // The admin must be able to look at such a ledger, and to recover it.
             if matches!(peer, Principal::Host { .. }) {
-                service.refuse_if_behind(&call.seen).await?;
+                service.refuse_if_behind(&call.seen, &call.confirmed).await?;
             }
             match serve(service.clone(), peer, call.request).await {
                 Err(error) if error.is(ErrorKind::Unavailable) && !service.is_leading().await => {

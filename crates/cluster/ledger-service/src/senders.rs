@@ -19,8 +19,8 @@ impl LedgerService {
         let (access, is_locked) = (command.access(), self.replica.read().is_locked());
         match peer {
             Principal::Node(node) => self.check_node(node, command, is_locked).await,
-            Principal::Admin if is_locked && *command == Command::EndRecovery => {
-                self.replica.read().check_lock_lets_recovery_end()
+            Principal::Admin if *command == Command::EndRecovery => {
+                self.replica.read().check_recovery_may_end()
             }
             // The steps of a collection could retire any pack, and the ledger can't check a mark.
             Principal::Admin if is_locked && matches!(access, Access::Leader | Access::Trusted) => {

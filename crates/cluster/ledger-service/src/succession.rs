@@ -3,15 +3,18 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use cairn_core::{Context, LedgerId, NodeId, Principal, Result, ensure};
+use cairn_core::{Context, LedgerId, NodeId, Position, Principal, Result, ensure, envelope::Envelope};
 use cairn_env::{Disk, Endpoint, rpc};
-use cairn_ledger::{Ledger, messages::Succeed};
+use cairn_ledger::{Ledger, Proposal, Remnant, messages::Succeed, successors::WhichPredecessors};
 use serde::{Deserialize, Serialize};
 
 use crate::LedgerService;
 
 /// The first state of the ledger that this node is to join when it next starts.
 const SUCCESSOR_FILE: &str = "successor";
+/// The ids of this node's ledger, and of one that has replaced it without this node.
+const REPLACED_FILE: &str = "replaced";
+const REPLACED: Envelope = Envelope { name: "note of a replaced ledger", magic: *b"CRLR", version: 1 };
 
 /// The leader's call to a member that is down. That node may know no live address, or still serve a ledger that
 /// has been succeeded.
@@ -55,7 +58,49 @@ pub(crate) fn take_up_successor(disk: Arc<dyn Disk>, node: NodeId) -> Result<()>
     Ok(())
 }
 
+/// A damaged note is passed over, since the new leader's greetings go on.
+pub(crate) fn read_replacement(disk: &dyn Disk) -> Result<Option<(LedgerId, LedgerId)>> {
+    Ok(disk.read(REPLACED_FILE)?.and_then(|note| REPLACED.decode(&note).ok()))
+}
+
 impl LedgerService {
+    /// What the ledger would be with the end of this node's log, which may have been committed without its knowing.
+    pub fn remnant_with_tail(&self) -> Option<Remnant> {
+        let mut ledger = self.replica.read().clone();
+        let tail = self.raft.log_after(ledger.position().0);
+        if tail.is_empty() || !ledger.is_initialised() {
+            return None;
+        }
+        for (index, command) in tail {
+            match command.map(|command| Proposal::decode(&command)) {
+                Some(Ok(proposal)) => drop(ledger.apply_briefly(Position(index), proposal)),
+                Some(Err(_)) => break,
+                None => ledger.skip_to(Position(index)),
+            }
+        }
+        Some(ledger.remnant())
+    }
+
+    /// Leaves Raft, so that the old voters neither commit anything more nor take in an emptied node. Says whether that is news.
+    pub(crate) fn withdraw(&self, (replaced, successor): (LedgerId, LedgerId)) -> bool {
+        let is_news = self.raft.ledger() == Some(replaced) && self.successor.set(successor).is_ok();
+        if is_news {
+            self.raft.withdraw();
+            tracing::error!(ledger = %replaced, "this node's ledger has been replaced; see `cairn recover --help`");
+        }
+        is_news
+    }
+
+    pub(crate) async fn which_predecessors(
+        self: Arc<Self>,
+        _: Principal,
+        _: WhichPredecessors,
+    ) -> Result<BTreeSet<LedgerId>> {
+        let mut replaced = self.replica.read().lineage().predecessors.clone();
+        replaced.extend(self.successor.get().and(self.raft.ledger()));
+        Ok(replaced)
+    }
+
     /// Waits until `cairn recover` has given this node a new ledger. The node must then be started again.
     pub async fn succeeded(&self) {
         self.has_successor.subscribe().wait_for(|&has| has).await.expect("this service holds the sender");
@@ -89,9 +134,11 @@ impl LedgerService {
     }
 
     pub(crate) async fn greet(self: Arc<Self>, _: Principal, greeting: Greet) -> Result<()> {
-        let ours = self.replica.read().id();
-        if greeting.predecessors.contains(&ours) && self.successor.set(greeting.ledger).is_ok() {
-            tracing::error!(ledger = %ours, "this node's ledger has been replaced; see `cairn recover --help`");
+        if let Some(ours) = self.raft.ledger().filter(|ours| greeting.predecessors.contains(ours))
+            && self.withdraw((ours, greeting.ledger))
+        {
+            let (service, note) = (self.clone(), REPLACED.encode(&(ours, greeting.ledger)));
+            self.env.blocking(move || service.disk.lock().replace(REPLACED_FILE, &note)).await?;
         }
         self.raft.hear_of_leader(greeting.ledger, greeting.leader).await
     }

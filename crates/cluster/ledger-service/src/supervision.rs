@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{NodeId, Principal, WriterId};
 use cairn_env::Endpoint;
-use cairn_ledger::{ClusterMap, Command, level::Patience, messages::WhoLeads, policy};
+use cairn_ledger::{ClusterMap, Command, NodeState, level::Patience, messages::WhoLeads, policy};
 use cairn_raft::Members;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
@@ -22,6 +22,8 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 /// longer while reports arrive in time, and TCP doubles its wait after each loss when they don't.
 const SILENCE_FACTOR: u32 = 4;
 const GREETING_PAUSE: Duration = Duration::from_secs(1);
+/// A removed node has most often been switched off for good.
+const REMOVED_GREETING_PAUSE: Duration = Duration::from_secs(5);
 const ROUNDS_PER_SEATING: u64 = 4;
 /// Every 30 seconds. See [`policy::slots::upkeep`].
 const ROUNDS_PER_DISTURBANCE: u64 = 150 * ROUNDS_PER_SEATING;
@@ -39,7 +41,7 @@ enum Subject {
 enum Chore {
     Evict(WriterId),
     Examine(Endpoint, Command),
-    Greet(Endpoint),
+    Greet(Endpoint, Duration),
     /// Records the command only if the node answers a call.
     Confirm(Endpoint, Command),
     Record(Command),
@@ -123,12 +125,20 @@ impl LedgerService {
                     Chore::Examine(node.endpoint(), health(false, node.full))
                 }
                 None if !node.up => {
-                    chores.push((Subject::Greeting(node.id), Chore::Greet(node.endpoint())));
+                    chores.push((Subject::Greeting(node.id), Chore::Greet(node.endpoint(), GREETING_PAUSE)));
                     continue;
                 }
                 _ => continue,
             };
             chores.push((Subject::Node(node.id), chore));
+        }
+        // A node that missed the recovery may return with a majority of the old ledger, however long after its drain.
+        let lineage = ledger.lineage();
+        let removed = ledger.map().nodes.iter().filter(|node| node.state == NodeState::Removed);
+        for node in
+            removed.filter(|node| !lineage.predecessors.is_empty() && !lineage.witnesses.contains(&node.id))
+        {
+            chores.push((Subject::Greeting(node.id), Chore::Greet(node.endpoint(), REMOVED_GREETING_PAUSE)));
         }
         if is_just_seated && !ledger.is_halted() {
             let moves = policy::slots::upkeep(&ledger, &usage, disturb_writers);
@@ -143,9 +153,9 @@ impl LedgerService {
     async fn carry_out(&self, chore: Chore) {
         let command = match chore {
             Chore::Record(command) => command,
-            Chore::Greet(endpoint) => {
+            Chore::Greet(endpoint, pause) => {
                 let _ = self.env.call(&endpoint, &self.greeting()).await;
-                return sleep(GREETING_PAUSE).await;
+                return sleep(pause).await;
             }
             Chore::Confirm(endpoint, command) => {
                 let answer = timeout(LONGEST_SILENCE, self.env.call(&endpoint, &WhoLeads)).await;

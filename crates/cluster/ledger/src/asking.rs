@@ -23,14 +23,14 @@ impl IsAsking {
 pub struct Asking(Arc<Mutex<Vec<IsAsking>>>);
 
 /// Stands for one command, until it is dropped.
-pub(crate) struct Asked<'a>(&'a Asking, IsAsking);
+pub struct Asked<'a>(&'a Asking, IsAsking);
 
 impl Asking {
     pub fn has(&self, question: &IsAsking) -> bool {
         self.0.lock().contains(question)
     }
 
-    pub(crate) fn begin(&self, command: &Command) -> Asked<'_> {
+    pub fn begin(&self, command: &Command) -> Asked<'_> {
         let question = IsAsking::of(command);
         self.0.lock().push(question.clone());
         Asked(self, question)

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    ClusterMap, Command, Link, Outcome, Replica, Seen, Snapshot, Wholeness,
+    ClusterMap, Command, Confirmed, Link, Outcome, Replica, Seen, Snapshot, Wholeness,
     asking::{Asked, Asking},
     map_pieces::{GetMapChanges, MapChanges, MapPieces},
     messages::{LeaderRpc, Routed, Submit, Submitted, ToLeader, WhoLeads},
@@ -53,6 +53,7 @@ struct Known {
     position: Position,
     /// By earlier processes.
     seen_before: Seen,
+    confirmed: Confirmed,
     has_answered: bool,
     /// Whom to ask while no leader is known. Requests that start together ask the same node.
     turn: usize,
@@ -84,6 +85,7 @@ impl LedgerClient {
             pieces: Arc::default(),
             position: Position(0),
             seen_before: Seen::default(),
+            confirmed: Confirmed::default(),
             has_answered: false,
             turn: 0,
         };
@@ -134,8 +136,17 @@ impl LedgerClient {
 
     pub(crate) async fn submit_linked(&self, command: Command, link: Option<Link>) -> Result<Outcome> {
         let _asked = self.note_asking(&command);
+        let snapshot =
+            if let Command::Finish { snapshot, .. } = &command { Some(snapshot.id()) } else { None };
+        if snapshot.is_some() {
+            self.check_not_replaced().await?;
+        }
         let (request, held) = self.request_for(command, link);
-        self.learn_outcome(&held, self.ask(request).await?)
+        let outcome = self.learn_outcome(&held, self.ask(request).await?)?;
+        if let (Some(snapshot), Some(map)) = (snapshot, self.known_map()) {
+            self.known.lock().confirmed.note(map.ledger, snapshot);
+        }
+        Ok(outcome)
     }
 
     pub(crate) fn note_asking(&self, command: &Command) -> Option<Asked<'_>> {
@@ -179,6 +190,15 @@ impl LedgerClient {
     /// Takes up what an earlier process had [`seen`](Self::seen).
     pub fn recall(&self, seen: Seen) {
         self.known.lock().seen_before = seen;
+    }
+
+    /// A host's requests are refused by a ledger that lacks its snapshot in this.
+    pub fn confirmed(&self) -> Confirmed {
+        self.known.lock().confirmed.clone()
+    }
+
+    pub fn recall_confirmed(&self, confirmed: Confirmed) {
+        self.known.lock().confirmed = confirmed;
     }
 
     /// The newest map seen, fetched if there is none.
@@ -263,7 +283,8 @@ impl LedgerClient {
     /// Sends a request to the leader, again and again until one serves or refuses it.
     pub async fn ask<R: LeaderRpc>(&self, request: R) -> Result<R::Reply> {
         let ledger = self.known_map().map(|map| map.ledger);
-        let mut request = ToLeader { seen: self.seen(), ..ToLeader::new(ledger, request) };
+        let mut request =
+            ToLeader { seen: self.seen(), confirmed: self.confirmed(), ..ToLeader::new(ledger, request) };
         let (mut waited, mut failures, mut was_redirected) = (Duration::ZERO, 0, false);
         loop {
             let began = Instant::now();
@@ -346,7 +367,7 @@ impl LedgerClient {
         }
     }
 
-    fn note_answer(&self, leader: Option<Endpoint>) {
+    pub(crate) fn note_answer(&self, leader: Option<Endpoint>) {
         let mut known = self.known.lock();
         (known.leader, known.has_answered) = (leader, true);
     }

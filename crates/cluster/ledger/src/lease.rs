@@ -55,6 +55,14 @@ impl Lease {
         Self::open_by(ledger, Command::Open { nonce: ledger.env().random(), role }).await
     }
 
+    /// For a reader that was evicted. From level 4 its snapshot may have gone to the trash meanwhile.
+    pub async fn read_on(ledger: &LedgerClient, snapshot: cairn_core::SnapshotId) -> Result<Self> {
+        if ledger.refresh_map().await?.level < cairn_core::Level::FOURTH {
+            return Self::open(ledger, Role::Reader { snapshot: Some(snapshot) }).await;
+        }
+        Self::open_by(ledger, Command::ReadOn { nonce: ledger.env().random(), snapshot }).await
+    }
+
     /// `nonce` must be random. It fails as `Stale` if the backup can wait, and no place is free.
     pub async fn open_backup(
         ledger: &LedgerClient,

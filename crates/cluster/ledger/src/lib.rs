@@ -26,6 +26,7 @@ pub mod report;
 mod single_lock;
 pub mod slowness;
 mod state;
+pub mod successors;
 pub mod team;
 mod to_leader;
 pub mod views;

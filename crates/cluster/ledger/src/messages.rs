@@ -13,7 +13,7 @@ use cairn_env::{Access, Endpoint, Env, Rpc, rpc, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    ClusterMap, Command, Ledger, Link, Outcome, Seen, leader_rpc,
+    ClusterMap, Command, Confirmed, Ledger, Link, Outcome, Seen, leader_rpc,
     policy::{domains::Domains, usage::Usage},
     queries::Summary,
 };
@@ -29,6 +29,9 @@ pub struct ToLeader<R> {
     pub request: R,
     #[serde(default)]
     pub seen: Seen,
+    /// It isn't signed. A node that changed it could only turn the request away.
+    #[serde(default)]
+    pub confirmed: Confirmed,
     /// An address that the caller can't reach. If that is the leader's, the node passes the request on.
     #[serde(default)]
     pub unreachable: Option<Arc<str>>,
@@ -63,7 +66,8 @@ impl<R: LeaderRpc> ToLeader<R> {
         let sender = env.network().signer(&message, &proof).ok_or_else(forged)?;
         let (method, ledger, seen, request): (String, _, _, Vec<u8>) = wire::decode(&message, R::METHOD)?;
         ensure!(method == R::METHOD, Denied, "the signature is for another request");
-        let call = Self { seen, ..Self::new(ledger, wire::decode(&request, R::METHOD)?) };
+        let call =
+            Self { seen, confirmed: self.confirmed, ..Self::new(ledger, wire::decode(&request, R::METHOD)?) };
         let may = matches!(peer, Principal::Node(_)) && call.may_be_passed_on_for(sender);
         ensure!(may, Denied, "that request may not be passed on");
         Ok((sender, call))
@@ -82,7 +86,15 @@ impl<R: LeaderRpc> ToLeader<R> {
 
 impl<R> ToLeader<R> {
     pub fn new(ledger: Option<LedgerId>, request: R) -> Self {
-        Self { ledger, request, seen: Seen::default(), unreachable: None, signed: None, is_passed_on: false }
+        Self {
+            ledger,
+            request,
+            seen: Seen::default(),
+            confirmed: Confirmed::default(),
+            unreachable: None,
+            signed: None,
+            is_passed_on: false,
+        }
     }
 
     /// Call it on the leader. Trying again would not help the caller, whose writers and tickets went with its ledger.

@@ -46,6 +46,8 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
     let Some((_, Recovery::Adopting { next: mut first })) = recovery.filter(|_| mirroring.awaits_fill) else {
         return Ok(filled);
     };
+    // The old cluster may have revoked, locked and pushed since `cairn init --mirror` read its hosts and settings.
+    ledger.submit(Command::Inherit(site.remnant(&manifest).await?.into())).await?;
     let mut parts = site.rows::<PackRow>(&manifest.packs);
     while let Some(mut packs) = parts.try_next().await? {
         packs.retain(|pack| pack.id >= first);

@@ -18,7 +18,7 @@ use cairn_core::{Context, Error, ErrorKind, NodeId, Principal, Result, error};
 use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router};
 use cairn_index::{Consolidator, IndexServer};
 pub use cairn_ledger::genesis;
-use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, NodeSpec, NodeState, Replica};
+use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, Milestone, NodeSpec, NodeState, Replica};
 use cairn_ledger_service::{self as service, LedgerService};
 use cairn_mirror::{Buckets, push::Pusher};
 use cairn_recovery::Witness;
@@ -58,6 +58,10 @@ impl Config {
             buckets: None,
         }
     }
+
+    fn own_endpoint(&self) -> Endpoint {
+        Endpoint { address: self.spec.address.clone(), node: Some(self.ledger.node) }
+    }
 }
 
 /// Prepares the disk of one of the nodes that [`genesis`] lists. Any other node starts from an empty disk.
@@ -75,16 +79,21 @@ pub struct Node {
     witness: Arc<Witness>,
     roll_call: Arc<RollCall>,
     /// What is served from the start, since it doesn't answer from a replica that may be behind.
-    early_routes: Router,
+    early_routes: Arc<Router>,
     /// Everything else, from when the replica has caught up (P6).
-    other_routes: OnceLock<Router>,
+    other_routes: OnceLock<Arc<Router>>,
 }
 
 impl Node {
     /// Loads the ledger's log. Next, open the [`Entrance`] to the node, and call [`Node::run`].
     pub async fn start(env: Env, disk: Arc<dyn Disk>, config: Config) -> Result<Arc<Self>> {
         let replica = Replica::new(config.ledger.node);
-        let ledger = LedgerClient::of_node(env.clone(), config.ledger.seeds.clone(), &replica);
+        let mut seeds = config.ledger.seeds.clone();
+        // An only node that has moved is the one place where its cluster can be found.
+        if seeds.iter().all(|seed| seed.address != config.spec.address) {
+            seeds.push(config.own_endpoint());
+        }
+        let ledger = LedgerClient::of_node(env.clone(), seeds, &replica);
         let mut early_routes = Router::default();
         Invitations::serve(&mut early_routes);
         let roll_call = RollCall::serve(&env, replica.clone(), &mut early_routes);
@@ -123,7 +132,7 @@ impl Node {
             ledger_service,
             witness,
             roll_call,
-            early_routes,
+            early_routes: early_routes.into(),
             other_routes,
         }))
     }
@@ -135,6 +144,7 @@ impl Node {
             biased;
             error = self.ledger_service.stopped() => Err(error),
             Err(error) = self.keep_registering() => Err(error),
+            error = self.meet_twin() => Err(error),
             ended = self.clone().serve() => ended,
         }
     }
@@ -181,7 +191,7 @@ impl Node {
             env.spawn(store.run()),
             env.spawn(salvage::run(objects.clone(), replica.clone(), ledger.clone())),
         ];
-        assert!(self.other_routes.set(routes).is_ok(), "a node runs once");
+        assert!(self.other_routes.set(routes.into()).is_ok(), "a node runs once");
         tracing::info!(position = replica.read().position().0, "caught up and serving");
 
         // Keeps this node's own calls on a current map, without asking the leader for it.
@@ -202,9 +212,14 @@ impl Node {
         self.replica.read().map().clone()
     }
 
-    /// Waits until `cairn recover` has given this node a new ledger. Its process must then start again.
+    /// Waits until `cairn recover` has given this node a new ledger, or it has given up an old one. Its process must then start again.
     pub async fn succeeded(&self) {
         self.ledger_service.succeeded().await;
+    }
+
+    /// How far this node has seen the ledger come.
+    pub fn milestone(&self) -> Milestone {
+        self.ledger_service.milestone()
     }
 
     pub fn replica(&self) -> &Replica {
@@ -225,17 +240,19 @@ impl Node {
         loop {
             match self.register().await {
                 Ok(None) => return Ok(()),
-                Ok(Some(NodeSpec { name, address, .. })) => {
-                    return Err(error!(
-                        Invalid,
-                        "node {name} is already running at {address}, so this folder is a copy of its own; stop the other \
-                         first to move the node here, or empty this folder and see `cairn node invite` to add a node"
-                    ));
-                }
+                Ok(Some(other)) => return Err(already_running(&other)),
                 Err(error) => tracing::warn!(%error, "can't register with the cluster"),
             }
             tokio::time::sleep(REGISTER_PAUSE).await;
         }
+    }
+
+    /// Ends once another process answers as this node at this node's own address. That one may start later.
+    async fn meet_twin(&self) -> Error {
+        while !self.roll_call.finds_other_at(&self.env, &self.config.own_endpoint()).await {
+            tokio::time::sleep(REGISTER_PAUSE).await;
+        }
+        already_running(&self.config.spec)
     }
 
     /// Makes an invited node a member, and tells the ledger of a changed address or domain. If another process
@@ -259,8 +276,9 @@ impl Node {
     }
 
     /// The gate. Revoked or expired credentials and removed nodes get no further, whatever they ask.
-    fn routes_for(&self, peer: Principal, method: &str) -> Result<&Router> {
+    fn routes_for(&self, peer: Principal, method: &str) -> Result<&Arc<Router>> {
         self.replica.read().admit_at(peer, self.env.wall_clock())?;
+        self.ledger_service.give_way_if_outgrown(peer)?;
         if self.early_routes.method(method).is_some() {
             return Ok(&self.early_routes);
         }
@@ -273,6 +291,14 @@ impl Node {
 impl Handler for Node {
     fn handle(&self, peer: Principal, method: &str, request: Payload) -> BoxFuture<'static, Result<Payload>> {
         match self.routes_for(peer, method) {
+            Ok(routes) if !self.replica.read().has_enrolled(peer) => {
+                let (service, routes, method) =
+                    (self.ledger_service.clone(), routes.clone(), method.to_owned());
+                Box::pin(async move {
+                    service.check_enrolled(peer).await?;
+                    routes.handle(peer, &method, request).await.map_err(as_told_to_caller)
+                })
+            }
             Ok(routes) => {
                 let reply = routes.handle(peer, method, request);
                 Box::pin(async move { reply.await.map_err(as_told_to_caller) })
@@ -280,6 +306,14 @@ impl Handler for Node {
             Err(refusal) => Box::pin(future::ready(Err(refusal))),
         }
     }
+}
+
+fn already_running(NodeSpec { name, address, .. }: &NodeSpec) -> Error {
+    error!(
+        Invalid,
+        "node {name} is already running at {address}, so this folder is a copy of its own; stop the other first to move \
+         the node here, or empty this folder and see `cairn node invite` to add a node"
+    )
 }
 
 /// A removed node may not know that yet, and is refused by the peers that it asks on a caller's behalf. The caller should

@@ -41,8 +41,9 @@ impl Plan {
         let testimonies =
             on_each_node(&halted, async |node| testimony_under(env, node, halted.id()).await).await?;
         let testimonies = testimonies.into_iter().map(|said| (said.node, said)).collect();
-        let inquest = Inquest { testimonies, inventory: halted.inventory() };
-        let Self { ledger, .. } = Self::draw(&inquest, LedgerId(env.random().max(1)), Clone::clone)?;
+        let inquest = Inquest { testimonies, inventory: halted.inventory(), others: Vec::new() };
+        let Self { ledger, .. } =
+            Self::draw_with_gap(&inquest, LedgerId(env.random().max(1)), Clone::clone, 0)?;
         hand_over(env, &ledger).await?;
         env.step("recovery.founded").await;
         Ok(ledger.map().clone())

@@ -13,7 +13,7 @@ use cairn_core::{
 };
 use cairn_env::{Endpoint, Env, Router, Rpc, rpc};
 use cairn_ledger::{
-    Inventory, Ledger, NodeSpec, Remnant, Replica,
+    Inventory, Ledger, Lineage, Milestone, NodeSpec, Remnant, Replica,
     messages::Routed,
     queries::{ListSnapshots, SnapshotPage},
 };
@@ -22,6 +22,8 @@ use cairn_store::{Disks, ShardHeader};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
+
+use super::clashes;
 
 /// About 120 KiB of headers.
 pub(super) const PAGE_SHARDS: usize = 4096;
@@ -58,9 +60,18 @@ pub(super) struct Testimony {
     pub spec: NodeSpec,
     pub remnant: Option<Remnant>,
     pub holdings: BTreeMap<Holding, Tally>,
+    /// The remnant as it would be with the end of the node's log.
+    #[serde(default)]
+    pub with_tail: Option<Remnant>,
+    #[serde(default)]
+    pub milestone: Option<Milestone>,
 }
 
 impl Testimony {
+    fn copies(&self) -> impl Iterator<Item = &Remnant> {
+        self.remnant.iter().chain(&self.with_tail)
+    }
+
     fn endpoint(&self) -> Endpoint {
         Endpoint { address: self.spec.address.clone(), node: Some(self.node) }
     }
@@ -160,9 +171,17 @@ impl Witness {
             }
             tokio::task::yield_now().await;
         }
+        let (with_tail, milestone) = (self.service.remnant_with_tail(), self.service.earlier_milestone());
         let ledger = self.replica.read();
         let remnant = ledger.is_initialised().then(|| ledger.remnant());
-        Ok(Some(Testimony { node: self.replica.node(), spec: self.spec.clone(), remnant, holdings }))
+        Ok(Some(Testimony {
+            node: self.replica.node(),
+            spec: self.spec.clone(),
+            remnant,
+            holdings,
+            with_tail,
+            milestone,
+        }))
     }
 }
 
@@ -171,6 +190,8 @@ pub struct Inquest {
     pub(super) testimonies: BTreeMap<NodeId, Testimony>,
     /// From the node whose copy of a ledger is the newest.
     pub(super) inventory: Inventory,
+    /// The copies that may know something which the newest doesn't: those of other ledgers, and the ends of the logs.
+    pub(super) others: Vec<(Remnant, Inventory)>,
 }
 
 impl Inquest {
@@ -185,9 +206,11 @@ impl Inquest {
                     Unavailable,
                     "no node answers; start those that are left, and name any that the credential lacks with --node"
                 );
-                match fetch_inventory(env, &testimonies).await {
+                match fetch_inventories(env, &testimonies).await {
                     Err(error) if error.is(ErrorKind::Unavailable) => sleep(LOADING_PAUSE).await,
-                    inventory => return Ok(Self { testimonies, inventory: inventory? }),
+                    fetched => {
+                        return fetched.map(|(inventory, others)| Self { testimonies, inventory, others });
+                    }
                 }
             }
             // What the others have said is out of date by the end of this.
@@ -207,6 +230,30 @@ impl Inquest {
             .any(|later| later.predecessors.contains(&ledger))
     }
 
+    /// Whether a node that the ledger wasn't made from has shards of its predecessors.
+    pub(super) fn has_latecomer(&self, lineage: &Lineage) -> bool {
+        let latecomers = self.testimonies.values().filter(|said| !lineage.witnesses.contains(&said.node));
+        latecomers
+            .flat_map(|said| said.holdings.keys())
+            .any(|holding| lineage.predecessors.contains(&holding.ledger))
+    }
+
+    /// Whether there is no copy of the ledger, or a shard or a milestone proves that even the best lacks commits.
+    pub(super) fn lacks_commits(&self) -> bool {
+        let copies = || self.testimonies.values().flat_map(Testimony::copies);
+        let Some(newest) = copies().max_by_key(|copy| copy.position) else { return true };
+        let best_of =
+            |ledger| copies().filter(|copy| copy.map.ledger == ledger).max_by_key(|copy| copy.position);
+        let is_unissued = |(holding, tally): (&Holding, &Tally)| match best_of(holding.ledger) {
+            Some(copy) => copy.last_writer.is_some_and(|last| last < tally.last_writer),
+            None => newest.predates(tally.last_writer),
+        };
+        let is_unseen = |seen: &Milestone| seen.is_beyond(best_of(seen.ledger()).unwrap_or(newest));
+        self.testimonies
+            .values()
+            .any(|said| said.holdings.iter().any(is_unissued) || said.milestone.iter().any(is_unseen))
+    }
+
     /// The names of the nodes that don't belong to `ledger`.
     pub(super) fn strays(&self, ledger: LedgerId) -> Vec<&str> {
         let is_stray = |said: &&Testimony| match &said.remnant {
@@ -217,11 +264,34 @@ impl Inquest {
     }
 }
 
-async fn fetch_inventory(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -> Result<Inventory> {
-    let remnants = testimonies.values().filter_map(|said| Some((said.endpoint(), said.remnant.as_ref()?)));
-    let Some((node, newest)) = remnants.max_by_key(|(_, remnant)| remnant.position) else {
-        return Ok(Inventory::default());
+/// Returns [`Inquest::inventory`] and [`Inquest::others`].
+async fn fetch_inventories(
+    env: &Env,
+    testimonies: &BTreeMap<NodeId, Testimony>,
+) -> Result<(Inventory, Vec<(Remnant, Inventory)>)> {
+    // Each ledger's nodes hold one story, so the newest copy of each is enough. The newest of all comes last.
+    let newest_of_each = |copy_of: fn(&Testimony) -> Option<&Remnant>| {
+        let mut copies =
+            Vec::from_iter(testimonies.values().filter_map(|said| Some((said.endpoint(), copy_of(said)?))));
+        copies.sort_by_key(|(_, copy)| copy.position);
+        let last = BTreeMap::from_iter(copies.iter().map(|(node, copy)| (copy.map.ledger, node.node)));
+        copies.retain(|(node, copy)| last[&copy.map.ledger] == node.node);
+        copies
     };
+    let mut copies = newest_of_each(|said| said.remnant.as_ref());
+    let Some((node, newest)) = copies.pop() else { return Ok(Default::default()) };
+    let mut others = Vec::new();
+    for (node, other) in copies.into_iter().filter(|(_, other)| newest.may_learn_from(other)) {
+        others.push((other.clone(), fetch_inventory(env, node, other).await?));
+    }
+    let tails = newest_of_each(|said| said.with_tail.as_ref()).into_iter().map(|(_, tail)| tail);
+    others.extend(
+        tails.filter(|tail| newest.may_learn_from(tail)).map(|tail| (tail.clone(), Inventory::default())),
+    );
+    Ok((fetch_inventory(env, node, newest).await?, others))
+}
+
+async fn fetch_inventory(env: &Env, node: Endpoint, newest: &Remnant) -> Result<Inventory> {
     let (mut snapshots, mut next) = (Vec::new(), Some(SnapshotId(0)));
     while let Some(first) = next {
         let page = env.call(&node, &RecallSnapshots(newest.map.ledger, first)).await?;
@@ -242,7 +312,8 @@ async fn ask_around(
     env: &Env,
     mut unasked: Vec<Endpoint>,
 ) -> Result<(BTreeMap<NodeId, Testimony>, Vec<Endpoint>)> {
-    let (mut testimonies, mut asked, mut loading) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+    let (mut testimonies, mut asked, mut loading) =
+        (BTreeMap::<_, Testimony>::new(), BTreeSet::new(), Vec::new());
     while !unasked.is_empty() {
         let round = unasked.drain(..).filter(|node| asked.insert(node.address.clone()));
         for (answer, node) in join_all(round.map(async |node| (env.call(&node, &Examine).await, node))).await
@@ -254,6 +325,11 @@ async fn ask_around(
                         .iter()
                         .flat_map(|Remnant { map, .. }| map.members().chain(map.gone()));
                     unasked.extend(named.map(|node| node.endpoint()));
+                    if let Some(twin) =
+                        testimonies.get(&testimony.node).filter(|twin| twin.spec != testimony.spec)
+                    {
+                        return Err(clashes::refusal("nodes", twin, &testimony));
+                    }
                     testimonies.insert(testimony.node, testimony);
                 }
                 Ok(None) => loading.push(node),

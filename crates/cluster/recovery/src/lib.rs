@@ -4,6 +4,7 @@
 //! stopped anywhere and begun again.
 
 mod adoption;
+mod clashes;
 mod handover;
 mod inquest;
 mod plan;

@@ -8,10 +8,15 @@ use std::{
 use cairn_core::{Code, GroupId, LedgerId, Level, NodeId, Position, Result, ensure};
 use cairn_ledger::{ClusterMap, Group, Ledger, Node, NodeSpec, NodeState, Remnant, Settings, Slot};
 
-use super::inquest::{Holding, Inquest, Tally};
+use super::{
+    clashes,
+    inquest::{Holding, Inquest, Tally},
+};
 
-/// Stands for the address of a node that nobody remembers. Nothing can listen there.
-const NO_ADDRESS: &str = "127.0.0.1:0";
+/// Nodes that are away may know groups that no others do. So new groups begin this far on, and further by chance, in case
+/// those nodes are recovered too. Every map carries the numbers in between, so there can't be many.
+const LEAST_GROUP_GAP: u64 = 128;
+const RANDOM_GROUP_GAP: u64 = 512;
 
 pub struct Plan {
     /// Its nodes are up if they answered.
@@ -19,6 +24,10 @@ pub struct Plan {
     /// How many snapshots the lost ledger listed, if any node remembers it.
     pub listed_snapshots: Option<u64>,
     pub shards: u64,
+    /// The nodes' copies differ, and whatever any of them protects is kept.
+    pub has_merged: bool,
+    /// No copy has all that the old ledger committed, so every snapshot is put on hold.
+    pub may_lack_protections: bool,
 }
 
 /// A node holds this many shards of one slot.
@@ -41,9 +50,24 @@ impl Claim {
 impl Plan {
     /// `settle` is given the settings as far as they are remembered or can be seen, and has the last word.
     pub fn draw(inquest: &Inquest, id: LedgerId, settle: impl FnOnce(&Settings) -> Settings) -> Result<Self> {
+        Self::draw_with_gap(inquest, id, settle, LEAST_GROUP_GAP + id.0 % RANDOM_GROUP_GAP)
+    }
+
+    pub(super) fn draw_with_gap(
+        inquest: &Inquest,
+        id: LedgerId,
+        settle: impl FnOnce(&Settings) -> Settings,
+        group_gap: u64,
+    ) -> Result<Self> {
         let remnants = || inquest.testimonies.values().flat_map(|said| &said.remnant);
         let newest = remnants().max_by_key(|remnant| remnant.position);
         let mut remnant = newest.cloned().unwrap_or_default();
+        if newest.is_some() {
+            remnant.note_inherited();
+        }
+        // The new generation must also follow one of which only a milestone is left.
+        let milestones = inquest.testimonies.values().flat_map(|said| &said.milestone);
+        remnant.position = milestones.map(|seen| seen.position).fold(remnant.position, Position::max);
         let tallies = || inquest.testimonies.values().flat_map(|said| &said.holdings);
         // Shards of any other ledger came with a disk from another cluster, and are left alone.
         let is_kin =
@@ -56,6 +80,12 @@ impl Plan {
         by_age.sort_by_key(|remnant| Reverse(remnant.position));
         by_age.dedup_by_key(|remnant| remnant.map.ledger);
         by_age.iter().skip(1).for_each(|older| remnant.tombstones.include(&older.tombstones));
+
+        for (other, _) in &inquest.others {
+            let Remnant { map, .. } = &mut remnant;
+            (map.level, map.client_level) =
+                (map.level.max(other.map.level), map.client_level.max(other.map.client_level));
+        }
 
         let mut claims: BTreeMap<GroupId, Vec<Claim>> = BTreeMap::new();
         let Remnant { map, predecessors, .. } = &mut remnant;
@@ -72,6 +102,9 @@ impl Plan {
             }
         }
         ensure!(map.members().any(|node| node.up), Invalid, "only removed nodes answer; start the others");
+        clashes::check(inquest, |said, holding| {
+            map.node(said.node).is_some_and(|node| node.up) && predecessors.contains(&holding.ledger)
+        })?;
         if newest.is_none() {
             let telling = |claim: &&Claim| (!claim.may_be_narrowed, claim.holding.code.width());
             let widest = claims.values().flatten().max_by_key(telling).map(|claim| claim.holding.code);
@@ -82,20 +115,27 @@ impl Plan {
         (map.ledger, map.settings) = (id, settle(&map.settings));
 
         let shards = claims.values().flatten().map(|claim| claim.shards).sum();
-        let remembered = std::mem::take(&mut map.groups);
-        let count = claims.keys().last().map_or(0, |last| last.0 + 1).max(remembered.len() as u32);
-        for id in (0..count).map(GroupId) {
-            let group =
-                regroup(map, id, remembered.get(id.0 as usize), claims.remove(&id).unwrap_or_default());
+        map.groups.clear();
+        let maps =
+            || newest.into_iter().chain(inquest.others.iter().map(|(other, _)| other)).map(|copy| &copy.map);
+        let known =
+            maps().map(|map| map.groups.len() as u32).chain(claims.keys().map(|group| group.0 + 1)).max();
+        for id in (0..known.unwrap_or(0) + group_gap as u32).map(GroupId) {
+            let remembered = maps().filter_map(|map| map.group(id)).find(|group| !group.is_dissolved());
+            let group = regroup(map, id, remembered, claims.remove(&id).unwrap_or_default());
             map.groups.push(group);
         }
         let last_writer = tallies().map(|(_, tally)| tally.last_writer).max().unwrap_or_default();
         let listed_snapshots = newest.map(|_| inquest.inventory.snapshots.len() as u64);
-        Ok(Self {
-            ledger: Ledger::succeeding(remnant, &inquest.inventory, last_writer)?,
-            listed_snapshots,
-            shards,
-        })
+        let mut ledger = Ledger::succeeding(remnant, &inquest.inventory, last_writer)?;
+        inquest.others.iter().for_each(|(other, inventory)| ledger.inherit(other, inventory));
+        let may_lack_protections = inquest.lacks_commits();
+        if may_lack_protections {
+            ledger.hold_everything();
+        }
+        let has_merged =
+            inquest.others.iter().any(|(other, _)| Some(other.map.ledger) != newest.map(|it| it.map.ledger));
+        Ok(Self { ledger, listed_snapshots, shards, has_merged, may_lack_protections })
     }
 }
 
@@ -123,7 +163,7 @@ fn enrol_nodes(map: &mut ClusterMap, inquest: &Inquest) {
 fn add_forgotten_node(map: &mut ClusterMap) -> NodeId {
     let id = NodeId(map.nodes.len() as u32 + 1);
     let name = format!("forgotten-{id}");
-    let spec = NodeSpec { domain: name.clone(), name, address: NO_ADDRESS.into() };
+    let spec = NodeSpec { domain: name.clone(), name, address: NodeSpec::NO_ADDRESS.into() };
     map.nodes.push(Node { id, spec, state: NodeState::Active, up: false, full: false, slow: None });
     id
 }
@@ -131,8 +171,8 @@ fn add_forgotten_node(map: &mut ClusterMap) -> NodeId {
 /// Gives each slot to the node that has most of its shards. Other nodes that have some keep serving them until
 /// that node is filled.
 fn regroup(map: &mut ClusterMap, id: GroupId, remembered: Option<&Group>, mut claims: Vec<Claim>) -> Group {
-    if let Some(dissolved) = remembered.filter(|group| group.is_dissolved() && claims.is_empty()) {
-        return dissolved.clone();
+    if remembered.is_none() && claims.is_empty() {
+        return Group { id, data_shards: 1, slots: Vec::new() };
     }
     claims.sort_by_key(|claim| Reverse(claim.shards));
     let copies = Code { data: 1, parity: map.settings.code.parity };

@@ -18,6 +18,7 @@ mod regressions;
 mod reuse;
 mod salvage;
 mod slow;
+mod successors;
 mod uncommitted;
 mod upgrade;
 

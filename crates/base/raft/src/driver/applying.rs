@@ -25,6 +25,19 @@ pub(super) enum Committed {
 }
 
 impl Committed {
+    /// Whether no log can hold both these and `other`. Terms never fall along a log.
+    fn contradicts(&self, other: EntryId) -> bool {
+        let clashes = |EntryId { term, index }| {
+            index >= other.index && term < other.term || index <= other.index && term > other.term
+        };
+        match self {
+            Self::Entries { previous, entries } => (previous.index + 1..)
+                .zip(entries)
+                .any(|(index, entry)| clashes(EntryId { term: entry.term, index })),
+            Self::Snapshot(snapshot) => clashes(snapshot.last),
+        }
+    }
+
     fn last(&self) -> EntryId {
         match self {
             Self::Entries { previous, entries } => EntryId {
@@ -67,6 +80,10 @@ impl<M: Machine> Raft<M> {
                 sleep(FORK_PAUSE).await;
                 continue;
             }
+            let seen = self.settings.seen.filter(|&(ledger, _)| Some(ledger) == self.ledger());
+            if seen.is_some_and(|(_, seen)| committed.contradicts(seen)) {
+                self.drive(|state| state.has_met_fork = true);
+            }
             if let Committed::Entries { entries, .. } = &committed {
                 bytes_since_snapshot += entries.iter().map(Entry::weight_bytes).sum::<usize>();
             }
@@ -77,6 +94,7 @@ impl<M: Machine> Raft<M> {
                 return;
             }
             last_applied = last;
+            self.state.lock().last_applied = last;
             compaction.take_if(|task| task.now_or_never().is_some());
             if bytes_since_snapshot > self.settings.log_bytes
                 && compaction.is_none()

@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Error, LedgerId, Level, NodeId, Result, ensure, error};
+use cairn_core::{Error, LedgerId, Level, NodeId, Result, error};
 use cairn_env::{Disk, Endpoint, Env, Router};
 use parking_lot::Mutex;
 use tokio::{
@@ -67,6 +67,8 @@ pub struct Settings {
     pub log_bytes: usize,
     /// If its log of this ledger ends before this index, it waits for other voters, even if that log names none.
     pub least_to_lead_alone: Option<(LedgerId, Index)>,
+    /// An entry of this ledger that the node has applied before, by a note that is apart from its log.
+    pub seen: Option<(LedgerId, EntryId)>,
     /// The highest format level that this node supports.
     pub newest_level: Level,
 }
@@ -105,6 +107,9 @@ struct State<O> {
     writing_since: Option<Instant>,
     /// It was offered commits that don't follow on from those that its machine has.
     has_met_fork: bool,
+    last_applied: EntryId,
+    /// Its ledger has been replaced, so it calls nobody and answers nobody.
+    has_withdrawn: bool,
     /// The leader and voters, as this node was last told while it observed.
     hearsay: (Option<Endpoint>, Arc<Voters>),
     /// When each observer last called.
@@ -139,11 +144,12 @@ impl<M: Machine> Raft<M> {
     ) -> Result<Arc<Self>> {
         let newest = settings.newest_level;
         let Loaded { storage, ledger, saved } = env.blocking(move || Storage::load(disk, newest)).await?;
-        ensure!(
-            saved.standing.is_witness || !saved.log.voters().is_only(settings.node),
-            Corrupt,
-            "the ledger's log is damaged, and no other node has a copy; see `cairn recover --help`"
-        );
+        // It never leads from such a log. The cluster may have grown since, and if not, a recovery needs this node.
+        if !saved.standing.is_witness && saved.log.voters().is_only(settings.node) {
+            tracing::error!(
+                "the ledger's log is damaged, so this node waits for other voters; if there are none, run `cairn recover`"
+            );
+        }
         let seeds = settings.seeds.iter().filter_map(|seed| Some((seed.node?, seed.address.clone())));
         let mut addresses: Members = seeds.collect();
         addresses.insert(settings.node, settings.address.clone());
@@ -164,6 +170,8 @@ impl<M: Machine> Raft<M> {
             disk_failure: None,
             writing_since: None,
             has_met_fork: false,
+            last_applied: EntryId::default(),
+            has_withdrawn: false,
             hearsay: Default::default(),
             observers: BTreeMap::new(),
             slow_nodes: Vec::new(),
@@ -222,6 +230,39 @@ impl<M: Machine> Raft<M> {
         self.stopped.wait().await.clone()
     }
 
+    /// The ledger that this node's disk belongs to.
+    pub fn ledger(&self) -> Option<LedgerId> {
+        self.state.lock().ledger
+    }
+
+    /// Takes no more part, for as long as the process runs. Says whether that is news.
+    pub fn withdraw(&self) -> bool {
+        !std::mem::replace(&mut self.state.lock().has_withdrawn, true)
+    }
+
+    /// Withdraws, and has the next start fetch the ledger from the others. It blocks on the disk.
+    pub fn discard_log(&self) -> Result<()> {
+        self.withdraw();
+        self.storage.discard()
+    }
+
+    pub fn last_applied(&self) -> EntryId {
+        self.state.lock().last_applied
+    }
+
+    /// The entries of this node's log after `index`, committed or not, each with its command if it has one.
+    pub fn log_after(&self, index: Index) -> Vec<(Index, Option<Bytes>)> {
+        let state = self.state.lock();
+        let log = state.protocol.log();
+        if index + 1 < log.first_index() {
+            return Vec::new();
+        }
+        let command = |entry: &Entry| {
+            if let Content::Command(command) = &entry.content { Some(command.clone()) } else { None }
+        };
+        (index + 1..).zip(log.entries_from(index + 1).map(command)).collect()
+    }
+
     /// Why this node can't save its log, for as long as it can't.
     pub fn disk_failure(&self) -> Option<Error> {
         self.state.lock().disk_failure.clone()
@@ -252,7 +293,7 @@ impl<M: Machine> Raft<M> {
         }
         let calls = state.protocol.poll_calls().into_iter();
         let calls: Vec<_> = calls.map(|call| (state.endpoint(call.receipt.to), call)).collect();
-        let ledger = state.ledger;
+        let ledger = state.ledger.filter(|_| !state.has_withdrawn);
         drop(state);
         for (to, call) in calls.into_iter().filter(|_| !self.stopped.initialized()) {
             self.env.spawn(self.clone().call_peer(ledger, to, call)).detach();

@@ -51,7 +51,16 @@ impl<M: Machine> Raft<M> {
 
     /// Refuses any ledger but this node's. A node with an empty disk belongs to the first that it meets.
     pub(super) async fn meet(&self, theirs: LedgerId) -> Result<()> {
-        let known = self.state.lock().ledger;
+        let (known, has_withdrawn) = {
+            let state = self.state.lock();
+            (state.ledger, state.has_withdrawn)
+        };
+        ensure!(
+            !has_withdrawn,
+            Unavailable,
+            "node {} belongs to a ledger that has been replaced",
+            self.settings.node
+        );
         let ours = match known {
             Some(ours) => ours,
             None => {

@@ -141,3 +141,39 @@ fn many_disks_keep_their_patches_amendments_and_private_files_and_finish_a_move(
     // The later nights' patches and amendments rest on this one's chunks.
     released.expect_lives_on("night0")
 }
+
+#[test]
+fn the_trash_the_lock_holds_quotas_and_operators_outlast_the_rise_and_the_mirror_fills_a_cluster()
+-> Result<()> {
+    let released = Released::open("level3-guarded")?;
+    let (admin, path) = (released.cluster.admin().clone(), |name| released.cluster.path(name));
+    let (held, trashed) = (&*released.expected["held"].id, &*released.expected["trashed"].id);
+    let url = format!("file://{}", crate::text(&path("mirror")));
+    let options = ["--mirror", &url, "--config", crate::text(&admin.config)].map(String::from).into();
+    let filled = crate::start(ClusterSpec { options, ..ClusterSpec::nodes(1) })?;
+    filled.admin().run(&["mirror", "fill", &url, "--read-data"])?.ok()?;
+    assert_eq!(filled.admin().json(&["snapshots"])?.as_array().map(Vec::len), Some(3));
+
+    released.host.run(&["snapshots"])?.ok()?;
+    admin.wait_upgraded()?;
+    for admin in [&admin, filled.admin()] {
+        assert!(admin.run(&["forget", held])?.stderr.contains("hold case"));
+        assert_eq!(admin.json(&["policy"])?["keep_last"], 30);
+        assert!(admin.run(&["host", "usage"])?.ok()?.stdout.contains("1.0 GiB"));
+    }
+    for (name, code) in [("ann.toml", 0), ("bob.toml", 1), ("stolen.toml", 1)] {
+        assert_eq!(
+            Client { config: path(name), ..admin.clone() }.run(&["snapshots"])?.code,
+            Some(code),
+            "{name}"
+        );
+    }
+    admin.run(&["gc", "--grace", "0s"])?.ok()?;
+    admin.run(&["undelete", trashed])?.ok()?;
+    released.expect_restores(&[])?;
+    let added = released.host.snapshot(&path("mirror"))?;
+    admin.run(&["mirror", "push", &url])?.ok()?;
+    admin.run(&["check", "--read-data", "--mirror", &url])?.ok()?;
+    admin.run(&["recover", "--anew", "--yes", "--read-data"])?.ok()?;
+    released.expect_restores(&[&added])
+}

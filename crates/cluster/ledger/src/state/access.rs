@@ -9,9 +9,10 @@ impl Command {
     /// There is no arm for "all others", so that whoever adds a command must decide.
     pub fn access(&self) -> Access {
         match self {
-            Self::Open { role: Role::Reader { .. }, .. } | Self::Close(_) | Self::Pin { .. } => {
-                Access::Readers
-            }
+            Self::Open { role: Role::Reader { .. }, .. }
+            | Self::ReadOn { .. }
+            | Self::Close(_)
+            | Self::Pin { .. } => Access::Readers,
 
             Self::Open { role: Role::Backup { .. }, .. }
             | Self::OpenBackup { .. }
@@ -55,6 +56,7 @@ impl Command {
             | Self::Verified { .. }
             | Self::ScheduleMirror(_)
             | Self::Fill { .. }
+            | Self::Inherit(_)
             | Self::Adopt { .. }
             | Self::EndRecovery => Access::Admin,
 

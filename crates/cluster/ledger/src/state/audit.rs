@@ -116,8 +116,14 @@ impl Ledger {
             &Command::Open { role: role @ Role::Reader { snapshot: Some(id) }, .. } => {
                 (Command::Open { nonce: 0, role }, self.hosts_of(&[id], false))
             }
+            &Command::ReadOn { snapshot, .. } => {
+                let read = Command::Open { nonce: 0, role: Role::Reader { snapshot: Some(snapshot) } };
+                (read, Vec::from_iter(self.snapshots.get_kept(snapshot).map(|kept| (kept.host, snapshot))))
+            }
             // These are steps of a longer job, and large.
-            Command::Adopt { .. } | Command::Fill { .. } | Command::Verified { .. } => return Vec::new(),
+            Command::Adopt { .. } | Command::Fill { .. } | Command::Inherit(_) | Command::Verified { .. } => {
+                return Vec::new();
+            }
             _ => {
                 use Access::{Admin, Managers, ManagersAndHosts, ManagersAndLeader};
                 let is_deed =

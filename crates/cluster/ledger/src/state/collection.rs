@@ -115,6 +115,12 @@ impl Ledger {
         if self.level() >= Level::THIRD {
             self.packs.withdraw(&marked.spared);
         }
+        // What is needed of them has been copied, and the copies count from here on.
+        if self.level() >= Level::FOURTH {
+            for packs in Vec::from_iter(marked.spared).chunk_by(|a, b| a.writer() == b.writer()) {
+                self.charges.remove(packs[0].writer(), packs);
+            }
+        }
         self.snapshots.bounds.note_retired(&self.packs, &retired, survivors);
         self.charges.note_retirement();
         self.collection = None;

@@ -306,6 +306,13 @@ pub enum Command {
         host: String,
         is_allowed: bool,
     },
+    /// From level 4. Takes in the hosts and protections of the push that is being filled from.
+    Inherit(Box<super::Remnant>),
+    /// From level 4. Opens a reader again after its eviction. The snapshot may have gone to the trash since.
+    ReadOn {
+        nonce: u64,
+        snapshot: SnapshotId,
+    },
 }
 
 impl Command {

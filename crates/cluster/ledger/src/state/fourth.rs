@@ -1,10 +1,23 @@
 //! The state that level 4 added. It is stored after the rest, so the types of level 3 still give the bytes that they gave.
 
+use std::collections::BTreeMap;
+
+use cairn_core::{HostId, LedgerId, Position, SnapshotId, WriterId};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+
+use super::Age;
 
 /// Below level 4 every field keeps its default, since there is nowhere to store it.
 ///
 /// A [`Remnant`](super::Remnant) has all of it, so it outlives a recovery and goes into a mirror. Keep it small.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Fourth {}
+pub struct Fourth {
+    /// Until when each undeleted snapshot was locked. Forgetting it again mustn't cut that short.
+    pub(super) undeleted_locks: OrdMap<SnapshotId, Age>,
+    /// For a name that was given away: each earlier holder, and the last writer that can have been theirs.
+    pub(super) former_hosts: BTreeMap<String, BTreeMap<HostId, WriterId>>,
+    /// How far this ledger knows each predecessor. A copy that goes no further has nothing to add.
+    pub(super) inherited: BTreeMap<LedgerId, Position>,
+}

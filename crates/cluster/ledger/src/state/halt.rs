@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use cairn_core::{LedgerId, Position, Principal, Result, WriterId, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Ledger, Recovery, Role};
+use super::{Command, Ledger, Recovery, Remnant, Role};
 
 /// How far a ledger had come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,9 +21,28 @@ pub struct Milestone {
     last_writer: WriterId,
     /// From three nodes up there are several voters.
     had_other_voters: bool,
+    /// The term and index of an entry that was applied by then. An election that takes its place has another term.
+    #[serde(skip)]
+    pub entry: Option<(u64, u64)>,
 }
 
 impl Milestone {
+    /// A lone node with a [blank](Ledger::is_blank) ledger may be an old image, which then gives that ledger up.
+    pub fn may_be_given_up(&self) -> bool {
+        self.last_writer == WriterId(0) && !self.had_other_voters
+    }
+
+    pub fn ledger(&self) -> LedgerId {
+        self.ledger
+    }
+
+    /// Whether a copy of the ledger lacks some of the commits that this has seen.
+    pub fn is_beyond(&self, copy: &Remnant) -> bool {
+        let is_behind =
+            copy.position < self.position || copy.last_writer.is_some_and(|last| last < self.last_writer);
+        self.ledger == copy.map.ledger && is_behind || self.predecessors.contains(&copy.map.ledger)
+    }
+
     /// A log that ends before this, and says that its node is the only voter, dates from before the cluster grew.
     pub fn least_to_lead_alone(&self) -> Option<(LedgerId, u64)> {
         self.had_other_voters.then_some((self.ledger, self.position.0))
@@ -38,6 +57,7 @@ impl Ledger {
             position: self.position,
             last_writer: self.last_writer,
             had_other_voters: self.map.members().count() >= 3,
+            entry: None,
         }
     }
 
@@ -45,6 +65,11 @@ impl Ledger {
     pub fn falls_short_of(&self, seen: &Milestone) -> bool {
         let is_behind = self.position < seen.position || self.last_writer < seen.last_writer;
         seen.ledger == self.id() && is_behind || seen.predecessors.contains(&self.id())
+    }
+
+    /// Whether this is a first ledger that has yet to issue any writer. No stored object, and no cache, rests on it.
+    pub fn is_blank(&self) -> bool {
+        self.is_initialised() && self.last_writer == WriterId(0)
     }
 
     pub fn is_halted(&self) -> bool {

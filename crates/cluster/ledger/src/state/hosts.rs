@@ -108,8 +108,8 @@ impl Hosts {
         self.hosts.get_mut(&id)
     }
 
-    /// A host or credential that is newer than this state is let in: its certificate proves that the admin
-    /// enrolled it, and a replica may lag.
+    /// A host or credential that is newer than this state is let in: see
+    /// [`Ledger::has_enrolled`](super::Ledger::has_enrolled).
     pub(super) fn admit(&self, id: HostId, credential: u32) -> Result<()> {
         let revoked = self.get(id).is_some_and(|host| credential < host.credential);
         ensure!(
@@ -121,16 +121,58 @@ impl Hosts {
         Ok(())
     }
 
+    pub(super) fn check_name(name: &str) -> Result<()> {
+        ensure!(name != Self::ADMIN, Invalid, "the host name {name:?} is reserved; choose another");
+        check_name(name)
+    }
+
     pub(super) fn add(&mut self, names: Vec<String>) -> Result<Vec<(HostId, u32)>> {
-        for name in &names {
-            check_name(name)?;
-            ensure!(name != Self::ADMIN, Invalid, "the host name {name:?} is reserved; choose another");
-        }
+        names.iter().try_for_each(|name| Self::check_name(name))?;
         Ok(names.into_iter().map(|name| self.enrol(name)).collect())
     }
 
     pub(super) fn skip_to(&mut self, floor: u32) {
         self.floor = floor;
+    }
+
+    pub(super) fn floor(&self) -> u32 {
+        self.floor
+    }
+
+    /// The next host of this name gets another id.
+    pub(super) fn free_name(&mut self, name: &str) {
+        self.by_name.remove(name);
+    }
+
+    /// Adds the hosts that only `other` has, and its revocations. Returns the id here of each of its hosts.
+    pub(super) fn include(&mut self, other: &Self) -> BTreeMap<HostId, HostId> {
+        let mut ids = BTreeMap::from([(HostId(0), HostId(0))]);
+        for theirs in other.iter() {
+            let (id, name) = (theirs.id, &theirs.name);
+            let has_name = other.by_name.get(name) == Some(&id);
+            let id_here = match self.hosts.get_mut(&id) {
+                Some(own) if own.name == *name => {
+                    if theirs.credential > own.credential {
+                        (own.credential, own.revoked) = (theirs.credential, theirs.revoked);
+                    }
+                    if !has_name && self.by_name.get(name) == Some(&id) {
+                        own.is_removed = true;
+                        self.by_name.remove(name);
+                    }
+                    id
+                }
+                _ if has_name && let Some(&namesake) = self.by_name.get(name) => namesake,
+                // Two ledgers of an earlier release could give one id to different hosts.
+                Some(_) => self.enrol(name.clone()).0,
+                None => {
+                    self.hosts.insert(id, theirs.clone());
+                    self.by_name.extend(has_name.then(|| (name.clone(), id)));
+                    id
+                }
+            };
+            ids.insert(id, id_here);
+        }
+        ids
     }
 
     /// The host of a snapshot from before a recovery, enrolled if it was forgotten. `None` for a bad name.

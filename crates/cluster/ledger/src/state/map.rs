@@ -43,6 +43,9 @@ pub struct NodeSpec {
 }
 
 impl NodeSpec {
+    /// Stands for the address of a node that nobody remembers. Nothing can listen there.
+    pub const NO_ADDRESS: &str = "127.0.0.1:0";
+
     /// The outer level of its domain.
     pub fn rack(&self) -> &str {
         self.domain.split_once('/').map_or(&self.domain, |(rack, _)| rack)
@@ -201,6 +204,19 @@ impl ClusterMap {
             *self = map;
         }
         Ok(())
+    }
+
+    /// For a first state. The numbers up to `last` count as removed, so the certificates that have them stay refused.
+    pub(super) fn number_nodes_after(&mut self, last: u32) {
+        let ids =
+            self.nodes.iter_mut().map(|node| &mut node.id).chain(self.range_servers.iter_mut().flatten());
+        ids.for_each(|id| id.0 += last);
+        let removed = |id| {
+            let name = format!("earlier-{id}");
+            let spec = NodeSpec { domain: name.clone(), name, address: NodeSpec::NO_ADDRESS.into() };
+            Node { id: NodeId(id), spec, state: NodeState::Removed, up: false, full: false, slow: None }
+        };
+        self.nodes.splice(..0, (1..=last).map(removed));
     }
 
     /// Neither level falls, so a repeat does nothing.

@@ -78,8 +78,10 @@ impl Ledger {
     /// Turns a new cluster's first state into that of a successor to the cluster which a mirror remembers. So the hosts'
     /// credentials keep their meaning, and new snapshots are numbered after the mirror's.
     pub fn awaiting_fill(self, mut remnant: Remnant, last_writer: WriterId) -> Result<Self> {
+        remnant.note_inherited();
         let old = std::mem::replace(&mut remnant.map, self.map);
         remnant.predecessors.insert(old.ledger);
+        remnant.map.number_nodes_after(remnant.last_removed_node);
         remnant.map.settings.chunk_bytes = old.settings.chunk_bytes;
         // The fleet's other rules are in the remnant, and without these counts they would keep too little.
         let counts = Rules::default().with_counts_of(&old.settings.policy);
@@ -89,6 +91,15 @@ impl Ledger {
         remnant.mirroring = Mirroring { awaits_fill: true, ..Mirroring::default() };
         let inventory = Inventory { jobs: remnant.hosts.jobs.clone(), ..Inventory::default() };
         Self::succeeding(remnant, &inventory, last_writer)
+    }
+
+    /// The mirror may have been pushed to since this cluster was made for it.
+    pub(super) fn inherit_from_mirror(&mut self, remnant: &Remnant) {
+        let is_news =
+            self.fourth.inherited.get(&remnant.map.ledger).is_none_or(|&known| known < remnant.position);
+        if self.mirroring.awaits_fill && self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
+            self.inherit(remnant, &Inventory::default());
+        }
     }
 
     pub(super) fn check_not_awaiting_fill(&self) -> Result<()> {

@@ -18,6 +18,7 @@ mod halt;
 mod history;
 mod hosts;
 mod imports;
+mod inheritance;
 mod jobs;
 mod level1_policy;
 mod limits;
@@ -69,6 +70,7 @@ pub use self::{
     history::{History, Link, gone_back},
     hosts::{Host, Hosts},
     imports::sort_by_age,
+    inheritance::LOST_LEDGER_HOLD,
     jobs::{Ending, Intent, Job, Jobs, Run},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     mirror::{MirrorLag, Mirroring},
@@ -80,7 +82,7 @@ pub use self::{
     recovery::{Inventory, Lineage, Recovery, Remnant},
     retention::{Holds, Keeping, NamedHold, Retention, Rules, Scope},
     runs::{Cause, Figures, Profile, Spent, TestRestore, WhyRead},
-    seen::Seen,
+    seen::{Confirmed, Seen},
     segments::{Listing, Segments},
     settings::{Hours, Policy, Settings},
     snapshot::{Snapshot, Wholeness},
@@ -207,6 +209,7 @@ impl Ledger {
             Command::SplitRanges { bits } => self.split_ranges(bits, decision)?,
             Command::AddHosts(names) => {
                 self.check_names_are_free(&names)?;
+                self.free_names(&names);
                 return self.hosts.add(names).map(Outcome::Hosts);
             }
             Command::RemoveHost(name) => self.remove_host(time, &name)?,
@@ -276,7 +279,7 @@ impl Ledger {
                 self.mark_lost(&packs);
                 self.packs.reject(&packs);
             }
-            Command::Adopt { writer, adoption } => self.adopt(by, writer, adoption)?,
+            Command::Adopt { writer, adoption } => self.adopt(by, time, writer, adoption)?,
             Command::EndRecovery => self.end_recovery()?,
             Command::Halt => self.recovery = Some(Recovery::Needed),
             Command::MoveSlots(moves) => self.map.move_slots(&moves, position),
@@ -293,6 +296,11 @@ impl Ledger {
             Command::ScheduleMirror(schedule) => self.mirroring.set_schedule(schedule),
             Command::NotePush { url, outcome } => self.mirroring.note_push(time, url, outcome),
             Command::Fill { writer, adoption } => self.fill(by, writer, adoption)?,
+            Command::Inherit(remnant) => self.inherit_from_mirror(&remnant),
+            Command::ReadOn { nonce, snapshot } => {
+                let role = Role::Reader { snapshot: Some(snapshot) };
+                return self.open(by, time, nonce, role, Some(snapshot), None);
+            }
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }
@@ -317,6 +325,19 @@ impl Ledger {
             }
             Principal::Operator { id, .. } => self.admit_operator(id, Timestamp(0)),
             Principal::Admin | Principal::Stranger => Ok(()),
+        }
+    }
+
+    /// Whether this state has issued the peer's credential. [`Ledger::admit`] lets the others in, since a replica may lag.
+    /// One that has caught up must refuse them: they come from a drill, or from commits that were lost.
+    pub fn has_enrolled(&self, peer: Principal) -> bool {
+        match peer {
+            Principal::Host { id, credential } => {
+                self.hosts.get(id).is_some_and(|host| host.credential == credential && !host.revoked)
+            }
+            Principal::Operator { id, .. } => self.operators.get(id).is_some_and(|it| it.principal() == peer),
+            // A node that this ledger doesn't know may have the proof that it has gone back.
+            Principal::Node(_) | Principal::Admin | Principal::Stranger => true,
         }
     }
 

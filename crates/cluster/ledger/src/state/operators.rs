@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_core::{OperatorRole, Principal, Result, Timestamp, check_name, ensure, error};
+use cairn_core::{Level, OperatorRole, Principal, Result, Timestamp, check_name, ensure, error};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,21 @@ impl Operators {
         self.last = self.last.max(floor);
     }
 
+    /// Adds those that only `other` has, and its revocations. `age` and `other_age` are the two ledgers'.
+    pub(super) fn include(&mut self, age: Age, other: &Self, other_age: Age) {
+        for theirs in other.iter() {
+            let since = Age(age.0.saturating_sub(other_age.0.saturating_sub(theirs.since.0)));
+            let has_expired = theirs.has_expired(Timestamp(0), other_age);
+            let own = self.all.entry(theirs.id).or_insert_with(|| Operator {
+                since,
+                revoked: has_expired,
+                ..theirs.clone()
+            });
+            own.revoked |= theirs.revoked && own.spec == theirs.spec;
+            self.skip_to(theirs.id);
+        }
+    }
+
     pub(super) fn revoke_restorers_of(&mut self, host: cairn_core::HostId) {
         let own = self.iter().filter(|known| known.principal().host() == host).map(|known| known.id);
         Vec::from_iter(own).iter().for_each(|id| self.all[id].revoked = true);
@@ -97,7 +112,7 @@ impl Ledger {
         }
     }
 
-    /// One that is newer than this state is let in: its certificate proves that the admin added it, and a replica may lag.
+    /// One that is newer than this state is let in: see [`Ledger::has_enrolled`].
     pub(super) fn admit_operator(&self, id: u32, now: Timestamp) -> Result<()> {
         let why = match self.operators.get(id) {
             None if id <= self.operators.last => "is no longer known to the cluster",
@@ -109,6 +124,14 @@ impl Ledger {
     }
 
     pub(super) fn add_operator(&mut self, time: Timestamp, spec: OperatorSpec) -> Result<Principal> {
+        let is_fourth = self.level() >= Level::FOURTH;
+        if let OperatorRole::Restore(host) = spec.role {
+            ensure!(
+                !is_fourth || self.hosts.get(host).is_none_or(|host| !host.is_removed),
+                Invalid,
+                "that host was removed; bring its snapshots back with `cairn undelete --host` first"
+            );
+        }
         let (name, age, operators) = (&spec.name, self.age, &mut self.operators);
         check_name(name)?;
         if let Some(repeat) = operators.iter().find(|known| known.spec == spec) {
@@ -125,6 +148,8 @@ impl Ledger {
             let full = || error!(Invalid, "there are {MAX_OPERATORS} operators already; revoke one");
             operators.all.remove(&spent.ok_or_else(full)?);
         }
+        // A successor at level 2 had nowhere to note the floor of its operators.
+        operators.skip_to(if is_fourth { self.hosts.floor() } else { 0 });
         operators.last += 1;
         let operator = Operator { id: operators.last, spec, added: time, since: age, revoked: false };
         let principal = operator.principal();

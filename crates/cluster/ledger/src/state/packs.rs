@@ -110,6 +110,24 @@ impl Packs {
         }
     }
 
+    /// Notes that the packs of `writer` are those of a backup that hasn't ended.
+    pub(super) fn note_unfinished(&mut self, writer: WriterId, series: (HostId, SourceId)) {
+        self.attribute(writer, series.0);
+        self.live[&writer].attempted = Some(series);
+    }
+
+    /// A recovery ends such a backup, and its grace period begins then.
+    pub(super) fn begin_grace(&mut self, writer: WriterId, time: Timestamp) {
+        if let Some(packs) = self.live.get_mut(&writer).filter(|packs| packs.attempted.is_some()) {
+            packs.salvaged.get_or_insert(time);
+        }
+    }
+
+    /// Whether the ledger that this one succeeds had the pack, and it has yet to be adopted.
+    pub(super) fn is_awaited(&self, pack: ObjectId) -> bool {
+        self.awaited.get(&pack.writer()).is_some_and(|awaited| awaited.contains(pack.sequence()))
+    }
+
     /// Makes a pack of an earlier ledger live, and lost again if that ledger had rejected it.
     pub(super) fn adopt(&mut self, pack: ObjectRef) {
         self.commit(pack, None);

@@ -3,19 +3,22 @@
 //!
 //! Nobody knows which numbers the lost ledger issued last. So each recovery begins a new *generation*, whose
 //! writers, epochs, positions and hosts are numbered far above any that the one before could have reached.
+//!
+//! Two ledgers may get one generation: a drill and a later fill from the same mirror, or two halves of a cluster. So within it,
+//! the numbers of writers, hosts and operators begin at a point that the ledger's random id chooses.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use cairn_core::{
     Epoch, HostId, LedgerId, Level, NodeId, ObjectId, ObjectRef, Position, Principal, Result, SnapshotId,
-    WriterId, ensure, error,
+    Timestamp, WriterId, ensure, error,
 };
 use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Adoption, Age, Audit, Batch, ClusterMap, Forgotten, Fourth, Garbage, Hosts, Jobs, Ledger, Lock,
-    Mirroring, Operators, Packs, Snapshot, Tombstones, WriterPacks,
+    Mirroring, NodeState, Operators, Packs, Snapshot, Tombstones, WriterPacks,
 };
 
 const WRITER_BITS: u32 = 32;
@@ -51,6 +54,15 @@ impl Lineage {
         writer.0 >> WRITER_BITS < other.0 >> WRITER_BITS
     }
 
+    /// How many generations lie before the ledger of this position.
+    pub(super) fn generation_at(position: Position) -> u64 {
+        position.0 >> POSITION_BITS
+    }
+
+    pub(super) fn generation_of_map(version: u64) -> u64 {
+        version >> WRITER_BITS
+    }
+
     /// Whether a predecessor issued `writer`.
     pub fn has_inherited(&self, writer: WriterId) -> bool {
         writer.0 >> WRITER_BITS < self.generation.into()
@@ -58,7 +70,7 @@ impl Lineage {
 }
 
 /// What is worth keeping of a lost ledger's last known state.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Remnant {
     pub position: Position,
     pub map: ClusterMap,
@@ -78,6 +90,12 @@ pub struct Remnant {
     pub keeping: super::Keeping,
     #[serde(default)]
     pub fourth: Fourth,
+    /// A node of an earlier release doesn't say.
+    #[serde(default)]
+    pub last_writer: Option<WriterId>,
+    /// The highest number of a node that was removed. A mirror has this in place of the map's nodes.
+    #[serde(default)]
+    pub last_removed_node: u32,
 }
 
 /// The part of a lost ledger's state that is too large to fetch from every node.
@@ -102,6 +120,28 @@ pub struct Inventory {
 }
 
 impl Remnant {
+    /// Call it before the map is changed into a successor's.
+    pub fn note_inherited(&mut self) {
+        self.fourth.inherited.insert(self.map.ledger, self.position);
+    }
+
+    /// Whether `other` may know something that this doesn't.
+    pub fn may_learn_from(&self, other: &Self) -> bool {
+        let is_same = self.map.ledger == other.map.ledger;
+        let known = if is_same { Some(&self.position) } else { self.fourth.inherited.get(&other.map.ledger) };
+        known.is_none_or(|&known| known < other.position)
+    }
+
+    /// The numbers that this ledger must have issued, if `last` is of its generation.
+    pub fn writers_up_to(&self, last: WriterId) -> Option<RangeInclusive<WriterId>> {
+        let generation = Lineage::generation_at(self.position);
+        let chosen = first_writer(self.map.ledger, generation);
+        // A first ledger, and a successor that an earlier release made, begin with their generation.
+        let first =
+            if generation > 0 && chosen <= last { chosen } else { WriterId(generation << WRITER_BITS) };
+        (last.0 >> WRITER_BITS == generation).then_some(first..=last)
+    }
+
     /// Whether `writer` belongs to a later generation than this remnant.
     pub fn predates(&self, writer: WriterId) -> bool {
         self.position.0 >> POSITION_BITS < writer.0 >> WRITER_BITS
@@ -123,6 +163,7 @@ impl Ledger {
             operators,
             keeping,
             fourth,
+            last_writer,
             // The inventory has these.
             charges: _,
             audit: _,
@@ -132,7 +173,6 @@ impl Ledger {
             garbage: _,
             // A successor finds these on the disks, or starts them afresh.
             epoch: _,
-            last_writer: _,
             writers: _,
             segments: _,
             collection: _,
@@ -157,14 +197,20 @@ impl Ledger {
             operators: operators.clone(),
             mirroring: mirroring.clone(),
             fourth: fourth.clone(),
+            last_writer: Some(*last_writer),
+            last_removed_node: map
+                .nodes
+                .iter()
+                .rfind(|node| node.state == NodeState::Removed)
+                .map_or(0, |node| node.id.0),
         }
     }
 
     /// [`Packs::provenance`], also for the packs that backups have yet to commit.
     pub fn pack_provenance(&self) -> Packs {
         let mut packs = self.packs.provenance();
-        for writer in self.writers().filter(|writer| writer.is_backup()) {
-            packs.attribute(writer.id, writer.owner.host());
+        for (writer, series) in self.writers().filter_map(|writer| Some((writer.id, writer.series()?))) {
+            packs.note_unfinished(writer, series);
         }
         packs
     }
@@ -210,6 +256,8 @@ impl Ledger {
             mut operators,
             keeping,
             fourth,
+            last_writer: _,
+            last_removed_node: _,
         } = remnant;
         map.settings.check()?;
         // Half a generation of slack, for the writers that left nothing on the disks.
@@ -218,8 +266,9 @@ impl Ledger {
             error!(Invalid, "a cluster can be recovered only 127 times; restore into a new one")
         })?;
         hosts.jobs = inventory.jobs.clone();
-        hosts.skip_to(u32::from(generation) << HOST_BITS);
-        operators.skip_to(u32::from(generation) << HOST_BITS);
+        let floor = (u32::from(generation) << HOST_BITS) + (map.ledger.0 % (1 << (HOST_BITS - 1))) as u32;
+        hosts.skip_to(floor);
+        operators.skip_to(floor);
         let first = u64::from(generation) << WRITER_BITS;
         let position = Position(u64::from(generation) << POSITION_BITS);
         map.version = first;
@@ -239,7 +288,7 @@ impl Ledger {
             keeping,
             charges: inventory.charges.clone(),
             epoch: Epoch(first),
-            last_writer: WriterId(first),
+            last_writer: first_writer(map.ledger, generation.into()),
             recovery: Some(Recovery::Adopting { next: ObjectId(0) }),
             lineage: Lineage { generation, predecessors, witnesses },
             map,
@@ -247,8 +296,7 @@ impl Ledger {
             ..Self::default()
         };
         for snapshot in inventory.snapshots.iter().chain(inventory.trash.iter().map(|old| &old.snapshot)) {
-            let committed = Position(snapshot.record.writer.0);
-            ledger.snapshots.list(Snapshot { committed, checked_loss: Epoch(0), ..snapshot.clone() });
+            ledger.snapshots.list(snapshot.inherited());
         }
         for old in &inventory.trash {
             if let Some(snapshot) = ledger.snapshots.unlist(old.snapshot.id) {
@@ -305,7 +353,13 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn adopt(&mut self, by: Principal, writer: WriterId, adoption: Adoption) -> Result<()> {
+    pub(super) fn adopt(
+        &mut self,
+        by: Principal,
+        time: Timestamp,
+        writer: WriterId,
+        adoption: Adoption,
+    ) -> Result<()> {
         let Adoption { batch: Batch { packs, segments }, snapshots, first, next } = adoption;
         self.check_not_awaiting_fill()?;
         let own = Batch { packs: Vec::new(), segments };
@@ -322,10 +376,16 @@ impl Ledger {
             Invalid,
             "only objects of an earlier ledger can be adopted"
         );
+        let is_fourth = self.level() >= Level::FOURTH;
         for pack in packs {
             self.attribute(&pack, WriterPacks::UNKNOWN_HOST);
+            // The old ledger's charges are kept, so what it didn't charge for stays free.
+            let is_new = !is_fourth || !self.packs.is_awaited(pack.id);
             self.packs.adopt(pack);
-            let host = self.packs.of_writer(pack.id.writer()).and_then(|packs| packs.host);
+            if is_fourth {
+                self.packs.begin_grace(pack.id.writer(), time);
+            }
+            let host = self.packs.of_writer(pack.id.writer()).and_then(|packs| packs.host).filter(|_| is_new);
             host.into_iter().for_each(|host| self.charge(pack.id, host, pack.len));
         }
         self.commit(writer, own);
@@ -336,6 +396,9 @@ impl Ledger {
             self.adopt_snapshot(record, object, bytes);
         }
         self.advance_adoption(next);
+        if is_fourth && next.is_none() {
+            self.extend_lost_ledger_hold(time);
+        }
         Ok(())
     }
 
@@ -358,7 +421,7 @@ impl Ledger {
 
     /// Lists a snapshot whose record was stored again by a later writer than its own, as a fill from a mirror does.
     pub(super) fn list_copied_snapshot(&mut self, record: SnapshotRecord, object: ObjectRef, bytes: u64) {
-        let Some(host) = self.hosts.recall(&record) else { return };
+        let Some(host) = self.recall_host(&record) else { return };
         let committed = Position(record.writer.0);
         let snapshot = Snapshot { host, committed, ..Snapshot::new(record, object, Epoch(0), bytes) };
         if self.snapshots.get_kept(snapshot.id).is_none() {
@@ -373,7 +436,7 @@ impl Ledger {
                 .inherit_distrust(self.snapshots.get_kept(record.id()).is_none().then(|| record.id()));
             return self.list_copied_snapshot(record, object, bytes);
         }
-        let Some(host) = self.hosts.recall(&record) else { return };
+        let Some(host) = self.recall_host(&record) else { return };
         self.attribute(&object, host);
         let committed = order_of(&object);
         // Of the records that one writer left, only the last can have been committed.
@@ -408,6 +471,17 @@ impl Ledger {
             (self.last_retirement, self.last_removal) = (self.position, self.position);
         }
         Ok(())
+    }
+}
+
+fn first_writer(ledger: LedgerId, generation: u64) -> WriterId {
+    WriterId((generation << WRITER_BITS) + ledger.0 % (1 << (WRITER_BITS - 2)))
+}
+
+impl Snapshot {
+    /// As a successor lists it.
+    pub(super) fn inherited(&self) -> Self {
+        Self { committed: Position(self.record.writer.0), checked_loss: Epoch(0), ..self.clone() }
     }
 }
 

@@ -131,8 +131,8 @@ impl Retention {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Keeping {
     /// A job that has a name is listed under the hash of that, so that its later series get its rules too.
-    rules: OrdMap<Scope, Rules>,
-    holds: Holds,
+    pub(super) rules: OrdMap<Scope, Rules>,
+    pub(super) holds: Holds,
 }
 
 impl Ledger {

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{LedgerId, Position, Result, ensure};
+use cairn_core::{LedgerId, Position, Result, SnapshotId, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::Ledger;
+use super::{Ledger, Lineage};
 
 /// The default has seen nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,7 +32,9 @@ impl Seen {
         if later.ledger == self.ledger {
             self.position = self.position.max(later.position);
             self.map_version = self.map_version.max(later.map_version);
-        } else if later.ledger != LedgerId::default() && !self.replaced.contains(&later.ledger) {
+        } else if later.ledger != LedgerId::default()
+            && !self.is_successor_of(later.ledger, later.map_version)
+        {
             self.replaced.extend(Some(self.ledger).filter(|&ledger| ledger != LedgerId::default()));
             (self.ledger, self.position, self.map_version) =
                 (later.ledger, later.position, later.map_version);
@@ -40,18 +42,51 @@ impl Seen {
         self
     }
 
-    /// Refuses a ledger that is behind this. One that was never seen comes from a recovery, and is welcome.
+    /// Refuses a ledger that is behind this. One that was never seen is welcome, unless its generation is earlier.
     pub fn check(&self, ledger: &Ledger) -> Result<()> {
         let is_short = ledger.position() < self.position || ledger.map().version < self.map_version;
-        ensure!(
-            !(ledger.id() == self.ledger && is_short || self.replaced.contains(&ledger.id())),
-            Denied,
-            "the node that answers has an older ledger than this host has seen, so it was probably started from an \
-             old image or copy; stop that node, or if it is all that is left, the admin must run `cairn recover` with \
-             --anew"
-        );
-        Ok(())
+        refuse_if(
+            ledger.id() == self.ledger && is_short || self.is_successor_of(ledger.id(), ledger.map().version),
+        )
     }
+
+    fn is_successor_of(&self, ledger: LedgerId, map_version: u64) -> bool {
+        self.replaced.contains(&ledger)
+            || Lineage::generation_of_map(map_version) < Lineage::generation_of_map(self.map_version)
+    }
+}
+
+/// A host's last snapshot in each of the ledgers that it has used lately, oldest first. Other hosts' backups can take an old
+/// image past any position, but never give it this snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Confirmed(Vec<(LedgerId, SnapshotId)>);
+
+impl Confirmed {
+    /// Room for a few drills beside the cluster in use.
+    const MAX_LEDGERS: usize = 8;
+
+    pub fn note(&mut self, ledger: LedgerId, snapshot: SnapshotId) {
+        self.0.retain(|&(other, _)| other != ledger);
+        self.0.drain(..self.0.len().saturating_sub(Self::MAX_LEDGERS - 1));
+        self.0.push((ledger, snapshot));
+    }
+
+    /// Refuses a ledger that has confirmed a snapshot, and has since neither kept nor forgotten it.
+    pub fn check(&self, ledger: &Ledger) -> Result<()> {
+        let is_unknown = |id| ledger.snapshots.get_kept(id).is_none() && !ledger.tombstones.may_have_had(id);
+        refuse_if(self.0.iter().find(|(own, _)| *own == ledger.id()).is_some_and(|&(_, id)| is_unknown(id)))
+    }
+}
+
+fn refuse_if(is_older: bool) -> Result<()> {
+    ensure!(
+        !is_older,
+        Denied,
+        "the node that answers has an older ledger than this host has seen, so it was probably started from an \
+         old image or copy; stop that node, or if it is all that is left, the admin must run `cairn recover` with \
+         --anew"
+    );
+    Ok(())
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Entries of level 1 are only read. Its state is still encoded, for a node that replays or follows such a log.
 //!
 //! At level 2 both are written in that level's frozen types, so that the release that wrote them can still read them. Level 3's types are those in
-//! memory. Level 4 has the same entries, and its state is level 3's followed by a [`Fourth`].
+//! memory. Level 4 adds commands at the end, and its state is level 3's followed by a [`Fourth`].
 
 use cairn_core::{
     Level, Result, ensure,
@@ -13,7 +13,7 @@ use cairn_core::{
 use cairn_format::ledger::{convert, level1, level2};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Fourth, Ledger, Proposal};
+use super::{Command, Fourth, Ledger, Proposal};
 
 /// An entry above level 1 begins with this byte and its level. One of level 1 begins with a byte from 0 to 3.
 const LEVEL_MARK: u8 = 0x7f;
@@ -67,10 +67,12 @@ impl Proposal {
         if let [LEVEL_MARK, level, ..] = bytes { Level(*level) } else { Level::FIRST }
     }
 
-    /// The lowest level at which this can be written. It is worked out from the frozen types, so a new command, variant or
-    /// field needs no entry in any list.
+    /// The lowest level at which this can be written.
     pub fn level(&self) -> Level {
-        self.try_encode(Level::SECOND).map_or(Level::THIRD, |_| Level::SECOND)
+        [Level::SECOND, Level::THIRD]
+            .into_iter()
+            .find(|&level| self.try_encode(level).is_some())
+            .unwrap_or(Level::FOURTH)
     }
 
     /// The entry for the log of a cluster at `level`.
@@ -88,6 +90,9 @@ impl Proposal {
         Some(match level {
             Level::FIRST | Level::SECOND => {
                 envelope::encode(&(LEVEL_MARK, Level::SECOND, self.frozen::<level2::Proposal>()?))
+            }
+            Level::THIRD if matches!(self.command, Command::Inherit(_) | Command::ReadOn { .. }) => {
+                return None;
             }
             _ => envelope::encode(&(LEVEL_MARK, level, self)),
         })

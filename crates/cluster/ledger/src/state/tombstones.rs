@@ -28,6 +28,11 @@ impl Tombstones {
         self.0.iter().copied().collect()
     }
 
+    /// `false` only if the snapshot was surely never forgotten.
+    pub(super) fn may_have_had(&self, id: SnapshotId) -> bool {
+        self.0.len() >= MAX_TOMBSTONES || self.0.contains(&id)
+    }
+
     pub(super) fn retain(&mut self, keep: impl FnMut(&SnapshotId) -> bool) {
         self.0.retain(keep);
     }

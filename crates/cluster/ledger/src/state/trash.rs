@@ -9,7 +9,7 @@ use cairn_core::{HostId, Level, Position, Result, SnapshotId, Timestamp, ensure}
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Age, Ledger, Snapshot, Wholeness};
+use super::{Age, Ledger, Snapshot};
 
 /// A mistyped lock can't be taken back.
 const LONGEST_LOCK: Duration = Duration::from_secs(10 * 366 * 86_400);
@@ -77,28 +77,6 @@ impl Ledger {
         due.filter(|snapshot| self.holds().on(snapshot).is_none()).map(|snapshot| snapshot.id)
     }
 
-    /// The end of a recovery gives up what it hasn't found, and its check knows nothing of the trash.
-    pub fn check_lock_lets_recovery_end(&self) -> Result<()> {
-        let locked =
-            self.snapshots.forgotten().filter(|old| self.age < old.locked_until).map(|old| &old.snapshot);
-        for snapshot in locked.chain(self.snapshots.iter()) {
-            let wholeness = self.snapshots.wholeness(snapshot);
-            ensure!(
-                wholeness != Wholeness::Unassessed,
-                Unavailable,
-                "it is still looking for damaged snapshots"
-            );
-            ensure!(
-                wholeness == Wholeness::Whole,
-                Denied,
-                "snapshot {} is locked and lacks data, so nothing is deleted yet; bring back the missing nodes, or wait \
-                 out its lock, and run `cairn recover` again",
-                snapshot.id
-            );
-        }
-        Ok(())
-    }
-
     /// The only way for a command to take a snapshot off the list.
     pub(super) fn forget(&mut self, time: Timestamp, ids: &[SnapshotId]) -> Result<()> {
         if self.level() < Level::THIRD {
@@ -109,6 +87,8 @@ impl Ledger {
         let (since, locked_until) = (self.age, self.age.after(self.lock.in_force(self.age)));
         for &id in ids {
             if let Some(snapshot) = self.snapshots.unlist(id) {
+                let locked_until =
+                    locked_until.max(self.fourth.undeleted_locks.remove(&id).unwrap_or_default());
                 self.put_in_trash(Forgotten { snapshot, time, since, unlisted: self.position, locked_until });
             }
         }
@@ -130,11 +110,19 @@ impl Ledger {
         }
         for id in ids {
             if let Some(forgotten) = self.snapshots.trash.remove(id) {
+                self.keep_lock_of_listed(*id, forgotten.locked_until);
                 self.take_back_removal(forgotten.snapshot.host);
                 self.snapshots.list(forgotten.snapshot);
             }
         }
         Ok(())
+    }
+
+    pub(super) fn keep_lock_of_listed(&mut self, id: SnapshotId, locked_until: Age) {
+        if self.level() >= Level::FOURTH && self.age < locked_until {
+            let kept = self.fourth.undeleted_locks.entry(id).or_default();
+            *kept = locked_until.max(*kept);
+        }
     }
 
     pub(super) fn discard(&mut self, grace: Duration) {

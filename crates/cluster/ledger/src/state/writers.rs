@@ -135,7 +135,8 @@ impl Ledger {
         self.writers.get_mut(&id).expect("the caller has checked this writer")
     }
 
-    /// A backup pins `parent`, which must be listed, or else the newest of its series.
+    /// A backup pins `parent`, which must be listed, or else the newest of its series. A reader that names a `parent`
+    /// reads on, and may pin it in the trash.
     pub(super) fn open(
         &mut self,
         by: Principal,
@@ -193,7 +194,7 @@ impl Ledger {
             Unavailable,
             "the cluster is being recovered; try again once `cairn recover` has ended"
         );
-        // Rule 7: only a listed snapshot can be pinned. One that is merely pinned may be half collected.
+        // Rule 7: only a root can be pinned. A snapshot that is merely pinned may be half collected.
         let parent = match role {
             // Earlier levels know no imports, whatever a record claims, and every node must pin the same parent.
             Role::Backup { source } if self.level() < Level::THIRD => {
@@ -203,7 +204,9 @@ impl Ledger {
                 parent.or_else(|| self.snapshots.newest(owner.host(), source).map(|snapshot| snapshot.id))
             }
             Role::Reader { snapshot: Some(id) } => {
-                let visible = self.snapshots.get(id).is_some_and(|snapshot| snapshot.is_visible_to(owner));
+                let in_trash = || parent.and(self.snapshots.trash.get(&id)).map(|old| &old.snapshot);
+                let visible =
+                    self.snapshots.get(id).or_else(in_trash).is_some_and(|it| it.is_visible_to(owner));
                 ensure!(visible, NotFound, "there is no snapshot {id}; see `cairn snapshots`");
                 Some(id)
             }

@@ -135,13 +135,13 @@ impl Pinned {
     }
 }
 
-/// Pins again after each eviction. If the snapshot was forgotten in between, reading goes on for as long as its
+/// Pins again after each eviction. If the snapshot has left the trash in between, reading goes on for as long as its
 /// chunks last: each is verified, so that is safe.
 async fn keep_pinned(current: Arc<Mutex<Lease>>, id: SnapshotId) {
     loop {
         let lease = current.lock().clone();
         lease.lost().await;
-        match Lease::open(lease.ledger(), Role::Reader { snapshot: Some(id) }).await {
+        match Lease::read_on(lease.ledger(), id).await {
             Ok(renewed) => {
                 *current.lock() = renewed;
                 lease.ledger().env().step("reader.pinned_again").await;

@@ -1,0 +1,119 @@
+//! Nodes and credentials that were copied, moved or damaged.
+
+use std::{fs, net::TcpListener, path::Path};
+
+use anyhow::Result;
+use cairn_lab::harness::{ClusterSpec, LocalCluster, Process};
+
+use crate::{
+    client_crashes::source,
+    recovery::{MILESTONE_LAG, await_plan, expect_refusal},
+    text,
+};
+
+fn edit(path: &Path, change: impl FnOnce(&mut toml::Table)) -> Result<()> {
+    let mut settings = fs::read_to_string(path)?.parse()?;
+    change(&mut settings);
+    Ok(fs::write(path, settings.to_string())?)
+}
+
+/// A free port on the node's own loopback address.
+fn address_beside(cluster: &LocalCluster, node: usize) -> Result<String> {
+    let settings: toml::Table = fs::read_to_string(cluster.node_dir(node).join("node.toml"))?.parse()?;
+    let own: std::net::SocketAddr = settings["address"].as_str().unwrap_or_default().parse()?;
+    Ok(TcpListener::bind((own.ip(), 0))?.local_addr()?.to_string())
+}
+
+#[test]
+fn an_election_does_not_hide_one_lost_commit() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let admin = cluster.admin().clone();
+    admin.snapshot(&source(&cluster, 1, 1)?)?;
+    admin.wait_settled()?;
+    cluster.freeze(0);
+    cluster.save_disk(0)?;
+    cluster.thaw(0);
+    admin.run(&["hold", "add", "case", "--host", "admin"])?.ok()?;
+    std::thread::sleep(MILESTONE_LAG);
+    cluster.kill_all()?;
+    cluster.roll_back(0)?;
+    cluster.restart(0)?;
+    admin.wait_for_status("the ledger to halt", |status| status["halted"] == true).map(drop)
+}
+
+#[test]
+fn an_only_voter_whose_log_has_rotted_stays_up_to_be_recovered() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 1)?);
+    let snapshots = (0..3).map(|_| host.snapshot(&path)).collect::<Result<Vec<_>>>()?;
+    cluster.kill_all()?;
+    let log = cluster.node_dir(0).join("data/ledger/log");
+    let mut bytes = fs::read(&log)?;
+    let used = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+    bytes[used / 2] ^= 1;
+    fs::write(log, bytes)?;
+    cluster.restart(0)?;
+    await_plan(&admin, 0)?;
+    admin.run(&["recover", "--yes"])?.ok()?;
+    snapshots.iter().try_for_each(|snapshot| admin.expect_restores(snapshot, &path))
+}
+
+#[test]
+fn an_only_node_can_move_to_another_address() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, address) = (cluster.admin().clone(), address_beside(&cluster, 0)?);
+    cluster.kill_all()?;
+    edit(&cluster.node_dir(0).join("node.toml"), |node| node["address"] = address.clone().into())?;
+    edit(&admin.config, |credential| credential["nodes"] = vec![address.clone()].into())?;
+    cluster.restart(0)?;
+    admin.wait_for_status("the new address", |status| status["nodes"][0]["address"] == *address).map(drop)
+}
+
+#[test]
+fn a_clone_with_its_originals_address_exits() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (clone, listen) = (cluster.path("clone"), address_beside(&cluster, 2)?);
+    fs::create_dir_all(clone.join("data"))?;
+    fs::copy(cluster.node_dir(2).join("node.toml"), clone.join("node.toml"))?;
+    edit(&clone.join("node.toml"), |node| drop(node.insert("listen".into(), listen.into())))?;
+    let ended = Process::run(&mut cluster.admin().command(&["node", "--dir", text(&clone)]))?;
+    assert!(ended.code == Some(1) && ended.stderr.contains("already running"), "{}", ended.stderr);
+    Ok(())
+}
+
+#[test]
+fn a_host_whose_addresses_were_edited_still_refuses_an_old_image() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (host, path, another) = (cluster.host("web")?, source(&cluster, 1, 1)?, address_beside(&cluster, 0)?);
+    cluster.kill_all()?;
+    cluster.save_disk(0)?;
+    cluster.reopen()?;
+    host.snapshot(&path)?;
+    cluster.kill_all()?;
+    cluster.roll_back(0)?;
+    fs::remove_file(cluster.node_dir(0).join("milestone"))?;
+    cluster.reopen()?;
+    edit(&host.config, |credential| credential["nodes"].as_array_mut().unwrap().push(another.into()))?;
+    expect_refusal(&host, &["backup", text(&path)], "older ledger")
+}
+
+#[test]
+fn no_error_about_a_credential_shows_its_keys() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host) = (cluster.admin(), cluster.host("web")?);
+    edit(&host.config, |credential| {
+        let identity = &mut credential["identity"]["private_key"];
+        *identity = identity.as_str().unwrap().replace('\n', " ").into();
+    })?;
+    let said = host.run(&["snapshots"])?.stderr;
+    assert!(said.contains("`private_key` is damaged") && !said.contains('['), "{said}");
+
+    let mut key = String::new();
+    edit(&admin.config, |credential| {
+        key = credential["keys"]["admin"].as_str().unwrap().into();
+        credential["keys"] = key.clone().into();
+    })?;
+    let said = admin.run(&["snapshots"])?.stderr;
+    assert!(said.contains("line") && !said.contains(&key), "{said}");
+    Ok(())
+}

@@ -1,0 +1,213 @@
+//! What a successor owes to the ledgers before it. Whatever any of them protected stays protected (rule 41).
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cairn_core::{HostId, Level, Result, Timestamp, ensure};
+
+use super::{
+    Forgotten, Inventory, Keeping, Ledger, Lineage, NamedHold, Policy, Remnant, Rules, Scope, Snapshot,
+    Wholeness,
+};
+
+/// Stands in for the holds, the lock and the rules that a recovery may have lost, until the admin releases it.
+pub const LOST_LEDGER_HOLD: &str = "lost-ledger";
+
+impl Ledger {
+    /// Takes in another copy than the one that this successor was made from. Where the two differ, whichever keeps more,
+    /// or lets in fewer, counts. The level must be at least the other's.
+    pub fn inherit(&mut self, other: &Remnant, inventory: &Inventory) {
+        let hosts = self.hosts.include(&other.hosts);
+        if self.level() >= Level::FOURTH {
+            self.inherit_fourth(other, &hosts);
+        }
+        self.inherit_rules(other, &hosts);
+        self.operators.include(self.age, &other.operators, other.age);
+        for (name, theirs) in &other.keeping.holds.0 {
+            let blank = || NamedHold { since: theirs.since, ..NamedHold::default() };
+            let own = self.keeping.holds.0.entry(name.clone()).or_insert_with(blank);
+            own.hosts.extend(theirs.hosts.iter().filter_map(|host| hosts.get(host).copied()));
+            own.snapshots.extend(theirs.snapshots.iter().copied());
+        }
+        self.inherit_snapshots(other, inventory, &hosts);
+        let lock = other.lock.in_force(other.age);
+        if lock > self.lock.period {
+            // It refuses only a period that the other ledger would have refused too.
+            let _ = self.set_lock(lock);
+        }
+    }
+
+    fn inherit_fourth(&mut self, other: &Remnant, hosts: &BTreeMap<HostId, HostId>) {
+        for (&ledger, &position) in
+            other.fourth.inherited.iter().chain([(&other.map.ledger, &other.position)])
+        {
+            let known = self.fourth.inherited.entry(ledger).or_default();
+            *known = position.max(*known);
+        }
+        for (name, former) in &other.fourth.former_hosts {
+            let former = former.iter().filter_map(|(id, &last)| Some((*hosts.get(id)?, last)));
+            self.fourth.former_hosts.entry(name.clone()).or_default().extend(former);
+        }
+        for (&id, &until) in &other.fourth.undeleted_locks {
+            self.keep_lock_of_listed(id, self.age.after(other.age.until(until)));
+        }
+    }
+
+    fn inherit_rules(&mut self, other: &Remnant, hosts: &BTreeMap<HostId, HostId>) {
+        let here = |scope| match scope {
+            Scope::Fleet => Some(scope),
+            Scope::Host(host) => hosts.get(&host).map(|&host| Scope::Host(host)),
+            Scope::Job(host, job) => hosts.get(&host).map(|&host| Scope::Job(host, job)),
+        };
+        let mut theirs = other.keeping.clone();
+        theirs.rules =
+            theirs.rules.into_iter().filter_map(|(scope, rules)| Some((here(scope)?, rules))).collect();
+        let (own, own_policy, their_policy) =
+            (self.keeping.clone(), self.settings().policy, other.map.settings.policy);
+        let longer =
+            |scope| own.rules_in(scope, &own_policy).or_longer(theirs.rules_in(scope, &their_policy));
+        for &scope in own.rules.keys().chain(theirs.rules.keys()) {
+            self.keeping.rules.insert(scope, longer(scope));
+        }
+        let grace =
+            if their_policy.grace() > own_policy.grace() { their_policy.grace } else { own_policy.grace };
+        let policy = Policy { grace, ..longer(Scope::Fleet).put_counts_in(own_policy) };
+        self.map.change_settings(|settings| settings.policy = policy);
+    }
+
+    fn inherit_snapshots(
+        &mut self,
+        other: &Remnant,
+        inventory: &Inventory,
+        hosts: &BTreeMap<HostId, HostId>,
+    ) {
+        let mut forgotten = self.tombstones.ids();
+        let trash = inventory.trash.iter().map(|old| (&old.snapshot, Some(old)));
+        for (theirs, old) in inventory.snapshots.iter().map(|listed| (listed, None)).chain(trash) {
+            let Some(&host) = hosts.get(&theirs.host) else { continue };
+            let (id, snapshot) = (theirs.id, Snapshot { host, ..theirs.inherited() });
+            // A ledger that didn't know of a hold may have let the snapshot go, and other nodes may still have it.
+            if self.holds().on(&snapshot).is_some() {
+                forgotten.remove(&id);
+            }
+            let is_new = self.snapshots.get_kept(id).is_none() && !forgotten.contains(&id);
+            if is_new {
+                self.snapshots.inherit_distrust((self.level() >= Level::THIRD).then_some(id));
+                self.recall_snapshot(&snapshot);
+                self.snapshots.list(snapshot);
+            }
+            let Some(old) = old else { continue };
+            let locked_until = self.age.after(other.age.until(old.locked_until));
+            if is_new && let Some(snapshot) = self.snapshots.unlist(id) {
+                self.put_in_trash(Forgotten { snapshot, since: self.age, locked_until, ..old.clone() });
+            } else if let Some(own) = self.snapshots.trash.get(&id).cloned() {
+                self.put_in_trash(Forgotten { locked_until: locked_until.max(own.locked_until), ..own });
+            } else if self.snapshots.get(id).is_some() {
+                self.keep_lock_of_listed(id, locked_until);
+            }
+        }
+        self.tombstones.retain(|id| forgotten.contains(id));
+    }
+
+    /// For a successor that can't know what its predecessor protected.
+    pub fn hold_everything(&mut self) {
+        let mut hold = self.holds().0.get(LOST_LEDGER_HOLD).cloned().unwrap_or_default();
+        hold.snapshots.extend(self.snapshots.kept().map(|snapshot| snapshot.id));
+        match self.level() {
+            Level::FIRST | Level::SECOND => return self.map.settings.policy.collect_every = None,
+            // Here an adoption doesn't add what it finds to the hold.
+            Level::THIRD => hold.hosts.extend(self.hosts.iter().map(|host| host.id).chain([HostId(0)])),
+            _ => {}
+        }
+        self.keeping.holds.0.insert(LOST_LEDGER_HOLD.into(), hold);
+    }
+
+    pub(super) fn extend_lost_ledger_hold(&mut self, time: Timestamp) {
+        if let Some(hold) = self.keeping.holds.0.get_mut(LOST_LEDGER_HOLD) {
+            hold.since = time;
+            hold.snapshots.extend(self.snapshots.kept().map(|snapshot| snapshot.id));
+        }
+    }
+
+    /// The end of a recovery gives up what it hasn't found. Its check knows neither the trash, nor the snapshots that
+    /// only absent nodes have heard of.
+    pub fn check_recovery_may_end(&self) -> Result<()> {
+        if self.recovery.is_none() {
+            return Ok(());
+        }
+        let absent =
+            self.map.members().filter(|node| !node.up && !self.lineage.witnesses.contains(&node.id)).count();
+        ensure!(
+            absent <= self.settings().code.parity.into() || !self.holds().0.contains_key(LOST_LEDGER_HOLD),
+            Denied,
+            "{absent} nodes are away, and may be the only ones to know of some snapshots, so nothing is deleted yet; start \
+             them and run `cairn recover --yes` again, or give those snapshots up with `cairn hold release {LOST_LEDGER_HOLD}`"
+        );
+        let is_held = |snapshot| self.holds().on(snapshot).is_some();
+        let mut listed = self.snapshots.iter().filter(|snapshot| self.is_locked() || is_held(snapshot));
+        listed.try_for_each(|snapshot| {
+            self.check_is_whole(snapshot, "is locked or held", "wait until it isn't")
+        })?;
+        // To forget a snapshot during the recovery is to give it up.
+        let is_inherited =
+            |old: &Forgotten| Lineage::generation_at(old.unlisted) < Lineage::generation_at(self.position);
+        for old in self.snapshots.forgotten() {
+            if self.age < old.locked_until {
+                self.check_is_whole(&old.snapshot, "is locked", "wait out its lock")?;
+            } else if is_held(&old.snapshot) {
+                self.check_is_whole(&old.snapshot, "is under a hold", "release the hold")?;
+            } else if is_inherited(old) && self.age < old.since.after(self.settings().policy.grace()) {
+                self.check_is_whole(
+                    &old.snapshot,
+                    "can still be undeleted",
+                    "give it up by undeleting and forgetting it",
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_is_whole(&self, snapshot: &Snapshot, protection: &str, way_out: &str) -> Result<()> {
+        let (id, wholeness) = (snapshot.id, self.snapshots.wholeness(snapshot));
+        ensure!(wholeness != Wholeness::Unassessed, Unavailable, "it is still looking for damaged snapshots");
+        ensure!(
+            wholeness == Wholeness::Whole,
+            Denied,
+            "snapshot {id} {protection} and lacks data, so nothing is deleted yet; bring back the missing nodes, or \
+             {way_out}, and run `cairn recover --yes` again"
+        );
+        Ok(())
+    }
+}
+
+impl Keeping {
+    /// The rules that count in `scope`: its own, or else the next wider one's.
+    fn rules_in(&self, scope: Scope, policy: &Policy) -> Rules {
+        let narrow =
+            scope.host().and_then(|host| self.rules.get(&scope).or(self.rules.get(&Scope::Host(host))));
+        let fleet = || self.rules.get(&Scope::Fleet).cloned().unwrap_or_default().with_counts_of(policy);
+        narrow.cloned().unwrap_or_else(fleet)
+    }
+}
+
+impl Rules {
+    /// Rules that keep whatever either keeps.
+    fn or_longer(self, other: Self) -> Self {
+        let are_both_ending = !self.end_after.is_zero() && !other.end_after.is_zero();
+        let end_after = if are_both_ending { self.end_after.max(other.end_after) } else { Duration::ZERO };
+        let time_zone = self.time_zone.clone().or(other.time_zone.clone());
+        if !self.has_keep_rule() || !other.has_keep_rule() {
+            return Self { end_after, time_zone, ..Self::default() };
+        }
+        Self {
+            keep_last: self.keep_last.max(other.keep_last),
+            keep_hourly: self.keep_hourly.max(other.keep_hourly),
+            keep_daily: self.keep_daily.max(other.keep_daily),
+            keep_weekly: self.keep_weekly.max(other.keep_weekly),
+            keep_monthly: self.keep_monthly.max(other.keep_monthly),
+            keep_yearly: self.keep_yearly.max(other.keep_yearly),
+            keep_within: self.keep_within.max(other.keep_within),
+            end_after,
+            time_zone,
+        }
+    }
+}

@@ -1,0 +1,311 @@
+//! Recoveries from some of the nodes, and what becomes of the others when they return (rule 41).
+
+use std::time::Duration;
+
+use cairn_core::{ErrorKind, Level, NodeId, OperatorRole, Principal};
+use cairn_ledger::{
+    Command, LOST_LEDGER_HOLD, LedgerClient, NodeState, Policy,
+    level::{GetLevels, Hold},
+    messages::GetStatus,
+};
+use cairn_node::LEDGER_FOLDER;
+use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn stop(cluster: &TestCluster, nodes: &[u32]) {
+    nodes.iter().for_each(|&node| cluster.machine(NodeId(node)).process.lose_power());
+}
+
+async fn start(cluster: &TestCluster, nodes: &[u32]) {
+    nodes.iter().for_each(|&node| cluster.restart(NodeId(node)));
+    sleep(SECOND * 5).await;
+}
+
+fn lose_ledger(cluster: &TestCluster, nodes: &[u32]) {
+    stop(cluster, nodes);
+    for &node in nodes {
+        let folder = cluster.machine(NodeId(node)).drive.mount().folder(LEDGER_FOLDER).unwrap();
+        folder.list().unwrap().iter().for_each(|name| folder.remove(name).unwrap());
+    }
+}
+
+async fn submit(cluster: &TestCluster, command: Command) {
+    cluster.reconnected().admin.ledger.submit(command).await.unwrap();
+}
+
+fn names(nodes: &[u32]) -> Vec<String> {
+    nodes.iter().map(|node| format!("node{node}")).collect()
+}
+
+fn keep_last(keep_last: u32) -> Command {
+    Command::SetPolicy(Policy { keep_last, ..Policy::default() })
+}
+
+#[test]
+fn returning_nodes_bring_back_their_lock_holds_rules_revocations_and_groups() {
+    for seed in 0..5 {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(8)).await;
+            let (host, stolen) = (cluster.enrol("web").await, cluster.enrol("stolen").await);
+            submit(&cluster, keep_last(1)).await;
+            cluster.enrol("spare").await;
+            let (two, six) = ([1, 2], [3, 4, 5, 6, 7, 8]);
+            sleep(SECOND).await;
+            stop(&cluster, &two);
+            sleep(SECOND * 5).await;
+            let mut saved = Vec::new();
+            for tree in [0..8, 8..16, 16..24].map(Tree::of) {
+                saved.push((host.back_up(&tree).await.unwrap(), tree));
+            }
+            let hold = Command::AddHold { name: "case".into(), host: None, snapshots: vec![saved[0].0] };
+            for command in [hold, keep_last(30), Command::SetLock(DAY), Command::RevokeHost("stolen".into())]
+            {
+                submit(&cluster, command).await;
+            }
+            stop(&cluster, &six);
+            start(&cluster, &two).await;
+            assert_eq!(cluster.recover(false).await, Ok(vec![]));
+            saved.push((host.back_up(&Tree::of(24..32)).await.unwrap(), Tree::of(24..32)));
+
+            start(&cluster, &six).await;
+            assert_eq!(cluster.recover(true).await, Ok(vec![]));
+            for (snapshot, tree) in &saved {
+                host.restore(*snapshot, tree).await.unwrap();
+            }
+            let ledger = cluster.ledger();
+            assert_eq!(ledger.holds().on(ledger.snapshots().get(saved[0].0).unwrap()), Some("case"));
+            assert_eq!((ledger.lock().period, ledger.settings().policy.keep_last), (DAY, 30));
+            assert_eq!(stolen.back_up(&Tree::of(0..1)).await.unwrap_err().kind, ErrorKind::Denied);
+        });
+    }
+}
+
+#[test]
+fn two_halves_that_were_each_recovered_keep_both_their_backups() {
+    for seed in 0..5 {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+            let (host, mut saved) = (cluster.enrol("web").await, Vec::new());
+            cluster.enrol("spare").await;
+            for (half, tree) in [([1, 2, 3], Tree::of(0..8)), ([4, 5, 6], Tree::of(8..16))] {
+                stop(&cluster, &[1, 2, 3, 4, 5, 6]);
+                start(&cluster, &half).await;
+                assert_eq!(cluster.recover(true).await, Ok(vec![]));
+                saved.push((host.back_up(&tree).await.unwrap(), tree));
+            }
+            start(&cluster, &[1, 2, 3]).await;
+            assert_eq!(cluster.recover(true).await, Ok(vec![]));
+            for (snapshot, tree) in &saved {
+                host.restore(*snapshot, tree).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_revocation_at_the_very_end_of_the_log_is_kept() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(5)).await;
+        let host = cluster.enrol("web").await;
+        submit(&cluster, Command::RevokeHost("web".into())).await;
+        sleep(SECOND).await;
+        let leader = cluster.leader().unwrap().id.0;
+        stop(&cluster, &[1, 2, 3, 4, 5]);
+        start(&cluster, &Vec::from_iter((1..=5).filter(|&node| node != leader).take(2))).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert_eq!(host.back_up(&Tree::of(0..1)).await.unwrap_err().kind, ErrorKind::Denied);
+        assert!(cluster.ledger().holds().0.is_empty(), "no commit was lost");
+    });
+}
+
+#[test]
+fn with_no_copy_or_an_old_one_everything_is_held_until_the_admin_releases_it() {
+    for has_old_copy in [false, true] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+            let host = cluster.enrol("web").await;
+            if has_old_copy {
+                // A node that doesn't vote keeps this recovery's first state on its disk.
+                cluster.recover(true).await.unwrap();
+                cluster.reconnected().until_healthy().await;
+            }
+            let snapshot = host.back_up(&Tree::of(0..8)).await.unwrap();
+            let status = cluster.reconnected().admin.ledger.ask(GetStatus).await.unwrap();
+            lose_ledger(&cluster, &Vec::from_iter(status.voters.iter().map(|voter| voter.0)));
+            start(&cluster, &[1, 2, 3, 4, 5, 6]).await;
+            assert_eq!(cluster.recover(false).await, Ok(vec![]));
+
+            let cluster = cluster.reconnected();
+            assert!(cluster.forget(vec![snapshot]).await.unwrap_err().message.contains(LOST_LEDGER_HOLD));
+            submit(&cluster, Command::ReleaseHold(LOST_LEDGER_HOLD.into())).await;
+            cluster.forget(vec![snapshot]).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_whose_record_is_only_on_absent_nodes_outlasts_a_recovery_with_no_ledger() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        let (host, tree) = (cluster.enrol("web").await, Tree::of(0..8));
+        let snapshot = host.back_up(&tree).await.unwrap();
+        let ledger = cluster.ledger();
+        let group = ledger.map().group(ledger.snapshots().get(snapshot).unwrap().object.group).unwrap();
+        let (away, left): (Vec<_>, Vec<_>) = (1..=6).partition(|&node| group.slot_of(NodeId(node)).is_some());
+        lose_ledger(&cluster, &[1, 2, 3, 4, 5, 6]);
+        start(&cluster, &left).await;
+        assert!(cluster.recover(false).await.unwrap_err().message.contains("nodes are away"));
+        sleep(SECOND * 60).await;
+
+        // They join the new ledger, as nodes with an emptied `data/` do, and so only their shards tell them apart.
+        start(&cluster, &away).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        cluster.reconnected().enrol("web").await.restore(snapshot, &tree).await.unwrap();
+    });
+}
+
+/// The three have a majority of the old ledger, and nothing but hosts can reach them.
+async fn recover_beside_old_majority(world: &World) -> (TestCluster, cairn_sim::Host) {
+    let cluster = TestCluster::start(world, Blueprint::new(5)).await;
+    let host = cluster.enrol("web").await;
+    sleep(SECOND).await;
+    [1, 2, 3].iter().for_each(|&node| cluster.machine(NodeId(node)).process.pause());
+    world.net().partition(&names(&[1, 2, 3]), &names(&[4, 5]));
+    assert_eq!(cluster.recover(true).await, Ok(vec![]));
+    (cluster, host)
+}
+
+async fn resume_old_majority(cluster: &TestCluster) {
+    [1, 2, 3].iter().for_each(|&node| cluster.machine(NodeId(node)).process.resume());
+    sleep(SECOND * 30).await;
+}
+
+#[test]
+fn a_host_that_reaches_the_successor_has_no_backup_confirmed_by_the_old_majority() {
+    World::run(1, async |world| {
+        let (cluster, host) = recover_beside_old_majority(&world).await;
+        resume_old_majority(&cluster).await;
+        let refusal = host.back_up(&Tree::of(0..8)).await.unwrap_err();
+        assert!(refusal.message.contains("has replaced"), "{refusal}");
+    });
+}
+
+#[test]
+fn an_old_majority_that_was_drained_is_told_and_remembers_it() {
+    World::run(1, async |world| {
+        let (cluster, host) = recover_beside_old_majority(&world).await;
+        let cluster = cluster.reconnected();
+        for _ in 0..3 {
+            let added = cluster.add_node().await.unwrap();
+            world.net().partition(&names(&[1, 2, 3]), &names(&[added.0]));
+            cluster.until("it has joined", async || cluster.ledger().map().is_active(added)).await;
+        }
+        for node in [1, 2, 3].map(NodeId) {
+            submit(&cluster, Command::Drain(node)).await;
+            submit(&cluster, Command::GiveUp(node)).await;
+            let is_removed = async || cluster.ledger().map().node(node).unwrap().state == NodeState::Removed;
+            cluster.until("it is removed", is_removed).await;
+        }
+        world.net().heal();
+        resume_old_majority(&cluster).await;
+
+        // From here on nobody can tell them again, or tell the host.
+        stop(&cluster, &[4, 5, 6, 7, 8]);
+        for _ in 0..2 {
+            assert!(host.back_up(&Tree::of(0..8)).await.is_err());
+            start(&cluster, &[1, 2, 3]).await;
+        }
+    });
+}
+
+#[test]
+fn an_emptied_node_does_not_join_the_replaced_ledger() {
+    for seed in 0..5 {
+        World::run(seed, async |world| {
+            let (cluster, _) = recover_beside_old_majority(&world).await;
+            world.net().heal();
+            resume_old_majority(&cluster).await;
+            for node in [1, 2, 3] {
+                lose_ledger(&cluster, &[node]);
+                start(&cluster, &[node]).await;
+            }
+            cluster.reconnected().until_healthy().await;
+        });
+    }
+}
+
+#[test]
+fn a_node_halts_a_ledger_that_has_gone_back_under_a_lock() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        let host = cluster.enrol("web").await;
+        submit(&cluster, Command::SetLock(DAY)).await;
+        let voters = cluster.admin.ledger.ask(GetStatus).await.unwrap().voters;
+        cluster.enrol("spare").await;
+        let images = Vec::from_iter(voters.iter().map(|&id| (id, cluster.machine(id).drive.image())));
+        for night in 0..5 {
+            host.back_up(&Tree::of(night * 8..night * 8 + 8)).await.unwrap();
+        }
+        stop(&cluster, &[1, 2, 3, 4, 5, 6]);
+        images.iter().for_each(|(id, image)| cluster.machine(*id).drive.roll_back(image));
+        start(&cluster, &[1, 2, 3, 4, 5, 6]).await;
+        cluster.until("it halts", async || cluster.ledger().is_halted()).await;
+    });
+}
+
+#[test]
+fn no_node_serves_a_credential_that_the_ledger_has_not_issued() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let id = (1 << 24) + 1;
+        let host = Principal::Host { id: cairn_core::HostId(id), credential: 0 };
+        for peer in [host, Principal::Operator { id, role: OperatorRole::Manage }] {
+            for machine in cluster.machines() {
+                let process = world.start(&format!("drill.{:x}", world.dice().roll()), peer);
+                let ledger = LedgerClient::new(process.env(), vec![machine.process.endpoint()]);
+                assert_eq!(ledger.map().await.unwrap_err().kind, ErrorKind::Denied);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_node_that_joins_takes_up_the_hold_on_the_level() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let env = &cluster.admin.env;
+        for machine in cluster.machines() {
+            env.call(&machine.process.endpoint(), &Hold(Some(Level::NEWEST))).await.unwrap();
+        }
+        let added = cluster.machine(cluster.add_node().await.unwrap()).process.endpoint();
+        let holds = async || {
+            env.call(&added, &GetLevels).await.is_ok_and(|it| it.support.held == Some(Level::NEWEST))
+        };
+        cluster.until("it holds the level", holds).await;
+    });
+}
+
+#[test]
+fn an_image_of_the_first_node_from_before_the_others_joined_gives_way_to_them() {
+    for seed in 0..10 {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+            let image = cluster.machine(NodeId(1)).drive.image();
+            for _ in 0..5 {
+                let added = cluster.add_node().await.unwrap();
+                cluster.until("it has joined", async || cluster.ledger().map().is_active(added)).await;
+                cluster.until_healthy().await;
+            }
+            let host = cluster.enrol("web").await;
+            stop(&cluster, &[1, 2, 3, 4, 5, 6]);
+            cluster.machine(NodeId(1)).drive.roll_back(&image);
+            start(&cluster, &[1]).await;
+            start(&cluster, &[2, 3, 4, 5, 6]).await;
+            cluster.reconnected().until_healthy().await;
+            host.back_up(&Tree::of(0..8)).await.unwrap();
+        });
+    }
+}

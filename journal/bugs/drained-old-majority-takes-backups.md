@@ -1,0 +1,22 @@
+# drained-old-majority-takes-backups
+
+Found by an independent test of recovery, by a model. Also shown by `emptied-node-rejoins-old-ledger` and
+`old-majority-confirms-after-recover`.
+
+**How it showed.** Voters that had missed a recovery returned with a majority of the old ledger. They confirmed backups that the
+cluster never had, and took in emptied nodes.
+
+**Cause.** Removed nodes weren't told of the successor. One that was told forgot it at its next start, and went on in Raft. Hosts
+asked nobody else.
+
+**Fix.** The leader also calls removed nodes that the ledger wasn't made from. A node that is told notes it on disk and leaves
+Raft. Before a backup commits, its host asks the nodes that are down. Asking the admin's consent was ruled out: a silent majority
+is the very case that a recovery is for.
+
+**Cost.** Up to half a second for each backup while a node is frozen or cut off, and a failed call every five seconds for each
+such removed node. A host that reaches only an old majority which nobody has reached still can't tell; `recover --anew` takes its
+backups in.
+
+**Test.** `successors::an_old_majority_that_was_drained_is_told_and_remembers_it`,
+`an_emptied_node_does_not_join_the_replaced_ledger` and
+`a_host_that_reaches_the_successor_has_no_backup_confirmed_by_the_old_majority`.
