@@ -210,5 +210,13 @@ fn a_cache_from_before_the_whole_cluster_went_back_in_time_spoils_no_backup() ->
     cluster.reopen()?;
     // This takes the writer's number, and so the pack ids, that the first host remembers.
     late.snapshot(&other)?;
+    // The host's note of its last snapshot gives the image away. The rest of its cache must do no harm without it.
+    assert_eq!(early.run(&["backup", crate::text(&forgotten)])?.code, Some(1));
+    for entry in std::fs::read_dir(&early.cache)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with("ledger-") {
+            std::fs::remove_file(entry.path())?;
+        }
+    }
     early.expect_restores(&early.snapshot(&forgotten)?, &forgotten)
 }

@@ -28,12 +28,12 @@ fn address_beside(cluster: &LocalCluster, node: usize) -> Result<String> {
 fn an_election_does_not_hide_one_lost_commit() -> Result<()> {
     let mut cluster = crate::start(ClusterSpec::nodes(1))?;
     let admin = cluster.admin().clone();
-    admin.snapshot(&source(&cluster, 1, 1)?)?;
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
     admin.wait_settled()?;
     cluster.freeze(0);
     cluster.save_disk(0)?;
     cluster.thaw(0);
-    admin.run(&["hold", "add", "case", "--host", "admin"])?.ok()?;
+    admin.run(&["hold", "add", "case", "--host", "web"])?.ok()?;
     std::thread::sleep(MILESTONE_LAG);
     cluster.kill_all()?;
     cluster.roll_back(0)?;

@@ -42,7 +42,8 @@ async fn a_node_refuses_each_role_all_that_it_does_not_need() -> Result<()> {
         ("restore", Command::Open { nonce: 1, role: Role::Reader { snapshot: Some(own) } }),
         ("manage", Command::Forget(Vec::new())),
         ("manage", Command::Undelete(Vec::new())),
-        ("manage", Command::Discard { grace: Duration::ZERO }),
+        ("manage", Command::Discard { grace: Policy::DEFAULT_GRACE }),
+        ("", Command::Discard { grace: Duration::ZERO }),
         ("manage", Command::SetLock(Duration::ZERO)),
         ("manage", Command::SetPolicy(Policy::default())),
         ("manage", Command::SetCode(Code { data: 1, parity: 0 })),
@@ -140,13 +141,14 @@ fn operators_without_keys_do_their_work_until_they_expire() -> Result<()> {
     manager.run(&["forget", &snapshot])?.ok()?;
     assert_ne!(manager.json(&["gc", "--grace=0s", "--dry-run"])?["packs_retired"], 0);
     assert_eq!(monitor.json(&["undelete", "--list"])?[0]["id"], snapshot);
-    assert_ne!(manager.json(&["gc", "--grace=0s"])?["packs_retired"], 0);
+    assert_eq!(manager.run(&["gc", "--grace=0s"])?.code, Some(1));
+    assert_ne!(cluster.admin().json(&["gc", "--grace=0s"])?["packs_retired"], 0);
     assert_eq!(manager.run(&["undelete", &snapshot])?.code, Some(1));
 
     let record = monitor.json(&["audit", "--host", "web"])?;
     let line = |event: &serde_json::Value| format!("{} {}", event["by"], event["action"]).replace('"', "");
     let lines: Vec<_> = record.as_array().into_iter().flatten().map(line).collect();
-    assert_eq!(lines, ["ann forget", "ann undelete", "helpdesk read", "ann forget", "ann destroy"]);
+    assert_eq!(lines, ["ann forget", "ann undelete", "helpdesk read", "ann forget", "admin destroy"]);
 
     let brief = add(&cluster, "temp", &["--role=monitor", "--valid-for=1s"])?;
     wait_for("the expiry", || Ok(brief.run(&["status"])?.stderr.contains("has expired").then_some(())))
