@@ -146,7 +146,11 @@ async fn clear(whose: &Whose, stored: Policy, before: &Retention, context: &Cont
     let mut commands = Vec::new();
     if !is_for_fleet || before.fleet != Rules::default().with_counts_of(&stored) {
         commands.extend(
-            whose.scopes(context).await?.into_iter().map(|(scope, _)| Command::SetRules { scope, rules: None }),
+            whose
+                .scopes(context)
+                .await?
+                .into_iter()
+                .map(|(scope, _)| Command::SetRules { scope, rules: None }),
         );
     }
     let grace = stored.grace.filter(|&grace| grace > Policy::DEFAULT_GRACE);
