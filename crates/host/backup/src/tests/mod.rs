@@ -1,6 +1,7 @@
 //! Passes over real folders, into a store in memory.
 
 mod changes;
+mod displacing;
 mod linking;
 mod mapping;
 mod mounting;
@@ -15,6 +16,7 @@ mod resuming;
 mod rig;
 mod selecting;
 mod shapes;
+mod share;
 mod trusting;
 mod unchanged;
 mod volumes;

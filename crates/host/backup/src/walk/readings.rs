@@ -120,3 +120,16 @@ impl Readings {
         Some(status.entry(name.to_vec(), Kind::File(content), xattrs, stamped).with_link_digest(digest))
     }
 }
+
+#[test]
+fn a_reading_on_a_server_serves_no_other_path_whatever_its_numbers() {
+    use std::os::unix::ffi::OsStrExt;
+
+    let share = tempfile::tempdir().unwrap();
+    // A folder without a ground counts as a server's. These two show the same numbers.
+    let [one, other] = [share.path().to_owned(), share.path().join(".")].map(|path| {
+        Folder::open(None, path.as_os_str().as_bytes(), None, rustix::fs::OFlags::PATH, |_| Ok(())).unwrap().0
+    });
+    let subject = |folder: &Folder| Subject::of(folder, b"tool", &one.status);
+    assert!(subject(&one) == subject(&one) && subject(&one) != subject(&other));
+}

@@ -1,0 +1,237 @@
+//! One name takes another's place at a chosen step of a backup. Whatever lasts is saved, or the backup says so.
+
+use std::{os::fd::AsRawFd, sync::mpsc, thread};
+
+use rustix::fs::{CWD, FileType, Mode, RenameFlags, mknodat, renameat_with};
+
+use super::{
+    rig::{Rig, shell},
+    share::Server,
+    *,
+};
+
+/// Longer than a tick of the clock that stamps files.
+const TICK: Duration = Duration::from_millis(15);
+
+/// Shell commands, or `exchange` and two names. In `a` and `z`, `file` and `sub/file` have one name and `link` has two.
+const CHANGES: &[&str] = &[
+    "mv z/file a/moved",
+    "mv a/file z/moved",
+    "mv z/file a/file",
+    "mv a/file z/file",
+    "mv z/link z/renamed",
+    "mv z/link a/moved",
+    "mv a/link z/moved",
+    "mv z/symlink a/symlink",
+    "mv z/sub a/moved",
+    "mv a/sub z/moved",
+    "mv a previous; mv z a",
+    "mv z previous; mv a z",
+    "mv a/file a/previous; mv z/file a/file",
+    "sed -i s/$/,edited/ z/file; mv z/file a/file",
+    "mv z/file a/file; sed -i s/$/,edited/ a/file",
+    "rm a/symlink; mkdir a/symlink; mv z/file a/symlink",
+    "rm a/file; mkdir a/file; mv z/sub a/file",
+    "rm -r a/sub; mv z/file a/sub",
+    "exchange a z",
+    "exchange a/file z/file",
+    "exchange a/sub z/file",
+];
+
+/// Has the next backup call `act` as it opens each file, with the number of those before it.
+fn at_each_step(host: &mut Host, mut act: impl FnMut(usize) + Send + 'static) {
+    let mut steps = 0..;
+    host.on_open = Some(Box::new(move || act(steps.next().unwrap())));
+    thread::sleep(TICK);
+}
+
+fn change(top: &Path, how: &str) {
+    thread::sleep(TICK);
+    match how.strip_prefix("exchange ").and_then(|names| names.split_once(' ')) {
+        Some((one, other)) => {
+            renameat_with(CWD, top.join(one), CWD, top.join(other), RenameFlags::EXCHANGE).unwrap()
+        }
+        None => drop(shell(top, how).unwrap()),
+    }
+}
+
+fn at_step(host: &mut Host, step: usize, top: &Path, how: &'static str) {
+    let top = top.to_owned();
+    at_each_step(host, move |now| _ = (now == step).then(|| change(&top, how)));
+}
+
+/// What each file or symlink in the newest snapshot began as.
+fn saved_marks(host: &Host) -> Vec<String> {
+    let marks = host.saved().into_values().map(|entry| String::from_utf8(host.content(&entry)).unwrap());
+    marks.map(|mark| mark.trim().replace(",edited", "")).collect()
+}
+
+/// `top` is where the source's files really are.
+fn try_each_change_at_each_step(host: &mut Host, top: &Path) {
+    let plant = "rm -rf ./*; mkdir -p a/sub m z/sub; echo 0 >0; echo m >m/file
+        cd a; echo a1 >file; echo a2 >sub/file; echo both >link; ln -s a3 symlink
+        cd ../z; echo z1-longer >file; echo z2-longer >sub/file; ln ../a/link link; ln -s z3 symlink";
+    let mut losses = Vec::new();
+    // The first look opens seven or eight files. The later steps are in the second, which finds new ones.
+    for (how, step) in CHANGES.iter().flat_map(|how| (0..11).map(move |step| (*how, step))) {
+        shell(top, plant).unwrap();
+        let folder = top.to_owned();
+        at_each_step(host, move |now| {
+            if now == 4 && step > 6 {
+                shell(&folder, "touch new a/new m/new z/new z/sub/new").unwrap();
+            }
+            (now == step).then(|| change(&folder, how));
+        });
+        host.parent = None;
+        let flaws = host.back_up().flaws;
+        let lasting = shell(top, "find -type f -exec cat {} + -o -type l -printf '%l\\n'").unwrap();
+        let mut saved = saved_marks(host);
+        let mut take = |mark: &str| saved.iter().position(|it| it == mark).map(|at| saved.remove(at));
+        let lost: Vec<_> = lasting.lines().filter(|it| take(&it.replace(",edited", "")).is_none()).collect();
+        // A server that goes by paths may tell of another file, or of none, in the middle of a read.
+        let is_named = !flaws.is_empty() && top != host.source.path();
+        if !is_named && (!lost.is_empty() || !flaws.is_empty()) {
+            losses.push(format!("`{how}` at step {step} lost {lost:?}, and named {flaws:?}"));
+        }
+    }
+    assert!(losses.is_empty(), "{losses:#?}");
+}
+
+fn try_each_change_on(program: &str) {
+    let Some(mut rig) = Rig::with(program) else { return };
+    rig.run(&format!("truncate -s 1G image; {program} image; mount image $M"));
+    let top = rig.host.path("");
+    try_each_change_at_each_step(&mut rig.host, &top);
+}
+
+#[test]
+fn no_change_at_any_step_loses_a_file_on_ext4() {
+    try_each_change_on("mkfs.ext4");
+}
+
+#[test]
+fn no_change_at_any_step_loses_a_file_on_xfs() {
+    try_each_change_on("mkfs.xfs");
+}
+
+#[test]
+fn no_change_at_any_step_loses_a_file_on_btrfs() {
+    try_each_change_on("mkfs.btrfs");
+}
+
+#[test]
+fn no_change_at_any_step_loses_a_file_on_a_share_that_numbers_by_path() {
+    let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+    let Some(_share) = Server::of(served.path(), Duration::ZERO).mount(host.source.path()) else { return };
+    try_each_change_at_each_step(&mut host, served.path());
+}
+
+#[test]
+fn a_subvolume_that_takes_anothers_name_is_saved_with_its_own_bytes() {
+    let Some(mut rig) = Rig::with("mkfs.btrfs btrfs") else { return };
+    rig.run(
+        "truncate -s 200M image; mkfs.btrfs image; mount image $M; cd $M; btrfs subvolume create current
+        echo one >current/version; btrfs subvolume snapshot current next; echo two >next/version",
+    );
+    let top = rig.host.path("");
+    at_step(&mut rig.host, 0, &top, "mv current previous; mv next current");
+    assert_eq!(rig.host.back_up().flaws, [""; 0]);
+    rig.host.assert_saved();
+}
+
+#[test]
+fn a_name_that_leaves_a_later_page_of_a_huge_folder_is_found() {
+    let mut host = Host::new();
+    (0..6000).for_each(|number| host.write(&format!("{number:x>250}"), ""));
+    host.write("z", "mail");
+    let top = host.path("");
+    at_step(&mut host, 0, &top, "mv z a");
+    assert_eq!(host.back_up().flaws, [""; 0]);
+    host.assert_saved();
+}
+
+#[test]
+fn a_disk_that_is_unmounted_after_its_turn_stays_in_the_snapshot() {
+    let Some(mut rig) = Rig::with("mount") else { return };
+    rig.run("mount -t tmpfs x $M; cd $M; mkdir a m z; mount -t tmpfs x a; echo 1 >a/file; echo 2 >m/file");
+    let top = rig.host.path("");
+    at_step(&mut rig.host, 1, &top, "umount -l a; touch z/new");
+    assert_eq!(rig.host.back_up().flaws, [""; 0]);
+    assert!(rig.host.saved_names().contains(&"a/file".into()));
+}
+
+#[test]
+fn a_file_that_moves_is_saved_in_its_folder_and_in_a_view_of_it() {
+    let Some(mut rig) = Rig::with("mount") else { return };
+    rig.run(
+        "mount -t tmpfs x $M; cd $M; mkdir -p home/cur home/m home/new jail; touch home/m/file home/new/mail
+        mount --bind home jail",
+    );
+    let top = rig.host.path("");
+    at_step(&mut rig.host, 0, &top, "mv home/new/mail home/cur; sleep 0.02");
+    assert_eq!(rig.host.back_up().flaws, [""; 0]);
+    rig.host.assert_saved();
+}
+
+#[test]
+fn a_named_folder_that_is_renamed_while_a_file_moves_in_it_is_named() {
+    let mut host = Host::new();
+    ["box/cur/seen", "box/new/mail", "other/file"].iter().for_each(|name| host.write(name, name));
+    let top = host.path("");
+    at_step(&mut host, 0, &top, "mv box/new/mail box/cur; mv box renamed");
+    let flaws = host.back_up_only(&["box", "other"], Filter::default()).flaws;
+    assert!(flaws.len() == 1 && flaws[0].starts_with("box: it was renamed"), "{flaws:?}");
+}
+
+#[test]
+fn a_move_on_a_server_is_seen_through_the_mounts_cache() {
+    let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+    shell(served.path(), "mkdir z; echo seen >seen; echo mail >z/mail").unwrap();
+    let server = Server::of(served.path(), Duration::from_secs(600));
+    let Some(_share) = server.mount(host.source.path()) else { return };
+    at_step(&mut host, 0, served.path(), "mv z/mail mail");
+    assert_eq!(host.back_up().flaws, [""; 0]);
+    assert!(saved_marks(&host).contains(&"mail".into()));
+}
+
+#[test]
+fn a_file_that_dodges_every_listing_is_named() {
+    let mut host = Host::new();
+    ["a/bait", "z/mail"].iter().for_each(|name| host.write(name, name));
+    let top = host.path("");
+    // Each folder has a new file to read once it is listed. The mail then moves in, from the one that is listed next.
+    at_each_step(&mut host, move |step| {
+        let [here, next] = if step % 2 == 0 { ["a", "z"] } else { ["z", "a"] };
+        if fs::rename(top.join(next).join("mail"), top.join(here).join("mail")).is_ok() {
+            fs::write(top.join(next).join(step.to_string()), "").unwrap();
+        }
+    });
+    let flaws = host.back_up().flaws;
+    assert!(saved_marks(&host).contains(&"z/mail".into()) || !flaws.is_empty());
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn the_wait_for_a_lease_ends_when_a_fifo_takes_the_files_name() {
+    const F_SETSIG: i32 = 10;
+    let mut host = Host::new();
+    host.write("file", "leased");
+    let (file, fifo) = (host.path("file"), host.cache.path().join("fifo"));
+    mknodat(CWD, &fifo, FileType::Fifo, Mode::RUSR, 0).unwrap();
+    let holder = fs::File::open(&file).unwrap();
+    // SAFETY: these commands take a number. The signal that asks for the lease is one that is ignored.
+    let control = |command, number: i32| unsafe { libc::fcntl(holder.as_raw_fd(), command, number) };
+    if control(F_SETSIG, libc::SIGURG) != 0 || control(libc::F_SETLEASE, libc::F_WRLCK) != 0 {
+        return eprintln!("skipped: no leases here");
+    }
+    let (send, flaws) = mpsc::channel();
+    thread::spawn(move || send.send(host.back_up().flaws));
+    while control(libc::F_GETLEASE, 0) == libc::F_WRLCK {
+        thread::sleep(TICK);
+    }
+    thread::sleep(TICK);
+    fs::rename(fifo, file).unwrap();
+    // The kernel takes the lease away after 45 s.
+    let flaws = flaws.recv_timeout(Duration::from_secs(40)).unwrap();
+    assert!(flaws.len() == 1 && flaws[0].contains("another kind of file"), "{flaws:?}");
+}

@@ -1,0 +1,138 @@
+//! A file server for tests. Like libfuse by default, it numbers its inodes by path.
+
+use std::{
+    ffi::OsStr,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use fuser::{
+    BackgroundSession, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
+    LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEntry, ReplyOpen, Request,
+};
+
+use super::*;
+
+pub struct Server {
+    /// For how long the kernel may keep names and attributes.
+    valid_for: Duration,
+    /// By their inode numbers, from 1.
+    paths: Mutex<Vec<(PathBuf, FileType)>>,
+    /// What each handle had when it was opened.
+    files: Mutex<Vec<Vec<u8>>>,
+    listings: Mutex<Vec<Vec<(PathBuf, FileType)>>>,
+}
+
+impl Server {
+    pub fn of(folder: &Path, valid_for: Duration) -> Self {
+        let paths = Mutex::new(vec![(folder.into(), FileType::Directory)]);
+        Self { valid_for, paths, files: Mutex::default(), listings: Mutex::default() }
+    }
+
+    pub fn mount(self, point: &Path) -> Option<BackgroundSession> {
+        let mounted = rig::keep_mounts_private()
+            .map_err(Into::into)
+            .and_then(|()| fuser::spawn_mount(self, point, &fuser::Config::default()));
+        mounted.inspect_err(|cause| eprintln!("skipped: can't mount a FUSE file system: {cause}")).ok()
+    }
+
+    fn path(&self, inode: INodeNo) -> PathBuf {
+        self.paths.lock()[inode.0 as usize - 1].0.clone()
+    }
+
+    fn number(&self, wanted: (PathBuf, FileType)) -> INodeNo {
+        let mut paths = self.paths.lock();
+        if !paths.contains(&wanted) {
+            paths.push(wanted.clone());
+        }
+        INodeNo(paths.iter().position(|known| *known == wanted).unwrap() as u64 + 1)
+    }
+
+    fn attributes(&self, path: PathBuf) -> Option<FileAttr> {
+        let found = path.symlink_metadata().ok()?;
+        let (kind, mtime) = (kind_of(found.file_type()), found.modified().unwrap());
+        let ctime = UNIX_EPOCH + Duration::new(found.ctime() as u64, found.ctime_nsec() as u32);
+        #[rustfmt::skip]
+        let attributes = FileAttr {
+            ino: self.number((path, kind)), kind, size: found.len(), blocks: found.blocks(),
+            atime: mtime, mtime, ctime, crtime: UNIX_EPOCH, perm: found.mode() as u16 & 0o7777,
+            nlink: found.nlink() as u32, uid: found.uid(), gid: found.gid(), rdev: 0, blksize: 512, flags: 0,
+        };
+        Some(attributes)
+    }
+}
+
+fn kind_of(kind: fs::FileType) -> FileType {
+    match (kind.is_dir(), kind.is_symlink()) {
+        (true, _) => FileType::Directory,
+        (_, true) => FileType::Symlink,
+        _ => FileType::RegularFile,
+    }
+}
+
+fn handle_for<T>(all: &Mutex<Vec<T>>, new: T) -> FileHandle {
+    let mut all = all.lock();
+    all.push(new);
+    FileHandle(all.len() as u64 - 1)
+}
+
+impl Filesystem for Server {
+    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        match self.attributes(self.path(parent).join(name)) {
+            Some(found) => reply.entry(&self.valid_for, &found, Generation(0)),
+            None => reply.error(Errno::ENOENT),
+        }
+    }
+
+    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        match self.attributes(self.path(inode)).filter(|found| found.ino == inode) {
+            Some(found) => reply.attr(&self.valid_for, &found),
+            None => reply.error(Errno::ENOENT),
+        }
+    }
+
+    fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
+        match self.path(inode).read_link() {
+            Ok(target) => reply.data(target.as_os_str().as_bytes()),
+            Err(_) => reply.error(Errno::ENOENT),
+        }
+    }
+
+    fn open(&self, _: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        match fs::read(self.path(inode)) {
+            Ok(bytes) => reply.opened(handle_for(&self.files, bytes), FopenFlags::empty()),
+            Err(_) => reply.error(Errno::ENOENT),
+        }
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        len: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        let files = self.files.lock();
+        let rest = files[handle.0 as usize].get(offset as usize..).unwrap_or_default();
+        reply.data(&rest[..rest.len().min(len as usize)]);
+    }
+
+    fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let Ok(names) = fs::read_dir(self.path(inode)) else { return reply.error(Errno::ENOENT) };
+        let names = names.flatten().map(|name| (name.path(), kind_of(name.file_type().unwrap())));
+        reply.opened(handle_for(&self.listings, names.collect()), FopenFlags::empty());
+    }
+
+    fn readdir(&self, _: &Request, _: INodeNo, handle: FileHandle, offset: u64, mut reply: ReplyDirectory) {
+        let listing = self.listings.lock()[handle.0 as usize].clone();
+        for (next, (path, kind)) in (1..).zip(listing).skip(offset as usize) {
+            if reply.add(self.number((path.clone(), kind)), next, kind, path.file_name().unwrap()) {
+                break;
+            }
+        }
+        reply.ok();
+    }
+}
