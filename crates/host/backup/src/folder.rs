@@ -57,6 +57,8 @@ pub struct Folder {
     pub is_mount_root: bool,
     /// See [`Folder::view`]. It is set as soon as the folder is open.
     pub view: OnceLock<u64>,
+    /// Whether a folder in it may have been swapped for one with the same stamp, so that this look must list them all.
+    pub doubts_stamps: OnceLock<bool>,
     /// Whether everyone on this host may reach what is in it. It is set once its ACL has been read.
     pub public: OnceLock<bool>,
     /// Whether that may have been so for the parent snapshot.
@@ -110,6 +112,7 @@ impl Folder {
             status,
             is_mount_root,
             view: OnceLock::new(),
+            doubts_stamps: OnceLock::new(),
             public: OnceLock::new(),
             public_before: OnceLock::new(),
             ground: OnceLock::new(),

@@ -195,6 +195,19 @@ fn a_move_on_a_server_is_seen_through_the_mounts_cache() {
 }
 
 #[test]
+fn two_trees_with_the_same_times_that_swap_names_on_a_share_are_both_saved() {
+    let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+    let plant =
+        "mkdir -p a/sub z/sub; echo one >a/sub/file; echo three >z/sub/file; touch -d 2020-01-01 a z ?/sub";
+    shell(served.path(), plant).unwrap();
+    let server = Server { has_ctimes: false, ..Server::of(served.path(), Duration::ZERO) };
+    let Some(_share) = server.mount(host.source.path()) else { return };
+    at_step(&mut host, 0, served.path(), "exchange a z");
+    host.back_up();
+    host.assert_saved();
+}
+
+#[test]
 fn a_file_that_dodges_every_listing_is_named() {
     let mut host = Host::new();
     ["a/bait", "z/mail"].iter().for_each(|name| host.write(name, name));

@@ -14,18 +14,20 @@ use super::*;
 
 pub struct Server {
     /// For how long the kernel may keep names and attributes.
-    valid_for: Duration,
+    pub valid_for: Duration,
+    /// If not, the mtime stands in, as over SFTP.
+    pub has_ctimes: bool,
     /// By their inode numbers, from 1.
-    paths: Mutex<Vec<(PathBuf, FileType)>>,
+    pub paths: Mutex<Vec<(PathBuf, FileType)>>,
     /// What each handle had when it was opened.
-    files: Mutex<Vec<Vec<u8>>>,
-    listings: Mutex<Vec<Vec<(PathBuf, FileType)>>>,
+    pub files: Mutex<Vec<Vec<u8>>>,
+    pub listings: Mutex<Vec<Vec<(PathBuf, FileType)>>>,
 }
 
 impl Server {
     pub fn of(folder: &Path, valid_for: Duration) -> Self {
         let paths = Mutex::new(vec![(folder.into(), FileType::Directory)]);
-        Self { valid_for, paths, files: Mutex::default(), listings: Mutex::default() }
+        Self { valid_for, has_ctimes: true, paths, files: Mutex::default(), listings: Mutex::default() }
     }
 
     pub fn mount(self, point: &Path) -> Option<BackgroundSession> {
@@ -51,6 +53,7 @@ impl Server {
         let found = path.symlink_metadata().ok()?;
         let (kind, mtime) = (kind_of(found.file_type()), found.modified().unwrap());
         let ctime = UNIX_EPOCH + Duration::new(found.ctime() as u64, found.ctime_nsec() as u32);
+        let ctime = if self.has_ctimes { ctime } else { mtime };
         #[rustfmt::skip]
         let attributes = FileAttr {
             ino: self.number((path, kind)), kind, size: found.len(), blocks: found.blocks(),

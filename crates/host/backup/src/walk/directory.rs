@@ -1,6 +1,6 @@
 //! Jobs that list a directory, and compare its names with the parent snapshot or with the last look.
 
-use std::{io, os::fd::AsFd, sync::Arc};
+use std::{io, os::fd::AsFd, path::Path, sync::Arc};
 
 use cairn_format::{
     chunk::ChunkRef,
@@ -13,7 +13,7 @@ use super::{
     assembly::{Assembly, OpenRun, Target},
     forerunner::listing_of,
     found::Found,
-    identity::Border,
+    identity::{Border, numbers_by_file},
     job::{Job, SMALL_FILE_BYTES, Slot},
     listing::{Listing, Name},
     looks::Look,
@@ -62,8 +62,10 @@ impl<'a> Worker<'_, 'a> {
     ) -> io::Result<Opened> {
         let Seen { standing, status: before } = *seen;
         let was_saved = has_old && self.moves.look != Look::First;
-        let must_list =
+        let has_changed =
             !was_saved || self.moves.has_changed(above.map(|above| &**above), name, old_stamp, &before);
+        let is_doubted = above.is_some_and(|above| above.doubts_stamps.get() == Some(&true));
+        let must_list = has_changed || is_doubted;
         let ctime = before.stamp.ctime;
         // Within the tick of its last change, another would leave the same ctime.
         let changes_show = must_list
@@ -86,6 +88,12 @@ impl<'a> Worker<'_, 'a> {
         if let Some(above) = above {
             self.note_border(above, &folder, standing)?;
         }
+        if was_saved && ground.has_foreign_clock() {
+            let may_hide_swap = has_changed && !numbers_by_file(folder.descriptor()?.as_fd());
+            folder
+                .doubts_stamps
+                .get_or_init(|| self.moves.settle_doubt(&folder, may_hide_swap) || is_doubted);
+        }
         // An automounter's folder differs too, since opening it mounts something. That costs one more look.
         if folder.status.identity() != before.identity() {
             if let Some(above) = above {
@@ -100,11 +108,10 @@ impl<'a> Worker<'_, 'a> {
             self.moves.note_disturbed(&folder);
         }
         if is_listed {
-            self.moves.note_listed(
-                &folder,
-                changes_show && folder.status.stamp == before.stamp,
-                names.is_last(),
-            );
+            let held_still = changes_show && folder.status.stamp == before.stamp;
+            if has_changed || !held_still {
+                self.moves.note_listed(&folder, held_still, names.is_last());
+            }
             let asked_for = standing.selection.iter().flat_map(|selection| selection.children.keys());
             for name in asked_for.filter(|name| self.moves.look == Look::First && names.lacks(name)) {
                 self.flaw(&folder, name, Errno::NOENT.into());
@@ -114,7 +121,7 @@ impl<'a> Worker<'_, 'a> {
     }
 
     /// Notes whether another device, mount or view begins at this folder.
-    fn note_border(&self, above: &Arc<Folder>, folder: &Folder, standing: Standing) -> io::Result<()> {
+    fn note_border(&self, above: &Arc<Folder>, folder: &Arc<Folder>, standing: Standing) -> io::Result<()> {
         let (directory, name) = (above.descriptor()?, folder.name());
         let is_mount = folder.is_mount_root || self.scope.mounts.at(directory.as_fd(), name).is_some();
         let is_link = standing.follows_symlink
@@ -124,7 +131,19 @@ impl<'a> Worker<'_, 'a> {
         let (device, has_server) = (folder.status.device, folder.ground().has_foreign_clock());
         let is_border = is_mount || device != above.status.device;
         self.moves.note_border(folder, is_border.then_some(Border { device, is_mount, has_server }));
+        if is_mount && has_server && self.is_automounted(&folder.path()) {
+            self.moves.keep_mounted(folder, folder.descriptor()?);
+        }
         Ok(())
+    }
+
+    fn is_automounted(&self, point: &Path) -> bool {
+        self.scope
+            .mounts
+            .table()
+            .rows()
+            .iter()
+            .any(|row| row.kind == "autofs" && point.starts_with(&row.point))
     }
 
     pub fn enter(&mut self, slot: Slot<'a>, found: Found<'a>, progress: Progress) {

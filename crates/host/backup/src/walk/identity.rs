@@ -36,6 +36,12 @@ impl Identity {
     }
 }
 
+/// Whether a server's inode numbers are known to follow the files. Others may belong to the paths.
+pub fn numbers_by_file(folder: BorrowedFd) -> bool {
+    const NFS_MAGIC: u32 = 0x6969;
+    rustix::fs::fstatfs(folder).is_ok_and(|found| found.f_type as u32 == NFS_MAGIC)
+}
+
 /// A folder at which another device or mount begins.
 #[derive(Clone, Copy)]
 pub struct Border {

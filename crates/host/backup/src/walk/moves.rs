@@ -7,7 +7,7 @@ use std::{
     collections::hash_map,
     hash::{BuildHasher, Hash, RandomState},
     mem,
-    os::fd::AsFd,
+    os::fd::{AsFd, OwnedFd},
     path::PathBuf,
     sync::Arc,
 };
@@ -29,6 +29,8 @@ use cairn_source::inspect::Status;
 const MOST_ROWS: usize = 114_000;
 /// How many paths are kept to be named.
 const MOST_PATHS: usize = 1000;
+/// Each takes a descriptor.
+const MOST_KEPT_MOUNTED: usize = 256;
 /// A short-lived file can slip away a few times, since each new one may get the same inode.
 const ESCAPES_TO_CHASE: u32 = 2;
 const ESCAPES_TO_NAME: u32 = 6;
@@ -55,6 +57,9 @@ struct State {
     /// The folders that changed during the pass, each with its stamp if it held still while it was last read.
     changed: Table<Place, Option<Stamp>>,
     borders: Table<Place, Border>,
+    /// A server's folders that a quick look found changed. The next sweep lists all that is below them.
+    doubted: Table<Place, ()>,
+    kept_mounted: Table<Place, Arc<OwnedFd>>,
     /// The changed folders and the ones above them, each with whether one of them lies below it.
     ways: Table<Place, bool>,
     /// The stamps of the entries that were saved without one.
@@ -173,6 +178,26 @@ impl Moves {
                 old_stamp != Some(now.stamp) || changed.has_overflowed && self.may_have_moved(now.stamp.ctime)
             }
         }
+    }
+
+    /// Whether this look must list all that is below a server's folder. Where numbers belong to paths, two trees that
+    /// swap their names may differ in nothing but their files. Quick looks leave that work to the next sweep.
+    pub fn settle_doubt(&self, folder: &Folder, may_hide_swap: bool) -> bool {
+        let (place, doubted) = (self.place_of(folder), &mut self.state.lock().doubted);
+        if self.look == Look::Sweep {
+            return doubted.rows.remove(&place).is_some() || doubted.has_overflowed || may_hide_swap;
+        }
+        may_hide_swap.then(|| doubted.set(place, ()));
+        false
+    }
+
+    /// Keeps an automounter from taking a share away before the last look.
+    pub fn keep_mounted(&self, root: &Folder, open: Arc<OwnedFd>) {
+        self.state
+            .lock()
+            .kept_mounted
+            .row(self.place_of(root), MOST_KEPT_MOUNTED)
+            .map(|row| row.or_insert(open));
     }
 
     /// `held_still` says that the listing is sure to be whole, and that any later change will move the ctime.
