@@ -4,7 +4,7 @@
 use std::os::fd::BorrowedFd;
 
 use cairn_format::tree::{Entry, Kind, Stamp, Time};
-use cairn_source::inspect::Status;
+use cairn_source::inspect::{Status, link_target};
 use rustix::fs::FileType;
 
 use super::moment::{Birth, Moment};
@@ -98,6 +98,11 @@ impl Saved {
     /// Whether its name in `above`, which is open as `directory`, still leads to it. `status` is the name's now.
     pub fn is(&self, above: &Folder, directory: BorrowedFd, status: &Status, pass_start: Moment) -> bool {
         if !self.has_type_of(status) || self.is_folder() && self.device(above) != status.device {
+            return false;
+        }
+        if let Kind::Symlink(target) = &self.entry.kind
+            && link_target(directory, &self.entry.name).is_ok_and(|now| now != *target)
+        {
             return false;
         }
         let looks_alike = self.entry.mtime == status.mtime()
