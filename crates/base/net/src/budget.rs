@@ -4,6 +4,7 @@
 //! Each kind of peer, each direction and each lane has a pool of its own. A shard's handler may wait for Raft, and so
 //! Raft must never wait for the memory that shards hold. Connections whose bytes trickle have pools of their own too,
 //! since they hold memory for longest. Each connection has one place in a pool's queue, so they take turns.
+//! A request that has stopped arriving is parked in one more pool, and keeps only what it has filled.
 
 use std::{
     sync::{
@@ -73,12 +74,13 @@ struct Pools {
     small: Pool,
     prompt: Pool,
     trickling: Pool,
+    parked: Pool,
 }
 
 impl Pools {
     fn new(bytes: [usize; 3]) -> Self {
         let [small, prompt, trickling] = bytes.map(Pool::new);
-        Self { small, prompt, trickling }
+        Self { small, parked: Pool::new(prompt.bytes), prompt, trickling }
     }
 }
 
@@ -172,6 +174,18 @@ impl Flow {
         let cost = reservation.pool.num_permits();
         drop(reservation.pool.split(cost.saturating_sub(filled_bytes)));
         (reservation.pool, reservation.is_prompt) = (self.pools.trickling.take(cost).await, false);
+    }
+
+    /// Gives a frame's room to others, and returns how much that was. `None` if too much is parked already.
+    pub fn park(&self, reservation: &mut Reservation, filled_bytes: usize) -> Option<usize> {
+        let parked = self.pools.parked.free.clone().try_acquire_many_owned(filled_bytes as u32).ok()?;
+        Some(std::mem::replace(&mut reservation.pool, parked).num_permits())
+    }
+
+    /// Waits for the room that a parked frame gave back.
+    pub async fn unpark(&self, reservation: &mut Reservation, cost: usize) {
+        let pool = if reservation.lane == Lane::Bulk { &self.pools.trickling } else { &self.pools.small };
+        (reservation.pool, reservation.is_prompt) = (pool.take(cost).await, false);
     }
 
     /// Notes how long a frame took to cross the link, which decides the pool of the next.

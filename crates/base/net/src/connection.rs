@@ -6,7 +6,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -25,12 +25,12 @@ use tokio_rustls::TlsConnector;
 use crate::{
     addresses,
     delays::{Delays, Trickle},
-    frame::{self, ALIVE_INTERVAL, FrameWriter, Kind},
+    frame::{self, ALIVE_INTERVAL, FrameWriter, Kind, RECEIPT},
     tls,
 };
 
 /// A peer that speaks on other connections is alive, and this one has most likely lost a few packets in a row. It is
-/// given up after this many silent [`ALIVE_INTERVAL`]s.
+/// given up after this many silent [`ALIVE_INTERVAL`]s. So is one on which the peer speaks, but doesn't hear us.
 const STALLED_CHECKS: u32 = 40;
 
 pub(crate) struct Request {
@@ -108,6 +108,9 @@ pub(crate) struct Connection {
     /// early still find out that the peer is silent.
     unanswered: AtomicBool,
     spoke: Notify,
+    frames_written: AtomicU64,
+    /// The number of a frame that we have written and that the peer is waiting for, by its last word. Else zero.
+    undelivered: AtomicU64,
 }
 
 impl Connection {
@@ -133,6 +136,8 @@ impl Connection {
             delays,
             unanswered: true.into(),
             spoke: Notify::new(),
+            frames_written: 0.into(),
+            undelivered: 0.into(),
         });
         let this = connection.clone();
         let drive = async move {
@@ -219,6 +224,11 @@ impl Connection {
             };
             let (_, payload) = frame::read_body(&mut stream, header, on_progress).await?;
             self.trickle.note_end();
+            let is_receipt = (header.kind, header.call) == (Kind::Reply, RECEIPT);
+            let read =
+                payload.head.first_chunk().filter(|_| is_receipt).map(|&count| u64::from_le_bytes(count));
+            let behind = read.filter(|&read| read < self.frames_written.load(Relaxed));
+            self.undelivered.store(behind.map_or(0, |read| read + 1), Relaxed);
             let reply = match header.kind {
                 Kind::Alive => {
                     self.peers_trickle.fetch_max(header.call.try_into().unwrap_or(u32::MAX), Relaxed);
@@ -268,6 +278,7 @@ impl Connection {
             };
             self.unanswered.store(true, Relaxed);
             self.spoke.notify_one();
+            self.frames_written.fetch_add(1, Relaxed);
             writer.write(kind, number, method, payload).await?;
         }
     }
@@ -277,9 +288,18 @@ impl Connection {
     async fn silence(&self) -> Ending {
         // The checks in a row that found nothing new on any connection to the peer.
         let mut unheard_checks = 0;
+        // A frame that hasn't reached the peer, and for how many checks in a row.
+        let mut stuck = (0, 0);
         loop {
             let before = Instant::now();
             tokio::time::sleep(ALIVE_INTERVAL).await;
+            let undelivered = self.undelivered.load(Relaxed);
+            stuck = (undelivered, if undelivered != 0 && undelivered == stuck.0 { stuck.1 + 1 } else { 0 });
+            if stuck.1 >= STALLED_CHECKS
+                && stuck.1 >= self.delays.limit(&self.address, false) + STALLED_CHECKS
+            {
+                return Ending::Broken("the connection has stalled".into());
+            }
             if self.heard.swap(false, Relaxed) {
                 let trickled = self.trickle.check().max(self.peers_trickle.swap(0, Relaxed));
                 self.delays.note(&self.address, self.silent_checks.swap(0, Relaxed), trickled);

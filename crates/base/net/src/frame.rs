@@ -18,6 +18,11 @@ pub(crate) const STALL_LIMIT: Duration = Duration::from_secs(15);
 /// The same for a large request, which by then is among those that trickle. Behind a deep queue, TCP may wait this long
 /// to send a lost packet again.
 const BULK_STALL_LIMIT: Duration = Duration::from_secs(45);
+/// A request of which nothing has arrived for this long gives its room back. Its sender may be dead.
+pub(crate) const PARKING_AFTER: Duration = Duration::from_secs(2);
+/// No call has this number. A reply to it is a sign of life from a server that is waiting for the next frame, and its head
+/// says how many it has read.
+pub(crate) const RECEIPT: u64 = 0;
 /// Up to this much is copied together, so that small frames share a TLS record and a system call.
 const GATHER_BYTES: usize = 16 << 10;
 
@@ -130,15 +135,20 @@ impl Body {
         stream: &mut (impl AsyncRead + Unpin),
         mut on_progress: impl FnMut(usize),
     ) -> io::Result<()> {
+        while !self.is_full() {
+            on_progress(self.read_some(stream).await?);
+        }
+        Ok(())
+    }
+
+    /// Returns how many bytes came. Cancelling this loses none.
+    pub async fn read_some(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
         let is_bulk_request =
             self.header.kind == Kind::Request && Lane::of(self.header.bulk_bytes()) == Lane::Bulk;
         let limit = if is_bulk_request { BULK_STALL_LIMIT } else { STALL_LIMIT };
-        while !self.is_full() {
-            let before = self.filled_bytes();
-            advance(limit, stream.read_buf(&mut self.bytes)).await?;
-            on_progress(self.filled_bytes() - before);
-        }
-        Ok(())
+        let before = self.filled_bytes();
+        advance(limit, stream.read_buf(&mut self.bytes)).await?;
+        Ok(self.filled_bytes() - before)
     }
 
     /// Call it once the body is filled.

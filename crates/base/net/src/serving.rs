@@ -5,7 +5,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -24,7 +24,7 @@ use tokio::{
 use crate::{
     budget::{ConnectionBudget, Flow, Lane, PROMPT_FRAME, Reservation},
     delays::Trickle,
-    frame::{self, ALIVE_INTERVAL, Body, FrameWriter, Header, Kind, STALL_LIMIT},
+    frame::{self, ALIVE_INTERVAL, Body, FrameWriter, Header, Kind, PARKING_AFTER, RECEIPT, STALL_LIMIT},
     tls::Stream,
 };
 
@@ -94,6 +94,7 @@ struct Serving {
     running: Mutex<FxHashMap<u64, AbortHandle>>,
     /// A frame is waiting for memory or is being read.
     receiving: AtomicBool,
+    frames_read: AtomicU64,
     trickle: Trickle,
     /// A frame has arrived since we last wrote one.
     owes_answer: AtomicBool,
@@ -117,6 +118,7 @@ pub(crate) async fn serve(
         outbox: Outbox { frames, unsent_bytes: watch::Sender::new(0) },
         running: Mutex::default(),
         receiving: false.into(),
+        frames_read: 0.into(),
         trickle: Trickle::default(),
         owes_answer: false.into(),
         arrived: Notify::new(),
@@ -136,6 +138,7 @@ impl Serving {
             self.receiving.store(false, Relaxed);
             let header = frame::read_header(&mut stream).await?;
             self.receiving.store(true, Relaxed);
+            self.frames_read.fetch_add(1, Relaxed);
             self.owes_answer.store(true, Relaxed);
             self.arrived.notify_one();
             match header.kind {
@@ -195,7 +198,16 @@ impl Serving {
                 began += paused.elapsed();
             }
         }
-        body.fill(stream, on_progress).await?;
+        while !body.is_full() {
+            if let Ok(arrived) = timeout(PARKING_AFTER, body.read_some(stream)).await {
+                on_progress(arrived?);
+                continue;
+            }
+            let cost = (requests.park(&mut room, body.filled_bytes()))
+                .ok_or_else(|| io::Error::other("its request has stalled, and so have too many others"))?;
+            on_progress(body.read_some(stream).await?);
+            requests.unpark(&mut room, cost).await;
+        }
         self.trickle.note_end();
         requests.note_crossed(&room, began.elapsed());
         let exchange =
@@ -211,11 +223,12 @@ impl Serving {
         let mut writer = FrameWriter::new(stream, STALL_LIMIT);
         loop {
             let outgoing = queue.recv().await.expect("the outbox holds a sender");
-            if outgoing.kind != Kind::Alive {
+            let mut sent_bytes = 0;
+            if outgoing.exchange.is_some() {
                 self.running.lock().remove(&outgoing.call);
+                sent_bytes = outgoing.payload.size();
             }
             self.owes_answer.store(false, Relaxed);
-            let sent_bytes = outgoing.payload.size();
             writer.write(outgoing.kind, outgoing.call, "", outgoing.payload).await?;
             if let Some(room) = outgoing.exchange.and_then(|exchange| exchange.reply_room.lock().take()) {
                 self.budget.replies.note_crossed(&room, outgoing.made.elapsed());
@@ -240,13 +253,13 @@ impl Serving {
                 if !is_busy && !self.owes_answer.load(Relaxed) {
                     break;
                 }
-                let alive = Outgoing {
-                    kind: Kind::Alive,
-                    call: self.trickle.check().into(),
-                    payload: Payload::default(),
-                    exchange: None,
-                    made: Instant::now(),
+                let (kind, call, payload) = if self.receiving.load(Relaxed) {
+                    (Kind::Alive, self.trickle.check().into(), Payload::default())
+                } else {
+                    let head = self.frames_read.load(Relaxed).to_le_bytes().to_vec().into();
+                    (Kind::Reply, RECEIPT, Payload { head, ..Payload::default() })
                 };
+                let alive = Outgoing { kind, call, payload, exchange: None, made: Instant::now() };
                 let _ = self.outbox.frames.send(alive);
             }
         }

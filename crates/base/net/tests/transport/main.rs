@@ -3,6 +3,7 @@
 mod crowds;
 mod flow;
 mod silence;
+mod stalls;
 mod trust;
 
 use std::sync::{Arc, mpsc};
