@@ -13,13 +13,11 @@ use crate::{
     keys::HostKeys,
 };
 
-/// A base serves for this long after its newest change. That bounds how long a deleted file lives on in it, and a
+/// A base serves for this long after its newest change. That bounds how long a former name lives on in it, and a
 /// leaf that has been still for longer is unlikely to change again soon enough to repay an amendment.
 const BASE_SECONDS: i64 = 14 * 24 * 3600;
 /// What a node costs beside its stored form: its record in a pack, and its entry in the index.
 const NODE_OVERHEAD_BYTES: u64 = 85;
-/// A base keeps deleted files in the store. So many bytes of them count as one byte of upload.
-const HELD_BYTES_PER_BYTE: u64 = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Amendment(Chunk);
@@ -112,7 +110,7 @@ impl OldLeaf {
         if !(0..BASE_SECONDS).contains(&self.now.seconds.saturating_sub(newest)) {
             return None;
         }
-        if would_expose(&old, entries, &plain.children) {
+        if would_keep_more(&old, entries) {
             return None;
         }
         let history = match self.base {
@@ -139,8 +137,7 @@ impl OldLeaf {
         if same.id() == self.node.id() {
             return Some(same);
         }
-        let cost_bytes = cost_of(&same) + held_bytes(&old, &plain.children)? / HELD_BYTES_PER_BYTE;
-        body.history = history.after(cost_bytes, cost_of(plain))?;
+        body.history = history.after(cost_of(&same), cost_of(plain))?;
         Some(Tag::Amended.encode_body(keys, same.children, &body))
     }
 }
@@ -159,21 +156,13 @@ fn cost_of(node: &Chunk) -> u64 {
     node.most_stored_bytes() as u64 + NODE_OVERHEAD_BYTES
 }
 
-/// Whether the base would keep the shared copy of a file that has been closed, or has left and may have gone into a
-/// closed folder. Other hosts could go on testing guesses at it. An old version of a file that is still shared may stay.
-fn would_expose(old: &[Entry], entries: &[Entry], in_use: &[ChunkRef]) -> bool {
-    let shared_chunk = |entry: &Entry| entry.chunk().filter(|chunk| !chunk.is_private());
-    let is_still_shared = |old: &Entry| {
-        entries.iter().any(|entry| {
-            entry.name == old.name && entry.permissions == old.permissions && shared_chunk(entry).is_some()
-        })
+/// Whether the base would keep content or attributes that the leaf no longer has. Whoever may read the leaf could open
+/// those, and nodes would take their loss for the snapshot's.
+fn would_keep_more(old: &[Entry], entries: &[Entry]) -> bool {
+    let lives_on = |old: &Entry| {
+        entries
+            .iter()
+            .any(|entry| entry.kind == old.kind && (old.xattrs.is_empty() || entry.xattrs == old.xattrs))
     };
-    old.iter().any(|old| shared_chunk(old).is_some_and(|it| !in_use.contains(&it)) && !is_still_shared(old))
-}
-
-/// The size of the files that only the base would keep. `None` if it would keep a tree, which can be of any size.
-fn held_bytes(old: &[Entry], in_use: &[ChunkRef]) -> Option<u64> {
-    let held =
-        old.iter().filter_map(|entry| Some((entry.chunk().filter(|it| !in_use.contains(it))?, entry.size())));
-    held.map(|(chunk, bytes)| (chunk.kind == ChunkKind::Data).then_some(bytes)).sum()
+    !old.iter().all(lives_on)
 }

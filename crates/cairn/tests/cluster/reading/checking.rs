@@ -311,19 +311,22 @@ fn a_check_raises_no_alarm_while_backups_expire_and_collection_runs() -> Result<
 }
 
 #[test]
-fn the_loss_of_a_file_that_only_an_amendments_base_names_damages_no_snapshot() -> Result<()> {
+fn the_loss_of_a_files_earlier_version_damages_no_later_snapshot() -> Result<()> {
     let (scene, content) = (Scene::new()?, noise(1, 1000));
     scene.write("1", &content)?;
     scene.cluster.host("other")?.snapshot(&scene.source)?;
     (2..60).try_for_each(|number| scene.write(&number.to_string(), &noise(number, 900)))?;
     let first = scene.back_up()?;
-    // A base keeps a shared chunk only as the old version of a file that is still there.
     scene.write("1", &noise(100, 300))?;
     let last = scene.back_up()?;
     scene.cluster.admin().run(&["forget", &first])?.ok()?;
     rot_chunk(&scene, &content)?;
-    let report = failed_check(&scene.host, &["--read-data"])?;
-    assert!(report["bad_packs"][0].is_object() && report["damaged_snapshots"] == json!([]), "{report}");
+    let admin = scene.cluster.admin();
+    // Only the other host's snapshot has that version.
+    let report = failed_check(admin, &["--read-data"])?;
+    assert_eq!(report["damaged_snapshots"].as_array().map(Vec::len), Some(1), "{report}");
+    admin.wait_for_status("the assessment", |status| status["damaged_snapshots"].as_u64() > Some(0))?;
+    assert_eq!(scene.host.json(&["snapshots"])?[0]["damaged"], false);
     scene.host.expect_restores(&last, &scene.source)
 }
 

@@ -92,21 +92,28 @@ fn scattered_renames_cost_a_fraction_of_their_leaves_and_a_still_night_nothing()
 }
 
 #[test]
-fn a_base_keeps_a_small_private_deleted_file_for_two_weeks_and_any_other_never() {
+fn a_base_keeps_nothing_of_a_file_that_is_deleted_or_replaced() {
     let chunk = Some(crate::chunk::Sharing::Private.name(&KEYS, b"a secret"));
     let private = |len| Kind::File(Content::Extent(Extent { len, chunk }));
     let tree = Kind::Directory(build_directory([file(1001)]).0);
-    for (kind, days) in [(private(8), 13), (file(1002).kind, 0), (private(1 << 20), 0), (tree, 0)] {
-        let (mut folder, doomed) = (Folder::saved_with(100), entry(b"file-00000050x", kind));
-        folder.put(doomed.clone());
-        folder.top = None;
-        folder.save();
-        folder.entries.remove(&doomed.name);
-        let mut is_kept = || {
+    let inline = Kind::File(Content::Inline(b"a secret".into()));
+    for kind in [inline, private(8), file(1002).kind, private(1 << 20), tree] {
+        for is_replaced in [false, true] {
+            let (mut folder, doomed) = (Folder::saved_with(100), entry(b"file-00000050x", kind.clone()));
+            folder.put(doomed.clone());
+            folder.top = None;
             folder.save();
-            folder.kept().contains(&doomed.chunk().unwrap())
-        };
-        assert_eq!((0..20).filter(|_| is_kept()).count(), days);
+            folder.entries.remove(&doomed.name);
+            if is_replaced {
+                folder.put(entry(&doomed.name, file(1003).kind));
+            }
+            folder.save();
+            for node in folder.kept().iter().filter_map(|chunk| folder.nodes.get(&chunk.id)) {
+                if let DirectoryNode::Entries(entries) = DirectoryNode::decode(node).unwrap() {
+                    assert!(entries.iter().all(|entry| entry.kind != kind));
+                }
+            }
+        }
     }
 }
 
