@@ -21,6 +21,12 @@ pub fn crowding(map: &ClusterMap, members: &[NodeId], node: &Node) -> (usize, us
     })
 }
 
+/// Orders the nodes that could join `members` in a group. Racks are evened out only as far as that crowds no server.
+pub fn rank(map: &ClusterMap, members: &[NodeId], node: &Node, parity: u8) -> (bool, (usize, usize)) {
+    let shares @ (_, server) = crowding(map, members, node);
+    (server >= parity.max(1).into(), shares)
+}
+
 /// The active nodes, whether they are up or not, by rack and by server.
 pub struct Domains<'a> {
     map: &'a ClusterMap,
@@ -197,6 +203,19 @@ mod tests {
         assert!(bears("4+2", &[0, 0, 1, 1, 2, 2]) && bears("4+2", &[0, 1, 2]) && bears("1+2", &[0, 0, 1]));
         assert!(!bears("4+2", &[0, 0, 0, 1, 1, 1]) && !bears("4+2", &[0, 0, 0, 0, 0, 1, 1, 2]));
         assert!(!bears("1+0", &[0, 1]) && !bears("1+2", &[0, 0, 0]) && !bears("4+2", &[0, 1]));
+    }
+
+    #[test]
+    fn groups_are_spread_over_the_servers_where_the_racks_are_too_few() {
+        let mut map = cluster("4+2", &[0; 7]);
+        for (node, domain) in map.nodes.iter_mut().zip(["b/2", "b/2", "b/3", "b/3", "a/1", "a/1", "a/1"]) {
+            node.spec.domain = domain.into();
+        }
+        for turn in 0..7 {
+            let nodes = groups::grant(&map, turn, &[], false).unwrap().remove(0).nodes;
+            let shares = Domains::of(&map).tiers[1].shares(nodes.into_iter());
+            assert_eq!(Vec::from_iter(shares.into_values()), [2, 2, 2]);
+        }
     }
 
     proptest! {

@@ -4,7 +4,7 @@ use cairn_core::{Code, GroupId, NodeId, Result, ensure};
 use cairn_format::pack;
 
 use super::{
-    domains::crowding,
+    domains::{crowding, rank},
     usage::{FULL_WEIGHT, Usage},
 };
 use crate::{ClusterMap, Group, Layout, Node, NodeState};
@@ -109,8 +109,8 @@ impl Placer<'_> {
         let mut nodes = Vec::new();
         while nodes.len() < map.settings.code.width() && !queue.is_empty() {
             // The first search nearly always ends at once.
-            let crowding = |&at: &usize| crowding(map, &nodes, queue[at]);
-            let apart = (0..queue.len()).find(|at| crowding(at) == (0, 0));
+            let crowding = |&at: &usize| rank(map, &nodes, queue[at], map.settings.code.parity);
+            let apart = (0..queue.len()).find(|at| crowding(at).1 == (0, 0));
             let best = apart.or_else(|| (0..queue.len()).min_by_key(crowding));
             nodes.extend(best.map(|at| queue.remove(at).id));
         }

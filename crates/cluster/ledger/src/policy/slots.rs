@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use cairn_core::{GroupId, NodeId};
 
 use super::{
-    domains::{Domains, crowding},
+    domains::{self, Domains},
     groups::in_turn,
     usage::{Loads, Usage},
 };
@@ -24,7 +24,8 @@ fn recruit(
         (may_be_full || !node.full) && !staying.contains(&node.id) && group.slot_of(node.id).is_none()
     };
     let rank = |node: &&Node| {
-        (node.full, !loads.fits(node.id, group.id), crowding(map, staying, node), loads.rank(node.id))
+        let crowding = domains::rank(map, staying, node, group.code().parity);
+        (node.full, !loads.fits(node.id, group.id), crowding, loads.rank(node.id))
     };
     in_turn(map, group.id.0.into()).filter(is_free).min_by_key(rank).map(|node| node.id)
 }
