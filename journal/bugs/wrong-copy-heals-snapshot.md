@@ -16,5 +16,8 @@ whose chunks collection has moved since are read again.
 
 **Test.** `reuse::a_forged_copy_that_comes_after_a_loss_is_not_taken_for_the_parents`.
 
-During an outage, a wrong copy that is older than the parent can still stand in for the right one that is out of reach. Telling
-them apart takes the parent's bound, which hosts aren't sent.
+**During an outage,** or before a loss was assessed, a wrong copy that was older than the parent could still stand in for the right
+one. Beside such a parent only the parent's own packs now count, and copies that the host has verified. So a host whose parent an
+outage beyond the code may touch reads most of its files once, and uploads only what is out of reach. The test is
+`reuse::during_an_outage_an_older_forged_copy_is_not_taken_for_the_parents`. Asking the index whether a chunk has only one copy would
+have spared that reading, but it answers without the segments that are out of reach.

@@ -2,7 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use cairn_core::{Build, ErrorKind, Position, Result, SnapshotId, error};
+use cairn_core::{Build, ErrorKind, Position, Result, SnapshotId, ensure, error};
 use cairn_env::{Endpoint, Env};
 use cairn_format::excerpt::Excerpts;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -269,9 +269,13 @@ impl LedgerClient {
         let mut snapshots = Vec::new();
         loop {
             let page = self.ask(ListSnapshots { host: host.clone(), ids: ids.clone() }).await?;
+            page.snapshots
+                .iter()
+                .try_for_each(|(snapshot, _)| snapshot.check_answers(&ids, host.as_deref()))?;
             let readable = |(snapshot, wholeness)| Some((self.as_readable(snapshot)?, wholeness));
             snapshots.extend(page.snapshots.into_iter().filter_map(readable));
             let Some(next) = page.next else { break };
+            ensure!(next > *ids.start(), Corrupt, "the node that leads lists snapshots in a circle; stop it");
             ids = next..=*ids.end();
         }
         // By when they began: a run that overran commits after a later one, and yet has the older files.

@@ -1,5 +1,7 @@
 //! Relying on other hosts' chunks without downloading them, and without trusting those hosts.
 
+mod lying;
+
 use std::time::Duration;
 
 use cairn_client::{Options, Session};
@@ -173,4 +175,38 @@ fn a_forged_copy_that_comes_after_a_loss_is_not_taken_for_the_parents() {
             host.restore(back_up().await?, &tree).await
         });
     }
+}
+
+#[test]
+fn during_an_outage_an_older_forged_copy_is_not_taken_for_the_parents() {
+    scenario(Blueprint::new(12), async |cluster, host| {
+        let (forger, tree) = (cluster.enrol("forger").await, Tree::of([8]));
+        let (file, mut forgery) = (Tree::file(&host.keys, 8).reference, [sealed(&forger, 8)]);
+        forgery[0].1[100] ^= 1;
+        host.back_up(&tree).await?;
+        let forged = plant(cluster, &forger, &forgery).await?;
+        let parent = host.back_up(&tree).await?;
+        cluster.until_healthy().await;
+        let ledger = cluster.ledger();
+        let places = cluster.admin.index.locate(ledger.position(), &[file.id]).await?.remove(0);
+        let [good, bad] = [false, true].map(|is_forged| {
+            let place = places.iter().find(|place| (place.pack.id == forged) == is_forged).unwrap();
+            ledger.map().group(place.pack.group).unwrap()
+        });
+        // One node too many for the good copy, and not for the forged one. The first nodes are the voters.
+        let mut away = Vec::from_iter(good.nodes());
+        away.sort_by_key(|&node| (bad.slot_of(node).is_some(), std::cmp::Reverse(node)));
+        away.truncate(usize::from(good.code().parity) + 1);
+        assert!(bad.slot_of(away[0]).is_none());
+        crate::health::unreadable::switch_off(cluster, &away).await;
+
+        let (_process, connection) = host.connect();
+        let source = ledger.snapshots().get(parent).expect("it is listed").record.source;
+        let session = Session::open(&connection, host.keys, Options::new(source)).await?;
+        assert_eq!(session.locate(&[file]).await?, [Some(forged)]);
+        assert_eq!(session.holds(&[file]).await?, [false]);
+        session.abandon().await?;
+        let backup = cairn_sim::Backup { verify_reuse: true, ..tree.clone().into() };
+        host.restore(host.start_backup(backup).1.await.expect("nothing kills it")?, &tree).await
+    });
 }

@@ -1,6 +1,8 @@
 //! What the ledger knows of one snapshot.
 
-use cairn_core::{Epoch, HostId, ObjectRef, Position, Principal, SnapshotId};
+use std::ops::RangeInclusive;
+
+use cairn_core::{Epoch, HostId, ObjectRef, Position, Principal, Result, SnapshotId, ensure};
 use cairn_format::snapshot::{Public, SnapshotRecord};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,18 @@ impl Snapshot {
     pub fn public(&self) -> Public {
         let unreadable = |_| Public { is_flawed: true, ..Public::default() };
         self.record.public().map_or_else(unreadable, Option::unwrap_or_default)
+    }
+
+    /// Refuses what a node has sent in place of a snapshot among `ids`, and of `host` if that was named.
+    pub fn check_answers(&self, ids: &RangeInclusive<SnapshotId>, host: Option<&str>) -> Result<()> {
+        let (id, owner) = (self.record.id(), &self.record.host);
+        ensure!(
+            id == self.id && ids.contains(&id) && host.is_none_or(|host| host == owner),
+            Corrupt,
+            "the cluster answered with snapshot {id} of host {owner}, which wasn't asked for; the node that leads is \
+             faulty or in the wrong hands, so stop it and try again"
+        );
+        Ok(())
     }
 
     pub fn is_visible_to(&self, peer: Principal) -> bool {

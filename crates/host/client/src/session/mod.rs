@@ -292,15 +292,21 @@ impl Session {
     pub async fn holds(&self, chunks: &[ChunkRef]) -> Result<Vec<bool>> {
         let packs = self.locate(chunks).await?;
         let remembered = self.0.cache.get(&Vec::from_iter(chunks.iter().map(|chunk| chunk.id))).await;
-        // The parent can't vouch for a copy that another writer has stored since, unless this host has verified it.
-        let is_later = |pack: ObjectId| {
-            self.0.parent.as_ref().is_some_and(|parent| pack.writer() > parent.snapshot.record.writer)
-                && pack.writer() != self.0.lease.writer()
+        // The parent can't vouch for a copy that another writer has stored since. Nor for an earlier one, while its own may be
+        // lost or out of reach and nobody has looked for such survivors. Those count only if this host has verified them.
+        let is_vouched_for = |writer| {
+            writer == self.0.lease.writer()
+                || self.parent().is_none_or(|Parent { snapshot, wholeness, .. }| match wholeness {
+                    Wholeness::Unassessed => writer == snapshot.record.writer,
+                    Wholeness::Whole | Wholeness::Damaged => writer <= snapshot.record.writer,
+                })
         };
         let held = packs.into_iter().zip(remembered);
         Ok(held
             .map(|(pack, hit)| {
-                pack.is_some_and(|pack| !is_later(pack) || hit.is_some_and(|hit| hit.pack == pack))
+                pack.is_some_and(|pack| {
+                    is_vouched_for(pack.writer()) || hit.is_some_and(|hit| hit.pack == pack)
+                })
             })
             .collect())
     }

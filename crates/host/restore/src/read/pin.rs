@@ -95,6 +95,10 @@ impl Pinned {
     ) -> Result<Self> {
         let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: Some(id) }).await?;
         let parent = lease.opened().parent.clone();
+        if let Some(Err(lie)) = parent.as_ref().map(|parent| parent.snapshot.check_answers(&(id..=id), None))
+        {
+            return lease.close().await.and(Err(lie));
+        }
         let Some(snapshot) = parent.and_then(|parent| cluster.ledger.as_readable(parent.snapshot)) else {
             let refusal = error!(
                 Denied,
