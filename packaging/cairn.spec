@@ -16,7 +16,7 @@ Requires(post): /usr/sbin/useradd
 %description
 The client and the storage node in one binary, with systemd units for a node,
 for a nightly backup and for a record of written sectors. None is enabled until
-you enable it. A fourth unit only notes clean restarts, and always runs.
+you enable it.
 
 %install
 '%{packaging}/stage' '%{cairn_binary}' '%{buildroot}'
@@ -49,7 +49,6 @@ set -- remove
 %dir /etc/cairn
 %config(noreplace) /etc/cairn/*
 /usr/lib/systemd/system/cairn-*
-/usr/lib/systemd/system/sysinit.target.wants/cairn-*
 /usr/share/bash-completion/completions/cairn
 /usr/share/fish/vendor_completions.d/cairn.fish
 /usr/share/zsh/site-functions/_cairn

@@ -6,4 +6,4 @@ Found by an independent test of the known bugs of hosts, by a model. `checked-*`
 
 **Fix.** It is on that list.
 
-**Test.** Only the script. There is no Rust test yet.
+**Test.** `a_nodes_shards_and_every_cache_are_left_out` in `cairn/tests/cluster/sources.rs`.

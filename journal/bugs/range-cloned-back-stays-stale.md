@@ -9,4 +9,4 @@ no longer had.
 
 **Cost.** A large file on Btrfs that is overwritten during a backup is read whole by the next. `snapshot = true` avoids that.
 
-**Test.** Only the script. There is no Rust test yet.
+**Test.** `a_range_that_is_cloned_away_and_back_during_the_reading_is_read_next_time` in `host/backup/src/tests/unchanged.rs`.

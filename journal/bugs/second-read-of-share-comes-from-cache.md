@@ -10,4 +10,4 @@ was taken for generated, and read only once.
 
 **Cost.** The second read goes to the server.
 
-**Test.** Only the two scripts, which need a FUSE server. There is no Rust test yet.
+**Test.** The two in `host/backup/src/tests/two_reads.rs`.

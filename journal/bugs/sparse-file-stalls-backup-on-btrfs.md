@@ -6,4 +6,4 @@ Found by an independent test of backups, by a model. A core spun for a day and a
 
 **Fix.** It jumps to the next place in the file's list of extents.
 
-**Test.** Only the script. There is no Rust test yet.
+**Test.** `a_huge_hole_on_a_spinning_disk_is_stepped_over` in `host/backup/src/tests/unchanged.rs`.

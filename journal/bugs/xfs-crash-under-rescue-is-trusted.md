@@ -5,8 +5,8 @@ Found by an independent test of the known bugs of hosts, by a model. Two scripts
 
 **Cause.** The evidence was the kernel's "Ending clean mount", which says nothing of mounts in between.
 
-**Fix.** The note of a clean restart no longer covers XFS.
+**Fix.** No note of a clean restart counts any more, [on any file system](ext4-cut-after-note-is-trusted.md).
 
 **Cost.** The first backup after each restart reads all of an XFS.
 
-**Test.** `only_an_unbroken_run_of_clean_restarts_spares_the_reading` in `host/backup/src/tests/volumes.rs`.
+**Test.** `each_new_mount_has_every_file_read_once` in `host/backup/src/tests/volumes.rs`.

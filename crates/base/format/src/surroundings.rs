@@ -75,7 +75,7 @@ pub struct Omissions {
 pub struct Volume {
     /// Changes whenever the volume is mounted anew.
     pub mount: u64,
-    /// The same, except that it outlasts a clean restart.
+    /// The same, except that an overlay keeps it while its layers stay mounted.
     pub life: u64,
 }
 

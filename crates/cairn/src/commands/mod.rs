@@ -117,7 +117,7 @@ pub enum Command {
     ManPages(man_pages::Args),
     /// Record which sectors are written, so that backups read only the changed parts of large files
     WatchWrites(watch_writes::Args),
-    /// Keep evidence of a clean restart, for cairn-mounts.service
+    /// Retired: every restart has all files read once
     #[command(subcommand, hide = true)]
     NoteMounts(note_mounts::Args),
 }
@@ -162,7 +162,7 @@ impl Command {
             Self::Completions(args) => completions::run(args),
             Self::ManPages(args) => man_pages::run(args),
             Self::WatchWrites(args) => watch_writes::run(args).await,
-            Self::NoteMounts(args) => note_mounts::run(args),
+            Self::NoteMounts(_) => Ok(note_mounts::run()),
         }
     }
 

@@ -34,6 +34,7 @@ fn a_nodes_shards_and_every_cache_are_left_out() -> Result<()> {
     host.backup(&source)?;
     let other = cluster.host("other")?;
     other.backup(&source)?;
+    other.run(&["check", "--share", "50%"])?.ok()?;
     assert!(other.cache.starts_with(cluster.path("")));
     host.run(&["backup", text(&cluster.path(""))])?;
     let listed = String::from_utf8(host.command(&["ls", "latest"]).output()?.stdout)?;

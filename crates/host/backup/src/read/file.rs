@@ -330,8 +330,15 @@ impl<'a> OpenFile<'a> {
         let is_sound = |unchanged: &&Unchanged| {
             is_current && (verdict != Verdict::Torn || unchanged.shows_every_write())
         };
-        self.unchanged.as_ref().filter(is_sound).inspect(|unchanged| unchanged.save(content.extent()));
-        let stamped = verdict == Verdict::Untouched && content.size() == self.size && xattrs.is_ok();
+        // The service can't see a write beneath the mount, which Btrfs would refuse to read. So the next backup must look again.
+        let is_unchecked = self.unchanged.as_ref().is_some_and(Unchanged::shows_every_write)
+            && whole.as_deref().unwrap_or(parts).iter().any(|part| !part.unread.is_empty());
+        self.unchanged
+            .as_ref()
+            .filter(is_sound)
+            .inspect(|unchanged| unchanged.save(content.extent(), is_unchecked));
+        let stamped =
+            verdict == Verdict::Untouched && !is_unchecked && content.size() == self.size && xattrs.is_ok();
         let flaw = match (verdict, &xattrs) {
             (Verdict::Torn, _) => Some(Flaw::ChangedWhileRead),
             (_, &Err(cause)) => Some(Flaw::XattrsUnreadable(cause.into())),

@@ -32,6 +32,7 @@ use crate::{
 };
 
 /// Each version of a file has one stripe in this many read anyway, so no miss could outlast that many versions.
+/// A file that comes to rest has them all read.
 const TURNS: u64 = 28;
 /// In mean chunks. A stripe of 2 MiB takes a disk longer to read than to find.
 const STRIPE_CHUNKS: u64 = 32;
@@ -87,7 +88,7 @@ impl<'a> Unchanged<'a> {
 
     fn is_checked(&self, region: &Range<u64>) -> bool {
         let stripe = region.start / (STRIPE_CHUNKS * self.reader.cutter.chunker.mean_bytes() as u64);
-        stripe % TURNS == self.comparison.turn() % TURNS
+        self.comparison.rests_unchecked() || stripe % TURNS == self.comparison.turn() % TURNS
     }
 
     /// Has a spinning disk fetch what will be read of `section` and the next few, so that its queue is never empty.
@@ -221,9 +222,10 @@ impl<'a> Unchanged<'a> {
         unread.all(|range| list::covers(&unchanged, range))
     }
 
-    pub fn save(&self, version: Option<Extent>) {
-        if let Some(Err(error)) =
-            version.filter(|_| !self.has_missed.load(Relaxed)).map(|new| self.comparison.save(new))
+    pub fn save(&self, version: Option<Extent>, is_unchecked: bool) {
+        if let Some(Err(error)) = version
+            .filter(|_| !self.has_missed.load(Relaxed))
+            .map(|new| self.comparison.save(new, is_unchecked))
         {
             tracing::debug!(%error, "a list of extents wasn't saved");
         }

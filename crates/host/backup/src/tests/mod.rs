@@ -18,6 +18,7 @@ mod selecting;
 mod shapes;
 mod share;
 mod trusting;
+mod two_reads;
 mod unchanged;
 mod volumes;
 

@@ -247,3 +247,23 @@ fn a_dump_to_a_device_clears_what_its_cache_takes_for_zeros() {
     rig.run(&format!("losetup --detach {device}"));
     assert!(fs::read(rig.work.path().join("image")).unwrap() == [0; 1 << 20]);
 }
+
+#[test]
+fn a_file_on_a_server_that_is_hours_behind_gets_a_stamp_only_once_its_second_is_over() {
+    let file = fs::File::from(rustix::fs::memfd_create("share", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
+    let server_time =
+        || cairn_format::tree::Time { seconds: jiff::Timestamp::now().as_second() - 7200, nanoseconds: 0 };
+    let mut status = inspect::Status::of(std::os::fd::AsFd::as_fd(&file)).unwrap();
+    let trust = Trust::new(vec![status.device], &[]);
+    // Only a large one is worth the wait.
+    for (size, gets_stamp) in [(5000, false), (1 << 30, true), (5000, false)] {
+        (status.stamp.ctime, status.size) = (server_time(), size);
+        assert_eq!(trust.settle(&file, &status).writes_show, gets_stamp);
+        assert!(
+            !gets_stamp || server_time() != status.stamp.ctime,
+            "a write now would leave the ctime as it is"
+        );
+    }
+    status.stamp.ctime = server_time();
+    assert!(!trust.has_left_tick(&status));
+}

@@ -78,6 +78,15 @@ impl Disk {
         host.content(&host.entry(&path)) == fs::read(&path).unwrap()
     }
 
+    /// Root's writing to the loop device's image goes past the trace and the count alike.
+    fn write_beneath(&self, block: u64) {
+        let block = format!("$(debugfs -R 'bmap file {block}' ${{D}}p1)");
+        self.run(&format!(
+            "sync -f $M; printf missed | dd of=image bs=1 conv=notrunc seek=$(({START} * 512 + {block} * $(stat -f -c %S $M)))
+            io -c 'fadvise -d 0 {LEN}'"
+        ));
+    }
+
     /// Runs the script, backs up, and says whether most of the file was spared.
     fn spares_after(&mut self, script: &str) -> bool {
         self.run(script);
@@ -194,16 +203,47 @@ fn a_write_to_a_kept_range_during_the_reading_is_named_and_saved_next_time() {
 }
 
 #[test]
+fn a_range_that_is_cloned_away_and_back_during_the_reading_is_read_next_time() {
+    const CLONED: u64 = 24 << 20;
+    let Some(mut disk) = Disk::new("btrfs", "rw") else { return };
+    disk.rig.host.write("file", noise(2, CLONED as usize));
+    disk.run("sync $F; cp --reflink $F $M/spare");
+    // The first batch that is stored has the file overwritten, and the third has it put back.
+    let (folder, mut batches) = (disk.rig.host.path(""), 0);
+    disk.rig.host.on_store(move || {
+        batches += 1;
+        let change = match batches {
+            1 => format!("pwrite -S 7 0 {CLONED}"),
+            3 => format!("reflink spare 0 0 {CLONED}"),
+            _ => return,
+        };
+        rig::shell(&folder, &format!("xfs_io -c '{change}' -c fsync file")).unwrap();
+    });
+    assert_eq!(disk.back_up().flaws, ["file: changed while it was read"]);
+    assert!(!disk.is_saved() && fs::read(disk.rig.host.path("file")).unwrap() == noise(2, CLONED as usize));
+    assert!(disk.back_up().flaws.is_empty() && disk.is_saved());
+}
+
+#[test]
+fn a_huge_hole_on_a_spinning_disk_is_stepped_over() {
+    let Some(mut disk) = Disk::new("btrfs", "rw") else { return };
+    let spins = "/sys/block/${D#/dev/}/queue/rotational";
+    let before = disk.run(&format!("cat {spins}; echo 1 >{spins}; truncate -s 1E $F"));
+    let flaws = [(); 2].map(|()| {
+        disk.run("touch $F");
+        disk.back_up().flaws
+    });
+    disk.run(&format!("echo {before} >{spins}"));
+    assert!(flaws.concat().is_empty());
+    assert_eq!(disk.rig.host.entry(&disk.rig.host.path("file")).size(), 1 << 60);
+}
+
+#[test]
 fn a_planted_miss_is_found_within_28_versions_and_ends_the_trust() {
     let Some(mut disk) = Disk::new("ext4", "rw") else { return };
     disk.back_up();
     assert!(disk.spares_after(&write(0, 1)));
-    // Root's writing to the loop device's image goes past the trace and the count alike.
-    let block = "$(debugfs -R 'bmap file 300' ${D}p1)";
-    disk.run(&format!(
-        "sync -f $M; printf missed | dd of=image bs=1 conv=notrunc seek=$(({START} * 512 + {block} * $(stat -f -c %S $M)))
-        io -c 'fadvise -d 0 {LEN}'"
-    ));
+    disk.write_beneath(300);
     let flaws = (2..30).find_map(|night| {
         disk.run(&write(0, night));
         let flaws = disk.back_up().flaws;
@@ -214,6 +254,19 @@ fn a_planted_miss_is_found_within_28_versions_and_ends_the_trust() {
     assert!((1..3).all(|night| !disk.spares_after(&write(0, night))));
     fs::remove_file(disk.rig.host.cache.path().join("extents-missed")).unwrap();
     assert!(!disk.spares_after(&write(0, 3)) && disk.spares_after(&write(0, 4)));
+}
+
+#[test]
+fn a_file_that_comes_to_rest_is_checked_whole_once() {
+    let Some(mut disk) = Disk::new("ext4", "rw") else { return };
+    disk.back_up();
+    assert!(disk.spares_after(&write(0, 1)));
+    assert!(!disk.spares_after("true"));
+    assert!(disk.back_up().read.is_empty());
+    disk.write_beneath(300);
+    disk.run(&write(0, 2));
+    let flaws = [disk.back_up().flaws, disk.back_up().flaws].concat();
+    assert!(flaws.len() == 1 && flaws[0].contains("back up with --force") && disk.is_saved());
 }
 
 /// One change to the file, as a script. A file system may refuse some.

@@ -1,11 +1,7 @@
-//! A stamp counts only on the same volume, in the same mount or after a clean restart, with the same privileges.
+//! A stamp counts only on the same volume, in the same mount, with the same privileges.
 
 use std::thread;
 
-use cairn_source::{
-    mounts::Table,
-    trust::restart::{Lives, note_boot, note_shutdown},
-};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
 use super::{rig::Rig, *};
@@ -27,57 +23,6 @@ fn each_new_mount_has_every_file_read_once() {
             assert!(rig.host.back_up().read.is_empty());
             rig.run("unmount; mount image $M; warm");
         }
-    }
-}
-
-#[test]
-fn only_an_unbroken_run_of_clean_restarts_spares_the_reading() {
-    // Whether a note is left, and what happens between it and the next boot.
-    type Restart = (bool, &'static str);
-    const CLEAN: Restart = (true, "unmount");
-    const UNNOTED: Restart = (false, "unmount");
-    const POWER_CUT: Restart = (true, "crash");
-    const CUT_AND_CHECKED: Restart = (true, "crash; gone $D; fsck -p $D || true");
-    const OTHER_SYSTEM: Restart = (true, "unmount; gone $D; mount $D $M; touch $M; sync -f $M; crash");
-    for kind in FILE_SYSTEMS {
-        let Some(mut rig) = Rig::with("xfs_io").and_then(|_| rig_on(kind)) else { continue };
-        let device = rig.run("unmount; losetup --find --show image");
-        rig.run(&format!("mount {device} $M; warm"));
-        let [note, lives] = ["note", "lives"].map(|name| rig.work.path().join(name));
-        // Only this test's own file system is opened and synced.
-        let table = |rig: &Rig| Table::parse(rig.run("grep \" $M \" /proc/self/mountinfo").as_bytes());
-        let mut reads_after = |restarts: &[Restart]| {
-            for &(is_noted, end) in restarts {
-                rig.run("head -c 1M /dev/zero >$M/log; sync -f $M; rm $M/log");
-                if is_noted {
-                    note_shutdown(&table(&rig), &note, &lives).unwrap();
-                }
-                let crash = "crash() { xfs_io -x -c shutdown $M || true; unmount; }";
-                rig.run(&format!("D={device}; {crash}; {end}; rm -f lives; gone $D; mount $D $M; warm"));
-                note_boot(&table(&rig), &note, &lives).unwrap();
-            }
-            let mut trust = Trust::new(Vec::new(), &rig.host.uptime);
-            trust.lives = Lives::read(&lives);
-            rig.host.trust = Some(trust);
-            rig.host.back_up().read.len()
-        };
-        let clean = usize::from(kind != "ext4");
-        let histories: [(&[Restart], usize); 11] = [
-            (&[], 1),
-            (&[CLEAN], clean),
-            (&[CLEAN, CLEAN], clean),
-            (&[UNNOTED], 1),
-            (&[CLEAN], clean),
-            (&[CLEAN, UNNOTED, CLEAN], 1),
-            (&[], 0),
-            (&[POWER_CUT], 1),
-            (&[CUT_AND_CHECKED], 1),
-            (&[OTHER_SYSTEM], 1),
-            (&[CLEAN], clean),
-        ];
-        let reads = histories.map(|(restarts, _)| reads_after(restarts));
-        rig.run(&format!("losetup --detach {device}"));
-        assert_eq!(reads, histories.map(|(_, expected)| expected), "{kind}");
     }
 }
 

@@ -84,10 +84,6 @@ impl Row {
             || !(self.is_any(KERNEL_TYPES) || self.is_any(DISK_TYPES) || self.is_any(OTHER_LOCAL_TYPES))
     }
 
-    pub fn is_writable_disk(&self) -> bool {
-        self.is_any(DISK_TYPES) && self.options.starts_with(b"rw")
-    }
-
     /// The folders of an overlay, as whoever mounted it named them.
     pub fn layers(&self) -> Vec<Vec<u8>> {
         let keys: [&[u8]; 4] = [b"lowerdir=", b"lowerdir+=", b"datadir+=", b"upperdir="];
@@ -278,6 +274,5 @@ nonsense
     fn options_are_read_with_their_escapes() {
         let table = Table::parse(HOST);
         assert_eq!(table.row(41).unwrap().layers(), [&b"/a,b"[..], b"/c", b"/up"]);
-        assert!(table.row(21).unwrap().is_writable_disk() && !table.row(31).unwrap().is_writable_disk());
     }
 }

@@ -8,12 +8,11 @@ use std::{thread, time::Duration};
 use cairn_format::tree::Time;
 use rustix::time::{ClockId, clock_gettime};
 
-const MILLISECOND: i128 = 1_000_000;
+pub(super) const MILLISECOND: i128 = 1_000_000;
 const SECOND: i128 = 1000 * MILLISECOND;
 /// Covers the kernel's longest tick, 10 ms, twice.
 const MOST_WAITS: usize = 25;
-/// Linux writes a page back after about 30 s, and after ten minutes in laptop mode. This also covers a file
-/// server whose clock is behind ours.
+/// Linux writes a page back after about 30 s, and after ten minutes in laptop mode.
 const LONGEST_DIRTY: i128 = 3600 * SECOND;
 /// A disk gives up on a request after 30 s.
 const LONGEST_WRITE: i128 = 30 * SECOND;
@@ -75,7 +74,7 @@ impl Clock {
     }
 }
 
-fn nanoseconds(time: Time) -> i128 {
+pub(super) fn nanoseconds(time: Time) -> i128 {
     i128::from(time.seconds) * SECOND + i128::from(time.nanoseconds)
 }
 
@@ -86,7 +85,7 @@ fn now(clock: ClockId) -> i128 {
 
 /// The coarsest step that could have produced `time`: FAT counts in two seconds, exFAT in hundredths, and
 /// NTFS in 100 ns.
-fn resolution(time: Time) -> i128 {
+pub(super) fn resolution(time: Time) -> i128 {
     match i128::from(time.nanoseconds) {
         0 => 2 * SECOND,
         fraction => [10 * MILLISECOND, MILLISECOND, 1000, 100]

@@ -1,14 +1,12 @@
 //! Decides how far a file system's word can be taken: that a file is unchanged, how long it is, and where its
 //! holes are. Only what is known to be sound is believed. The rest is found out by reading.
 //!
-//! A stamp counts only on the same [`volume`], in the same mount or after a clean [`restart`], and for a backup with
-//! the same privileges.
+//! A stamp counts only on the same [`volume`], in the same mount, and for a backup with the same privileges.
 
 mod clock;
 mod file_system;
-pub mod restart;
+mod server_clock;
 mod settle;
-mod unmount;
 pub(crate) mod volume;
 
 use std::{
@@ -29,7 +27,7 @@ use rustix::{fs::OFlags, thread::CapabilitySet};
 pub(crate) use self::volume::btrfs_uuid;
 pub use self::{clock::Clock, file_system::FileSystem};
 use self::{
-    restart::Lives,
+    server_clock::ServerClocks,
     settle::{DirectWrite, DirectWriters},
 };
 use super::{
@@ -82,6 +80,11 @@ struct Known {
 }
 
 impl Known {
+    /// Whether its stamps count, though they may come from another machine's clock.
+    fn has_server_clock(&self) -> bool {
+        self.is_vouched_for && !matches!(self.kind, FileSystem::Local(_) | FileSystem::Zfs)
+    }
+
     /// Two stamps can be compared only if this is the same for both.
     fn scope(&self, status: &Status) -> Option<u64> {
         // Tools that build file system images write whole seconds, often the same for every build, while the kernel
@@ -94,7 +97,6 @@ impl Known {
 #[derive(Default)]
 pub struct Trust {
     pub clock: Clock,
-    pub lives: Lives,
     /// Whether a file counts as public if only the folders above it keep anyone out.
     pub shares_closed_folders: bool,
     privileges: u64,
@@ -104,13 +106,18 @@ pub struct Trust {
     devices: RwLock<FxHashMap<u64, Known>>,
     volumes: Mutex<BTreeMap<u64, Volume>>,
     direct_writers: DirectWriters,
+    server_clocks: ServerClocks,
 }
 
 impl Trust {
     /// `vouched_for` lists the devices whose timestamps the user trusts. `recorded` is the parent's surroundings.
     pub fn new(vouched_for: Vec<u64>, recorded: &[u8]) -> Self {
-        let (lives, parent) = (Lives::read(restart::LIVES.as_ref()), Surroundings::decode(recorded));
-        Self { lives, privileges: privileges(), parent, vouched_for, ..Self::default() }
+        Self {
+            privileges: privileges(),
+            parent: Surroundings::decode(recorded),
+            vouched_for,
+            ..Self::default()
+        }
     }
 
     /// Below level 3 a snapshot has no `chattr` flags, so its stamps don't vouch for those of a later one.
@@ -145,14 +152,14 @@ impl Trust {
             return known;
         }
         let file = self.origins.get(&device).map_or(file, |origin| origin.folder.as_fd());
-        let (kind, volume) = (FileSystem::of(file), volume::of(file, &self.lives).unwrap_or_default());
+        let (kind, volume) = (FileSystem::of(file), volume::of(file).unwrap_or_default());
         let is_vouched_for = self.vouched_for.contains(&device) && kind != FileSystem::Generated;
         *self.devices.write().entry(device).or_insert(Known { kind, is_vouched_for, volume })
     }
 
     /// For an open folder, which is called `name` in the one above. Above `/` lies the default ground.
     pub fn folder(&self, above: &Ground, name: &[u8], folder: BorrowedFd, status: &Status) -> Ground {
-        self.step(above, name, status.device, self.learn(status.device, folder))
+        self.step(above, name, status, self.learn(status.device, folder))
     }
 
     /// For any other name. It can be a mount point, and an overlay gives files other devices than their folders.
@@ -163,10 +170,13 @@ impl Trust {
             let file = inspect::open(folder, name, OFlags::PATH).ok()?;
             (Status::of(file.as_fd()).ok()?.device == device).then(|| self.learn(device, file.as_fd()))
         });
-        self.step(above, name, device, known.unwrap_or_default())
+        self.step(above, name, status, known.unwrap_or_default())
     }
 
-    fn step(&self, above: &Ground, name: &[u8], device: u64, known: Known) -> Ground {
+    fn step(&self, above: &Ground, name: &[u8], status: &Status, known: Known) -> Ground {
+        if known.has_server_clock() && self.clock.is_after(status.stamp.ctime) {
+            self.server_clocks.note(status);
+        }
         // This is FNV-1a. Snapshots keep its results, so it must not change.
         let mix = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
         let path_hash = name.iter().chain(b"/").fold(above.path_hash, mix);
@@ -174,7 +184,7 @@ impl Trust {
             self.volumes.lock().insert(path_hash, known.volume);
         }
         let then = self.parent.as_ref().and_then(|parent| parent.volumes.get(&path_hash));
-        Ground { path_hash, device, known, then: *then.unwrap_or(&above.then) }
+        Ground { path_hash, device: status.device, known, then: *then.unwrap_or(&above.then) }
     }
 
     /// Whether the content and xattrs that `old` records are still those of the name with this ground and status.
@@ -188,6 +198,11 @@ impl Trust {
     /// Whether every later change of a name's xattrs will give it another ctime.
     pub fn has_left_tick(&self, status: &Status) -> bool {
         let ctime = status.stamp.ctime;
+        let has_server_clock =
+            || self.devices.read().get(&status.device).is_some_and(Known::has_server_clock);
+        if self.is_vouched_for(status.device) && has_server_clock() && !self.server_clocks.has_left(status) {
+            return false;
+        }
         self.origins
             .get(&status.device)
             .map_or_else(|| self.clock.has_left(ctime), |origin| origin.clock.had_left(ctime))
@@ -231,6 +246,7 @@ impl Trust {
             false => {
                 (is_vouched_for || kind == FileSystem::Zfs)
                     && !self.clock.is_recent(ctime)
+                    && (!known.has_server_clock() || self.server_clocks.wait_out(status))
                     && cairn_sys::start_write_back(file)
             }
         };

@@ -2,6 +2,7 @@
 //!
 //! Clones share inode numbers, and a crash can keep an overwrite but lose its ctime: `fdatasync` doesn't save that.
 //! Nothing tells afterwards which files those are, so a stamp counts only on the [`Volume`] where it was taken.
+//! No file system proves that its last mount ended cleanly. See `journal/bugs/ext4-cut-after-note-is-trusted.md`.
 
 use std::{
     fs,
@@ -15,7 +16,7 @@ use cairn_core::envelope;
 use cairn_format::surroundings::Volume;
 use rustix::fs::{AtFlags, OFlags, StatxFlags, fstat, fstatvfs, statx};
 
-use super::{FileSystem, restart::Lives};
+use super::FileSystem;
 use crate::{device, inspect, mounts::Table};
 
 /// From Linux 6.8. Unlike the plain mount id, it is never used again.
@@ -27,16 +28,16 @@ pub fn hash(value: impl serde::Serialize) -> u64 {
 }
 
 /// `None` if its timestamps aren't trusted, or it can't be told from others.
-pub fn of(file: BorrowedFd, lives: &Lives) -> Option<Volume> {
+pub fn of(file: BorrowedFd) -> Option<Volume> {
     let (kind, id) = (FileSystem::of(file), fstatvfs(file).ok()?.f_fsid);
     // Each subvolume of Btrfs, and each dataset of ZFS, has an id of its own.
-    let volume = |mount, life| Volume { mount: hash((id, mount)), life: hash((id, life)) };
+    let volume = |mount: u64| Volume { mount: hash((id, mount)), life: hash((id, mount)) };
     let one_mount = || Some(hash((boot()?, mount_id(file, UNIQUE_MOUNT_ID)?)));
     match kind {
-        FileSystem::Local(_) => mount_of(file).or_else(one_mount).map(|mount| volume(mount, lives.of(mount))),
-        FileSystem::Zfs => Some(volume(0, 0)),
+        FileSystem::Local(_) => mount_of(file).or_else(one_mount).map(volume),
+        FileSystem::Zfs => Some(volume(0)),
         FileSystem::Overlay => {
-            let (layers, mount) = (layers(file, lives), one_mount());
+            let (layers, mount) = (layers(file), one_mount());
             let life =
                 layers.as_ref().map(|all| hash(Vec::from_iter(all.iter().map(|(of, at)| (of.life, at)))));
             Some(Volume { mount: mount.or(layers.map(hash))?, life: life.or(mount)? })
@@ -65,11 +66,11 @@ pub fn btrfs_uuid(file: BorrowedFd) -> Option<String> {
 }
 
 /// The volume and inode of each layer of an overlay. From inside a container they are out of reach.
-fn layers(file: BorrowedFd, lives: &Lives) -> Option<Vec<(Volume, u64)>> {
+fn layers(file: BorrowedFd) -> Option<Vec<(Volume, u64)>> {
     let layer = |path: &Vec<u8>| {
         let top = inspect::open(rustix::fs::CWD, path, OFlags::PATH).ok()?;
         let is_local = path.starts_with(b"/") && matches!(FileSystem::of(top.as_fd()), FileSystem::Local(_));
-        Some((is_local.then(|| of(top.as_fd(), lives))??, fstat(&top).ok()?.st_ino))
+        Some((is_local.then(|| of(top.as_fd()))??, fstat(&top).ok()?.st_ino))
     };
     Table::read().row(mount_id(file, StatxFlags::MNT_ID)?)?.layers().iter().map(layer).collect()
 }

@@ -184,6 +184,15 @@ impl Comparison<'_> {
         u64::from(self.subject as u32) + self.old.as_ref().map_or(0, |old| u64::from(old.turn))
     }
 
+    /// Whether the file has come to rest with ranges that only the service vouches for. No later version would check them.
+    pub fn rests_unchecked(&self) -> bool {
+        self.old.as_ref().is_some_and(|old| old.unchecked == Some(self.ctime()))
+    }
+
+    fn ctime(&self) -> (i64, u32) {
+        (self.status.stamp.ctime.seconds, self.status.stamp.ctime.nanoseconds)
+    }
+
     /// Where the sorted `ranges` lie, as far as that is known. With one cursor, each call must go on from the last.
     pub fn places(&self, cursor: &mut Cursor, ranges: &[Range<u64>]) -> Vec<Place> {
         let (new, mut found) = (self.new.lock(), Vec::new());
@@ -214,8 +223,8 @@ impl Comparison<'_> {
         self.unchanged_now(file)
     }
 
-    /// `version` is what was made of the whole file.
-    pub fn save(&self, version: Extent) -> io::Result<()> {
+    /// `version` is what was made of the whole file. See [`Self::rests_unchecked`] for the flag.
+    pub fn save(&self, version: Extent, is_unchecked: bool) -> io::Result<()> {
         let Lists { folder, is_dry_run, .. } = self.lists;
         if *is_dry_run || version.len != self.status.size {
             return Ok(());
@@ -228,6 +237,8 @@ impl Comparison<'_> {
         let places = new.places().take_while(|place| place.start < size);
         let list = places.map(|place| Place { len: place.len.min(size - place.start), ..place }).collect();
         let replaces = old.map(|old| old.key).filter(|old| *old != key);
-        Saved { key, replaces, mark, turn: old.map_or(0, |old| old.turn.wrapping_add(1)), list }.store(folder)
+        let (turn, unchecked) =
+            (old.map_or(0, |old| old.turn.wrapping_add(1)), is_unchecked.then(|| self.ctime()));
+        Saved { key, replaces, mark, turn, unchecked, list }.store(folder)
     }
 }

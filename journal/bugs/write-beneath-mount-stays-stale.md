@@ -1,0 +1,18 @@
+# A write beneath the mount stayed unsaved once the file rested
+
+Scripts: `write-beneath-mount-stays-stale`. Found by an independent test of the known bugs of hosts, by a model.
+
+**How it showed.** With `watch-writes`, a write to the disk's image changed a large file, which also had its last
+ordinary write. Thirty backups exited 0 with the old bytes.
+
+**Cause.** The service can't see such a write. The nightly 28th would find it, but a file that rests has a stamp, and
+isn't opened.
+
+**Fix.** A version with ranges that only the service vouches for gets no stamp. The first backup that finds the file at
+rest checks all of it, names a miss, and stamps it. The lists of 0.3.0 are passed over.
+
+**Test.** `a_file_that_comes_to_rest_is_checked_whole_once` in `host/backup/src/tests/unchanged.rs`.
+
+**Cost.** One whole reading each time that a large file comes to rest. **Still so.** With the service, which is off by
+default, a file that changes every night can hide such a write from up to 27 backups. A write beneath a file that has no
+ordinary write is never seen, since no timestamp moves. Btrfs is left as it was, since its checksums refuse such bytes.
