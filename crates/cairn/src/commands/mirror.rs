@@ -28,7 +28,7 @@ pub enum Args {
         /// Replace every pack that holds a chunk which only forgotten snapshots need, however much that sends
         #[arg(long)]
         purge: bool,
-        /// Go on even if the mirror has lost pushes, or is gone
+        /// Go on even if the mirror is gone, has lost pushes or its catalogue, or has snapshots that this cluster never had
         #[arg(long)]
         anew: bool,
     },
@@ -172,8 +172,17 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
     let show = |Filled { bytes, snapshots, .. }| {
         output::note(&format!("copied {} and {snapshots} snapshots", units::bytes(bytes)))
     };
-    let Filled { bytes, damaged_packs, .. } = cairn_mirror::fill(&cluster, &mirror, show).await?;
-    let report = check::examine(how, context, &cluster).await?;
+    let Filled { mut bytes, mut damaged_packs, .. } = cairn_mirror::fill(&cluster, &mirror, show).await?;
+    let mut report = check::examine(how, context, &cluster).await?;
+    // The check doesn't know the trash, where a damaged snapshot may have gone since an earlier run.
+    if report.has_damage() || bytes == 0 {
+        output::note("looking in the mirror for what the cluster lacks");
+        let more = cairn_mirror::top_up(&cluster, &mirror, show).await?;
+        (bytes, damaged_packs) = (bytes + more.bytes, more.damaged_packs);
+        if more.bytes > 0 {
+            report = check::examine(how, context, &cluster).await?;
+        }
+    }
     let verdict = if report.is_clean() {
         cluster.ledger.submit(Command::EndRecovery).await?;
         "Filled. Put the new nodes' addresses in the hosts' credentials, set the policy and the mirror's schedule again, and \

@@ -22,6 +22,11 @@ pub trait Bucket: Send + Sync {
 
     /// Names that are gone already are no error.
     fn remove(&self, names: Vec<String>) -> BoxFuture<'_, Result<()>>;
+
+    /// Clears away what writes for this manifest and earlier ones have left unfinished, which no listing shows.
+    fn tidy(&self, _committed: u32) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
 }
 
 pub trait Buckets: Send + Sync + fmt::Debug {

@@ -1,6 +1,8 @@
 //! Copying a mirror into a cluster that was made for it. The packs go in the order of their ids, and the ledger remembers
 //! how far that has come. The snapshots go last. The mirror's index isn't needed.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use cairn_client::Cluster;
 use cairn_core::{Entry, HostId, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result, ensure};
@@ -12,7 +14,7 @@ use cairn_ledger::{
 use cairn_store::ObjectWriter;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{Condition, Mirror, PackRow, Site, SnapshotRow, manifest::is_damage};
+use crate::{Condition, Mirror, PackRow, Site, SnapshotRow, manifest::is_damage, site::SHORT_TAIL_BYTES};
 
 /// Up to 2 GB, and a million entries. A stop wastes no more than that.
 const PACKS_A_STEP: usize = 128;
@@ -33,8 +35,12 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
     let (ledger, site, manifest, mut filled) =
         (&cluster.ledger, &mirror.site, mirror.manifest(), Filled::default());
     let (recovery, (mirroring, _)) = (ledger.ask(GetRecovery).await?, ledger.ask(GetMirroring).await?);
+    // It may have pushed there while it waited for its check to pass.
+    let is_own = manifest.ledger == ledger.map().await?.ledger;
     ensure!(
-        recovery.as_ref().is_some_and(|(lineage, _)| lineage.predecessors.contains(&manifest.ledger)),
+        recovery
+            .as_ref()
+            .is_some_and(|(lineage, _)| is_own || lineage.predecessors.contains(&manifest.ledger)),
         Invalid,
         "this cluster doesn't wait to be filled from that mirror; make one that does with `cairn init --mirror`"
     );
@@ -53,18 +59,7 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
         packs.retain(|pack| pack.id >= first);
         for packs in packs.chunks(PACKS_A_STEP) {
             let output = open_writer(cluster).await?;
-            let copy = |&pack| cluster.env.spawn(copy_pack(site.clone(), output.clone(), pack));
-            let mut copies = stream::iter(packs).map(copy).buffer_unordered(PACKS_AT_ONCE);
-            let (mut batch, mut entries) = (Batch::default(), Vec::new());
-            while let Some(copied) = copies.try_next().await? {
-                filled.damaged_packs += u64::from(copied.is_empty());
-                for (pack, listed) in copied {
-                    filled.bytes += u64::from(pack.len);
-                    batch.packs.push(pack);
-                    entries.extend(listed);
-                }
-            }
-            batch.segments = cairn_index::write_segments(&output, entries, IdRange::ALL).await?;
+            let batch = copy_packs(cluster, mirror, &output, packs, Pass::First, &mut filled).await?;
             let next = ObjectId(packs[packs.len() - 1].id.0.saturating_add(1));
             commit(&output, Adoption { batch, snapshots: Vec::new(), first, next: Some(next) }).await?;
             first = next;
@@ -90,6 +85,58 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
     Ok(filled)
 }
 
+/// Copies the chunks that the mirror has and the cluster lacks, once [`fill`] has ended and until a check has passed.
+///
+/// It asks the cluster's index, so it doesn't matter why they were left out: a pack was away, or known as damaged, or the
+/// fill began in another mirror.
+pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Filled)) -> Result<Filled> {
+    let (mut parts, mut filled) = (mirror.site.rows::<PackRow>(&mirror.manifest().packs), Filled::default());
+    while let Some(packs) = parts.try_next().await? {
+        for packs in packs.chunks(PACKS_A_STEP) {
+            let output = open_writer(cluster).await?;
+            let batch = copy_packs(cluster, mirror, &output, packs, Pass::TopUp, &mut filled).await?;
+            let is_news = !batch.packs.is_empty();
+            commit(&output, Adoption { batch, snapshots: Vec::new(), first: ObjectId(0), next: None })
+                .await?;
+            if is_news {
+                show(filled);
+            }
+        }
+    }
+    Ok(filled)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    First,
+    TopUp,
+}
+
+async fn copy_packs(
+    cluster: &Cluster,
+    mirror: &Mirror,
+    output: &ObjectWriter,
+    packs: &[PackRow],
+    pass: Pass,
+    filled: &mut Filled,
+) -> Result<Batch> {
+    let copy = |&pack| {
+        cluster.env.spawn(copy_pack(cluster.clone(), mirror.site.clone(), output.clone(), pack, pass))
+    };
+    let mut copies = stream::iter(packs).map(copy).buffer_unordered(PACKS_AT_ONCE);
+    let (mut batch, mut entries) = (Batch::default(), Vec::new());
+    while let Some(copied) = copies.try_next().await? {
+        filled.damaged_packs += u64::from(copied.is_none());
+        for (pack, listed) in copied.unwrap_or_default() {
+            filled.bytes += u64::from(pack.len);
+            batch.packs.push(pack);
+            entries.extend(listed);
+        }
+    }
+    batch.segments = cairn_index::write_segments(output, entries, IdRange::ALL).await?;
+    Ok(batch)
+}
+
 async fn open_writer(cluster: &Cluster) -> Result<ObjectWriter> {
     Ok(ObjectWriter::new(&cluster.objects, &Lease::open(&cluster.ledger, Role::Maintenance).await?, None))
 }
@@ -101,20 +148,41 @@ async fn commit(output: &ObjectWriter, adoption: Adoption) -> Result<()> {
     lease.close().await
 }
 
-/// The cluster's packs that it has become. There is none if it is damaged.
-async fn copy_pack(site: Site, output: ObjectWriter, row: PackRow) -> Result<Vec<(ObjectRef, Vec<Entry>)>> {
-    // It may hold a forged chunk under a sound hash, and what was needed of it has been sent again.
-    if row.condition == Condition::Damaged && row.unneeded.is_some() {
-        return Ok(Vec::new());
+/// The cluster's packs that it has become, unless it is damaged.
+async fn copy_pack(
+    cluster: Cluster,
+    site: Site,
+    output: ObjectWriter,
+    row: PackRow,
+    pass: Pass,
+) -> Result<Option<Vec<(ObjectRef, Vec<Entry>)>>> {
+    // It may hold a forged chunk under a sound hash, so it gives only what no other pack has.
+    if pass == Pass::First && row.condition == Condition::Damaged && row.unneeded.is_some() {
+        return Ok(None);
+    }
+    let mut lacking = None;
+    if pass == Pass::TopUp {
+        let Some(listed) = unless_damaged(site.read_pack_header(row.object(), SHORT_TAIL_BYTES).await)?
+        else {
+            return Ok(None);
+        };
+        let ids: Vec<_> = listed.iter().map(|listed| listed.entry.chunk).collect();
+        let places = cluster.index.locate(cluster.ledger.position(), &ids).await?;
+        let absent = ids.into_iter().zip(places).filter(|(_, places)| places.is_empty()).map(|(id, _)| id);
+        if lacking.insert(BTreeSet::from_iter(absent)).is_empty() {
+            return Ok(Some(Vec::new()));
+        }
     }
     let read = site.read(row.name(), row.len).await;
-    let (listed, body) = match read.and_then(|body| Ok((decode_header(row.object(), &body)?, body))) {
-        Err(error) if is_damage(&error) => {
-            tracing::warn!(%error, "a pack of the mirror is left out");
-            return Ok(Vec::new());
-        }
-        read => read?,
+    let Some((mut listed, body)) =
+        unless_damaged(read.and_then(|body| Ok((decode_header(row.object(), &body)?, body))))?
+    else {
+        return Ok(None);
     };
+    // A sound pack goes whole, since the cluster's copy of one of its chunks may be a forged one.
+    if let Some(lacking) = lacking.filter(|_| row.condition == Condition::Damaged) {
+        listed.retain(|listed| lacking.contains(&listed.entry.chunk));
+    }
     let (mut copied, mut listed) = (Vec::new(), listed.into_iter().peekable());
     while listed.peek().is_some() {
         let mut builder = PackBuilder::default();
@@ -126,5 +194,15 @@ async fn copy_pack(site: Site, output: ObjectWriter, row: PackRow) -> Result<Vec
         let (object, pack) = output.put_pack(builder).await?;
         copied.push((object, pack.entries(object).collect()));
     }
-    Ok(copied)
+    Ok(Some(copied))
+}
+
+fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if is_damage(&error) => {
+            tracing::warn!(%error, "a pack of the mirror is left out");
+            Ok(None)
+        }
+        read => read.map(Some),
+    }
 }

@@ -14,7 +14,7 @@ mod site;
 
 pub use self::{
     bucket::{Access, Address, Bucket, Buckets, Secret},
-    fill::{Filled, fill},
+    fill::{Filled, fill, top_up},
     manifest::{Condition, Manifest, PackRow, Part, SnapshotRow},
     name::{Kind, Name},
     reader::Mirror,

@@ -53,6 +53,14 @@ impl Name {
     pub const MANIFESTS: &str = "manifests";
     pub const SUSPECTS: &str = "suspects";
 
+    /// The number of the manifest that it was written for.
+    pub fn manifest(self) -> u32 {
+        match self {
+            Self::Manifest { number, .. } => number,
+            Self::Object(_, id) | Self::Suspect(_, id) => written_for(id),
+        }
+    }
+
     /// `None` for whatever else lies in the bucket, which is left alone.
     pub fn parse(text: &str) -> Option<Self> {
         let (folder, last) = (text.split('/').next()?, text.rsplit('/').next()?);

@@ -1,13 +1,14 @@
 //! A mirror's objects. Each ends in a hash of its name and its body, so anyone can verify it without a key or a manifest.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Context, ErrorKind, ObjectId, ObjectRef, Result, ensure};
+use cairn_core::{Context, ErrorKind, ObjectId, ObjectRef, Result, ensure, error};
 use cairn_env::Env;
 use cairn_format::pack::{self, Listed};
 use cairn_store::Pace;
 use futures::{Stream, TryStreamExt};
+use tokio::time::timeout;
 
 use crate::{Access, Address, Bucket, Buckets, Kind, Name};
 
@@ -18,6 +19,8 @@ const MAX_BODY_BYTES: u32 = 64 << 20;
 pub const SHORT_TAIL_BYTES: u32 = 32 << 10;
 /// The bucket repeats only the writes that it knows to have failed.
 const WRITE_ATTEMPTS: u32 = 3;
+/// A mount whose server is down never answers.
+const OPEN_LIMIT: Duration = Duration::from_secs(120);
 
 /// Cheap to clone. Lengths here are those of bodies.
 #[derive(Clone)]
@@ -48,7 +51,9 @@ impl Site {
         may_create: bool,
     ) -> Result<Self> {
         let named = address.clone();
-        let bucket = env.blocking(move || buckets.open(&named, access.as_ref(), may_create)).await?;
+        let opening =
+            timeout(OPEN_LIMIT, env.blocking(move || buckets.open(&named, access.as_ref(), may_create)));
+        let bucket = opening.await.map_err(|_| error!(Unavailable, "{address} doesn't answer"))??;
         Ok(Self { env: env.clone(), address: address.clone(), bucket, pace: None })
     }
 

@@ -1,7 +1,7 @@
 //! When the cluster pushes to its mirror, and how that last went. The mirror itself is the truth about what it holds, and
 //! no secret is kept here.
 
-use cairn_core::{Position, Principal, Result, Timestamp, WriterId, ensure};
+use cairn_core::{Level, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{Adoption, Inventory, Ledger, MirrorSchedule, Pushed, Recovery, Remnant, Rules};
@@ -63,6 +63,12 @@ impl Ledger {
         &self.mirroring
     }
 
+    /// Those of these snapshots that this ledger neither keeps, nor remembers having let go.
+    pub fn never_had(&self, ids: impl Iterator<Item = SnapshotId>) -> Vec<SnapshotId> {
+        let forgotten = self.tombstones.ids();
+        ids.filter(|id| self.snapshots.get_kept(*id).is_none() && !forgotten.contains(id)).collect()
+    }
+
     pub fn mirror_lag(&self) -> MirrorLag {
         if self.mirroring.url.is_none() {
             return MirrorLag::default();
@@ -112,11 +118,20 @@ impl Ledger {
         Ok(())
     }
 
-    /// As an adoption, but the objects are the writer's own copies.
+    /// As an adoption, but the objects are the writer's own copies. Packs that were left out may follow until the check passes.
     pub(super) fn fill(&mut self, by: Principal, id: WriterId, adoption: Adoption) -> Result<()> {
         let Adoption { batch, snapshots, first, next } = adoption;
         let writer = self.check_commit(by, id, &batch)?;
         snapshots.iter().try_for_each(|(_, object, _)| writer.check_object(object))?;
+        let is_top_up =
+            self.recovery == Some(Recovery::AwaitingCheck) && next.is_none() && !batch.packs.is_empty();
+        if is_top_up && self.level() >= Level::FOURTH {
+            self.commit(id, batch);
+            // That has the damage assessed again.
+            self.epoch.0 += 1;
+            self.snapshots.note_loss(self.epoch);
+            return Ok(());
+        }
         if !self.mirroring.awaits_fill || self.recovery != Some(Recovery::Adopting { next: first }) {
             return Ok(());
         }

@@ -64,6 +64,7 @@ impl Attempt<'_> {
         self.enter(Phase::Surveying);
         self.check_may_follow(&old, &replica.read())?;
         let old_snapshots: Vec<SnapshotRow> = site.rows(&old.snapshots).try_concat().await?;
+        self.check_may_take_over(&old, &old_snapshots, &replica.read())?;
         let old_packs: Vec<PackRow> = site.rows(&old.packs).try_concat().await?;
         let (number, survey) = (old.number + 1, Survey::take(site).await?);
 
@@ -143,6 +144,12 @@ impl Attempt<'_> {
             remnant: site.write_rows(number, &wire::encode(&remnant), |_| 1).await?,
         };
         cluster.env.step("mirror.catalogued").await;
+        // Whatever took the probe away may have taken packs too.
+        ensure!(
+            site.len(probe).await?.is_some(),
+            Stale,
+            "objects of this push have vanished from the mirror"
+        );
         site.commit(&manifest).await?;
         let pushed = Pushed { manifest: number, began: clock.now, position: view.position, left_out };
         cluster
@@ -190,6 +197,25 @@ impl Attempt<'_> {
             "{address} has had a million pushes; begin a new mirror"
         );
         Ok(())
+    }
+
+    /// A push takes a snapshot that isn't listed for one that was forgotten. But a successor may never have had it.
+    fn check_may_take_over(&self, old: &Manifest, rows: &[SnapshotRow], ledger: &Ledger) -> Result<()> {
+        if old.ledger == ledger.id() || self.options.anew {
+            return Ok(());
+        }
+        let is_wanted = |row: &&SnapshotRow| {
+            row.forgotten.is_none() || ledger.holds().on(&(*row).clone().into()).is_some()
+        };
+        let unknown = ledger.never_had(rows.iter().filter(is_wanted).map(|row| row.record.id()));
+        let Some(example) = unknown.first() else { return Ok(()) };
+        Err(error!(
+            Invalid,
+            "{} has {} snapshots that this cluster never had, such as {example}, and a push would let them expire; restore \
+             what you need with --mirror, and then run `cairn mirror push --anew`, or push to another place",
+            self.site.address,
+            unknown.len()
+        ))
     }
 
     async fn connect(&self, workers: &mut Coordinator<Pushing>, manifest: u32) -> Result<Name> {
@@ -241,7 +267,9 @@ impl Attempt<'_> {
     /// A bucket may forbid removal, and the mirror is whole all the same. The next push tries again.
     async fn sweep(&self, garbage: Vec<Name>, probe: Name) {
         let names = garbage.iter().chain([&probe]).map(Name::to_string).collect();
-        match self.site.bucket.remove(names).await {
+        let (removed, tidied) =
+            (self.site.bucket.remove(names).await, self.site.bucket.tidy(probe.manifest()).await);
+        match removed.and(tidied) {
             Ok(()) => self.progress.send_modify(|progress| progress.objects_removed = garbage.len() as u64),
             Err(error) => {
                 tracing::warn!(%error, "can't remove what the mirror no longer needs");

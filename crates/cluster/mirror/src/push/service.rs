@@ -53,8 +53,8 @@ pub struct Pusher {
     buckets: Arc<dyn Buckets>,
     /// By their callers' tickets.
     jobs: Mutex<BTreeMap<u64, Job>>,
-    /// Overlapping pushes are safe, but only one of them could commit.
-    turn: tokio::sync::Mutex<()>,
+    /// By address. Overlapping pushes to one are safe, but only one of them could commit.
+    turns: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 impl Pusher {
@@ -77,7 +77,7 @@ impl Pusher {
             .with::<WriteLayer>();
         Worker::start(cluster.clone(), replica.clone(), scratch, steps, router).await?.equip(buckets.clone());
         let pusher =
-            Arc::new(Self { cluster, replica, buckets, jobs: Mutex::default(), turn: Default::default() });
+            Arc::new(Self { cluster, replica, buckets, jobs: Mutex::default(), turns: Mutex::default() });
         router.on(&pusher, Self::serve);
         pusher.cluster.env.spawn(pusher.clone().lead_when_elected()).detach();
         Ok(())
@@ -154,7 +154,9 @@ impl Pusher {
     }
 
     async fn push(&self, options: Options, progress: &watch::Sender<Progress>) -> Result<()> {
-        let (_turn, url) = (self.turn.lock().await, options.address.to_string());
+        let url = options.address.to_string();
+        let turn = self.turns.lock().entry(url.clone()).or_default().clone();
+        let _turn = turn.lock().await;
         self.replica.reach(self.cluster.ledger.position()).await;
         let known = self.replica.read().mirroring().clone();
         let last = known.last_push.filter(|_| known.url.as_ref() == Some(&url) && !options.anew);
@@ -219,7 +221,7 @@ impl Pusher {
                     | ErrorKind::Io
             );
             // The bucket has done its own retrying by then, so the address is most likely wrong.
-            let never_answered = progress.borrow().phase == Phase::Waiting;
+            let never_answered = failures == 1 && phase == Phase::Waiting;
             if !is_passing || never_answered || failures == MAX_ATTEMPTS {
                 return Err(error);
             }

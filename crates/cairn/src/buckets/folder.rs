@@ -1,0 +1,285 @@
+//! A mirror in a folder.
+//!
+//! The folder is held open, and every name is taken relative to it. So nothing lands beneath its mount point, and a mount
+//! that has gone is never taken for objects that have.
+
+use std::{
+    fs::{self, File},
+    hash::{BuildHasher, RandomState},
+    io::{self, Write},
+    ops::Range,
+    os::{fd::OwnedFd, unix::fs::FileExt},
+    path::Path,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use cairn_core::{Context, Error, Result, ensure, error};
+use cairn_mirror::{Bucket, Kind, Name};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
+use rustix::{
+    fs::{AtFlags, Dir, Mode, OFlags, fstat, fsync, linkat, mkdirat, open, openat, stat, statat, unlinkat},
+    io::Errno,
+};
+
+use super::WRITE_LIMIT;
+
+/// For a call that moves at most [`FEW_BYTES`].
+const SILENCE_LIMIT: Duration = Duration::from_secs(120);
+const FEW_BYTES: usize = 64 << 10;
+const NAMES_A_CALL: usize = 500;
+const REMOVALS_AT_ONCE: usize = 10;
+
+/// The calls that may be under way: each one's folder, and when it is overdue. One that hangs can't be taken back, so no
+/// other is made there until it returns. A dead server would otherwise get all of a node's threads.
+static CALLS: Mutex<Vec<Weak<(String, Instant)>>> = Mutex::new(Vec::new());
+
+fn begin_call(path: &str, limit: Duration) -> Result<Arc<(String, Instant)>> {
+    let (mut calls, now) = (CALLS.lock(), Instant::now());
+    calls.retain(|call| call.strong_count() > 0);
+    if calls.iter().filter_map(Weak::upgrade).any(|call| call.0 == path && call.1 <= now) {
+        return Err(silent(path));
+    }
+    let call = Arc::new((path.to_owned(), now + limit));
+    calls.push(Arc::downgrade(&call));
+    Ok(call)
+}
+
+fn silent(path: &str) -> Error {
+    error!(Unavailable, "{path} doesn't answer; see to its disk or its server")
+}
+
+#[derive(Clone)]
+pub struct Folder(Arc<Root>);
+
+struct Root {
+    path: String,
+    handle: OwnedFd,
+}
+
+impl Folder {
+    pub fn open(path: &str, may_create: bool) -> Result<Self> {
+        let _call = begin_call(path, SILENCE_LIMIT)?;
+        if may_create && !fs::exists(path)? {
+            fs::create_dir_all(path)?;
+            // A folder that a crash took away would take the mirror with it.
+            let folders = Path::new(path).ancestors().filter_map(|folder| File::open(folder).ok());
+            folders.for_each(|folder| _ = folder.sync_all());
+        }
+        let handle = open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+        ensure!(handle.as_ref().err() != Some(&Errno::NOTDIR), Invalid, "it is not a folder");
+        Ok(Self(Arc::new(Root { path: path.into(), handle: handle.map_err(io::Error::from)? })))
+    }
+
+    /// `bytes` is about how much it reads or writes.
+    async fn call<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        act: impl FnOnce(&Root) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let limit = if bytes > FEW_BYTES { WRITE_LIMIT } else { SILENCE_LIMIT };
+        let (root, call) = (self.0.clone(), begin_call(&self.0.path, limit)?);
+        let acting = tokio::task::spawn_blocking(move || {
+            let _call = call;
+            root.check_is_in_place().and_then(|()| act(&root))
+        });
+        let outcome = tokio::time::timeout(limit, acting).await.map_err(|_| silent(&self.0.path))?;
+        outcome.map_err(|cause| error!(Io, "{cause}"))?
+    }
+
+    /// The wanted names below `folder`, with their lengths.
+    fn walk(&self, folder: &str, is_wanted: fn(&str) -> bool) -> BoxStream<'static, Result<(String, u64)>> {
+        let step = move |(this, mut pending): (Self, Vec<(String, Option<Dir>)>)| async move {
+            let Some((folder, dir)) = pending.pop() else { return Ok(None) };
+            let read = move |root: &Root| {
+                let page = root.read_page(&folder, dir, &mut pending, is_wanted);
+                Ok((page.context(|| format!("can't list {}/{folder}", root.path))?, pending))
+            };
+            let (page, pending) = this.call(0, read).await?;
+            Result::<_>::Ok(Some((stream::iter(page).map(Ok), (this, pending))))
+        };
+        stream::try_unfold((self.clone(), vec![(folder.to_owned(), None)]), step).try_flatten().boxed()
+    }
+}
+
+impl Root {
+    fn check_is_in_place(&self) -> Result<()> {
+        let (held, found) = (fstat(&self.handle).map_err(io::Error::from)?, stat(&self.path));
+        ensure!(
+            found.is_ok_and(|found| (found.st_dev, found.st_ino) == (held.st_dev, held.st_ino)),
+            Unavailable,
+            "{} has been unmounted or moved; put it back, and run the command again",
+            self.path
+        );
+        Ok(())
+    }
+
+    fn open(&self, name: &str, flags: OFlags) -> rustix::io::Result<OwnedFd> {
+        openat(&self.handle, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))
+    }
+
+    fn make_folder(&self, name: &str) -> io::Result<()> {
+        match mkdirat(&self.handle, name, Mode::from_raw_mode(0o777)) {
+            Err(Errno::EXIST) => Ok(()),
+            made => Ok(made?),
+        }
+    }
+
+    /// It writes a draft, `NAME#NUMBER`, and links that. A node that dies meanwhile leaves the draft.
+    fn create(&self, name: &str, parts: &[Bytes]) -> io::Result<bool> {
+        let folders: Vec<_> = name.match_indices('/').map(|(end, _)| &name[..end]).collect();
+        folders.iter().try_for_each(|folder| self.make_folder(folder))?;
+        let draft = format!("{name}#{}", RandomState::new().hash_one(name));
+        let mut file = File::from(self.open(&draft, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?);
+        let written = parts.iter().try_for_each(|part| file.write_all(part)).and_then(|()| file.sync_all());
+        drop(file);
+        let linked = written.map(|()| linkat(&self.handle, &draft, &self.handle, name, AtFlags::empty()));
+        // If it stays, a later push removes it.
+        let _ = unlinkat(&self.handle, &draft, AtFlags::empty());
+        let is_new = match linked? {
+            Err(Errno::EXIST) => false,
+            linked => linked.map(|()| true)?,
+        };
+        for folder in folders.into_iter().rev().chain(["."]) {
+            match fsync(self.open(folder, OFlags::RDONLY | OFlags::DIRECTORY)?) {
+                // Some shares can't sync a folder, since their server has done so.
+                Err(Errno::INVAL | Errno::NOTSUP) => {}
+                synced => synced?,
+            }
+        }
+        Ok(is_new)
+    }
+
+    fn read(&self, name: &str, range: Range<u32>) -> Result<Bytes> {
+        let mut bytes = vec![0; range.len()];
+        let file =
+            self.open(name, OFlags::RDONLY | OFlags::NONBLOCK).map(File::from).map_err(io::Error::from);
+        match file.and_then(|file| file.read_exact_at(&mut bytes, range.start.into())) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Err(error!(Corrupt, "it is cut short"))
+            }
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                Err(error!(Corrupt, "its disk can't read it"))
+            }
+            read => Ok(read.map(|()| bytes.into())?),
+        }
+    }
+
+    fn len(&self, name: &str) -> io::Result<Option<u64>> {
+        match statat(&self.handle, name, AtFlags::empty()) {
+            Err(Errno::NOENT) => Ok(None),
+            found => Ok(Some(found?.st_size as u64)),
+        }
+    }
+
+    /// What is left to read goes to `pending`. Nothing foreign is opened, so none of it can fail a listing.
+    fn read_page(
+        &self,
+        folder: &str,
+        dir: Option<Dir>,
+        pending: &mut Vec<(String, Option<Dir>)>,
+        is_wanted: fn(&str) -> bool,
+    ) -> io::Result<Vec<(String, u64)>> {
+        let open = || self.open(folder, OFlags::RDONLY | OFlags::DIRECTORY).and_then(Dir::new);
+        let (mut dir, mut page) = match dir.map_or_else(open, Ok) {
+            Err(Errno::NOENT | Errno::NOTDIR) => return Ok(Vec::new()),
+            dir => (dir?, Vec::new()),
+        };
+        for _ in 0..NAMES_A_CALL {
+            let Some(entry) = dir.read().transpose()? else { return Ok(page) };
+            let last = entry.file_name().to_str().unwrap_or_default();
+            let name = format!("{folder}/{last}");
+            if folder == Kind::Pack.folder() && last.len() == 2 && u8::from_str_radix(last, 16).is_ok() {
+                pending.push((name, None));
+            } else if is_wanted(&name) {
+                page.extend(self.len(&name)?.map(|len| (name, len)));
+            }
+        }
+        pending.push((folder.into(), Some(dir)));
+        Ok(page)
+    }
+}
+
+fn drafted(name: &str) -> Option<Name> {
+    Name::parse(name.split_once('#')?.0)
+}
+
+impl Bucket for Folder {
+    fn create(&self, name: String, parts: Vec<Bytes>) -> BoxFuture<'_, Result<bool>> {
+        let bytes = parts.iter().map(Bytes::len).sum();
+        let create = move |root: &Root| match root.create(&name, &parts) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Err(error!(Io, "it was removed while it was being written"))
+            }
+            created => Ok(created?),
+        };
+        self.call(bytes, create).boxed()
+    }
+
+    fn read(&self, name: String, range: Range<u32>) -> BoxFuture<'_, Result<Bytes>> {
+        self.call(range.len(), move |root| root.read(&name, range)).boxed()
+    }
+
+    fn len(&self, name: String) -> BoxFuture<'_, Result<Option<u64>>> {
+        self.call(0, move |root| Ok(root.len(&name)?)).boxed()
+    }
+
+    fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64)>> {
+        self.walk(folder, |name| Name::parse(name).is_some())
+    }
+
+    fn remove(&self, names: Vec<String>) -> BoxFuture<'_, Result<()>> {
+        let remove = |name: String| {
+            self.call(0, move |root| match unlinkat(&root.handle, &name, AtFlags::empty()) {
+                Err(Errno::NOENT) => Ok(()),
+                removed => removed.map_err(io::Error::from).context(|| format!("can't remove {name}")),
+            })
+        };
+        // One object that is refused mustn't keep the others.
+        let removals = stream::iter(names).map(remove).buffer_unordered(REMOVALS_AT_ONCE);
+        removals.fold(Ok(()), async |outcome: Result<()>, removed| outcome.and(removed)).boxed()
+    }
+
+    fn tidy(&self, committed: u32) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            // A check would make it as another user, and the nodes could then neither read nor clear it.
+            self.call(0, |root| Ok(root.make_folder(Name::SUSPECTS)?)).await?;
+            let mut dead = Vec::new();
+            for folder in Kind::ALL.map(Kind::folder).into_iter().chain([Name::MANIFESTS]) {
+                let drafts: Vec<_> = self.walk(folder, |name| drafted(name).is_some()).try_collect().await?;
+                let is_dead = |name: &String| drafted(name).is_some_and(|name| name.manifest() <= committed);
+                dead.extend(drafts.into_iter().map(|(name, _)| name).filter(is_dead));
+            }
+            self.remove(dead).await
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_hangs_fails_and_no_other_is_made_until_it_returns() {
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder::open(place.path().to_str().unwrap(), false).unwrap();
+        let (release, held) = mpsc::channel::<()>();
+        let hanging = folder.call(0, move |_| Ok(held.recv().is_ok()));
+        let (outcome, ()) = tokio::join!(hanging, tokio::time::advance(SILENCE_LIMIT * 2));
+        assert!(outcome.unwrap_err().message.contains("doesn't answer"));
+        drop(release);
+
+        let overdue = begin_call(&folder.0.path, Duration::ZERO).unwrap();
+        assert!(folder.len("a".into()).await.unwrap_err().message.contains("doesn't answer"));
+        drop(overdue);
+        assert_eq!(folder.len("a".into()).await, Ok(None));
+    }
+}

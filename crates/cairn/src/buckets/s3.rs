@@ -1,0 +1,302 @@
+//! A mirror in S3.
+//!
+//! S3 is reached only with keys that were given in so many words. Without them the library would ask the machine's
+//! metadata service, so it is never built without them.
+
+use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cairn_core::{Error, ErrorKind, Result, ensure, error};
+use cairn_mirror::{Access, Bucket, Secret};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use object_store::{
+    BackoffConfig, ClientOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder, Checksum},
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::{self, Path},
+    prefix::PrefixStore,
+};
+
+use super::WRITE_LIMIT;
+
+/// With the pauses between them, the retries of one request take about half a minute.
+const RETRIES: usize = 12;
+/// Each pause is drawn from between the first and `base` times the last, so they grow only if that is above e.
+const BACKOFF: BackoffConfig = BackoffConfig {
+    init_backoff: Duration::from_millis(100),
+    max_backoff: Duration::from_secs(6),
+    base: 5.0,
+};
+/// Any request but a write may take as long as it likes, but not fall silent.
+const SILENCE_LIMIT: Duration = Duration::from_secs(60);
+/// What S3 puts on a page unless it is told otherwise.
+const PAGE_KEYS: usize = 1000;
+/// Delete markers can fill a page, so a sound listing may have many in a row that show nothing.
+const MAX_EMPTY_PAGES: u32 = 10_000;
+/// The library doesn't ask again for a page that was cut off.
+const PAGE_ATTEMPTS: u32 = 3;
+/// After so many in a row, the next push removes the rest.
+const MAX_FAILED_REMOVALS: u32 = 40;
+/// How a server says that the bucket or its disk is full.
+const NO_ROOM: [&str; 3] = ["QuotaExceeded", "StorageFull", "507 Insufficient Storage"];
+
+pub struct S3 {
+    store: PrefixStore<AmazonS3>,
+    writing: PrefixStore<AmazonS3>,
+    listing: AmazonS3,
+    /// Empty, or with a `/` at its end.
+    prefix: String,
+    errors: Errors,
+}
+
+impl S3 {
+    pub fn open(bucket: &str, prefix: &str, access: &Access) -> Result<Self> {
+        let Access { endpoint, region, key_id, key, token } = access;
+        let secrets: Arc<[_]> = [key_id, key].into_iter().chain(token).cloned().collect();
+        // The library panics at what can't go in a header or a URL.
+        ensure!(
+            secrets
+                .iter()
+                .map(|secret| &secret.0)
+                .chain(region)
+                .all(|text| text.bytes().all(|byte| byte.is_ascii_graphic())),
+            Invalid,
+            "the AWS_ variables may hold only ASCII, and no spaces"
+        );
+        let region = region.as_deref().unwrap_or("us-east-1");
+        let endpoint = endpoint.clone().unwrap_or_else(|| format!("https://s3.{region}.amazonaws.com"));
+        let parsed = endpoint.parse::<hyper::Uri>().ok().filter(|_| !endpoint.contains(['@', '?', '#']));
+        ensure!(
+            parsed.is_some_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")))
+                && url::Url::parse(&endpoint).is_ok(),
+            Invalid,
+            "write AWS_ENDPOINT_URL as https://HOST or http://HOST:PORT, with no user or password, and AWS_REGION as us-east-1 is"
+        );
+        let client = ClientOptions::new().with_allow_http(endpoint.starts_with("http://"));
+        let retry = RetryConfig { max_retries: RETRIES, backoff: BACKOFF, ..RetryConfig::default() };
+        let mut builder = AmazonS3Builder::new()
+            .with_retry(retry)
+            .with_endpoint(endpoint)
+            .with_region(region)
+            .with_bucket_name(bucket)
+            .with_access_key_id(&key_id.0)
+            .with_secret_access_key(&key.0)
+            // The library panics at a reply to a bulk removal that names a key which it didn't ask for.
+            .with_disable_bulk_delete(true)
+            // A bucket with object lock refuses a write that has no checksum.
+            .with_checksum_algorithm(Checksum::SHA256);
+        if let Some(token) = token {
+            builder = builder.with_token(&token.0);
+        }
+        let errors = Errors { secrets };
+        let prefix = Path::parse(prefix).map_err(|cause| error!(Invalid, "{cause}"))?;
+        let build = |client| {
+            builder.clone().with_client_options(client).build().map_err(|cause| errors.convert(cause))
+        };
+        let listing = build(client.clone().with_timeout_disabled().with_read_timeout(SILENCE_LIMIT))?;
+        Ok(Self {
+            store: PrefixStore::new(listing.clone(), prefix.clone()),
+            writing: PrefixStore::new(build(client.with_timeout(WRITE_LIMIT))?, prefix.clone()),
+            listing,
+            prefix: if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") },
+            errors,
+        })
+    }
+}
+
+/// A listing that is under way.
+struct Pages {
+    store: AmazonS3,
+    errors: Errors,
+    folder: String,
+    /// What to ask for next, unless it has ended.
+    next: Option<PaginatedListOptions>,
+    /// Each page's token and first key, and each key that was stepped over.
+    seen: HashSet<(&'static str, String)>,
+    empty_pages: u32,
+}
+
+impl Pages {
+    async fn next(&mut self) -> Result<Option<Vec<(String, u64)>>> {
+        let Some(mut asked) = self.next.take() else { return Ok(None) };
+        let mut failures = 0;
+        let page = loop {
+            match self.store.list_paginated(Some(&self.folder), asked.clone()).await {
+                Ok(page) => break page,
+                // One foreign key that the library can't parse spoils its page. So close in on it, and step over it.
+                Err(object_store::Error::InvalidPath {
+                    source: path::Error::EmptySegment { path } | path::Error::BadSegment { path, .. },
+                }) => match asked.max_keys.unwrap_or(PAGE_KEYS) {
+                    1 => {
+                        self.note("stray", &path)?;
+                        asked = PaginatedListOptions { offset: Some(path), ..Default::default() };
+                    }
+                    keys => asked.max_keys = Some(keys / 2),
+                },
+                Err(cause) => {
+                    let error = self.errors.convert(cause);
+                    failures += 1;
+                    if failures == PAGE_ATTEMPTS || !error.message.contains("body") {
+                        return Err(error);
+                    }
+                }
+            }
+        };
+        let objects = page.result.objects;
+        self.empty_pages = if objects.is_empty() { self.empty_pages + 1 } else { 0 };
+        ensure!(
+            self.empty_pages < MAX_EMPTY_PAGES,
+            Invalid,
+            "the S3 server's listing shows nothing, and never ends"
+        );
+        objects.first().map_or(Ok(()), |first| self.note("key", first.location.as_ref()))?;
+        if let Some(token) = page.page_token {
+            self.note("token", &token)?;
+            self.next = Some(PaginatedListOptions { page_token: Some(token), ..Default::default() });
+        }
+        Ok(Some(objects.into_iter().map(|found| (found.location.into(), found.size)).collect()))
+    }
+
+    fn note(&mut self, what: &'static str, text: &str) -> Result<()> {
+        ensure!(
+            self.seen.insert((what, text.into())),
+            Invalid,
+            "the S3 server repeats a page of its listing, which would never end; have the server mended"
+        );
+        Ok(())
+    }
+}
+
+/// The only way for the library's errors to come out.
+#[derive(Clone)]
+struct Errors {
+    secrets: Arc<[Secret]>,
+}
+
+impl Errors {
+    fn convert(&self, cause: object_store::Error) -> Error {
+        use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+        let kind = match cause {
+            NotFound { .. } => ErrorKind::NotFound,
+            PermissionDenied { .. } | Unauthenticated { .. } => ErrorKind::Denied,
+            _ => ErrorKind::Unavailable,
+        };
+        let causes = std::iter::successors(Some(&cause as &dyn std::error::Error), |cause| cause.source());
+        let (mut text, root) =
+            (cause.to_string(), causes.last().map(ToString::to_string).unwrap_or_default());
+        if !text.contains(&root) {
+            text = format!("{text}: {root}");
+        }
+        let text = self.without_secrets(&text);
+        if text.contains("InvalidObjectState") {
+            return error!(
+                Denied,
+                "it has been archived, so no restore can read it; bring the mirror's objects back to a class that needs no thawing, and take them out of the bucket's lifecycle rule"
+            );
+        }
+        if NO_ROOM.iter().any(|code| text.contains(code)) {
+            return Error::new(ErrorKind::Full, text);
+        }
+        // A listing's refusal has no kind of its own.
+        match text.contains("403 Forbidden") || kind == ErrorKind::Denied {
+            true => error!(Denied, "{text}; check the keys, and what they are allowed"),
+            false => Error::new(kind, text),
+        }
+    }
+
+    /// S3's refusals repeat the request, with its key's id and its token. So of a body only the code is kept.
+    fn without_secrets(&self, text: &str) -> String {
+        let text =
+            self.secrets.iter().fold(text.to_owned(), |text, secret| text.replace(&secret.0, "(secret)"));
+        let Some((head, body)) = text.split_once('<') else { return text };
+        let code = body.split_once("Code>").and_then(|(_, rest)| rest.split('<').next());
+        format!("{head}{}", code.filter(|code| code.chars().all(char::is_alphanumeric)).unwrap_or_default())
+    }
+}
+
+impl Bucket for S3 {
+    fn create(&self, name: String, parts: Vec<Bytes>) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(async move {
+            match self
+                .writing
+                .put_opts(&name.into(), PutPayload::from_iter(parts), PutMode::Create.into())
+                .await
+            {
+                Ok(_) => Ok(true),
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                Err(cause) => Err(self.errors.convert(cause)),
+            }
+        })
+    }
+
+    fn read(&self, name: String, range: Range<u32>) -> BoxFuture<'_, Result<Bytes>> {
+        Box::pin(async move {
+            let read =
+                self.store.get_range(&name.as_str().into(), range.start.into()..range.end.into()).await;
+            let is_short = match &read {
+                Ok(bytes) => bytes.len() != range.len(),
+                // The refusal of a range has no kind of its own.
+                Err(object_store::Error::Generic { .. }) => {
+                    self.len(name).await?.is_some_and(|len| len < range.end.into())
+                }
+                Err(_) => false,
+            };
+            ensure!(!is_short, Corrupt, "it is cut short");
+            read.map_err(|cause| self.errors.convert(cause))
+        })
+    }
+
+    fn len(&self, name: String) -> BoxFuture<'_, Result<Option<u64>>> {
+        Box::pin(async move {
+            match self.store.head(&name.into()).await {
+                Ok(found) => Ok(Some(found.size)),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(cause) => Err(self.errors.convert(cause)),
+            }
+        })
+    }
+
+    fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64)>> {
+        let pages = Pages {
+            store: self.listing.clone(),
+            errors: self.errors.clone(),
+            folder: format!("{}{folder}/", self.prefix),
+            next: Some(PaginatedListOptions::default()),
+            seen: HashSet::new(),
+            empty_pages: 0,
+        };
+        let turn = async |mut pages: Pages| {
+            Result::<_>::Ok(pages.next().await?.map(|page| (stream::iter(page).map(Ok), pages)))
+        };
+        let prefix = self.prefix.clone();
+        let within = move |(key, len): (String, u64)| {
+            std::future::ready(Ok(key.strip_prefix(&prefix).map(|name| (name.into(), len))))
+        };
+        stream::try_unfold(pages, turn).try_flatten().try_filter_map(within).boxed()
+    }
+
+    fn remove(&self, names: Vec<String>) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let mut removals =
+                self.store.delete_stream(stream::iter(names).map(|name| Ok(name.into())).boxed());
+            let (mut outcome, mut failures_in_a_row) = (Ok(()), 0);
+            // One object that is refused mustn't keep the others. But in an outage each takes half a minute.
+            while failures_in_a_row < MAX_FAILED_REMOVALS
+                && let Some(removed) = removals.next().await
+            {
+                match removed.map_err(|cause| self.errors.convert(cause)) {
+                    Err(error) if !error.is(ErrorKind::NotFound) => {
+                        failures_in_a_row += u32::from(error.is(ErrorKind::Unavailable));
+                        outcome = outcome.and(Err(error));
+                    }
+                    _ => failures_in_a_row = 0,
+                }
+            }
+            outcome
+        })
+    }
+}
