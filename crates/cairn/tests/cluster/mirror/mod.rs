@@ -2,8 +2,10 @@
 
 mod damage;
 mod disaster;
+mod faults;
 mod rules;
 mod s3;
+mod successors;
 mod watching;
 
 use std::{

@@ -27,8 +27,25 @@ pub const KEY_ID: &str = "AKIAHUSHEDKEYID";
 pub const KEY: &str = "hushed/secret+key";
 pub const TOKEN: &str = "hushed-session/token";
 
+#[derive(Clone, Copy)]
+#[expect(dead_code)]
+pub enum Quirk {
+    HangsAtWrites,
+    /// In its reply to a bulk removal.
+    RefusesUnaskedKey,
+    RepeatsPage,
+    /// With a reply that the library doesn't try again after.
+    FailsAtOnce,
+    /// Packs of over 500 kB can be listed, but not read.
+    Archives,
+    /// It takes no pack that would bring it to more bytes.
+    HasQuota(u64),
+}
+
 #[derive(Default)]
 pub struct Front {
+    pub quirk: Mutex<Option<Quirk>>,
+    folder: PathBuf,
     /// One request in six then fails, is throttled, is slow, or succeeds and says that it failed.
     pub is_stormy: AtomicBool,
     pub lists_nothing: AtomicBool,
@@ -56,7 +73,8 @@ impl S3 {
         let files = s3s_fs::FileSystem::new(root.path()).map_err(|error| anyhow::anyhow!("{error:?}"))?;
         let mut service = S3ServiceBuilder::new(files);
         service.set_auth(SimpleAuth::from_single(KEY_ID, KEY));
-        let (service, front) = (service.build(), Arc::<Front>::default());
+        let (service, front) =
+            (service.build(), Arc::new(Front { folder: root.path().into(), ..Front::default() }));
         // The server's code isn't optimised, so its frames are large.
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
@@ -124,6 +142,38 @@ impl Front {
             );
             return Ok(refusal(403, "SignatureDoesNotMatch", &echo));
         }
+        let is_pack = request.uri().path().contains("/packs/");
+        let len = headers.get("content-length").and_then(|len| len.to_str().ok()?.parse().ok()).unwrap_or(0);
+        let (quirk, reply) = (*self.quirk.lock(), |body: &str| Ok(Response::new(body.to_owned().into())));
+        let is_large = || {
+            let stored = self.folder.join(request.uri().path()[1..].replace("%20", " ")).metadata();
+            stored.is_ok_and(|stored| stored.len() > 500_000)
+        };
+        match quirk {
+            Some(Quirk::HangsAtWrites) if method == Method::PUT => std::future::pending().await,
+            Some(Quirk::RefusesUnaskedKey) if method == Method::POST => {
+                return reply(
+                    "<DeleteResult><Error><Key></Key><Code>AccessDenied</Code><Message>no</Message></Error></DeleteResult>",
+                );
+            }
+            Some(Quirk::RepeatsPage) if is_listing => {
+                return reply(
+                    "<ListBucketResult><NextContinuationToken>t</NextContinuationToken></ListBucketResult>",
+                );
+            }
+            Some(Quirk::FailsAtOnce) => return Ok(refusal(400, "RequestTimeout", "")),
+            Some(Quirk::Archives) if method == Method::GET && is_pack && is_large() => {
+                return Ok(refusal(403, "InvalidObjectState", ""));
+            }
+            Some(Quirk::HasQuota(bytes))
+                if method == Method::PUT && is_pack && super::bytes_in(&self.folder) + len > bytes =>
+            {
+                // A reply before the body has been read would look like a broken connection.
+                let _ = Body::from(request.into_body()).store_all_limited(usize::MAX).await;
+                return Ok(refusal(403, "QuotaExceeded", ""));
+            }
+            _ => {}
+        }
         let is_checked =
             headers.keys().any(|name| name == "content-md5" || name.as_str().starts_with("x-amz-checksum-"));
         if method == Method::PUT
@@ -149,8 +199,7 @@ impl Front {
             Some("slow") => tokio::time::sleep(Duration::from_millis(400)).await,
             _ => {}
         }
-        let is_pack = method == Method::PUT && request.uri().path().contains("/packs/");
-        let len = headers.get("content-length").and_then(|len| len.to_str().ok()?.parse().ok()).unwrap_or(0);
+        let is_pack = method == Method::PUT && is_pack;
         let reply =
             service.call(request.map(Body::from)).await.unwrap_or_else(|_| refusal(500, "InternalError", ""));
         self.pack_bytes.fetch_add(if is_pack && reply.status().is_success() { len } else { 0 }, Relaxed);

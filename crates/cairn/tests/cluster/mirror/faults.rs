@@ -1,0 +1,101 @@
+//! Folders that go away or hold foreign files, and S3 servers that misbehave.
+
+use std::{fs, sync::atomic::Ordering::Relaxed};
+
+use anyhow::Result;
+use cairn_lab::{
+    fleet::write,
+    harness::{ClusterSpec, Process},
+};
+
+use super::{
+    figure, files_in, in_folder, listed, push,
+    s3::{Quirk, S3, URL},
+};
+use crate::client_crashes::source;
+
+#[test]
+fn a_push_writes_nothing_where_its_folder_was() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url)) = (cluster.admin(), in_folder(&cluster));
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    cluster.hooks().arm("mirror.marked")?;
+    let pushing = Process::start(&mut admin.command(&["mirror", "push", &url]))?;
+    cluster.hooks().reached("mirror.marked")?;
+    // As an unmount leaves it.
+    fs::rename(&folder, cluster.path("share"))?;
+    fs::create_dir(&folder)?;
+    cluster.hooks().release("mirror.marked")?;
+    let pushed = pushing.wait()?;
+    assert!(pushed.code == Some(1) && pushed.stderr.contains("unmounted"), "{}", pushed.stderr);
+    assert!(files_in(&folder).is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_push_that_stands_still_holds_up_none_to_another_mirror() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, (_, url)) = (cluster.admin(), in_folder(&cluster));
+    *s3.front.quirk.lock() = Some(Quirk::HangsAtWrites);
+    let _hanging = Process::start(&mut admin.command(&["mirror", "push", URL]))?;
+    cairn_lab::harness::wait_for("a write", || Ok((s3.count("PUT") > 0).then_some(())))?;
+    Process::start(&mut admin.command(&["mirror", "push", &url]))?.wait()?.ok().map(drop)
+}
+
+#[test]
+fn a_push_leaves_foreign_files_alone_removes_drafts_and_makes_room_for_notes() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (folder, url)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    let snapshot = host.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &[])?;
+    assert!(folder.join("suspects").is_dir());
+    // The drafts are for the second manifest and the third.
+    let names =
+        ["manifests/Icon\r", "packs/Icon\r", "packs/00/0000200000000000#1", "packs/00/0000300000000000#1"];
+    names.iter().try_for_each(|name| write(&folder.join(name), b"x"))?;
+    push(admin, &url, &[])?;
+    assert_eq!(names.map(|name| folder.join(name).exists()), [true, true, false, true]);
+    assert_eq!(listed(&host, &url)?, [snapshot]);
+    Ok(())
+}
+
+#[test]
+fn a_foreign_key_an_odd_refusal_and_an_endless_listing_harm_no_node() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, host) = (cluster.admin(), cluster.host("web")?);
+    let snapshot = host.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, URL, &[])?;
+    let garbage = s3.folder().join("catalogue/0000100000000000");
+    for path in [&garbage, &s3.folder().join("catalogue/\u{7f}"), &s3.folder().join("catalogue/0\u{7f}")] {
+        write(path, b"x")?;
+    }
+    write(&s3.folder().join("manifests/\u{7f}"), b"x")?;
+    assert!(figure(&push(admin, URL, &[])?, "objects_removed") == 1 && !garbage.exists());
+    assert_eq!(listed(&host, URL)?, [snapshot]);
+
+    *s3.front.quirk.lock() = Some(Quirk::RefusesUnaskedKey);
+    s3.front.forbids_removal.store(true, Relaxed);
+    assert!(push(admin, URL, &[])?["refused_removal"].is_string());
+
+    *s3.front.quirk.lock() = Some(Quirk::RepeatsPage);
+    assert!(admin.run(&["mirror", "push", URL])?.stderr.contains("repeats a page"));
+    Ok(())
+}
+
+#[test]
+fn a_push_outlasts_an_outage_that_begins_while_it_sends() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    cluster.hooks().arm("mirror.marked")?;
+    let pushing = Process::start(&mut cluster.admin().command(&["mirror", "push", URL]))?;
+    cluster.hooks().reached("mirror.marked")?;
+    *s3.front.quirk.lock() = Some(Quirk::FailsAtOnce);
+    let listings = s3.count("LIST");
+    cluster.hooks().release("mirror.marked")?;
+    cairn_lab::harness::wait_for("a second attempt", || Ok((s3.count("LIST") > listings).then_some(())))?;
+    *s3.front.quirk.lock() = None;
+    pushing.wait()?.ok().map(drop)
+}

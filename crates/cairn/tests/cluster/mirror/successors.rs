@@ -1,0 +1,73 @@
+//! Clusters that are filled from a mirror, and their first pushes.
+
+use std::fs;
+
+use anyhow::Result;
+use cairn_lab::{
+    harness::{Client, ClusterSpec, LocalCluster},
+    manifest::Manifest,
+};
+
+use super::{files_in, in_folder, listed, push};
+use crate::{client_crashes::source, text};
+
+fn made_for(url: &str, admin: &Client) -> Result<LocalCluster> {
+    let options = ["--mirror", url, "--config", text(&admin.config)].map(String::from).into();
+    crate::start(ClusterSpec { options, ..ClusterSpec::nodes(1) })
+}
+
+#[test]
+fn a_fill_that_is_run_again_fetches_the_packs_that_were_away() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url), files) = (cluster.admin(), in_folder(&cluster), source(&cluster, 1, 2)?);
+    let snapshot = cluster.host("web")?.snapshot(&files)?;
+    push(admin, &url, &[])?;
+    let new = made_for(&url, admin)?;
+    fs::rename(folder.join("packs"), cluster.path("away"))?;
+    assert_eq!(new.admin().run(&["mirror", "fill", &url])?.code, Some(1));
+    new.admin().wait_for_status("the damage", |status| status["damaged_snapshots"] == 1)?;
+    fs::rename(cluster.path("away"), folder.join("packs"))?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    new.admin().wait_for_status("the healing", |status| status["damaged_snapshots"] == 0)?;
+    Manifest::of(&files)?.expect_same(&new.admin().restored(&snapshot, &files)?)
+}
+
+#[test]
+fn a_fill_takes_what_it_lacks_from_a_pack_that_a_push_once_missed() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url), files) = (cluster.admin(), in_folder(&cluster), source(&cluster, 1, 2)?);
+    let snapshot = cluster.host("web")?.snapshot(&files)?;
+    push(admin, &url, &[])?;
+    admin.run(&["forget", &snapshot])?.ok()?;
+    admin.run(&["gc", "--purge"])?.ok()?;
+    let (pack, away) = (files_in(&folder.join("packs")).remove(0), cluster.path("away"));
+    fs::rename(&pack, &away)?;
+    push(admin, &url, &[])?;
+    fs::rename(&away, &pack)?;
+    let new = made_for(&url, admin)?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    Manifest::of(&files)?.expect_same(&new.admin().restored(&snapshot, &files)?)
+}
+
+#[test]
+fn a_successor_expires_no_snapshot_that_it_never_had_unless_it_is_told_to() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (_, near)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    let (far, files) = (format!("{near}-far"), source(&cluster, 1, 1)?);
+    let first = host.snapshot(&files)?;
+    push(admin, &near, &[])?;
+    let later = host.snapshot(&files)?;
+    push(admin, &far, &["--delay", "0s"])?;
+    let new = made_for(&near, admin)?;
+    new.admin().run(&["mirror", "fill", &near])?.ok()?;
+    new.admin().run(&["forget", &first])?.ok()?;
+    new.admin().run(&["gc", "--purge"])?.ok()?;
+
+    let refusal = new.admin().run(&["mirror", "push", &far])?;
+    let cause = format!("1 snapshots that this cluster never had, such as {later}");
+    assert!(refusal.code == Some(1) && refusal.stderr.contains(&cause), "{}", refusal.stderr);
+    assert_eq!(listed(admin, &far)?, [first, later]);
+    push(new.admin(), &near, &[])?;
+    assert_eq!(push(new.admin(), &far, &["--anew"])?["snapshots"], 0);
+    Ok(())
+}
