@@ -144,6 +144,16 @@ impl<T: Record> Sorter<T> {
         Ok(found)
     }
 
+    /// The greatest record with this key. It reads one block of each run, however many records share the key.
+    pub fn last_with(&self, key: u64) -> Result<Option<T>> {
+        let mut last = within(self.sorted_buffer(), key, key).last().copied();
+        for run in &self.runs {
+            let block = run.blocks_between(key, key).last().map_or(0..0, |block| block..block + 1);
+            last = last.max(within(&self.read(run, block)?, key, key).last().copied());
+        }
+        Ok(last)
+    }
+
     /// About `limit` records at most from `first_key` on, and the key where the next page starts. Records
     /// that share a key come in one page.
     pub fn page(&self, first_key: u64, limit: usize) -> Result<(Vec<T>, Option<u64>)> {
@@ -276,6 +286,9 @@ mod tests {
 
             let wanted = all.iter().filter(|record| keys.contains(&record.key()));
             assert!(sorter.find(&keys).unwrap().iter().eq(wanted));
+            for &key in &keys {
+                assert_eq!(sorter.last_with(key).unwrap().as_ref(), all.iter().rfind(|record| record.key() == key));
+            }
             let (mut paged, mut next) = (Vec::new(), Some(0));
             while let Some(first_key) = next {
                 let page;
@@ -284,6 +297,17 @@ mod tests {
             }
             assert!(paged.iter().eq(&all));
         }
+    }
+
+    #[test]
+    fn the_last_of_many_records_with_one_key_is_found_without_reading_the_others() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = OsDisk::at(folder.path()).unwrap();
+        let mut sorter = Sorter::new(disk.clone(), "set".into(), 16_000);
+        sorter.add(&Vec::from_iter((0..1000).map(|number| [7u64, number]))).unwrap();
+        sorter.sort();
+        disk.open("set-0").unwrap().write_at(&[0xff], 41).unwrap();
+        assert_eq!(sorter.last_with(7).unwrap(), Some([7, 999]));
     }
 
     #[test]

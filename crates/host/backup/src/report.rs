@@ -66,6 +66,7 @@ pub enum LeftOut {
     Tagged,
     Mounted,
     Own,
+    Mirror,
 }
 
 impl fmt::Display for LeftOut {
@@ -74,6 +75,7 @@ impl fmt::Display for LeftOut {
             Self::Tagged => "it holds a CACHEDIR.TAG, or a name given to --exclude-if-present",
             Self::Mounted => "the backup keeps out of what is mounted there",
             Self::Own => "it holds a cache or a snapshot of Cairn's, or a node's shards",
+            Self::Mirror => "it holds a mirror, which is saved only if this folder itself is named",
         })
     }
 }

@@ -111,6 +111,20 @@ pub fn is_cairns_own(directory: BorrowedFd, name: &[u8], file_type: FileType) ->
     }
 }
 
+/// Whether `name` is one of the folders of a mirror that lies in `directory`. If a node's backup saved them, each push
+/// would mirror the one before.
+pub fn is_part_of_mirror(directory: BorrowedFd, name: &[u8]) -> bool {
+    let owner = |name| {
+        let found = Status::at(directory, name, false).ok();
+        found.filter(|found| found.file_type == FileType::Directory).map(|found| found.uid())
+    };
+    // A mirror never removes its first manifest. In a folder that several may write to, it speaks only for its owner.
+    let first = [&b"manifests/0000001"[..], b"manifests/0000001.copy"];
+    matches!(name, b"manifests" | b"packs" | b"index" | b"catalogue" | b"probes" | b"suspects")
+        && owner(b"manifests").is_some_and(|uid| owner(name) == Some(uid))
+        && first.iter().any(|manifest| begins_with(directory, manifest, b"CRMM"))
+}
+
 /// A user's own `cairn-snapshot-old` is saved.
 pub fn is_snapshot_name(name: &[u8]) -> bool {
     let id = name.strip_prefix(SNAPSHOT_PREFIX.as_bytes()).unwrap_or_default();

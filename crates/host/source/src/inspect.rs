@@ -16,6 +16,8 @@ use rustix::{
     io::{Errno, Result, retry_on_intr},
 };
 
+use crate::mounts::calls::timed;
+
 mod leases;
 
 /// The kernel's limit both on a list of xattr names and on a value.
@@ -38,13 +40,13 @@ pub struct Status {
 
 impl Status {
     pub fn of(file: BorrowedFd) -> Result<Self> {
-        fs::fstat(file).map(Self::from)
+        timed(|| fs::fstat(file)).map(Self::from)
     }
 
     /// A symlink that leads nowhere is never followed.
     pub fn at(directory: BorrowedFd, name: &[u8], follow: bool) -> Result<Self> {
         let flags = if follow { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
-        match retry_on_intr(|| fs::statat(directory, name, flags)) {
+        match ask(|| fs::statat(directory, name, flags)) {
             Err(Errno::NOENT) if follow => Self::at(directory, name, false),
             stat => stat.map(Self::from),
         }
@@ -151,10 +153,14 @@ impl From<Stat> for Status {
     }
 }
 
+fn ask<T>(call: impl FnMut() -> Result<T>) -> Result<T> {
+    timed(|| retry_on_intr(call))
+}
+
 /// A status, and whether it is that of a mount's root.
 fn extended(directory: BorrowedFd, name: &[u8], flags: AtFlags) -> Result<(Status, bool)> {
     let flags = flags | AtFlags::NO_AUTOMOUNT;
-    let found = match retry_on_intr(|| fs::statx(directory, name, flags, fs::StatxFlags::BASIC_STATS)) {
+    let found = match ask(|| fs::statx(directory, name, flags, fs::StatxFlags::BASIC_STATS)) {
         // Linux before 4.11, or a container that forbids the call.
         Err(Errno::NOSYS) => {
             let stat = retry_on_intr(|| fs::statat(directory, name, flags - AtFlags::STATX_FORCE_SYNC))?;
@@ -205,7 +211,7 @@ pub fn inherited_socket(status: &Status) -> Option<OwnedFd> {
 pub fn open(directory: BorrowedFd, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
     // Only root and a file's owner may ask for that, so one refusal ends the asking.
     static REFUSED: AtomicBool = AtomicBool::new(false);
-    let open = |flags| retry_on_intr(|| fs::openat(directory, name, flags | OFlags::CLOEXEC, Mode::empty()));
+    let open = |flags| ask(|| fs::openat(directory, name, flags | OFlags::CLOEXEC, Mode::empty()));
     if !REFUSED.load(Relaxed) {
         match open(flags | OFlags::NOATIME) {
             Err(Errno::PERM) => REFUSED.store(true, Relaxed),
@@ -278,7 +284,7 @@ fn xattrs(
     list: impl Fn(&mut Vec<u8>) -> Result<usize>,
     get: impl Fn(&[u8], &mut Vec<u8>) -> Result<usize>,
 ) -> Result<Vec<Xattr>> {
-    match list_len() {
+    match timed(list_len) {
         Ok(0) | Err(Errno::NOTSUP | Errno::NOSYS) => return Ok(Vec::new()),
         other => other?,
     };

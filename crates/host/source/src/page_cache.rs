@@ -16,7 +16,10 @@ use rustix::{
     io::{Errno, ReadWriteFlags, preadv2},
 };
 
-use crate::inspect::{self, Status};
+use crate::{
+    inspect::{self, Status},
+    mounts::calls::timed,
+};
 
 /// The most of a file that is looked at in one go. It takes a byte of memory for each page.
 const WINDOW_BYTES: u64 = 1 << 30;
@@ -127,6 +130,10 @@ impl Medium {
     }
 
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        timed(|| self.read_its_way(buffer, offset))
+    }
+
+    fn read_its_way(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         match self.way {
             Way::Cached => self.file.read_at(buffer, offset),
             Way::Uncached => match preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, DONT_CACHE) {

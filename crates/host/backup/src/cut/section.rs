@@ -17,7 +17,7 @@ use cairn_format::{
 
 use super::{
     cutter::Cutter,
-    digest::FileDigest,
+    digest::{FileDigest, SectionDigest},
     old_content::OldContent,
     patches::{FilePatches, New, Patcher},
     prints::Prints,
@@ -45,8 +45,7 @@ pub struct Section<'s, 'a> {
     patcher: Option<Patcher<'s, 'a>>,
     prints: Option<Prints<'a>>,
     privacy: Privacy,
-    /// Where the hash of the bytes goes, with the section's offset.
-    hashing: Option<(&'s FileDigest, u64, blake3::Hasher)>,
+    digest: Option<SectionDigest<'s>>,
     nature: Nature,
     builder: FileBuilder,
     /// The length of the hole that ends at `offset`. It is listed once it can grow no more.
@@ -79,7 +78,7 @@ impl<'s, 'a> Section<'s, 'a> {
             patcher,
             prints,
             privacy,
-            hashing: file_digest.map(|digest| (digest, range.start, blake3::Hasher::new())),
+            digest: file_digest.map(|digest| digest.section(range.start)),
             nature: Nature {
                 life: if range.end >= LARGE_FILE_BYTES { Life::WithFile } else { Life::Long },
                 is_change: old.is_some(),
@@ -121,7 +120,6 @@ impl<'s, 'a> Section<'s, 'a> {
             // Zeroed by the kernel, so a small backup touches only the pages that it uses.
             *buffer = vec![0; max_bytes + READ_BYTES.max(max_bytes)];
         }
-        let first_offset = self.offset;
         let (mut start, mut end, mut ended) = (0, 0, false);
         while !self.cutter.report.is_stopped() {
             if !ended && end - start < max_bytes {
@@ -129,8 +127,8 @@ impl<'s, 'a> Section<'s, 'a> {
                 (start, end) = (0, end - start);
                 let read = fill(&mut reader, &mut buffer[end..])?;
                 self.cutter.report.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
-                if let Some((.., hasher)) = &mut self.hashing {
-                    hasher.update(&buffer[end..end + read]);
+                if let Some(digest) = &mut self.digest {
+                    digest.add(self.offset + end as u64, &buffer[end..end + read]);
                 }
                 end += read;
                 ended = end < buffer.len();
@@ -146,10 +144,6 @@ impl<'s, 'a> Section<'s, 'a> {
                 continue;
             }
             start += self.add_first_chunk(ahead);
-        }
-        if let Some((.., hasher)) = &mut self.hashing {
-            // The same bytes at another place, between other holes, are another file.
-            hasher.update(&first_offset.to_le_bytes()).update(&self.offset.to_le_bytes());
         }
         Ok(())
     }
@@ -236,7 +230,7 @@ impl<'s, 'a> Section<'s, 'a> {
     pub fn finish(mut self) -> Option<Extent> {
         let mut nodes = Vec::new();
         self.end_hole(&mut nodes);
-        self.hashing.as_ref().inspect(|(digest, offset, hasher)| digest.add(*offset, hasher.finalize()));
+        self.digest.take().into_iter().for_each(SectionDigest::finish);
         let whole = mem::take(&mut self.builder).finish(&self.cutter.keys, &mut nodes);
         self.save(nodes);
         if let Some(patcher) = self.patcher {

@@ -193,9 +193,9 @@ impl FileCache {
         self.place(id.prefix()).is_some()
     }
 
-    /// Of several copies, the last.
+    /// Of several copies, the last. Each empty folder adds one of the same node.
     fn place(&self, prefix: u64) -> Option<(u64, u32)> {
-        let [_, place] = self.places.read().find(&[prefix]).ok()?.pop()?;
+        let [_, place] = self.places.read().last_with(prefix).ok()??;
         Some((place >> LENGTH_BITS, (place % (1 << LENGTH_BITS)) as u32))
     }
 

@@ -97,3 +97,22 @@ fn a_file_is_read_once_for_all_its_names_unless_it_changes_in_between() {
     host.back_up();
     host.assert_saved();
 }
+
+#[test]
+fn a_links_digest_is_the_same_whether_zeros_are_read_or_are_holes() {
+    use std::os::unix::fs::FileExt;
+
+    let mut host = Host::new();
+    let files = [("sparse", 0, 1_500_001), ("partly", 100_000, 1_500_001), ("full", 2 << 20, 1_500_001)];
+    for (name, written_zeros, tail) in files.into_iter().chain([("shifted", 0, 1_500_001 + (64 << 10))]) {
+        host.write(name, vec![0; written_zeros]);
+        let file = fs::File::options().write(true).open(host.path(name)).unwrap();
+        file.write_all_at(&noise(1, 8192), 0).and(file.write_all_at(b"tail", tail)).unwrap();
+        file.set_len(2 << 20).unwrap();
+        fs::hard_link(host.path(name), host.path(&format!("{name}-link"))).unwrap();
+    }
+    host.back_up();
+    let digest = |name| host.entry(&host.path(name)).hard_link.unwrap().digest.unwrap();
+    assert_eq!([digest("partly"), digest("full")], [digest("sparse"); 2]);
+    assert_ne!(digest("shifted"), digest("sparse"));
+}

@@ -151,3 +151,39 @@ fn asking_for_the_device_of_a_silent_or_dead_mount_fails_in_time() {
         share.kill();
     }
 }
+
+#[test]
+fn files_whose_reads_hang_are_named_and_after_three_passes_their_mount_is() {
+    let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+    host.write("local", "content");
+    fs::create_dir(host.path("share")).unwrap();
+    fs::write(served.path().join("fine"), "content").unwrap();
+    let server = share::Server::of(served.path(), Duration::ZERO);
+    let unanswered = server.unanswered.clone();
+    let Some(_share) = server.mount(&host.path("share")) else { return };
+    let source = Arc::new(Source::files(&[host.path("")], Filter::default()).unwrap());
+    let SourceKind::Files(files) = &source.kind else { unreachable!() };
+    let mut stuck = Vec::new();
+    for number in 0..4 {
+        let (name, stuck_source) = (format!("hung-{number}"), source.clone());
+        fs::write(served.path().join(&name), "content").unwrap();
+        stuck.push(std::thread::spawn(move || drop(Host::new().try_back_up(&stuck_source))));
+        while unanswered.lock().len() == number {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        assert_eq!(files.mounts.find_hung(Duration::from_secs(3600)), None);
+        assert_eq!(files.mounts.find_hung(Duration::ZERO), Some(host.path("share").join(&name)));
+        let (flaws, saved) = (host.try_back_up(&source).unwrap().flaws, host.saved_names());
+        match number {
+            ..3 => {
+                assert!(flaws.len() == number + 1 && saved == ["local", "share", "share/fine"], "{flaws:?}")
+            }
+            _ => {
+                assert!(flaws.len() == 1 && flaws[0].starts_with("share:") && saved == ["local"], "{flaws:?}")
+            }
+        }
+    }
+    while !stuck.iter().all(|thread| thread.is_finished()) {
+        unanswered.lock().clear();
+    }
+}

@@ -128,3 +128,32 @@ fn a_tagged_folder_is_named_on_the_night_that_it_drops_out() {
     }
     assert!(host.back_up_only(&[""], skipping()).left_out.is_empty());
 }
+
+#[test]
+fn a_mirror_is_left_out_and_named_each_night_unless_it_is_asked_for() {
+    let mut host = Host::new();
+    host.write("mirror/manifests/0000001", "CRMM and more");
+    ["mirror/packs/00/1", "mirror/notes", "game/manifests/0000001", "game/packs/1"]
+        .iter()
+        .for_each(|name| host.write(name, "other"));
+    for _ in 0..2 {
+        assert_eq!(host.back_up().left_out, ["mirror"]);
+        let names = host.saved_names();
+        assert_eq!(Vec::from_iter(names.iter().filter(|name| name.starts_with("mirror/"))), ["mirror/notes"]);
+        assert!(names.contains(&"game/packs/1".into()));
+    }
+    assert_eq!(host.back_up_only(&["", "mirror"], Filter::default()).left_out, [""; 0]);
+    host.assert_saved();
+}
+
+#[test]
+fn a_folder_that_was_once_only_on_the_way_is_saved_with_its_flags() {
+    let mut host = Host::new();
+    host.write("db/main", "rows");
+    if rig::shell(host.source.path(), "chattr +d db; sleep 0.02").is_none() {
+        return eprintln!("skipped: it takes chattr, and a file system with flags");
+    }
+    host.back_up_only(&["db/main"], Filter::default());
+    host.back_up();
+    assert_eq!(host.entry(&host.path("db")).flags() & 0x40, 0x40);
+}

@@ -132,3 +132,22 @@ fn files_that_are_read_in_the_order_of_the_disk_are_stored_beside_those_of_their
         "{batches:?}"
     );
 }
+
+#[test]
+fn large_xattrs_that_wait_for_a_subfolder_are_all_saved() {
+    let mut host = Host::new();
+    host.write("a/file", "");
+    for number in 0..300 {
+        host.write(&format!("f{number}"), "");
+        let (path, flags) = (host.path(&format!("f{number}")), rustix::fs::XattrFlags::empty());
+        if rustix::fs::setxattr(path, "user.a", &noise(number, 3000), flags).is_err() {
+            return eprintln!("skipped: no xattrs here");
+        }
+    }
+    for _ in 0..2 {
+        host.back_up();
+        let saved = host.saved();
+        let value = |number| &saved[Path::new(&format!("f{number}"))].real_xattrs().last().unwrap().value;
+        assert!((0..300).all(|number| *value(number) == noise(number, 3000)));
+    }
+}

@@ -17,6 +17,8 @@ pub struct Server {
     pub valid_for: Duration,
     /// If not, the mtime stands in, as over SFTP.
     pub has_ctimes: bool,
+    /// Reads of files called `hung…` wait here, until they are dropped.
+    pub unanswered: Arc<Mutex<Vec<ReplyData>>>,
     /// By their inode numbers, from 1.
     pub paths: Mutex<Vec<(PathBuf, FileType)>>,
     /// What each handle had when it was opened.
@@ -27,7 +29,14 @@ pub struct Server {
 impl Server {
     pub fn of(folder: &Path, valid_for: Duration) -> Self {
         let paths = Mutex::new(vec![(folder.into(), FileType::Directory)]);
-        Self { valid_for, has_ctimes: true, paths, files: Mutex::default(), listings: Mutex::default() }
+        Self {
+            valid_for,
+            has_ctimes: true,
+            unanswered: Arc::default(),
+            paths,
+            files: Mutex::default(),
+            listings: Mutex::default(),
+        }
     }
 
     pub fn mount(self, point: &Path) -> Option<BackgroundSession> {
@@ -110,7 +119,7 @@ impl Filesystem for Server {
     fn read(
         &self,
         _: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         len: u32,
@@ -118,6 +127,9 @@ impl Filesystem for Server {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        if file_name(&self.path(inode)).starts_with("hung") {
+            return self.unanswered.lock().push(reply);
+        }
         let files = self.files.lock();
         let rest = files[handle.0 as usize].get(offset as usize..).unwrap_or_default();
         reply.data(&rest[..rest.len().min(len as usize)]);

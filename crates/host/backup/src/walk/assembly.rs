@@ -18,13 +18,21 @@ use cairn_format::{
 };
 use rustc_hash::FxHashSet;
 
-use super::threads::{MOST_RUNS_AHEAD, Mutex};
+use super::{
+    shelf::{Kept, Shelf},
+    threads::{MOST_RUNS_AHEAD, Mutex},
+};
 
 /// How many of the parent's leaves a directory remembers. It covers those around the current run.
 const REUSABLE_LEAVES: usize = 128;
+/// New nodes are stored once the directory's lock is given back, unless they come to more than this.
+const UNSTORED_BYTES: usize = 2 << 20;
 
 /// A directory that is being built. `C` is the job that deals out its next run.
-pub struct Assembly<C>(Mutex<State<C>>);
+pub struct Assembly<C>(Mutex<State<C>>, Arc<Shelf>);
+
+/// An entry, and its xattrs apart.
+type Waiting = (Entry, Kept);
 
 struct State<C> {
     builder: DirectoryBuilder,
@@ -57,7 +65,7 @@ pub struct LatelyRead {
 
 #[derive(Default)]
 struct Finished {
-    entries: Vec<Option<Entry>>,
+    entries: Vec<Option<Waiting>>,
     old: LatelyRead,
     is_last: bool,
 }
@@ -78,7 +86,7 @@ pub struct Slot<C> {
 /// A run, in the hands of the thread that was dealt it.
 pub struct OpenRun<C> {
     run: Arc<Run<C>>,
-    entries: Vec<Option<Entry>>,
+    entries: Vec<Option<Waiting>>,
 }
 
 /// What finishing an entry may need.
@@ -89,16 +97,24 @@ pub struct Tools<'t, C> {
 }
 
 impl<C> Assembly<C> {
-    pub fn new(target: Target<C>) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(State {
-            builder: DirectoryBuilder::default(),
-            reusable: VecDeque::new(),
-            reusable_branches: FxHashSet::default(),
-            next_run: 0,
-            early_runs: BTreeMap::new(),
-            paused: None,
-            target: Some(target),
-        })))
+    pub fn new(target: Target<C>, shelf: Arc<Shelf>) -> Arc<Self> {
+        Arc::new(Self(
+            Mutex::new(State {
+                builder: DirectoryBuilder::default(),
+                reusable: VecDeque::new(),
+                reusable_branches: FxHashSet::default(),
+                next_run: 0,
+                early_runs: BTreeMap::new(),
+                paused: None,
+                target: Some(target),
+            }),
+            shelf,
+        ))
+    }
+
+    fn shelve(&self, mut entry: Entry) -> Waiting {
+        let xattrs = self.1.keep(mem::take(&mut entry.xattrs));
+        (entry, xattrs)
     }
 
     pub fn begin_run(
@@ -129,7 +145,7 @@ impl<C> Assembly<C> {
     fn add(&self, number: u64, run: Finished, tools: &mut Tools<C>) -> Option<(Slot<C>, Entry)> {
         let mut guard = self.0.lock();
         let state = &mut *guard;
-        let (mut nodes, mut top) = (Vec::new(), None);
+        let (mut nodes, mut unstored_bytes, mut top) = (Vec::new(), 0, None);
         let mut next = Some(run);
         if number != state.next_run {
             state.early_runs.extend(next.map(|run| (number, run)));
@@ -140,13 +156,26 @@ impl<C> Assembly<C> {
             state.reusable.extend(old.reusable);
             state.reusable_branches.extend(old.reusable_branches);
             old.leaves.into_iter().for_each(|leaf| state.builder.follow(leaf));
-            let mut built = Vec::new();
-            entries.into_iter().flatten().for_each(|entry| state.builder.push(tools.keys, entry, &mut built));
-            top = is_last.then(|| mem::take(&mut state.builder).finish(tools.keys, &mut built));
             let is_old = |id| {
                 state.reusable.iter().rev().any(|old| *old == id) || state.reusable_branches.contains(&id)
             };
-            nodes.extend(built.into_iter().filter(|node| !is_old(node.id())));
+            let mut keep_new = |built: &mut Vec<Chunk>| {
+                for node in built.drain(..).filter(|node| !is_old(node.id())) {
+                    unstored_bytes += node.content.len();
+                    nodes.push(node);
+                }
+                if unstored_bytes > UNSTORED_BYTES {
+                    (tools.store)(mem::take(&mut nodes));
+                    unstored_bytes = 0;
+                }
+            };
+            let mut built = Vec::new();
+            for (entry, xattrs) in entries.into_iter().flatten() {
+                state.builder.push(tools.keys, Entry { xattrs: xattrs.take(), ..entry }, &mut built);
+                keep_new(&mut built);
+            }
+            top = is_last.then(|| mem::take(&mut state.builder).finish(tools.keys, &mut built));
+            keep_new(&mut built);
             state.next_run += 1;
             next = state.early_runs.remove(&state.next_run);
         }
@@ -166,7 +195,7 @@ impl<C> Assembly<C> {
 
 impl<C> OpenRun<C> {
     pub fn push(&mut self, entry: Option<Entry>) {
-        self.entries.push(entry);
+        self.entries.push(entry.map(|entry| self.run.directory.shelve(entry)));
     }
 
     /// Keeps the next place for an entry that another job will finish.
@@ -186,9 +215,10 @@ impl<C> OpenRun<C> {
 impl<C> Slot<C> {
     pub fn fill(mut self, mut entry: Option<Entry>, tools: &mut Tools<C>) {
         loop {
+            let waiting = entry.map(|entry| self.run.directory.shelve(entry));
             let mut state = self.run.state.lock();
-            if entry.is_some() {
-                state.0.entries[self.index] = entry;
+            if waiting.is_some() {
+                state.0.entries[self.index] = waiting;
             }
             state.1 -= 1;
             if state.1 > 0 {

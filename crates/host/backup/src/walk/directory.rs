@@ -26,7 +26,7 @@ use super::{
     worker::Worker,
 };
 use crate::{access, folder::Folder, report::LeftOut};
-use cairn_source::{inspect::Status, patterns::Progress, spindle::Spindle};
+use cairn_source::{filter::is_part_of_mirror, inspect::Status, patterns::Progress, spindle::Spindle};
 
 /// The rough cost of a name with a warm page cache, by which the pool grows.
 const NAME_NANOSECONDS: u64 = 1200;
@@ -150,6 +150,7 @@ impl<'a> Worker<'_, 'a> {
         let old_top = self.forerunners().old_listing(&found);
         let Found { folder: above, name, status, old, standing, .. } = found;
         let old_stamp = old.as_ref().and_then(|old| self.moves.stamp_of(&above, old));
+        let subject = self.attend(&above, &name);
         let opened = match self.open_folder(
             Some(&above),
             &name,
@@ -185,13 +186,15 @@ impl<'a> Worker<'_, 'a> {
             access::is_public_folder(self.stages.trust, &above, folder, &xattrs, standing.may_be_detour())
         });
         self.note_folder_saved(&above, &name, folder, stamped, old_top.is_none());
+        let xattrs = self.shelf.keep(xattrs);
         let target = Target::Entry(
             slot,
             Box::new(move |kind| Entry {
                 stamp: stamped.then_some(stamp),
-                ..status.entry(name, kind, xattrs, stamped)
+                ..status.entry(name, kind, xattrs.take(), stamped)
             }),
         );
+        drop(subject);
         self.begin(opened, standing, progress, old_top, target);
     }
 
@@ -258,7 +261,7 @@ impl<'a> Worker<'_, 'a> {
             is_listed,
             old: OldListing::new(old),
             was_saved: old.is_some() && self.moves.look != Look::First,
-            assembly: Assembly::new(target),
+            assembly: Assembly::new(target, self.shelf.clone()),
             next_run: 0,
         }));
     }
@@ -316,6 +319,12 @@ impl<'a> Worker<'_, 'a> {
                 Sight::LeftOut => continue,
                 Sight::Gone => {
                     self.moves.note_escape(site.folder, &name, hint.inode);
+                    continue;
+                }
+                Sight::Own if is_part_of_mirror(site.directory, &name) => {
+                    if name == b"manifests" {
+                        self.stages.report.observer.left_out(&site.folder.path(), LeftOut::Mirror);
+                    }
                     continue;
                 }
                 Sight::Own => {

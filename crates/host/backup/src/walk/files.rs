@@ -67,6 +67,7 @@ impl<'a> Worker<'_, 'a> {
 
     fn finish(&mut self, found: &Found, file: &OpenFile<'a>, parts: io::Result<Vec<Part>>) -> Option<Entry> {
         let Found { folder, name, .. } = found;
+        let _subject = self.attend(folder, name);
         let finished = parts.and_then(|parts| file.finish(&mut self.outbox, &parts));
         let (entry, flaw) = finished.map_err(|cause| self.flaw(folder, name, cause.into())).ok()?;
         if let Some(flaw) = flaw {
@@ -92,6 +93,7 @@ impl<'a> Worker<'_, 'a> {
             return None;
         }
         let Found { folder, name, status, standing, .. } = found;
+        let _subject = self.attend(folder, name);
         let file = OpenFile::open(self.stages.reader, wanted(found, self.forerunners().old_extent(found)));
         let file = file.map_err(|cause| self.unreadable(folder, name, *standing, status, cause)).ok()?;
         self.stages.report.observer.counters().gauges.note_opened(status, found.old.as_ref());
@@ -101,7 +103,8 @@ impl<'a> Worker<'_, 'a> {
         Some(file)
     }
 
-    fn read_part(&mut self, file: &OpenFile<'a>, range: Range<u64>) -> io::Result<Part> {
+    fn read_part(&mut self, found: &Found, file: &OpenFile<'a>, range: Range<u64>) -> io::Result<Part> {
+        let _subject = self.attend(&found.folder, &found.name);
         let part = file.read(&mut self.outbox, &mut self.buffer, range)?;
         self.stages.report.count(0, part.content.size());
         Ok(part)
@@ -120,18 +123,17 @@ impl<'a> Worker<'_, 'a> {
     pub fn read_small_file(&mut self, found: Found) -> Option<Entry> {
         let file = self.open_file(&found)?;
         self.hand.expect(FILE_NANOSECONDS + file.size() / BYTES_PER_NANOSECOND);
-        let part = self.read_part(&file, 0..file.size());
+        let part = self.read_part(&found, &file, 0..file.size());
         self.finish(&found, &file, part.map(|part| vec![part]))
     }
 
     pub fn open_big_file(&mut self, slot: Slot<'a>, found: Found<'a>) {
         let is_long = found.status.size > self.stages.cutter.chunker.section_bytes();
-        let turn = is_long.then_some(found.status.device);
-        let admitted = match turn {
-            Some(device) => self.line.enter(device, (slot, found)),
-            None => Some((slot, found)),
+        let admitted = match is_long {
+            true => self.line.enter(found.status.device, (slot, found)),
+            false => Some(((slot, found), None)),
         };
-        let Some((slot, found)) = admitted else { return };
+        let Some(((slot, found), turn)) = admitted else { return };
         // Another of its names may have been read since the job was made.
         let entry = self.read_before(&found);
         let Some(file) = entry.is_none().then(|| self.open_file(&found)).flatten() else {
@@ -166,7 +168,7 @@ impl<'a> Worker<'_, 'a> {
         } else if !has_other_names {
             self.pass_on(big.turn);
         }
-        let part = (!is_futile).then(|| self.read_part(file, range));
+        let part = (!is_futile).then(|| self.read_part(&big.found, file, range));
         let mut state = big.state.lock();
         state.read.extend(part);
         state.unread_bytes -= len;

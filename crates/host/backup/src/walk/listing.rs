@@ -10,12 +10,15 @@ use super::{
     old::{OldListing, OldTrees},
     scope::Standing,
     scout::Territory,
+    shelf,
 };
 use crate::folder::Folder;
 use cairn_source::patterns::Progress;
 
 /// The names that one job deals with.
 const RUN_NAMES: usize = 64;
+/// It gets no more once their stored entries have this much in xattrs.
+const RUN_XATTR_BYTES: u64 = 256 << 10;
 
 /// The names of a directory that no job has taken yet.
 pub struct Listing<'a> {
@@ -62,7 +65,15 @@ impl Listing<'_> {
     /// Also returns whether names are left for another run.
     pub fn deal(&mut self, trees: &OldTrees) -> (Vec<Name>, OpenRun<Box<Self>>, bool) {
         let mut names = Vec::with_capacity(self.names.len().min(RUN_NAMES));
-        names.extend(std::iter::from_fn(|| self.next_name(trees)).take(RUN_NAMES));
+        let mut xattr_bytes = 0;
+        while names.len() < RUN_NAMES
+            && xattr_bytes < RUN_XATTR_BYTES
+            && let Some(name) = self.next_name(trees)
+        {
+            let stored = name.old.iter().chain(name.similar.as_deref());
+            xattr_bytes += stored.map(|entry| shelf::bytes_of(&entry.xattrs)).sum::<u64>();
+            names.push(name);
+        }
         if names.is_empty() {
             // The old node for an empty directory is reusable too.
             self.old.peek(trees);

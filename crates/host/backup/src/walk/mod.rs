@@ -31,6 +31,7 @@ mod schedules;
 mod scope;
 mod scout;
 mod seeing;
+mod shelf;
 mod sight;
 mod stream;
 mod threads;
@@ -60,6 +61,7 @@ use self::{
     read_ahead::ReadAhead,
     readings::Readings,
     scout::Scout,
+    shelf::Shelf,
     worker::{Step, Worker},
 };
 pub use self::{
@@ -70,6 +72,7 @@ use crate::{
     report::{Counters, Flaw},
     series::Survey,
     stages::Stages,
+    store::cache::FileCache,
 };
 
 /// Each walking thread holds about 2 MB of buffers.
@@ -140,7 +143,7 @@ impl Walk<'_> {
             ((*cores).clamp(2, MOST_THREADS), if *cores == 1 { 4 } else { DISK_QUEUE });
         let limits = Limits { busy: busy_threads as u32, waiting: waiting_threads.min(MOST_THREADS) as u32 };
         let scout = Scout { stages, scope, old_trees, read_ahead, readings, busy_threads, waiting_threads };
-        let line = &Line::new();
+        let (line, shelf) = (&Line::new(), &Shelf::new(stages.parent.cache.map(FileCache::folder)));
         let started = AtomicUsize::new(0);
         Pool::run(Job::Root, limits, |hand| {
             // Two cores have half the memory, but as many threads to wait for a cold disk.
@@ -155,6 +158,7 @@ impl Walk<'_> {
                 readings,
                 scout,
                 line,
+                shelf,
                 territory: None,
                 last_step: Step::now(),
                 hand: &hand,
@@ -181,7 +185,7 @@ impl Walk<'_> {
                 }
             }
         });
-        stages.report.verdict()?;
+        stages.report.verdict().and(shelf.verdict())?;
         Ok(*root.get().expect("every slot was filled"))
     }
 

@@ -2,6 +2,7 @@
 
 use std::{mem::MaybeUninit, os::fd::BorrowedFd};
 
+use cairn_source::mounts::calls::timed;
 use rustix::{
     fs::{FileType, RawDir, SeekFrom},
     io::{Errno, Result},
@@ -105,7 +106,7 @@ impl Page {
         let mut page = Self { most_bytes: page_bytes, ..Self::default() };
         let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
         let mut reader = RawDir::new(directory, &mut buffer);
-        while let Some(entry) = reader.next() {
+        while let Some(entry) = timed(|| reader.next()) {
             let entry = match entry {
                 // The directory was removed, so it was empty.
                 Err(Errno::NOENT) => break,

@@ -25,6 +25,8 @@ const KEPT_BYTES: usize = 2 << 20;
 const KEPT_BYTES_WITHOUT_CACHE: usize = 64 << 20;
 /// More than one run of names can span. Only a folder that has lost most of its names passes more.
 const MOST_LEAVES: usize = 64;
+/// A leaf that large xattrs have made longer than this isn't kept to be amended.
+const MOST_LEAF_BYTES: usize = 128 << 10;
 
 /// Where the nodes of stored directories are found.
 pub struct OldTrees<'a> {
@@ -150,7 +152,8 @@ impl OldListing {
                     self.leaf = entries.into_iter().peekable();
                     let leaves = &mut self.lately_read.leaves;
                     leaves.drain(..leaves.len().saturating_sub(MOST_LEAVES));
-                    leaves.extend(trees.may_amend().then_some(*leaf));
+                    let bytes: usize = leaf.base.iter().chain([&leaf.node]).map(|it| it.content.len()).sum();
+                    leaves.extend((trees.may_amend() && bytes <= MOST_LEAF_BYTES).then_some(*leaf));
                     &mut self.lately_read.reusable
                 }
                 Some(OldNode::Branches(branches)) => {

@@ -23,6 +23,7 @@ use self::{
     assembly::{Assembly, Slot, Target, Tools},
     pool::{Hand, Limits, Pool},
 };
+use super::shelf;
 
 mod threads {
     use shuttle::{rand::Rng, sync::MutexGuard};
@@ -122,7 +123,8 @@ fn take_run(mut listing: Listing, hand: &Hand<Job>, tools: &mut Tools<Listing>) 
 
 fn walk() {
     let (root, stored) = (Arc::new(OnceLock::new()), parking_lot::Mutex::new(HashSet::new()));
-    let listing = |depth, target| Listing { depth, next_run: 0, assembly: Assembly::new(target) };
+    let listing =
+        |depth, target| Listing { depth, next_run: 0, assembly: Assembly::new(target, Default::default()) };
     Pool::run(Job::Run(listing(0, Target::Root(root.clone()))), Limits { busy: 3, waiting: 3 }, |hand| {
         // With this much work in sight, starting a thread never depends on the clock.
         hand.expect(1 << 40);

@@ -11,6 +11,7 @@ use super::{
 
 impl<'a> Worker<'_, 'a> {
     pub fn see(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
+        let _subject = self.attend(site.folder, name);
         let sight = self.scope.see(site, name, hint).and_then(|sight| {
             // An overlay may list other inodes than its files have, so the folder must have changed too.
             // A server's folder is compared with itself by the next look anyway.

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{access, folder::Folder, stages::Stages};
 use cairn_source::{
-    filter::is_cairns_own,
+    filter::{is_cairns_own, is_part_of_mirror},
     guarded,
     inspect::{self, Status},
     patterns::Progress,
@@ -42,7 +42,7 @@ pub enum Sight<'a> {
     Seen(Seen<'a>),
     /// It is excluded, or was reported as unreadable.
     LeftOut,
-    /// It is a cache of Cairn's, or holds a node's shards.
+    /// It is a cache of Cairn's, or holds a node's shards or a mirror.
     Own,
     Gone,
     /// A mount that isn't entered.
@@ -103,6 +103,7 @@ impl<'a> Scope<'a> {
             self.met.note_gap(path);
             return Ok(if is_folder == Some(true) { Sight::MountPoint } else { Sight::LeftOut });
         }
+        mounts.calls.ensure_not_hung(path)?;
         if standing.selection.is_some_and(|selection| selection.is_refused) {
             return Err(io::Error::other(REFUSED_SYMLINK));
         }
@@ -140,7 +141,8 @@ impl<'a> Scope<'a> {
         };
         let is_folder = status.file_type == FileType::Directory;
         let is_own = self.own_cache == Some(status.identity())
-            || is_cairns_own(site.directory, name, status.file_type);
+            || is_cairns_own(site.directory, name, status.file_type)
+            || is_folder && !site.standing.is_named() && is_part_of_mirror(site.directory, name);
         if rules.exclude(is_folder) || filter.is_too_large(&status) || is_own || is_kept_out {
             if is_optional {
                 if !rules.exclude(is_folder) || filter.is_marker(name) {

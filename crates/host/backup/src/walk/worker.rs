@@ -25,9 +25,10 @@ use super::{
     readings::Readings,
     scope::{Scope, Standing},
     scout::{Scout, Territory},
+    shelf::Shelf,
 };
 use crate::{folder::Folder, report::Flaw, stages::Stages, store::Outbox};
-use cairn_source::inspect::Status;
+use cairn_source::{inspect::Status, mounts::calls::Subject};
 
 pub struct Worker<'w, 'a> {
     pub stages: &'a Stages<'a>,
@@ -36,6 +37,7 @@ pub struct Worker<'w, 'a> {
     pub read_ahead: &'w ReadAhead,
     pub old_trees: &'w OldTrees<'a>,
     pub readings: &'w Readings,
+    pub shelf: &'w Arc<Shelf>,
     pub line: &'w Line<(Slot<'a>, Found<'a>)>,
     pub scout: Scout<'w, 'a>,
     /// That of the folder in hand, if it lies on a spinning disk.
@@ -92,6 +94,14 @@ impl<'a> Worker<'_, 'a> {
             None if wait.is_some() || folder.ground().has_foreign_clock() => self.hand.note_wait(),
             None => {}
         }
+    }
+
+    /// Hold the result while a server is asked about this name, so that it can be left out if no answer comes.
+    pub fn attend(&self, folder: &Arc<Folder>, name: &[u8]) -> Option<Subject> {
+        folder.ground().has_foreign_clock().then(|| {
+            let (folder, name) = (folder.clone(), name.to_vec());
+            self.scope.mounts.calls.attend(move || folder.path_of(&name))
+        })
     }
 
     /// Reports each name once, however many looks meet it.

@@ -8,6 +8,7 @@ use std::{
 use bytes::Bytes;
 use cairn_core::{Error, Result};
 use cairn_format::tree::Region;
+use cairn_format::tree::SMALL_HOLE_BYTES;
 
 use super::plan::Piece;
 
@@ -87,15 +88,26 @@ impl Filling {
     }
 }
 
-/// Splits the `bytes` at `offset` where the file's blocks end, and leaves out the parts that are all zeros.
+/// Splits the `bytes` at `offset` where the file's blocks end, and leaves out the zeros that may stand for small holes.
+/// A longer run of them was written, as when a database reserves the space of its log.
 fn solid_blocks(offset: u64, bytes: &Bytes) -> impl Iterator<Item = (u64, Bytes)> {
     let (lead, rest) = bytes.split_at((offset.wrapping_neg() as usize % BLOCK_BYTES).min(bytes.len()));
-    let blocks = [lead].into_iter().chain(rest.chunks(BLOCK_BYTES));
-    let placed =
-        blocks.scan(offset, |at, block| Some((std::mem::replace(at, *at + block.len() as u64), block)));
-    placed
-        .filter(|(_, block)| **block != [0; BLOCK_BYTES][..block.len()])
-        .map(|(at, block)| (at, bytes.slice_ref(block)))
+    let place = |at: &mut u64, block: &[u8]| {
+        let is_zero = *block == [0; BLOCK_BYTES][..block.len()];
+        Some((std::mem::replace(at, *at + block.len() as u64), bytes.slice_ref(block), is_zero))
+    };
+    let blocks: Vec<_> = [lead].into_iter().chain(rest.chunks(BLOCK_BYTES)).scan(offset, place).collect();
+    let runs = blocks.chunk_by(|(.., one), (.., other)| one == other).filter(|run| {
+        !run[0].2 || run.iter().map(|(_, block, _)| block.len() as u64).sum::<u64>() >= SMALL_HOLE_BYTES
+    });
+    Vec::from_iter(runs.flatten().map(|(at, block, _)| (*at, block.clone()))).into_iter()
+}
+
+#[test]
+fn zeros_that_are_too_many_for_a_small_hole_are_written() {
+    let file = Bytes::from([vec![0; 8192], vec![1; 4096], vec![0; SMALL_HOLE_BYTES as usize]].concat());
+    let written: usize = solid_blocks(0, &file).map(|(_, block)| block.len()).sum();
+    assert_eq!(written, file.len() - 8192);
 }
 
 #[test]

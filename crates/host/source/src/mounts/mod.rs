@@ -3,6 +3,7 @@
 //! A system call on a file system whose server is silent blocks for ever, and can't be cancelled. So the first
 //! calls are made by a [`probe`].
 
+pub mod calls;
 mod table;
 mod watch;
 
@@ -28,12 +29,18 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
 
+use self::calls::Calls;
 pub use self::table::{Role, Row, Table};
 
 /// Enough for a server's disks to spin up, or for an automounter to do its work.
 pub const PATIENCE: Duration = Duration::from_secs(15);
 /// A mount that has answered before gets this many times as long, since the pass must start again without it.
 const PATIENCE_ONCE_ENTERED: u32 = 4;
+/// One call about a file of a mount that otherwise answers gets this many times as long.
+const PATIENCE_FOR_A_FILE: u32 = 6;
+/// Each pass finds only as many files that hang as it has threads, and passes are limited. After this many, their mounts
+/// are left out too.
+const PASSES_FOR_FILES: u32 = 3;
 
 /// The mount table as it was when the backup began.
 pub struct Mounts {
@@ -50,6 +57,7 @@ pub struct Mounts {
     /// The paths that have failed to answer, which aren't waited for again.
     silent: Mutex<FxHashSet<PathBuf>>,
     fallen: AtomicU32,
+    pub calls: Calls,
 }
 
 #[derive(Clone)]
@@ -67,8 +75,18 @@ impl Mounts {
         let names = points().filter_map(|row| Some(row.point.file_name()?.as_bytes().to_vec())).collect();
         let served: FxHashSet<_> =
             points().filter(|row| row.has_server()).map(|row| row.point.clone()).collect();
-        let (entered, silent, fallen) = Default::default();
-        Self { names, table, has_servers: !served.is_empty(), served, patience, entered, silent, fallen }
+        let (entered, silent, fallen, calls) = Default::default();
+        Self {
+            names,
+            table,
+            has_servers: !served.is_empty(),
+            served,
+            patience,
+            entered,
+            silent,
+            fallen,
+            calls,
+        }
     }
 
     /// The mounts at, above and below the `named` paths, in order.
@@ -131,7 +149,7 @@ impl Mounts {
         if paths.is_empty() || probe::answer(CWD, &paths, self.patience)? { Ok(()) } else { Err(silence()) }
     }
 
-    /// How many mounts have fallen silent. A pass that sees this rise has been given up.
+    /// How often mounts or files have fallen silent. A pass that sees this rise has been given up.
     pub fn fallen(&self) -> u32 {
         self.fallen.load(Relaxed)
     }
@@ -145,10 +163,29 @@ impl Mounts {
             probe::answer(CWD, &paths, self.patience * PATIENCE_ONCE_ENTERED).is_ok_and(|answers| !answers)
         };
         let path = entered.into_iter().find(is_silent)?;
-        self.entered.lock().remove(&path);
-        self.silent.lock().insert(path.clone());
-        self.fallen.fetch_add(1, Relaxed);
+        self.leave_out(&path);
+        self.give_up_pass();
         Some(path)
+    }
+
+    /// For a pass that has stalled: one of the files that it has waited `limit` for. None of them is asked about again.
+    pub fn find_hung(&self, limit: Duration) -> Option<PathBuf> {
+        let mut paths = self.calls.take_hung(limit);
+        for path in paths.iter().filter(|_| self.fallen() >= PASSES_FOR_FILES) {
+            let mount = path.ancestors().find(|above| self.entered.lock().contains_key(*above));
+            mount.inspect(|mount| self.leave_out(mount));
+        }
+        paths.pop().inspect(|_| self.give_up_pass())
+    }
+
+    fn leave_out(&self, mount: &Path) {
+        self.entered.lock().remove(mount);
+        self.silent.lock().insert(mount.into());
+    }
+
+    fn give_up_pass(&self) {
+        self.calls.forget_threads();
+        self.fallen.fetch_add(1, Relaxed);
     }
 
     /// What the kernel remembers of a mount's root. It asks no server.
