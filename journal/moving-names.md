@@ -33,7 +33,7 @@ was listed six times and never caught. That is a judgement and no proof. The alt
 night. What it leaves open is a file that moves during every look, or into a fresh folder during every sweep.
 
 Keeping fails when two things want one name, or when a folder's old copy is dropped for its new one: a file may have left it in between.
-That is a *setback*. The count of looks starts again, and after eight the folders are named. A file that was born during the backup never
+That is a *setback*. The count of looks starts again, and after eight the folders are named. After the third sweep, a file that was born during the backup never
 displaces one that was saved, or a status file that is rewritten every second would be a setback in each look. Where the time of
 birth is unknown, as on an overlay, which renews it when it copies a file up, the newcomer is taken once it has stayed for two looks.
 

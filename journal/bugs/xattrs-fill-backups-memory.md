@@ -1,0 +1,17 @@
+# A user's extended attributes filled the backup's memory
+
+Scripts: `xattrs-fill-backups-memory`. Found by an independent test of roles and guards, by a model.
+
+**How it showed.** 300 empty files with 2 MB of attributes each took 695 MiB, and 553 MiB on the next night.
+
+**Cause.** Entries wait in memory for the rest of their run, and runs were bounded by their number of names.
+
+**Fix.** Beyond 16 MiB, large attributes wait in a scratch file beside the cache (`walk/shelf.rs`). A run ends once the
+parent's entries in it have 256 KiB of them, large old leaves aren't kept to be amended, and new nodes are stored as
+they are built. The two nights take 102 and 65 MiB.
+
+**Test.** `memory_holds_few_and_the_file_gives_the_rest_back_or_fails_the_pass` in `walk/shelf.rs`, and
+`large_xattrs_that_wait_for_a_subfolder_are_all_saved` in `host/backup/src/tests/shapes.rs`.
+
+Without room in the cache's folder they stay in memory. Each open folder still holds a leaf, so a deep chain with such a
+file at every level isn't bounded.
