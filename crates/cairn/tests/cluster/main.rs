@@ -2,6 +2,7 @@
 
 mod admission;
 mod backup;
+mod changes;
 mod client_cache;
 mod client_crashes;
 mod client_limits;

@@ -22,6 +22,7 @@ mod report;
 mod scope;
 mod steps;
 mod trees;
+mod verdicts;
 
 use std::time::Duration;
 
@@ -119,12 +120,12 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
             is_marked_lost: options.is_admin,
         });
     }
-    let marked = report.bad_packs.iter().filter(|bad| bad.is_marked_lost);
-    // A rejection is for ever, whereas a pack that is marked lost is found again if it can be read.
-    let (wrong, gone): (Vec<_>, Vec<_>) = marked.partition(|bad| wrong_packs.contains(&bad.pack));
-    let ids = |packs: Vec<&BadPack>| (!packs.is_empty()).then(|| packs.iter().map(|bad| bad.pack).collect());
-    for command in [ids(wrong).map(Command::Reject), ids(gone).map(Command::MarkLost)].into_iter().flatten() {
-        cluster.ledger.submit(command).await?;
+    // What was found is reported whatever the ledger says.
+    if options.is_admin
+        && let Err(error) = verdicts::record(&cluster.ledger, &report, &wrong_packs).await
+    {
+        tracing::warn!(%error, "can't mark the bad packs as lost; check again");
+        report.bad_packs.iter_mut().for_each(|bad| bad.is_marked_lost = false);
     }
     report.bad_packs.extend(rejected.packs.into_iter().map(|pack| BadPack {
         pack,

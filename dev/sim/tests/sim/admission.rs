@@ -182,3 +182,29 @@ fn a_drain_costs_each_running_backup_one_command() {
         assert!(join_all(backups).await.into_iter().all(|outcome| outcome.unwrap().is_ok()));
     });
 }
+
+#[test]
+fn backups_begin_while_a_voter_keeps_restarting() {
+    for places in [2, 300] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+            let hosts = enrol(&cluster, 2).await;
+            limit(&cluster, places).await;
+            // The longer backups take, the longer a new leader waits for those in the queue to ask again.
+            let _long = hosts[0].start_backup(lasting(SECOND * 1000, 0));
+            sleep(SECOND * 120).await;
+            let restarts = async {
+                loop {
+                    cluster.restart(cluster.leader().map_or(NodeId(1), |leader| leader.id));
+                    sleep(SECOND * 6).await;
+                }
+            };
+            let tree = Tree::of(20..24);
+            tokio::select! {
+                biased;
+                () = restarts => {}
+                ended = timeout(SECOND * 90, hosts[1].back_up(&tree)) => drop(ended.expect("it gets its turn").unwrap()),
+            }
+        });
+    }
+}

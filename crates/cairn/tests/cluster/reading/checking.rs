@@ -153,6 +153,21 @@ fn a_host_that_publishes_wrong_bytes_is_named_and_the_next_backup_heals_them() -
 }
 
 #[test]
+fn wrong_bytes_are_named_and_healed_under_a_lock_too() -> Result<()> {
+    let scene = poisoned_scene()?;
+    let admin = scene.cluster.admin();
+    admin.json(&["policy", "set", "--lock", "14d"])?;
+    let poisoned = scene.host.start_backup(&scene.source, &["--no-verify-reuse"])?.wait()?.snapshot()?;
+    let report = failed_check(admin, &["--read-data"])?;
+    assert_eq!(report["damaged_snapshots"][0]["paths"], json!([scene.name("popular")]));
+    admin.wait_for_status("repair to find the pack again", |status| {
+        status["lost_packs"] == 0 && status["damaged_snapshots"] == 0
+    })?;
+    let healed = scene.back_up()?;
+    [healed, poisoned].iter().try_for_each(|snapshot| scene.host.expect_restores(snapshot, &scene.source))
+}
+
+#[test]
 fn check_and_status_agree_about_a_rejected_pack_whose_other_chunks_still_restore() -> Result<()> {
     let (scene, content) = (Scene::on(ClusterSpec::nodes(3))?, noise(1, 10_000));
     let (admin, mut rogue) = (scene.cluster.admin(), Rogue::new(&scene.cluster.host("rogue")?)?);

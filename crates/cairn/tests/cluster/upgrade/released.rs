@@ -1,6 +1,12 @@
 //! Clusters that released builds wrote. The scripts in `tests/fixtures` make them, and say what each has been through.
 
-use std::{collections::BTreeMap, fs, net::UdpSocket, path::PathBuf, process::Command};
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::UdpSocket,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use anyhow::Result;
 use cairn_lab::harness::{Client, ClusterSpec, LocalCluster, Process, wait_for};
@@ -25,6 +31,11 @@ struct Released {
 
 impl Released {
     fn open(name: &str) -> Result<Self> {
+        Self::open_after(name, |_| Ok(()))
+    }
+
+    /// `prepare` gets each node's folder.
+    fn open_after(name: &str, prepare: impl Fn(&Path) -> Result<()>) -> Result<Self> {
         let mut cluster = crate::start(ClusterSpec::nodes(1))?;
         cluster.kill_all()?;
         fs::remove_dir_all(cluster.path("cluster"))?;
@@ -34,7 +45,8 @@ impl Released {
         for node in fs::read_dir(cluster.path("cluster"))? {
             let path = node?.path().join("node.toml");
             if let Ok(settings) = fs::read_to_string(&path) {
-                fs::write(path, settings.replace("FIXTURE/", crate::text(&cluster.path(""))))?;
+                fs::write(&path, settings.replace("FIXTURE/", crate::text(&cluster.path(""))))?;
+                prepare(&path.with_file_name(""))?;
             }
         }
         let first: toml::Table = fs::read_to_string(cluster.path("cluster/node1/node.toml"))?.parse()?;
@@ -140,6 +152,20 @@ fn many_disks_keep_their_patches_amendments_and_private_files_and_finish_a_move(
     })?;
     // The later nights' patches and amendments rest on this one's chunks.
     released.expect_lives_on("night0")
+}
+
+#[test]
+fn below_level_3_no_command_promises_what_takes_that_level() -> Result<()> {
+    // A note that can't be read holds every level.
+    let hold = |node: &Path| Ok(fs::write(node.join("data/ledger/held-level"), "?")?);
+    let released = Released::open_after("level2-moving", hold)?;
+    let admin = released.cluster.admin();
+    let said = admin.run(&["forget", &released.expected["night0"].id])?.ok()?.stdout;
+    assert!(said.contains("for good") && !said.contains("brings them back"), "{said}");
+    // The command must refuse this itself, since a leader of 0.2.0 would store the rest without a word.
+    let refusal = admin.run(&["policy", "set", "--max-backups", "3", "--collect-at", "03:00"])?;
+    crate::mistakes::expect_failure(refusal, &["this needs format level 3, and the cluster is at"]);
+    Ok(())
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod copies;
 pub mod damage;
 mod erasure;
 mod full_nodes;
+mod grace;
 mod lifetimes;
 mod pace;
 mod patches;

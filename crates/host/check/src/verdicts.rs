@@ -1,0 +1,41 @@
+//! Telling the ledger of the bad packs that the admin's check has found.
+
+use std::collections::BTreeMap;
+
+use cairn_core::{ErrorKind, Result, SnapshotId};
+use cairn_ledger::{Command, LedgerClient, PackSet};
+
+use crate::Report;
+
+/// Those in `wrong` have wrong bytes, and are rejected for ever. The others are found again if they can be read.
+pub async fn record(ledger: &LedgerClient, report: &Report, wrong: &PackSet) -> Result<()> {
+    let (wrong, gone): (Vec<_>, Vec<_>) =
+        report.bad_packs.iter().map(|bad| bad.pack).partition(|pack| wrong.contains(pack));
+    if !gone.is_empty() {
+        ledger.submit(Command::MarkLost(gone)).await?;
+    }
+    if wrong.is_empty() {
+        return Ok(());
+    }
+    match ledger.submit(Command::Reject(wrong.clone())).await {
+        // Nothing repairs a rejected pack, so under a lock only the nodes may reject one.
+        Err(error) if error.is(ErrorKind::Denied) => {
+            ledger.submit(Command::MarkLost(wrong)).await?;
+            distrust(ledger, report).await
+        }
+        outcome => outcome.map(drop),
+    }
+}
+
+/// Repair will soon find packs whose shards are sound. A backup verifies a copy at its first reuse, so it is enough
+/// that no parent vouches for them. That includes parents which this check hasn't read, and the ledger passes over
+/// those that can't have used these packs.
+async fn distrust(ledger: &LedgerClient, report: &Report) -> Result<()> {
+    let mut listed = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+    listed.retain(|(snapshot, _)| !snapshot.record.is_import());
+    listed.sort_by_key(|(snapshot, _)| snapshot.record.writer);
+    let parents = listed.iter().map(|(snapshot, _)| ((snapshot.host, snapshot.record.source), snapshot.id));
+    let damaged = report.damaged_snapshots.iter().map(|snapshot| snapshot.id);
+    let doubted = BTreeMap::from_iter(parents).into_values().chain(damaged).collect();
+    ledger.submit(Command::Distrust(doubted)).await.map(drop)
+}

@@ -1,0 +1,118 @@
+//! No election, stall or queue changes what a round was asked to do, or what its caller hears.
+
+use std::time::Duration;
+
+use cairn_core::{ErrorKind, SourceId};
+use cairn_ledger::{Command, Lease, Policy, Role};
+use cairn_sim::{Blueprint, Tree, World};
+use tokio::time::sleep;
+
+use super::{leave_garbage, scenario, start_collection};
+use crate::health::unreadable::{backed_up, one_too_many, switch_off};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn what_is_forgotten_after_a_collection_was_asked_for_keeps_its_grace() {
+    for is_queued in [false, true] {
+        scenario(Blueprint::new(3), async |cluster, host| {
+            let (snapshot, tree) = leave_garbage(cluster, &host).await?;
+            let mut stop = cluster.world.stop_at("collect.marked");
+            let mut collections = vec![start_collection(cluster)];
+            stop.reached().await;
+            collections.extend(is_queued.then(|| start_collection(cluster)));
+            sleep(SECOND).await;
+            cluster.admin.ledger.submit(Command::Forget(vec![snapshot])).await?;
+            if !is_queued {
+                cluster.restart(cluster.leader().unwrap().id);
+            }
+            drop(stop);
+            futures::future::try_join_all(collections).await?;
+            cluster.admin.ledger.submit(Command::Undelete(vec![snapshot])).await?;
+            host.restore(snapshot, &tree).await
+        });
+    }
+}
+
+#[test]
+fn a_ledger_that_is_recovering_keeps_its_trash() {
+    World::run(1, async |world| {
+        let (cluster, host) = backed_up(&world, &Tree::of(0..20)).await;
+        let away = one_too_many(&cluster).await;
+        let forgotten = host.back_up(&Tree::of(0..4)).await.unwrap();
+        cluster.admin.ledger.submit(Command::Forget(vec![forgotten])).await.unwrap();
+        switch_off(&cluster, &away).await;
+        assert_ne!(cluster.recover(true).await, Ok(vec![]));
+        let cluster = cluster.reconnected();
+        assert!(cluster.ledger().recovery().is_some());
+        assert!(cluster.admin.ledger.submit(Command::Discard { grace: Duration::ZERO }).await.is_err());
+        assert!(cluster.collect().await.is_err());
+        assert!(cluster.ledger().snapshots().get_kept(forgotten).is_some());
+    });
+}
+
+#[test]
+fn a_collection_that_waits_behind_another_outlasts_a_pause_of_the_leader() {
+    for seed in 0..12 {
+        World::run(seed, async |world| {
+            let cluster = cairn_sim::TestCluster::start(&world, Blueprint::new(3)).await;
+            let host = cluster.enrol("web").await;
+            let (snapshot, _) = leave_garbage(&cluster, &host).await.unwrap();
+            let mut stop = world.stop_at("collect.marked");
+            let first = start_collection(&cluster);
+            let leader = stop.reached().await;
+            let second = start_collection(&cluster);
+            sleep(SECOND).await;
+            cluster.admin.ledger.submit(Command::Forget(vec![snapshot])).await.unwrap();
+            leader.pause();
+            sleep(SECOND + world.dice().up_to(SECOND / 2)).await;
+            leader.resume();
+            sleep(SECOND).await;
+            drop(stop);
+            let outcomes =
+                [first.await, second.await].map(|outcome| outcome.map(drop).map_err(|error| error.kind));
+            assert_eq!(outcomes, [Ok::<_, ErrorKind>(()); 2], "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_stall_of_the_whole_cluster_during_the_drain_evicts_no_backup() {
+    scenario(Blueprint::new(1), async |cluster, host| {
+        leave_garbage(cluster, &host).await?;
+        let (process, connection) = host.connect();
+        let opening = process
+            .run(async move { Lease::open(&connection.ledger, Role::Backup { source: SourceId(1) }).await });
+        let lease = opening.await.unwrap()?;
+        let mut stop = cluster.world.stop_at("collect.condemned");
+        let collection = start_collection(cluster);
+        let node = stop.reached().await;
+        drop(stop);
+        sleep(SECOND / 10).await;
+        node.pause();
+        sleep(cluster.ledger().settings().lease * 2).await;
+        node.resume();
+        // The backup has had a fifth of a lease to acknowledge the epoch.
+        sleep(SECOND).await;
+        assert_eq!(cluster.ledger().running_backups().count(), 1);
+        lease.close().await?;
+        assert_eq!(collection.await?.backups_evicted, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn collecting_by_hand_does_not_put_off_expiry() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let (old, _) = (host.back_up(&Tree::of(0..4)).await?, host.back_up(&Tree::of(4..8)).await?);
+        cluster.collect().await?;
+        let policy = Policy { keep_last: 1, collect_every: Some(SECOND * 60), ..Policy::default() };
+        cluster.admin.ledger.submit(Command::SetPolicy(policy)).await?;
+        for _ in 0..6 {
+            sleep(SECOND * 20).await;
+            cluster.collect().await?;
+        }
+        assert!(cluster.ledger().snapshots().get(old).is_none());
+        Ok(())
+    });
+}
