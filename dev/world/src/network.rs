@@ -57,6 +57,7 @@ pub struct Link {
     pub delay: Duration,
 }
 
+const PACKET_BYTES: usize = 1500;
 /// Messages take turns on a link, this much at a time.
 const TURN_BYTES: usize = 16 << 10;
 /// A smaller message doesn't count towards an [`Intake`].
@@ -76,6 +77,8 @@ struct State {
     paths: BTreeMap<(Arc<str>, Arc<str>), u64>,
     processes: BTreeMap<Arc<str>, Process>,
     cuts: BTreeSet<(Arc<str>, Arc<str>)>,
+    /// The paths that lose every message of more than a packet.
+    narrow: BTreeSet<(Arc<str>, Arc<str>)>,
     isolated: BTreeSet<Arc<str>>,
     without_ledger: BTreeSet<Arc<str>>,
     intakes: BTreeMap<Arc<str>, Intake>,
@@ -130,6 +133,11 @@ impl Net {
         self.state.lock().cuts.insert((from.into(), to.into()));
     }
 
+    /// Loses only the messages from `from` to `to` that need more than a plain packet, as a switch without jumbo frames does.
+    pub fn cut_large(&self, from: &str, to: &str) {
+        self.state.lock().narrow.insert((from.into(), to.into()));
+    }
+
     /// Undoes one [`Net::cut`].
     pub fn mend(&self, from: &str, to: &str) {
         self.state.lock().cuts.remove(&(from.into(), to.into()));
@@ -160,6 +168,7 @@ impl Net {
     pub fn heal(&self) {
         let mut state = self.state.lock();
         state.cuts.clear();
+        state.narrow.clear();
         state.isolated.clear();
         state.without_ledger.clear();
     }
@@ -232,7 +241,8 @@ impl Net {
         self.cross_link(to, 1, bytes).await;
         let weather = self.state.lock().weather;
         sleep(Duration::from_millis(1) + self.dice.up_to(weather.jitter)).await;
-        self.is_open(from, to) && !self.dice.chance(weather.loss)
+        let fits = bytes <= PACKET_BYTES || !self.state.lock().narrow.contains(&(from.clone(), to.clone()));
+        fits && self.is_open(from, to) && !self.dice.chance(weather.loss)
     }
 }
 

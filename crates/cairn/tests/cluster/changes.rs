@@ -110,3 +110,31 @@ fn a_host_stays_revoked_if_its_new_credential_cannot_be_written() -> Result<()> 
     }
     Ok(())
 }
+
+#[test]
+fn a_search_and_a_check_are_in_the_audit_record_with_all_else_that_concerns_the_host() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    one_snapshot(&cluster)?;
+    let (admin, helpdesk) = (cluster.admin(), add_operator(&cluster, "helpdesk", "restore --host web")?);
+    for (client, line) in [
+        (&helpdesk, "find *"),
+        (&helpdesk, "check --read-data"),
+        (admin, "find *"),
+        (admin, "hold add case --host web"),
+        (admin, "host set web --quota 1GB"),
+    ] {
+        ask(client, line)?;
+    }
+    let events = ask(admin, "audit --host web")?;
+    let deed = |event: &Value| json!([event["by"], event["action"]]);
+    let deeds = Vec::from_iter(events.as_array().into_iter().flatten().map(deed));
+    let expected = json!([
+        ["helpdesk", "read"],
+        ["helpdesk", "read"],
+        ["admin", "read"],
+        ["admin", "hold add"],
+        ["admin", "host set"]
+    ]);
+    assert_eq!(json!(deeds), expected);
+    Ok(())
+}

@@ -278,3 +278,21 @@ fn rules_apply_to_each_host_and_path_by_hand_or_on_a_schedule() -> Result<()> {
     assert_eq!(snapshots(admin)?, [2, 5, 8].map(|n| ids[n].clone()));
     admin.run(&["check"])?.ok().map(drop)
 }
+
+#[test]
+fn a_dry_run_outlasts_a_round_that_frees_what_it_has_found() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1).lease("3s"))?;
+    let (admin, host, folder) = (cluster.admin(), cluster.host("web")?, cluster.path(""));
+    fs::write(folder.join("dump"), noise(1, 12 << 20))?;
+    let dump = |options: &[&str], then: &str| {
+        let script = format!("cd {}; cat dump; {then}", crate::text(&folder));
+        let source = ["--job", "db", "--stdin-from-command", "--", "sh", "-c", &script];
+        Process::start(&mut host.command(&[&["--json", "backup"], options, &source].concat()))
+    };
+    admin.json(&["forget", &dump(&[], "true")?.wait()?.snapshot()?])?;
+    let dry_run = dump(&["--dry-run"], "sleep 1; touch sent; until [ -e go ]; do sleep 0.1; done; sleep 3")?;
+    wait_for("the dump to be read", || Ok(folder.join("sent").exists().then_some(())))?;
+    assert_ne!(admin.json(&GC)?["packs_retired"], 0);
+    fs::write(folder.join("go"), "")?;
+    dry_run.wait()?.ok().map(drop)
+}

@@ -85,7 +85,7 @@ fn an_earlier_release_changes_no_policy_and_continues_no_series_that_it_cannot_r
             [(1, source, Err(ErrorKind::Denied)), (2, cairn_core::SourceId(9), Ok(()))]
         {
             let open = Command::Open { nonce, role: Role::Backup { source } };
-            assert_eq!(submit_at(Level::SECOND, &connection.ledger, open).await, answer);
+            assert_eq!(submit_at(Level::FIRST, &connection.ledger, open).await, answer);
         }
         Ok(())
     });

@@ -201,3 +201,23 @@ fn operators_and_the_record_survive_a_recovery_and_a_clock_set_back_prolongs_no_
         Ok(())
     });
 }
+
+#[test]
+fn a_restart_in_a_quiet_cluster_brings_back_no_lock_or_grace_and_costs_an_hour_of_them_at_most() {
+    let hours = |count| Duration::from_hours(count);
+    for (lock, grace) in [(LOCK, Duration::ZERO), (Duration::ZERO, LOCK), (hours(3), Duration::ZERO)] {
+        scenario(Blueprint::new(1), async |cluster, host| {
+            let snapshot = host.back_up(&Tree::of(0..8)).await?;
+            submit(cluster, Command::SetPolicy(Policy { grace: Some(grace), ..Policy::default() })).await;
+            submit(cluster, Command::SetLock(lock)).await;
+            submit(cluster, Command::Forget(vec![snapshot])).await;
+            let (before, after) = if lock > LOCK { (hours(2), hours(1)) } else { (LOCK, Duration::ZERO) };
+            sleep(before + LOCK / 10).await;
+            cluster.restart(cluster.leader().unwrap().id);
+            sleep(after + LOCK / 10).await;
+            submit(cluster, Command::Discard { grace }).await;
+            assert!(!is_kept(cluster, snapshot), "{lock:?} {grace:?}");
+            Ok(())
+        });
+    }
+}

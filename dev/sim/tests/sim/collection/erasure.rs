@@ -151,3 +151,24 @@ fn a_pack_goes_though_a_backup_that_wants_it_runs_during_every_round() {
         host.restore(kept, &tree).await
     });
 }
+
+#[test]
+fn a_purge_erases_what_a_backup_that_has_just_been_killed_had_stored() {
+    // The purge begins before the backup is evicted, while it awaits salvage, or in between.
+    for pause_ms in [0, 2000, 4800, 5000, 5100, 5200, 5300] {
+        scenario(Blueprint::new(3), async |cluster, host| {
+            let (second, tree) = (Duration::from_secs(1), Tree::of(0..200));
+            let backup =
+                cairn_sim::Backup { folder_time: second, checkpoint_interval: second, ..tree.into() };
+            let (process, _outcome) = host.start_backup(backup);
+            sleep(second * 5).await;
+            assert_eq!(places_of_file(cluster, &host, 0).await?.len(), 1);
+            process.crash();
+            sleep(Duration::from_millis(pause_ms)).await;
+            let done =
+                gc(cluster, Options { grace: Some(Duration::ZERO), purge: true, dry_run: false }).await?;
+            assert!(done.is_thorough() && cluster.ledger().packs().count() == 0, "{pause_ms}: {done:?}");
+            Ok(())
+        });
+    }
+}

@@ -222,3 +222,35 @@ fn a_jump_of_the_clocks_does_not_make_a_short_round_wait_long_for_a_dead_member(
         Ok(())
     });
 }
+
+#[test]
+fn the_bookmark_of_a_round_that_has_ended_starts_no_other() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        leave_garbage(cluster, &host).await?;
+        let mut stop = cluster.world.stop_at("collect.bookmarked");
+        let collection = start_shaken(cluster).await;
+        stop.reached().await;
+        let voters = cluster.admin.ledger.ask(cairn_ledger::messages::GetStatus).await?.voters;
+        let away = voters.into_iter().find(|&voter| voter != cluster.leader().unwrap().id).unwrap();
+        cluster.machine(away).process.crash();
+        drop(stop);
+        collection.await?;
+        cluster.restart(away);
+        cluster.until_healthy().await;
+        let epoch = cluster.ledger().epoch();
+        let leads = async || {
+            let leader = cluster.leader().map(|leader| leader.id);
+            if let Some(other) = leader.filter(|&leader| leader != away) {
+                cluster.machine(other).process.crash();
+                sleep(FAULT_GAP).await;
+                cluster.restart(other);
+                sleep(FAULT_GAP).await;
+            }
+            leader == Some(away)
+        };
+        cluster.until("that node leads", leads).await;
+        sleep(FAULT_GAP * 6).await;
+        assert_eq!(cluster.ledger().epoch(), epoch);
+        Ok(())
+    });
+}

@@ -153,3 +153,27 @@ fn a_round_outlives_a_rack_though_a_slot_has_just_moved_there() {
         assert_collected(cluster, &host, kept).await
     });
 }
+
+#[test]
+fn a_round_goes_round_a_path_that_loses_only_large_messages() {
+    scenario(Blueprint::new(7), async |cluster, host| {
+        let kept = leave_garbage(cluster, &host).await?;
+        host.back_up(&Tree::of((0..8000).map(|file| Tree::FIRST_TINY_FILE + file))).await?;
+        cluster.world.net().cut_large("node6", "node7");
+        cluster.world.net().cut_large("node7", "node6");
+        let news = collect_with_news(cluster).await?;
+        assert!(news.contains("the path between it and node7 is broken"), "{news}");
+        assert_collected(cluster, &host, kept).await
+    });
+}
+
+#[test]
+fn a_node_that_is_down_as_the_round_begins_is_named() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let kept = leave_garbage(cluster, &host).await?;
+        crate::health::unreadable::switch_off(cluster, &[MEMBER]).await;
+        let news = collect_with_news(cluster).await?;
+        assert!(news.contains("node node6 is down, and keeps its shards"), "{news}");
+        assert_collected(cluster, &host, kept).await
+    });
+}

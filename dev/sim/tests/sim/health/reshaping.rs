@@ -441,3 +441,22 @@ fn whatever_is_asked_of_unequal_nodes_under_faults_the_planner_comes_to_rest_wit
     });
     assert_eq!(Vec::from_iter(seen.take()), ["add", "cancel", "code", "drain", "empty", "freeze", "kill"]);
 }
+
+#[test]
+fn a_snapshot_with_a_long_list_of_paths_does_not_hold_up_a_narrower_code() {
+    crate::collection::scenario(Blueprint::new(6), async |cluster, host| {
+        let (_process, connection) = host.connect();
+        let paths = Vec::from_iter((0..3000).map(|_| cluster.world.dice().bytes(40)));
+        let options = cairn_client::Options::new(host.keys.source(&paths));
+        let session = cairn_client::Session::open(&connection, host.keys, options).await?;
+        let tree = cairn_format::chunk::Chunk::tree(&host.keys, Vec::new(), "root".into());
+        let (root, tags) = (tree.reference, Vec::new());
+        session.store(vec![tree.into()]).await?;
+        let details =
+            cairn_format::snapshot::Details { root, paths, tags, files: 0, bytes: 0, flawed_files: 0 };
+        session.commit(&details).await?;
+        set_code(cluster, "2+2").await?;
+        first(cluster, MINUTE * 5, |status| !status.map.is_recoding).await.expect("it ends");
+        Ok(())
+    });
+}
