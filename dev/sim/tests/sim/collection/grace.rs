@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{ErrorKind, SourceId};
+use cairn_core::SourceId;
 use cairn_ledger::{Command, Lease, Policy, Role};
 use cairn_sim::{Blueprint, Tree, World};
 use tokio::time::sleep;
@@ -53,7 +53,7 @@ fn a_ledger_that_is_recovering_keeps_its_trash() {
 
 #[test]
 fn a_collection_that_waits_behind_another_outlasts_a_pause_of_the_leader() {
-    for seed in 0..12 {
+    for seed in 0..24 {
         World::run(seed, async |world| {
             let cluster = cairn_sim::TestCluster::start(&world, Blueprint::new(3)).await;
             let host = cluster.enrol("web").await;
@@ -61,17 +61,17 @@ fn a_collection_that_waits_behind_another_outlasts_a_pause_of_the_leader() {
             let mut stop = world.stop_at("collect.marked");
             let first = start_collection(&cluster);
             let leader = stop.reached().await;
+            // As for a scheduled round, nobody asks after this one.
+            drop(first);
             let second = start_collection(&cluster);
             sleep(SECOND).await;
             cluster.admin.ledger.submit(Command::Forget(vec![snapshot])).await.unwrap();
             leader.pause();
-            sleep(SECOND + world.dice().up_to(SECOND / 2)).await;
+            sleep(SECOND / 2 + world.dice().up_to(SECOND * 2)).await;
             leader.resume();
             sleep(SECOND).await;
             drop(stop);
-            let outcomes =
-                [first.await, second.await].map(|outcome| outcome.map(drop).map_err(|error| error.kind));
-            assert_eq!(outcomes, [Ok::<_, ErrorKind>(()); 2], "seed {seed}");
+            assert_eq!(second.await.map(drop), Ok(()), "seed {seed}");
         });
     }
 }
