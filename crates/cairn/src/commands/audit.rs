@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_core::Result;
-use cairn_ledger::{Actor, ClusterMap, Command, Event, team::GetAudit};
+use cairn_ledger::{Actor, ClusterMap, Command, Event, Role, team::GetAudit};
 use serde_json::json;
 
 use crate::{context::Context, exit::Exit, output, units};
@@ -16,7 +16,7 @@ pub struct Args {
     /// Only what this operator or host did. `admin` and `cluster` are names too
     #[arg(long, value_name = "NAME")]
     by: Option<String>,
-    /// Only what was done with this host's snapshots
+    /// Only what was done with this host or its snapshots
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
     /// Only what was done in this long before now
@@ -47,7 +47,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
         let is_wanted = |event: &&Event| {
             args.since.is_none_or(|since| now.since(event.time) <= since)
-                && args.host.as_ref().is_none_or(|wanted| host_of(event) == Some(wanted))
+                && args.host.as_ref().is_none_or(|wanted| concerns(event, wanted))
         };
         events.extend(trail.events.iter().filter(is_wanted).map(|event| (kind, name, event)));
     }
@@ -79,7 +79,18 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
 }
 
 fn host_of(event: &Event) -> Option<&String> {
-    event.snapshots.as_ref().map(|(host, _)| host)
+    match &event.command {
+        Command::SetQuota { host, .. } | Command::AllowImports { host, .. } | Command::RevokeHost(host) => {
+            Some(host)
+        }
+        Command::AddHold { host, .. } => host.as_ref(),
+        _ => event.snapshots.as_ref().map(|(host, _)| host),
+    }
+}
+
+fn concerns(event: &Event, host: &String) -> bool {
+    // The admin's search or check names no host, and may have read any.
+    host_of(event).map_or(matches!(event.command, Command::Open { .. }), |named| named == host)
 }
 
 /// The action is named after the command line's.
@@ -93,7 +104,9 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
             ("gc", vec![format!("--grace {}", units::period(*grace))])
         }
         Command::Discard { .. } => ("destroy", ids()),
+        Command::Open { role: Role::Reader { snapshot: None }, .. } => ("read", vec!["any".into()]),
         Command::Open { .. } => ("read", ids()),
+        Command::DismissJob { source, .. } => ("job dismiss", vec![cairn_format::series::short_id(*source)]),
         Command::AddHosts(names) => ("host add", names.clone()),
         Command::RevokeHost(name) => ("host revoke", vec![name.clone()]),
         Command::RemoveHost(_) => ("host remove", ids()),

@@ -6,7 +6,7 @@ use cairn_backup::series::job_name;
 use cairn_client::ChunkReader;
 use cairn_core::{Result, error};
 use cairn_format::{series::is_called, snapshot::Private};
-use cairn_ledger::{Snapshot, Wholeness, queries::GetPosition};
+use cairn_ledger::{Lease, Role, Snapshot, Wholeness, queries::GetPosition};
 use cairn_restore::read::{self, SnapshotPath, Version};
 use cairn_source::patterns::Patterns;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -65,6 +65,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let patterns = patterns.filter(|_| !args.pattern.starts_with('!'));
     let patterns = patterns.ok_or_else(|| error!(Invalid, "write \\! for a name that begins with !"))?;
     let (patterns, ledger) = (Arc::new(patterns), context.ledger()?);
+    // This puts the search in the audit record.
+    Lease::open(&ledger, Role::Reader { snapshot: None }).await?.close().await?;
     let list = async || ledger.snapshots(args.host.clone(), ANY_ID).await;
     // Pinning would cost more than a small search does. Instead a search that collection has disturbed is made again.
     let Report { values, rows, problems } = loop {

@@ -52,12 +52,13 @@ pub async fn collect(
         // Once, and now. A round may begin much later, or again, when more has been forgotten.
         ledger.submit(Command::Discard { grace: options.grace(&map.settings.policy) }).await?;
     }
-    let mut done = Progress::default();
+    let (mut done, mut is_first) = (Progress::default(), true);
     loop {
         let round = run_round(ledger, options, &mut show).await?;
         done = round.after(&done);
-        // A round takes only so many packs.
-        if !options.purge || options.dry_run || round.packs_deferred == 0 || round.packs_retired == 0 {
+        // A round takes only so many packs, and none of a backup whose crash it is the first to notice.
+        let may_get_further = std::mem::take(&mut is_first) || round.packs_retired > 0;
+        if !options.purge || options.dry_run || round.packs_deferred == 0 || !may_get_further {
             return Ok(done);
         }
     }

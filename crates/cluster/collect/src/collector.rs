@@ -46,6 +46,8 @@ enum Goal {
     /// before this job was asked for.
     OwnRound,
     AnyRound,
+    /// This node has a bookmark. If it was away when that round ended, there is nothing to do.
+    InterruptedRound,
 }
 
 #[derive(Clone)]
@@ -212,6 +214,7 @@ impl Collector {
             ticket,
             options,
             is_retry: false,
+            only_resumes: goal == Goal::InterruptedRound,
             is_cramped: false,
             has_advanced: false,
             enlistment: Default::default(),
@@ -291,7 +294,8 @@ impl Collector {
         let _collecting = self.replica.note_collecting();
         sleep(delay).await;
         if self.jobs.lock().is_empty() {
-            self.collect_unasked(Goal::AnyRound).await;
+            self.collect_unasked(if collector.is_some() { Goal::AnyRound } else { Goal::InterruptedRound })
+                .await;
         }
     }
 }

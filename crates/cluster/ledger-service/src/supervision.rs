@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{NodeId, Principal, WriterId};
 use cairn_env::Endpoint;
-use cairn_ledger::{ClusterMap, Command, NodeState, level::Patience, messages::WhoLeads, policy};
+use cairn_ledger::{
+    Age, ClusterMap, Command, Ledger, NodeState, level::Patience, messages::WhoLeads, policy,
+};
 use cairn_raft::Members;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
@@ -27,6 +29,13 @@ const REMOVED_GREETING_PAUSE: Duration = Duration::from_secs(5);
 const ROUNDS_PER_SEATING: u64 = 4;
 /// Every 30 seconds. See [`policy::slots::upkeep`].
 const ROUNDS_PER_DISTURBANCE: u64 = 150 * ROUNDS_PER_SEATING;
+/// The most of a lock or a grace period that a change of leader adds.
+const LONGEST_UNCOMMITTED_AGE: Duration = Duration::from_secs(3600);
+
+/// A new leader counts on from the last commit, and a quiet cluster makes none.
+fn is_age_due(ledger: &Ledger, now: Age) -> bool {
+    ledger.next_deadline().is_some_and(|end| now >= end.min(ledger.age().after(LONGEST_UNCOMMITTED_AGE)))
+}
 
 /// What a chore is about. Each has at most one under way.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +45,7 @@ enum Subject {
     Greeting(NodeId),
     Slots,
     Level,
+    Age,
 }
 
 enum Chore {
@@ -96,16 +106,20 @@ impl LedgerService {
         }
     }
 
-    /// `is_just_seated` says that no older wish for voters is left, which might yet seat a drained node.
-    fn plan_chores(&self, is_just_seated: bool, disturb_writers: bool) -> Vec<(Subject, Chore)> {
-        let (voters, usage) = (self.status().voters, self.usage.lock().clone());
+    /// `is_just_seated` says that no older wish for voters is left, which might yet seat a drained node. Only a rare
+    /// round may disturb writers, or go through the trash.
+    fn plan_chores(&self, is_just_seated: bool, is_rare_round: bool) -> Vec<(Subject, Chore)> {
+        let (voters, usage, age) = (self.status().voters, self.usage.lock().clone(), self.age());
         let ledger = self.replica.read();
         let raise =
             (is_just_seated && !ledger.is_halted()).then(|| self.next_level(&ledger, Patience::Everyone));
+        let is_age_due = is_rare_round && !ledger.is_halted() && is_age_due(&ledger, age);
         let mut liveness = self.liveness.lock();
         let expired = liveness.expired(&ledger).into_iter();
         let mut chores: Vec<_> = expired.map(|id| (Subject::Writer(id), Chore::Evict(id))).collect();
         chores.extend(raise.flatten().map(|command| (Subject::Level, Chore::Record(command))));
+        // Every entry carries the age, and this one nothing else.
+        chores.extend(is_age_due.then(|| (Subject::Age, Chore::Record(Command::MarkFound(Vec::new())))));
         for node in ledger.map().members().chain(ledger.map().gone()) {
             let health = |up, full| Command::SetNodeHealth { node: node.id, up, full };
             let chore = match liveness.report(node.id, SUSPICIOUS_SILENCE / 2) {
@@ -141,7 +155,7 @@ impl LedgerService {
             chores.push((Subject::Greeting(node.id), Chore::Greet(node.endpoint(), REMOVED_GREETING_PAUSE)));
         }
         if is_just_seated && !ledger.is_halted() {
-            let moves = policy::slots::upkeep(&ledger, &usage, disturb_writers);
+            let moves = policy::slots::upkeep(&ledger, &usage, is_rare_round);
             chores.extend(
                 (!moves.is_empty()).then(|| (Subject::Slots, Chore::Record(Command::MoveSlots(moves)))),
             );

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cairn_client::Cluster;
 use cairn_core::{ErrorKind, NodeId, Principal, Result, WriterId, ensure, envelope, error};
 use cairn_env::{Disk, Endpoint, Router, Task, sorter::Sorter, wire};
-use cairn_ledger::{Replica, messages::WhoLeads};
+use cairn_ledger::{Replica, messages::TryLink};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared, join_all},
@@ -29,6 +29,9 @@ use crate::{
     share::{Lasting, Share, Step},
     table, walk,
 };
+
+/// What a probe carries. Some paths lose only large packets, and this fills several jumbo frames.
+static FILLER: [u8; 32 << 10] = [0; _];
 
 /// Takes an encoded step, and gives its encoded report.
 type Performer<J> = fn(Arc<Share<J>>, Bytes) -> BoxFuture<'static, Result<Bytes>>;
@@ -149,7 +152,7 @@ impl<J: Job> Worker<J> {
     async fn probe(self: Arc<Self>, _: Principal, request: For<J, Probe>) -> Result<Vec<NodeId>> {
         let env = &self.cluster.env;
         let probes = request.0.0.into_iter().map(|(node, endpoint): (NodeId, Endpoint)| async move {
-            let answer = call(env, &endpoint, &WhoLeads, Bytes::new()).await;
+            let answer = call(env, &endpoint, &TryLink { reply_bytes: 0 }, Bytes::from_static(&FILLER)).await;
             answer.is_err_and(|error| error.is(ErrorKind::Unavailable)).then_some(node)
         });
         Ok(join_all(probes).await.into_iter().flatten().collect())

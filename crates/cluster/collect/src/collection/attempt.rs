@@ -9,9 +9,12 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_client::Cluster;
 use cairn_core::{ErrorKind, Level, Result};
-use cairn_ledger::{Lease, Replica, Role, Settings};
+use cairn_ledger::{Lease, Ledger, Replica, Role, Settings};
 use cairn_upkeep::clock::agreed_time;
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use super::{
     bookmarks,
@@ -31,6 +34,10 @@ pub async fn collect(
     progress: &watch::Sender<Progress>,
 ) -> Result<u64> {
     replica.read().check_not_recovering()?;
+    if purges_uploads(&replica.read(), attempt.options) {
+        let patience = replica.read().settings().lease;
+        let _ = timeout(patience, replica.until(|ledger| !has_salvage_due(ledger))).await;
+    }
     let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
     let outcome = tokio::select! {
         biased;
@@ -66,11 +73,14 @@ async fn run(
             .resume(cluster, replica, lease.writer(), &view, || agreed_time(&cluster.ledger))
             .await?
     };
+    if attempt.only_resumes && !was_interrupted {
+        coordinator.discard_bookmarks(None::<Ending>).await;
+        return Ok(attempt.ticket);
+    }
+    attempt.only_resumes = false;
     for (&node, why) in &attempt.enlistment.left_out {
-        attempt
-            .notices
-            .lock()
-            .insert(node, format!("node {} is left out of the round, since {why}", replica.name_of(node)));
+        let notice = format!("node {} is left out of the round, since {why}", replica.name_of(node));
+        attempt.notices.lock().insert(node, notice);
     }
     let calm_since = (was_interrupted || attempt.is_retry).then(Instant::now);
     let first_budget = bookmarks::budget(calm_since.map(|_| Duration::ZERO), Duration::ZERO);
@@ -91,6 +101,10 @@ async fn run(
         is_spoilt: false,
     };
     let outcome = round.run().await;
+    if purges_uploads(&replica.read(), round.attempt.options) {
+        let missed = packs_salvaged_since(&replica.read(), &round.notes.nominate);
+        progress.send_modify(|progress| progress.packs_deferred = progress.packs_deferred.max(missed));
+    }
     let is_interrupted = outcome.as_ref().is_err_and(|error| {
         matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Stale | ErrorKind::Fenced)
             && !round.is_spoilt
@@ -102,6 +116,29 @@ async fn run(
         round.coordinator.discard_bookmarks(outcome.is_ok().then_some(ending)).await;
     }
     outcome.map(|()| round.notes.ticket)
+}
+
+/// Whether the round is to leave nothing of crashed backups.
+fn purges_uploads(ledger: &Ledger, options: Options) -> bool {
+    options.purge && !options.dry_run && options.grace(&ledger.settings().policy).is_zero()
+}
+
+/// A salvager's own copies count too, until it has closed.
+fn has_salvage_due(ledger: &Ledger) -> bool {
+    let is_salvager = |id| ledger.packs().of_writer(id).is_some_and(|packs| packs.salvaged.is_some());
+    ledger.writers().any(|writer| writer.closed.is_some() && writer.is_backup() || is_salvager(writer.id))
+}
+
+/// What the round has spared of backups that have since turned out to have crashed. Before its salvage, nobody knows
+/// how many packs such a backup has, so it counts as one.
+fn packs_salvaged_since(ledger: &Ledger, rules: &Nominate) -> u64 {
+    let salvaged = ledger.packs().writers().filter(|(writer, packs)| {
+        let is_new_copy = packs.host.is_none() && *writer > rules.collector;
+        packs.salvaged.is_some() && (rules.spared.contains(writer) || is_new_copy)
+    });
+    let awaiting = ledger.writers().filter(|writer| writer.closed.is_some() && writer.is_backup());
+    let awaiting = awaiting.filter(|writer| rules.spared.contains(&writer.id));
+    salvaged.map(|(_, packs)| packs.count()).sum::<u64>() + awaiting.count() as u64
 }
 
 /// Call it before the first mark's view is pinned.

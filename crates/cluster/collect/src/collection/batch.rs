@@ -157,6 +157,21 @@ impl Round<'_> {
             tracing::warn!("{notice}");
             self.attempt.notices.lock().insert(node, notice);
         }
+        if retired.packs > 0 {
+            let ledger = self.replica.read();
+            let notices = ledger.map().members().filter(|node| !node.up).map(|node| {
+                let name = &node.spec.name;
+                (
+                    node.id,
+                    format!(
+                        "node {name} is down, and keeps its shards of the retired packs until it is back"
+                    ),
+                )
+            });
+            let notices = Vec::from_iter(notices);
+            drop(ledger);
+            self.attempt.notices.lock().extend(notices);
+        }
         if self.notes.victims.is_empty() {
             return Ok(Stage::Done);
         }

@@ -33,6 +33,8 @@ pub struct Attempt {
     pub ticket: u64,
     pub options: Options,
     pub is_retry: bool,
+    /// It begins no round, unless most nodes say that one was interrupted.
+    pub only_resumes: bool,
     /// Whether an earlier attempt ran out of space.
     pub is_cramped: bool,
     /// Set by an attempt that leaves a newer bookmark than it found.
@@ -102,7 +104,8 @@ impl Round<'_> {
             Some(names) => error!(
                 Invalid,
                 "collection stopped, since a tree can't be read ({cause}). It belongs to {names}. Back that data \
-                 up again to heal it, or drop what is named with `cairn forget` and `cairn gc --grace 0s`"
+                 up again to heal it, or drop what is named with `cairn forget` and the admin's `cairn gc --grace 0s`. \
+                 That takes any lock or hold on it to have ended; see `cairn undelete --list`"
             ),
             None => error!(Stale, "a tree went away during the mark ({cause})"),
         })

@@ -49,21 +49,34 @@ pub struct Audit {
 }
 
 impl Audit {
-    pub(super) fn add(&mut self, actor: &Actor, event: Event) {
+    pub(super) fn add(&mut self, actor: &Actor, event: Event, level: Level) {
         let size = |event: &Event| envelope::encode(event).len() as u64;
         let (trail, bytes) = (self.trails.entry(actor.clone()).or_default(), size(&event));
         trail.events.push_back(event);
         trail.bytes += bytes;
         self.bytes += bytes;
         while self.bytes > MAX_BYTES
-            && let Some((largest, _)) = self.trails.iter().max_by_key(|(_, trail)| trail.bytes)
+            && let Some(largest) = self.largest(level)
         {
-            let largest = largest.clone();
             let trail = &mut self.trails[&largest];
             let Some(oldest) = trail.events.pop_front() else { return };
             (trail.dropped, trail.bytes) = (trail.dropped + 1, trail.bytes.saturating_sub(size(&oldest)));
             self.bytes = self.bytes.saturating_sub(size(&oldest));
         }
+    }
+
+    /// Hosts are many, and an equal share for everyone would leave a person next to nothing. So from level 4, people, the
+    /// cluster and the hosts are compared as three groups first.
+    fn largest(&self, level: Level) -> Option<Actor> {
+        let group_of = |actor: &Actor| match actor {
+            Actor::Host(_) if level >= Level::FOURTH => 2,
+            Actor::Cluster if level >= Level::FOURTH => 1,
+            _ => 0,
+        };
+        let mut sums = [0; 3];
+        self.trails.iter().for_each(|(actor, trail)| sums[group_of(actor)] += trail.bytes);
+        let largest = self.trails.iter().max_by_key(|(actor, trail)| (sums[group_of(actor)], trail.bytes));
+        largest.map(|(actor, _)| actor.clone())
     }
 }
 
@@ -116,6 +129,13 @@ impl Ledger {
             &Command::Open { role: role @ Role::Reader { snapshot: Some(id) }, .. } => {
                 (Command::Open { nonce: 0, role }, self.hosts_of(&[id], false))
             }
+            // A search or a check, which may open every snapshot that its sender can see.
+            &Command::Open { role: role @ Role::Reader { snapshot: None }, .. }
+                if self.level() >= Level::FOURTH && !matches!(by, Principal::Node(_)) =>
+            {
+                let host = (!by.sees_all_hosts()).then(|| (self.hosts.name_of(by.host()).into(), Vec::new()));
+                return vec![event(Command::Open { nonce: 0, role }, host)];
+            }
             &Command::ReadOn { snapshot, .. } => {
                 let read = Command::Open { nonce: 0, role: Role::Reader { snapshot: Some(snapshot) } };
                 (read, Vec::from_iter(self.snapshots.get_kept(snapshot).map(|kept| (kept.host, snapshot))))
@@ -150,9 +170,19 @@ fn a_flood_pushes_out_only_its_own_events() {
         snapshots: None,
     };
     let (mut audit, flooder) = (Audit::default(), Actor::Host("web".into()));
-    audit.add(&Actor::Admin, event("db".into()));
-    (0..6000).for_each(|_| audit.add(&flooder, event("x".repeat(1000))));
+    audit.add(&Actor::Admin, event("db".into()), Level::NEWEST);
+    (0..6000).for_each(|_| audit.add(&flooder, event("x".repeat(1000)), Level::NEWEST));
     assert!(envelope::encode(&audit).len() as u64 <= MAX_BYTES + 100);
     assert_eq!(audit.trails[&Actor::Admin].events.len(), 1);
     assert_eq!(audit.trails[&flooder].dropped + audit.trails[&flooder].events.len() as u64, 6000);
+
+    // Many hosts have a little each, and then a person does much at once.
+    let deeds_kept = |level| {
+        let (mut audit, long) = (Audit::default(), || event("x".repeat(1000)));
+        (0..6000).for_each(|number| audit.add(&Actor::Host(format!("{}", number % 500)), long(), level));
+        (0..1000).for_each(|_| audit.add(&Actor::Admin, long(), level));
+        audit.trails[&Actor::Admin].events.len()
+    };
+    assert!(deeds_kept(Level::THIRD) < 10);
+    assert_eq!(deeds_kept(Level::FOURTH), 1000);
 }

@@ -178,7 +178,7 @@ impl Ledger {
         let events = self.events_of(by, time, &command);
         let outcome = self.carry_out(by, time, command, decision.as_ref())?;
         for event in events {
-            self.audit.add(&self.actor(by), event);
+            self.audit.add(&self.actor(by), event, self.level());
         }
         link.into_iter().for_each(|link| self.extend_history(link));
         Ok(outcome)

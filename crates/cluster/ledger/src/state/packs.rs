@@ -79,6 +79,10 @@ impl WriterPacks {
     /// since a host may write any origin there.
     pub const UNKNOWN_HOST: HostId = HostId(u32::MAX);
 
+    pub fn count(&self) -> u64 {
+        self.all().len()
+    }
+
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
         self.sequences.iter().map(|(group, _)| *group)
     }

@@ -77,6 +77,14 @@ impl Ledger {
         due.filter(|snapshot| self.holds().on(snapshot).is_none()).map(|snapshot| snapshot.id)
     }
 
+    /// When the next lock or grace period ends, of those that hadn't at the last commit.
+    pub fn next_deadline(&self) -> Option<Age> {
+        let grace = self.settings().policy.grace();
+        let of_trash =
+            self.snapshots.trash.values().flat_map(|old| [old.since.after(grace), old.locked_until]);
+        of_trash.chain(self.lock.earlier.map(|(_, end)| end)).filter(|&end| end > self.age).min()
+    }
+
     /// The only way for a command to take a snapshot off the list.
     pub(super) fn forget(&mut self, time: Timestamp, ids: &[SnapshotId]) -> Result<()> {
         if self.level() < Level::THIRD {

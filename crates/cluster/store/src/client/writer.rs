@@ -217,7 +217,8 @@ impl Shared {
         attempt: u32,
     ) -> Result<ObjectRef> {
         let mut route = self.route.lock().await;
-        let (group, upload) = match len <= SMALL_OBJECT_BYTES {
+        // Nothing rewrites a record, and only a group of copies can be narrowed without that.
+        let (group, upload) = match len <= SMALL_OBJECT_BYTES || kind == ObjectKind::SnapshotRecord {
             true => (route.copies(&self.lease, kind).await?, None),
             false => route.wide(&self.lease).await?,
         };

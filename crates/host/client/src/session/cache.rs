@@ -11,6 +11,7 @@ use std::{io, sync::Arc};
 
 use cairn_core::{ChunkId, Epoch, LedgerId, ObjectId, SnapshotId, envelope::Envelope};
 use cairn_env::{Disk, Env};
+use cairn_ledger::Parent;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
@@ -45,6 +46,8 @@ pub(super) struct CachedIndex {
     env: Env,
     disk: Option<Arc<dyn Disk>>,
     lineage: Lineage,
+    /// A copy that is remembered isn't verified again, and those of a distrusted parent must be.
+    is_void: bool,
     loaded: OnceCell<FxHashMap<ChunkId, Hit>>,
     unsaved: Mutex<Vec<(ChunkId, Hit)>>,
 }
@@ -54,10 +57,11 @@ impl CachedIndex {
         env: Env,
         disk: Option<Arc<dyn Disk>>,
         ledger: LedgerId,
-        parent: Option<SnapshotId>,
+        parent: Option<&Parent>,
     ) -> Self {
-        let lineage = Lineage { ledger, parent: parent.unwrap_or(NONE) };
-        Self { env, disk, lineage, loaded: OnceCell::new(), unsaved: Mutex::default() }
+        let lineage = Lineage { ledger, parent: parent.map_or(NONE, |parent| parent.snapshot.id) };
+        let is_void = parent.is_some_and(|parent| parent.is_distrusted);
+        Self { env, disk, lineage, is_void, loaded: OnceCell::new(), unsaved: Mutex::default() }
     }
 
     pub(super) async fn get(&self, ids: &[ChunkId]) -> Vec<Option<Hit>> {
@@ -65,6 +69,10 @@ impl CachedIndex {
             let (Some(disk), lineage) = (self.disk.clone(), self.lineage) else {
                 return FxHashMap::default();
             };
+            if self.is_void {
+                self.env.blocking(move || [NEWER, OLDER].map(|name| disk.remove(name).is_ok())).await;
+                return FxHashMap::default();
+            }
             self.env.blocking(move || load(&*disk, lineage)).await
         };
         let loaded = self.loaded.get_or_init(load).await;

@@ -127,6 +127,10 @@ impl Shared {
             let current = self.reuse.lock().epoch();
             let epoch = self.lease.epoch_after(current).await?;
             let acknowledge = Some(self.reuse.lock().move_to(epoch));
+            // No round waits for a dry run, so the packs that it has found may be gone.
+            if self.options.dry_run {
+                continue;
+            }
             let writer = self.lease.writer();
             self.lease.commit(Command::Checkpoint { writer, batch: Batch::default(), acknowledge }).await?;
         }

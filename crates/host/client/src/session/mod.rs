@@ -244,7 +244,7 @@ impl Session {
                 cluster.env.clone(),
                 options.cache.clone(),
                 map.ledger,
-                opened.parent.as_ref().map(|parent| parent.snapshot.id),
+                opened.parent.as_ref(),
             ),
             parent,
             reach: Reach::new(doubts.groups),
