@@ -47,7 +47,7 @@ enum Goal {
     OwnRound,
     AnyRound,
     /// This node has a bookmark. If it was away when that round ended, there is nothing to do.
-    InterruptedRound,
+    OnlyResume,
 }
 
 #[derive(Clone)]
@@ -214,7 +214,7 @@ impl Collector {
             ticket,
             options,
             is_retry: false,
-            only_resumes: goal == Goal::InterruptedRound,
+            only_resumes: goal == Goal::OnlyResume,
             is_cramped: false,
             has_advanced: false,
             enlistment: Default::default(),
@@ -294,8 +294,7 @@ impl Collector {
         let _collecting = self.replica.note_collecting();
         sleep(delay).await;
         if self.jobs.lock().is_empty() {
-            self.collect_unasked(if collector.is_some() { Goal::AnyRound } else { Goal::InterruptedRound })
-                .await;
+            self.collect_unasked(if collector.is_some() { Goal::AnyRound } else { Goal::OnlyResume }).await;
         }
     }
 }

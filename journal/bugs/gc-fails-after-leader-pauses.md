@@ -1,0 +1,14 @@
+# `gc` failed after the leader paused
+
+Scripts: `gc-fails-after-leader-pauses`. Found by an independent test of a record of clients' requests, by a model.
+
+**How it showed.** It exited with 1 and "of the nodes, only the leader may do that".
+
+**Cause.** A deposed leader ran a queued job, and gave its failure to the caller as the outcome.
+
+**Fix.** A job's outcome counts only if its node led from the request to the answer. Otherwise the caller is sent on. A
+check's requests do the same.
+
+**Test.** `collection::grace::a_collection_that_waits_behind_another_outlasts_a_pause_of_the_leader`.
+
+The test's first form passed without the fix. The round ahead must be one that no caller awaits, as a scheduled one is.
