@@ -7,10 +7,10 @@ loop lasted.
 
 **Cause.** Each new leader held the queue back for up to 10.5 s, until the waiters of the last had asked again.
 
-**Fix.** A leader admits at once while over half the places are free, and otherwise counts its short-lived predecessors'
-time. It tells the next waiter to ask again just when the hold ends.
+**Fix.** A leader admits at once while over half the places are free. If any is free as its term begins, the hold counts
+from the end of the last backup, which the ledger records.
 
 **Test.** `admission::backups_begin_while_a_voter_keeps_restarting`.
 
-Without the last part the script passed, but the test with two places didn't: the waiter asked every 10 s, and kept
-missing the short terms' ends.
+At first each node added up the short terms that it had seen. The script passed, but the test with two places didn't, as
+a node that has just restarted has seen none. Having the next waiter ask again sooner didn't help either.

@@ -9,11 +9,10 @@ use cairn_ledger::{
     messages::{Heartbeat, Pulse},
     queries::host_meant,
 };
-use tokio::time::Instant;
 
 use crate::{
     LedgerService,
-    queue::{LONGEST_HOLD, Places},
+    queue::{Places, Queue},
 };
 
 /// A host that is this many heartbeats late with asking again, or with taking its place, has left the queue.
@@ -30,18 +29,17 @@ fn places(ledger: &Ledger, now: Timestamp) -> Places {
     Places { total, running, firsts, mean_age: ages / running.max(1) as u32 }
 }
 
-impl LedgerService {
-    /// Every node runs this. If each new leader held the queue back afresh, none might ever get to admit anyone.
-    pub(crate) async fn keep_timing_terms(self: Arc<Self>) {
-        loop {
-            let leader = self.raft.status().until(|status| status.leader.is_some()).await.leader;
-            let began = Instant::now();
-            self.raft.status().until(|status| status.leader != leader).await;
-            let mut sum = self.short_terms.lock();
-            *sum = if began.elapsed() < LONGEST_HOLD { *sum + began.elapsed() } else { Duration::ZERO };
-        }
-    }
+/// The queue of a new leader. If each held it back afresh, none might last long enough to admit anyone. So the time
+/// for which a place has been free counts as held already.
+pub(crate) fn first_queue(ledger: &Ledger, now: Timestamp) -> Queue {
+    let (places, hosts) = (places(ledger, now), ledger.hosts());
+    let jobs = hosts.iter().flat_map(|host| hosts.jobs().of_host(host.id));
+    let last_end = jobs.filter_map(|(_, job)| Some(job.runs.last()?.time)).max();
+    let free_for = now.since(last_end.unwrap_or_default());
+    Queue::held_for(if places.running < places.total { free_for } else { Duration::ZERO })
+}
 
+impl LedgerService {
     /// It needs no quorum, since the ledger has the last word when the backup opens.
     pub(crate) async fn ask_turn(self: Arc<Self>, peer: Principal, request: AskTurn) -> Result<Turn> {
         let (ledger, host) = (self.replica.read(), peer.host());

@@ -108,8 +108,6 @@ pub struct LedgerService {
     /// Of the map with this version.
     map_pieces: Mutex<Option<(u64, Arc<cairn_ledger::map_pieces::MapPieces>)>>,
     under_way: proposing::UnderWay,
-    /// How long the last few leaders led in all, since one led for long.
-    short_terms: Mutex<Duration>,
     changes: changing::Changes,
     openings: Mutex<openings::Openings>,
     last_comparison: comparing::LastComparison,
@@ -164,7 +162,6 @@ impl LedgerService {
             usage: Mutex::default(),
             map_pieces: Mutex::default(),
             under_way: Default::default(),
-            short_terms: Mutex::default(),
             changes: Default::default(),
             openings: Mutex::default(),
             voters_down_since,
@@ -180,7 +177,6 @@ impl LedgerService {
         }
         service.route(router);
         router.on_bulk(&service, Self::try_link);
-        service.env.spawn(service.clone().keep_timing_terms()).detach();
         service.env.spawn(service.clone().keep_supervising()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();
         service.env.spawn(service.clone().keep_metering()).detach();

@@ -58,12 +58,15 @@ impl Default for Queue {
 }
 
 /// No leader holds the queue back for longer than this.
-pub const LONGEST_HOLD: Duration = SEARCH_TIME.saturating_add(LONGEST_PAUSE);
+const LONGEST_HOLD: Duration = SEARCH_TIME.saturating_add(LONGEST_PAUSE);
 
 impl Queue {
     /// For a leader whose predecessors have held the queue back for so long, and not got to its end.
     pub fn held_for(time: Duration) -> Self {
-        Self { began: Instant::now().checked_sub(time).unwrap_or_else(Instant::now), ..Self::default() }
+        Self {
+            began: Instant::now().checked_sub(time.min(LONGEST_HOLD)).unwrap_or_else(Instant::now),
+            ..Self::default()
+        }
     }
 
     /// A waiter that is `slack` late with its next request has gone.
@@ -91,14 +94,12 @@ impl Queue {
         let (is_next, ahead) = self.place_of(ticket, &waiter, places);
         let pause = (places.mean_age / ASKS_PER_AGE).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
         // Until those who waited at the last leader have all asked again, a staler host may be among them.
-        let until_order_is_known = (self.began + SEARCH_TIME + pause).saturating_duration_since(now);
+        let is_order_known = now >= self.began + SEARCH_TIME + pause;
         // That host still finds a place if half of them are free.
         let taken = places.running + self.waiters.values().filter(|other| other.is_admitted).count();
-        waiter.is_admitted |= is_next && (until_order_is_known.is_zero() || taken < places.total / 2);
+        waiter.is_admitted |= is_next && (is_order_known || taken < places.total / 2);
         let turns_ahead = (ahead / places.total.max(1)) as u32;
         let ask_again_in = pause.saturating_mul(1 + turns_ahead).min(LONGEST_PAUSE);
-        // This leader may not last for another pause.
-        let ask_again_in = if is_next { ask_again_in.min(until_order_is_known) } else { ask_again_in };
         let turn =
             if waiter.is_admitted { Turn::Go } else { Turn::Wait { ahead: ahead as u64, ask_again_in } };
         waiter.lapses = now + slack + if waiter.is_admitted { Duration::ZERO } else { ask_again_in };

@@ -11,7 +11,7 @@ use cairn_raft::Members;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{LedgerService, liveness::Liveness, queue::Queue, voters};
+use crate::{LedgerService, admitting, liveness::Liveness, voters};
 
 const ROUND: Duration = Duration::from_millis(50);
 /// A leader that hears from no quorum for this long may have missed heartbeats that were sent in time.
@@ -63,7 +63,7 @@ impl LedgerService {
             let term = self.status().leading;
             let settings = self.replica.read().settings().clone();
             let mut liveness = Liveness::after(&self.overdue.lock(), &settings);
-            liveness.queue = Queue::held_for(*self.short_terms.lock());
+            liveness.queue = admitting::first_queue(&self.replica.read(), self.env.wall_clock());
             *self.liveness.lock() = liveness;
             self.replica.set_leader(term.is_some());
             // This starts the term's clock.
