@@ -11,6 +11,11 @@ use crate::LedgerService;
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(2);
 
 impl LedgerService {
+    /// Waits until the replica has all that was committed before this call.
+    pub async fn catch_up(&self) {
+        self.raft.catch_up().await;
+    }
+
     /// It costs a call to the leader only if this replica doesn't know the credential.
     ///
     /// A node that has yet to catch up lets all pass. It serves nothing but status, and the leader's requests, which wait
@@ -21,7 +26,7 @@ impl LedgerService {
         }
         let unsure =
             |_| error!(Unavailable, "node {} can't ask a leader about this credential", self.settings.node);
-        timeout(CATCH_UP_PATIENCE, self.raft.catch_up()).await.map_err(unsure)?;
+        timeout(CATCH_UP_PATIENCE, self.catch_up()).await.map_err(unsure)?;
         let ledger = self.replica.read();
         ledger.admit_at(peer, self.env.wall_clock())?;
         ensure!(

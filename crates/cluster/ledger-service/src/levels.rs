@@ -7,6 +7,7 @@ use cairn_env::Disk;
 use cairn_ledger::{
     Command, Host, Ledger,
     level::{self, GetLevels, Hold, Levels, Patience, Raise},
+    messages::GetReport,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 
@@ -62,14 +63,15 @@ impl LedgerService {
             let others = voters.nodes().filter(|&node| node != self.settings.node);
             Vec::from_iter(others.filter_map(|node| Some(ledger.map().node(node)?.endpoint())))
         };
+        // A node of 0.2.0 answers `GetLevels` only for the admin.
         let mut answers =
-            FuturesUnordered::from_iter(others.iter().map(|node| self.env.call(node, &GetLevels)));
+            FuturesUnordered::from_iter(others.iter().map(|node| self.env.call(node, &GetReport)));
         while let Some(answer) = answers.next().await {
-            let is_holding = self.replica.report(|report| report.support.held.is_some());
-            if let Ok(Levels { support, level, .. }) = answer
-                && support.holds(level)
-                && !is_holding
-                && let Err(error) = self.clone().hold(Principal::Admin, Hold(support.held)).await
+            let (level, own) = (self.replica.read().level(), self.replica.report(|report| report.support));
+            if let Ok(report) = answer
+                && report.support.holds(level)
+                && !own.holds(level)
+                && let Err(error) = self.clone().hold(Principal::Admin, Hold(report.support.held)).await
             {
                 tracing::warn!(%error, "this node lacks the others' hold on the level");
             }

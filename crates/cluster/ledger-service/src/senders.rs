@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cairn_core::{NodeId, Principal, Result, ensure, error};
 use cairn_env::Access;
-use cairn_ledger::{Command, NodeState, asking::IsAsking};
+use cairn_ledger::{Command, NodeState, Role, asking::IsAsking};
 
 use crate::LedgerService;
 
@@ -40,6 +40,17 @@ impl LedgerService {
     }
 
     async fn check_node(&self, node: NodeId, command: &Command, is_locked: bool) -> Result<()> {
+        // The ledger would put these down to the admin, whose series and jobs they would then join.
+        let is_hosts = matches!(
+            command,
+            Command::Open { role: Role::Backup { .. }, .. }
+                | Command::OpenBackup { .. }
+                | Command::Finish { .. }
+                | Command::NoteFailure { .. }
+                | Command::NoteRun { .. }
+                | Command::NoteTest(_)
+        );
+        ensure!(!is_hosts, Denied, "a node's certificate makes no backups; use a host's credential");
         let is_leaders = matches!(command.access(), Access::Leader | Access::ManagersAndLeader)
             || matches!(command, Command::Evacuate(other) if *other != node);
         // A leader that has just been deposed gets this too, and its job then ends.

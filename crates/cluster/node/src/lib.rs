@@ -1,6 +1,7 @@
 //! One node, put together from an [`Env`] and a [`Disk`]: the ledger service, the store, an index server and
 //! the cluster's jobs, behind one gate. It does no I/O of its own, so the simulator runs it as it ships.
 
+mod contact;
 mod entrance;
 pub mod invitations;
 mod roll_call;
@@ -14,20 +15,20 @@ use std::{
 
 use cairn_client::Cluster;
 use cairn_collect::Collector;
-use cairn_core::{Context, Error, ErrorKind, NodeId, Principal, Result, error};
-use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router};
+use cairn_core::{Context, Error, ErrorKind, NodeId, Principal, Result, ensure, error};
+use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router, Rpc};
 use cairn_index::{Consolidator, IndexServer};
 pub use cairn_ledger::genesis;
 use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, Milestone, NodeSpec, NodeState, Replica};
 use cairn_ledger_service::{self as service, LedgerService};
 use cairn_mirror::{Buckets, push::Pusher};
-use cairn_recovery::Witness;
+use cairn_recovery::{ForgottenNote, Witness};
 pub use cairn_store::DiskFolder;
-use cairn_store::{Objects, Redundancy, Store};
+use cairn_store::{Objects, Redundancy, Store, messages::Read};
 use cairn_upkeep::salvage;
 use futures::future::BoxFuture;
 
-use crate::invitations::Invitations;
+use crate::{contact::Contact, invitations::Invitations};
 pub use crate::{entrance::Entrance, roll_call::RollCall};
 
 /// The folders of a node's disk.
@@ -35,6 +36,7 @@ pub const LEDGER_FOLDER: &str = "ledger";
 pub const STORE_FOLDER: &str = "store";
 pub const INDEX_FOLDER: &str = "index";
 pub const MARKS_FOLDER: &str = "marks";
+pub const FORGOTTEN_FOLDER: &str = "forgotten";
 
 /// How long to wait after the ledger couldn't be told of this node.
 const REGISTER_PAUSE: Duration = Duration::from_secs(10);
@@ -78,6 +80,7 @@ pub struct Node {
     ledger_service: Arc<LedgerService>,
     witness: Arc<Witness>,
     roll_call: Arc<RollCall>,
+    contact: Arc<Contact>,
     /// What is served from the start, since it doesn't answer from a replica that may be behind.
     early_routes: Arc<Router>,
     /// Everything else, from when the replica has caught up (P6).
@@ -132,6 +135,7 @@ impl Node {
             ledger_service,
             witness,
             roll_call,
+            contact: Arc::default(),
             early_routes: early_routes.into(),
             other_routes,
         }))
@@ -145,6 +149,7 @@ impl Node {
             error = self.ledger_service.stopped() => Err(error),
             Err(error) = self.keep_registering() => Err(error),
             error = self.meet_twin() => Err(error),
+            never = self.contact.keep(&self.ledger_service) => match never {},
             ended = self.clone().serve() => ended,
         }
     }
@@ -167,7 +172,8 @@ impl Node {
         .await?;
 
         self.ledger_service.replayed().await;
-        self.witness.note_loaded(store.disks().clone());
+        let forgotten = ForgottenNote::load(env, folder(env, disk, FORGOTTEN_FOLDER).await?).await;
+        self.witness.note_loaded(store.disks().clone(), forgotten.clone());
 
         self.caught_up().await;
         Collector::start(
@@ -189,6 +195,7 @@ impl Node {
             env.spawn(index.run()),
             env.spawn(consolidator.run()),
             env.spawn(store.run()),
+            env.spawn(forgotten.follow(env.clone(), replica.clone())),
             env.spawn(salvage::run(objects.clone(), replica.clone(), ledger.clone())),
         ];
         assert!(self.other_routes.set(routes.into()).is_ok(), "a node runs once");
@@ -291,6 +298,22 @@ impl Node {
 impl Handler for Node {
     fn handle(&self, peer: Principal, method: &str, request: Payload) -> BoxFuture<'static, Result<Payload>> {
         match self.routes_for(peer, method) {
+            Ok(routes) if method == Read::METHOD && !peer.is_trusted() => {
+                let (service, contact, routes) =
+                    (self.ledger_service.clone(), self.contact.clone(), routes.clone());
+                let (env, replica) = (self.env.clone(), self.replica.clone());
+                Box::pin(async move {
+                    ensure!(
+                        contact.is_recent().await,
+                        Unavailable,
+                        "node {} is cut off from the ledger",
+                        replica.node()
+                    );
+                    replica.read().admit_at(peer, env.wall_clock())?;
+                    service.check_enrolled(peer).await?;
+                    routes.handle(peer, Read::METHOD, request).await.map_err(as_told_to_caller)
+                })
+            }
             Ok(routes) if !self.replica.read().has_enrolled(peer) => {
                 let (service, routes, method) =
                     (self.ledger_service.clone(), routes.clone(), method.to_owned());

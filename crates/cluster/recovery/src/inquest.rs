@@ -23,7 +23,10 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::clashes;
+use super::{
+    clashes,
+    forgotten::{Forgotten, ForgottenNote},
+};
 
 /// About 120 KiB of headers.
 pub(super) const PAGE_SHARDS: usize = 4096;
@@ -65,6 +68,8 @@ pub(super) struct Testimony {
     pub with_tail: Option<Remnant>,
     #[serde(default)]
     pub milestone: Option<Milestone>,
+    #[serde(default)]
+    pub forgotten: Forgotten,
 }
 
 impl Testimony {
@@ -101,6 +106,7 @@ pub struct Witness {
     replica: Replica,
     service: Arc<LedgerService>,
     disks: OnceLock<Arc<Disks>>,
+    forgotten: OnceLock<Arc<ForgottenNote>>,
 }
 
 impl Witness {
@@ -111,7 +117,8 @@ impl Witness {
         service: Arc<LedgerService>,
         router: &mut Router,
     ) -> Arc<Self> {
-        let witness = Arc::new(Self { spec, replica, service, disks: OnceLock::new() });
+        let witness =
+            Arc::new(Self { spec, replica, service, disks: OnceLock::new(), forgotten: OnceLock::new() });
         router.on(&witness, Self::examine);
         router.on(&witness, async |witness: Arc<Self>, _, ListShards { first, count }| {
             let loaded = || {
@@ -152,7 +159,8 @@ impl Witness {
     }
 
     /// Call it once the replica too has all that the node's disk can give it.
-    pub fn note_loaded(&self, disks: Arc<Disks>) {
+    pub fn note_loaded(&self, disks: Arc<Disks>, forgotten: Arc<ForgottenNote>) {
+        self.forgotten.get_or_init(|| forgotten);
         self.disks.get_or_init(|| disks);
     }
 
@@ -172,6 +180,7 @@ impl Witness {
             tokio::task::yield_now().await;
         }
         let (with_tail, milestone) = (self.service.remnant_with_tail(), self.service.earlier_milestone());
+        let forgotten = self.forgotten.get().map(|note| note.saved()).unwrap_or_default();
         let ledger = self.replica.read();
         let remnant = ledger.is_initialised().then(|| ledger.remnant());
         Ok(Some(Testimony {
@@ -181,6 +190,7 @@ impl Witness {
             holdings,
             with_tail,
             milestone,
+            forgotten,
         }))
     }
 }

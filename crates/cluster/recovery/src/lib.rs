@@ -5,12 +5,14 @@
 
 mod adoption;
 mod clashes;
+mod forgotten;
 mod handover;
 mod inquest;
 mod plan;
 mod takeover;
 
 pub use adoption::{Adopted, adopt};
+pub use forgotten::ForgottenNote;
 pub use inquest::{Inquest, Witness};
 pub use plan::Plan;
 pub use takeover::take_over;

@@ -80,6 +80,13 @@ impl Plan {
         by_age.sort_by_key(|remnant| Reverse(remnant.position));
         by_age.dedup_by_key(|remnant| remnant.map.ledger);
         by_age.iter().skip(1).for_each(|older| remnant.tombstones.include(&older.tombstones));
+        // An earlier note may name a snapshot that a hold or a fill has since brought back.
+        let notes = inquest.testimonies.values().map(|said| &said.forgotten);
+        let later = notes.filter(|note| newest.is_none_or(|copy| copy.position < note.position));
+        if let Some(note) = later.max_by_key(|note| note.position) {
+            let older = std::mem::replace(&mut remnant.tombstones, note.tombstones.clone());
+            remnant.tombstones.include(&older);
+        }
 
         for (other, _) in &inquest.others {
             let Remnant { map, .. } = &mut remnant;

@@ -190,3 +190,27 @@ async fn play(seed: u64, world: World) {
         }
     }
 }
+
+#[test]
+fn a_revocation_does_not_wait_for_the_next_scheduled_push() {
+    World::run(1, async |world| {
+        let bucket = Memory::default();
+        bucket.0.lock().dice = Some(world.dice().fork());
+        let configure =
+            Arc::new(move |config: &mut cairn_node::Config| config.buckets = Some(Arc::new(bucket.clone())));
+        let cluster = TestCluster::start(&world, Blueprint { configure, ..Blueprint::new(3) }).await;
+        cluster.enrol("stolen").await.back_up(&Tree::of(0..8)).await.unwrap();
+        let every = Duration::from_secs(86_400);
+        let schedule = MirrorSchedule { url: URL.into(), every, delay: None, bytes_per_second: None };
+        let last_push = || cluster.ledger().mirroring().last_push.clone();
+        cluster.admin.ledger.submit(Command::ScheduleMirror(Some(schedule))).await.unwrap();
+        cluster.until("it has pushed", async || last_push().is_some()).await;
+        let first = last_push().unwrap().manifest;
+
+        cluster.admin.ledger.submit(Command::RevokeHost("stolen".into())).await.unwrap();
+        cluster.until("it has pushed again", async || last_push().unwrap().manifest > first).await;
+        let second = last_push();
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!(last_push(), second, "one push is enough");
+    });
+}

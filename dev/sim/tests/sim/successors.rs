@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use cairn_core::{ErrorKind, Level, NodeId, OperatorRole, Principal};
+use cairn_core::{ErrorKind, Level, NodeId, OperatorRole, Principal, SourceId};
 use cairn_ledger::{
-    Command, LOST_LEDGER_HOLD, LedgerClient, NodeState, Policy,
+    Command, LOST_LEDGER_HOLD, LedgerClient, NodeState, Policy, Role,
     level::{GetLevels, Hold},
     messages::GetStatus,
 };
 use cairn_node::LEDGER_FOLDER;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use cairn_store::messages::Read;
 use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -308,4 +309,57 @@ fn an_image_of_the_first_node_from_before_the_others_joined_gives_way_to_them() 
             host.back_up(&Tree::of(0..8)).await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_snapshot_that_was_purged_while_a_node_was_off_stays_gone_when_the_ledger_is_lost() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let host = cluster.enrol("web").await;
+        let purged = host.back_up(&Tree::of(0..8)).await.unwrap();
+        let kept = host.back_up(&Tree::of(8..16)).await.unwrap();
+        sleep(SECOND).await;
+        stop(&cluster, &[3]);
+        cluster.forget(vec![purged]).await.unwrap();
+        sleep(SECOND * 5).await;
+        lose_ledger(&cluster, &[1, 2, 3]);
+        start(&cluster, &[1, 2, 3]).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert_eq!(Vec::from_iter(cluster.ledger().snapshots().iter().map(|it| it.id)), [kept]);
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_serves_no_reads_to_a_revoked_host() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let (_process, connection) = cluster.enrol("web").await.connect();
+        let leader = cluster.leader().unwrap().id;
+        let node = cluster.machines().into_iter().find(|machine| machine.id != leader).unwrap();
+        let read = async |env: &cairn_env::Env| {
+            env.call(&node.process.endpoint(), &Read(Vec::new())).await.map(drop).map_err(|error| error.kind)
+        };
+        sleep(SECOND).await;
+        assert_eq!(read(&connection.env).await, Ok(()));
+        let others = Vec::from_iter((1..=3).filter(|&other| other != node.id.0));
+        world.net().partition(&names(&[node.id.0]), &names(&others));
+        submit(&cluster, Command::RevokeHost("web".into())).await;
+        sleep(SECOND * 2).await;
+        assert_eq!(read(&connection.env).await, Err(ErrorKind::Unavailable));
+        assert_eq!(read(&cluster.admin.env).await, Ok(()), "the admin can't be revoked");
+    });
+}
+
+#[test]
+fn a_nodes_certificate_opens_no_backup() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let open = Command::Open { nonce: 1, role: Role::Backup { source: SourceId::default() } };
+        for machine in cluster.machines() {
+            let copy = world.start(&format!("copy{}", machine.id), Principal::Node(machine.id));
+            let ledger = LedgerClient::new(copy.env(), vec![machine.process.endpoint()]);
+            assert_eq!(ledger.submit(open.clone()).await.unwrap_err().kind, ErrorKind::Denied);
+        }
+        submit(&cluster, open).await;
+    });
 }

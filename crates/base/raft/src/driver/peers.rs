@@ -7,7 +7,7 @@ use cairn_env::{Endpoint, rpc};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::timeout};
 
-use super::{Machine, Raft};
+use super::{Machine, Raft, Status};
 use crate::{
     log::Index,
     message::{Message, Request, Response},
@@ -37,7 +37,17 @@ impl<M: Machine> Raft<M> {
             let ledger = self.state.lock().ledger;
             let index = match (&leader, ledger) {
                 (Some(leader), _) if leader.node == Some(self.settings.node) => self.read_index().await,
-                (Some(leader), Some(ledger)) => self.env.call(leader, &GetReadIndex(ledger)).await,
+                (Some(leader), Some(ledger)) => {
+                    // The call to a frozen leader would outlast the election of the next.
+                    let is_deposed =
+                        |status: &Status| status.leader.as_ref().is_some_and(|now| now.node != leader.node);
+                    let request = GetReadIndex(ledger);
+                    tokio::select! {
+                        biased;
+                        index = self.env.call(leader, &request) => index,
+                        _ = self.status.until(is_deposed) => continue,
+                    }
+                }
                 _ => Err(self.not_leading()),
             };
             match index {

@@ -4,7 +4,7 @@
 use cairn_core::{Level, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{Adoption, Inventory, Ledger, MirrorSchedule, Pushed, Recovery, Remnant, Rules};
+use super::{Actor, Adoption, Command, Inventory, Ledger, MirrorSchedule, Pushed, Recovery, Remnant, Rules};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mirroring {
@@ -67,6 +67,23 @@ impl Ledger {
     pub fn never_had(&self, ids: impl Iterator<Item = SnapshotId>) -> Vec<SnapshotId> {
         let forgotten = self.tombstones.ids();
         ids.filter(|id| self.snapshots.get_kept(*id).is_none() && !forgotten.contains(id)).collect()
+    }
+
+    /// Whether a credential has been revoked since the last push. A cluster that is filled from the mirror would let it in.
+    pub fn mirror_lacks_revocation(&self) -> bool {
+        let Some(pushed) = &self.mirroring.last_push else { return false };
+        let trails =
+            self.audit.trails.iter().filter(|(actor, _)| matches!(actor, Actor::Admin | Actor::Operator(_)));
+        trails
+            .flat_map(|(_, trail)| {
+                trail.events.iter().rev().take_while(|event| event.position > pushed.position)
+            })
+            .any(|event| {
+                matches!(
+                    event.command,
+                    Command::RevokeHost(_) | Command::RemoveHost(_) | Command::RevokeOperator(_)
+                )
+            })
     }
 
     pub fn mirror_lag(&self) -> MirrorLag {

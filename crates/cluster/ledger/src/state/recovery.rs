@@ -235,6 +235,10 @@ impl Ledger {
         }
     }
 
+    pub fn tombstones(&self) -> &Tombstones {
+        &self.tombstones
+    }
+
     pub(super) fn note_forgotten(&mut self, id: SnapshotId) {
         if self.level() >= Level::SECOND {
             self.tombstones.add(id);

@@ -37,6 +37,7 @@ const MAX_ATTEMPTS: u32 = 10;
 const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 /// How long the schedule waits after a failure, and the longest that it trusts the wall clock not to have been corrected.
 const LONGEST_NAP: Duration = Duration::from_secs(600);
+const REVOCATION_POLL: Duration = Duration::from_secs(1);
 /// Every node keeps the reason for a failure.
 const MAX_REASON_BYTES: usize = 500;
 
@@ -131,6 +132,7 @@ impl Pusher {
         let began = |ledger: &Ledger| ledger.mirroring().last_push.as_ref().map(|pushed| pushed.began);
         loop {
             let last = began(&self.replica.read());
+            let last = last.filter(|_| !self.replica.read().mirror_lacks_revocation());
             let Ok(now) = agreed_time(&self.cluster.ledger).await else {
                 sleep(schedule.every.min(LONGEST_PAUSE)).await;
                 continue;
@@ -138,7 +140,7 @@ impl Pusher {
             // A date in the future says nothing, so it costs a whole interval.
             let wait = last.map_or(Duration::ZERO, |last| schedule.every.saturating_sub(now.since(last)));
             if !wait.is_zero() && last.is_some_and(|last| last <= now) {
-                sleep(wait.min(LONGEST_NAP)).await;
+                let _ = timeout(wait.min(LONGEST_NAP), self.until_revocation()).await;
                 continue;
             }
             sleep(wait).await;
@@ -150,6 +152,13 @@ impl Pusher {
                 sleep(schedule.every.min(LONGEST_NAP)).await;
             }
             self.replica.reach(self.cluster.ledger.position()).await;
+        }
+    }
+
+    /// It looks now and then, since to look at each commit would cost too much.
+    async fn until_revocation(&self) {
+        while !self.replica.read().mirror_lacks_revocation() {
+            sleep(REVOCATION_POLL).await;
         }
     }
 

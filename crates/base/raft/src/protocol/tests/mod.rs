@@ -3,8 +3,16 @@
 mod checker;
 mod cluster;
 
+use cairn_core::NodeId;
 use cairn_world::Dice;
 use cluster::{Cluster, Weakening};
+
+use super::{Protocol, Saved};
+use crate::{
+    log::{EntryId, Snapshot},
+    message::{Message, Request, Response},
+    voters::Voters,
+};
 
 fn seeds(usual: u64) -> std::ops::Range<u64> {
     std::env::var("SEEDS").map_or(0..usual, |text| {
@@ -63,4 +71,28 @@ fn each_weakening_is_caught() {
         println!("{weakening:?}: {first:?}");
         assert!(first.is_some(), "{weakening:?} went unnoticed");
     }
+}
+
+/// A restarted voter's survey relies on this: whoever may still be asked for a vote has shown the term before it. The
+/// schedules that break without it are too rare for the storm.
+#[test]
+fn a_promise_lapses_at_a_restart() {
+    let (voter, candidate, last) = (NodeId(1), NodeId(2), EntryId { term: 0, index: 1 });
+    let start = |seed| {
+        let voters = Voters::settled((1..=3).map(|node| (NodeId(node), "".into())).collect());
+        let saved = Saved::replay(Snapshot::new(last, voters, Default::default()), []);
+        let mut protocol = Protocol::new(voter, saved, [], seed);
+        // As at the end of its recovery.
+        protocol.lose_leader();
+        protocol
+    };
+    let ask = |protocol: &mut Protocol, term, body| {
+        protocol.handle_request(candidate, Message { term, body }).0.body
+    };
+    let mut before = start(1);
+    let Response::Promised(ticket) = ask(&mut before, 5, Request::PreVote { last }) else {
+        panic!("no promise")
+    };
+    assert!(matches!(ask(&mut start(2), 6, Request::Vote { last, ticket }), Response::Refused));
+    assert!(matches!(ask(&mut before, 6, Request::Vote { last, ticket }), Response::Yes));
 }

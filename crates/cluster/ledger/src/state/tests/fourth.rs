@@ -100,6 +100,9 @@ fn a_reused_name_has_nothing_of_its_former_host() {
     let newcomer = bench.enrol("alice");
     assert!(bench.0.charges.of(newcomer.host()) == 0 && bench.0.quota_of(newcomer).is_none());
     assert!(bench.0.admit(ALICE).is_err());
+    let usage = crate::queries::Query::answer(&crate::keeping::GetUsage, &bench.0, ADMIN).unwrap();
+    let charged = |name| usage.iter().find(|host| host.name == name).map(|host| host.stored_bytes);
+    assert_eq!([charged("alice"), charged("alice (former)")], [Some(0), Some(1)]);
     let (own, _) = bench.back_up(newcomer);
     // As a fill from a mirror would find them.
     let hosts = [&opened, &own].map(|opened| bench.0.recall_host(&record(opened)));
