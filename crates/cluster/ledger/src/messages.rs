@@ -29,9 +29,6 @@ pub struct ToLeader<R> {
     pub request: R,
     #[serde(default)]
     pub seen: Seen,
-    /// It isn't signed. A node that changed it could only turn the request away.
-    #[serde(default)]
-    pub confirmed: Confirmed,
     /// An address that the caller can't reach. If that is the leader's, the node passes the request on.
     #[serde(default)]
     pub unreachable: Option<Arc<str>>,
@@ -41,6 +38,9 @@ pub struct ToLeader<R> {
     /// Set by the node that passes it on. The leader then believes only what is signed.
     #[serde(default)]
     pub is_passed_on: bool,
+    /// It isn't signed. A node that changed it could only turn the request away.
+    #[serde(default)]
+    pub confirmed: Confirmed,
 }
 
 /// The request again, as its sender encoded it.
@@ -324,4 +324,25 @@ impl Status {
             && self.summary.damaged_snapshots == 0
             && !self.summary.recovering
     }
+}
+
+/// Fields go by their place, so a new one must come last.
+#[test]
+fn this_build_and_0_3_0_read_each_others_requests_to_the_leader() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Released {
+        ledger: Option<LedgerId>,
+        request: u8,
+        seen: Seen,
+        unreachable: Option<String>,
+        signed: Option<u8>,
+        is_passed_on: bool,
+    }
+    let (ledger, unreachable) = (Some(LedgerId(1)), Some("leader:7440".into()));
+    let released =
+        Released { ledger, request: 2, seen: Seen::default(), unreachable, signed: None, is_passed_on: true };
+    let mut call: ToLeader<u8> = wire::decode(&wire::encode(&released), "test").unwrap();
+    assert_eq!((call.unreachable.as_deref(), call.is_passed_on), (Some("leader:7440"), true));
+    call.confirmed.note(LedgerId(1), SnapshotId(3));
+    assert_eq!(wire::decode(&wire::encode(&call), "test"), Ok(released));
 }
