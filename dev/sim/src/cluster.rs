@@ -75,6 +75,10 @@ impl Machine {
         self.list_disks(|number| !self.retired.lock().contains(&number));
     }
 
+    pub(crate) fn is_same_life(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.node, &other.node)
+    }
+
     /// `None` until this life has loaded its log.
     pub fn replica(&self) -> Option<&Replica> {
         self.node.get()

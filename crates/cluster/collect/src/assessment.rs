@@ -10,7 +10,7 @@ use cairn_ledger::{Command, Lease, Ledger, PackSet, Replica, Role, View};
 use cairn_mark::{Coordinator, Enlistment};
 use tokio::{
     sync::Mutex,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep},
 };
 
 pub(crate) use self::blame::{Assessment, steps};
@@ -41,8 +41,15 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica, assessi
         let may_have_healed = async {
             loop {
                 replica.until(|ledger| !ledger.snapshots().damaged().is_empty()).await;
-                sleep_until(rested.max(Instant::now() + SHORTEST_REST)).await;
-                if means_of_healing(&replica.read()) != assessed_with {
+                sleep(SHORTEST_REST).await;
+                let ledger = replica.read();
+                // An assessment may have taken as long as the outage that hid the packs, so their return ends the rest.
+                let have_packs_returned = lost_before
+                    .as_ref()
+                    .is_some_and(|lost: &PackSet| ledger.packs().lost().len() < lost.len());
+                if have_packs_returned
+                    || Instant::now() >= rested && means_of_healing(&ledger) != assessed_with
+                {
                     return;
                 }
             }

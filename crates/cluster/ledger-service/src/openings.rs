@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{Principal, Result, WriterId, ensure};
-use cairn_ledger::{Command, Outcome};
+use cairn_core::{Principal, Result, WriterId};
+use cairn_ledger::{Command, Lease, Outcome};
 
 /// Several nights' worth. A late request is late by minutes.
 const WRITERS_KEPT: usize = 32_768;
@@ -39,7 +39,9 @@ impl Openings {
     pub fn check(&mut self, by: Principal, step: Step) -> Result<()> {
         match step {
             Step::Open(nonce) => {
-                ensure!(!self.spent.contains(&nonce), Invalid, "this request was answered long ago");
+                if self.spent.contains(&nonce) {
+                    return Err(Lease::spent_nonce());
+                }
             }
             Step::End(writer) => {
                 let own = self.nonces.get(&writer).filter(|(owner, _)| *owner == by);

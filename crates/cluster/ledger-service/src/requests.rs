@@ -305,21 +305,20 @@ impl LedgerService {
             let report = timeout(REPORT_LIFE, self.env.call(&node.endpoint(), &GetReport)).await;
             Some((node.id, report.ok()?.ok()?))
         };
-        // A follower mustn't pass for silent just because its first report to a new leader is on its way.
-        if status.voters.iter().all(|voter| status.reports.contains_key(voter)) {
-            let is_unheard =
-                |node: &&cairn_ledger::Node| node.up && self.liveness.lock().last_report(node.id).is_none();
-            let first_reports = join_all(status.map.members().filter(is_unheard).map(ask)).await;
-            status.reports.extend(first_reports.into_iter().flatten());
-        }
-        // "Healthy" tells an operator that the next disk may go, so it mustn't rest on a dead process's last report.
-        if status.is_healthy() {
-            status.reports = join_all(status.map.members().map(ask)).await.into_iter().flatten().collect();
-            // Backups mustn't go on relying on a node that this answer calls silent.
-            let mut liveness = self.liveness.lock();
-            let silent = status.map.members().filter(|node| !status.reports.contains_key(&node.id));
-            silent.for_each(|node| liveness.miss(node.id));
-        }
+        // A node mustn't pass for silent just because its first report to a new leader is on its way.
+        let is_unheard =
+            |node: &cairn_ledger::Node| node.up && self.liveness.lock().last_report(node.id).is_none();
+        // The margins tell an operator what may go next, so they mustn't rest on a dead process's last report.
+        let asked =
+            status.map.members().filter(|node| status.reports.contains_key(&node.id) || is_unheard(node));
+        let answers = join_all(asked.map(ask)).await.into_iter().flatten().collect();
+        let earlier = std::mem::replace(&mut status.reports, answers);
+        // Backups mustn't go on relying on a node that this answer calls silent.
+        let mut liveness = self.liveness.lock();
+        earlier
+            .into_keys()
+            .filter(|node| !status.reports.contains_key(node))
+            .for_each(|node| liveness.miss(node));
         Ok(status)
     }
 

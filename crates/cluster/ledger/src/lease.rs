@@ -63,6 +63,11 @@ impl Lease {
         Self::open_by(ledger, Command::ReadOn { nonce: ledger.env().random(), snapshot }).await
     }
 
+    /// The answer to a request whose nonce has had its writer, which its owner has ended.
+    pub fn spent_nonce() -> cairn_core::Error {
+        cairn_core::error!(Fenced, "this request was answered long ago; run the command again")
+    }
+
     /// `nonce` must be random. It fails as `Stale` if the backup can wait, and no place is free.
     pub async fn open_backup(
         ledger: &LedgerClient,

@@ -8,7 +8,7 @@ use cairn_store::{Redundancy, ShardHeader};
 use futures::future::join_all;
 
 use super::{
-    Run,
+    Finale, Run,
     census::{Store, content},
     disaster,
     watch::read_index,
@@ -33,6 +33,11 @@ pub async fn end_storm(run: &Run) {
 pub async fn audit(run: &Run) {
     let cluster = &run.cluster;
     tracing::info!("the audit begins");
+    if run.scenario.finale == Some(Finale::Recovery) {
+        let release = Command::ReleaseHold(cairn_ledger::LOST_LEDGER_HOLD.into());
+        cluster.admin.ledger.submit(release).await.expect("P6: the ledger is back");
+    }
+    super::guarding::audit(run).await;
     until_settled(cluster).await;
     if run.is_ruined() {
         disaster::audit(run).await;

@@ -187,6 +187,12 @@ impl Storm {
             Fault::Pause => run.count_if_moving(id, "in mid-move: node paused"),
             _ => {}
         }
+        match fault {
+            Fault::FullDisk | Fault::FailedSync => run.excuses.note_lack_of_space(end),
+            Fault::OutOfInodes => run.excuses.note_lack_of_space(run.storm_ends),
+            Fault::Evictions => run.excuses.note_evictions(end),
+            _ => {}
+        }
         let mut cuts = Vec::new();
         match (fault, client) {
             (Fault::Kill, _) => node.crash(),

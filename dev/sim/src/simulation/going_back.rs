@@ -66,7 +66,7 @@ pub async fn keep_going_back(run: &Run, host: usize) {
                 run.backups.lock()[index].snapshot = Some(snapshot);
                 run.judge_backup(began, host, &tree, snapshot).await;
                 if let Some(Err(error)) = run.restore(index).await {
-                    run.bear("P1: the restore of a backup that went back", &error);
+                    run.bear_in_reader("P1: the restore of a backup that went back", &error);
                 }
             }
             Some(Err(error)) => run.bear("a backup that went back", &error),

@@ -96,7 +96,12 @@ impl Run {
     /// Asks for the status, and judges it.
     pub(super) async fn status(&self) -> Option<Status> {
         let (began, before) = (Instant::now(), self.newest_ledger());
+        let mut dead = self.cluster.machines();
+        dead.retain(|machine| machine.process.is_crashed());
         let status = self.cluster.admin.ledger.ask(GetStatus).await.ok()?;
+        let is_same_life = |machine: &Machine| machine.is_same_life(&self.cluster.machine(machine.id));
+        let dead = dead.into_iter().filter(is_same_life).map(|machine| machine.id);
+        self.judge_ledger_margin(&status, &dead.collect());
         let (ledger, is_healthy) = (self.newest_ledger(), status.is_healthy());
         let notice = if is_healthy { Duration::ZERO } else { NOTICE };
         // Under a later map, shards may rightly have moved since.
@@ -138,6 +143,24 @@ impl Run {
         }
         self.count(if is_healthy { "P7: healthy judged" } else { "P7: smaller margins judged" });
         Some(status)
+    }
+
+    /// `dead` have been so since before the status was asked for.
+    fn judge_ledger_margin(&self, status: &Status, dead: &BTreeSet<NodeId>) {
+        let Some(margin) = status.ledger_margin() else { return };
+        let voters = &BTreeSet::from_iter(status.voters.iter().copied()) - dead;
+        let nodes = voters.iter().map(|&voter| BTreeSet::from([voter])).collect();
+        for lost in [unions(nodes, margin.nodes), unions(domains(&status.map), margin.domains)].concat() {
+            assert!(
+                (&voters - &lost).len() > status.voters.len() / 2,
+                "P7: the ledger is said to bear {margin:?}, but not nodes {lost:?} beside the dead {dead:?}\n{status:?}"
+            );
+        }
+        self.count(if dead.is_empty() {
+            "P7: ledger's margins judged"
+        } else {
+            "P7: ledger's margins judged, with nodes dead"
+        });
     }
 
     /// Every chunk must be in a live pack that can be read without the nodes that were marked down all along.

@@ -43,9 +43,12 @@ pub async fn interfere(run: &Run) {
         let has_spare = scenario.nodes > scenario.code.width() && scenario.nodes >= FEWEST_NODES_TO_DRAIN;
         if has_spare && dice.chance(0.7) {
             run.note("node drained during a round");
-            // Beside small nodes, the drain of a large one would rightly be refused.
-            let small = dice.pick(run.machines().into_iter().filter(|machine| scenario.is_small(machine.id)));
-            let node = small.or_else(|| dice.pick(run.machines())).expect("a node is left").id;
+            let node = dice.pick(run.machines()).expect("a node is left").id;
+            // Small nodes have no room for what a large one holds.
+            if !scenario.is_small(node) && run.machines().iter().any(|machine| scenario.is_small(machine.id))
+            {
+                cluster.until("a node is added", async || cluster.add_node().await.is_ok()).await;
+            }
             run.begin_drain(node).await;
             run.until_removed(node).await;
             // Nobody switches it off, so it goes on answering calls.

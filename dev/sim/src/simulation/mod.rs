@@ -5,11 +5,14 @@ mod catastrophe;
 mod census;
 mod destruction;
 mod disaster;
+mod excuses;
 mod faults;
 mod going_back;
 mod good_news;
+mod guarding;
 mod lameness;
 mod mid_round;
+mod outage;
 mod recovery;
 mod unequal;
 mod watch;
@@ -29,11 +32,16 @@ use std::{
 use cairn_core::{ChunkId, Code, NodeId};
 use cairn_ledger::{Command, Policy, Settings};
 use cairn_world::{Dice, Process, World};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use self::{good_news::Judge, workload::Saved};
+use self::{
+    excuses::Excuses,
+    good_news::Judge,
+    guarding::{Guard, Vault},
+    workload::Saved,
+};
 use crate::{Blueprint, Host, Machine, TestCluster};
 
 /// How often each thing happened, by name.
@@ -45,6 +53,7 @@ enum Finale {
     RackLoss,
     LossBeyondParity,
     Recovery,
+    Outage,
 }
 
 /// What a seed has chosen for its run.
@@ -70,6 +79,7 @@ struct Scenario {
     /// Whether the storm brings more damage than the code bears.
     has_disaster: bool,
     finale: Option<Finale>,
+    guard: Option<Guard>,
     /// Whether hosts also have thousands of tiny files and a huge one, which take other paths through the
     /// index and the store.
     has_crowds: bool,
@@ -102,16 +112,18 @@ impl Scenario {
         let racks = if nodes >= 5 && dice.chance(0.6) { one_of(&[2, 3, 3, 3, 4]) as u32 } else { u32::MAX };
         let fault_gap = dice.chance(0.95).then(|| Duration::from_secs(one_of(&[1, 3, 6])));
         let has_disaster = dice.chance(0.2);
+        let disks = one_of(&[0, 0, 0, 1, 2, 3]) as usize;
         let finales = [
             (racks != u32::MAX).then_some(Finale::RackLoss),
             (nodes >= 6).then_some(Finale::LossBeyondParity),
             Some(Finale::Recovery),
+            (disks > 0).then_some(Finale::Outage),
             None,
         ];
         Self {
             nodes,
             racks,
-            disks: one_of(&[0, 0, 0, 1, 2, 3]) as usize,
+            disks,
             finale: finales[dice.below(finales.len())].filter(|_| fault_gap.is_some() && !has_disaster),
             code: Code { data, parity },
             lease: Duration::from_secs(one_of(&[2, 4, 10])),
@@ -125,6 +137,10 @@ impl Scenario {
             log_bytes: one_of(&[1 << 10, 16 << 10, 8 << 20]) as usize,
             voter_patience: Duration::from_secs(one_of(&[3, 120])),
             sizes: dice.chance(0.5).then(|| dice.roll()),
+            guard: dice.chance(0.3).then(|| match one_of(&[0, 0, 20, 200]) {
+                0 => Guard::Hold,
+                seconds => Guard::Lock(Duration::from_secs(seconds)),
+            }),
         }
     }
 
@@ -163,6 +179,10 @@ struct Notes {
     /// Nodes that are never to come back.
     destroyed: Mutex<Vec<NodeId>>,
     is_ruined: AtomicBool,
+    /// Packs may rightly be marked lost for a while.
+    has_had_outage: AtomicBool,
+    vault: Option<Vault>,
+    excuses: Excuses,
     /// From the first step against the old ledger until a recovery has exited 0, and the backups beside it have ended.
     is_recovering: AtomicBool,
     /// The chunks of packs that lay beyond the code's reach during a recovery, which may have gone on without them.
@@ -242,6 +262,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
         let host_count = scenario.hosts + usize::from(scenario.fault_gap.is_some() && seed.is_multiple_of(3));
         let names: Vec<_> = (1..=host_count).map(|number| format!("host{number}")).collect();
         let hosts = join_all(names.iter().map(|name| cluster.enrol(name))).await;
+        let vault = OptionFuture::from(scenario.guard.map(|guard| Vault::fill(&cluster, guard))).await;
         if let Some(keep_last) = scenario.keep_last {
             let (collect_every, grace) = (Some(Duration::from_secs(7)), Some(Duration::ZERO));
             let policy = Policy { keep_last, collect_every, grace, ..Policy::default() };
@@ -258,6 +279,9 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
                 backups: Mutex::default(),
                 destroyed: Mutex::default(),
                 is_ruined: false.into(),
+                has_had_outage: false.into(),
+                vault,
+                excuses: Excuses::default(),
                 is_recovering: false.into(),
                 out_of_recovery: Mutex::default(),
                 rotten_tables: Mutex::default(),
@@ -273,6 +297,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
                     Some(Finale::RackLoss) => catastrophe::lose_a_rack(&run).await,
                     Some(Finale::LossBeyondParity) => catastrophe::lose_more_than_parity(&run).await,
                     Some(Finale::Recovery) => recovery::lose_the_ledger(&run).await,
+                    Some(Finale::Outage) => outage::hide_disks(&run).await,
                     None => {}
                 }
             })

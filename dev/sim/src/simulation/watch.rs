@@ -1,6 +1,6 @@
 //! Checks that run beside the workload.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
 use cairn_client::Cluster;
 use cairn_core::{Entry, IdRange, LedgerId, NodeId, ObjectId, Position, Result};
@@ -30,7 +30,7 @@ pub async fn replicas(run: &Run) {
                 let mut lost = ledger.packs().lost().clone();
                 lost.retain(|&pack| !super::wrong_parity::may_be_rejected(&ledger, pack));
                 assert!(
-                    lost.is_empty() || run.is_ruined(),
+                    lost.is_empty() || run.is_ruined() || run.has_had_outage.load(Ordering::Relaxed),
                     "P1: packs {lost:?} were declared lost, though the code bears the faults"
                 );
             }
@@ -83,7 +83,7 @@ pub async fn index(run: &Run) {
                 }
                 run.count("unions during faults");
             }
-            Err(error) => run.bear("P4: a read of the union", &error),
+            Err(error) => run.bear_in_union("P4: a read of the union", &error),
         }
     }
 }

@@ -1,14 +1,14 @@
 //! What hosts and the admin do during the storm, and what each may be told.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use cairn_client::{ChunkReader, Options, Session};
-use cairn_core::{Error, ErrorKind, Result, SnapshotId, SourceId};
+use cairn_core::{Error, Result, SnapshotId, SourceId};
 use cairn_world::Process;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Run, going_back::keep_going_back};
+use super::{Run, going_back::keep_going_back, guarding::keep_forgetting};
 use crate::{Backup, Tree, cluster::PATIENCE};
 
 /// Few enough that hosts keep meeting each other's files, and files that were just collected.
@@ -32,22 +32,12 @@ pub async fn work(run: &Run) {
         true => keep_backing_up(run, host, || run.is_stormy()).await,
         false => keep_going_back(run, host).await,
     }));
-    let all = async { tokio::join!(biased; hosts, keep_reading(run), keep_collecting(run)) };
+    let all =
+        async { tokio::join!(biased; hosts, keep_reading(run), keep_collecting(run), keep_forgetting(run)) };
     timeout_at(run.storm_ends + PATIENCE, all).await.expect("every client finishes once the faults end");
 }
 
 impl Run {
-    /// Faults may make a command fail, but only by saying that it couldn't be done.
-    pub(super) fn bear(&self, what: &str, error: &Error) {
-        use ErrorKind::{Corrupt, Denied, Fenced, Full, Invalid, Io, NotFound, Stale, Unavailable};
-        let is_excused = matches!(error.kind, Unavailable | Fenced | Stale | Full | Io)
-            || self.is_ruined() && matches!(error.kind, NotFound | Corrupt | Invalid)
-            || self.is_recovering.load(Ordering::Relaxed)
-                && error.is(Denied)
-                && ["`cairn recover`", "another ledger"].iter().any(|cause| error.message.contains(cause));
-        assert!(is_excused && self.scenario.fault_gap.is_some(), "{what} failed: {error:?}");
-    }
-
     /// Exposes a client to the storm until it ends.
     pub(super) async fn expose<T>(&self, (process, outcome): (Process, impl Future<Output = T>)) -> T {
         self.clients.lock().push(process.clone());
@@ -176,7 +166,7 @@ async fn keep_reading(run: &Run) {
         };
         match outcome {
             Some(Ok(())) => run.count(event),
-            Some(Err(error)) => run.bear(&format!("P1, P2: one of the {event}"), &error),
+            Some(Err(error)) => run.bear_in_reader(&format!("P1, P2: one of the {event}"), &error),
             None => {}
         }
     }

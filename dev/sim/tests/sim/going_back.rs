@@ -73,6 +73,21 @@ fn a_host_that_reuses_a_pack_that_it_had_let_go_starts_over() {
 }
 
 #[test]
+fn a_host_that_goes_back_to_before_its_backup_began_backs_up_again() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let (host, tree) = (cluster.enrol("web").await, Tree::of([FILE + 1]));
+        let (twins, outcome) = host.start_imaged_backup([Tree::of([FILE]).into(), tree.clone().into()]);
+        twins.take_image();
+        cluster
+            .until("the original has ended", async || cluster.ledger().snapshots().iter().count() == 1)
+            .await;
+        twins.go_back();
+        host.restore(outcome.await.unwrap().unwrap(), &tree).await.unwrap();
+    });
+}
+
+#[test]
 fn a_host_refuses_an_old_image_of_the_cluster_until_that_is_recovered() {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(1)).await;

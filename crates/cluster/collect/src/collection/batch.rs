@@ -26,7 +26,11 @@ impl Round<'_> {
     pub async fn take_batch(&mut self) -> Result<Stage> {
         let is_cramped = std::mem::take(&mut self.attempt.is_cramped);
         let status = self.cluster.ledger.ask(GetStatus).await?;
-        let room_bytes = if is_cramped { 0 } else { room::bytes(&status, self.notes.nominate.target) };
+        let room_bytes = if is_cramped {
+            0
+        } else {
+            room::bytes(&status, self.notes.nominate.target, &self.notes.victims)
+        };
         // A node may have filled up since the victims were chosen.
         victims::spare_unless_wider(&mut self.notes.victims, room::data_shards(&status));
         let due = victims::count_due(&self.notes.victims);

@@ -37,16 +37,18 @@ pub fn data_shards(status: &Status) -> u8 {
 pub fn spare_what_would_grow(victims: &mut Vec<Candidate>, status: &Status, target: Code) {
     let map = map_as_reported(status);
     if map.nodes.iter().filter(|node| node.takes_writes()).count() < target.width() {
-        let on_disk = |bytes: u64, code: Code| bytes * code.width() as u64 / u64::from(code.data);
-        victims.retain(|victim| {
-            victim.condition != Condition::TooWide
-                || on_disk(victim.live_bytes, target) <= on_disk(victim.pack.len.into(), victim.code)
-        });
+        victims.retain(|victim| !would_grow(victim, target));
     }
 }
 
+fn would_grow(victim: &Candidate, target: Code) -> bool {
+    let on_disk = |bytes: u64, code: Code| bytes * code.width() as u64 / u64::from(code.data);
+    victim.condition == Condition::TooWide
+        && on_disk(victim.live_bytes, target) > on_disk(victim.pack.len.into(), victim.code)
+}
+
 /// How many bytes of chunks the next batch may copy. A node that gets none of them doesn't limit it.
-pub fn bytes(status: &Status, target: Code) -> u64 {
+pub fn bytes(status: &Status, target: Code, victims: &[Candidate]) -> u64 {
     let map = map_as_reported(status);
     let is_full = |node| map.node(node).is_some_and(|node| node.full);
     let layouts = groups::grant(&map, 0, &[], true).unwrap_or_default();
@@ -55,9 +57,13 @@ pub fn bytes(status: &Status, target: Code) -> u64 {
         .reports
         .iter()
         .filter(|(node, report)| report.failure().is_none() && (uses_reserve || !is_full(**node)));
-    let shard_bytes =
-        placeable_bytes(takers.map(|(_, report)| report.free_bytes / ROOM_DIVISOR).collect(), target.width());
-    shard_bytes / target.width() as u64 * u64::from(target.data)
+    let room = Vec::from_iter(takers.map(|(_, report)| report.free_bytes / ROOM_DIVISOR));
+    // All of a batch may go to one group, and what grows is not given back afterwards.
+    let slot_bytes = match victims.iter().any(|victim| would_grow(victim, target)) {
+        true => room.into_iter().min().unwrap_or(0),
+        false => placeable_bytes(room, target.width()) / target.width() as u64,
+    };
+    slot_bytes * u64::from(target.data)
 }
 
 /// How many bytes of shards fit on nodes with this much `room`, if each pack needs `width` different nodes. The roomiest

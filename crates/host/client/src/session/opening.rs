@@ -19,7 +19,7 @@ pub(super) async fn open_lease(cluster: &Cluster, options: &Options) -> Result<L
 }
 
 async fn open_in_turn(cluster: &Cluster, source: SourceId, mut intent: Intent) -> Result<Lease> {
-    let (ledger, nonce, began) = (&cluster.ledger, cluster.env.random(), Instant::now());
+    let (ledger, mut nonce, began) = (&cluster.ledger, cluster.env.random(), Instant::now());
     loop {
         // A refusal brings the newest map, with the limit that this one may have lacked.
         let map = ledger.map().await?;
@@ -37,6 +37,8 @@ async fn open_in_turn(cluster: &Cluster, source: SourceId, mut intent: Intent) -
         }
         match Lease::open_backup(ledger, nonce, source, intent.clone()).await {
             Err(error) if error.is(ErrorKind::Stale) && intent.can_wait => {}
+            // This machine has gone back to an image of itself.
+            Err(error) if error == Lease::spent_nonce() => nonce = cluster.env.random(),
             opened => return opened,
         }
     }

@@ -231,7 +231,7 @@ fn recoding_lasts_until_slow_moves_have_made_room_and_the_old_packs_are_gone() {
 
 #[test]
 fn recoding_stops_short_of_the_reserves_if_the_room_that_it_counted_on_has_gone() {
-    each_seed(1, async |world| {
+    each_seed(4, async |world| {
         let node_bytes = Arc::new(AtomicU64::new(16 * MIB));
         let size = node_bytes.clone();
         let cluster = start(&world, 6, "4+2", move |_| size.load(Relaxed), |_| {}).await;

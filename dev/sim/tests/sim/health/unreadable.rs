@@ -72,6 +72,7 @@ fn a_shard_on_a_node_that_only_the_host_can_reach_does_not_count() {
 
 #[test]
 fn a_backup_heeds_what_the_status_has_found_before_the_nodes_are_marked_down() {
+    let checked = std::cell::Cell::new(0);
     each_seed(6, async |world| {
         let tree = Tree::of(0..20);
         let (cluster, host) = backed_up(&world, &tree).await;
@@ -87,6 +88,48 @@ fn a_backup_heeds_what_the_status_has_found_before_the_nodes_are_marked_down() {
         assert!(doubts.touch_stored_data);
         let snapshot = host.back_up(&tree).await.unwrap();
         host.restore(snapshot, &tree).await.unwrap();
+        checked.set(checked.get() + 1);
+    });
+    assert_ne!(checked.get(), 0, "the leader was among the three in every seed");
+}
+
+#[test]
+fn no_margin_counts_a_node_that_has_just_died() {
+    each_seed(3, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        cluster.enrol("web1").await.back_up(&Tree::of(0..20)).await.unwrap();
+        let status = first(&cluster, MINUTE, |status| status.is_healthy()).await.unwrap();
+        let followers = status.voters.iter().filter(|&&voter| voter != status.leader);
+        for (&voter, left) in followers.zip([1, 0]) {
+            cluster.machine(voter).process.crash();
+            let status = first(&cluster, MINUTE, |_| true).await.unwrap();
+            assert_eq!(
+                [status.ledger_margin(), status.margin()].map(|margin| margin.unwrap().nodes),
+                [left; 2]
+            );
+            tokio::time::sleep(MINUTE / 6).await;
+        }
+    });
+}
+
+#[test]
+fn snapshots_are_whole_again_soon_after_a_long_outage_of_disks() {
+    each_seed(3, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint { disks: 1, ..Blueprint::new(1) }).await;
+        cluster.enrol("web1").await.back_up(&Tree::of(0..20)).await.unwrap();
+        let (ledger, disk) = (&cluster.admin.ledger, cluster.machine(NodeId(1)).disks[0].clone());
+        let packs = Vec::from_iter(cluster.ledger().packs().iter().map(|(pack, _)| pack));
+        // The assessment sees the loss, and then takes as long as the outage.
+        let mut stop = world.stop_at("collect.marking");
+        disk.set_mounted(false);
+        ledger.submit(cairn_ledger::Command::MarkLost(packs)).await.unwrap();
+        stop.reached().await;
+        tokio::time::sleep(MINUTE * 5).await;
+        disk.set_mounted(true);
+        cluster.until("the packs are found", async || cluster.ledger().packs().lost().is_empty()).await;
+        drop(stop);
+        tokio::time::sleep(MINUTE).await;
+        assert!(cluster.ledger().snapshots().damaged().is_empty());
     });
 }
 
