@@ -16,3 +16,6 @@ tree for empty needs proof that it will never be read again: without that, drain
 passing read error would destroy sound data.
 
 **Test.** Only the script.
+
+The script as first written passes, which proves nothing. It spoils one block of the pack, and a node now keeps such a
+shard, so the trees survive. It fails as before once it spoils the whole pack.
