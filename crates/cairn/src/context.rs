@@ -28,7 +28,7 @@ pub struct Options {
     /// The credential file, which holds the cluster's addresses and keys [default: /etc/cairn/credential.toml]
     #[arg(long, global = true, env = "CAIRN_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
-    /// The client's cache. Losing it costs only time [default: ~/.cache/cairn]
+    /// The client's cache. No backup needs it, but it also notes how far the cluster had come [default: ~/.cache/cairn]
     #[arg(long, global = true, env = "CAIRN_CACHE_DIR", value_name = "DIR")]
     cache_dir: Option<PathBuf>,
     /// Print one JSON value on standard output

@@ -162,3 +162,38 @@ fn a_segment_that_alone_has_lost_every_copy_is_rebuilt() {
         assert!(cluster.ledger().packs().lost().is_empty());
     });
 }
+
+/// The two had the only other copies of the last commit, and the leader is cut off while they start.
+#[test]
+fn two_voters_that_return_with_old_disks_together_lose_no_commit_unnoticed() {
+    for seed in 0..6 {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+            let status = cluster.admin.ledger.ask(GetStatus).await.unwrap();
+            let followers = status.voters.iter().filter(|&&voter| voter != status.leader);
+            let followers = Vec::from_iter(followers.map(|&voter| cluster.machine(voter)));
+            let ((old, behind), leader) = (followers.split_at(2), cluster.machine(status.leader));
+            let images = Vec::from_iter(old.iter().map(|machine| machine.drive.image()));
+            let (host, tree) = (cluster.enrol("web1").await, Tree::of(0..20));
+            let snapshot = host.back_up(&tree).await.unwrap();
+            behind.iter().for_each(|machine| world.net().isolate(machine.process.name()));
+            cluster.enrol("last").await;
+
+            world.net().heal();
+            world.net().isolate(leader.process.name());
+            for (machine, image) in old.iter().zip(&images) {
+                machine.process.crash();
+                machine.drive.roll_back(image);
+                cluster.restart(machine.id);
+            }
+            sleep(MINUTE).await;
+            world.net().heal();
+            sleep(MINUTE).await;
+            if !cluster.ledger().hosts().iter().any(|host| host.name == "last") {
+                assert!(cluster.admin.ledger.ask(GetStatus).await.unwrap().summary.halted, "seed {seed}");
+                assert_eq!(cluster.recover(true).await, Ok(vec![]));
+            }
+            host.restore(snapshot, &tree).await.unwrap();
+        });
+    }
+}

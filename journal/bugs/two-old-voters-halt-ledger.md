@@ -1,0 +1,16 @@
+# Two voters with old disks can drop the last commits, until the third returns
+
+Found by a test of the simulation, written to settle whether the README's one old
+disk or the promises' two was right.
+
+**How it showed.** Three of five voters had a commit. Two of them went back to old disks while the third was cut off,
+and the other four went on without the commit. The ledger halted when the third returned.
+
+**Cause.** A restarted voter counts once three others have answered, and those may be as ignorant as it is.
+
+**Fix.** None is possible that keeps the cluster going with four of five voters after a power cut: the four have the
+same disks in both cases. Asking for all five would stop every backup whenever one voter is dead at a restart.
+`docs/promises.md` states the limit.
+
+**Test.** `regressions::two_voters_that_return_with_old_disks_together_lose_no_commit_unnoticed` in the simulation
+demands the halt.
