@@ -1,10 +1,12 @@
 //! What the commands share of mirrors: naming one, opening it, and saying how far it is behind.
 
-use std::{collections::HashSet, ffi::OsStr, ops::RangeInclusive, sync::Arc};
+use std::{ffi::OsStr, ops::RangeInclusive, sync::Arc};
 
-use cairn_core::{Result, SnapshotId, Timestamp, ensure};
-use cairn_ledger::{MirrorLag, MirrorSchedule, Mirroring, Snapshot};
+use cairn_core::{ErrorKind, Result, SnapshotId, Timestamp, ensure};
+use cairn_format::keys::HostKeys;
+use cairn_ledger::{MirrorLag, MirrorSchedule, Mirroring};
 use cairn_mirror::{Address, Buckets, Mirror, Site, SnapshotRow};
+use cairn_restore::read::{Latest, Wanted};
 use humantime::format_duration;
 use serde_json::{Value, json};
 
@@ -73,13 +75,35 @@ pub async fn snapshots(
         .await
 }
 
-/// What `latest` may mean. A forgotten snapshot counts only if its whole series was forgotten.
-pub async fn candidates(context: &Context, mirror: &Mirror, host: Option<&str>) -> Result<Vec<Snapshot>> {
-    let mut rows = snapshots(context, mirror, host, ANY_ID).await?;
-    let alive: HashSet<_> =
-        rows.iter().filter(|row| row.forgotten.is_none()).map(|row| row.record.source).collect();
-    rows.retain(|row| row.forgotten.is_none() || !alive.contains(&row.record.source));
-    Ok(rows.into_iter().map(Into::into).collect())
+/// What `latest` means. A forgotten snapshot counts only if no listed one is of the host or job that was asked for.
+pub async fn find_latest(
+    context: &Context,
+    mirror: &Arc<Mirror>,
+    wanted: &Wanted<'_>,
+    host: Option<&str>,
+    keys: HostKeys,
+) -> Result<Latest> {
+    let rows = snapshots(context, mirror, host, ANY_ID).await?;
+    let (listed, forgotten): (Vec<_>, _) = rows.into_iter().partition(|row| row.forgotten.is_none());
+    let find = |rows: Vec<SnapshotRow>| {
+        wanted.find_among(
+            rows.into_iter().map(Into::into).collect(),
+            mirror.reader(),
+            host.map(Into::into),
+            keys,
+        )
+    };
+    match find(listed).await {
+        Err(error) if error.is(ErrorKind::NotFound) => {
+            let latest = find(forgotten).await?;
+            let id = latest.chosen.id;
+            output::note(&format!(
+                "warning: using snapshot {id}, which the cluster had forgotten, since no other fits"
+            ));
+            Ok(latest)
+        }
+        found => found,
+    }
 }
 
 pub fn schedule_value(schedule: &MirrorSchedule) -> Value {

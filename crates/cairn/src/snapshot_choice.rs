@@ -62,8 +62,7 @@ impl Whose {
         let Latest { chosen, is_older, others, rivals, fuller } = match mirror {
             None => wanted.find(&context.cluster()?, self.host.clone(), keys).await?,
             Some(mirror) => {
-                let candidates = mirrors::candidates(context, mirror, self.host.as_deref()).await?;
-                wanted.find_among(candidates, mirror.reader(), self.host.clone(), keys).await?
+                mirrors::find_latest(context, mirror, &wanted, self.host.as_deref(), keys).await?
             }
         };
         let is_restore = matches!(purpose, Purpose::Restore(_));

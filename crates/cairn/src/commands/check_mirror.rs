@@ -2,7 +2,7 @@
 
 use cairn_check::{BadObject, Report, check_mirror};
 use cairn_core::{Result, ensure};
-use cairn_mirror::Address;
+use cairn_mirror::{Address, Manifest};
 use serde_json::json;
 
 use super::check;
@@ -20,9 +20,17 @@ pub async fn run(address: &Address, args: check::Args, context: &Context) -> Res
     let keys_of = |host: &str| credential.keys_of(host);
     let (options, _scratch) = check::prepare(&args, context, &keys_of)?;
     let (report, bad) = check_mirror(&mirror, snapshots, options).await?;
+    let [_, copy] = Manifest::names(mirror.manifest().number);
+    let lacks_copy = mirror.site.len(copy).await?.is_none();
+    if lacks_copy {
+        output::note(&format!(
+            "warning: {copy} is missing, so the manifest has no spare; unless a push is just ending, run `cairn mirror push`"
+        ));
+    }
     let object = |bad: &BadObject| json!({ "name": bad.name.to_string(), "error": bad.error.message, "reported": bad.unreported.is_none() });
     let mut value = check::value(&report);
     value["ok"] = (report.is_clean() && bad.is_empty()).into();
+    value["manifest_lacks_copy"] = lacks_copy.into();
     value["bad_objects"] = bad.iter().map(object).collect();
     context.print(&value, || text(&report, &bad))?;
     ensure!(

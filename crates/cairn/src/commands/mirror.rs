@@ -114,9 +114,11 @@ async fn push(context: &Context, address: Address, terms: Terms, purge: bool, an
         "objects_mended": done.objects_mended,
         "objects_removed": done.objects_removed,
         "refused_removal": done.refused_removal,
+        "held_back": done.held_back,
     });
     context.print(&value, || summarise(&done))?;
-    Ok(if done.snapshots_left_out > 0 { Exit::Incomplete } else { Exit::Complete })
+    let has_not_erased = purge && (done.held_back.is_some() || done.refused_removal.is_some());
+    Ok(if done.snapshots_left_out > 0 || has_not_erased { Exit::Incomplete } else { Exit::Complete })
 }
 
 fn summarise(done: &Progress) -> String {
@@ -143,6 +145,9 @@ fn summarise(done: &Progress) -> String {
     lines.extend(
         done.refused_removal.iter().map(|why| format!("some unneeded objects stay: {}", output::escape(why))),
     );
+    lines.extend(
+        done.held_back.iter().map(|why| format!("forgotten data may stay beyond the delay, since {why}")),
+    );
     lines.join("\n")
 }
 
@@ -153,10 +158,13 @@ async fn schedule(
     terms: Terms,
 ) -> Result<Exit> {
     ensure!(every >= Duration::from_secs(1), Invalid, "--every must be at least 1s; --off ends the schedule");
-    let Terms { delay, limit_upload: bytes_per_second } = terms;
-    let schedule =
-        address.map(|address| MirrorSchedule { url: address.to_string(), every, delay, bytes_per_second });
-    context.ledger()?.submit(Command::ScheduleMirror(schedule.clone())).await?;
+    let (Terms { delay, limit_upload: bytes_per_second }, ledger) = (terms, context.ledger()?);
+    let earlier = ledger.ask(GetMirroring).await?.0.schedule;
+    let schedule = address.map(|address| address.to_string()).map(|url| {
+        let delay = delay.or(earlier.filter(|earlier| earlier.url == url).and_then(|earlier| earlier.delay));
+        MirrorSchedule { url, every, delay, bytes_per_second }
+    });
+    ledger.submit(Command::ScheduleMirror(schedule.clone())).await?;
     context.print(
         &json!({ "schedule": schedule.as_ref().map(mirrors::schedule_value) }),
         || match &schedule {
@@ -188,7 +196,7 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
         "Filled. Put the new nodes' addresses in the hosts' credentials, set the policy and the mirror's schedule again, and \
          revoke again any host or operator that was revoked after the last push."
     } else {
-        "Backups and restores work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
+        "Backups, restores and pushes work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
     };
     let value = json!({ "ok": report.is_clean(), "bytes_copied": bytes, "damaged_packs": damaged_packs, "check": check::value(&report) });
     context.print(&value, || format!("{}\n{verdict}", check::text(&report)))?;

@@ -1,7 +1,9 @@
 //! What a job adds to marking: its own state on each worker, and its own records in each parcel.
 
+use cairn_client::ChunkReader;
 use cairn_core::Result;
 use cairn_ledger::waits::Purpose;
+use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -57,6 +59,11 @@ pub trait Job: Sized + Send + Sync + 'static {
 
     /// The walk can't read the tree with this prefix. The records are for its owner.
     fn note_unreadable(_tree: u64, _: &mut Self::Records) {}
+
+    /// Where to look for the trees that the cluster has lost.
+    fn spare_reader(&self) -> BoxFuture<'_, Option<ChunkReader>> {
+        Box::pin(async { None })
+    }
 }
 
 /// Records for the worker that owns them.

@@ -238,5 +238,14 @@ async fn read<J: Job>(
     if !failed.is_empty() {
         trees.extend(failed.iter().copied().zip(reader.read_children(&failed).await?));
     }
+    let mut lost: Vec<_> = trees.iter_mut().filter(|(_, listed)| listed.is_err()).collect();
+    if !lost.is_empty()
+        && let Some(spare) = share.job.spare_reader().await
+    {
+        let found = spare.read_children(&Vec::from_iter(lost.iter().map(|(tree, _)| *tree))).await?;
+        for ((_, listed), found) in lost.iter_mut().zip(found).filter(|(_, found)| found.is_ok()) {
+            *listed = found;
+        }
+    }
     Ok(trees)
 }

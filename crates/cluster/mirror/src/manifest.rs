@@ -38,7 +38,7 @@ pub struct Manifest {
     pub ledger: LedgerId,
     pub last_writer: WriterId,
     pub client_level: Level,
-    /// When its push began. It never falls from one manifest to the next.
+    /// The time at the remnant's age, by the clock that the rows are dated by.
     pub time: Timestamp,
     /// How long the mirror keeps what the cluster has let go of.
     pub delay: Duration,

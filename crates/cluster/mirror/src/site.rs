@@ -96,6 +96,11 @@ impl Site {
         Ok(self.bucket.len(name.to_string()).await.context(|| self.reading(name))?.map(body_len))
     }
 
+    /// Fails unless it can be read, which its length doesn't show.
+    pub async fn touch(&self, name: Name) -> Result<()> {
+        self.read_part(name, 0..1).await.map(drop)
+    }
+
     /// A whole body, verified.
     pub async fn read(&self, name: Name, len: u32) -> Result<Bytes> {
         ensure!(len <= MAX_BODY_BYTES, Corrupt, "{name} is longer than any object of a mirror");

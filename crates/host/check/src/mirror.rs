@@ -142,7 +142,7 @@ async fn look(site: &Site, name: Name, len: u32) -> Result<()> {
     match site.len(name).await? {
         None => Err(error!(NotFound, "it is missing")),
         Some(found) if found != len => Err(error!(Corrupt, "it has the wrong length")),
-        Some(_) => Ok(()),
+        Some(_) => site.touch(name).await,
     }
 }
 

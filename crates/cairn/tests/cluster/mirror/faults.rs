@@ -99,3 +99,52 @@ fn a_push_outlasts_an_outage_that_begins_while_it_sends() -> Result<()> {
     *s3.front.quirk.lock() = None;
     pushing.wait()?.ok().map(drop)
 }
+
+#[test]
+fn a_push_and_a_check_say_that_packs_have_been_archived() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, files) = (cluster.admin(), source(&cluster, 1, 2)?);
+    // So many that the trees get a pack of their own.
+    (0..600).try_for_each(|n| write(&files.join(format!("small/{n}")), &cairn_lab::fleet::noise(n, 200)))?;
+    cluster.host("web")?.snapshot(&files)?;
+    push(admin, URL, &[])?;
+    *s3.front.quirk.lock() = Some(Quirk::Archives);
+    for args in [["mirror", "push", URL], ["check", "--mirror", URL]] {
+        let finished = admin.run(&args)?;
+        assert!(finished.code == Some(1) && finished.stderr.contains("archived"), "{}", finished.stderr);
+    }
+    admin.wait_for_status("a failure", |status| status["mirror"]["failure"].is_string())?;
+    Ok(())
+}
+
+#[test]
+fn a_full_mirror_lets_go_of_what_has_expired_and_then_takes_the_rest() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, host) = (cluster.admin(), cluster.host("web")?);
+    let night = |seed, previous: Option<&str>| {
+        previous.map(|id| admin.run(&["forget", id])?.ok()).transpose()?;
+        host.snapshot(&source(&cluster, seed, 2)?)
+    };
+    let first = night(1, None)?;
+    push(admin, URL, &[])?;
+    let second = night(2, Some(&first))?;
+    push(admin, URL, &[])?;
+    *s3.front.quirk.lock() = Some(Quirk::HasQuota(5 << 20));
+    let third = night(3, Some(&second))?;
+    assert!(admin.run(&["mirror", "push", URL])?.stderr.contains("--purge"));
+    assert_eq!(listed(&host, URL)?, [first, second]);
+    push(admin, URL, &["--delay", "0s"])?;
+    assert_eq!(listed(&host, URL)?, [&*third]);
+    admin.run(&["check", "--read-data", "--mirror", URL])?.ok()?;
+
+    // What it had at its last push goes only with consent, since nothing may arrive in its place.
+    *s3.front.quirk.lock() = Some(Quirk::HasQuota(3 << 20));
+    let fourth = night(4, Some(&third))?;
+    assert!(admin.run(&["mirror", "push", URL])?.stderr.contains("--purge"));
+    assert_eq!(listed(&host, URL)?, [third]);
+    push(admin, URL, &["--purge"])?;
+    assert_eq!(listed(&host, URL)?, [fourth]);
+    admin.run(&["check", "--read-data", "--mirror", URL])?.ok().map(drop)
+}

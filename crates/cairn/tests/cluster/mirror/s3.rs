@@ -28,7 +28,6 @@ pub const KEY: &str = "hushed/secret+key";
 pub const TOKEN: &str = "hushed-session/token";
 
 #[derive(Clone, Copy)]
-#[expect(dead_code)]
 pub enum Quirk {
     HangsAtWrites,
     /// In its reply to a bulk removal.

@@ -1,32 +1,33 @@
 //! One attempt at a push, on the leader. It changes nothing that a reader sees before its last write, and the next attempt
 //! takes up the packs that it has sent.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_client::Cluster;
-use cairn_core::{Context, IdRange, Level, ObjectId, Result, SegmentRef, SnapshotId, ensure, error};
+use cairn_core::{
+    Context, ErrorKind, IdRange, Level, ObjectId, Result, SegmentRef, Timestamp, ensure, error,
+};
 use cairn_env::wire;
 use cairn_index::MAX_SEGMENT_ENTRIES;
-use cairn_ledger::{Command, Lease, Ledger, Pushed, Remnant, Replica, Role, View, Wholeness};
+use cairn_ledger::{Command, Lease, Ledger, Pushed, Remnant, Replica, Role, View};
 use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay};
 use cairn_upkeep::clock::agreed_time;
-use futures::TryStreamExt;
+use futures::StreamExt;
+use serde::de::DeserializeOwned;
 use tokio::{sync::watch, time::timeout};
 
 use super::{
     Options, Phase, Progress,
     compare::{Absorb, Compare, NEW, OLD, ReportNeeds},
-    job::{Connect, Load, Pushing, ReadHeaders, WriteLayer},
+    job::{Connect, Load, Pushing, ReadHeaders, Terms, WriteLayer},
+    listing::Listing,
     rules::{self, Clock, DEFAULT_DELAY},
     send::SendChunks,
     survey::Survey,
 };
 use crate::{
-    Condition, Kind, Manifest, Name, PackRow, Site, SnapshotRow,
+    Condition, Kind, Manifest, Name, PackRow, Part, Site, SnapshotRow,
+    manifest::is_damage,
     name::{LAST_MANIFEST, new_id},
 };
 
@@ -34,6 +35,16 @@ use crate::{
 const REPORT_PACKS: usize = 1 << 22;
 /// An attempt pins its snapshots. A first push may take weeks, and the cluster would fill up if nothing could expire meanwhile.
 const LONGEST_SENDING: Duration = Duration::from_secs(2 * 24 * 3600);
+
+/// The largest of so many is tried for whether it can be read.
+const OLDEST_PACKS: usize = 128;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Aim {
+    Send,
+    /// Only let go of what has expired, since the mirror is full.
+    MakeRoom,
+}
 
 pub struct Attempt<'a> {
     pub cluster: &'a Cluster,
@@ -58,30 +69,48 @@ impl Attempt<'_> {
         self.progress.send_modify(|progress| progress.phase = phase);
     }
 
-    pub async fn run(&self, enlistment: &mut Enlistment) -> Result<()> {
+    /// Says whether it has committed. One that only makes room doesn't unless that frees something.
+    pub async fn run(&self, enlistment: &mut Enlistment, aim: Aim) -> Result<bool> {
         let Self { cluster, replica, site, options, .. } = *self;
         let old = site.newest().await?.unwrap_or(Manifest { delay: DEFAULT_DELAY, ..Manifest::default() });
         self.enter(Phase::Surveying);
         self.check_may_follow(&old, &replica.read())?;
-        let old_snapshots: Vec<SnapshotRow> = site.rows(&old.snapshots).try_concat().await?;
+        let (mut old_snapshots, _) = self.read_list::<SnapshotRow>(&old.snapshots).await?;
         self.check_may_take_over(&old, &old_snapshots, &replica.read())?;
-        let old_packs: Vec<PackRow> = site.rows(&old.packs).try_concat().await?;
+        let (mut old_packs, has_lost_packs) = self.read_list::<PackRow>(&old.packs).await?;
+        let old_age = match site.remnant(&old).await {
+            Ok(remnant) => Some(remnant.age),
+            Err(error) if is_damage(&error) || old.number == 0 => None,
+            Err(error) => return Err(error),
+        };
         let (number, survey) = (old.number + 1, Survey::take(site).await?);
 
         let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
         let view = Arc::new(lease.pin(true).await?);
-        let delay = options.delay.unwrap_or(old.delay);
-        // The cluster's lock binds its mirror too.
-        let lock = {
-            let ledger = replica.read();
-            ledger.lock().in_force(ledger.age())
-        };
-        let clock = Clock { now: agreed_time(&cluster.ledger).await?.max(old.time), delay: delay.max(lock) };
+        let now = agreed_time(&cluster.ledger).await?;
         replica.reach(view.position).await;
-        let listing = Listing::of(&replica.read(), &view, &old_snapshots);
+        let (age, delay, clock, listing, is_recovering, copying_since) = {
+            let ledger = replica.read();
+            let (age, is_recovering) = (ledger.age(), ledger.recovery().is_some());
+            let passed = old_age.filter(|_| old.ledger == ledger.id()).map(|old| old.until(age));
+            let redate = |date: &mut Timestamp| {
+                *date = rules::redate(*date, old.time, passed.unwrap_or_default(), now)
+            };
+            old_snapshots.iter_mut().flat_map(|row| &mut row.forgotten).for_each(redate);
+            old_packs.iter_mut().flat_map(|row| &mut row.unneeded).for_each(redate);
+            let delay = options.delay.unwrap_or(old.delay);
+            let clock = Clock {
+                now,
+                // The cluster's lock binds its mirror too.
+                delay: if is_recovering { Duration::MAX } else { delay.max(ledger.lock().in_force(age)) },
+                may_date: !is_recovering && (aim == Aim::Send || options.purge),
+            };
+            let listing = Listing::of(&ledger, &view, &old_snapshots, clock, aim == Aim::Send);
+            (age, delay, clock, listing, is_recovering, ledger.collection().map(|round| round.collector))
+        };
         let mut workers = enlistment.begin::<Pushing>(cluster, replica, lease.writer(), &view).await?;
         let probe = self.connect(&mut workers, number).await?;
-        let mut holdings = self.take_stock(&mut workers, &survey, &old, &old_packs).await?;
+        let mut holdings = self.take_stock(&mut workers, &survey, &old, &old_packs, has_lost_packs).await?;
 
         self.enter(Phase::Marking);
         let is_certain = mark(&mut workers, &view, &listing).await?;
@@ -92,14 +121,33 @@ impl Attempt<'_> {
             packs,
             bits: bits_for(rules::entries_in(&holdings.index)),
             layers: holdings.index.clone(),
+            terms: Terms { sends: aim == Aim::Send, copying_since },
         };
         let entries_in_use = workers.perform(&load).await?.into_iter().sum();
         drop(load);
         let join = workers.join(&view, workers.stretches(), ENDLESS).await?;
         let bytes_to_send = workers.perform(&Compare(join)).await?.into_iter().sum();
         let needs = gather_needs(&mut workers, holdings.packs.len()).await?;
+        let is_irreplaceable =
+            |(pack, &bytes): (&PackRow, &u32)| pack.condition != Condition::Sound && bytes > 0;
+        let held_back = if is_recovering {
+            Some("the cluster's recovery or fill hasn't ended")
+        } else if !is_certain {
+            Some("a snapshot has a tree that neither the cluster nor the mirror can read; see `cairn check`")
+        } else if options.purge && holdings.packs.iter().zip(&needs).any(is_irreplaceable) {
+            Some("some packs also hold chunks that the cluster has lost; see `cairn check`")
+        } else {
+            None
+        };
+        let count = holdings.packs.len();
         let judge = |(pack, needed_bytes)| clock.pack(pack, needed_bytes, is_certain, options.purge);
         holdings.packs = holdings.packs.into_iter().zip(needs).filter_map(judge).collect();
+        if aim == Aim::MakeRoom
+            && holdings.packs.len() == count
+            && !survey.has_dropped_packs(&old, &old_packs)
+        {
+            return lease.close().await.map(|()| false);
+        }
 
         self.progress.send_modify(|progress| {
             (progress.phase, progress.bytes_to_send) = (Phase::Sending, bytes_to_send)
@@ -125,8 +173,8 @@ impl Attempt<'_> {
         index.push(layer);
         index.retain(|layer| !layer.is_empty());
         cluster.env.step("mirror.indexed").await;
-        let Listing { rows, new, left_out } = listing;
-        let snapshots = clock.snapshots(old_snapshots, rows);
+        let Listing { rows, new, protected, left_out } = listing;
+        let snapshots = clock.snapshots(old_snapshots, rows, |id| protected.contains_key(&id));
         let (remnant, last_writer) = {
             let ledger = replica.read();
             (remnant_of(&ledger), ledger.last_writer())
@@ -136,7 +184,7 @@ impl Attempt<'_> {
             ledger: remnant.map.ledger,
             last_writer,
             client_level: remnant.map.client_level,
-            time: clock.now,
+            time: Timestamp(now.0 + age.until(remnant.age).as_millis() as u64),
             delay,
             index,
             snapshots: site.write_rows(number, &snapshots, |row| row.record.sealed.len() + 128).await?,
@@ -151,11 +199,13 @@ impl Attempt<'_> {
             "objects of this push have vanished from the mirror"
         );
         site.commit(&manifest).await?;
-        let pushed = Pushed { manifest: number, began: clock.now, position: view.position, left_out };
-        cluster
-            .ledger
-            .submit(Command::NotePush { url: site.address.to_string(), outcome: Ok(pushed) })
-            .await?;
+        if aim == Aim::Send {
+            let pushed = Pushed { manifest: number, began: now, position: view.position, left_out };
+            cluster
+                .ledger
+                .submit(Command::NotePush { url: site.address.to_string(), outcome: Ok(pushed) })
+                .await?;
+        }
         lease.close().await?;
 
         let was_there: BTreeSet<_> = old.objects().collect();
@@ -168,15 +218,53 @@ impl Attempt<'_> {
             (progress.snapshots, progress.snapshots_added) = (snapshots.len() as u64, new.len() as u64);
             (progress.snapshots_left_out, progress.bytes_sent) = (left_out, bytes_sent);
             progress.bytes_stored = stored.map(u64::from).sum();
+            progress.held_back = held_back.map(Into::into);
         });
         self.sweep(survey.garbage([(&old, &old_packs), (&manifest, &packs)]), probe).await;
+        self.check_is_readable(&packs).await.map(|()| true)
+    }
+
+    /// The rows of a list, and whether some are lost.
+    async fn read_list<T: DeserializeOwned + Send + 'static>(
+        &self,
+        parts: &[Part],
+    ) -> Result<(Vec<T>, bool)> {
+        let (mut reads, mut all, mut has_gaps) = (self.site.rows(parts), Vec::new(), false);
+        while let Some(rows) = reads.next().await {
+            match rows {
+                Err(error) if is_damage(&error) => {
+                    ensure!(
+                        self.options.anew,
+                        Corrupt,
+                        "{error}; put the mirror's catalogue back, or give up the snapshots that only it knew with \
+                         `cairn mirror push --anew`"
+                    );
+                    has_gaps = true;
+                }
+                rows => all.extend(rows?),
+            }
+        }
+        Ok((all, has_gaps))
+    }
+
+    /// A bucket lists the objects that it has archived, and refuses only to read them. That takes old and large ones first.
+    async fn check_is_readable(&self, packs: &[PackRow]) -> Result<()> {
+        let likeliest = packs.iter().take(OLDEST_PACKS).max_by_key(|pack| pack.len);
+        let any = packs.get(self.cluster.env.random() as usize % packs.len().max(1));
+        for pack in likeliest.into_iter().chain(any) {
+            if let Err(error) = self.site.touch(pack.name()).await
+                && error.is(ErrorKind::Denied)
+            {
+                return Err(error).context(|| "all was sent, but the mirror can't be read back");
+            }
+        }
         Ok(())
     }
 
     fn check_may_follow(&self, old: &Manifest, ledger: &Ledger) -> Result<()> {
         let address = &self.site.address;
         ledger.check_not_adopting()?;
-        ledger.check_not_recovering()?;
+        ledger.check_not_halted()?;
         ensure!(ledger.level() >= Level::THIRD, Invalid, "a mirror needs format level 3; see `cairn level`");
         // Following another cluster would forget all of the mirror's snapshots.
         ensure!(
@@ -235,17 +323,25 @@ impl Attempt<'_> {
         survey: &Survey,
         old: &Manifest,
         old_packs: &[PackRow],
+        has_lost_packs: bool,
     ) -> Result<Holdings> {
-        let mut damaged = survey.damaged(self.site, old, old_packs).await?;
-        let (mut packs, mut index, mut gaps) = (old_packs.to_vec(), old.index.clone(), Vec::new());
+        let left = survey.left_for(if has_lost_packs { 0 } else { old.number + 1 }, old_packs);
+        let (unreadable, mut fresh_entries) = read_headers(workers, left.clone(), vec![IdRange::ALL]).await?;
+        let mut packs = old_packs.to_vec();
+        packs.extend(left.into_iter().filter(|pack| !unreadable.contains(&pack.id)));
+        packs.sort_unstable_by_key(|pack| pack.id);
+        let mut damaged = survey.damaged(self.site, old, &packs).await?;
+        let (mut index, mut gaps) = (old.index.clone(), Vec::new());
         for layer in &mut index {
             let is_damaged =
                 |segment: &mut SegmentRef| damaged.contains(&Name::Object(Kind::Segment, segment.object.id));
             gaps.extend(layer.extract_if(.., is_damaged).map(|segment| segment.range));
         }
-        let mut fresh_entries = 0;
+        // A pack may have come back, after the index was rebuilt without it.
+        let (doubted, others) = packs.iter().partition(|pack| pack.condition == Condition::Damaged);
+        fresh_entries += read_headers(workers, doubted, vec![IdRange::ALL]).await?.1;
         if !gaps.is_empty() {
-            let (unreadable, entries) = read_headers(workers, packs.clone(), gaps).await?;
+            let (unreadable, entries) = read_headers(workers, others, gaps).await?;
             damaged.extend(unreadable.into_iter().map(|id| Name::Object(Kind::Pack, id)));
             fresh_entries += entries;
         }
@@ -256,12 +352,7 @@ impl Attempt<'_> {
             .iter()
             .for_each(|name| tracing::warn!(%name, "an object of the mirror is missing or damaged"));
         self.progress.send_modify(|progress| progress.objects_mended = damaged.len() as u64);
-
-        let left = survey.left_for(old.number + 1, old_packs);
-        let (unreadable, entries) = read_headers(workers, left.clone(), vec![IdRange::ALL]).await?;
-        packs.extend(left.into_iter().filter(|pack| !unreadable.contains(&pack.id)));
-        packs.sort_unstable_by_key(|pack| pack.id);
-        Ok(Holdings { packs, index, fresh_entries: fresh_entries + entries })
+        Ok(Holdings { packs, index, fresh_entries })
     }
 
     /// A bucket may forbid removal, and the mirror is whole all the same. The next push tries again.
@@ -280,40 +371,11 @@ impl Attempt<'_> {
     }
 }
 
-/// The cluster's snapshots that the next manifest lists as such.
-struct Listing {
-    rows: BTreeMap<SnapshotId, SnapshotRow>,
-    /// Those that the last one didn't.
-    new: BTreeSet<SnapshotId>,
-    left_out: u64,
-}
-
-impl Listing {
-    fn of(ledger: &Ledger, view: &View, old: &[SnapshotRow]) -> Self {
-        let old: BTreeSet<_> =
-            old.iter().filter(|row| row.forgotten.is_none()).map(|row| row.record.id()).collect();
-        let mut listing = Self { rows: BTreeMap::new(), new: BTreeSet::new(), left_out: 0 };
-        for snapshot in view.roots.iter().filter_map(|(id, _)| ledger.snapshots().get(*id)) {
-            if !old.contains(&snapshot.id) {
-                if ledger.snapshots().wholeness(snapshot) != Wholeness::Whole {
-                    listing.left_out += 1;
-                    continue;
-                }
-                listing.new.insert(snapshot.id);
-            }
-            let (record, host, bytes) = (snapshot.record.clone(), snapshot.host, snapshot.bytes);
-            listing.rows.insert(snapshot.id, SnapshotRow { record, host, bytes, forgotten: None });
-        }
-        listing
-    }
-}
-
-/// Says whether every tree could be read. The mirror has the old snapshots, whatever the cluster has lost of them.
+/// Says whether every tree could be read, from the cluster or else from the mirror.
 async fn mark(workers: &mut Coordinator<Pushing>, view: &View, listing: &Listing) -> Result<bool> {
     let mut is_certain = true;
     for layer in [NEW, OLD] {
-        let rows = listing.rows.iter().filter(|(id, _)| listing.new.contains(id) == (layer == NEW));
-        workers.add_roots(&rows.map(|(id, row)| (*id, row.record.root)).collect::<Vec<_>>()).await?;
+        workers.add_roots(&listing.roots(layer == NEW)).await?;
         loop {
             let walked = workers.walk(view.position, ENDLESS).await?;
             match walked.unreadable {
@@ -334,10 +396,9 @@ async fn mark(workers: &mut Coordinator<Pushing>, view: &View, listing: &Listing
 
 async fn read_headers(
     workers: &mut Coordinator<Pushing>,
-    mut packs: Vec<PackRow>,
+    packs: Vec<PackRow>,
     ranges: Vec<IdRange>,
 ) -> Result<(BTreeSet<ObjectId>, u64)> {
-    packs.retain(|pack| pack.condition != Condition::Damaged);
     let reports = workers.perform(&ReadHeaders(packs, ranges)).await?;
     let entries = reports.iter().map(|(_, entries)| entries).sum();
     Ok((reports.into_iter().flat_map(|(unreadable, _)| unreadable).collect(), entries))

@@ -19,7 +19,7 @@ pub struct Options {
     pub bytes_per_second: Option<u64>,
     /// Replace every pack that holds garbage, however little.
     pub purge: bool,
-    /// Go on from what is there, though the ledger knows of a later push to that address.
+    /// Go on from what is there, though it lacks a push or its catalogue, or has snapshots that the ledger never had.
     pub anew: bool,
 }
 
@@ -53,6 +53,9 @@ pub struct Progress {
     pub objects_removed: u64,
     /// Why some objects that nothing needs are still there.
     pub refused_removal: Option<String>,
+    /// Why forgotten data stays for longer than the delay.
+    #[serde(default)]
+    pub held_back: Option<String>,
 }
 
 /// Starts a push, or asks after the one that has this ticket.

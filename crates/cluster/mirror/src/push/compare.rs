@@ -13,7 +13,7 @@ use cairn_mark::{Join, PAGE_RECORDS, Parcel, Share, Slice, Step};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    job::Pushing,
+    job::{Pushing, Tally},
     rules::{self, LISTING_BYTES, Offer},
     send::Errand,
 };
@@ -65,7 +65,8 @@ fn compare(share: &Share<Pushing>, slice: &Slice) -> Result<Vec<Errand>> {
         share.replica.read().packs().of_writer(pack.writer()).is_some_and(|packs| packs.host.is_some())
     };
     let mut offered = slice.entries().iter().filter(|entry| !table.is_lost(entry.place.pack.id)).peekable();
-    let (mut errands, mut present) = (Vec::new(), Vec::new());
+    let terms = job.terms.get().expect("they come with the table");
+    let (mut errands, mut present, mut offers) = (Vec::new(), Vec::new(), Vec::<&Entry>::new());
     // The mirror may have far more in this stretch than the cluster has, so that comes in pages.
     let (mut next, end) = (Some(*slice.prefixes().start()), *slice.prefixes().end());
     while let Some(first) = next {
@@ -82,13 +83,23 @@ fn compare(share: &Share<Pushing>, slice: &Slice) -> Result<Vec<Errand>> {
         {
             let held;
             (held, rest) = rest.split_at(rest.iter().take_while(|(entry, _)| entry.chunk == chunk).count());
-            let (is_marked, mut is_offered) = (marks.first_with(chunk.prefix()).is_some(), false);
-            while let Some(&entry) = offered.next_if(|entry| entry.chunk == chunk) {
-                is_offered = true;
+            let is_marked = marks.first_with(chunk.prefix()).is_some();
+            offers.clear();
+            offers.extend(std::iter::from_fn(|| offered.next_if(|entry| entry.chunk == chunk)));
+            let is_offered = terms.sends && !offers.is_empty();
+            for &entry in offers.iter().copied().filter(|_| terms.sends) {
                 let is_lacking =
                     |is_from_host| rules::is_lacking(&Offer { entry, is_from_host }, held, is_marked);
+                let may_differ = || {
+                    let is_original = |entry: &&&Entry| {
+                        let pack = entry.place.pack.id;
+                        terms.copying_since.is_none_or(|since| pack.writer() < since) || is_from_host(pack)
+                    };
+                    let lens = offers.iter().filter(is_original).map(|entry| entry.place.len);
+                    is_marked && offers.len() > 1 && rules::has_fewer(entry.place.len, lens, held)
+                };
                 // Most copies are settled without asking the ledger who wrote them.
-                if is_lacking(true) && is_lacking(is_from_host(entry.place.pack.id)) {
+                if is_lacking(true) && (is_lacking(is_from_host(entry.place.pack.id)) || may_differ()) {
                     errands.push(Errand::new(&entry, is_marked));
                 }
             }
@@ -112,6 +123,7 @@ fn compare(share: &Share<Pushing>, slice: &Slice) -> Result<Vec<Errand>> {
         Corrupt,
         "a new snapshot needs a chunk that the cluster lacks; `cairn check` names it"
     );
+    job.has_gaps.fetch_or(marks.layer(OLD).iter().any(is_missing), Relaxed);
     Ok(errands)
 }
 
@@ -125,6 +137,12 @@ impl Step<Pushing> for ReportNeeds {
 
     async fn run(self, share: Arc<Share<Pushing>>) -> Result<Vec<u32>> {
         let tallies = share.job.table.get().and_then(|table| table.get(self.0)).unwrap_or_default();
-        Ok(tallies.iter().map(|tally| tally.needed_bytes.load(Relaxed)).collect())
+        // The index may not know what a damaged pack holds, and that pack may come back.
+        let may_fill_gap =
+            |tally: &Tally| tally.condition == Condition::Damaged && share.job.has_gaps.load(Relaxed);
+        Ok(tallies
+            .iter()
+            .map(|tally| tally.needed_bytes.load(Relaxed).max(may_fill_gap(tally).into()))
+            .collect())
     }
 }

@@ -1,19 +1,24 @@
 //! A node's share of a push, and the steps that read and write the mirror's index.
 
-use std::sync::{Arc, OnceLock, atomic::AtomicU32};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, AtomicU32},
+};
 
-use cairn_core::{Entry, IdRange, ObjectId, Result, SegmentRef, ensure, error};
+use cairn_client::ChunkReader;
+use cairn_core::{Entry, IdRange, ObjectId, Result, SegmentRef, WriterId, ensure, error};
 use cairn_env::sorter::Sorter;
 use cairn_index::portable;
 use cairn_ledger::waits::Purpose;
 use cairn_mark::{FlatEntry, Job, Methods, Saved, Scratch, Share, Step, methods};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 
 use super::send::Errand;
 use crate::{
-    Access, Address, Buckets, Condition, Kind, Name, PackRow, Site,
+    Access, Address, Buckets, Condition, Kind, Mirror, Name, PackRow, Site,
     index::{Index, entry_of},
     manifest::{is_damage, overlapping},
     name::{new_id, written_for},
@@ -28,6 +33,9 @@ pub struct Pushing {
     pub(super) connection: OnceLock<Connection>,
     /// The packs that the mirror had, by id.
     pub(super) table: OnceLock<Vec<Tally>>,
+    pub(super) terms: OnceLock<Terms>,
+    /// Some marked chunk has no copy that is known to be good.
+    pub(super) has_gaps: AtomicBool,
     /// The mirror's entries for this node's ids.
     pub(super) held: RwLock<Sorter<FlatEntry>>,
     /// The entries that no segment has yet.
@@ -39,6 +47,16 @@ pub(super) struct Connection {
     pub site: Site,
     pub index: Index,
     pub manifest: u32,
+    /// Opened for the first tree that the cluster can't read.
+    reader: OnceCell<ChunkReader>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Terms {
+    /// If not, the mirror must make do with the copies that it has.
+    pub sends: bool,
+    /// The collector of a round that is under way. Its copies stand beside their originals.
+    pub copying_since: Option<WriterId>,
 }
 
 pub(super) struct Tally {
@@ -56,7 +74,7 @@ pub struct Records {
 }
 
 impl Job for Pushing {
-    const METHODS: Methods = methods!("mirror");
+    const METHODS: Methods = methods!("mirroring");
     const RECALLS_TREES: bool = false;
     const PURPOSE: fn(&'static str) -> Purpose = Purpose::Mirror;
     type Records = Records;
@@ -65,6 +83,8 @@ impl Job for Pushing {
         Self {
             connection: OnceLock::new(),
             table: OnceLock::new(),
+            terms: OnceLock::new(),
+            has_gaps: false.into(),
             held: scratch.set("held").into(),
             fresh: scratch.set("fresh").into(),
             errands: scratch.set("errands").into(),
@@ -84,6 +104,12 @@ impl Job for Pushing {
         act(&mut *self.held.write())?;
         act(&mut *self.fresh.lock())?;
         act(&mut *self.errands.lock())
+    }
+
+    fn spare_reader(&self) -> BoxFuture<'_, Option<ChunkReader>> {
+        let Connection { site, reader, .. } = self.connection();
+        let open = async || Mirror::open(site.clone()).await.map(|mirror| mirror.reader());
+        Box::pin(async move { reader.get_or_try_init(open).await.ok().cloned() })
     }
 }
 
@@ -145,7 +171,8 @@ impl Step<Pushing> for Connect {
         let site = site.map_err(|error| if is_damage(&error) { not_shared() } else { error })?;
         site.len(Name::Object(Kind::Probe, self.probe)).await?.ok_or_else(not_shared)?;
         let (site, manifest) = (site.limited(self.bytes_per_second), written_for(self.probe));
-        share.job.connection.get_or_init(|| Connection { index: Index::new(site.clone()), site, manifest });
+        let (index, reader) = (Index::new(site.clone()), OnceCell::new());
+        share.job.connection.get_or_init(|| Connection { site, index, manifest, reader });
         Ok(())
     }
 }
@@ -197,6 +224,7 @@ pub struct Load {
     pub layers: Vec<Vec<SegmentRef>>,
     /// So narrow a range has at most a segment's worth of entries.
     pub bits: u8,
+    pub terms: Terms,
 }
 
 impl Step<Pushing> for Load {
@@ -206,6 +234,7 @@ impl Step<Pushing> for Load {
     async fn run(self, share: Arc<Share<Pushing>>) -> Result<u64> {
         let tally = |(pack, condition)| Tally { pack, condition, needed_bytes: 0.into() };
         share.job.table.get_or_init(|| self.packs.into_iter().map(tally).collect());
+        share.job.terms.get_or_init(|| self.terms);
         let mut count = 0;
         for range in share.own_ranges(self.bits) {
             let entries = share.pace.run(share.job.read_layers(&self.layers, range)).await?;

@@ -13,6 +13,7 @@ mod attempt;
 mod caller;
 mod compare;
 mod job;
+mod listing;
 mod rules;
 mod send;
 mod service;

@@ -49,31 +49,58 @@ pub fn relies_on(condition: Condition, held: &[(Entry, Condition)], is_offered: 
     condition == Condition::Sound || !(is_offered || held.iter().any(|(_, other)| *other == Condition::Sound))
 }
 
+/// Whether the mirror must lack one of the cluster's copies of this length. Collection keeps two only if they differ, so
+/// one may be forged, and once they are repacked nothing tells which the mirror has.
+pub fn has_fewer(len: u32, offered: impl Iterator<Item = u32>, held: &[(Entry, Condition)]) -> bool {
+    let is_like =
+        |(entry, condition): &&(Entry, Condition)| *condition == Condition::Sound && entry.place.len == len;
+    held.iter().filter(is_like).count() < offered.filter(|&other| other == len).count()
+}
+
+/// Carries a date from a manifest of the time `then` to one of `now`. Only the time that has `passed` by the ledger's age
+/// counts towards the delay, so a wrong clock neither hastens an expiry nor puts it off.
+pub fn redate(date: Timestamp, then: Timestamp, passed: Duration, now: Timestamp) -> Timestamp {
+    Timestamp(now.0.saturating_sub((then.since(date) + passed).as_millis() as u64))
+}
+
 #[derive(Clone, Copy)]
 pub struct Clock {
     pub now: Timestamp,
     pub delay: Duration,
+    /// Whether the delay may begin for anything.
+    pub may_date: bool,
 }
 
 impl Clock {
-    fn keeps(self, since: Option<Timestamp>) -> bool {
+    pub fn keeps(self, since: Option<Timestamp>) -> bool {
         since.is_none_or(|since| self.now.since(since) < self.delay)
     }
 
-    /// `listed` are those of the cluster's snapshots that the mirror now has.
+    /// The date of something that the cluster has let go of.
+    pub fn dated(self, since: Option<Timestamp>) -> Option<Timestamp> {
+        since.or(self.may_date.then_some(self.now))
+    }
+
+    /// `listed` are those of the cluster's snapshots that the mirror now has. One that is protected must have been marked.
     pub fn snapshots(
         self,
         old: Vec<SnapshotRow>,
         mut listed: BTreeMap<SnapshotId, SnapshotRow>,
+        is_protected: impl Fn(SnapshotId) -> bool,
     ) -> Vec<SnapshotRow> {
-        for mut row in old {
-            row.forgotten.get_or_insert(self.now);
-            listed.entry(row.record.id()).or_insert(row);
+        for row in old {
+            listed
+                .entry(row.record.id())
+                .or_insert(SnapshotRow { forgotten: self.dated(row.forgotten), ..row });
         }
-        listed.into_values().filter(|row| self.keeps(row.forgotten)).collect()
+        listed
+            .into_values()
+            .filter(|row| self.keeps(row.forgotten) || is_protected(row.record.id()))
+            .collect()
     }
 
-    /// `needed_bytes` is only a lower bound unless `is_certain`, since some tree couldn't be read.
+    /// `needed_bytes` is only a lower bound unless `is_certain`, since some tree couldn't be read. Its snapshot may have
+    /// been undeleted, so any pack may then be needed, also one that has a date.
     pub fn pack(
         self,
         mut row: PackRow,
@@ -81,14 +108,10 @@ impl Clock {
         is_certain: bool,
         purges: bool,
     ) -> Option<PackRow> {
-        if needed_bytes > 0 {
-            row.unneeded = None;
-            let enough = if purges { row.len.saturating_sub(HEADER_BYTES) } else { row.len / SPARSE_DIVISOR };
-            if is_certain && row.condition == Condition::Sound && needed_bytes < enough {
-                row.condition = Condition::Sparse;
-            }
-        } else if is_certain {
-            row.unneeded.get_or_insert(self.now);
+        row.unneeded = self.dated(row.unneeded).filter(|_| needed_bytes == 0 && is_certain);
+        let enough = if purges { row.len.saturating_sub(HEADER_BYTES) } else { row.len / SPARSE_DIVISOR };
+        if is_certain && row.condition == Condition::Sound && (1..enough).contains(&needed_bytes) {
+            row.condition = Condition::Sparse;
         }
         self.keeps(row.unneeded).then_some(row)
     }
@@ -157,29 +180,36 @@ mod tests {
 
     proptest! {
         /// Each night any snapshots are listed, also ones that were forgotten before, and the cluster may have lost some
-        /// chunks of those that the mirror has.
+        /// chunks of those that the mirror has. Any of the others are protected, the wall clock jumps, and some pushes
+        /// only make room.
         #[test]
         fn every_snapshot_that_a_mirror_lists_has_all_its_chunks(
             needs in vec(vec(0u8..40, 1..25), 8),
-            nights in vec((any::<u8>(), 0u64..3, 0u64..4, vec(0u8..40, 0..3), any::<bool>()), 1..25),
+            nights in vec((any::<u8>(), 0u64..3, 0u64..4, vec(0u8..40, 0..3), any::<(bool, bool, bool, [u8; 3])>()), 1..25),
         ) {
             let (mut snapshots, mut packs) = (Vec::<SnapshotRow>::new(), Vec::<(PackRow, Vec<u8>)>::new());
-            let mut now = 0;
-            for (night, (listed, step, delay, lost, purges)) in nights.into_iter().enumerate() {
-                now += step;
-                let clock = Clock { now: Timestamp(now), delay: Duration::from_millis(delay) };
-                let is_old = |n: usize| snapshots.iter().any(|row| row.record.writer.0 == n as u64 && row.forgotten.is_none());
+            let mut then = Timestamp(0);
+            for (night, (listed, step, delay, lost, (purges, sends, may_date, [a, b, wall]))) in nights.into_iter().enumerate() {
+                let now = Timestamp(1000 + u64::from(wall));
+                let dates = snapshots.iter_mut().flat_map(|row| &mut row.forgotten).chain(packs.iter_mut().flat_map(|(row, _)| &mut row.unneeded));
+                dates.for_each(|date| *date = redate(*date, then, Duration::from_millis(step), now));
+                then = now;
+                let clock = Clock { now, delay: Duration::from_millis(delay), may_date };
+                let find = |n: usize| snapshots.iter().find(|row| row.record.writer.0 == n as u64);
                 let is_hit = |n: usize| needs[n].iter().any(|chunk| lost.contains(chunk));
-                let listed: Vec<usize> = (0..8).filter(|&n| listed >> n & 1 == 1 && (is_old(n) || !is_hit(n))).collect();
+                let listed: Vec<usize> = (0..8).filter(|&n| listed >> n & 1 == 1 && (find(n).is_some() || sends && !is_hit(n))).collect();
+                let is_due = |n: usize| find(n).is_some_and(|row| !clock.keeps(clock.dated(row.forgotten)));
+                let protected: Vec<usize> = (0..8).filter(|&n| (a & b) >> n & 1 == 1 && !listed.contains(&n) && is_due(n)).collect();
+                let marked = [&listed[..], &protected].concat();
                 // A lost chunk stands for a tree too, which hides what follows it.
-                let is_certain = !listed.iter().any(|&n| is_hit(n));
+                let is_certain = !marked.iter().any(|&n| is_hit(n));
                 let visible = |n: usize| needs[n].split_inclusive(|chunk| lost.contains(chunk)).next().unwrap();
-                let marks: BTreeSet<u8> = listed.iter().flat_map(|&n| visible(n)).copied().collect();
+                let marks: BTreeSet<u8> = marked.iter().flat_map(|&n| visible(n)).copied().collect();
                 let (mut sent, mut needed) = (Vec::new(), vec![0; packs.len()]);
                 for &chunk in &marks {
                     let holders: Vec<_> = (0..packs.len()).filter(|&at| packs[at].1.contains(&chunk)).collect();
                     let held: Vec<_> = holders.iter().map(|&at| (entry(chunk, packs[at].0.id, 0, LEN), packs[at].0.condition)).collect();
-                    let is_offered = !lost.contains(&chunk);
+                    let is_offered = sends && !lost.contains(&chunk);
                     sent.extend((is_offered && is_lacking(&offer(0, false, LEN), &held, true)).then_some(chunk));
                     for at in holders.into_iter().filter(|&at| relies_on(packs[at].0.condition, &held, is_offered)) {
                         needed[at] += LEN;
@@ -188,9 +218,10 @@ mod tests {
                 let judge = |((row, chunks), needed)| Some((clock.pack(row, needed, is_certain, purges)?, chunks));
                 packs = packs.into_iter().zip(needed).filter_map(judge).collect();
                 packs.push((PackRow::new(ObjectId(night as u64), sent.len() as u32 * LEN + HEADER_BYTES), sent));
-                snapshots = clock.snapshots(snapshots, listed.iter().map(|&n| (row(n).record.id(), row(n))).collect());
+                snapshots = clock.snapshots(snapshots, listed.iter().map(|&n| (row(n).record.id(), row(n))).collect(), |id| protected.iter().any(|&n| row(n).record.id() == id));
 
-                prop_assert_eq!(snapshots.iter().filter(|row| row.forgotten.is_none()).count(), listed.len());
+                prop_assert!(marked.iter().all(|&n| snapshots.iter().any(|row| row.record.writer.0 == n as u64)));
+                prop_assert!(!may_date || snapshots.iter().filter(|row| row.forgotten.is_none()).count() == listed.len());
                 for chunk in snapshots.iter().flat_map(|row| &needs[row.record.writer.0 as usize]) {
                     prop_assert!(packs.iter().any(|(_, chunks)| chunks.contains(chunk)));
                 }

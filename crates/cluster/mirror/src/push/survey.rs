@@ -64,6 +64,11 @@ impl Survey {
         left
     }
 
+    /// Whether the next sweep would remove a pack.
+    pub fn has_dropped_packs(&self, manifest: &Manifest, packs: &[PackRow]) -> bool {
+        self.garbage([(manifest, packs); 2]).iter().any(|name| matches!(name, Name::Object(Kind::Pack, _)))
+    }
+
     /// What may go once `new` is committed. A later manifest names only what this one does, and what was written for a
     /// later one. The objects of `old` stay for one more push, for whoever is reading it.
     pub fn garbage(&self, [old, new]: [(&Manifest, &[PackRow]); 2]) -> Vec<Name> {
