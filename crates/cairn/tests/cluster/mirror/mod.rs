@@ -3,6 +3,7 @@
 mod damage;
 mod disaster;
 mod faults;
+mod keeping;
 mod rules;
 mod s3;
 mod successors;

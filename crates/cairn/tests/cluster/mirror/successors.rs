@@ -71,3 +71,25 @@ fn a_successor_expires_no_snapshot_that_it_never_had_unless_it_is_told_to() -> R
     assert_eq!(push(new.admin(), &far, &["--anew"])?["snapshots"], 0);
     Ok(())
 }
+
+#[test]
+fn a_cluster_whose_fill_cannot_end_yet_pushes_and_lets_nothing_expire() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (folder, url)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    let damaged = host.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &[])?;
+    let packs = files_in(&folder.join("packs"));
+    let sound = host.snapshot(&source(&cluster, 2, 1)?)?;
+    push(admin, &url, &[])?;
+    packs.iter().try_for_each(fs::remove_file)?;
+    let new = made_for(&url, admin)?;
+    assert_eq!(new.admin().run(&["mirror", "fill", &url])?.code, Some(1));
+    new.admin().run(&["forget", &damaged])?.ok()?;
+    let later = new.host("db")?.snapshot(&source(&cluster, 3, 1)?)?;
+    assert!(push(new.admin(), &url, &["--delay", "0s"])?["held_back"].is_string());
+    assert_eq!(listed(admin, &url)?, [&*damaged, &sound, &later]);
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    push(new.admin(), &url, &[])?;
+    assert_eq!(listed(admin, &url)?, [sound, later]);
+    Ok(())
+}

@@ -191,6 +191,29 @@ fn check_and_status_agree_about_a_rejected_pack_whose_other_chunks_still_restore
     admin.wait_for_status("the same damage", |status| status["damaged_snapshots"] == damaged.len()).map(drop)
 }
 
+#[test]
+fn a_mirror_with_a_forged_chunk_gets_the_true_one_though_that_was_repacked() -> Result<()> {
+    let scene = poisoned_scene()?;
+    let (admin, url) = (scene.cluster.admin(), format!("file://{}", scene.cluster.path("mirror").display()));
+    let rogues = admin.json(&["snapshots"])?[0]["id"].clone();
+    let poisoned = scene.host.start_backup(&scene.source, &["--no-verify-reuse"])?.wait()?.snapshot()?;
+    admin.json(&["mirror", "push", &url])?;
+    admin.json(&["forget", rogues.as_str().unwrap_or_default(), &poisoned])?;
+    let other = scene.cluster.host("db")?;
+    scene.write("garbage", &noise(3, 100_000))?;
+    let passing = other.start_backup(&scene.source, &[])?.wait()?.snapshot()?;
+    fs::remove_file(scene.source.join("garbage"))?;
+    let relying = other.start_backup(&scene.source, &[])?.wait()?.snapshot()?;
+    admin.json(&["forget", &passing])?;
+    admin.json(&["gc", "--purge"])?;
+    admin.json(&["mirror", "push", &url])?;
+    let path = scene.source.join("popular");
+    let dumped = other.command(&["dump", "--mirror", &url, &relying, crate::text(&path)]).output()?;
+    assert!(dumped.status.success() && dumped.stdout == noise(1, 10_000));
+    assert!(admin.json(&["mirror", "push", &url])?["bytes_sent"].as_u64() < Some(10_000));
+    Ok(())
+}
+
 /// A push takes a repacked chunk for the one of the same length that the mirror has.
 #[test]
 fn a_forged_chunk_that_only_the_mirror_still_has_is_named_and_then_replaced() -> Result<()> {
