@@ -1,14 +1,17 @@
 //! Copying a mirror into a cluster that was made for it. The packs go in the order of their ids, and the ledger remembers
 //! how far that has come. The snapshots go last. The mirror's index isn't needed.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use cairn_client::Cluster;
 use cairn_core::{Entry, HostId, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result, ensure};
-use cairn_format::pack::{PackBuilder, TARGET_BYTES, decode_header};
+use cairn_format::pack::{Listed, PackBuilder, TARGET_BYTES, decode_header};
 use cairn_ledger::{
-    Adoption, Batch, Command, Lease, Recovery, Role,
+    Adoption, Batch, Command, Lease, Recovery, Role, WriterPacks,
     queries::{GetMirroring, GetRecovery},
 };
 use cairn_store::ObjectWriter;
@@ -54,12 +57,13 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
     };
     // The old cluster may have revoked, locked and pushed since `cairn init --mirror` read its hosts and settings.
     ledger.submit(Command::Inherit(site.remnant(&manifest).await?.into())).await?;
-    let mut parts = site.rows::<PackRow>(&manifest.packs);
+    let (copier, mut parts) =
+        (Copier::new(cluster, mirror, Pass::First).await?, site.rows::<PackRow>(&manifest.packs));
     while let Some(mut packs) = parts.try_next().await? {
         packs.retain(|pack| pack.id >= first);
         for packs in packs.chunks(PACKS_A_STEP) {
             let output = open_writer(cluster).await?;
-            let batch = copy_packs(cluster, mirror, &output, packs, Pass::First, &mut filled).await?;
+            let batch = copy_packs(&copier, &output, packs, &mut filled).await?;
             let next = ObjectId(packs[packs.len() - 1].id.0.saturating_add(1));
             commit(&output, Adoption { batch, snapshots: Vec::new(), first, next: Some(next) }).await?;
             first = next;
@@ -90,11 +94,12 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
 /// It asks the cluster's index, so it doesn't matter why they were left out: a pack was away, or known as damaged, or the
 /// fill began in another mirror.
 pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Filled)) -> Result<Filled> {
+    let copier = Copier::new(cluster, mirror, Pass::TopUp).await?;
     let (mut parts, mut filled) = (mirror.site.rows::<PackRow>(&mirror.manifest().packs), Filled::default());
     while let Some(packs) = parts.try_next().await? {
         for packs in packs.chunks(PACKS_A_STEP) {
             let output = open_writer(cluster).await?;
-            let batch = copy_packs(cluster, mirror, &output, packs, Pass::TopUp, &mut filled).await?;
+            let batch = copy_packs(&copier, &output, packs, &mut filled).await?;
             let is_news = !batch.packs.is_empty();
             commit(&output, Adoption { batch, snapshots: Vec::new(), first: ObjectId(0), next: None })
                 .await?;
@@ -112,17 +117,35 @@ enum Pass {
     TopUp,
 }
 
+struct Copier {
+    cluster: Cluster,
+    site: Site,
+    pass: Pass,
+    /// By source, the host that is charged for a chunk, and blamed if it is forged. Only a snapshot can tell.
+    uploaders: BTreeMap<u32, HostId>,
+}
+
+impl Copier {
+    async fn new(cluster: &Cluster, mirror: &Mirror, pass: Pass) -> Result<Arc<Self>> {
+        let (mut parts, mut uploaders) = (mirror.site.rows(&mirror.manifest().snapshots), BTreeMap::new());
+        while let Some(rows) = parts.try_next().await? {
+            for SnapshotRow { record, host, .. } in rows {
+                // Writers of two generations may have the same low bits.
+                let known = uploaders.entry(record.writer.0 as u32).or_insert(host);
+                *known = if *known == host { host } else { WriterPacks::UNKNOWN_HOST };
+            }
+        }
+        Ok(Arc::new(Self { cluster: cluster.clone(), site: mirror.site.clone(), pass, uploaders }))
+    }
+}
+
 async fn copy_packs(
-    cluster: &Cluster,
-    mirror: &Mirror,
+    copier: &Arc<Copier>,
     output: &ObjectWriter,
     packs: &[PackRow],
-    pass: Pass,
     filled: &mut Filled,
 ) -> Result<Batch> {
-    let copy = |&pack| {
-        cluster.env.spawn(copy_pack(cluster.clone(), mirror.site.clone(), output.clone(), pack, pass))
-    };
+    let copy = |&pack| copier.cluster.env.spawn(copy_pack(copier.clone(), output.clone(), pack));
     let mut copies = stream::iter(packs).map(copy).buffer_unordered(PACKS_AT_ONCE);
     let (mut batch, mut entries) = (Batch::default(), Vec::new());
     while let Some(copied) = copies.try_next().await? {
@@ -150,12 +173,11 @@ async fn commit(output: &ObjectWriter, adoption: Adoption) -> Result<()> {
 
 /// The cluster's packs that it has become, unless it is damaged.
 async fn copy_pack(
-    cluster: Cluster,
-    site: Site,
+    copier: Arc<Copier>,
     output: ObjectWriter,
     row: PackRow,
-    pass: Pass,
 ) -> Result<Option<Vec<(ObjectRef, Vec<Entry>)>>> {
+    let Copier { ref cluster, ref site, pass, ref uploaders } = *copier;
     // It may hold a forged chunk under a sound hash, so it gives only what no other pack has.
     if pass == Pass::First && row.condition == Condition::Damaged && row.unneeded.is_some() {
         return Ok(None);
@@ -187,9 +209,10 @@ async fn copy_pack(
     while listed.peek().is_some() {
         let mut builder = PackBuilder::default();
         while builder.len() < TARGET_BYTES
-            && let Some(Entry { chunk, place }) = listed.next().map(|listed| listed.entry)
+            && let Some(Listed { entry: Entry { chunk, place }, origin: HostId(source) }) = listed.next()
         {
-            builder.push(chunk, &body[place.offset as usize..place.range().end as usize], HostId(0));
+            let host = uploaders.get(&source).copied().unwrap_or(WriterPacks::UNKNOWN_HOST);
+            builder.push(chunk, &body[place.offset as usize..place.range().end as usize], host);
         }
         let (object, pack) = output.put_pack(builder).await?;
         copied.push((object, pack.entries(object).collect()));

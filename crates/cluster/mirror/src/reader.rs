@@ -11,7 +11,7 @@ use cairn_store::{Ranges, Scattered};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{Kind, Manifest, Name, Site, SnapshotRow, index::Index, site::SHORT_TAIL_BYTES};
 
@@ -26,6 +26,10 @@ const SMALL_CHUNK_BYTES: u32 = 8 << 10;
 const LONG_TAIL_BYTES: u32 = 324 << 10;
 /// Fetching this much in vain takes less of the link's time than another request would.
 const GAP_BYTES: u32 = 32 << 10;
+/// No read grows beyond this for the sake of a gap.
+const JOINED_BYTES: u32 = 512 << 10;
+/// The caller counts only the bytes that it asked for. Reads with gaps may hold this much besides, all together.
+const SPARE_BYTES: u32 = 6 << 20;
 const READS_AT_ONCE: usize = 64;
 /// How often chunks that aren't found send the reader to look for a later manifest.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,6 +41,7 @@ pub struct Mirror {
     refreshed: tokio::sync::Mutex<Option<Instant>>,
     /// What the latest headers said, and the ones before them.
     known: Mutex<[Known; 2]>,
+    spare_bytes: Semaphore,
 }
 
 #[derive(Default)]
@@ -54,7 +59,15 @@ impl Mirror {
             )
         })?;
         let (index, manifest) = (Index::new(site.clone()), Arc::new(manifest).into());
-        Ok(Arc::new(Self { site, index, manifest, refreshed: None.into(), known: Mutex::default() }))
+        let spare_bytes = Semaphore::new(SPARE_BYTES as usize);
+        Ok(Arc::new(Self {
+            site,
+            index,
+            manifest,
+            refreshed: None.into(),
+            known: Mutex::default(),
+            spare_bytes,
+        }))
     }
 
     pub fn manifest(&self) -> Arc<Manifest> {
@@ -168,15 +181,20 @@ impl ChunkSource for Mirror {
         let mut joined: Vec<Range<u32>> = Vec::new();
         for range in ranges.iter() {
             match joined.last_mut() {
-                Some(last) if range.start - last.end <= GAP_BYTES => last.end = range.end,
+                Some(last)
+                    if range.start - last.end <= GAP_BYTES && range.end - last.start <= JOINED_BYTES =>
+                {
+                    last.end = range.end
+                }
                 _ => joined.push(range),
             }
         }
         let read = move |stretch: Range<u32>| async move {
-            let bytes = self.site.read_part(Name::Object(Kind::Pack, pack.id), stretch.clone()).await?;
             let wanted = ranges.within(stretch.clone());
-            // The caller counts only the bytes that it asked for, so the gaps mustn't stay alive with them.
+            // The gaps mustn't stay alive with what was asked for.
             let has_gaps = wanted.len() < stretch.len();
+            let _room = self.spare_bytes.acquire_many(if has_gaps { stretch.len() as u32 } else { 0 }).await;
+            let bytes = self.site.read_part(Name::Object(Kind::Pack, pack.id), stretch.clone()).await?;
             let cut = |range: Range<u32>| {
                 let part =
                     bytes.slice((range.start - stretch.start) as usize..(range.end - stretch.start) as usize);

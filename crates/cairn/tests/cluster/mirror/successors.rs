@@ -93,3 +93,21 @@ fn a_cluster_whose_fill_cannot_end_yet_pushes_and_lets_nothing_expire() -> Resul
     assert_eq!(listed(admin, &url)?, [sound, later]);
     Ok(())
 }
+
+#[test]
+fn what_a_fill_has_copied_is_charged_to_its_host_once_it_is_repacked() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (host, (_, url), files) = (cluster.host("web")?, in_folder(&cluster), source(&cluster, 1, 3)?);
+    let first = host.snapshot(&files)?;
+    fs::remove_file(files.join("0"))?;
+    host.snapshot(&files)?;
+    push(cluster.admin(), &url, &[])?;
+    let new = made_for(&url, cluster.admin())?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    new.admin().run(&["forget", &first])?.ok()?;
+    new.admin().run(&["gc", "--purge"])?.ok()?;
+    let hosts = new.admin().json(&["host", "list"])?;
+    let web = hosts.as_array().unwrap().iter().find(|host| host["name"] == "web").unwrap();
+    assert!(web["stored_bytes"].as_u64() >= Some(2 << 20), "{hosts}");
+    Ok(())
+}

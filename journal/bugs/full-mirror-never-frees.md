@@ -1,0 +1,14 @@
+# A full mirror never let go of anything
+
+Scripts: `full-mirror-never-frees`. Found by an independent test of the mirror, by a model.
+
+**How it showed.** Once its disk had filled, every push failed, also with `--purge --delay 0s`.
+
+**Cause.** Only a push that had sent everything dropped what had expired.
+
+**Fix.** A push that finds no room commits up to two manifests that send nothing and only expire, and then tries again.
+Without `--purge` those date nothing, so a mirror that stays full keeps the snapshots of its last whole push. The packs
+of the failed attempt aren't removed first, since another push may be about to commit them. So there must be room for a
+catalogue.
+
+**Test.** `mirror::faults::a_full_mirror_lets_go_of_what_has_expired_and_then_takes_the_rest`.
