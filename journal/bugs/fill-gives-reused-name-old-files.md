@@ -9,4 +9,4 @@ Scripts: `fill-gives-reused-name-old-files`. Found by an independent test of the
 **Fix.** From level 4 the ledger notes a name's former holders, each with its last writer, and a mirror carries that. A
 name that was reused below level 4 has no such note.
 
-**Test.** `a_name`.
+**Test.** `fourth::a_reused_name_has_nothing_of_its_former_host`.

@@ -183,6 +183,10 @@ impl Credential {
         self.operator.as_ref().map_or(format!("host {}", self.name), |name| format!("operator {name}"))
     }
 
+    pub fn principal(&self) -> Result<Principal> {
+        self.identity.principal()
+    }
+
     pub fn may(&self, access: Access) -> bool {
         self.identity.principal().is_ok_and(|principal| access.admits(principal))
     }

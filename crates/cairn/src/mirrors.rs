@@ -54,8 +54,22 @@ pub async fn open(context: &Context, address: &Address) -> Result<Arc<Mirror>> {
         "a credential for one folder can't read a mirror; use the host's or the admin's"
     );
     let access = if matches!(address, Address::S3 { .. }) { RealBuckets.own_access()? } else { None };
-    let env = context.credential()?.env()?;
-    Mirror::open(Site::open(&env, Arc::new(RealBuckets), address, access, false).await?).await
+    let credential = context.credential()?;
+    let mirror =
+        Mirror::open(Site::open(&credential.env()?, Arc::new(RealBuckets), address, access, false).await?)
+            .await?;
+    // This is no barrier: the credential has its keys, and only the bucket can keep another program out. So a list that
+    // can't be read stops no restore.
+    if credential.admin().is_err()
+        && let Ok(remnant) = mirror.site.remnant(&mirror.manifest()).await
+    {
+        ensure!(
+            !remnant.has_revoked(credential.principal()?),
+            Denied,
+            "this credential was revoked before the mirror's last push; use its successor, or the admin's"
+        );
+    }
+    Ok(mirror)
 }
 
 pub const ANY_ID: RangeInclusive<SnapshotId> = SnapshotId(0)..=SnapshotId(u64::MAX);

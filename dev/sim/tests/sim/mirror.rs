@@ -145,6 +145,45 @@ fn a_mirror_is_whole_at_every_moment_and_catches_up() {
     (0..seeds).for_each(|seed| World::run(seed, async |world| play(seed, world).await));
 }
 
+#[test]
+fn a_wrong_clock_neither_hastens_an_expiry_nor_sticks() {
+    World::run(1, async |world| {
+        let bucket = Memory::default();
+        let buckets = bucket.clone();
+        let configure =
+            Arc::new(move |config: &mut cairn_node::Config| config.buckets = Some(Arc::new(buckets.clone())));
+        let cluster = TestCluster::start(&world, Blueprint { configure, ..Blueprint::new(3) }).await;
+        let host = cluster.enrol("web1").await;
+        let push = async || {
+            let (address, delay) = (URL.parse().unwrap(), Some(Duration::from_secs(300)));
+            let options = cairn_mirror::push::Options {
+                address,
+                access: None,
+                delay,
+                bytes_per_second: None,
+                purge: false,
+                anew: false,
+            };
+            cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await.unwrap();
+            let objects = bucket.0.lock().objects.clone();
+            read_all(&cluster, &host.keys, objects).await.unwrap()
+        };
+        let snapshot = host.back_up(&Tree::of(0..8)).await.unwrap();
+        push().await;
+        cluster.forget(vec![snapshot]).await.unwrap();
+        push().await;
+        for days in [365, -365] {
+            cluster.machines().iter().for_each(|machine| machine.process.jump_clock(days * 86_400_000));
+            assert_eq!(push().await, [snapshot]);
+        }
+        sleep(Duration::from_secs(310)).await;
+        assert_eq!(push().await, []);
+        let began = cluster.ledger().mirroring().last_push.as_ref().unwrap().began;
+        let forgotten = cluster.ledger().snapshots().forgotten().next().unwrap().time;
+        assert!(began.since(forgotten) < Duration::from_secs(3600));
+    });
+}
+
 async fn play(seed: u64, world: World) {
     let (bucket, dice) = (Memory::default(), world.dice().fork());
     bucket.0.lock().dice = Some(dice.fork());

@@ -106,7 +106,7 @@ fn what_a_fill_has_copied_is_charged_to_its_host_once_it_is_repacked() -> Result
     new.admin().run(&["mirror", "fill", &url])?.ok()?;
     new.admin().run(&["forget", &first])?.ok()?;
     new.admin().run(&["gc", "--purge"])?.ok()?;
-    let hosts = new.admin().json(&["host", "list"])?;
+    let hosts = new.admin().json(&["host", "usage"])?;
     let web = hosts.as_array().unwrap().iter().find(|host| host["name"] == "web").unwrap();
     assert!(web["stored_bytes"].as_u64() >= Some(2 << 20), "{hosts}");
     Ok(())

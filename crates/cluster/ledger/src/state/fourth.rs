@@ -20,4 +20,8 @@ pub struct Fourth {
     pub(super) former_hosts: BTreeMap<String, BTreeMap<HostId, WriterId>>,
     /// How far this ledger knows each predecessor. A copy that goes no further has nothing to add.
     pub(super) inherited: BTreeMap<LedgerId, Position>,
+    /// By address, whatever the schedule.
+    pub(super) mirrors: BTreeMap<String, super::KnownMirror>,
+    /// The snapshots that were undeleted since the last push began, and when.
+    pub(super) undeleted: OrdMap<SnapshotId, Position>,
 }

@@ -47,6 +47,10 @@ impl Ledger {
             let former = former.iter().filter_map(|(id, &last)| Some((*hosts.get(id)?, last)));
             self.fourth.former_hosts.entry(name.clone()).or_default().extend(former);
         }
+        for (url, theirs) in &other.fourth.mirrors {
+            let own = self.fourth.mirror_mut(url);
+            (own.manifest, own.delay) = (own.manifest.max(theirs.manifest), own.delay.max(theirs.delay));
+        }
         for (&id, &until) in &other.fourth.undeleted_locks {
             self.keep_lock_of_listed(id, self.age.after(other.age.until(until)));
         }

@@ -1,6 +1,8 @@
 //! When the cluster pushes to its mirror, and how that last went. The mirror itself is the truth about what it holds, and
 //! no secret is kept here.
 
+use std::time::Duration;
+
 use cairn_core::{Level, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,47 @@ pub struct Mirroring {
     pub awaits_fill: bool,
 }
 
+/// A script may push to a new place every night.
+const MAX_KNOWN_MIRRORS: usize = 64;
+
+/// What is remembered of a mirror, also while it isn't the scheduled one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KnownMirror {
+    /// What the last push reached.
+    pub manifest: u32,
+    /// That of a schedule which has ended since the last push, and which the mirror may thus never have been told.
+    pub delay: Option<Duration>,
+}
+
+impl Fourth {
+    pub(super) fn mirror_mut(&mut self, url: &str) -> &mut KnownMirror {
+        if self.mirrors.len() >= MAX_KNOWN_MIRRORS && !self.mirrors.contains_key(url) {
+            let least_used =
+                self.mirrors.iter().min_by_key(|(_, known)| known.manifest).map(|(url, _)| url.clone());
+            self.mirrors.retain(|url, _| Some(url) != least_used.as_ref());
+        }
+        self.mirrors.entry(url.into()).or_default()
+    }
+}
+
+impl Remnant {
+    /// For the remnant that goes into this very manifest, which the ledger hears of only afterwards.
+    pub fn note_manifest(&mut self, url: &str, manifest: u32) {
+        *self.fourth.mirror_mut(url) = KnownMirror { manifest, delay: None };
+    }
+
+    /// Whether the credential was known to be revoked. One that was issued later isn't.
+    pub fn has_revoked(&self, peer: Principal) -> bool {
+        match peer {
+            Principal::Host { id, credential } => {
+                self.hosts.get(id).is_some_and(|host| credential < host.credential)
+            }
+            Principal::Operator { id, .. } => self.operators.get(id).is_some_and(|operator| operator.revoked),
+            Principal::Node(_) | Principal::Admin | Principal::Stranger => false,
+        }
+    }
+}
+
 /// How far the mirror is behind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MirrorLag {
@@ -27,12 +70,12 @@ pub struct MirrorLag {
 }
 
 impl Mirroring {
-    pub(super) fn set_schedule(&mut self, schedule: Option<MirrorSchedule>) {
+    fn set_schedule(&mut self, schedule: Option<MirrorSchedule>) {
         self.turn_to(schedule.as_ref().map(|schedule| schedule.url.clone()));
         self.schedule = schedule;
     }
 
-    pub(super) fn note_push(&mut self, time: Timestamp, url: String, outcome: Result<Pushed, String>) {
+    fn note_push(&mut self, time: Timestamp, url: String, outcome: Result<Pushed, String>) {
         let is_another = self.url.as_ref() != Some(&url);
         // Neither a copy that was made once, nor a mistyped address, takes the place of the mirror.
         if is_another && (self.schedule.is_some() || outcome.is_err()) {
@@ -61,6 +104,52 @@ impl Mirroring {
 impl Ledger {
     pub fn mirroring(&self) -> &Mirroring {
         &self.mirroring
+    }
+
+    pub fn known_mirror(&self, url: &str) -> KnownMirror {
+        let known = self.fourth.mirrors.get(url).copied().unwrap_or_default();
+        // Below level 4 there is only this.
+        let last = self.mirroring.last_push.as_ref().filter(|_| self.mirroring.url.as_deref() == Some(url));
+        KnownMirror { manifest: last.map_or(known.manifest, |pushed| pushed.manifest), ..known }
+    }
+
+    /// Call it before the ledger may turn to another mirror. The last push may be from before level 4.
+    fn remember_mirror(&mut self) {
+        if let (Some(url), Some(pushed)) = (&self.mirroring.url, &self.mirroring.last_push) {
+            self.fourth.mirror_mut(url).manifest = pushed.manifest;
+        }
+    }
+
+    pub(super) fn schedule_mirror(&mut self, schedule: Option<MirrorSchedule>) {
+        if self.level() >= Level::FOURTH {
+            self.remember_mirror();
+            if let Some(MirrorSchedule { url, delay: Some(delay), .. }) = &self.mirroring.schedule {
+                self.fourth.mirror_mut(url).delay = Some(*delay);
+            }
+        }
+        self.mirroring.set_schedule(schedule);
+    }
+
+    pub(super) fn note_push(&mut self, time: Timestamp, url: String, outcome: Result<Pushed, String>) {
+        if self.level() >= Level::FOURTH
+            && let Ok(pushed) = &outcome
+        {
+            self.remember_mirror();
+            *self.fourth.mirror_mut(&url) = KnownMirror { manifest: pushed.manifest, delay: None };
+        }
+        self.mirroring.note_push(time, url, outcome);
+        let pushed = self.mirroring.last_push.as_ref().map_or(self.position, |pushed| pushed.position);
+        self.fourth.undeleted =
+            self.fourth.undeleted.clone().into_iter().filter(|&(_, at)| at > pushed).collect();
+    }
+
+    /// A mirror's first push may be under way, and is such a job.
+    pub(super) fn note_undeleted(&mut self, id: SnapshotId) {
+        if self.level() >= Level::FOURTH
+            && (self.mirroring.url.is_some() || self.views_of_jobs().next().is_some())
+        {
+            self.fourth.undeleted.insert(id, self.position);
+        }
     }
 
     /// Those of these snapshots that this ledger neither keeps, nor remembers having let go.
@@ -92,7 +181,10 @@ impl Ledger {
         }
         let (position, began, left_out) = (self.mirroring.last_push.as_ref())
             .map_or_else(Default::default, |pushed| (pushed.position, pushed.began, pushed.left_out));
-        let waiting = || self.snapshots.iter().filter(|snapshot| snapshot.committed > position);
+        let is_waiting = |snapshot: &&Snapshot| {
+            snapshot.committed > position || self.fourth.undeleted.contains_key(&snapshot.id)
+        };
+        let waiting = || self.snapshots.iter().filter(is_waiting);
         // An imported snapshot is dated long before it came.
         let first = waiting().map(|snapshot| snapshot.record.time.max(began)).min();
         MirrorLag { snapshots: waiting().count() as u64 + left_out, since: first }

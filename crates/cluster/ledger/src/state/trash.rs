@@ -119,6 +119,7 @@ impl Ledger {
         for id in ids {
             if let Some(forgotten) = self.snapshots.trash.remove(id) {
                 self.keep_lock_of_listed(*id, forgotten.locked_until);
+                self.note_undeleted(*id);
                 self.take_back_removal(forgotten.snapshot.host);
                 self.snapshots.list(forgotten.snapshot);
             }

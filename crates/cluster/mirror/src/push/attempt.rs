@@ -83,7 +83,7 @@ impl Attempt<'_> {
             Err(error) if is_damage(&error) || old.number == 0 => None,
             Err(error) => return Err(error),
         };
-        let (number, survey) = (old.number + 1, Survey::take(site).await?);
+        let (url, number, survey) = (site.address.to_string(), old.number + 1, Survey::take(site).await?);
 
         let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
         let view = Arc::new(lease.pin(true).await?);
@@ -98,7 +98,8 @@ impl Attempt<'_> {
             };
             old_snapshots.iter_mut().flat_map(|row| &mut row.forgotten).for_each(redate);
             old_packs.iter_mut().flat_map(|row| &mut row.unneeded).for_each(redate);
-            let delay = options.delay.unwrap_or(old.delay);
+            let delay =
+                options.delay.unwrap_or(old.delay.max(ledger.known_mirror(&url).delay.unwrap_or_default()));
             let clock = Clock {
                 now,
                 // The cluster's lock binds its mirror too.
@@ -175,10 +176,11 @@ impl Attempt<'_> {
         cluster.env.step("mirror.indexed").await;
         let Listing { rows, new, protected, left_out } = listing;
         let snapshots = clock.snapshots(old_snapshots, rows, |id| protected.contains_key(&id));
-        let (remnant, last_writer) = {
+        let (mut remnant, last_writer) = {
             let ledger = replica.read();
             (remnant_of(&ledger), ledger.last_writer())
         };
+        remnant.note_manifest(&url, number);
         let manifest = Manifest {
             number,
             ledger: remnant.map.ledger,
@@ -201,10 +203,7 @@ impl Attempt<'_> {
         site.commit(&manifest).await?;
         if aim == Aim::Send {
             let pushed = Pushed { manifest: number, began: now, position: view.position, left_out };
-            cluster
-                .ledger
-                .submit(Command::NotePush { url: site.address.to_string(), outcome: Ok(pushed) })
-                .await?;
+            cluster.ledger.submit(Command::NotePush { url, outcome: Ok(pushed) }).await?;
         }
         lease.close().await?;
 

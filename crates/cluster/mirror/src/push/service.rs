@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     Options, Phase, Progress,
-    attempt::Attempt,
+    attempt::{Aim, Attempt},
     caller::Push,
     compare::{Absorb, Compare, ReportNeeds},
     job::{Connect, Load, Pushing, ReadHeaders, WriteLayer},
@@ -34,6 +34,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const CALLER_PATIENCE: Duration = Duration::from_secs(30);
 /// A push fails after this many attempts in a row that got nowhere. With their pauses, they take about a minute.
 const MAX_ATTEMPTS: u32 = 10;
+/// It may be a node's own disk that is full, and the next attempt leaves that node out.
+const MAX_ATTEMPTS_WHEN_FULL: u32 = 3;
 const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 /// How long the schedule waits after a failure, and the longest that it trusts the wall clock not to have been corrected.
 const LONGEST_NAP: Duration = Duration::from_secs(600);
@@ -167,9 +169,9 @@ impl Pusher {
         let turn = self.turns.lock().entry(url.clone()).or_default().clone();
         let _turn = turn.lock().await;
         self.replica.reach(self.cluster.ledger.position()).await;
-        let known = self.replica.read().mirroring().clone();
-        let last = known.last_push.filter(|_| known.url.as_ref() == Some(&url) && !options.anew);
-        let outcome = self.persist(options, last.map_or(0, |pushed| pushed.manifest), progress).await;
+        let known = self.replica.read().known_mirror(&url);
+        let least_manifest = if options.anew { 0 } else { known.manifest };
+        let outcome = self.persist(options, least_manifest, progress).await;
         match &outcome {
             Ok(()) => {
                 let Progress { manifest, snapshots, bytes_sent, .. } = *progress.borrow();
@@ -214,10 +216,16 @@ impl Pusher {
         let site = site?.limited(options.bytes_per_second);
         let attempt = Attempt { cluster, replica, site: &site, options: &options, progress, least_manifest };
         let (mut enlistment, mut failures, mut least_left) = (Enlistment::default(), 0, u64::MAX);
+        let mut has_made_room = false;
         loop {
             progress.send_replace(Progress::default());
-            let Err(error) = attempt.run(&mut enlistment).await else { return Ok(()) };
+            let Err(error) = attempt.run(&mut enlistment, Aim::Send).await else { return Ok(()) };
             let Progress { phase, bytes_to_send, .. } = *progress.borrow();
+            let is_full = error.is(ErrorKind::Full);
+            if is_full && !std::mem::replace(&mut has_made_room, true) {
+                make_room(&attempt, &mut enlistment).await;
+                continue;
+            }
             let has_advanced = phase == Phase::Sending && bytes_to_send < least_left;
             (failures, least_left) =
                 if has_advanced { (1, bytes_to_send) } else { (failures + 1, least_left) };
@@ -231,11 +239,31 @@ impl Pusher {
             );
             // The bucket has done its own retrying by then, so the address is most likely wrong.
             let never_answered = failures == 1 && phase == Phase::Waiting;
+            if is_full && failures >= MAX_ATTEMPTS_WHEN_FULL {
+                return Err(error!(
+                    Full,
+                    "{error}; give the mirror more room, or have it let go of forgotten snapshots with `cairn mirror push \
+                     --purge` and a shorter --delay"
+                ));
+            }
             if !is_passing || never_answered || failures == MAX_ATTEMPTS {
                 return Err(error);
             }
             tracing::warn!(%error, "the push to the mirror was interrupted, and tries again");
             sleep((Duration::from_millis(100) * (1 << failures)).min(LONGEST_PAUSE)).await;
+        }
+    }
+}
+
+/// One commit drops what has expired, and the sweep after the next removes it.
+async fn make_room(attempt: &Attempt<'_>, enlistment: &mut Enlistment) {
+    for _ in 0..2 {
+        let outcome = attempt.run(enlistment, Aim::MakeRoom).await;
+        if !outcome
+            .inspect_err(|error| tracing::warn!(%error, "can't make room in the mirror"))
+            .unwrap_or(false)
+        {
+            return;
         }
     }
 }
