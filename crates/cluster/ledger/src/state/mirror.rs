@@ -6,7 +6,10 @@ use std::time::Duration;
 use cairn_core::{Level, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{Actor, Adoption, Command, Inventory, Ledger, MirrorSchedule, Pushed, Recovery, Remnant, Rules};
+use super::{
+    Actor, Adoption, Command, Fourth, Inventory, Ledger, MirrorSchedule, Pushed, Recovery, Remnant, Rules,
+    Snapshot,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mirroring {

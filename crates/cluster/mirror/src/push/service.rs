@@ -112,9 +112,11 @@ impl Pusher {
         let job =
             self.jobs.lock().entry(ticket).or_insert_with(|| self.clone().begin(ticket, options)).clone();
         job.asked.notify_one();
-        let outcome = timeout(REPORT_INTERVAL, job.outcome).await.ok();
+        let Some(outcome) = self.replica.as_leader(timeout(REPORT_INTERVAL, job.outcome)).await else {
+            return Ok(Routed::Redirect(None));
+        };
         let progress = job.progress.borrow().clone();
-        Ok(Routed::Served((progress, outcome)))
+        Ok(Routed::Served((progress, outcome.ok())))
     }
 
     fn begin(self: Arc<Self>, ticket: u64, options: Options) -> Job {
