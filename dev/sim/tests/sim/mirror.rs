@@ -172,15 +172,15 @@ fn a_wrong_clock_neither_hastens_an_expiry_nor_sticks() {
         push().await;
         cluster.forget(vec![snapshot]).await.unwrap();
         push().await;
+        let began = || cluster.ledger().mirroring().last_push.as_ref().unwrap().began;
+        let first = began();
         for days in [365, -365] {
             cluster.machines().iter().for_each(|machine| machine.process.jump_clock(days * 86_400_000));
             assert_eq!(push().await, [snapshot]);
         }
         sleep(Duration::from_secs(310)).await;
         assert_eq!(push().await, []);
-        let began = cluster.ledger().mirroring().last_push.as_ref().unwrap().began;
-        let forgotten = cluster.ledger().snapshots().forgotten().next().unwrap().time;
-        assert!(began.since(forgotten) < Duration::from_secs(3600));
+        assert!(began().since(first) < Duration::from_secs(3600));
     });
 }
 
