@@ -1,19 +1,21 @@
-# Pipes under one name expire each other
+# Pipes under one name expired each other
 
-Open. Found by an independent test of the known bugs of hosts, by a model. Two databases are piped into
-`cairn backup --job dumps /dev/stdin`. Both exit 0, and `--keep-daily 7` keeps only the second.
+Scripts: `pipes-of-one-job-expire-each-other`. Found by an independent test of the known bugs of hosts, by a model.
 
-**Cause.** They are one series. Cairn sees the same name, path and options, as it does when one job runs twice.
+**How it showed.** Two databases were piped into `cairn backup --job dumps /dev/stdin`. Both exited 0, and `--keep-daily
+7` kept only the second.
 
-**Ways out.** None was built, since each fails on paper.
+**Cause.** They were one series. Cairn sees the same name, path and options, as it does when one job runs twice.
 
-| Option | Why not |
-|---|---|
-| Record the command at the other end of the pipe | It is `gzip` as often as not, and may have ended before Cairn looks |
-| Hold a parent with which the pipe shares no chunk | A compressed dump shares none with last night's, so every such job would be flagged |
-| Hold a parent that ended seconds ago | It flags a job that is run twice, and misses a loop that does other work in between |
-| Refuse or never expire a named pipe | It breaks the documented way to save one |
+**Fix.** The cache counts the pipes that one session feeds to a job with less than a minute between them. The second
+gets the tag `pipe-2` and a warning, and so on. Each is then a series that expires only its own earlier nights.
 
-**Until then.** Give each pipe a `--job` or `--tag` of its own, or use `for_each` in the file of jobs.
+**Test.** `pipes_that_one_script_feeds_to_one_job_expire_only_their_own_earlier_nights` in
+`cairn/tests/cluster/series.rs`.
 
-**Test.** `dev/open-bugs/cases/pipes-of-one-job-expire-each-other`.
+The first version also counted a pipe that is named beside folders, and a second run then missed a lost disk.
+
+**Cost.** A pipe that is tried again at once, from the same shell or script, begins a series too. **Still so.** Pipes
+from two lines of a crontab, or more than a minute apart, or without a cache, share a series: nothing tells them from
+one job that runs twice. **Rejected on paper.** The command at the pipe's other end is `gzip` as often as not. A
+compressed dump shares no chunk with last night's, so content says nothing.

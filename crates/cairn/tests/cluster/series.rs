@@ -253,6 +253,25 @@ fn a_command_in_two_folders_and_unnamed_pipes_expire_nothing_of_each_other() -> 
 }
 
 #[test]
+fn pipes_that_one_script_feeds_to_one_job_expire_only_their_own_earlier_nights() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let backup = host.command(&["backup", "--job", "dumps", "/dev/stdin"]);
+    for night in ["monday", "tuesday"] {
+        // Cron too starts each night's script in a session of its own.
+        let mut script = std::process::Command::new("setsid");
+        let lines = r#"for database in shop blog; do echo $database $0 | "$@"; done"#;
+        script.args(["--wait", "sh", "-ec", lines, night]).arg(backup.get_program()).args(backup.get_args());
+        script.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        Process::run(&mut script)?.ok()?;
+    }
+    let dump =
+        |id: &Value| Ok(host.run(&["dump", id.as_str().unwrap_or_default(), "/dev/stdin"])?.ok()?.stdout);
+    let kept: Vec<_> = keep_last(&cluster, "1")?.iter().map(dump).collect::<Result<_>>()?;
+    assert_eq!(kept, ["shop tuesday\n", "blog tuesday\n"]);
+    Ok(())
+}
+
+#[test]
 fn commands_that_differ_in_their_environment_expire_only_their_own_dumps() -> Result<()> {
     let (cluster, host) = one_host()?;
     for (night, database) in [("1", "shop"), ("1", "wiki"), ("2", "shop"), ("2", "wiki")] {

@@ -9,7 +9,7 @@ use std::{
 
 use cairn_backup::{
     Source, names_a_descriptor,
-    series::{Job, this_machine},
+    series::{Job, Turn, this_machine},
 };
 use cairn_client::passes;
 use cairn_core::{Context as _, Error, Result, ensure};
@@ -42,6 +42,30 @@ pub fn of_source(args: &Args, env: &Env, keys: &HostKeys, source: &Source) -> Re
         );
     }
     Ok(job)
+}
+
+/// Keeps apart the pipes that one script feeds to a named job that saves nothing else. Hold the result until the backup ends.
+pub fn count_pipe(
+    job: &mut Job,
+    args: &Args,
+    keys: &HostKeys,
+    source: &Source,
+    context: &Context,
+) -> Option<Turn> {
+    let is_told_apart =
+        job.name.is_none() || job.paths.len() > 1 || job.is_stream || job.is_import || args.is_of_jobs;
+    if is_told_apart || args.dry_run || !reads_a_pipe(job, source) {
+        return None;
+    }
+    let turn = job.take_turn(keys, &context.cache_dir())?;
+    if turn.number > 1 {
+        output::note(&format!(
+            "warning: this job has just been fed another pipe, so this one gets the tag pipe-{}, and expires apart; give \
+             each pipe a --job or --tag of its own",
+            turn.number
+        ));
+    }
+    Some(turn)
 }
 
 /// Whether it saves whatever someone else feeds it. Nothing but a name then says what it is a backup of.

@@ -109,7 +109,7 @@ pub struct Args {
     /// Name each new or changed file on standard error
     #[arg(long, short)]
     verbose: bool,
-    /// Print only errors
+    /// Print only warnings and errors
     #[arg(long, short, conflicts_with = "verbose")]
     quiet: bool,
     /// Run a command, given after `--`, and save its output. If it fails, no snapshot is saved
@@ -230,7 +230,8 @@ pub async fn save(
             return Err(cause);
         }
     };
-    let job = job::of_source(args, ledger.env(), &keys, &source)?;
+    let mut job = job::of_source(args, ledger.env(), &keys, &source)?;
+    let _turn = job::count_pipe(&mut job, args, &keys, &source, context);
     let is_unnamed_command = job.is_stream && job.name.is_none();
     let mut series = tokio::select! {
         found = job.find_series(&ledger, &keys) => found?,

@@ -6,6 +6,7 @@ mod dates;
 mod ending;
 mod losses;
 mod machine;
+mod pipes;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ use cairn_ledger::{Intent, LedgerClient, Snapshot, Wholeness};
 pub(crate) use self::dates::undated;
 pub use self::{
     machine::this_machine,
+    pipes::Turn,
     survey::{Layout, Survey},
 };
 

@@ -1,0 +1,10 @@
+# Any host can fetch any pack
+
+Open. It was on the list of known bugs (A3).
+
+**How it shows.** By the code, `store.read` refuses a host only the objects that aren't packs. So a host or a folder's
+credential can read the stored chunks of others, and the clear part of their trees, which gives the shapes of their
+folders. It can decrypt none that it can't name.
+
+**Why it stays.** Hosts read shared chunks straight from other hosts' packs, and a pack holds both data and trees. Nodes
+would need to know who may read each range. No fix was built.

@@ -1,0 +1,11 @@
+# The loss of a pack that collection wrote holds up every commit
+
+Open. It was on the list of known bugs (W5).
+
+**How it shows.** `losses::a_snapshot_relies_on_wherever_collection_has_left_its_chunks` shows that such a loss leaves a
+snapshot unassessed, and `a_host_that_may_be_hit_waits_for_the_verdict_and_starts_over_only_if_it_is` that its host's
+commit then waits. A backup of files waits for ten leases at most, and then makes another pass. An assessment that is
+interrupted starts over.
+
+**Why it stays.** Collection moves chunks without knowing whose they are, so any snapshot may need that pack. Committing
+sooner could confirm a backup that doesn't restore. No fix was built.
