@@ -74,6 +74,6 @@ impl Run {
     }
 
     fn is_beyond_the_code(&self) -> bool {
-        self.is_ruined() || self.has_had_outage.load(Ordering::Relaxed)
+        self.is_ruined() || self.cluster.ledger().position() < *self.outage_ends.lock()
     }
 }

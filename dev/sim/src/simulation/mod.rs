@@ -29,7 +29,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{ChunkId, Code, NodeId};
+use cairn_core::{ChunkId, Code, NodeId, Position};
 use cairn_ledger::{Command, Policy, Settings};
 use cairn_world::{Dice, Process, World};
 use futures::future::{OptionFuture, join_all};
@@ -179,8 +179,8 @@ struct Notes {
     /// Nodes that are never to come back.
     destroyed: Mutex<Vec<NodeId>>,
     is_ruined: AtomicBool,
-    /// Packs may rightly be marked lost for a while.
-    has_had_outage: AtomicBool,
+    /// The ledger's position at the end of an outage beyond the code, until which packs may be marked lost.
+    outage_ends: Mutex<Position>,
     vault: Option<Vault>,
     excuses: Excuses,
     /// From the first step against the old ledger until a recovery has exited 0, and the backups beside it have ended.
@@ -279,7 +279,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
                 backups: Mutex::default(),
                 destroyed: Mutex::default(),
                 is_ruined: false.into(),
-                has_had_outage: false.into(),
+                outage_ends: Mutex::default(),
                 vault,
                 excuses: Excuses::default(),
                 is_recovering: false.into(),

@@ -1,7 +1,6 @@
 //! More disks go than the code bears, and come back as they were. Nothing may be lost by what the nodes do meanwhile.
 
-use std::sync::atomic::Ordering;
-
+use cairn_core::Position;
 use tokio::time::sleep;
 
 use super::{Run, audit::until_sound, catastrophe::with_backups, faults::SECOND};
@@ -24,7 +23,7 @@ pub async fn hide_disks(run: &Run) {
         (Vec::from_iter(machines.iter().flat_map(|machine| &machine.disks)), dice.chance(0.5));
 
     run.note("fault: more disks away than the code bears");
-    run.has_had_outage.store(true, Ordering::Relaxed);
+    *run.outage_ends.lock() = Position(u64::MAX);
     run.judge.set_harm_hidden(true);
     disks.iter().for_each(|disk| if is_unmounted { disk.set_mounted(false) } else { disk.die() });
     let story = async {
@@ -46,4 +45,5 @@ pub async fn hide_disks(run: &Run) {
         run.destroy_node(node);
     }
     until_sound(run).await;
+    *run.outage_ends.lock() = cluster.ledger().position();
 }

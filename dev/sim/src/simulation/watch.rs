@@ -1,6 +1,6 @@
 //! Checks that run beside the workload.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use cairn_client::Cluster;
 use cairn_core::{Entry, IdRange, LedgerId, NodeId, ObjectId, Position, Result};
@@ -30,7 +30,7 @@ pub async fn replicas(run: &Run) {
                 let mut lost = ledger.packs().lost().clone();
                 lost.retain(|&pack| !super::wrong_parity::may_be_rejected(&ledger, pack));
                 assert!(
-                    lost.is_empty() || run.is_ruined() || run.has_had_outage.load(Ordering::Relaxed),
+                    lost.is_empty() || run.is_ruined() || position < *run.outage_ends.lock(),
                     "P1: packs {lost:?} were declared lost, though the code bears the faults"
                 );
             }
