@@ -38,15 +38,37 @@ const REMOVALS_AT_ONCE: usize = 10;
 
 /// The calls that may be under way: each one's folder, and when it is overdue. One that hangs can't be taken back, so no
 /// other is made there until it returns. A dead server would otherwise get all of a node's threads.
-static CALLS: Mutex<Vec<Weak<(String, Instant)>>> = Mutex::new(Vec::new());
+static CALLS: Mutex<Vec<Weak<(Target, Instant)>>> = Mutex::new(Vec::new());
 
-fn begin_call(path: &str, limit: Duration) -> Result<Arc<(String, Instant)>> {
+/// What a call waits for. It isn't just the path, since a sound folder may take a dead one's place.
+#[derive(Clone, PartialEq)]
+enum Target {
+    /// A path, and the ids of the mounts on the way to it.
+    Path(String, Vec<String>),
+    /// A device and an inode.
+    Opened(u64, u64),
+}
+
+impl Target {
+    /// The kernel's table answers without asking any server.
+    fn at(path: &str) -> Self {
+        let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
+        let on_the_way = |line: &str| {
+            let mut fields = line.split(' ');
+            let (id, point) = (fields.next()?, fields.nth(3)?.replace("\\040", " "));
+            Path::new(path).starts_with(point).then(|| id.to_owned())
+        };
+        Self::Path(path.into(), String::from_utf8_lossy(&table).lines().filter_map(on_the_way).collect())
+    }
+}
+
+fn begin_call(path: &str, target: Target, limit: Duration) -> Result<Arc<(Target, Instant)>> {
     let (mut calls, now) = (CALLS.lock(), Instant::now());
     calls.retain(|call| call.strong_count() > 0);
-    if calls.iter().filter_map(Weak::upgrade).any(|call| call.0 == path && call.1 <= now) {
+    if calls.iter().filter_map(Weak::upgrade).any(|call| call.0 == target && call.1 <= now) {
         return Err(silent(path));
     }
-    let call = Arc::new((path.to_owned(), now + limit));
+    let call = Arc::new((target, now + limit));
     calls.push(Arc::downgrade(&call));
     Ok(call)
 }
@@ -61,11 +83,12 @@ pub struct Folder(Arc<Root>);
 struct Root {
     path: String,
     handle: OwnedFd,
+    identity: Target,
 }
 
 impl Folder {
     pub fn open(path: &str, may_create: bool) -> Result<Self> {
-        let _call = begin_call(path, SILENCE_LIMIT)?;
+        let _call = begin_call(path, Target::at(path), SILENCE_LIMIT)?;
         if may_create && !fs::exists(path)? {
             fs::create_dir_all(path)?;
             // A folder that a crash took away would take the mirror with it.
@@ -74,7 +97,13 @@ impl Folder {
         }
         let handle = open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
         ensure!(handle.as_ref().err() != Some(&Errno::NOTDIR), Invalid, "it is not a folder");
-        Ok(Self(Arc::new(Root { path: path.into(), handle: handle.map_err(io::Error::from)? })))
+        let handle = handle.map_err(io::Error::from)?;
+        let held = fstat(&handle).map_err(io::Error::from)?;
+        Ok(Self(Arc::new(Root {
+            path: path.into(),
+            handle,
+            identity: Target::Opened(held.st_dev, held.st_ino),
+        })))
     }
 
     /// `bytes` is about how much it reads or writes.
@@ -84,7 +113,7 @@ impl Folder {
         act: impl FnOnce(&Root) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let limit = if bytes > FEW_BYTES { WRITE_LIMIT } else { SILENCE_LIMIT };
-        let (root, call) = (self.0.clone(), begin_call(&self.0.path, limit)?);
+        let (root, call) = (self.0.clone(), begin_call(&self.0.path, self.0.identity.clone(), limit)?);
         let acting = tokio::task::spawn_blocking(move || {
             let _call = call;
             root.check_is_in_place().and_then(|()| act(&root))
@@ -110,9 +139,8 @@ impl Folder {
 
 impl Root {
     fn check_is_in_place(&self) -> Result<()> {
-        let (held, found) = (fstat(&self.handle).map_err(io::Error::from)?, stat(&self.path));
         ensure!(
-            found.is_ok_and(|found| (found.st_dev, found.st_ino) == (held.st_dev, held.st_ino)),
+            stat(&self.path).is_ok_and(|found| Target::Opened(found.st_dev, found.st_ino) == self.identity),
             Unavailable,
             "{} has been unmounted or moved; put it back, and run the command again",
             self.path
@@ -270,15 +298,20 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_call_that_hangs_fails_and_no_other_is_made_until_it_returns() {
         let place = tempfile::tempdir().unwrap();
-        let folder = Folder::open(place.path().to_str().unwrap(), false).unwrap();
+        let path = place.path().join("mirror");
+        let open = || Folder::open(path.to_str().unwrap(), true).unwrap();
+        let folder = open();
         let (release, held) = mpsc::channel::<()>();
         let hanging = folder.call(0, move |_| Ok(held.recv().is_ok()));
         let (outcome, ()) = tokio::join!(hanging, tokio::time::advance(SILENCE_LIMIT * 2));
         assert!(outcome.unwrap_err().message.contains("doesn't answer"));
         drop(release);
 
-        let overdue = begin_call(&folder.0.path, Duration::ZERO).unwrap();
+        let overdue = begin_call(&folder.0.path, folder.0.identity.clone(), Duration::ZERO).unwrap();
         assert!(folder.len("a".into()).await.unwrap_err().message.contains("doesn't answer"));
+        fs::rename(&path, place.path().join("dead")).unwrap();
+        assert_eq!(open().len("a".into()).await, Ok(None), "another folder in its place is served");
+        fs::rename(place.path().join("dead"), &path).unwrap();
         drop(overdue);
         assert_eq!(folder.len("a".into()).await, Ok(None));
     }

@@ -182,12 +182,12 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
     };
     let Filled { mut bytes, mut damaged_packs, .. } = cairn_mirror::fill(&cluster, &mirror, show).await?;
     let mut report = check::examine(how, context, &cluster).await?;
-    // The check doesn't know the trash, where a damaged snapshot may have gone since an earlier run.
+    // Since an earlier run a damaged snapshot may have gone to the trash, and the mirror may be another, or have had a push.
     if report.has_damage() || bytes == 0 {
         output::note("looking in the mirror for what the cluster lacks");
         let more = cairn_mirror::top_up(&cluster, &mirror, show).await?;
         (bytes, damaged_packs) = (bytes + more.bytes, more.damaged_packs);
-        if more.bytes > 0 {
+        if more.bytes + more.snapshots > 0 {
             report = check::examine(how, context, &cluster).await?;
         }
     }

@@ -8,8 +8,13 @@ use std::{
 
 use bytes::Bytes;
 use cairn_client::Cluster;
-use cairn_core::{Entry, HostId, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result, ensure};
-use cairn_format::pack::{Listed, PackBuilder, TARGET_BYTES, decode_header};
+use cairn_core::{
+    Entry, HostId, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result, SnapshotId, ensure,
+};
+use cairn_format::{
+    pack::{Listed, PackBuilder, TARGET_BYTES, decode_header},
+    snapshot::SnapshotRecord,
+};
 use cairn_ledger::{
     Adoption, Batch, Command, Lease, Recovery, Role, WriterPacks,
     queries::{GetMirroring, GetRecovery},
@@ -73,13 +78,7 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
     let mut parts = site.rows::<SnapshotRow>(&manifest.snapshots);
     while let Some(rows) = parts.try_next().await? {
         let output = open_writer(cluster).await?;
-        let store = async |SnapshotRow { record, bytes, .. }| {
-            let stored = Bytes::from(record.encode());
-            let object =
-                output.put(ObjectKind::SnapshotRecord, stored.len(), |_| vec![stored.clone()]).await?;
-            Result::<_>::Ok((record, object, bytes))
-        };
-        let snapshots: Vec<_> = stream::iter(rows).map(store).buffered(RECORDS_AT_ONCE).try_collect().await?;
+        let snapshots = copy_records(&output, rows).await?;
         filled.snapshots += snapshots.len() as u64;
         commit(&output, Adoption { batch: Batch::default(), snapshots, first, next: Some(first) }).await?;
         show(filled);
@@ -89,13 +88,15 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
     Ok(filled)
 }
 
-/// Copies the chunks that the mirror has and the cluster lacks, once [`fill`] has ended and until a check has passed.
+/// Takes in what the mirror has and the cluster lacks, once [`fill`] has ended and until a check has passed.
 ///
-/// It asks the cluster's index, so it doesn't matter why they were left out: a pack was away, or known as damaged, or the
-/// fill began in another mirror.
+/// It asks the cluster's index, so it doesn't matter why chunks were left out: a pack was away, or known as damaged, or the
+/// fill began in another mirror or at an earlier push.
 pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Filled)) -> Result<Filled> {
+    let (ledger, site, manifest) = (&cluster.ledger, &mirror.site, mirror.manifest());
+    ledger.submit(Command::Inherit(site.remnant(&manifest).await?.into())).await?;
     let copier = Copier::new(cluster, mirror, Pass::TopUp).await?;
-    let (mut parts, mut filled) = (mirror.site.rows::<PackRow>(&mirror.manifest().packs), Filled::default());
+    let (mut parts, mut filled) = (site.rows::<PackRow>(&manifest.packs), Filled::default());
     while let Some(packs) = parts.try_next().await? {
         for packs in packs.chunks(PACKS_A_STEP) {
             let output = open_writer(cluster).await?;
@@ -108,7 +109,33 @@ pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fil
             }
         }
     }
+    let listed = async || {
+        let all = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+        Result::<_>::Ok(BTreeSet::from_iter(all.into_iter().map(|(snapshot, _)| snapshot.id)))
+    };
+    let (mut parts, before) = (site.rows::<SnapshotRow>(&manifest.snapshots), listed().await?);
+    while let Some(mut rows) = parts.try_next().await? {
+        // The ledger passes over those that it has forgotten.
+        rows.retain(|row| !before.contains(&row.record.id()));
+        let output = open_writer(cluster).await?;
+        let snapshots = copy_records(&output, rows).await?;
+        commit(&output, Adoption { batch: Batch::default(), snapshots, first: ObjectId(0), next: None })
+            .await?;
+    }
+    filled.snapshots = listed().await?.difference(&before).count() as u64;
     Ok(filled)
+}
+
+async fn copy_records(
+    output: &ObjectWriter,
+    rows: Vec<SnapshotRow>,
+) -> Result<Vec<(SnapshotRecord, ObjectRef, u64)>> {
+    let store = async |SnapshotRow { record, bytes, .. }| {
+        let stored = Bytes::from(record.encode());
+        let object = output.put(ObjectKind::SnapshotRecord, stored.len(), |_| vec![stored.clone()]).await?;
+        Ok((record, object, bytes))
+    };
+    stream::iter(rows).map(store).buffered(RECORDS_AT_ONCE).try_collect().await
 }
 
 #[derive(Clone, Copy, PartialEq)]

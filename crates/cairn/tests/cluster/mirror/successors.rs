@@ -111,3 +111,62 @@ fn what_a_fill_has_copied_is_charged_to_its_host_once_it_is_repacked() -> Result
     assert!(web["stored_bytes"].as_u64() >= Some(2 << 20), "{hosts}");
     Ok(())
 }
+
+#[test]
+fn a_fill_that_is_run_again_takes_in_a_later_push() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (folder, near)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    let (far, files) = (format!("{near}-far"), source(&cluster, 2, 1)?);
+    let first = host.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &near, &[])?;
+    let later = host.snapshot(&files)?;
+    admin.run(&["hold", "add", "case", &later])?.ok()?;
+    push(admin, &far, &[])?;
+    let new = made_for(&near, admin)?;
+    fs::remove_dir_all(folder.join("packs"))?;
+    assert_eq!(new.admin().run(&["mirror", "fill", &near])?.code, Some(1));
+    new.admin().run(&["forget", &first])?.ok()?;
+    new.admin().run(&["mirror", "fill", &far])?.ok()?;
+    assert_eq!(new.admin().json(&["snapshots"])?.as_array().map(Vec::len), Some(1));
+    assert!(new.admin().run(&["forget", &later])?.stderr.contains("case"));
+    Manifest::of(&files)?.expect_same(&new.admin().restored(&later, &files)?)
+}
+
+#[test]
+fn a_successor_does_not_cut_short_the_lock_of_a_forgotten_snapshot_that_it_never_had() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (_, near)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    let far = format!("{near}-far");
+    push(admin, &near, &[])?;
+    admin.run(&["policy", "set", "--lock", "1h"])?.ok()?;
+    let locked = host.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &far, &["--delay", "0s"])?;
+    admin.run(&["forget", &locked])?.ok()?;
+    push(admin, &far, &[])?;
+    let new = made_for(&near, admin)?;
+    new.admin().run(&["mirror", "fill", &near])?.ok()?;
+    assert!(new.admin().run(&["mirror", "push", &far])?.stderr.contains("never had"));
+    assert_eq!(listed(admin, &far)?, [locked]);
+    Ok(())
+}
+
+#[test]
+fn a_ledger_that_went_back_lets_no_later_snapshot_expire() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (_, url)) = (cluster.admin().clone(), cluster.host("web")?, in_folder(&cluster));
+    let (data, image) = (cluster.node_dir(0).join("data"), cluster.path("image"));
+    cluster.kill(0)?;
+    assert!(std::process::Command::new("cp").arg("-a").args([&data, &image]).status()?.success());
+    cluster.restart(0)?;
+    let later = host.snapshot(&source(&cluster, 1, 1)?)?;
+    push(&admin, &url, &["--delay", "0s"])?;
+    cluster.kill(0)?;
+    fs::remove_dir_all(&data)?;
+    fs::rename(&image, &data)?;
+    cluster.restart(0)?;
+    // The schedule has no cache that could show that the ledger went back.
+    let refusal = Client { cache: cluster.path("fresh"), ..admin.clone() }.run(&["mirror", "push", &url])?;
+    assert!(refusal.stderr.contains("never had"), "{refusal:?}");
+    assert_eq!(listed(&admin, &url)?, [later]);
+    Ok(())
+}

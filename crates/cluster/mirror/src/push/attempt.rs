@@ -76,7 +76,6 @@ impl Attempt<'_> {
         self.enter(Phase::Surveying);
         self.check_may_follow(&old, &replica.read())?;
         let (mut old_snapshots, _) = self.read_list::<SnapshotRow>(&old.snapshots).await?;
-        self.check_may_take_over(&old, &old_snapshots, &replica.read())?;
         let (mut old_packs, has_lost_packs) = self.read_list::<PackRow>(&old.packs).await?;
         let old_age = match site.remnant(&old).await {
             Ok(remnant) => Some(remnant.age),
@@ -89,6 +88,7 @@ impl Attempt<'_> {
         let view = Arc::new(lease.pin(true).await?);
         let now = agreed_time(&cluster.ledger).await?;
         replica.reach(view.position).await;
+        self.check_has_had_all(&old, &old_snapshots, &replica.read())?;
         let (age, delay, clock, listing, is_recovering, copying_since) = {
             let ledger = replica.read();
             let (age, is_recovering) = (ledger.age(), ledger.recovery().is_some());
@@ -286,15 +286,14 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// A push takes a snapshot that isn't listed for one that was forgotten. But a successor may never have had it.
-    fn check_may_take_over(&self, old: &Manifest, rows: &[SnapshotRow], ledger: &Ledger) -> Result<()> {
-        if old.ledger == ledger.id() || self.options.anew {
+    /// A push takes a snapshot that isn't listed for one that was forgotten. But a successor may never have had it, nor
+    /// a ledger that went back in time. A successor doesn't know what locks or holds a forgotten one, either.
+    fn check_has_had_all(&self, old: &Manifest, rows: &[SnapshotRow], ledger: &Ledger) -> Result<()> {
+        if self.options.anew {
             return Ok(());
         }
-        let is_wanted = |row: &&SnapshotRow| {
-            row.forgotten.is_none() || ledger.holds().on(&(*row).clone().into()).is_some()
-        };
-        let unknown = ledger.never_had(rows.iter().filter(is_wanted).map(|row| row.record.id()));
+        let in_doubt = rows.iter().filter(|row| row.forgotten.is_none() || old.ledger != ledger.id());
+        let unknown = ledger.never_had(in_doubt.map(|row| row.record.id()));
         let Some(example) = unknown.first() else { return Ok(()) };
         Err(error!(
             Invalid,
