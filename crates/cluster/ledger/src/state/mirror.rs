@@ -1,7 +1,7 @@
 //! When the cluster pushes to its mirror, and how that last went. The mirror itself is the truth about what it holds, and
 //! no secret is kept here.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cairn_core::{Level, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure};
 use serde::{Deserialize, Serialize};
@@ -215,7 +215,8 @@ impl Ledger {
     pub(super) fn inherit_from_mirror(&mut self, remnant: &Remnant) {
         let is_news =
             self.fourth.inherited.get(&remnant.map.ledger).is_none_or(|&known| known < remnant.position);
-        if self.mirroring.awaits_fill && self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
+        let is_filling = self.mirroring.awaits_fill || self.recovery == Some(Recovery::AwaitingCheck);
+        if is_filling && self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
             self.inherit(remnant, &Inventory::default());
         }
     }
@@ -230,21 +231,20 @@ impl Ledger {
         Ok(())
     }
 
-    /// As an adoption, but the objects are the writer's own copies. Packs that were left out may follow until the check passes.
+    /// As an adoption, but the objects are the writer's own copies. What was left out may follow until the check passes.
     pub(super) fn fill(&mut self, by: Principal, id: WriterId, adoption: Adoption) -> Result<()> {
-        let Adoption { batch, snapshots, first, next } = adoption;
+        let Adoption { batch, mut snapshots, first, next } = adoption;
         let writer = self.check_commit(by, id, &batch)?;
         snapshots.iter().try_for_each(|(_, object, _)| writer.check_object(object))?;
         let is_top_up =
-            self.recovery == Some(Recovery::AwaitingCheck) && next.is_none() && !batch.packs.is_empty();
-        if is_top_up && self.level() >= Level::FOURTH {
-            self.commit(id, batch);
-            // That has the damage assessed again.
-            self.epoch.0 += 1;
-            self.snapshots.note_loss(self.epoch);
-            return Ok(());
+            self.level() >= Level::FOURTH && self.recovery == Some(Recovery::AwaitingCheck) && next.is_none();
+        let is_next = self.mirroring.awaits_fill && self.recovery == Some(Recovery::Adopting { next: first });
+        if is_top_up && !snapshots.is_empty() {
+            let unknown =
+                BTreeSet::from_iter(self.never_had(snapshots.iter().map(|(record, ..)| record.id())));
+            snapshots.retain(|(record, ..)| unknown.contains(&record.id()));
         }
-        if !self.mirroring.awaits_fill || self.recovery != Some(Recovery::Adopting { next: first }) {
+        if !(is_next || is_top_up && batch.packs.len() + snapshots.len() > 0) {
             return Ok(());
         }
         ensure!(
@@ -256,8 +256,14 @@ impl Ledger {
         for (record, object, bytes) in snapshots {
             self.list_copied_snapshot(record, object, bytes);
         }
-        self.advance_adoption(next);
-        self.mirroring.awaits_fill = next.is_some();
+        if is_top_up {
+            // That has the damage assessed again.
+            self.epoch.0 += 1;
+            self.snapshots.note_loss(self.epoch);
+        } else {
+            self.advance_adoption(next);
+            self.mirroring.awaits_fill = next.is_some();
+        }
         Ok(())
     }
 }
