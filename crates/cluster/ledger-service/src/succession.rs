@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use cairn_core::{Context, LedgerId, NodeId, Position, Principal, Result, ensure, envelope::Envelope};
 use cairn_env::{Disk, Endpoint, rpc};
-use cairn_ledger::{Ledger, Proposal, Remnant, messages::Succeed, successors::WhichPredecessors};
+use cairn_ledger::{Inventory, Ledger, Proposal, Remnant, messages::Succeed, successors::WhichPredecessors};
 use serde::{Deserialize, Serialize};
 
 use crate::LedgerService;
@@ -65,8 +65,9 @@ pub(crate) fn read_replacement(disk: &dyn Disk) -> Result<Option<(LedgerId, Ledg
 
 impl LedgerService {
     /// What the ledger would be with the end of this node's log, which may have been committed without its knowing.
-    pub fn remnant_with_tail(&self) -> Option<Remnant> {
-        let mut ledger = self.replica.read().clone();
+    pub fn remnant_with_tail(&self) -> Option<(Remnant, Inventory)> {
+        let applied = self.replica.read().clone();
+        let mut ledger = applied.clone();
         let tail = self.raft.log_after(ledger.position().0);
         if tail.is_empty() || !ledger.is_initialised() {
             return None;
@@ -78,7 +79,7 @@ impl LedgerService {
                 None => ledger.skip_to(Position(index)),
             }
         }
-        Some(ledger.remnant())
+        Some((ledger.remnant(), ledger.inventory_since(&applied)))
     }
 
     /// Leaves Raft, so that the old voters neither commit anything more nor take in an emptied node. Says whether that is news.

@@ -38,10 +38,8 @@ impl Query for GetUsage {
         snapshots.forgotten().for_each(|old| *forgotten.entry(old.snapshot.host).or_default() += 1);
         let usage = |id: HostId| {
             let newest = snapshots.sources(id).filter_map(|source| snapshots.newest(id, source));
-            let name = hosts.name_of(id);
-            let is_former = hosts.named(name).is_some_and(|holder| holder.id != id);
             let usage = HostUsage {
-                name: if is_former { format!("{name} (former)") } else { name.into() },
+                name: hosts.label_of(id),
                 stored_bytes: ledger.charges().of(id),
                 quota_bytes: hosts.get(id).and_then(|host| host.quota),
                 snapshots: snapshots.count_of(id) as u64,

@@ -41,7 +41,8 @@ leader_rpc!(ListHosts, "ledger.hosts", Monitors, Vec<Host>);
 
 impl Query for ListHosts {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Vec<Host>> {
-        Ok(ledger.hosts().iter().cloned().collect())
+        let hosts = ledger.hosts();
+        Ok(hosts.iter().map(|host| Host { name: hosts.label_of(host.id), ..host.clone() }).collect())
     }
 }
 

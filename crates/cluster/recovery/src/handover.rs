@@ -41,7 +41,12 @@ impl Plan {
         let testimonies =
             on_each_node(&halted, async |node| testimony_under(env, node, halted.id()).await).await?;
         let testimonies = testimonies.into_iter().map(|said| (said.node, said)).collect();
-        let inquest = Inquest { testimonies, inventory: halted.inventory(), others: Vec::new() };
+        let inquest = Inquest {
+            testimonies,
+            inventory: halted.inventory(),
+            others: Vec::new(),
+            highest_level: halted.level(),
+        };
         let Self { ledger, .. } =
             Self::draw_with_gap(&inquest, LedgerId(env.random().max(1)), Clone::clone, 0)?;
         hand_over(env, &ledger).await?;

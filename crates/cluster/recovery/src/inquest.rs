@@ -8,12 +8,13 @@ use std::{
 };
 
 use cairn_core::{
-    Code, ErrorKind, GroupId, LedgerId, NodeId, ObjectId, ObjectKind, Principal, Result, SnapshotId,
+    Code, ErrorKind, GroupId, LedgerId, Level, NodeId, ObjectId, ObjectKind, Principal, Result, SnapshotId,
     WriterId, ensure, error,
 };
 use cairn_env::{Endpoint, Env, Router, Rpc, rpc};
 use cairn_ledger::{
     Inventory, Ledger, Lineage, Milestone, NodeSpec, Remnant, Replica,
+    level::GetLevels,
     messages::Routed,
     queries::{ListSnapshots, SnapshotPage},
 };
@@ -63,9 +64,9 @@ pub(super) struct Testimony {
     pub spec: NodeSpec,
     pub remnant: Option<Remnant>,
     pub holdings: BTreeMap<Holding, Tally>,
-    /// The remnant as it would be with the end of the node's log.
+    /// The remnant as it would be with the end of the node's log, and what that adds to the inventory.
     #[serde(default)]
-    pub with_tail: Option<Remnant>,
+    pub with_tail: Option<(Remnant, Inventory)>,
     #[serde(default)]
     pub milestone: Option<Milestone>,
     #[serde(default)]
@@ -74,7 +75,7 @@ pub(super) struct Testimony {
 
 impl Testimony {
     fn copies(&self) -> impl Iterator<Item = &Remnant> {
-        self.remnant.iter().chain(&self.with_tail)
+        self.remnant.iter().chain(self.with_tail.iter().map(|(tail, _)| tail))
     }
 
     fn endpoint(&self) -> Endpoint {
@@ -202,6 +203,8 @@ pub struct Inquest {
     pub(super) inventory: Inventory,
     /// The copies that may know something which the newest doesn't: those of other ledgers, and the ends of the logs.
     pub(super) others: Vec<(Remnant, Inventory)>,
+    /// The highest format level that all the nodes support, and that their holds allow.
+    pub(super) highest_level: Level,
 }
 
 impl Inquest {
@@ -219,7 +222,9 @@ impl Inquest {
                 match fetch_inventories(env, &testimonies).await {
                     Err(error) if error.is(ErrorKind::Unavailable) => sleep(LOADING_PAUSE).await,
                     fetched => {
-                        return fetched.map(|(inventory, others)| Self { testimonies, inventory, others });
+                        let (inventory, others) = fetched?;
+                        let highest_level = highest_level(env, &testimonies).await;
+                        return Ok(Self { testimonies, inventory, others, highest_level });
                     }
                 }
             }
@@ -254,14 +259,28 @@ impl Inquest {
         let Some(newest) = copies().max_by_key(|copy| copy.position) else { return true };
         let best_of =
             |ledger| copies().filter(|copy| copy.map.ledger == ledger).max_by_key(|copy| copy.position);
-        let is_unissued = |(holding, tally): (&Holding, &Tally)| match best_of(holding.ledger) {
-            Some(copy) => copy.last_writer.is_some_and(|last| last < tally.last_writer),
-            None => newest.predates(tally.last_writer),
+        // A predecessor's newest copy may be that of a node which missed the end of it.
+        let telling_of = |ledger| {
+            best_of(ledger).filter(|&copy| ledger == newest.map.ledger || newest.may_learn_from(copy))
         };
-        let is_unseen = |seen: &Milestone| seen.is_beyond(best_of(seen.ledger()).unwrap_or(newest));
-        self.testimonies
-            .values()
-            .any(|said| said.holdings.iter().any(is_unissued) || said.milestone.iter().any(is_unseen))
+        let has_proof = |said: &Testimony| {
+            // The recovery that took this node along has judged those shards.
+            let has_left =
+                |ledger| said.remnant.as_ref().is_some_and(|own| own.predecessors.contains(&ledger));
+            let is_unissued = |(holding, tally): (&Holding, &Tally)| match telling_of(holding.ledger)
+                .filter(|_| !has_left(holding.ledger))
+            {
+                Some(copy) => copy.last_writer.is_some_and(|last| last < tally.last_writer),
+                None => newest.predates(tally.last_writer),
+            };
+            let is_unseen = |seen: &Milestone| {
+                let is_inherited =
+                    seen.ledger() != newest.map.ledger && newest.knows(seen.ledger(), seen.position);
+                !is_inherited && seen.is_beyond(best_of(seen.ledger()).unwrap_or(newest))
+            };
+            said.holdings.iter().any(is_unissued) || said.milestone.iter().any(is_unseen)
+        };
+        self.testimonies.values().any(has_proof)
     }
 
     /// The names of the nodes that don't belong to `ledger`.
@@ -280,25 +299,38 @@ async fn fetch_inventories(
     testimonies: &BTreeMap<NodeId, Testimony>,
 ) -> Result<(Inventory, Vec<(Remnant, Inventory)>)> {
     // Each ledger's nodes hold one story, so the newest copy of each is enough. The newest of all comes last.
-    let newest_of_each = |copy_of: fn(&Testimony) -> Option<&Remnant>| {
-        let mut copies =
-            Vec::from_iter(testimonies.values().filter_map(|said| Some((said.endpoint(), copy_of(said)?))));
-        copies.sort_by_key(|(_, copy)| copy.position);
-        let last = BTreeMap::from_iter(copies.iter().map(|(node, copy)| (copy.map.ledger, node.node)));
-        copies.retain(|(node, copy)| last[&copy.map.ledger] == node.node);
-        copies
-    };
-    let mut copies = newest_of_each(|said| said.remnant.as_ref());
+    let mut copies = Vec::from_iter(
+        testimonies.values().filter_map(|said| Some((said.endpoint(), said.remnant.as_ref()?))),
+    );
+    copies.sort_by_key(|(_, copy)| copy.position);
+    let last = BTreeMap::from_iter(copies.iter().map(|(node, copy)| (copy.map.ledger, node.node)));
+    copies.retain(|(node, copy)| last[&copy.map.ledger] == node.node);
     let Some((node, newest)) = copies.pop() else { return Ok(Default::default()) };
     let mut others = Vec::new();
-    for (node, other) in copies.into_iter().filter(|(_, other)| newest.may_learn_from(other)) {
-        others.push((other.clone(), fetch_inventory(env, node, other).await?));
+    for (node, other) in copies.iter().filter(|(_, other)| newest.may_learn_from(other)) {
+        others.push(((*other).clone(), fetch_inventory(env, node.clone(), other).await?));
     }
-    let tails = newest_of_each(|said| said.with_tail.as_ref()).into_iter().map(|(_, tail)| tail);
+    // The ends of the logs may differ, and nothing says which of them was committed.
+    let is_news = |tail: &Remnant| {
+        newest.may_learn_from(tail) && copies.iter().all(|(_, copy)| copy.may_learn_from(tail))
+    };
     others.extend(
-        tails.filter(|tail| newest.may_learn_from(tail)).map(|tail| (tail.clone(), Inventory::default())),
+        testimonies.values().flat_map(|said| &said.with_tail).filter(|(tail, _)| is_news(tail)).cloned(),
     );
-    Ok((fetch_inventory(env, node, newest).await?, others))
+    let inventory = fetch_inventory(env, node, newest).await?;
+    others.retain(|(other, theirs)| {
+        !newest.predecessors.contains(&other.map.ledger)
+            || !inventory.has_outlived(&newest.tombstones, theirs)
+    });
+    Ok((inventory, others))
+}
+
+async fn highest_level(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -> Level {
+    let answers =
+        join_all(testimonies.values().map(async |said| env.call(&said.endpoint(), &GetLevels).await)).await;
+    let supports = || answers.iter().flatten().map(|levels| levels.support);
+    let held = supports().filter_map(|support| support.held).max();
+    supports().map(|support| support.newest).chain(held).fold(Level::NEWEST, Level::min)
 }
 
 async fn fetch_inventory(env: &Env, node: Endpoint, newest: &Remnant) -> Result<Inventory> {

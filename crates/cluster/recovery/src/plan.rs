@@ -116,8 +116,9 @@ impl Plan {
             let telling = |claim: &&Claim| (!claim.may_be_narrowed, claim.holding.code.width());
             let widest = claims.values().flatten().max_by_key(telling).map(|claim| claim.holding.code);
             map.settings.code = widest.unwrap_or(Code::default_for(inquest.testimonies.len()));
-            // The disks may hold data of any level, and only the newest can list all of it.
-            (map.level, map.client_level) = (Level::NEWEST, Level::NEWEST);
+            // The disks may hold data of any level that the nodes have reached, and a hold may be older than that.
+            map.level = inquest.highest_level.max(Level::THIRD);
+            map.client_level = map.level;
         }
         (map.ledger, map.settings) = (id, settle(&map.settings));
 

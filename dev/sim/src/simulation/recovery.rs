@@ -60,6 +60,19 @@ pub async fn lose_the_ledger(run: &Run) {
             sleep(dice.up_to(SECOND * 3)).await;
         }
         away.iter().for_each(|&node| cluster.restart(node));
+        let stayed = &others[away.len()..];
+        let next_away = &stayed[..dice.below(parity + 1).min(stayed.len().saturating_sub(1))];
+        if !away.is_empty() && !next_away.is_empty() {
+            // It joins the copies of those that have returned, and leaves others behind with a ledger of their own.
+            run.note("recovery: a second, with other nodes away");
+            next_away.iter().for_each(|&node| cluster.machine(node).process.lose_power());
+            sleep(dice.up_to(SECOND * 3)).await;
+            let outcome = cluster.recover(true).await;
+            tracing::info!(?outcome, "a second recovery has run to its end");
+            check_listing(run, &forgotten, false).await;
+            sleep(dice.up_to(SECOND * 3)).await;
+            next_away.iter().for_each(|&node| cluster.restart(node));
+        }
         finish(run).await;
     };
     run.is_recovering.store(true, Ordering::Relaxed);

@@ -1,6 +1,6 @@
 //! Recoveries from some of the nodes, and what becomes of the others when they return (rule 41).
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, Level, NodeId, OperatorRole, Principal, SourceId};
 use cairn_ledger::{
@@ -361,5 +361,78 @@ fn a_nodes_certificate_opens_no_backup() {
             assert_eq!(ledger.submit(open.clone()).await.unwrap_err().kind, ErrorKind::Denied);
         }
         submit(&cluster, open).await;
+    });
+}
+
+#[test]
+fn an_undelete_and_a_quota_at_the_very_end_of_the_log_are_kept_and_a_shortened_lock_stays_so() {
+    for is_quota_last in [false, true] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(5)).await;
+            let snapshot = cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+            sleep(SECOND * 5).await;
+            let quota = Command::SetQuota { host: "web".into(), bytes: Some(1 << 30) };
+            let mut last = [quota, Command::Undelete(vec![snapshot])];
+            last.rotate_left(is_quota_last.into());
+            let first = [Command::SetLock(DAY * 365), Command::SetLock(DAY), Command::Forget(vec![snapshot])];
+            for command in first.into_iter().chain(last) {
+                submit(&cluster, command).await;
+            }
+            let leader = cluster.leader().unwrap().id.0;
+            sleep(SECOND).await;
+            stop(&cluster, &[1, 2, 3, 4, 5]);
+            start(&cluster, &Vec::from_iter((1..=5).filter(|&node| node != leader).take(3))).await;
+            assert_eq!(cluster.recover(false).await, Ok(vec![]));
+            let ledger = cluster.ledger();
+            assert!(ledger.snapshots().get(snapshot).is_some());
+            assert_eq!(ledger.hosts().named("web").unwrap().quota, Some(1 << 30));
+            assert_eq!((ledger.lock().period, ledger.lock().in_force(ledger.age())), (DAY, DAY * 365));
+        });
+    }
+}
+
+#[test]
+fn a_node_that_missed_a_recovery_brings_back_no_released_hold_and_causes_no_other() {
+    for level in [Level::THIRD, Level::NEWEST] {
+        World::run(1, async |world| {
+            let configure =
+                Arc::new(move |config: &mut cairn_node::Config| config.ledger.newest_level = level);
+            let cluster =
+                TestCluster::start_at(level, &world, Blueprint { configure, ..Blueprint::new(6) }).await;
+            let host = cluster.enrol("web").await;
+            let erased = host.back_up(&Tree::of(0..8)).await.unwrap();
+            submit(&cluster, Command::AddHold { name: "case".into(), host: None, snapshots: vec![erased] })
+                .await;
+            host.back_up(&Tree::of(8..16)).await.unwrap();
+            let away = cluster.admin.ledger.ask(GetStatus).await.unwrap().voters.first().unwrap().0;
+            stop(&cluster, &[away]);
+            host.back_up(&Tree::of(16..24)).await.unwrap();
+            assert_eq!(cluster.recover(true).await, Ok(vec![]));
+            submit(&cluster, Command::ReleaseHold("case".into())).await;
+            cluster.reconnected().forget(vec![erased]).await.unwrap();
+
+            start(&cluster, &[away]).await;
+            assert_eq!(cluster.recover(true).await, Ok(vec![]));
+            let ledger = cluster.ledger();
+            assert_eq!(Vec::from_iter(ledger.holds().0.keys()), Vec::<&String>::new());
+            assert!(ledger.snapshots().get_kept(erased).is_none());
+        });
+    }
+}
+
+#[test]
+fn a_recovery_with_no_ledger_keeps_to_a_level_that_every_node_supports() {
+    World::run(1, async |world| {
+        let configure = Arc::new(|config: &mut cairn_node::Config| {
+            config.ledger.newest_level =
+                if config.ledger.node == NodeId(1) { Level::NEWEST } else { Level::THIRD };
+        });
+        let cluster =
+            TestCluster::start_at(Level::THIRD, &world, Blueprint { configure, ..Blueprint::new(3) }).await;
+        cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+        lose_ledger(&cluster, &[1, 2, 3]);
+        start(&cluster, &[1, 2, 3]).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert_eq!(cluster.ledger().level(), Level::THIRD);
     });
 }

@@ -49,6 +49,28 @@ pub struct Audit {
 }
 
 impl Audit {
+    /// Whether this is a later record of the same history, and no admin or operator has done anything in `other` since.
+    pub fn has_last_deed_of(&self, other: &Self) -> bool {
+        other.last_deed().is_some_and(|(actor, deed)| {
+            self.trails.get(actor).is_some_and(|trail| trail.events.iter().rev().any(|event| event == deed))
+        })
+    }
+
+    /// As much as [`Audit::has_last_deed_of`] needs of the other.
+    pub(super) fn with_only_last_deed(&self) -> Self {
+        let mut short = Self::default();
+        self.last_deed().into_iter().for_each(|(actor, deed)| short.add(actor, deed.clone(), Level::NEWEST));
+        short
+    }
+
+    fn last_deed(&self) -> Option<(&Actor, &Event)> {
+        let people =
+            self.trails.iter().filter(|(actor, _)| matches!(actor, Actor::Admin | Actor::Operator(_)));
+        people
+            .filter_map(|(actor, trail)| Some((actor, trail.events.back()?)))
+            .max_by_key(|(_, deed)| deed.position)
+    }
+
     pub(super) fn add(&mut self, actor: &Actor, event: Event, level: Level) {
         let size = |event: &Event| envelope::encode(event).len() as u64;
         let (trail, bytes) = (self.trails.entry(actor.clone()).or_default(), size(&event));

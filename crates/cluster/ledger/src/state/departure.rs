@@ -46,6 +46,14 @@ impl Ledger {
                 self.operators.revoke_restorers_of(id);
                 self.drop_rules_of(id);
                 self.fourth.former_hosts.entry(name.clone()).or_default().insert(id, self.last_writer);
+                // A hold was put on the name.
+                let newcomer = self.hosts.enrol(name.clone()).0;
+                let holds =
+                    self.keeping.holds.0.clone().into_iter().filter(|(_, hold)| hold.hosts.contains(&id));
+                for (name, mut hold) in holds {
+                    hold.hosts.insert(newcomer);
+                    self.keeping.holds.0.insert(name, hold);
+                }
             }
         }
     }

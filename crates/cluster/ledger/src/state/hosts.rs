@@ -81,6 +81,13 @@ impl Hosts {
         self.get(id).map_or(Self::ADMIN, |host| &host.name)
     }
 
+    /// The name to show, which tells a host from a later one that was given its name.
+    pub fn label_of(&self, id: HostId) -> String {
+        let name = self.name_of(id);
+        let is_former = self.named(name).is_some_and(|holder| holder.id != id);
+        if is_former { format!("{name} (former)") } else { name.into() }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Host> {
         self.hosts.values()
     }
@@ -152,9 +159,12 @@ impl Hosts {
             let has_name = other.by_name.get(name) == Some(&id);
             let id_here = match self.hosts.get_mut(&id) {
                 Some(own) if own.name == *name => {
-                    if theirs.credential > own.credential {
+                    // A revocation raises the number, and the next enrolment keeps it.
+                    if (theirs.credential, !theirs.revoked) > (own.credential, !own.revoked) {
                         (own.credential, own.revoked) = (theirs.credential, theirs.revoked);
+                        own.is_removed &= own.revoked;
                     }
+                    own.quota = own.quota.or(theirs.quota.filter(|_| !own.is_removed));
                     if !has_name && self.by_name.get(name) == Some(&id) {
                         own.is_removed = true;
                         self.by_name.remove(name);
@@ -188,7 +198,7 @@ impl Hosts {
         Some(id)
     }
 
-    fn enrol(&mut self, name: String) -> (HostId, u32) {
+    pub(super) fn enrol(&mut self, name: String) -> (HostId, u32) {
         let id = *self.by_name.entry(name.clone()).or_insert_with(|| {
             let id = HostId(self.hosts.keys().next_back().map_or(0, |last| last.0).max(self.floor) + 1);
             self.hosts.insert(

@@ -20,6 +20,10 @@ impl Ledger {
         if self.level() >= Level::FOURTH {
             self.inherit_fourth(other, &hosts);
         }
+        // Rules are found by the jobs' names.
+        for jobs in [&inventory.jobs, &other.hosts.jobs] {
+            self.hosts.jobs.include(jobs, &hosts, self.age);
+        }
         self.inherit_rules(other, &hosts);
         self.operators.include(self.age, &other.operators, other.age);
         for (name, theirs) in &other.keeping.holds.0 {
@@ -29,10 +33,10 @@ impl Ledger {
             own.snapshots.extend(theirs.snapshots.iter().copied());
         }
         self.inherit_snapshots(other, inventory, &hosts);
-        let lock = other.lock.in_force(other.age);
-        if lock > self.lock.period {
+        self.lock.include_earlier(self.age, &other.lock, other.age);
+        if other.lock.period > self.lock.period {
             // It refuses only a period that the other ledger would have refused too.
-            let _ = self.set_lock(lock);
+            let _ = self.set_lock(other.lock.period);
         }
     }
 
@@ -67,14 +71,16 @@ impl Ledger {
             theirs.rules.into_iter().filter_map(|(scope, rules)| Some((here(scope)?, rules))).collect();
         let (own, own_policy, their_policy) =
             (self.keeping.clone(), self.settings().policy, other.map.settings.policy);
-        let longer =
-            |scope| own.rules_in(scope, &own_policy).or_longer(theirs.rules_in(scope, &their_policy));
-        for &scope in own.rules.keys().chain(theirs.rules.keys()) {
-            self.keeping.rules.insert(scope, longer(scope));
-        }
+        let longer = |scope| {
+            let name = self.stored_under(scope);
+            own.rules_in(scope, name, &own_policy).or_longer(theirs.rules_in(scope, name, &their_policy))
+        };
+        let merged = own.rules.keys().chain(theirs.rules.keys()).map(|&scope| (scope, longer(scope)));
+        let (merged, fleet) = (merged.collect(), longer(Scope::Fleet));
+        self.keeping.rules = merged;
         let grace =
             if their_policy.grace() > own_policy.grace() { their_policy.grace } else { own_policy.grace };
-        let policy = Policy { grace, ..longer(Scope::Fleet).put_counts_in(own_policy) };
+        let policy = Policy { grace, ..fleet.put_counts_in(own_policy) };
         self.map.change_settings(|settings| settings.policy = policy);
     }
 
@@ -99,12 +105,23 @@ impl Ledger {
                 self.recall_snapshot(&snapshot);
                 self.snapshots.list(snapshot);
             }
-            let Some(old) = old else { continue };
+            let Some(old) = old else {
+                // The other ledger has come past the command that forgot it, and so has undeleted it.
+                if self.snapshots.trash.get(&id).is_some_and(|own| own.unlisted <= other.position) {
+                    self.undelete(&[id]).expect("it is in the trash");
+                }
+                continue;
+            };
             let locked_until = self.age.after(other.age.until(old.locked_until));
             if is_new && let Some(snapshot) = self.snapshots.unlist(id) {
                 self.put_in_trash(Forgotten { snapshot, since: self.age, locked_until, ..old.clone() });
             } else if let Some(own) = self.snapshots.trash.get(&id).cloned() {
-                self.put_in_trash(Forgotten { locked_until: locked_until.max(own.locked_until), ..own });
+                let since = if own.unlisted < old.unlisted { self.age } else { own.since };
+                self.put_in_trash(Forgotten {
+                    since,
+                    locked_until: locked_until.max(own.locked_until),
+                    ..own
+                });
             } else if self.snapshots.get(id).is_some() {
                 self.keep_lock_of_listed(id, locked_until);
             }
@@ -184,10 +201,11 @@ impl Ledger {
 }
 
 impl Keeping {
-    /// The rules that count in `scope`: its own, or else the next wider one's.
-    fn rules_in(&self, scope: Scope, policy: &Policy) -> Rules {
-        let narrow =
-            scope.host().and_then(|host| self.rules.get(&scope).or(self.rules.get(&Scope::Host(host))));
+    /// The rules that count in `scope`: its own, those under its job's `name`, or else the next wider one's.
+    fn rules_in(&self, scope: Scope, name: Scope, policy: &Policy) -> Rules {
+        let narrow = scope
+            .host()
+            .and_then(|host| [scope, name, Scope::Host(host)].iter().find_map(|it| self.rules.get(it)));
         let fleet = || self.rules.get(&Scope::Fleet).cloned().unwrap_or_default().with_counts_of(policy);
         narrow.cloned().unwrap_or_else(fleet)
     }

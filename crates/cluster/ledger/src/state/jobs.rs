@@ -144,6 +144,19 @@ impl Jobs {
         names
     }
 
+    /// Adds the jobs and the names that only `other` has. `hosts` gives the id here of each of its hosts.
+    pub(super) fn include(&mut self, other: &Self, hosts: &BTreeMap<HostId, HostId>, now: super::Age) {
+        for (theirs, &host) in hosts {
+            for (source, job) in other.of_host(*theirs) {
+                if self.in_the_way_of(host, source).is_none() {
+                    let own = self.0.entry(host).or_default().entry(source);
+                    let own = own.or_insert_with(|| Job { last_tried: now, ..job.clone() });
+                    own.name = own.name.or(job.name);
+                }
+            }
+        }
+    }
+
     fn entry(&mut self, host: HostId, source: SourceId) -> &mut Job {
         self.0.entry(host).or_default().entry(source).or_default()
     }

@@ -119,6 +119,20 @@ pub struct Inventory {
     pub charges: super::Charges,
 }
 
+impl Inventory {
+    /// Whether a predecessor's copy has no deed and no snapshot that this ledger hasn't heard of. To merge it would only
+    /// bring back what has been released since. Below level 4 there is no other way to tell.
+    pub fn has_outlived(&self, tombstones: &Tombstones, other: &Self) -> bool {
+        let mut known = tombstones.ids();
+        known.extend(self.ids());
+        self.audit.has_last_deed_of(&other.audit) && other.ids().all(|id| known.contains(&id))
+    }
+
+    fn ids(&self) -> impl Iterator<Item = SnapshotId> {
+        self.snapshots.iter().chain(self.trash.iter().map(|old| &old.snapshot)).map(|snapshot| snapshot.id)
+    }
+}
+
 impl Remnant {
     /// Call it before the map is changed into a successor's.
     pub fn note_inherited(&mut self) {
@@ -127,9 +141,14 @@ impl Remnant {
 
     /// Whether `other` may know something that this doesn't.
     pub fn may_learn_from(&self, other: &Self) -> bool {
-        let is_same = self.map.ledger == other.map.ledger;
-        let known = if is_same { Some(&self.position) } else { self.fourth.inherited.get(&other.map.ledger) };
-        known.is_none_or(|&known| known < other.position)
+        !self.knows(other.map.ledger, other.position)
+    }
+
+    /// Whether this surely has the commits of `ledger` up to `position`.
+    pub fn knows(&self, ledger: LedgerId, position: Position) -> bool {
+        let known =
+            if self.map.ledger == ledger { Some(&self.position) } else { self.fourth.inherited.get(&ledger) };
+        known.is_some_and(|&known| position <= known)
     }
 
     /// The numbers that this ledger must have issued, if `last` is of its generation.
@@ -233,6 +252,20 @@ impl Ledger {
             audit: self.audit.clone(),
             charges: self.charges.clone(),
         }
+    }
+
+    /// The little of the inventory that a merge needs, if it also has that of `earlier`.
+    pub fn inventory_since(&self, earlier: &Self) -> Inventory {
+        let listed = self.snapshots.iter().filter(|it| earlier.snapshots.get(it.id).is_none());
+        let snapshots = Vec::from_iter(listed.cloned());
+        let trash = self
+            .snapshots
+            .forgotten()
+            .filter(|&old| earlier.snapshots.trash.get(&old.snapshot.id) != Some(old));
+        let name_in = |ledger: &Self, host, source| ledger.hosts.jobs.get(host, source)?.name;
+        let jobs = self.hosts.jobs.names(|host, source| name_in(earlier, host, source).is_none());
+        let audit = self.audit.with_only_last_deed();
+        Inventory { snapshots, trash: trash.cloned().collect(), jobs, audit, ..Inventory::default() }
     }
 
     pub fn tombstones(&self) -> &Tombstones {

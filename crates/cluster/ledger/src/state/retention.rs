@@ -188,7 +188,7 @@ impl Ledger {
         remnant.keeping.rules.extend(own);
     }
 
-    fn stored_under(&self, scope: Scope) -> Scope {
+    pub(super) fn stored_under(&self, scope: Scope) -> Scope {
         let Scope::Job(host, source) = scope else { return scope };
         Scope::Job(host, self.hosts.jobs.get(host, source).and_then(|job| job.name).unwrap_or(source))
     }

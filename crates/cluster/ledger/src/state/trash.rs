@@ -47,6 +47,15 @@ impl Lock {
             .map_or(Duration::ZERO, |(_, end)| now.until(end))
     }
 
+    /// Takes in another ledger's earlier period, for as long as that would still have been in force.
+    pub(super) fn include_earlier(&mut self, now: Age, other: &Self, other_now: Age) {
+        let wait = other.wait(other_now);
+        if !wait.is_zero() {
+            let period = self.in_force(now).max(other.in_force(other_now));
+            self.earlier = Some((period, now.after(wait.max(self.wait(now)))));
+        }
+    }
+
     fn set(&mut self, period: Duration, now: Age) {
         if period < self.period {
             let end = self.earlier.map_or(now, |(_, end)| end).max(now.after(self.period));

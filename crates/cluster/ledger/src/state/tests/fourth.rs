@@ -260,3 +260,52 @@ fn a_node_that_was_drained_stays_refused_by_a_filled_cluster() {
     assert_eq!(Vec::from_iter(new.map.members().map(|node| node.id.0)), [3, 4, 5]);
     assert!(new.map.range_servers.iter().flatten().all(|&node| new.map.is_active(node)));
 }
+
+#[test]
+fn a_reused_name_is_listed_once_and_stays_under_its_hold() {
+    let mut bench = Bench::small();
+    bench.admin(Command::RemoveHost("alice".into()));
+    bench.admin(Command::AddHold { name: "case".into(), host: Some("alice".into()), snapshots: Vec::new() });
+    let newcomer = bench.enrol("alice");
+    let hosts = crate::queries::Query::answer(&crate::queries::ListHosts, &bench.0, ADMIN).unwrap();
+    let namesakes = hosts.iter().filter(|host| host.name == "alice").map(|host| host.id);
+    assert_eq!(Vec::from_iter(namesakes), [newcomer.host()]);
+    let (_, id) = bench.back_up(newcomer);
+    assert!(bench.run(ADMIN, Command::Forget(vec![id])).is_err());
+}
+
+#[test]
+fn a_merge_keeps_what_the_other_side_undeleted_but_not_what_this_side_forgot() {
+    let mut old = Bench::small();
+    let [undeleted, forgotten] = [ALICE, BOB].map(|host| old.back_up(host).1);
+    old.admin(Command::Forget(vec![undeleted]));
+    let mut new = old.successor(10);
+    new.adopt(Vec::new());
+    new.admin(Command::Forget(vec![forgotten]));
+    old.admin(Command::Undelete(vec![undeleted]));
+    new.0.inherit(&old.0.remnant(), &old.0.inventory());
+    assert_eq!([undeleted, forgotten].map(|id| new.0.snapshots.get(id).is_some()), [true, false]);
+}
+
+#[test]
+fn a_merge_keeps_the_longer_rules_of_a_job_under_its_name_or_its_series() {
+    for has_run_before in [false, true] {
+        let (mut old, scope) = (Bench::small(), Scope::Job(ALICE.host(), SourceId(1)));
+        let keep_last = |scope, keep_last| Command::SetRules {
+            scope,
+            rules: Some(Rules { keep_last, ..Rules::default() }),
+        };
+        old.admin(keep_last(Scope::Fleet, 1));
+        if has_run_before {
+            old.back_up(ALICE);
+            old.admin(keep_last(scope, 2));
+        }
+        let mut new = old.successor(10);
+        let intent = Intent { name: Some(SourceId(77)), ..Intent::default() };
+        old.run(ALICE, Command::OpenBackup { nonce: 9, source: SourceId(1), intent }).unwrap();
+        old.back_up(ALICE);
+        old.admin(keep_last(scope, 100));
+        new.0.inherit(&old.0.remnant(), &old.0.inventory());
+        assert_eq!(new.0.retention().rules_for(scope).keep_last, 100);
+    }
+}
