@@ -121,7 +121,7 @@ pauses, torn writes, failed syncs, changes of voters, and old and empty disks. 1
 | Waiting for the sync | 358 |
 | The new term | 4,439 |
 | Refusing empty witnesses | 4,798 |
-| Promises that lapse at a restart | none in 4,000. It rests on the argument above |
+| Promises that lapse at a restart | none in 4,000. It rests on the argument above, and `a_promise_lapses_at_a_restart` tests the rule itself |
 
 Plain Raft passes the same schedules when the disks are honest, so the first row is about the disks.
 

@@ -14,8 +14,10 @@ Raft. Before a backup commits, its host asks the nodes that are down. Asking the
 is the very case that a recovery is for.
 
 **Cost.** Up to half a second for each backup while a node is frozen or cut off, and a failed call every five seconds for each
-such removed node. A host that reaches only an old majority which nobody has reached still can't tell; `recover --anew` takes its
-backups in.
+such removed node.
+
+Open. A host that reaches only an old majority, which no node of the successor has reached, still can't tell. No fix is possible while
+the cut lasts: to that side, the others merely seem down. `recover --anew` takes its backups in.
 
 **Test.** `successors::an_old_majority_that_was_drained_is_told_and_remembers_it`,
 `an_emptied_node_does_not_join_the_replaced_ledger` and

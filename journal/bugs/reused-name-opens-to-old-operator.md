@@ -1,8 +1,9 @@
 # reused-name-opens-to-old-operator
 
-Found by an independent test of the guards, by a model. Also shown by `reused-name-inherits-charges`.
+Found by an independent test of the guards, by a model. Also shown by `reused-name-inherits-charges` and
+`removed-host-leaves-failed-job`.
 
-**How it showed.** A removed host's name went to a newcomer, who got its charges and quota, and whose backups an operator of the
+**How it showed.** A removed host's name went to a newcomer, who got its charges, quota and failed job, and whose backups an operator of the
 former host could read.
 
 **Cause.** The name kept its id, and `operator add` accepted a removed host.
