@@ -21,4 +21,5 @@ the cut lasts: to that side, the others merely seem down. `recover --anew` takes
 
 **Test.** `successors::an_old_majority_that_was_drained_is_told_and_remembers_it`,
 `an_emptied_node_does_not_join_the_replaced_ledger` and
-`a_host_that_reaches_the_successor_has_no_backup_confirmed_by_the_old_majority`.
+`a_host_that_reaches_the_successor_has_no_backup_confirmed_by_the_old_majority`. The first passed without the note on disk at first, since
+three restarted voters of five elect nobody. It now asks each node.

@@ -12,4 +12,5 @@ command, heard no, and refused.
 
 **Cost.** None.
 
-**Test.** `successors::a_node_halts_a_ledger_that_has_gone_back_under_a_lock` in the simulation.
+**Test.** `successors::a_node_halts_a_ledger_that_has_gone_back_under_a_lock` in the simulation. Its first form passed
+without the fix, since the node's shards halted the ledger by another path.

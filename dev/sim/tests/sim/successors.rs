@@ -1,16 +1,18 @@
-//! Recoveries from some of the nodes, and what becomes of the others when they return (rule 41).
+//! Recoveries from some of the nodes, and what becomes of the others when they return (rule 42).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, Level, NodeId, OperatorRole, Principal, SourceId};
 use cairn_ledger::{
     Command, LOST_LEDGER_HOLD, LedgerClient, NodeState, Policy, Role,
     level::{GetLevels, Hold},
     messages::GetStatus,
+    successors::WhichPredecessors,
 };
 use cairn_node::LEDGER_FOLDER;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use cairn_store::messages::Read;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -215,9 +217,12 @@ fn an_old_majority_that_was_drained_is_told_and_remembers_it() {
 
         // From here on nobody can tell them again, or tell the host.
         stop(&cluster, &[4, 5, 6, 7, 8]);
-        for _ in 0..2 {
-            assert!(host.back_up(&Tree::of(0..8)).await.is_err());
-            start(&cluster, &[1, 2, 3]).await;
+        assert!(host.back_up(&Tree::of(0..8)).await.is_err());
+        start(&cluster, &[1, 2, 3]).await;
+        for node in [1, 2, 3].map(|node| cluster.machine(NodeId(node))) {
+            let replaced =
+                cluster.admin.env.call(&node.process.endpoint(), &WhichPredecessors).await.unwrap();
+            assert!(replaced.contains(&node.replica().unwrap().read().id()));
         }
     });
 }
@@ -241,15 +246,22 @@ fn an_emptied_node_does_not_join_the_replaced_ledger() {
 #[test]
 fn a_node_halts_a_ledger_that_has_gone_back_under_a_lock() {
     World::run(1, async |world| {
-        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
-        let host = cluster.enrol("web").await;
+        let milestones = Arc::new(Mutex::new(BTreeMap::new()));
+        let noted = milestones.clone();
+        let configure = Arc::new(move |config: &mut cairn_node::Config| {
+            config.ledger.seen = noted.lock().get(&config.ledger.node).cloned();
+        });
+        let cluster = TestCluster::start(&world, Blueprint { configure, ..Blueprint::new(6) }).await;
         submit(&cluster, Command::SetLock(DAY)).await;
         let voters = cluster.admin.ledger.ask(GetStatus).await.unwrap().voters;
         cluster.enrol("spare").await;
         let images = Vec::from_iter(voters.iter().map(|&id| (id, cluster.machine(id).drive.image())));
-        for night in 0..5 {
-            host.back_up(&Tree::of(night * 8..night * 8 + 8)).await.unwrap();
+        for host in 0..30 {
+            cluster.enrol(&format!("web{host}")).await;
         }
+        // The only proof is the milestone of the node that doesn't vote, and so can't be the leader.
+        let observer = (1..=6).map(NodeId).find(|node| !voters.contains(node)).unwrap();
+        milestones.lock().insert(observer, cluster.ledger().milestone());
         stop(&cluster, &[1, 2, 3, 4, 5, 6]);
         images.iter().for_each(|(id, image)| cluster.machine(*id).drive.roll_back(image));
         start(&cluster, &[1, 2, 3, 4, 5, 6]).await;

@@ -1,4 +1,4 @@
-//! What a successor owes to the ledgers before it. Whatever any of them protected stays protected (rule 41).
+//! What a successor owes to the ledgers before it. Whatever any of them protected stays protected (rule 42).
 
 use std::{collections::BTreeMap, time::Duration};
 
