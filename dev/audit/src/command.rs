@@ -125,6 +125,7 @@ impl Running {
             (Some(0), Ok(_)) => Ending::Succeeded,
             (Some(3), Ok(_)) if !message.is_empty() => Ending::Flawed,
             (Some(0), Err(error)) => Ending::Broke(format!("its output isn't as documented: {error}")),
+            (Some(1), _) if self.stopped_with.is_some() && message.contains("interrupted") => Ending::Killed,
             (Some(1), _) if !message.is_empty() => Ending::Failed(message),
             (None, _) if status.signal() == self.stopped_with => Ending::Killed,
             _ => Ending::Broke(format!("{status}: {log}")),

@@ -141,6 +141,11 @@ pub enum Event {
         snapshots: Vec<Snapshot>,
     },
     Status(Status),
+    /// A listing, a status or the keeper's `forget` didn't do its work.
+    Unanswered {
+        command: String,
+        ending: Ending,
+    },
     Forgetting(Vec<String>),
     Forgot(Vec<String>),
     /// `forget --keep-last` was run on a job that had these snapshots, the oldest first.

@@ -15,8 +15,14 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
             Event::BackedUp { tag, ending, saved } => {
                 if facts.lack_by_tag.get(tag.as_str()) == Some(&Lack::MissingPath) && saved.is_some() {
                     verdict.expect(Claim::LackIsNamed, *ending == Ending::Flawed, || format!("backup {tag}"));
-                } else if !matches!(position.checked_sub(1).map(|at| &record[at]), Some(Event::Rewound)) {
+                } else if matches!(position.checked_sub(1).map(|at| &record[at]), Some(Event::Rewound)) {
+                    match may_be_the_rewinds_doing(ending) {
+                        true => verdict.count("rewound backup crashed", 1),
+                        false => judge_ending("rewound backup", ending, verdict),
+                    }
+                } else {
                     judge_ending("backup", ending, verdict);
+                    judge_failure(&format!("backup {tag}"), ending, verdict);
                 }
                 let scattered_bytes = std::mem::take(&mut scattered_bytes);
                 if let Some(saved) = saved {
@@ -36,6 +42,9 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
             }
             Event::Restored { snapshot, ending, digest, failed_files } => {
                 judge_ending("restore", ending, verdict);
+                if !facts.expired.contains(snapshot.as_str()) {
+                    judge_failure(&format!("restore of {snapshot}"), ending, verdict);
+                }
                 // One that failed without naming a file found no cluster, or no such snapshot any more.
                 if *ending == Ending::Succeeded || *failed_files > 0 {
                     let is_exact = *failed_files == 0 && facts.is_exact(snapshot, digest.as_deref());
@@ -46,6 +55,10 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                 judge_ending("gc", ending, verdict);
                 verdict.expect(Claim::CollectionEnds, *ending == Ending::Succeeded, || format!("{ending:?}"));
                 verdict.count("packs retired", *packs_retired);
+            }
+            Event::Unanswered { command, ending } => {
+                judge_ending(command, ending, verdict);
+                judge_failure(command, ending, verdict);
             }
             Event::Fault(what) => verdict.count(format!("fault: {what}"), 1),
             _ => {}
@@ -77,4 +90,17 @@ fn judge_ending(command: &str, ending: &Ending, verdict: &mut Verdict) {
         format!("{command}: {ending:?}")
     });
     verdict.count(format!("{command} {}", ending.summary()), 1);
+}
+
+fn judge_failure(command: &str, ending: &Ending, verdict: &mut Verdict) {
+    verdict.expect(Claim::FaultsAreBorne, !matches!(ending, Ending::Failed(_)), || {
+        format!("{command}: {ending:?}")
+    });
+}
+
+/// A rewound process's memory no longer fits its descriptors, which may kill it or make a library panic. That excuses
+/// no hang, no other exit code, and no panic in Cairn's own code.
+fn may_be_the_rewinds_doing(ending: &Ending) -> bool {
+    let Ending::Broke(how) = ending else { return false };
+    (how.starts_with("signal") || how.contains("panicked at")) && !how.contains("panicked at crates/")
 }

@@ -4,7 +4,7 @@ use super::{
     facts::Facts,
     verdict::{Claim, Verdict},
 };
-use crate::record::{Ending, Event, Record};
+use crate::record::{Event, Record};
 
 /// From this many patched nights of one database on, its patches count as old.
 pub const MANY_NIGHTS: usize = 4;
@@ -18,7 +18,7 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
             Event::Started => (preface, follows_rewind, patched_nights) = (None, false, None),
             Event::NewDatabase => patched_nights = Some(0),
             Event::Rewound | Event::Resuming { .. } | Event::Scattered { .. } => preface = Some(event),
-            Event::BackedUp { tag, ending, saved } => {
+            Event::BackedUp { tag, saved, .. } => {
                 let is_rewound = matches!(preface, Some(Event::Rewound));
                 let restores = saved.as_ref().is_some_and(|saved| facts.restores(&saved.snapshot));
                 let mut expect = |claim, holds| verdict.expect(claim, holds, || format!("backup {tag}"));
@@ -35,12 +35,6 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                         }
                     }
                     _ => {}
-                }
-                // Its memory no longer fits its descriptors, so even a crash may be the audit's own doing.
-                if is_rewound {
-                    let outcome =
-                        if matches!(ending, Ending::Broke(_)) { "crashed".into() } else { ending.summary() };
-                    verdict.count(format!("rewound backup {outcome}"), 1);
                 }
                 follows_rewind = is_rewound;
             }

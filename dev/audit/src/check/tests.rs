@@ -81,7 +81,7 @@ fn sound_record() -> Vec<(&'static str, Event)> {
         ("", Event::Resuming { bytes: 100 }),
         backup(),
         ("", Event::Rewound),
-        backup(),
+        ("rewound backup", backed_up("t", "s", Ending::Succeeded)),
         ("listing", listed("s", "t")),
         ("", Event::Quiet),
         ("first dump", dumped(&[1, 2], &[])),
@@ -140,6 +140,9 @@ fn a_sound_record_passes_and_an_empty_one_does_not() {
 #[test]
 fn each_claim_can_fail() {
     let wrong_bytes = || restored(Ending::Succeeded, "wrong", 0);
+    let broke = |how: &str| backed_up("t", "s", Ending::Broke(how.into()));
+    let ending = Ending::Failed("no cluster".into());
+    let failed_restore = Event::Restored { snapshot: "kept".into(), ending, digest: None, failed_files: 0 };
     for (claim, label, replacement) in [
         (Claim::CompleteRestores, "restore", restored(Ending::Failed("no cluster".into()), "", 0)),
         (Claim::RestoreIsExact, "restore", wrong_bytes()),
@@ -149,6 +152,15 @@ fn each_claim_can_fail() {
         (Claim::ResumedRestores, "restore", wrong_bytes()),
         (Claim::RewoundIsSafe, "restore", wrong_bytes()),
         (Claim::EndsExplicitly, "backup", backed_up("t", "s", Ending::Flawed)),
+        (Claim::EndsExplicitly, "rewound backup", broke("signal: 6: panicked at crates/host/a.rs")),
+        (Claim::EndsExplicitly, "rewound backup", broke("exit status: 2: usage")),
+        (Claim::FaultsAreBorne, "backup", backed_up("t", "s", Ending::Failed("full".into()))),
+        (Claim::FaultsAreBorne, "overstep", failed_restore),
+        (
+            Claim::FaultsAreBorne,
+            "overstep",
+            Event::Unanswered { command: "status".into(), ending: Ending::Failed("no leader".into()) },
+        ),
         (Claim::LackIsNamed, "flawed backup", backed_up("u", "worse", Ending::Succeeded)),
         (Claim::LackIsNamed, "series", series(true, false)),
         (Claim::GoodOutlastsWorse, "series", series(false, true)),

@@ -36,6 +36,7 @@ claims! {
     HealthyHasFullMargin: "P7 a healthy cluster says that it bears its parity, and a rack if it ever can",
     SecretsStayPrivate: "-- a small private file never has the id that another host could guess",
     HostsAreConfined: "-- a host lists only its own snapshots, and can't forget any",
+    FaultsAreBorne: "-- no command fails, but a rewound backup or the restore of a forgotten snapshot",
     CollectionEnds: "-- a collection succeeds, whatever faults come meanwhile",
     DiscardedGoes: "-- content that nothing needs has left the index four collections later",
     RotIsMended: "-- after a check has read everything, no pack stays short of sound shards",

@@ -145,8 +145,9 @@ impl Actor {
     /// Empty if the cluster didn't answer.
     pub fn list(&self) -> Result<Vec<Snapshot>> {
         let _listing = self.listing.lock();
-        let (Ending::Succeeded, Some(snapshots)) = self.ask::<Vec<Snapshot>>(&["snapshots"])? else {
-            return Ok(Vec::new());
+        let snapshots = match self.ask::<Vec<Snapshot>>(&["snapshots"])? {
+            (Ending::Succeeded, Some(snapshots)) => snapshots,
+            (ending, _) => return self.note_unanswered("snapshots", ending).map(|()| Vec::new()),
         };
         let host = self.admin.is_none().then(|| self.host.clone());
         self.recorder.note(Event::Listed { host, snapshots: snapshots.clone() })?;
@@ -154,11 +155,16 @@ impl Actor {
     }
 
     pub fn status(&self) -> Result<Option<Status>> {
-        let (_, status) = self.ask::<Status>(&["status"])?;
-        if let Some(status) = &status {
-            self.recorder.note(Event::Status(status.clone()))?;
+        let (ending, status) = self.ask::<Status>(&["status"])?;
+        match &status {
+            Some(status) => self.recorder.note(Event::Status(status.clone()))?,
+            None => self.note_unanswered("status", ending)?,
         }
         Ok(status)
+    }
+
+    pub fn note_unanswered(&self, command: &str, ending: Ending) -> Result<()> {
+        self.recorder.note(Event::Unanswered { command: command.into(), ending })
     }
 }
 

@@ -218,11 +218,10 @@ impl Keeper {
         }
         self.actor.recorder.note(Event::Forgetting(ids.clone()))?;
         let arguments: Vec<&str> = ["forget"].into_iter().chain(ids.iter().map(String::as_str)).collect();
-        let succeeded = self.actor.ask::<IgnoredAny>(&arguments)?.0 == Ending::Succeeded;
-        if succeeded {
-            self.actor.recorder.note(Event::Forgot(ids))?;
+        match self.actor.ask::<IgnoredAny>(&arguments)?.0 {
+            Ending::Succeeded => self.actor.recorder.note(Event::Forgot(ids)).map(|()| true),
+            ending => self.actor.note_unanswered("forget", ending).map(|()| false),
         }
-        Ok(succeeded)
     }
 
     /// Says whether it succeeded.
