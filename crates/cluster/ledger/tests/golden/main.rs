@@ -65,8 +65,8 @@ fn the_log_of_the_newest_level_gives_the_states_that_it_gave_when_it_was_written
     if std::env::var_os("CAIRN_REWRITE_GOLDEN").is_some() {
         std::fs::write(&path, fresh).unwrap();
     }
-    // A level that is still taking shape has no file, since every change would rewrite all of it.
-    let Ok(log) = std::fs::read_to_string(path) else { return };
+    let log =
+        std::fs::read_to_string(path).expect("the newest level has a log; CAIRN_REWRITE_GOLDEN=1 writes it");
     let accepted = replay(&log, Level::NEWEST);
     let missing: Vec<_> = command_names().iter().filter(|name| !accepted.contains(*name)).collect();
     assert!(missing.is_empty(), "the log lacks {missing:?}; add them to `added_since_level_1`");
@@ -162,7 +162,27 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
     let own = dice.pick(ledger.writers())?;
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
-    let command = match dice.below(50) {
+    let command = match dice.below(54) {
+        50 => Command::ReadOn {
+            nonce: dice.roll(),
+            snapshot: dice.pick(ledger.snapshots().forgotten())?.snapshot.id,
+        },
+        51 => {
+            let mut remnant = ledger.remnant();
+            remnant.map.ledger = dice.pick(remnant.predecessors.iter().copied())?;
+            Command::Inherit(remnant.into())
+        }
+        // These let rounds end.
+        52 | 53 => {
+            let round = ledger.collection()?;
+            let (collector, epoch) = (round.collector, round.epoch);
+            let command = match ledger.undrained(epoch).next() {
+                Some(backup) => return Some((backup.owner, Command::Close(backup.id))),
+                None if dice.chance(0.4) => Command::Mark { collector, epoch },
+                None => Command::Retire { collector, epoch, survivors: None },
+            };
+            return Some((ledger.writer(collector)?.owner, command));
+        }
         28 => {
             let cause = Some(cairn_ledger::Cause::Full);
             let figures = cairn_ledger::Figures {
