@@ -95,8 +95,7 @@ fn no_backup_fails_while_nodes_of_two_levels_run_together() {
             };
             let collect = async {
                 while !is_over.get() {
-                    // A restart of its node may end a collection. The next one takes over.
-                    let _ = cluster.collect().await;
+                    cluster.collect().await.unwrap();
                     sleep(SECOND * 10).await;
                 }
             };

@@ -4,7 +4,10 @@
 use std::time::Duration;
 
 use cairn_core::{ErrorKind, NodeId};
-use cairn_ledger::{Command, NodeState, messages::GetStatus};
+use cairn_ledger::{
+    Command, LedgerClient, NodeState,
+    messages::{GetDoubts, GetStatus, NodeReport, Report},
+};
 use cairn_node::STORE_FOLDER;
 use cairn_sim::{Backup, Blueprint, TestCluster, Tree, World};
 use cairn_world::Drive;
@@ -194,6 +197,68 @@ fn two_voters_that_return_with_old_disks_together_lose_no_commit_unnoticed() {
                 assert_eq!(cluster.recover(true).await, Ok(vec![]));
             }
             host.restore(snapshot, &tree).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_report_does_not_make_a_node_full_again() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let earlier = cluster.admin.ledger.ask(GetStatus).await.unwrap().reports;
+        let (host, tree) = (cluster.enrol("web1").await, Tree::of(0..20));
+        sleep(MINUTE).await;
+        let repeat = async {
+            loop {
+                for (&node, report) in &earlier {
+                    let sender =
+                        LedgerClient::new(cluster.machine(node).process.env(), cluster.admin.ledger.seeds());
+                    sender
+                        .ask(Report(NodeReport { full: true, free_bytes: 0, ..report.clone() }))
+                        .await
+                        .unwrap();
+                }
+                assert!(cluster.ledger().map().members().all(|node| !node.full));
+            }
+        };
+        let back_up = async {
+            sleep(MINUTE / 6).await;
+            host.back_up(&tree).await.unwrap()
+        };
+        assert_eq!(earlier.len(), 3);
+        tokio::select! {
+            biased;
+            snapshot = back_up => host.restore(snapshot, &tree).await.unwrap(),
+            () = repeat => {}
+        }
+    });
+}
+
+/// With two nodes away, every pack needs the shard that the third has lost.
+#[test]
+fn no_pack_is_taken_on_trust_while_a_node_with_a_new_disk_counts_its_shards() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+            cluster.enrol("web1").await.back_up(&Tree::of(0..20)).await.unwrap();
+            let packs = Vec::from_iter(cluster.ledger().packs().iter().map(|(pack, _)| pack));
+            let away = [4, 5, 6].map(|node| cluster.machine(NodeId(node)));
+            away.iter().for_each(|machine| machine.process.crash());
+            let is_up = |node| cluster.ledger().map().is_up(node);
+            cluster.until("they are down", async || !away.iter().any(|machine| is_up(machine.id))).await;
+
+            let emptied = &away[0];
+            let shards = emptied.drive.files().into_iter().filter(|(path, _)| path.starts_with(STORE_FOLDER));
+            shards.for_each(|(path, _)| emptied.drive.lose_file(&path));
+            cluster.restart(emptied.id);
+            cluster.machine(emptied.id).process.set_work_delay(MINUTE / 60);
+            let began = world.elapsed();
+            while world.elapsed() - began < MINUTE / 2 {
+                let doubts = cluster.admin.ledger.ask(GetDoubts(packs.clone())).await.unwrap();
+                assert!(doubts.touch_stored_data, "seed {seed}, after {:?}", world.elapsed() - began);
+                sleep(MINUTE / 6000).await;
+            }
+            assert!(is_up(emptied.id));
         });
     }
 }

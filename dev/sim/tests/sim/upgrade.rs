@@ -226,7 +226,9 @@ impl passes::Source for Night {
 /// begin before the first node has started, and go on through a second round of restarts.
 #[test]
 fn no_backup_fails_while_the_nodes_leave_level_1_one_by_one() {
-    let fixture = Fixture::unpack();
+    let mut fixture = Fixture::unpack();
+    let damaged =
+        Vec::from_iter(fixture.snapshots.extract_if(.., |(_, is_whole)| !*is_whole).map(|(id, _)| id));
     for seed in 0..4 {
         World::run(seed, async |world| {
             let (web, dice, is_over) = (fixture.web(&world).await, world.dice(), Cell::new(false));
@@ -246,11 +248,16 @@ fn no_backup_fails_while_the_nodes_leave_level_1_one_by_one() {
                 saved
             };
             let collect = async {
+                // A tree that was lost under the first release stops every round while its snapshot is kept (rule 14).
+                admin.ledger.submit(cairn_ledger::Command::Forget(damaged.clone())).await.unwrap();
+                let options = cairn_collect::Options { grace: Some(Duration::ZERO), ..Default::default() };
+                let mut rounds = 0;
                 while !is_over.get() {
-                    // A restart of its node may end a collection. The next one takes over.
-                    let _ = cairn_collect::collect(&admin.ledger, Default::default(), |_| {}).await;
+                    cairn_collect::collect(&admin.ledger, options, |_| {}).await.unwrap();
                     sleep(Duration::from_secs(2)).await;
+                    rounds += 1;
                 }
+                assert!(rounds > 0);
             };
             let upgrade = async {
                 let mut nodes =

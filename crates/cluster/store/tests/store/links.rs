@@ -1,6 +1,6 @@
 //! A slow link or a busy disk is not a fault, and one node that lags is.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use cairn_core::NodeId;
 use cairn_ledger::{Command, slowness::Part};
@@ -98,15 +98,33 @@ fn a_disk_is_named_only_if_it_is_far_slower_than_the_others() {
 }
 
 /// Writes for six seconds, while each batch takes node 6 a second and a half. Returns the longest wait, and the retries.
+/// Nothing may be sent again until the node is named, and then only what was under way.
 async fn write_beside_a_slower_disk(cluster: &Cluster) -> (Duration, u64) {
     let host = &cluster.host("web").await;
     host.put(MEDIUM).await.unwrap();
     cluster.nodes()[5].process.set_work_delay(SECOND * 3 / 2);
+    let (begun, ended) = (&Cell::new(0), &Cell::new(0));
     let put = |number: u32| async move {
         sleep(SECOND / 10 * number).await;
         let began = Instant::now();
+        begun.set(begun.get() + 1);
         host.put(MEDIUM).await.unwrap();
+        ended.set(ended.get() + 1);
         began.elapsed()
     };
-    (join_all((0..60).map(put)).await.into_iter().max().unwrap(), host.writer.retries())
+    let under_way_at_verdict = async {
+        while ended.get() < 60 {
+            let (retries, ended_before) = (host.writer.retries(), ended.get());
+            if cluster.map().await.is_slow(NodeId(6)) {
+                return begun.get() - ended_before;
+            }
+            assert_eq!(retries, 0, "before any verdict");
+            sleep(SECOND / 50).await;
+        }
+        0
+    };
+    let (waits, under_way) = tokio::join!(biased; join_all((0..60).map(put)), under_way_at_verdict);
+    let retries = host.writer.retries();
+    assert!(retries <= under_way, "{retries} retries for {under_way} uploads");
+    (waits.into_iter().max().unwrap(), retries)
 }

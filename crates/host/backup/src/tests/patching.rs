@@ -29,9 +29,13 @@ impl Table {
 
     /// Each night's changes lie a little beyond the last ones, so patches grow.
     fn update(&mut self) {
+        self.update_rows_of(1301);
+    }
+
+    fn update_rows_of(&mut self, row_bytes: usize) {
         self.night += 1;
-        for row in self.bytes.chunks_exact_mut(1301) {
-            row[self.night * 37 % 1301] ^= 0xff;
+        for row in self.bytes.chunks_exact_mut(row_bytes) {
+            row[self.night * 37 % row_bytes] ^= 0xff;
         }
     }
 
@@ -76,6 +80,19 @@ fn weeks_of_small_changes_cost_a_fraction_from_the_first_and_leave_the_cache_in_
     assert!(costs[0] < FILE_BYTES / 7 && costs.iter().sum::<usize>() < 40 * FILE_BYTES * 3 / 10, "{costs:?}");
     assert!(costs.iter().any(|&cost| cost > FILE_BYTES / 3), "it never started afresh: {costs:?}");
     assert!(costs[25..].iter().any(|&cost| cost < FILE_BYTES / 6), "{costs:?}");
+    assert!(table.host.log_bytes() < 5 * first_bytes);
+}
+
+#[test]
+fn weeks_of_changes_to_nearly_every_chunk_are_saved_exactly() {
+    let mut table = Table::saved();
+    let first_bytes = table.host.log_bytes();
+    let night = |_| {
+        table.update_rows_of(701);
+        table.save("table")
+    };
+    let costs: Vec<_> = (0..40).map(night).collect();
+    assert!(costs[0] < FILE_BYTES / 4 && costs.iter().sum::<usize>() < 40 * WHOLE_BYTES, "{costs:?}");
     assert!(table.host.log_bytes() < 5 * first_bytes);
 }
 

@@ -87,8 +87,14 @@ fn a_file_that_is_open_for_direct_writes_gets_no_stamp_after_one() {
         fs::File::options().write(true).custom_flags(libc::O_DIRECT).open(rig.host.path("file")).unwrap();
     let room = vec![2; 8192];
     file.write_all_at(&room[room.as_ptr().addr().wrapping_neg() % 4096..][..4096], 0).unwrap();
+    // In a container a new file that isn't cached would get no stamp anyway.
+    rig.run("warm");
     rig.host.back_up();
     assert_eq!(rig.host.entry(&rig.host.path("file")).stamp, None);
+    drop(file);
+    rig.run("warm");
+    rig.host.back_up();
+    assert!(rig.host.entry(&rig.host.path("file")).stamp.is_some());
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cairn_collect::{Options, Progress};
 use cairn_core::{Result, SourceId};
 use cairn_ledger::{Lease, Role};
-use cairn_sim::{Blueprint, TestCluster, Tree};
+use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::{Instant, sleep};
 
 use super::scenario;
@@ -21,24 +21,28 @@ async fn time_a_dry_run(cluster: &TestCluster) -> Result<(Duration, Progress)> {
     Ok((began.elapsed(), done))
 }
 
+/// Only a round's work is paced. On idle machines it is the smaller part, beside messages and polls.
 #[test]
 fn a_round_slows_down_only_beside_more_backups_than_nodes_and_still_ends() {
-    scenario(Blueprint::new(3), async |cluster, host| {
-        host.back_up(&Tree::of(0..200)).await?;
-        // Only a round's work is paced, so that must outweigh its messages and polls.
-        cluster
-            .machines()
-            .iter()
-            .for_each(|machine| machine.process.set_work_delay(Duration::from_millis(30)));
-        let ((_process, connection), mut backups, mut times) = (host.connect(), Vec::new(), Vec::new());
-        for source in 0..4 {
-            backups.push(Lease::open(&connection.ledger, Role::Backup { source: SourceId(source) }).await?);
-            times.push(time_a_dry_run(cluster).await?.0);
-        }
-        let busy = times.pop().unwrap();
-        assert!(times.iter().all(|&quiet| quiet * 2 < busy && busy < quiet * 12), "{times:?}, then {busy:?}");
-        Ok(())
-    });
+    for (work_millis, seed) in [0, 30].into_iter().flat_map(|millis| (1..=20).map(move |seed| (millis, seed)))
+    {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+            let host = cluster.enrol("web").await;
+            host.back_up(&Tree::of(0..200)).await.unwrap();
+            for machine in cluster.machines().iter().filter(|_| work_millis > 0) {
+                machine.process.set_work_delay(Duration::from_millis(work_millis));
+            }
+            let ((_process, connection), mut backups, mut times) = (host.connect(), Vec::new(), Vec::new());
+            for source in (0..4).map(SourceId) {
+                backups.push(Lease::open(&connection.ledger, Role::Backup { source }).await.unwrap());
+                times.push(time_a_dry_run(&cluster).await.unwrap().0);
+            }
+            let (busy, least) = (times.pop().unwrap(), if work_millis == 0 { 1.5 } else { 2.0 });
+            let is_paced = |&quiet: &Duration| quiet.mul_f64(least) < busy && busy < quiet * 12;
+            assert!(times.iter().all(is_paced), "{times:?}, then {busy:?}");
+        });
+    }
 }
 
 #[test]

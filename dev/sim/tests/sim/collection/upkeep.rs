@@ -46,17 +46,37 @@ fn live_bytes<'a>(kept: impl Iterator<Item = (&'a Host, &'a Tree)>) -> u64 {
 
 #[test]
 fn over_sixty_nights_the_store_the_index_and_the_ledger_level_off() {
-    play_nights(60, 7, 115);
+    play_nights(60, 7, 115, Nights::Level);
+}
+
+#[test]
+fn they_level_off_with_a_grace_period_too() {
+    play_nights(60, 7, 115, Nights::WithGrace);
+}
+
+#[test]
+fn the_store_shrinks_with_live_data_that_dwindles() {
+    play_nights(60, 7, 115, Nights::Dwindling);
 }
 
 #[test]
 fn with_room_to_spare_they_level_off_at_more_waste() {
-    play_nights(90, 6, 130);
+    play_nights(90, 6, 130, Nights::Level);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Nights {
+    /// A file that changes stays about as large.
+    Level,
+    /// The same, and a snapshot that has expired stays in the trash for a night.
+    WithGrace,
+    /// A file that changes becomes a tiny one.
+    Dwindling,
 }
 
 /// `most_percent` of the live data allows for the waste, and for the index, headers and small packs. A seventh node is
 /// full from the start, which keeps the limits on waste low.
-fn play_nights(nights: usize, nodes: usize, most_percent: u64) {
+fn play_nights(nights: usize, nodes: usize, most_percent: u64, kind: Nights) {
     const KEPT: usize = 7;
     let configure = Arc::new(|config: &mut cairn_node::Config| {
         config.store.capacity_bytes = (config.ledger.node.0 == 7).then_some(0);
@@ -66,26 +86,26 @@ fn play_nights(nights: usize, nodes: usize, most_percent: u64) {
         let mut trees: Vec<_> =
             (1..=3).map(|host| Tree::of((0..40).chain(1000 * host..1000 * host + 160))).collect();
         let (dice, mut history, mut sizes) = (cluster.world.dice(), Vec::new(), Vec::new());
-        set_policy(
-            cluster,
-            Policy { keep_daily: KEPT as u32, grace: Some(Duration::ZERO), ..Policy::default() },
-        )
-        .await?;
+        let nights_of_grace = usize::from(kind == Nights::WithGrace);
+        let grace = Some(NIGHT / 2 * nights_of_grace as u32);
+        set_policy(cluster, Policy { keep_daily: KEPT as u32, grace, ..Policy::default() }).await?;
         sleep(NIGHT / 2).await;
         for _ in 0..nights {
             let dawn = sleep(NIGHT);
             for (host, tree) in hosts.iter().zip(&mut trees) {
                 for _ in 0..10 {
-                    // A host's own file changes, and stays about as large, so that live data is level too.
                     let file = &mut tree.0[10 + dice.below(40)][dice.below(4)];
-                    *file += 8000;
+                    *file = if kind == Nights::Dwindling {
+                        dice.roll() / 8 * 8 + *file % 8
+                    } else {
+                        *file + 8000
+                    };
                 }
                 history.push((host, tree.clone(), host.back_up(tree).await?));
             }
             dawn.await;
-            let live = live_bytes(
-                history.iter().rev().take(KEPT * hosts.len()).map(|(host, tree, _)| (*host, tree)),
-            );
+            let kept = history.iter().rev().take((KEPT + nights_of_grace) * hosts.len());
+            let live = live_bytes(kept.map(|(host, tree, _)| (*host, tree)));
             let (stored, ledger) = (stored_bytes(cluster).await?, cluster.ledger());
             // The record of who did what grows for years, up to a bound that has a test of its own.
             let state = ledger.encode().len() - cairn_core::envelope::encode(ledger.audit()).len();
@@ -95,8 +115,10 @@ fn play_nights(nights: usize, nodes: usize, most_percent: u64) {
                 sizes[sizes.len() - 1],
                 stored as f64 / 1.5 / live as f64
             );
+            // Some of the excess doesn't shrink with the data, and below 4 MB the percentage doesn't cover it.
+            let fixed_bytes = if kind == Nights::Dwindling { 320_000 } else { 0 };
             assert!(
-                stored * 4 / 6 * 100 <= live * most_percent,
+                stored * 4 / 6 * 100 <= live * most_percent + fixed_bytes * 100,
                 "{stored} bytes at 4+2 for {live} live ones"
             );
             skip_a_day(cluster);
