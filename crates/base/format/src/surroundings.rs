@@ -49,7 +49,7 @@ pub struct Coverage {
     /// What it left out, or entered only on the way to a named path. A name that a pattern left out isn't listed,
     /// unless it is a marker.
     pub gaps: Vec<Vec<u8>>,
-    /// The folders at which it entered another mount, or a Btrfs subvolume.
+    /// The folders at which it entered another mount, or a Btrfs subvolume, also on the way to a named path.
     pub mounts: Vec<Vec<u8>>,
 }
 

@@ -224,6 +224,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             prefix,
             excluded,
             views,
+            gaps: &pinned.gaps(),
             owners: args.owners(pinned).await?,
             target: &args.target,
             overwrite: match args.overwrite {

@@ -20,6 +20,8 @@ use super::{
 pub struct Selection {
     /// Whether this path was named, and not only something below it.
     pub named: bool,
+    /// It is a symlink inside a named path, and another named path leads through it. See [`Self::links`].
+    pub is_saved_as_link: bool,
     /// The folder that is read in its place.
     pub stand_in: Option<StandIn>,
     /// It is a symlink in a stand-in, at or above a named path. See [`REFUSED_SYMLINK`].
@@ -74,8 +76,21 @@ impl Selection {
         for path in real.iter().chain(&covered) {
             root.node(path).named = true;
         }
-        let symlinks =
-            real.iter().chain(&covered).filter(|_| answers).filter_map(|path| stand_ins.symlink_above(path));
+        for (path, _) in live.iter().zip(&real).filter(|(named, real)| named != real) {
+            // The walk meets the first symlink below the outermost named path.
+            let ways = Vec::from_iter(path.ancestors());
+            let inside =
+                ways.iter().rev().skip_while(|way| live.binary_search_by(|it| (**it).cmp(way)).is_err());
+            if let Some(link) = inside.skip(1).find(|way| way.is_symlink()) {
+                let link = root.node(link);
+                (link.named, link.is_saved_as_link) = (true, true);
+            }
+        }
+        let refused = |path| {
+            let link = stand_ins.symlink_above(path);
+            link.filter(|link| *link != path || !filter.exact.contains(path))
+        };
+        let symlinks = real.iter().chain(&covered).filter(|_| answers).map(|it| &**it).filter_map(refused);
         let symlinks: Vec<_> = symlinks.collect();
         if let Some(first) = symlinks.first().filter(|_| symlinks.len() == resolved.len()) {
             return Err(error!(Invalid, "{}: {REFUSED_SYMLINK}", about(first)));

@@ -121,3 +121,74 @@ fn a_view_comes_back_if_its_origin_is_excluded() -> Result<()> {
         cairn restore latest once --strip-prefix $W/root --exclude '*.log'; [ ! -e once/var/www/page ]",
     )
 }
+
+#[test]
+fn all_below_a_new_marker_is_spared_from_wherever_the_restore_begins() -> Result<()> {
+    script(
+        "put home/video/2026/old home/video/cut/old; cairn backup home home/video/cut --exclude-if-present .skip
+        put home/video/.skip home/video/2026/wedding home/video/cut/new home/new
+        in_place --delete; in_place --delete --path $W/home/video/2026
+        cairn restore latest home/video/2026 --strip-prefix $W/home/video/2026 --delete
+        [ -e home/video/2026/wedding ]; [ ! -e home/new ]; [ ! -e home/video/cut/new ]",
+    )
+}
+
+#[test]
+fn a_saved_marker_counts_though_the_restore_excludes_it() -> Result<()> {
+    script(
+        "put home/.config/old home/video/.skip home/video/wedding; cairn backup home --exclude-if-present .skip
+        rm home/video/.skip; put home/new home/.config/new; in_place --delete --exclude $W/home/.config --exclude .skip
+        [ -e home/video/wedding ]; [ -e home/.config/new ]; [ ! -e home/new ]",
+    )
+}
+
+#[test]
+fn a_mount_above_the_path_must_be_one_that_the_backup_entered() -> Result<()> {
+    script(
+        "put srv/data/mail/lock; mkdir srv/www; mount -t tmpfs www srv/www; put srv/www/site/index
+        whole=$(cairn --json backup srv | jq -r .snapshot); cairn backup srv/data/mail srv/www/site
+        mount -t tmpfs data srv/data; put srv/data/mail/inbox srv/www/site/new
+        fails cairn restore $whole $W --strip-prefix $W --delete --path $W/srv/data/mail
+        fails in_place --delete 2>../said; grep \"mail: .*didn't see the file system\" ../said
+        [ -e srv/data/mail/inbox ]; [ ! -e srv/www/site/new ]",
+    )
+}
+
+#[test]
+fn a_folder_that_was_read_from_elsewhere_is_no_known_mount() -> Result<()> {
+    script(
+        "mkdir frozen archive; mount -t tmpfs frozen frozen; put frozen/old; cairn backup archive --read-from $W/archive=$W/frozen
+        put archive/new; in_place --delete; [ ! -e archive/new ]
+        mount -t tmpfs archive archive; put archive/ledger; fails in_place --delete; [ -e archive/ledger ]",
+    )
+}
+
+#[test]
+fn a_path_or_target_inside_a_mirror_is_spared() -> Result<()> {
+    script(
+        "put srv/index; cairn backup srv/index; admin mirror push file://$W/srv/mirror; cairn backup srv
+        put srv/mirror/packs/later; fails in_place --delete --path $W/srv/mirror/packs
+        fails cairn restore latest srv/mirror/packs --strip-prefix $W/srv/mirror/packs --delete
+        [ -e srv/mirror/packs/later ]",
+    )
+}
+
+#[test]
+fn a_named_link_in_an_excluded_folder_is_saved_as_a_link() -> Result<()> {
+    script(
+        "put srv/apps/v1/app releases/v2/bin/app; ln -s ../../releases/v2 srv/apps/current
+        for named in current current/bin; do
+            cairn backup srv srv/apps/$named --exclude $W/srv/apps; in_place --delete; [ -L srv/apps/current ]
+            rm -rf out; cairn restore latest out --strip-prefix $W
+            [ -L out/srv/apps/current ]; [ -e out/srv/apps/current/bin/app ]; [ ! -e out/srv/apps/v1 ]
+        done",
+    )
+}
+
+#[test]
+fn a_mount_that_was_left_out_keeps_its_attributes() -> Result<()> {
+    script(
+        "put srv/index; mkdir srv/share; mount -t tmpfs share srv/share; cairn backup -x srv
+        chmod 2570 srv/share; in_place; [ $(stat -c %a srv/share) = 2570 ]",
+    )
+}

@@ -45,7 +45,7 @@ impl<'a> Standing<'a> {
         let selection = self.selection.and_then(|selection| selection.children.get(name));
         let is_wanted = self.is_wanted || selection.is_none_or(|selection| selection.named);
         let follows_symlink =
-            selection.is_some_and(|selection| !self.is_wanted || selection.stand_in.is_some());
+            selection.is_some_and(|it| !self.is_wanted && !it.is_saved_as_link || it.stand_in.is_some());
         let inner = self.inner.and_then(|inner| inner.children.get(name));
         Self { selection, inner, is_wanted, follows_symlink }
     }

@@ -42,7 +42,11 @@ impl<'a> Worker<'_, 'a> {
         let mut entry = site.folder.status.entry(name.to_vec(), kind, Vec::new(), false);
         // Failing its own, it gets the owner of the folder above, and nobody else may enter it.
         entry.permissions = 0o700;
-        if let Some(root) = self.scope.mounts.remembered(site.descriptor, name) {
+        // The kernel has only zeros for the root of a FUSE share that nobody has looked at.
+        let remembered = self.scope.mounts.remembered(site.descriptor, name);
+        if let Some(root) =
+            remembered.filter(|root| root.stx_mode & 0o7777 != 0 || root.stx_mtime.tv_sec != 0)
+        {
             let nanoseconds = root.stx_mtime.tv_nsec.min(999_999_999);
             entry.mtime = Time { seconds: root.stx_mtime.tv_sec, nanoseconds };
             (entry.permissions, entry.uid, entry.gid) = (root.stx_mode & 0o7777, root.stx_uid, root.stx_gid);

@@ -4,11 +4,12 @@
 use std::{
     io,
     os::fd::{BorrowedFd, OwnedFd},
+    path::Path,
     sync::Arc,
 };
 
 use cairn_format::tree::Entry;
-use rustix::fs::FileType;
+use rustix::fs::{AtFlags, FileType, Statx, StatxAttributes, StatxFlags, statx};
 
 use super::{
     names::Hint,
@@ -167,11 +168,29 @@ impl<'a> Scope<'a> {
         }
         if site.standing.is_wanted && !standing.is_wanted {
             self.met.note_gap(path);
-        } else if standing.is_wanted && is_folder && (mount.is_some() || is_on_other_device) {
+        }
+        // A stand-in has a device of its own, whatever it stands for.
+        let is_border = || match standing.stand_in() {
+            Some(_) if standing.may_be_detour() && mounts.ensure_all_answer([path()].iter()).is_err() => {
+                false
+            }
+            Some(_) => leads_to_border(&path()),
+            None => is_on_other_device || standing.follows_symlink && leads_to_border(&path()),
+        };
+        if is_folder && (standing.is_wanted || !is_optional) && (mount.is_some() || is_border()) {
             self.met.note_mount(path);
         }
         Ok(Sight::Seen(Seen { standing, status }))
     }
+}
+
+/// Whether `path` leads, on this machine, to a mount point or to another device than its folder has.
+fn leads_to_border(path: &Path) -> bool {
+    let status = |path| statx(rustix::fs::CWD, path, AtFlags::NO_AUTOMOUNT, StatxFlags::empty()).ok();
+    let device = |found: &Statx| (found.stx_dev_major, found.stx_dev_minor);
+    status(path).zip(path.parent().and_then(status)).is_some_and(|(own, above)| {
+        own.stx_attributes.contains(StatxAttributes::MOUNT_ROOT) || device(&own) != device(&above)
+    })
 }
 
 /// A snapshot shows each subvolume in it as an empty folder. That is the truth only if the live folder is such a one too.

@@ -22,6 +22,12 @@ impl Pinned {
         links.iter().filter_map(|link| parse(&link.named).zip(parse(&link.real))).collect()
     }
 
+    /// What the backup left out within its paths, or entered only on the way to one of them.
+    pub fn gaps(&self) -> Vec<SnapshotPath> {
+        let gaps = self.surroundings().coverage.unwrap_or_default().gaps;
+        gaps.iter().filter_map(|path| SnapshotPath::parse(path).ok()).collect()
+    }
+
     /// The paths that the backup saved with all that is below them. Other folders only lead to these. So does a folder
     /// of dumps, which may share its name with one that the host really has.
     pub async fn covered_paths(&self) -> Result<Vec<SnapshotPath>> {

@@ -11,6 +11,8 @@ pub enum Role {
     Above,
     /// The backup was given its path, and so followed any symlink of that name.
     Named,
+    /// The backup left it out, so the snapshot has only something that stands for it.
+    LeftOut,
     Within,
 }
 
@@ -18,6 +20,7 @@ pub enum Role {
 /// the user chose, and lies within no other of that kind.
 pub struct Scope {
     lists: [List; 2],
+    gaps: BTreeSet<SnapshotPath>,
     folder: SnapshotPath,
     depth: usize,
 }
@@ -35,7 +38,11 @@ impl Scope {
             paths: paths.iter().cloned().collect(),
             within: (paths.is_empty() || paths.contains(&SnapshotPath::root())).then_some(0),
         });
-        Self { lists, folder: SnapshotPath::root(), depth: 0 }
+        Self { lists, gaps: BTreeSet::new(), folder: SnapshotPath::root(), depth: 0 }
+    }
+
+    pub fn with_gaps(self, gaps: &[SnapshotPath]) -> Self {
+        Self { gaps: gaps.iter().cloned().collect(), ..self }
     }
 
     /// Whether the backup was given the path of this entry of the current folder.
@@ -61,6 +68,8 @@ impl Scope {
             Role::Above
         } else if is_named {
             Role::Named
+        } else if self.gaps.contains(&self.folder) {
+            Role::LeftOut
         } else {
             Role::Within
         }

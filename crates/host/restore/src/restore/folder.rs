@@ -350,7 +350,7 @@ fn makes_way(kind: FileType, role: Role) -> bool {
     match role {
         Role::Above => false,
         Role::Named => !kind.is_dir() && !kind.is_symlink(),
-        Role::Within => !kind.is_dir(),
+        Role::Within | Role::LeftOut => !kind.is_dir(),
     }
 }
 

@@ -63,6 +63,8 @@ pub struct Request<'a> {
     pub excluded: Option<Patterns>,
     /// Mount points that are made, and left empty.
     pub views: &'a [View],
+    /// See [`Pinned::gaps`](crate::read::Pinned::gaps).
+    pub gaps: &'a [SnapshotPath],
     pub owners: Owners,
     pub target: &'a Path,
     pub overwrite: Overwrite,
@@ -93,14 +95,14 @@ pub async fn restore(
     let hollow = || views.iter().map(|view| view.path.clone());
     let walk = async |depth| {
         let walk = Walk::selected(tree, chosen, depth).await?.without_contents_of(hollow());
-        Ok::<_, cairn_core::Error>(selection.apply(source::steps(walk)))
+        Ok::<_, cairn_core::Error>(source::steps(walk))
     };
     let scope = || {
-        let mut scope = Scope::new(backed_up, chosen);
+        let mut scope = Scope::new(backed_up, chosen).with_gaps(request.gaps);
         selection.prefix.components().for_each(|name| _ = scope.enter(name));
         scope
     };
-    let steps = walk(Depth::Content).await?;
+    let steps = selection.apply(walk(Depth::Content).await?);
     let cannot = || format!("can't restore into {target:?}");
     let opened = match is_dry {
         true => Target::find(target),
@@ -111,7 +113,9 @@ pub async fn restore(
     if let Some(mut unsaved) = request.delete_except {
         unsaved.paths.extend(hollow());
         let pruner = Pruner::new(tools.clone(), selection.clone(), scope(), backed_up, unsaved);
-        pruner.run(&tree.env, walk(Depth::Entries).await?, &mut report).await?;
+        let (prefix, (chosen, excluded, owners)) = (selection.prefix.clone(), Default::default());
+        let all = Arc::new(Selection { prefix, chosen, excluded, owners });
+        pruner.run(&tree.env, all.apply(walk(Depth::Entries).await?), &mut report).await?;
     }
     let root = Place::root_at(&selection.prefix);
     let pool = Pool::new(Store { tree: tree.clone(), scratch: request.scratch }, tools, &root, top.as_ref())

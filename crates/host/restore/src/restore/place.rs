@@ -54,7 +54,7 @@ impl Place {
 
     /// Such a folder stays as it is, if the target has it already.
     pub fn is_above(&self) -> bool {
-        self.role == Role::Above
+        matches!(self.role, Role::Above | Role::LeftOut)
     }
 
     pub fn is_entered(&self) -> bool {

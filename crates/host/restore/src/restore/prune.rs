@@ -2,8 +2,9 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
-    os::fd::AsFd,
-    path::PathBuf,
+    io,
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -13,7 +14,7 @@ use cairn_format::tree::{Content, Entry, Kind};
 use cairn_source::mounts::Table;
 use futures::{StreamExt, TryStreamExt, stream::TryChunksError};
 use rustix::{
-    fs::{self, AtFlags, FileType, StatxAttributes, StatxFlags},
+    fs::{self, AtFlags, FileType, Mode, OFlags, StatxAttributes, StatxFlags},
     io::Errno,
 };
 
@@ -24,7 +25,7 @@ use super::{
     progress::Notice,
     selection::{Position, Selection},
     source::Steps,
-    stores::is_sign_of_store,
+    stores::{is_sign_of_store, is_store},
     target::path_of,
     unsaved::Unsaved,
     write::{Tools, Worker},
@@ -33,8 +34,10 @@ use crate::read::{Change, Role, Scope, SnapshotPath, Step};
 
 /// How many steps a thread takes at a time.
 const LOT_STEPS: usize = 4096;
-const UNKNOWN_MOUNT: &str = "nothing in this folder is deleted, as the backup didn't see the file system that is mounted on it; \
+const UNKNOWN_MOUNT: &str = "nothing in this folder is deleted, as the backup didn't see the file system that it is on; \
                              if the data has moved there, make it the target, with --strip-prefix";
+const IN_STORE: &str =
+    "nothing in this folder is deleted, as it lies in a mirror, or in a node's folder or disk";
 
 pub struct Pruner {
     tools: Arc<Tools>,
@@ -52,12 +55,14 @@ pub struct Pruner {
 /// A folder that the walk is in, or that is being removed.
 struct Open {
     place: Arc<Place>,
-    /// Whether the backup left it out, or a folder above it.
+    /// Whether the backup left it out, or a folder above it, or would now.
     is_in_gap: bool,
     /// Whether nothing in it or below it is deleted.
     is_spared: bool,
-    /// Whether a file system that the backup didn't enter is mounted on it.
-    is_unknown_mount: bool,
+    /// Why nothing may be deleted here or below, if that is for a mount or a store at or above it.
+    barrier: Option<&'static str>,
+    /// Whether it is the topmost folder that is spared only for that.
+    is_refused: bool,
     /// The names that it has, less those that the walk has met so far.
     strangers: BTreeSet<Vec<u8>>,
     /// Of the snapshot's names that lead somewhere without being listed, as where the target ignores case.
@@ -101,6 +106,7 @@ impl Pruner {
         Self { tools, position, in_backup, unsaved, scope, backed_up, mount_points, open: Vec::new() }
     }
 
+    /// `steps` include what the restore excludes, since a marker among that tells what the backup left out.
     pub async fn run(mut self, env: &Env, steps: Steps, mut report: impl FnMut(Notice)) -> Result<()> {
         // The last step leaves the target itself.
         let mut lots =
@@ -138,8 +144,10 @@ impl Pruner {
                 }
                 let parent = open.place.clone();
                 let is_folder = matches!(entry.kind, Kind::Directory(_));
+                let is_excluded = self.position.excludes(&entry.name, is_folder);
                 // A folder that stands where a file belongs goes too, if files may be replaced at all.
                 let is_in_the_way = !is_folder
+                    && !is_excluded
                     && self.tools.overwrite.changes_folders()
                     && open.strangers.contains(&[&entry.name[..], b"/"].concat());
                 let is_listed = open.strangers.remove(&entry.name)
@@ -164,7 +172,7 @@ impl Pruner {
                 if is_folder {
                     let place = parent.child(&entry.name, self.scope.enter(&entry.name));
                     self.enter(&entry.name);
-                    let found = worker.find_folder(&place);
+                    let found = if is_excluded { Ok(None) } else { worker.find_folder(&place) };
                     self.begin(worker, place, found)?;
                 }
             }
@@ -172,8 +180,8 @@ impl Pruner {
             Step::Leave => {
                 if open.may_be_left_out {
                     open.strangers.clear();
-                } else if open.is_unknown_mount {
-                    worker.note(|| self.position.folder.clone(), Err(error!(Io, "{UNKNOWN_MOUNT}")))?;
+                } else if let Some(barrier) = open.barrier.filter(|_| open.is_refused) {
+                    worker.note(|| self.position.folder.clone(), Err(error!(Io, "{barrier}")))?;
                 }
                 self.remove_strangers(worker)?;
                 if self.open.pop().is_some_and(|left| left.place.parent.is_some()) {
@@ -211,29 +219,55 @@ impl Pruner {
         }
     }
 
-    /// Lists a folder's names, those of folders with a slash at their end.
+    /// Whether a marker now keeps backups out of the present folder. Only for the target does it look further up.
+    fn is_marked(&self, folder: &Folder) -> bool {
+        let (mut path, named) = (self.position.folder.clone(), &self.backed_up.chosen);
+        let has_marker = |folder: BorrowedFd| self.unsaved.filter.marker_in(folder).is_some();
+        if named.contains(&path) || has_marker(folder.as_fd()) {
+            return !named.contains(&path);
+        }
+        let real = folder.place.parent.is_none().then(|| std::fs::read_link(path_of(folder.as_fd())).ok());
+        // As far up as the target's folders are called like the snapshot's.
+        for real in real.flatten().iter().flat_map(|real| real.ancestors()) {
+            let is_alike = real.file_name().map(|name| name.as_encoded_bytes()) == path.components().last();
+            let Some(above) = real.parent().filter(|_| is_alike) else { break };
+            path.pop();
+            if !named.iter().any(|named| named.contains(&path)) || named.contains(&path) {
+                break;
+            }
+            if open_way(above).is_ok_and(|above| has_marker(above.as_fd())) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Lists a folder's names, those of folders with a slash at their end. What spares a folder is looked for in each
+    /// one on the way, whether or not that was asked for.
     fn begin(&mut self, worker: &mut Worker, place: Arc<Place>, found: Result<Option<Folder>>) -> Result<()> {
         let (path, Unsaved { paths: lacked, mounts, filter, .. }) = (&self.position.folder, &self.unsaved);
-        let is_mount =
-            found.as_ref().is_ok_and(|found| found.as_ref().is_some_and(|it| self.is_mount_point(it)));
-        let is_in_gap = self.is_in_gap();
-        let mut is_spared = self.open.last().is_some_and(|above| above.is_spared)
-            || lacked.iter().any(|lacked| lacked.contains(path));
+        let (live, above) = (found.as_ref().ok().and_then(Option::as_ref), self.open.last());
+        let is_mount = live.is_some_and(|folder| self.is_mount_point(folder));
+        let is_in_gap = self.is_in_gap() || live.is_some_and(|folder| self.is_marked(folder));
+        let mut is_spared =
+            above.is_some_and(|above| above.is_spared) || lacked.iter().any(|lacked| lacked.contains(path));
         let is_ours = self.scope.is_within() && !is_in_gap && !is_spared;
         // Whoever names a mount point as the target means what is mounted there.
-        let is_unknown_mount = is_ours && is_mount && place.parent.is_some() && !mounts.contains(path);
-        is_spared |= is_unknown_mount;
-        let (mut strangers, mut keeps_some) = (BTreeSet::new(), false);
+        let is_unknown_mount = above.is_some() && is_mount && !mounts.contains(path);
+        let mut barrier = above.and_then(|above| above.barrier).or(is_unknown_mount.then_some(UNKNOWN_MOUNT));
+        let lies_in_store = live.filter(|_| barrier.is_none() && !is_spared).map_or(Ok(false), |folder| {
+            Ok(above.is_none() && is_below_store(folder)? || !is_ours && is_store(folder.as_fd())?)
+        });
+        barrier = barrier.or(matches!(lies_in_store, Ok(true)).then_some(IN_STORE));
+        let is_refused = is_ours && barrier.is_some() && live.is_some();
+        is_spared |= is_refused;
+        let (mut strangers, mut keeps_some) = (BTreeSet::new(), is_in_gap);
         let list = |found: Option<Folder>| -> Result<_> {
-            let Some(folder) = found.filter(|_| is_ours && !is_unknown_mount) else { return Ok(false) };
-            if filter.marker_in(folder.as_fd()).is_some() && !self.backed_up.chosen.contains(path) {
-                keeps_some = true;
-                return Ok(false);
-            }
+            let Some(folder) = found.filter(|_| is_ours && !is_refused) else { return Ok(false) };
             let mut is_store = Ok(false);
             let listed = names::list(folder.as_fd(), |name, kind| {
                 if matches!(is_store, Ok(false)) {
-                    is_store = is_sign_of_store(&folder, name);
+                    is_store = is_sign_of_store(folder.as_fd(), name);
                 }
                 let kind = if kind == FileType::Unknown { kind_in(&folder, name) } else { kind };
                 if filter.omits(folder.as_fd(), name, kind) {
@@ -244,7 +278,7 @@ impl Pruner {
             });
             Ok(listed.map_err(std::io::Error::from).and(is_store)?)
         };
-        let is_store = found.and_then(list);
+        let is_store = lies_in_store.and(found).and_then(list);
         if is_store != Ok(false) {
             (is_spared, keeps_some) = (true, true);
             strangers.clear();
@@ -255,7 +289,8 @@ impl Pruner {
             place,
             is_in_gap,
             is_spared,
-            is_unknown_mount,
+            barrier,
+            is_refused,
             respelt: HashSet::new(),
             strangers,
             may_be_left_out,
@@ -359,6 +394,21 @@ fn identity_of(worker: &mut Worker, folder: &Arc<Place>, name: &[u8]) -> Result<
         Err(Errno::NOENT | Errno::NAMETOOLONG | Errno::INVAL | Errno::ILSEQ) => Ok(None),
         Err(errno) => Err(std::io::Error::from(errno).into()),
     }
+}
+
+fn open_way(path: &Path) -> io::Result<OwnedFd> {
+    Ok(fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+/// Without `/proc` it can't tell.
+fn is_below_store(target: &Folder) -> io::Result<bool> {
+    let Ok(real) = std::fs::read_link(path_of(target.as_fd())) else { return Ok(false) };
+    for above in real.ancestors().skip(1).filter_map(|above| open_way(above).ok()) {
+        if is_store(above.as_fd())? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn kind_in(folder: &Folder, name: &[u8]) -> FileType {

@@ -1,11 +1,14 @@
 //! Knows the folders in which Cairn keeps backups, so that deleting keeps out of them.
 
-use std::{io, os::fd::AsFd};
+use std::{
+    io,
+    os::fd::{AsFd, BorrowedFd},
+};
 
 use cairn_source::inspect::{self, Status};
 use rustix::{fs::FileType, io::Errno};
 
-use super::{folder::Folder, target::open_path};
+use super::target::open_path;
 
 /// The way from such a folder to one of its files, that file's name, and its magic.
 type Sign = (&'static str, &'static str, [u8; 4]);
@@ -21,11 +24,27 @@ const SIGNS: [Sign; 5] = [
 ];
 
 /// Whether `name` shows that `folder` is a node's or a mirror.
-pub fn is_sign_of_store(folder: &Folder, name: &[u8]) -> io::Result<bool> {
+pub fn is_sign_of_store(folder: BorrowedFd, name: &[u8]) -> io::Result<bool> {
     let begins_here = |(way, file, _): &&Sign| {
         name == way.split('/').next().filter(|first| !first.is_empty()).unwrap_or(file).as_bytes()
     };
-    for sign in SIGNS.iter().filter(begins_here) {
+    has_any(folder, SIGNS.iter().filter(begins_here))
+}
+
+/// For a folder that only leads to what is restored, and may not be listed. Whoever may change a store may read its sign.
+pub fn is_store(folder: BorrowedFd) -> io::Result<bool> {
+    for sign in &SIGNS {
+        match has_any(folder, [sign].into_iter()) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            Ok(false) => {}
+            found => return found,
+        }
+    }
+    Ok(false)
+}
+
+fn has_any<'a>(folder: BorrowedFd, signs: impl Iterator<Item = &'a Sign>) -> io::Result<bool> {
+    for sign in signs {
         match is_there(folder, sign) {
             // Any other error is no answer.
             Err(error)
@@ -40,8 +59,8 @@ pub fn is_sign_of_store(folder: &Folder, name: &[u8]) -> io::Result<bool> {
     Ok(false)
 }
 
-fn is_there(folder: &Folder, (way, file, magic): &Sign) -> io::Result<bool> {
-    let (inner, mut start) = (open_path(folder.as_fd(), way.as_bytes())?, [0; 4]);
+fn is_there(folder: BorrowedFd, (way, file, magic): &Sign) -> io::Result<bool> {
+    let (inner, mut start) = (open_path(folder, way.as_bytes())?, [0; 4]);
     // Opening a device could have effects.
     if Status::at(inner.as_fd(), file.as_bytes(), false)?.file_type != FileType::RegularFile {
         return Ok(false);
