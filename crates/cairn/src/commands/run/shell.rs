@@ -2,9 +2,9 @@
 
 use std::process::{Command, Stdio};
 
-/// `bash -e` passes over a line of the form `a && b` in which `a` fails. This stands before each later line, and fails
-/// in its place.
-const CHECK: &str = "(exit $?); ";
+/// `bash -e` passes over a line of the form `a && b` in which `a` fails. This stands before the next line, and fails
+/// in its place. After a success it runs no command, since any would overwrite `PIPESTATUS`.
+const CHECK: &str = "case $? in 0) ;; *) (exit $?) ;; esac; ";
 
 /// A command of the file of jobs, which fails as soon as one of its lines does.
 pub struct Script(String);
@@ -14,8 +14,10 @@ impl Script {
         let (mut script, mut start) = (String::new(), 0);
         for line in text.split_inclusive('\n') {
             if is_whole(&script[start..]) {
+                // Bash stops by itself at any other line that fails.
+                let may_pass = ["&&", "!"].iter().any(|sign| script[start..].contains(sign));
                 start = script.len();
-                script += CHECK;
+                script += if may_pass { CHECK } else { "" };
             }
             script += line;
         }
@@ -55,4 +57,16 @@ fn a_line_that_fails_ends_the_script_and_nothing_else_changes() {
     let sound = "cat <<END\na\nEND\necho 'b\nc' \\\nd |\ncat\nif false\nthen\n:\nelse\necho $LINENO\nfi\n\
                  false && true || true\nset +e\n(exit 7)\necho $?\n";
     assert_eq!(run(sound).as_deref(), Some("a\nb\nc d\n12\n7\n"));
+}
+
+#[test]
+fn the_next_line_sees_the_status_of_each_part_of_a_pipeline() {
+    for (start, expected) in [
+        ("set +o pipefail\n(exit 3) | cat", "0 3 0"),
+        ("set +o pipefail\ntrue && (exit 3) | cat\n# note", "0 3 0"),
+        ("set +e\ntrue | (exit 3) | cat", "3 0 3 0"),
+    ] {
+        let script = Script::new(&format!("{start}\necho -n $? ${{PIPESTATUS[@]}}"));
+        assert_eq!(script.command("job").output().unwrap().stdout, expected.as_bytes(), "{start}");
+    }
 }

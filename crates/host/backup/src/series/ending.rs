@@ -39,8 +39,10 @@ impl Job {
         let behind = survey.layout.links.iter().filter(|(named, _)| self.accepted.contains(named));
         let accepted = Vec::from_iter(behind.map(|(_, real)| real).chain(&self.accepted));
         let is_accepted = |path: &[u8]| accepted.iter().any(|accepted| as_path(path).starts_with(accepted));
-        losses.retain(|loss| !series.forgotten.contains(&loss.hold.snapshot) && !is_accepted(&loss.path));
-        peaks.retain(|peak| !is_accepted(&peak.path));
+        let given_up = losses.extract_if(.., |loss| series.forgotten.contains(&loss.hold.snapshot));
+        let given_up = BTreeSet::from_iter(given_up.map(|loss| loss.path));
+        losses.retain(|loss| !is_accepted(&loss.path));
+        peaks.retain(|peak| !is_accepted(&peak.path) && !given_up.contains(&peak.path));
         peaks.truncate(fitting(peaks.iter().map(|peak| peak.path.len()), PEAKS_BYTES));
         let (emptied_paths, mut holds) =
             (losses.len() as u32, Vec::from_iter(losses.iter().map(|loss| loss.hold)));

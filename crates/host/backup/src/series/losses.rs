@@ -24,12 +24,57 @@ const PEAK_LASTS: Duration = Duration::from_secs(31 * 86_400);
 /// A smaller output of a command may well halve from night to night.
 const LARGE_DUMP_BYTES: u64 = 64 << 10;
 
+/// Amounts that differ by less than one part in this many are as good as each other.
+const NEAR: u64 = 16;
+
+/// A part's bytes and its files each have their peaks.
+#[derive(Clone, Copy)]
+enum Measure {
+    Bytes,
+    Files,
+}
+
+impl Measure {
+    fn of(self, totals: Totals) -> u64 {
+        match self {
+            Self::Bytes => totals.bytes,
+            Self::Files => totals.files,
+        }
+    }
+
+    /// `totals`, but with as much of this measure as `other` has.
+    fn take(self, totals: Totals, other: Totals) -> Totals {
+        match self {
+            Self::Bytes => Totals { bytes: other.bytes, ..totals },
+            Self::Files => Totals { files: other.files, ..totals },
+        }
+    }
+
+    fn comes_near(self, totals: Totals, most: Totals) -> bool {
+        self.of(totals) >= self.of(most) - self.of(most) / NEAR
+    }
+
+    /// The highest of `known`, which has the oldest first, then the highest after that, and so on. Each takes over when the
+    /// one before is too old. Lower steps that are near each other are joined, which errs towards a loss.
+    fn stairs(self, known: &[(Totals, Timestamp)]) -> Vec<(Totals, Timestamp)> {
+        let mut stairs = Vec::<(Totals, Timestamp)>::new();
+        for &(totals, time) in known {
+            while stairs.pop_if(|(last, _)| self.of(*last) <= self.of(totals)).is_some() {}
+            match &mut stairs[..] {
+                [_, .., last] if self.comes_near(totals, last.0) => *last = (self.take(totals, last.0), time),
+                _ => stairs.push((totals, time)),
+            }
+        }
+        stairs
+    }
+}
+
 /// What a snapshot's record says of its losses, and passes on to the next.
 #[derive(Default)]
 pub(super) struct Judgement {
     /// The earlier ones that aren't mended, and then tonight's.
     pub losses: Vec<Loss>,
-    /// The deepest fall comes first.
+    /// Each part's highest come before any part's lower ones, and among those the deepest fall comes first.
     pub peaks: Vec<Peak>,
     has_declined: bool,
 }
@@ -61,14 +106,17 @@ impl Survey {
         for peak in &before.surroundings.peaks {
             peaks.entry(as_path(&peak.path)).or_default().push(peak);
         }
-        for (&path, &[had, has]) in judge.own.iter().filter(|(_, [had, _])| had.files > 0) {
-            let mut loss = Loss { path: bytes(path), had, has, unmounted: None, hold };
-            match judge.still_lacks(&mut loss) {
-                true => judgement.losses.push(loss),
-                false => {
-                    judge.follow_decline(before, loss, peaks.remove(path).unwrap_or_default(), &mut judgement)
-                }
+        let mut ranked = Vec::new();
+        for (&path, &[had, has]) in &judge.own {
+            let earlier = peaks.remove(path).unwrap_or_default();
+            if had.files == 0 && earlier.is_empty() {
+                continue;
             }
+            let mut night = Loss { path: bytes(path), had, has, unmounted: None, hold };
+            if judge.still_lacks(&mut night) && had.files > 0 {
+                judgement.losses.push(night.clone());
+            }
+            ranked.extend(judge.follow_decline(before, night, earlier, &mut judgement));
         }
         let whole = Totals { files: before.details.files, bytes: before.details.bytes };
         if self.parts.values().any(|part| part.totals[0].is_none()) && self.has_fallen(saved, whole) {
@@ -78,7 +126,8 @@ impl Survey {
         let depth = |peak: &Peak| {
             share(peak.left.bytes, peak.most.bytes).min(share(peak.left.files, peak.most.files))
         };
-        judgement.peaks.sort_by_key(depth);
+        ranked.sort_by_key(|(rank, peak)| (*rank, depth(peak)));
+        judgement.peaks = ranked.into_iter().map(|(_, peak)| peak).collect();
         judgement
     }
 
@@ -106,8 +155,10 @@ impl Survey {
             }
             own.insert(path, totals(part));
         }
+        // What a lasting part had is missed whatever covers it now. Records below level 3 don't say which were lasting.
+        let lacks_parts = self.before.as_ref().is_none_or(|before| before.private.contents.parts.is_empty());
         for (own, part) in own.values_mut().zip(self.parts.values()) {
-            if part.was_passing || part.is_passing == Some(true) {
+            if part.was_passing || lacks_parts && part.is_passing == Some(true) {
                 own[0] = Totals::default();
             }
         }
@@ -172,26 +223,47 @@ impl<'a> Judge<'a> {
         loss.unmounted.is_some() || self.survey.has_fallen(has, loss.had)
     }
 
-    /// For a part that has lost too little since the parent to count. Its bytes and its files each have their peak.
-    fn follow_decline(&self, before: &Past, night: Loss, earlier: Vec<&Peak>, judgement: &mut Judgement) {
+    /// Compares a part with its peaks, also if it has a loss already: the snapshot that is held for that may be a remnant.
+    /// Returns the peaks to pass on, each with how many are higher.
+    fn follow_decline(
+        &self,
+        before: &Past,
+        night: Loss,
+        earlier: Vec<&Peak>,
+        judgement: &mut Judgement,
+    ) -> Vec<(usize, Peak)> {
         let Loss { ref path, had, has, hold, .. } = night;
         // Other totals than were left mean that a part has come or gone within this one.
         let earlier =
             earlier.iter().filter(|peak| peak.left == had && self.now.since(peak.time) <= PEAK_LASTS);
-        let measures: [fn(Totals) -> u64; 2] = [|totals| totals.bytes, |totals| totals.files];
-        let mut peaks = Vec::from_iter(measures.into_iter().filter_map(|measure| {
-            let known = earlier.clone().map(|peak| (peak.most, peak.time)).chain([(had, before.time)]);
-            let (most, time) = known.max_by_key(|&(most, _)| measure(most))?;
-            (measure(has) < measure(most)).then(|| Peak { path: path.clone(), most, time, left: has })
-        }));
-        peaks.dedup();
-        let Some(peak) = peaks.iter().find(|peak| self.survey.has_fallen(has, peak.most)) else {
-            return judgement.peaks.extend(peaks);
-        };
-        let fullest = self.survey.listed.iter().find(|(time, _)| *time >= peak.time);
-        let hold = Hold { snapshot: fullest.map_or(hold.snapshot, |&(_, id)| id), ..hold };
-        judgement.losses.push(Loss { had: peak.most, hold, ..night });
-        judgement.has_declined = true;
+        let mut known = Vec::from_iter(earlier.map(|peak| (peak.most, peak.time)));
+        known.sort_by_key(|&(_, time)| time);
+        known.push((had, before.time));
+        let mut peaks = Vec::new();
+        for measure in [Measure::Bytes, Measure::Files] {
+            let mut stairs = measure.stairs(&known);
+            stairs.retain(|&(most, _)| measure.of(has) < measure.of(most));
+            for (rank, &(most, time)) in stairs.iter().enumerate() {
+                let peak = Peak { path: path.clone(), most, time, left: has };
+                if peaks.iter().all(|(_, other)| *other != peak) {
+                    peaks.push((rank, peak));
+                }
+            }
+            let has_fallen = |most| self.survey.has_fallen(measure.take(most, has), most);
+            let Some(&(most, time)) = stairs.first().filter(|(most, _)| has_fallen(*most)) else { continue };
+            let losses = &mut judgement.losses;
+            if losses.iter().any(|loss| loss.path == *path && measure.comes_near(loss.had, most)) {
+                continue;
+            }
+            let fullest = self.survey.listed.iter().find(|(listed, _)| *listed >= time);
+            let hold = Hold { snapshot: fullest.map_or(hold.snapshot, |&(_, id)| id), ..hold };
+            match losses.iter_mut().find(|loss| loss.path == *path && loss.hold.snapshot == hold.snapshot) {
+                Some(loss) => loss.had = measure.take(loss.had, most),
+                None => losses.push(Loss { had: most, hold, ..night.clone() }),
+            }
+            judgement.has_declined = true;
+        }
+        peaks
     }
 }
 

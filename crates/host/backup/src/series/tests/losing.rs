@@ -132,3 +132,51 @@ fn a_record_that_fits_with_its_paths_fits_with_their_totals_and_misses_none() {
     SnapshotRecord::check_size(3, host.listed[0].0.record.sealed.len() as u64).unwrap();
     assert_eq!(host.night(&job, &found(&all[..5999])), lost(&paths[5999], 1));
 }
+
+#[test]
+fn what_a_lasting_part_had_is_missed_whatever_is_mounted_there_now() {
+    let (rest, page) = (("/etc/a", 900), ("/www/a", 100));
+    let mounted = |views, files| Found { mounts: vec![("/www".into(), true)], views, ..found(files) };
+    let (view, all, bare) = (|| pairs(&[("/www", "/mnt/www")]), [rest, page], [rest]);
+    for (before, now) in
+        [(mounted(view(), &all), mounted(view(), &bare)), (found(&all), mounted(Vec::new(), &bare))]
+    {
+        let mut host = Host::at(Level::THIRD);
+        host.night(&job("/"), &before);
+        for _ in 0..3 {
+            assert_eq!(host.night(&job("/"), &now), lost("/www", 1));
+        }
+    }
+}
+
+#[test]
+fn a_loss_in_two_steps_holds_the_whole_as_well_as_the_remnant() {
+    let (mut host, job) = (Host::at(Level::THIRD), job("/www"));
+    let mut night = |bytes| host.night(&job, &found(&[("/www/a", bytes)]));
+    assert_eq!([night(100), night(30)], [[], []]);
+    assert_eq!(night(7), [lost("/www", 2), lost("/www", 1)].concat());
+    for _ in 0..40 {
+        assert_eq!(night(8), lost("/www", 1));
+    }
+    assert_eq!(night(100), []);
+}
+
+#[test]
+fn a_part_is_lost_whenever_it_is_under_a_quarter_of_its_most_in_31_days() {
+    let month = |first| [first].into_iter().chain([100; 29]);
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut wander = || {
+        let step = |bytes: &mut u64, _| Some(*bytes).inspect(|_| *bytes = *bytes * rng.u64(80..115) / 100 + 1);
+        Vec::from_iter((0..90).scan(1 << 30, step))
+    };
+    let mut courses = vec![Vec::from_iter(month(101).chain([45, 20, 12])), vec![100, 0, 26, 7]];
+    courses.extend((0..20).map(|_| wander()));
+    for course in courses {
+        let (mut host, job) = (Host::at(Level::THIRD), job("/www"));
+        for (day, &bytes) in course.iter().enumerate() {
+            let most = course[day.saturating_sub(31)..=day].iter().max().unwrap();
+            let losses = host.night(&job, &found(&[("/www/a", bytes)]));
+            assert!(bytes * 4 >= *most || !losses.is_empty(), "day {day} of {course:?}");
+        }
+    }
+}
