@@ -105,3 +105,17 @@ fn a_snapshot_that_a_crash_left_stays_noted_until_it_is_gone() -> Result<()> {
     assert_eq!(host.subvolumes_left()?, "");
     Ok(())
 }
+
+#[test]
+fn a_listed_symlink_is_saved_as_one_with_and_without_snapshots() -> Result<()> {
+    let Some(host) = btrfs_host()? else { return Ok(()) };
+    host.sh(
+        "mkdir disk/www disk/private; echo page >disk/www/page; echo secret >disk/private/key
+        ln -s ../private disk/www/folder; ln -s page disk/www/file; find $W/disk/www ! -type d -print0 >list",
+    )?;
+    let job = "files_from = ['$W/list']";
+    let live = host.tree_after(job, 0)?;
+    assert!(live.contains("www/folder l\n") && live.contains("www/file l\n"), "{live}");
+    assert_eq!(host.tree_after(&format!("{job}\nsnapshot = true"), 0)?, live);
+    Ok(())
+}

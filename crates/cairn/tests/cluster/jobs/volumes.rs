@@ -32,6 +32,15 @@ esac
 END
 chmod +x bin/lvs; ln -s lvs bin/lvcreate; ln -s lvs bin/lvremove; mkdir spare"#;
 
+const FILES: &str = "seq 100000 >large; echo old | tee late >small";
+
+/// Btrfs doesn't wait for a write to end, so there a file that changed within the hour gets no stamp. These are years old.
+const OLD_BTRFS: &str = r#"truncate -s 16M old-image; mkfs.ext4 -q -I 256 -d old old-image
+for name in $(ls old); do debugfs -w -R "set_inode_field $name ctime 20200101000000" old-image; done
+mount -o ro old-image old; truncate -s 600M image; mkfs.btrfs -q --rootdir old image; umount old
+mkdir disk; mount image disk
+btrfs subvolume snapshot disk disk/sub; btrfs subvolume snapshot -r disk/sub disk/read-only"#;
+
 impl Host {
     pub fn mount(&self, kind: &str) -> Result<()> {
         self.sh(&format!("truncate -s 600M image; mkfs.{kind} -q image; mkdir disk; mount image disk"))
@@ -44,30 +53,30 @@ impl Host {
 }
 
 fn back_up_nights(kind: &str) -> Result<()> {
-    let Some(host) = Host::as_root_with(&format!("mkfs.{kind} fsfreeze"))? else { return Ok(()) };
-    host.mount(kind)?;
-    host.sh(LVM)?;
-    host.sh(if kind == "btrfs" {
-        "btrfs subvolume create disk/sub; btrfs subvolume snapshot -r disk/sub disk/read-only"
+    let Some(host) = Host::as_root_with(&format!("mkfs.{kind} mkfs.ext4 debugfs fsfreeze"))? else {
+        return Ok(());
+    };
+    if kind == "btrfs" {
+        host.sh(&format!("mkdir old; (cd old; {FILES}); {OLD_BTRFS}"))?;
     } else {
-        "mkdir disk/sub"
-    })?;
+        host.mount(kind)?;
+        host.sh(&format!("cd disk; {FILES}; mkdir sub; cd sub; {FILES}"))?;
+    }
+    host.sh(LVM)?;
     host.sh("mkdir disk/memory; mount -t tmpfs tmpfs disk/memory; echo live >disk/memory/file")?;
     host.sh("echo bound >source; touch disk/bound; mount --bind source disk/bound")?;
-    host.sh("seq 100000 | tee disk/large >disk/sub/large; echo old | tee disk/late disk/sub/late >disk/small; sleep .1")?;
+    host.sh("sleep .1")?;
     host.write_jobs(JOB)?;
     let bytes_read =
         || Ok::<_, anyhow::Error>(host.run(&[], 0)?[0]["backup"]["bytes_read"].as_u64().unwrap());
     assert!(bytes_read()? > 1_000_000);
-    // Btrfs doesn't wait for a write to end, so a file that changed within the hour gets no stamp.
-    let is_due = |bytes| if kind == "btrfs" { bytes > 1_000_000 } else { bytes < 100 };
     let saved =
         ["late", "sub/late", "memory/file", "bound"].map(|name| host.saved(&format!("disk/{name}")).unwrap());
     assert_eq!(saved, ["old\n", "old\n", "live\n", "bound\n"]);
     assert_eq!(host.snapshots_left()?, "");
 
     host.sh("touch -r disk/small time; echo new >disk/small; touch -r time disk/small")?;
-    assert!(is_due(bytes_read()?));
+    assert!(bytes_read()? < 100);
     assert_eq!(host.saved("disk/small")?, "new\n");
 
     host.sh("touch hang")?;
@@ -77,8 +86,12 @@ fn back_up_nights(kind: &str) -> Result<()> {
     assert!(!in_use.is_empty() && host.snapshots_left()? == in_use);
     run.kill().and_then(|()| run.wait())?;
     host.sh("rm hang")?;
-    assert!(is_due(bytes_read()?));
+    assert!(bytes_read()? < 100);
     assert_eq!(host.snapshots_left()?, "");
+
+    host.sh("seq 100000 >disk/fresh; sleep .1")?;
+    assert!(bytes_read()? > 500_000);
+    assert!(if kind == "btrfs" { bytes_read()? > 500_000 } else { bytes_read()? < 100 });
 
     host.write_jobs(&JOB.replace("$W/disk\"", "$W/disk/memory\""))?;
     assert!(host.run(&[], 1)?[0]["reason"].to_string().contains("none of LVM, Btrfs and ZFS"));

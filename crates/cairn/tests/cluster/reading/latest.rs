@@ -56,3 +56,34 @@ fn find_does_not_call_a_file_gone_that_could_not_be_read() -> Result<()> {
         cairn --json find invoice | holds '.[0] | .unknown and (.gone | not)'"#,
     )
 }
+
+#[test]
+fn a_folder_that_has_only_its_marker_is_passed_over() -> Result<()> {
+    script(
+        "put srv/db/table srv/db/.skip srv/www/a srv/www/b; cairn backup srv/db --job db
+        cairn backup srv --job files --exclude-if-present .skip
+        cairn restore latest out --strip-prefix $W/srv/db; [ -e out/table ]
+        cairn restore latest all --strip-prefix $W/srv 2>&1 | grep 'leaves out.*db'",
+    )
+}
+
+#[test]
+fn a_smaller_series_is_named_if_it_has_what_the_chosen_one_left_out() -> Result<()> {
+    script(
+        "put srv/db/conf srv/db/shop/rows.ibd srv/www/a srv/www/b; cairn backup srv/db srv/www/a --job db
+        cairn backup srv --job files --exclude '*.ibd'
+        for folder in srv srv/db; do cairn restore latest out --path $W/$folder 2>&1 | grep 'Another series'; done
+        [ -z \"$(cairn restore latest out --path $W/srv/www 2>&1 >/dev/null)\" ]",
+    )
+}
+
+#[test]
+fn a_named_link_stands_for_what_it_led_to() -> Result<()> {
+    script(
+        "put srv/conf data/site/page; ln -s ../data/site srv/site; cairn backup data/site --job once
+        echo new >data/site/page; cairn backup srv srv/site; [ $(cairn dump latest $W/data/site/page) = new ]
+        rm data/site/page; id=$(cairn --json backup srv srv/site | jq -r .snapshot) || [ $? = 3 ]
+        cairn restore latest out --strip-prefix $W --path $W/srv/site; [ $(cat out/srv/site/page) = new ]
+        cairn restore $id empty --path $W/srv/site 2>&1 | grep 'was the last to have it'",
+    )
+}

@@ -75,6 +75,28 @@ pub async fn diff(old: &Tree, new: &Tree) -> Result<Vec<Difference>> {
     Ok(differences)
 }
 
+/// Whether `own` lacks a file that `other` has below the folder at `path`.
+pub(super) async fn lacks_any(own: &Tree, other: &Tree, path: &SnapshotPath) -> Result<bool> {
+    let listing =
+        |kind: Option<&Kind>| if let Some(Kind::Directory(node)) = kind { Some(*node) } else { None };
+    let mut folders =
+        vec![[own.kind_at(path).await?, other.kind_at(path).await?].map(|it| listing(it.as_ref()))];
+    while !folders.is_empty() {
+        let now = folders.split_off(folders.len().saturating_sub(FOLDERS_AT_ONCE));
+        let read = now.into_iter().filter(|listings| listings[1].is_some());
+        let read = try_join_all(read.map(|listings| unshared_entries([own, other], listings))).await?;
+        for pair in read.into_iter().flat_map(BTreeMap::into_values) {
+            let listings = pair.each_ref().map(|entry| listing(entry.as_ref().map(|entry| &entry.kind)));
+            if listings[1].is_some() {
+                folders.extend((listings[0] != listings[1]).then_some(listings));
+            } else if pair[0].is_none() {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
 /// The old and new entry of each name, but for those in tree chunks that both listings share.
 async fn unshared_entries(
     trees: [&Tree; 2],

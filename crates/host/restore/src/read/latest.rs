@@ -1,6 +1,6 @@
 //! What `latest` means: the newest snapshot that has what was asked for.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{ErrorKind, Result, SnapshotId, SourceId, error};
@@ -8,12 +8,13 @@ use cairn_format::{
     keys::HostKeys,
     series::is_called,
     snapshot::{Details, Private},
-    surroundings::Surroundings,
+    surroundings::{Omissions, Surroundings},
     tree::{Entry, Kind},
 };
+use cairn_source::filter::Filter;
 use futures::{StreamExt, future::try_join_all, stream};
 
-use super::{Depth, SnapshotPath, Step, Tree, Walk};
+use super::{Depth, SnapshotPath, Step, Tree, Walk, diff::lacks_any};
 
 const PATHS_AT_ONCE: usize = 16;
 
@@ -35,6 +36,13 @@ pub struct Candidate {
     pub is_complete: bool,
     /// Whether it holds a command's output. Level 1 didn't say, so there a single file is taken for one.
     pub is_stream: bool,
+    surroundings: Surroundings,
+}
+
+/// A candidate's tree, with what tells the markers in it.
+struct Saved {
+    tree: Tree,
+    markers: Filter,
 }
 
 pub struct Latest {
@@ -61,14 +69,14 @@ struct Fit {
 #[derive(PartialEq)]
 enum Held {
     Nothing,
-    /// It holds other empty folders at most.
+    /// It holds at most other empty folders, and markers for which the rest was left out.
     EmptyFolder,
     FullFolder,
     File,
 }
 
 impl Held {
-    async fn at(tree: &Tree, path: &SnapshotPath) -> Result<Self> {
+    async fn at(Saved { tree, markers }: &Saved, path: &SnapshotPath) -> Result<Self> {
         let listing = match tree.kind_at(path).await? {
             None => return Ok(Self::Nothing),
             Some(Kind::Directory(listing)) => listing,
@@ -77,8 +85,10 @@ impl Held {
         let mut walk = Walk::inside(tree, path.clone(), listing, Depth::Entries);
         while let Some(step) = walk.next().await? {
             // Damage counts as files, so that the reader gets to name it.
-            if !matches!(step, Step::Leave | Step::Entry(Entry { kind: Kind::Directory(_), .. })) {
-                return Ok(Self::FullFolder);
+            match step {
+                Step::Leave | Step::Entry(Entry { kind: Kind::Directory(_), .. }) => {}
+                Step::Entry(entry) if markers.is_marker(&entry.name) => {}
+                _ => return Ok(Self::FullFolder),
             }
         }
         Ok(Self::EmptyFolder)
@@ -90,7 +100,7 @@ impl Held {
 }
 
 /// Whether `other` has files at one of the paths, and `own` none.
-async fn fills_any(other: &Tree, own: &Tree, paths: Vec<SnapshotPath>) -> bool {
+async fn fills_any(other: &Saved, own: &Saved, paths: Vec<SnapshotPath>) -> bool {
     let fills = async |path| {
         Held::at(own, &path).await.is_ok_and(|held| !held.has_files())
             && Held::at(other, &path).await.is_ok_and(|held| held.has_files())
@@ -124,7 +134,9 @@ impl Wanted<'_> {
                 let is_single = details.files == 1 && details.paths.len() == 1;
                 let is_stream = private.as_ref().map_or(is_single, |private| private.is_stream);
                 let (private, is_complete) = (private.unwrap_or_default(), snapshot.public().is_complete());
-                Ok(Candidate { id: snapshot.id, source, time, details, private, is_complete, is_stream })
+                let (id, surroundings) =
+                    (snapshot.id, Surroundings::decode(&private.uptime).unwrap_or_default());
+                Ok(Candidate { id, source, time, details, private, is_complete, is_stream, surroundings })
             };
             listed.map(open).filter(|opened| opened.as_ref().map_or(true, |candidate| self.admits(candidate)))
         };
@@ -137,23 +149,25 @@ impl Wanted<'_> {
                 None => error!(NotFound, "{host} has no snapshot yet"),
             }
         })??;
-        let tree_of = |candidate: &Candidate| Tree {
-            env: reader.env().clone(),
-            reader: reader.clone(),
-            keys,
-            root: candidate.details.root,
+        let tree_of = |candidate: &Candidate| {
+            let (env, reader, root) = (reader.env().clone(), reader.clone(), candidate.details.root);
+            let Omissions { skips_caches, markers, .. } =
+                candidate.surroundings.omissions.clone().unwrap_or_default();
+            let markers = Filter { skip_caches: skips_caches, markers, ..Filter::default() };
+            Saved { tree: Tree { env, reader, keys, root }, markers }
         };
         let (newest_id, mut best) = (newest.id, None::<(Fit, Candidate)>);
         for candidate in candidates().flatten() {
-            let covers = self.paths.iter().all(|path| candidate.covers(path));
+            let paths = Vec::from_iter(self.paths.iter().map(|path| candidate.behind(path)));
+            let covers = paths.iter().all(|path| candidate.covers(path));
             let is_better = |fit| best.as_ref().is_none_or(|(best, _)| fit > *best);
             if !is_better(Fit { has_files: true, covers })
-                || self.paths.iter().any(|path| candidate.has_emptied(path))
+                || self.paths.iter().chain(&paths).any(|path| candidate.has_emptied(path))
             {
                 continue;
             }
             let tree = tree_of(&candidate);
-            let held = match try_join_all(self.paths.iter().map(|path| Held::at(&tree, path))).await {
+            let held = match try_join_all(paths.iter().map(|path| Held::at(&tree, path))).await {
                 // Only a search for more than an empty folder has led this far back.
                 Err(error)
                     if error.is(ErrorKind::Corrupt) && best.as_ref().is_some_and(|(best, _)| best.covers) =>
@@ -180,8 +194,7 @@ impl Wanted<'_> {
         let is_asked = |path: &SnapshotPath| {
             self.paths.is_empty() || self.paths.iter().any(|asked| asked.contains(path))
         };
-        let coverage = Surroundings::decode(&chosen.private.uptime).and_then(|recorded| recorded.coverage);
-        let gaps = coverage.unwrap_or_default().gaps;
+        let gaps = chosen.surroundings.coverage.clone().unwrap_or_default().gaps;
         let (mut others, mut rivals) = (Vec::new(), Vec::new());
         for other in candidates().flatten().filter(|other| seen.insert(other.source)) {
             let asked = || parse(&other.details.paths).filter(is_asked);
@@ -191,30 +204,53 @@ impl Wanted<'_> {
             let in_gaps = parse(&gaps).filter(|gap| is_asked(gap) && its.covers(gap.clone()));
             let doubtful = Vec::from_iter(asked().filter(|path| !given.0.contains(path)).chain(in_gaps));
             let has_more = asked().any(is_apart) || fills_any(&tree_of(&other), &own_tree, doubtful).await;
-            if has_more { &mut others } else { &mut rivals }.push(other);
+            if has_more {
+                others.push(other);
+                continue;
+            }
+            // Whatever else the chosen one lacks may just have been deleted.
+            let omissions = &chosen.surroundings.omissions;
+            let leaves_more_out = *omissions != Some(Omissions::default())
+                && (omissions.is_none() || *omissions != other.surroundings.omissions);
+            let shared = self.paths.iter().filter(|path| other.covers(path)).cloned().chain(asked());
+            let (own, its_tree) = (&own_tree.tree, &tree_of(&other).tree);
+            let lacks = async |path| lacks_any(own, its_tree, &path).await == Ok(true);
+            let lacks = stream::iter(BTreeSet::from_iter(shared.filter(|_| leaves_more_out))).map(lacks);
+            if self.may_mean(&other, &chosen, &given)
+                || lacks.buffer_unordered(PATHS_AT_ONCE).any(std::future::ready).await
+            {
+                rivals.push(other);
+            }
         }
         let mut fuller = Vec::new();
         for path in self.paths.iter().filter(|_| self.paths.len() > 1) {
-            if Held::at(&own_tree, path).await == Ok(Held::EmptyFolder) {
+            if Held::at(&own_tree, &chosen.behind(path)).await == Ok(Held::EmptyFolder) {
                 for other in candidates().flatten() {
-                    if Held::at(&tree_of(&other), path).await.is_ok_and(|held| held.has_files()) {
+                    if Held::at(&tree_of(&other), &other.behind(path))
+                        .await
+                        .is_ok_and(|held| held.has_files())
+                    {
                         fuller.push((path.clone(), other.id));
                         break;
                     }
                 }
             }
         }
-        rivals.retain(|other| {
-            let (its, own) = (&other.details, &chosen.details);
-            let is_larger = (its.files > own.files || its.bytes > own.bytes)
-                && parse(&its.paths).all(|path| given.covers(path));
-            let is_elsewhere =
-                !other.private.machine.is_empty() && other.private.machine != chosen.private.machine;
-            (is_larger || is_elsewhere)
-                && parse(&its.paths)
-                    .any(|path| is_asked(&path) || self.paths.iter().any(|asked| path.contains(asked)))
-        });
         Ok(Latest { is_older: chosen.id != newest_id, others, rivals, fuller, chosen })
+    }
+
+    /// Whether `other` saved some of the paths, and is larger than `chosen` or comes from another machine.
+    fn may_mean(&self, other: &Candidate, chosen: &Candidate, given: &Given) -> bool {
+        let (its, own) = (&other.details, &chosen.details);
+        let is_larger = (its.files > own.files || its.bytes > own.bytes)
+            && parse(&its.paths).all(|path| given.covers(path));
+        let is_elsewhere =
+            !other.private.machine.is_empty() && other.private.machine != chosen.private.machine;
+        let touches = |path: SnapshotPath| {
+            self.paths.is_empty()
+                || self.paths.iter().any(|asked| asked.contains(&path) || path.contains(asked))
+        };
+        (is_larger || is_elsewhere) && parse(&its.paths).any(touches)
     }
 
     fn admits(&self, candidate: &Candidate) -> bool {
@@ -224,9 +260,21 @@ impl Wanted<'_> {
 }
 
 impl Candidate {
-    /// Whether its backup was given this path, or a folder above it.
+    /// Whether its backup was given this path, or a folder above it, perhaps through a symlink.
     pub fn covers(&self, path: &SnapshotPath) -> bool {
-        parse(&self.details.paths).any(|given| given.contains(path))
+        self.given().any(|given| given.contains(path))
+    }
+
+    fn given(&self) -> impl Iterator<Item = SnapshotPath> {
+        let real = self.surroundings.links.iter().filter_map(|link| SnapshotPath::parse(&link.real).ok());
+        parse(&self.details.paths).chain(real)
+    }
+
+    /// Where the files of `path` are saved, which is elsewhere for a symlink that was named.
+    fn behind(&self, path: &SnapshotPath) -> SnapshotPath {
+        let is_named = |named: &[u8]| SnapshotPath::parse(named).is_ok_and(|named| named == *path);
+        let link = self.surroundings.links.iter().find(|link| is_named(&link.named));
+        link.and_then(|link| SnapshotPath::parse(&link.real).ok()).unwrap_or_else(|| path.clone())
     }
 
     fn has_emptied(&self, path: &SnapshotPath) -> bool {
@@ -239,7 +287,7 @@ struct Given(HashSet<SnapshotPath>);
 
 impl Given {
     fn by(candidate: &Candidate) -> Self {
-        Self(parse(&candidate.details.paths).collect())
+        Self(candidate.given().collect())
     }
 
     fn covers(&self, mut path: SnapshotPath) -> bool {

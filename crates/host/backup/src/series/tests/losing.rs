@@ -166,7 +166,8 @@ fn a_part_is_lost_whenever_it_is_under_a_quarter_of_its_most_in_31_days() {
     let month = |first| [first].into_iter().chain([100; 29]);
     let mut rng = fastrand::Rng::with_seed(1);
     let mut wander = || {
-        let step = |bytes: &mut u64, _| Some(*bytes).inspect(|_| *bytes = *bytes * rng.u64(80..115) / 100 + 1);
+        let step =
+            |bytes: &mut u64, _| Some(*bytes).inspect(|_| *bytes = *bytes * rng.u64(80..115) / 100 + 1);
         Vec::from_iter((0..90).scan(1 << 30, step))
     };
     let mut courses = vec![Vec::from_iter(month(101).chain([45, 20, 12])), vec![100, 0, 26, 7]];
