@@ -136,6 +136,9 @@ pub struct Args {
     /// Those of `files_from` whose paths have been added.
     #[arg(skip)]
     lists_read: Vec<PathBuf>,
+    /// Those of their paths that are saved as symlinks if they are such.
+    #[arg(skip)]
+    exact: BTreeSet<PathBuf>,
     /// Whether it comes from the file of jobs, whose commands always run in `/`. Only such a job has the fields below.
     #[arg(skip)]
     pub is_of_jobs: bool,
@@ -329,14 +332,14 @@ impl Args {
             (self.files_from.clone(), self.exclude.clone(), self.exclude_file.clone());
         let filter = Filter {
             patterns: None,
-            exact: BTreeSet::new(),
+            exact: self.exact.clone(),
             skip_caches: self.exclude_caches,
             markers: self.exclude_if_present.iter().map(|name| name.as_bytes().into()).collect(),
             most_file_bytes: self.exclude_larger_than,
             one_file_system: self.one_file_system,
         };
         move || {
-            let (mut listed, mut exact) = (Vec::new(), BTreeSet::new());
+            let (mut listed, mut exact) = (Vec::new(), filter.exact);
             for file in &lists {
                 let (entries, are_exact) = path_list::read(file)?;
                 // `find /data/` prints `/data/`, and means what that leads to.
@@ -350,7 +353,8 @@ impl Args {
     }
 
     /// Adds the listed paths to the others, in place of their lists.
-    pub fn take_listed(&mut self, listed: Vec<OsString>) -> Result<()> {
+    pub fn take_listed(&mut self, listed: Vec<OsString>, filter: &Filter) -> Result<()> {
+        self.exact.clone_from(&filter.exact);
         self.lists_read.append(&mut self.files_from);
         self.paths.extend(listed);
         ensure!(
@@ -381,7 +385,7 @@ impl Args {
             return Source::streams(&self.stream_name(), self.dumps.take().unwrap_or_else(named));
         }
         let (listed, filter) = self.reading_of_lists()()?;
-        self.take_listed(listed)?;
+        self.take_listed(listed, &filter)?;
         let mut stand_ins = std::mem::take(&mut self.stand_ins);
         self.read_from.iter().try_for_each(|(path, folder)| stand_ins.add(path, folder))?;
         Source::files_from(stand_ins, &Vec::from_iter(self.paths.iter().map(PathBuf::from)), filter)

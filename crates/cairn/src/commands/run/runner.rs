@@ -119,7 +119,7 @@ impl Runner<'_> {
                     .await?;
             }
             let (listed, filter) = self.on_a_thread(job.backup.reading_of_lists()).await?;
-            job.backup.take_listed(listed)?;
+            job.backup.take_listed(listed, &filter)?;
             if let Some(snapshot) = &job.snapshot {
                 let paths = job.backup.paths();
                 let plan = self.on_a_thread(move || Plan::draw(&paths, &filter)).await?;
