@@ -70,10 +70,11 @@ fn a_folder_that_has_only_its_marker_is_passed_over() -> Result<()> {
 #[test]
 fn a_smaller_series_is_named_if_it_has_what_the_chosen_one_left_out() -> Result<()> {
     script(
-        "put srv/db/conf srv/db/shop/rows.ibd srv/www/a srv/www/b; cairn backup srv/db srv/www/a --job db
+        "put srv/db/conf srv/db/shop/rows.ibd srv/www/a srv/www/b; seq 999 >srv/www/c
+        cairn backup srv/db srv/www/a --job db
         cairn backup srv --job files --exclude '*.ibd'
         for folder in srv srv/db; do cairn restore latest out --path $W/$folder 2>&1 | grep 'Another series'; done
-        [ -z \"$(cairn restore latest out --path $W/srv/www 2>&1 >/dev/null)\" ]",
+        cairn restore latest out --path $W/srv/www 2>../said; fails grep 'Another series' ../said",
     )
 }
 
