@@ -1,6 +1,7 @@
 # A change of the schedule made the cluster forget its mirror
 
-Scripts: `paused-schedule-forgets-mirror`, `rescheduling-forgets-mirrors-delay`,
+Scripts: `paused-schedule-forgets-mirror`, `second-mirror-begins-beneath-mount`,
+`rescheduling-forgets-mirrors-delay`,
 `undeleted-snapshot-counts-as-mirrored`. Found by an independent test of the mirror, by a model.
 
 **How it showed.** After `schedule --off` a push began a new mirror beneath the mount point. A schedule that was set

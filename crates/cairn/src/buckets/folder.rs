@@ -27,6 +27,7 @@ use rustix::{
     fs::{AtFlags, Dir, Mode, OFlags, fstat, fsync, linkat, mkdirat, open, openat, stat, statat, unlinkat},
     io::Errno,
 };
+use tokio::sync::Semaphore;
 
 use super::WRITE_LIMIT;
 
@@ -35,6 +36,8 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(120);
 const FEW_BYTES: usize = 64 << 10;
 const NAMES_A_CALL: usize = 500;
 const REMOVALS_AT_ONCE: usize = 10;
+/// Each takes a thread, and a client keeps its threads.
+const CALLS_AT_ONCE: usize = 16;
 
 /// The calls that may be under way: each one's folder, and when it is overdue. One that hangs can't be taken back, so no
 /// other is made there until it returns. A dead server would otherwise get all of a node's threads.
@@ -84,6 +87,7 @@ struct Root {
     path: String,
     handle: OwnedFd,
     identity: Target,
+    turns: Semaphore,
 }
 
 impl Folder {
@@ -103,6 +107,7 @@ impl Folder {
             path: path.into(),
             handle,
             identity: Target::Opened(held.st_dev, held.st_ino),
+            turns: Semaphore::new(CALLS_AT_ONCE),
         })))
     }
 
@@ -113,6 +118,7 @@ impl Folder {
         act: impl FnOnce(&Root) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let limit = if bytes > FEW_BYTES { WRITE_LIMIT } else { SILENCE_LIMIT };
+        let _turn = self.0.turns.acquire().await;
         let (root, call) = (self.0.clone(), begin_call(&self.0.path, self.0.identity.clone(), limit)?);
         let acting = tokio::task::spawn_blocking(move || {
             let _call = call;

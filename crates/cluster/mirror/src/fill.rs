@@ -94,6 +94,10 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
 /// fill began in another mirror or at an earlier push.
 pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Filled)) -> Result<Filled> {
     let (ledger, site, manifest) = (&cluster.ledger, &mirror.site, mirror.manifest());
+    if ledger.refresh_map().await?.level < Level::FOURTH {
+        tracing::warn!("below format level 4 a fill can't take what it has left out; see `cairn level`");
+        return Ok(Filled::default());
+    }
     ledger.submit(Command::Inherit(site.remnant(&manifest).await?.into())).await?;
     let copier = Copier::new(cluster, mirror, Pass::TopUp).await?;
     let (mut parts, mut filled) = (site.rows::<PackRow>(&manifest.packs), Filled::default());

@@ -21,6 +21,8 @@ fn a_fill_that_is_run_again_fetches_the_packs_that_were_away() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, (folder, url), files) = (cluster.admin(), in_folder(&cluster), source(&cluster, 1, 2)?);
     let snapshot = cluster.host("web")?.snapshot(&files)?;
+    // The fill then ends only once the nodes have seen that the damage is mended.
+    admin.run(&["hold", "add", "case", &snapshot])?.ok()?;
     push(admin, &url, &[])?;
     let new = made_for(&url, admin)?;
     fs::rename(folder.join("packs"), cluster.path("away"))?;

@@ -8,7 +8,7 @@ use futures::{
 };
 
 use super::{
-    ChunkReader,
+    ChunkReader, Source,
     schedule::{Schedule, Visit},
 };
 
@@ -61,6 +61,8 @@ impl ChunkReader {
     pub fn window_bytes(&self) -> u64 {
         match self.shared.env.cores() {
             1 => LEAST_WINDOW_BYTES,
+            // A mirror's reader keeps its part of the index in memory, where a cluster's asks the nodes.
+            2 if matches!(self.shared.source, Source::Other(_)) => SMALL_WINDOW_BYTES / 3,
             2 => SMALL_WINDOW_BYTES,
             _ => WINDOW_BYTES,
         }
