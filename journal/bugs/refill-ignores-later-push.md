@@ -11,3 +11,6 @@ Scripts: `refill-ignores-later-push`. Found by an independent test of the mirror
 stays so.
 
 **Test.** `mirror::successors::a_fill_that_is_run_again_takes_in_a_later_push`.
+
+Under a lock or a hold the first fix then failed to end the fill: the ledger went by damage that had just been mended. It now waits
+for the next assessment.

@@ -189,7 +189,10 @@ impl Ledger {
 
     fn check_is_whole(&self, snapshot: &Snapshot, protection: &str, way_out: &str) -> Result<()> {
         let (id, wholeness) = (snapshot.id, self.snapshots.wholeness(snapshot));
-        ensure!(wholeness != Wholeness::Unassessed, Unavailable, "it is still looking for damaged snapshots");
+        // What the last assessment found may have been mended since.
+        let is_known =
+            wholeness == Wholeness::Whole || self.snapshots.assessed_loss() >= self.snapshots.last_loss();
+        ensure!(is_known, Unavailable, "it is still looking for damaged snapshots");
         ensure!(
             wholeness == Wholeness::Whole,
             Denied,
