@@ -156,7 +156,7 @@ fn a_successor_does_not_cut_short_the_lock_of_a_forgotten_snapshot_that_it_never
 fn a_ledger_that_went_back_lets_no_later_snapshot_expire() -> Result<()> {
     let mut cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, host, (_, url)) = (cluster.admin().clone(), cluster.host("web")?, in_folder(&cluster));
-    let (data, image) = (cluster.node_dir(0).join("data"), cluster.path("image"));
+    let (data, image) = (cluster.node_dir(0).to_owned(), cluster.path("image"));
     cluster.kill(0)?;
     assert!(std::process::Command::new("cp").arg("-a").args([&data, &image]).status()?.success());
     cluster.restart(0)?;
