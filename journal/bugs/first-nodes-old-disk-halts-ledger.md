@@ -14,7 +14,7 @@ have confirmed backups, or stored objects under numbers that the others have use
 
 **What was weighed for the rest.** To keep such a node out of Raft would let the others serve, but their listing could lack a backup that
 it had confirmed. It can't tell its own writers from those that it had when the image was made, and the others don't record when each
-was issued. The halt loses nothing, so it stays.
+was issued. The halt stays. With an image made after one backup, the ledger halted, and `recover` then kept both snapshots.
 
 **Cost.** What the admin changed on the empty image meanwhile is lost.
 
