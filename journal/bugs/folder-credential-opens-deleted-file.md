@@ -15,6 +15,6 @@ shared chunks, trees and held bytes.
 **Test.** `a_base_keeps_nothing_of_a_file_that_is_deleted_or_replaced` in `base/format/src/tree/tests/amending.rs`, and
 `the_loss_of_a_files_earlier_version_damages_no_later_snapshot` in `cairn/tests/cluster/reading/checking.rs`.
 
-**Cost.** A leaf with a deleted or edited file is written whole, about 3 kB. The [nearest design that was
-measured](../amendments.md#options) took 425 kB a night for a mail host's listings, against 298. **Still so.** Snapshots
-of 0.2.0 and 0.3.0 keep what they have until they expire, and a base keeps former names.
+**Cost.** A leaf with a deleted or edited file is written whole, about 3 kB. In one run of `cairn-lab added mail --hosts
+3 --megabytes 30 --nights 28`, a mean night added 1.44 MB both with 0.3.0 and with the fix. **Still so.** Snapshots of
+0.2.0 and 0.3.0 keep what they have until they expire, and a base keeps former names.

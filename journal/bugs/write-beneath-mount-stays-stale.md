@@ -8,8 +8,8 @@ ordinary write. Thirty backups exited 0 with the old bytes.
 **Cause.** The service can't see such a write. The nightly 28th would find it, but a file that rests has a stamp, and
 isn't opened.
 
-**Fix.** A version with ranges that only the service vouches for gets no stamp. The first backup that finds the file at
-rest checks all of it, names a miss, and stamps it. The lists of 0.3.0 are passed over.
+**Fix.** A version with ranges that only the service vouches for is noted in the snapshot, and opened again. The first backup that finds the file at
+rest checks all of it, and names a miss. The lists of 0.3.0 are passed over.
 
 **Test.** `a_file_that_comes_to_rest_is_checked_whole_once` in `host/backup/src/tests/unchanged.rs`.
 

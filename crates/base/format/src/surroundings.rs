@@ -2,7 +2,7 @@
 //! [`Private::uptime`](crate::snapshot::Private::uptime), and is only advice: without it a backup reads more, and a
 //! restore writes more and deletes nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
     Timestamp,
@@ -29,6 +29,8 @@ pub struct Surroundings {
     pub peaks: Vec<Peak>,
     /// A keyed hash of the names of the files that listed its paths, if any did.
     pub lists: Option<u64>,
+    /// The inodes of files that the next backup must open although their stamps match, to check what went unread.
+    pub unchecked: BTreeSet<u64>,
 }
 
 /// A part that had more not long ago. It shows a loss that comes a little each night.
@@ -96,8 +98,8 @@ impl Surroundings {
         let (version, body) = SURROUNDINGS.open_versioned(bytes).ok()?;
         // Earlier versions lack the last fields, and a zero is how each one's absence is written.
         let rest: &[u8] = match version {
-            1 => &[0; 5],
-            2 => &[0; 4],
+            1 => &[0; 6],
+            2 => &[0; 5],
             _ => &[],
         };
         envelope::decode(&[body, rest].concat(), SURROUNDINGS.name).ok()

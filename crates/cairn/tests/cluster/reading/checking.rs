@@ -368,6 +368,30 @@ fn the_loss_of_a_files_earlier_version_damages_no_later_snapshot() -> Result<()>
     scene.host.expect_restores(&last, &scene.source)
 }
 
+/// Versions 0.2.0 and 0.3.0 wrote such amendments.
+#[test]
+fn the_loss_of_a_file_that_only_an_amendments_base_names_damages_no_snapshot() -> Result<()> {
+    use cairn_format::tree::{Content, Extent, Kind};
+
+    let (scene, content) = (Scene::new()?, noise(1, 1000));
+    // So the chunk has a pack of its own.
+    scene.write("1", &content)?;
+    scene.cluster.host("other")?.snapshot(&scene.source)?;
+    let mut rogue = Rogue::new(&scene.host)?;
+    let data = Chunk::data(&rogue.keys, content.clone().into());
+    let deleted = Kind::File(Content::Extent(Extent { len: 1000, chunk: Some(data.reference) }));
+    let base = rogue.folder([rogue::entry("deleted", deleted), rogue::file("kept")]);
+    // It keeps the second entry, and has no edits.
+    let leaf = Chunk::tree(&rogue.keys, vec![base], b"\x01A\x01\x00\x01\x02\x00"[..].into());
+    rogue.chunks.push(leaf.clone());
+    rogue.commit(leaf.reference)?;
+    rot_chunk(&scene, &content)?;
+    let report = failed_check(&scene.host, &["--read-data"])?;
+    assert!(report["bad_packs"][0].is_object() && report["damaged_snapshots"] == json!([]), "{report}");
+    assert_eq!(scene.host.run(&["dump", "latest", "/kept"])?.ok()?.stdout, "planted");
+    Ok(())
+}
+
 #[test]
 fn a_check_waits_for_nodes_that_are_away_and_blames_no_pack() -> Result<()> {
     let mut scene = Scene::on(ClusterSpec::nodes(6))?;

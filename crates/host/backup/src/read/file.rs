@@ -337,8 +337,10 @@ impl<'a> OpenFile<'a> {
             .as_ref()
             .filter(is_sound)
             .inspect(|unchanged| unchanged.save(content.extent(), is_unchecked));
-        let stamped =
-            verdict == Verdict::Untouched && !is_unchecked && content.size() == self.size && xattrs.is_ok();
+        let stamped = verdict == Verdict::Untouched
+            && (!is_unchecked || self.reader.trust.note_unchecked(&self.status))
+            && content.size() == self.size
+            && xattrs.is_ok();
         let flaw = match (verdict, &xattrs) {
             (Verdict::Torn, _) => Some(Flaw::ChangedWhileRead),
             (_, &Err(cause)) => Some(Flaw::XattrsUnreadable(cause.into())),

@@ -269,6 +269,18 @@ fn a_file_that_comes_to_rest_is_checked_whole_once() {
     assert!(flaws.len() == 1 && flaws[0].contains("back up with --force") && disk.is_saved());
 }
 
+#[test]
+fn a_file_that_awaits_its_check_is_recognised_under_another_name() {
+    let Some(mut disk) = Disk::new("ext4", "rw") else { return };
+    disk.back_up();
+    let changes = Vec::from_iter((1..9).map(|number| write(number * 333_333, 1))).join("; ");
+    assert!(disk.spares_after(&changes));
+    disk.run("mkdir $M/retired; mv $F $M/retired/image");
+    disk.rig.host.store.offered_data.store(0, Relaxed);
+    disk.rig.host.back_up();
+    assert_eq!(disk.rig.host.store.offered_data.load(Relaxed), 0);
+}
+
 /// One change to the file, as a script. A file system may refuse some.
 fn draw_change(dice: &mut Rng, kind: &str, size: u64) -> String {
     let (offset, len, byte) = (dice.u64(..size - 70_000), dice.u64(1..60_000), dice.u8(..));

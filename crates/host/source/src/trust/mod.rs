@@ -10,7 +10,7 @@ mod settle;
 pub(crate) mod volume;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     os::fd::{AsFd, BorrowedFd},
 };
@@ -37,6 +37,8 @@ use super::{
 
 /// Every node keeps a snapshot's record in memory. Files on any further volumes are read each time.
 const MOST_VOLUMES: usize = 2000;
+/// Any further files that await a check get no stamp.
+const MOST_UNCHECKED: usize = 2000;
 /// Raise this when a release has stamped files that it shouldn't have. Every host then reads everything once.
 const STAMP_RULES: u32 = 1;
 
@@ -105,6 +107,7 @@ pub struct Trust {
     origins: BTreeMap<u64, Origin>,
     devices: RwLock<FxHashMap<u64, Known>>,
     volumes: Mutex<BTreeMap<u64, Volume>>,
+    unchecked: Mutex<BTreeSet<u64>>,
     direct_writers: DirectWriters,
     server_clocks: ServerClocks,
 }
@@ -143,6 +146,7 @@ impl Trust {
         Surroundings {
             privileges: self.privileges,
             volumes: self.volumes.lock().clone(),
+            unchecked: self.unchecked.lock().clone(),
             ..Default::default()
         }
     }
@@ -191,8 +195,18 @@ impl Trust {
     pub fn is_unchanged(&self, ground: &Ground, status: &Status, old: &Entry) -> bool {
         let scope = |volume| Known { volume, ..ground.known }.scope(status);
         status.matches(old)
-            && self.parent.as_ref().is_none_or(|parent| parent.privileges == self.privileges)
+            && self.parent.as_ref().is_none_or(|parent| {
+                parent.privileges == self.privileges && !parent.unchecked.contains(&status.stamp.inode)
+            })
             && scope(ground.known.volume).is_some_and(|now| Some(now) == scope(ground.then))
+    }
+
+    /// Has the next backup open this file whatever its stamp, which also says where it has moved. False if there is no room.
+    pub fn note_unchecked(&self, status: &Status) -> bool {
+        let mut unchecked = self.unchecked.lock();
+        let has_room = unchecked.len() < MOST_UNCHECKED;
+        unchecked.extend(has_room.then_some(status.stamp.inode));
+        has_room
     }
 
     /// Whether every later change of a name's xattrs will give it another ctime.

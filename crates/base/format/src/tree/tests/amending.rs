@@ -118,6 +118,18 @@ fn a_base_keeps_nothing_of_a_file_that_is_deleted_or_replaced() {
 }
 
 #[test]
+fn a_base_keeps_no_xattr_that_was_removed() {
+    let mut folder = Folder::saved_with(11);
+    let xattrs = vec![crate::tree::Xattr { name: b"user.token".into(), value: b"a secret".into() }];
+    folder.put(Entry { xattrs, ..file(3) });
+    folder.top = None;
+    folder.save();
+    folder.put(file(3));
+    folder.save();
+    assert_eq!(Amendment::of(&folder.nodes[&folder.top.unwrap().id]), None);
+}
+
+#[test]
 fn leaves_stay_near_their_usual_size_as_a_folder_grows_and_shrinks() {
     let mut folder = Folder::saved_with(30);
     let leaves = |folder: &Folder| folder.old_leaves(folder.top.unwrap()).len();
