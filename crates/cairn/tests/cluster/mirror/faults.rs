@@ -144,7 +144,29 @@ fn a_full_mirror_lets_go_of_what_has_expired_and_then_takes_the_rest() -> Result
     let fourth = night(4, Some(&third))?;
     assert!(admin.run(&["mirror", "push", URL])?.stderr.contains("--purge"));
     assert_eq!(listed(&host, URL)?, [third]);
-    push(admin, URL, &["--purge"])?;
+    assert_eq!(admin.run(&["mirror", "push", URL, "--purge"])?.code, Some(3));
     assert_eq!(listed(&host, URL)?, [fourth]);
+    admin.run(&["check", "--read-data", "--mirror", URL])?.ok().map(drop)
+}
+
+#[test]
+fn a_purge_of_a_full_mirror_starts_the_delay_and_has_no_pack_copied() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, host, files) = (cluster.admin(), cluster.host("web")?, source(&cluster, 1, 4)?);
+    let first = host.snapshot(&files)?;
+    push(admin, URL, &[])?;
+    let old = host.snapshot(&source(&cluster, 2, 3)?)?;
+    push(admin, URL, &[])?;
+    fs::remove_file(files.join("0"))?;
+    host.snapshot(&files)?;
+    host.snapshot(&source(&cluster, 3, 2)?)?;
+    admin.run(&["forget", &first, &old])?.ok()?;
+    *s3.front.quirk.lock() = Some(Quirk::HasQuota(8 << 20));
+    let purge = |delay| admin.run(&["mirror", "push", URL, "--purge", "--delay", delay]);
+    assert_eq!(purge("1h")?.code, Some(1));
+    assert!(host.json(&["snapshots", "--mirror", URL])?[0]["forgotten"].is_string());
+    assert!(purge("0s")?.stdout.contains("was full"));
+    assert!(figure(&push(admin, URL, &[])?, "bytes_sent") < 20_000);
     admin.run(&["check", "--read-data", "--mirror", URL])?.ok().map(drop)
 }

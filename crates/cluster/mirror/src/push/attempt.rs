@@ -54,6 +54,8 @@ pub struct Attempt<'a> {
     pub progress: &'a watch::Sender<Progress>,
     /// What an earlier push to this address reached.
     pub least_manifest: u32,
+    /// An earlier attempt found no room, so there is none for the copies that a purge makes.
+    pub was_full: bool,
 }
 
 /// What the mirror holds, and so what the next manifest starts from.
@@ -69,7 +71,7 @@ impl Attempt<'_> {
         self.progress.send_modify(|progress| progress.phase = phase);
     }
 
-    /// Says whether it has committed. One that only makes room doesn't unless that frees something.
+    /// Says whether it has committed. One that only makes room doesn't unless that frees something, or dates it.
     pub async fn run(&self, enlistment: &mut Enlistment, aim: Aim) -> Result<bool> {
         let Self { cluster, replica, site, options, .. } = *self;
         let old = site.newest().await?.unwrap_or(Manifest { delay: DEFAULT_DELAY, ..Manifest::default() });
@@ -135,18 +137,24 @@ impl Attempt<'_> {
             Some("the cluster's recovery or fill hasn't ended")
         } else if !is_certain {
             Some("a snapshot has a tree that neither the cluster nor the mirror can read; see `cairn check`")
+        } else if options.purge && self.was_full {
+            Some("the mirror was full, and a purge needs room for a copy of each pack that it cleans")
         } else if options.purge && holdings.packs.iter().zip(&needs).any(is_irreplaceable) {
             Some("some packs also hold chunks that the cluster has lost; see `cairn check`")
         } else {
             None
         };
-        let count = holdings.packs.len();
-        let judge = |(pack, needed_bytes)| clock.pack(pack, needed_bytes, is_certain, options.purge);
+        let mut lets_go = false;
+        let judge = |(pack, needed_bytes): (PackRow, u32)| {
+            let judged = clock.pack(pack, needed_bytes, is_certain, options.purge && !self.was_full);
+            lets_go |= judged.is_none_or(|judged| judged.unneeded.is_some() && pack.unneeded.is_none());
+            // To have a pack replaced takes room before it frees any.
+            judged.map(
+                |judged| if self.was_full { PackRow { condition: pack.condition, ..judged } } else { judged },
+            )
+        };
         holdings.packs = holdings.packs.into_iter().zip(needs).filter_map(judge).collect();
-        if aim == Aim::MakeRoom
-            && holdings.packs.len() == count
-            && !survey.has_dropped_packs(&old, &old_packs)
-        {
+        if aim == Aim::MakeRoom && !lets_go && !survey.has_dropped_packs(&old, &old_packs) {
             return lease.close().await.map(|()| false);
         }
 

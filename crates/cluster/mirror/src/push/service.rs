@@ -216,15 +216,22 @@ impl Pusher {
             opened => opened,
         };
         let site = site?.limited(options.bytes_per_second);
-        let attempt = Attempt { cluster, replica, site: &site, options: &options, progress, least_manifest };
+        let mut attempt = Attempt {
+            cluster,
+            replica,
+            site: &site,
+            options: &options,
+            progress,
+            least_manifest,
+            was_full: false,
+        };
         let (mut enlistment, mut failures, mut least_left) = (Enlistment::default(), 0, u64::MAX);
-        let mut has_made_room = false;
         loop {
             progress.send_replace(Progress::default());
             let Err(error) = attempt.run(&mut enlistment, Aim::Send).await else { return Ok(()) };
             let Progress { phase, bytes_to_send, .. } = *progress.borrow();
             let is_full = error.is(ErrorKind::Full);
-            if is_full && !std::mem::replace(&mut has_made_room, true) {
+            if is_full && !std::mem::replace(&mut attempt.was_full, true) {
                 make_room(&attempt, &mut enlistment).await;
                 continue;
             }
