@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{NodeId, Principal, Result, ensure, error};
+use cairn_core::{Level, NodeId, Principal, Result, ensure, error};
 use cairn_env::Access;
 use cairn_ledger::{Command, NodeState, Role, asking::IsAsking};
 
@@ -21,6 +21,12 @@ impl LedgerService {
             Principal::Node(node) => self.check_node(node, command, is_locked).await,
             Principal::Admin if *command == Command::EndRecovery => {
                 self.replica.read().check_recovery_may_end()
+            }
+            // The lock then keeps the pack.
+            Principal::Admin
+                if matches!(command, Command::Reject(_)) && self.replica.read().level() >= Level::FOURTH =>
+            {
+                Ok(())
             }
             // The steps of a collection could retire any pack, and the ledger can't check a mark.
             Principal::Admin if is_locked && matches!(access, Access::Leader | Access::Trusted) => {

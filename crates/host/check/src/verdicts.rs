@@ -18,7 +18,7 @@ pub async fn record(ledger: &LedgerClient, report: &Report, wrong: &PackSet) -> 
         return Ok(());
     }
     match ledger.submit(Command::Reject(wrong.clone())).await {
-        // Nothing repairs a rejected pack, so under a lock only the nodes may reject one.
+        // Below level 4 a lock can't keep a rejected pack, so under one only the nodes may reject.
         Err(error) if error.is(ErrorKind::Denied) => {
             ledger.submit(Command::MarkLost(wrong)).await?;
             distrust(ledger, report).await

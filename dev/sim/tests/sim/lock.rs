@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_collect::Options;
-use cairn_core::{Epoch, ErrorKind, OperatorRole, Principal, SnapshotId, WriterId};
+use cairn_core::{Epoch, ErrorKind, NodeId, OperatorRole, Principal, SnapshotId, WriterId};
 use cairn_ledger::{
     Actor, Command, LedgerClient, OperatorSpec, Outcome, PackSet, Policy, queries::GetPosition,
 };
@@ -11,7 +11,7 @@ use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    collection::scenario,
+    collection::{plant, scenario, sealed},
     health::unreadable::{backed_up, one_too_many, switch_off},
 };
 
@@ -108,10 +108,9 @@ fn a_copy_of_any_nodes_certificate_destroys_nothing_under_a_lock() {
         let (writer, epoch, ledger) = (WriterId(1), Epoch(0), cluster.ledger());
         let packs: PackSet = ledger.packs().iter().map(|(pack, _)| pack).collect();
         let steps = [
-            Command::Condemn { collector: writer, victims: packs.clone() },
+            Command::Condemn { collector: writer, victims: packs },
             Command::Retire { collector: writer, epoch, survivors: None },
             Command::Swap { writer, inputs: Vec::new(), outputs: Vec::new() },
-            Command::Reject(packs.into_iter().collect()),
             Command::MoveSlots(Vec::new()),
         ];
         for step in steps.clone() {
@@ -127,6 +126,7 @@ fn a_copy_of_any_nodes_certificate_destroys_nothing_under_a_lock() {
             let before = thief.ask(GetPosition).await?;
             let moved = cairn_ledger::NodeSpec { address: "thief:1".into(), ..node.spec.clone() };
             let others = [
+                Command::Reject(ledger.packs().iter().map(|(pack, _)| pack).collect()),
                 Command::Forget(vec![snapshot]),
                 Command::Discard { grace: Duration::ZERO },
                 Command::SetLock(Duration::ZERO),
@@ -141,6 +141,69 @@ fn a_copy_of_any_nodes_certificate_destroys_nothing_under_a_lock() {
             assert_eq!(thief.ask(GetPosition).await?, before, "something was logged");
         }
         Ok(())
+    });
+}
+
+/// The verdict is false, and a forged copy stands ready to take the true one's place.
+#[test]
+fn a_pack_that_the_admin_rejects_is_never_offered_again_and_outlasts_the_lock() {
+    for rejected_at in [None, Some("collect.copied"), Some("collect.rescued")] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (forger, tree) = (cluster.enrol("forger").await, Tree::of([8]));
+            let good = plant(cluster, &host, &[sealed(&host, 8), sealed(&host, 16)]).await?;
+            let snapshot = host.back_up(&tree).await?;
+            let mut forgery = [sealed(&forger, 8)];
+            forgery[0].1[100] ^= 1;
+            plant(cluster, &forger, &forgery).await?;
+            submit(cluster, Command::SetLock(LOCK)).await;
+            let reject = async || drop(submit(cluster, Command::Reject(vec![good])).await);
+            if let Some(step) = rejected_at {
+                let mut stop = cluster.world.stop_at(step);
+                tokio::join!(purge(cluster), async move {
+                    stop.reached().await;
+                    reject().await;
+                });
+            } else {
+                reject().await;
+            }
+            submit(cluster, Command::MarkFound(vec![good])).await;
+            submit(cluster, Command::SetLock(LOCK * 2)).await;
+            submit(cluster, Command::SetLock(Duration::ZERO)).await;
+            sleep(LOCK * 3 / 2).await;
+            reject().await;
+            assert_eq!(cluster.recover(true).await, Ok(vec![]));
+            let cluster = &cluster.reconnected();
+            purge(cluster).await;
+            let ledger = cluster.ledger();
+            assert!(ledger.packs().is_live(good) && !ledger.packs().is_offered(good), "{rejected_at:?}");
+            host.restore(snapshot, &tree).await?;
+
+            sleep(LOCK).await;
+            purge(cluster).await;
+            assert!(!cluster.ledger().packs().is_live(good), "{rejected_at:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_whose_packs_the_admin_rejects_under_a_lock_survives_purges_and_drains() {
+    scenario(Blueprint::new(8), async |cluster, host| {
+        let tree = Tree::of(0..20);
+        let snapshot = host.back_up(&tree).await?;
+        submit(cluster, Command::SetLock(LOCK * 100)).await;
+        let packs = Vec::from_iter(cluster.ledger().packs().iter().map(|(pack, _)| pack));
+        submit(cluster, Command::Reject(packs.clone())).await;
+        submit(cluster, Command::Forget(vec![snapshot])).await;
+        for node in [NodeId(8), NodeId(7)] {
+            submit(cluster, Command::Drain(node)).await;
+            let is_removed = async || cluster.ledger().map().members().all(|member| member.id != node);
+            cluster.until("the node is drained", is_removed).await;
+            purge(cluster).await;
+        }
+        assert!(packs.iter().all(|&pack| cluster.ledger().packs().is_live(pack)));
+        submit(cluster, Command::Undelete(vec![snapshot])).await;
+        host.restore(snapshot, &tree).await
     });
 }
 

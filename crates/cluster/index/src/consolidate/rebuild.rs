@@ -116,7 +116,8 @@ impl Worker<'_> {
         };
         let (is_live, is_lost) = {
             let ledger = self.replica.read();
-            (ledger.packs().is_live(id), ledger.packs().lost().contains(&id))
+            // A rejected pack never gets its entries back, so one that a lock keeps is waited for like a sound one.
+            (ledger.packs().is_live(id), ledger.packs().lost().contains(&id) && !ledger.is_kept_by_lock(id))
         };
         if is_live {
             if !(is_lost || shards.is_gone() || is_damage(&error)) {

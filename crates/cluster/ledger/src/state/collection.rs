@@ -105,7 +105,15 @@ impl Ledger {
             Stale,
             "a pack was lost since the mark, and may have held the only copy outside the victims"
         );
-        let retired = &self.packs.condemn(PackSet::new()) - &marked.spared;
+        let mut retired = &self.packs.condemn(PackSet::new()) - &marked.spared;
+        // A victim may have been rejected since it was chosen.
+        for pack in self.fourth.rejections.clone().keys() {
+            if self.is_kept_by_lock(*pack) {
+                retired.remove(pack);
+            } else if retired.contains(pack) || !self.packs.is_live(*pack) {
+                self.fourth.rejections.remove(pack);
+            }
+        }
         // Every commit waits for this step, and a night's victims are millions. So each writer is looked up once.
         for packs in Vec::from_iter(retired.iter().copied()).chunk_by(|a, b| a.writer() == b.writer()) {
             self.packs.retire(packs[0].writer(), packs);

@@ -6,7 +6,7 @@ use cairn_core::{HostId, LedgerId, Position, SnapshotId, WriterId};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::Age;
+use super::{Age, rejection::Rejection};
 
 /// Below level 4 every field keeps its default, since there is nowhere to store it.
 ///
@@ -24,4 +24,6 @@ pub struct Fourth {
     pub(super) mirrors: BTreeMap<String, super::KnownMirror>,
     /// The snapshots that were undeleted since the last push began, and when.
     pub(super) undeleted: OrdMap<SnapshotId, Position>,
+    /// The packs that the admin rejected under a lock, until they are retired.
+    pub(super) rejections: OrdMap<ObjectId, Rejection>,
 }

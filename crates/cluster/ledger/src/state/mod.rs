@@ -32,6 +32,7 @@ mod pushes;
 mod quotas;
 mod ranges;
 mod recovery;
+mod rejection;
 mod reliance;
 mod retention;
 mod runs;
@@ -275,10 +276,7 @@ impl Ledger {
                 self.packs.omit(&packs, position);
             }
             Command::Reindexed { packs, as_of } => self.packs.note_reindexed(&packs, as_of),
-            Command::Reject(packs) => {
-                self.mark_lost(&packs);
-                self.packs.reject(&packs);
-            }
+            Command::Reject(packs) => self.reject(by, packs),
             Command::Adopt { writer, adoption } => self.adopt(by, time, writer, adoption)?,
             Command::EndRecovery => self.end_recovery()?,
             Command::Halt => self.recovery = Some(Recovery::Needed),

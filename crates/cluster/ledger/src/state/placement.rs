@@ -74,7 +74,7 @@ impl Ledger {
     }
 
     fn may_bring_back_a_pack(&self, id: NodeId) -> bool {
-        let findable = self.packs.lost().iter().filter(|&&pack| self.packs.may_be_found(pack));
+        let findable = self.packs.lost().iter().filter(|&&pack| self.spares_shards_of(pack));
         let mut groups = findable.filter_map(|&pack| self.map.group(self.packs.group_of(pack)?));
         groups.any(|group| group.slot_of(id).is_some())
     }

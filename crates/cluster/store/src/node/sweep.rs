@@ -80,7 +80,7 @@ fn is_unwanted(ledger: &Ledger, node: NodeId, header: &ShardHeader) -> bool {
     // The shard of a lost pack may be the last of its slot, on a disk that was thought to be gone for good.
     let has_moved = || {
         ledger.map().group(header.object.group).is_some_and(|group| group.slot_of(node).is_none())
-            && !ledger.packs().may_be_found(id)
+            && !ledger.spares_shards_of(id)
     };
     // A host that went back in time may have given the name of a committed pack to another (rule 26).
     let is_namesake = || {

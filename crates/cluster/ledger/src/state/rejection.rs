@@ -1,0 +1,43 @@
+//! Packs with wrong bytes, and what a lock keeps of them (rule 35).
+//!
+//! The ledger can't check the admin's verdict. If it is false, the pack may have the only true copy of a chunk, and
+//! collection would let any other copy take its place. So a lock keeps such a pack as it would a forgotten snapshot.
+
+use cairn_core::{Level, ObjectId, Principal};
+use serde::{Deserialize, Serialize};
+
+use super::{Age, Ledger};
+
+/// The admin's rejection of a pack under a lock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Rejection {
+    since: Age,
+    locked_until: Age,
+}
+
+impl Ledger {
+    pub(super) fn reject(&mut self, by: Principal, mut packs: Vec<ObjectId>) {
+        self.mark_lost(&packs);
+        if by == Principal::Admin && self.level() >= Level::FOURTH && self.is_locked() {
+            // A repeat prolongs nothing. A pack that the index has omitted must be found again to be read at all.
+            packs.retain(|&pack| self.packs.may_be_found(pack) && !self.packs.is_omitted(pack));
+            let of_listed = self.age.after(self.lock.in_force(self.age)).max(self.last_unlocking);
+            let locked_until = self.fourth.undeleted_locks.values().copied().fold(of_listed, Age::max);
+            let rejection = Rejection { since: self.age, locked_until };
+            self.fourth.rejections.extend(packs.iter().map(|&pack| (pack, rejection)));
+        }
+        self.packs.reject(&packs);
+    }
+
+    /// Whether the pack is rejected, and a lock still keeps it. A longer lock also covers what was rejected before it.
+    pub fn is_kept_by_lock(&self, pack: ObjectId) -> bool {
+        self.fourth.rejections.get(&pack).is_some_and(|rejection| {
+            self.age < rejection.locked_until.max(rejection.since.after(self.lock.in_force(self.age)))
+        })
+    }
+
+    /// Whether the pack is lost, and its shards must stay wherever they are.
+    pub fn spares_shards_of(&self, pack: ObjectId) -> bool {
+        self.packs.may_be_found(pack) || self.is_kept_by_lock(pack)
+    }
+}
