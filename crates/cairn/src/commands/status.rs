@@ -225,7 +225,7 @@ fn describe(
         line(
             "Lost",
             format!(
-                "{packs} packs, which no snapshot is known to need; run `cairn check --read-data`, and then `cairn gc`"
+                "{packs} packs, which no snapshot is known to need; run `cairn check --read-data`, and then `cairn gc` (a lock keeps rejected packs for its period)"
             ),
         );
     } else if summary.lost_packs > 0 {

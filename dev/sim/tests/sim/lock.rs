@@ -159,9 +159,10 @@ fn a_pack_that_the_admin_rejects_is_never_offered_again_and_outlasts_the_lock() 
             let reject = async || drop(submit(cluster, Command::Reject(vec![good])).await);
             if let Some(step) = rejected_at {
                 let mut stop = cluster.world.stop_at(step);
-                tokio::join!(purge(cluster), async move {
+                tokio::join!(purge(cluster), async {
                     stop.reached().await;
                     reject().await;
+                    drop(stop);
                 });
             } else {
                 reject().await;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::{HostId, LedgerId, Position, SnapshotId, WriterId};
+use cairn_core::{HostId, LedgerId, ObjectId, Position, SnapshotId, WriterId};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
