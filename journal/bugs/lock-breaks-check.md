@@ -15,5 +15,5 @@ ledger says.
 **Test.** `reading::checking::wrong_bytes_are_named_and_healed_under_a_lock_too`.
 
 The first attempt only let the admin send `Distrust`, and nothing sent it. The second left the cached index alone:
-repair found the pack again, the cache vouched for it, and the backup still didn't restore. Under a lock the snapshots
-show as unverified, not as damaged.
+repair found the pack again, the cache vouched for it, and the backup still didn't restore. From level 4 the check
+rejects the pack after all: see [lock-lets-forgetting-revive-bad-pack](lock-lets-forgetting-revive-bad-pack.md).

@@ -1,4 +1,4 @@
-# Under a lock, a pack with wrong bytes is offered again
+# Under a lock, a pack with wrong bytes was offered again
 
 Scripts: `lock-lets-forgetting-revive-bad-pack`, `lock-lets-old-host-reuse-bad-pack`,
 `lock-lets-damaged-snapshot-expire-good`. Found by an independent test of the fix of `lock-breaks-check`, by a model.
@@ -6,10 +6,18 @@ Scripts: `lock-lets-forgetting-revive-bad-pack`, `lock-lets-old-host-reuse-bad-p
 **How it showed.** After the check, a backup reused the pack, exited 0 and didn't restore: if the damaged snapshot had
 been forgotten, or the host ran 0.3.0. The damaged snapshot also passed for sound in expiry.
 
-**Cause.** Under a lock the check may only mark the pack lost, and repair finds it again.
+**Cause.** Under a lock the check could only mark the pack lost, and repair found it again. The verdict was recorded
+nowhere.
 
-**Fix.** None yet. Letting the admin reject it would let his certificate have a true copy replaced by a forged one.
+**Fix.** From level 4 the admin may reject a pack under a lock. The verdict may be false, and collection would then let
+a forged copy replace the true one. So the ledger keeps the pack as long as a snapshot that was forgotten at that moment
+(`state/rejection.rs`). Until then it isn't retired, the sweep and the removal of gone nodes spare its shards, and a
+rebuild of the index waits for it.
 
-**Test.** The scripts.
+**Test.** `reading::checking::wrong_bytes_are_named_and_healed_under_a_lock_too`, which used to wait for the wrong
+status, and in the simulation `lock::a_pack_that_the_admin_rejects_is_never_offered_again_and_outlasts_the_lock` and
+`lock::a_snapshot_whose_packs_the_admin_rejects_under_a_lock_survives_purges_and_drains`.
 
-Open.
+The cost: the cluster counts a lost pack, and so isn't healthy, until the lock has passed, even if every snapshot has
+healed. A purge or a change of code waits for that pack too. Below level 4 there is nowhere to note the rejection, so a
+check still only marks the pack lost.

@@ -160,10 +160,15 @@ fn wrong_bytes_are_named_and_healed_under_a_lock_too() -> Result<()> {
     let poisoned = scene.host.start_backup(&scene.source, &["--no-verify-reuse"])?.wait()?.snapshot()?;
     let report = failed_check(admin, &["--read-data"])?;
     assert_eq!(report["damaged_snapshots"][0]["paths"], json!([scene.name("popular")]));
-    admin.wait_for_status("repair to find the pack again", |status| {
-        status["lost_packs"] == 0 && status["damaged_snapshots"] == 0
+    // The rogue's own snapshot is hit too.
+    admin.wait_for_status("the loss to be assessed", |status| status["damaged_snapshots"] == 2)?;
+    // No parent is left to warn the next backup, and it verifies nothing.
+    admin.run(&["forget", &poisoned])?.ok()?;
+    let healed = scene.host.start_backup(&scene.source, &["--no-verify-reuse"])?.wait()?.snapshot()?;
+    admin.run(&["undelete", &poisoned])?.ok()?;
+    admin.wait_for_status("only the rogue's snapshot to stay damaged", |status| {
+        status["lost_packs"] == 1 && status["damaged_snapshots"] == 1
     })?;
-    let healed = scene.back_up()?;
     [healed, poisoned].iter().try_for_each(|snapshot| scene.host.expect_restores(snapshot, &scene.source))
 }
 
