@@ -21,3 +21,6 @@ status, and in the simulation `lock::a_pack_that_the_admin_rejects_is_never_offe
 The cost: the cluster counts a lost pack, and so isn't healthy, until the lock has passed, even if every snapshot has
 healed. A purge or a change of code waits for that pack too. Below level 4 there is nowhere to note the rejection, so a
 check still only marks the pack lost.
+
+At first a purge counted such a pack as deferred. Beside a forged copy, which every round copies anew, it then ran round
+after round until the lock had passed. Now the pack counts as unreadable, like any lost pack that must stay.

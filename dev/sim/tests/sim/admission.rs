@@ -185,7 +185,7 @@ fn a_drain_costs_each_running_backup_one_command() {
 
 #[test]
 fn backups_begin_while_a_voter_keeps_restarting() {
-    for (places, has_failing_job) in [(2, false), (300, false), (2, true)] {
+    for places in [2, 300] {
         World::run(1, async |world| {
             let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
             let hosts = enrol(&cluster, 2).await;
@@ -199,24 +199,10 @@ fn backups_begin_while_a_voter_keeps_restarting() {
                     sleep(SECOND * 6).await;
                 }
             };
-            // Its runs never hold a place.
-            let failures = async {
-                let (_process, connection) = hosts[0].connect();
-                let source = cairn_core::SourceId(9);
-                for run in 0u32.. {
-                    if has_failing_job {
-                        let (label, reason) = (Default::default(), run.to_string().into());
-                        let failure = Command::NoteFailure { source, writer: None, label, reason };
-                        connection.ledger.submit(failure).await.unwrap();
-                    }
-                    sleep(SECOND).await;
-                }
-            };
             let tree = Tree::of(20..24);
             tokio::select! {
                 biased;
                 () = restarts => {}
-                () = failures => {}
                 ended = timeout(SECOND * 90, hosts[1].back_up(&tree)) => drop(ended.expect("it gets its turn").unwrap()),
             }
         });

@@ -47,6 +47,8 @@ impl Round<'_> {
     /// the batch.
     fn begin_plan(&mut self, scope: Scope) -> Stage {
         self.spare_omitted();
+        let replica = self.replica;
+        self.spare(|victim| replica.read().is_kept_by_lock(victim.pack.id));
         let batch = &mut self.notes.batch;
         let has_marks = std::mem::take(&mut batch.has_new_marks) || scope == Scope::AllMarks;
         if batch.victims.is_empty() || !has_marks {

@@ -52,7 +52,7 @@ impl Nominate {
     fn candidate(&self, ledger: &Ledger, usage: &Usage) -> Option<Candidate> {
         let writer = usage.pack.writer();
         let written = ledger.packs().of_writer(writer)?;
-        if writer >= self.collector || self.spared.contains(&writer) || ledger.is_kept_by_lock(usage.pack) {
+        if writer >= self.collector || self.spared.contains(&writer) {
             return None;
         }
         let pack = ObjectRef { id: usage.pack, group: ledger.packs().group_of(usage.pack)?, len: usage.len };
@@ -107,10 +107,8 @@ impl Step<Collection> for Nominate {
             news.sort();
             self.erasure.spread(&mut candidates, live_bytes, |pack| ledger.garbage().since(pack));
             let mut nominees = Nominees::new(candidates, live_bytes, self.target);
-            let waiting = tallied().filter(|usage| {
-                self.settling.contains(&usage.pack.writer()) || ledger.is_kept_by_lock(usage.pack)
-            });
-            nominees.deferred += waiting.filter(|usage| self.is_due(&ledger, usage)).count() as u64;
+            let unsettled = tallied().filter(|usage| self.settling.contains(&usage.pack.writer()));
+            nominees.deferred += unsettled.filter(|usage| self.is_due(&ledger, usage)).count() as u64;
             Ok((nominees, news))
         };
         let (nominees, news) = share.compute(nominate).await?;
