@@ -19,3 +19,7 @@ The first version also counted a pipe that is named beside folders, and a second
 from two lines of a crontab, or more than a minute apart, or without a cache, share a series: nothing tells them from
 one job that runs twice. **Rejected on paper.** The command at the pipe's other end is `gzip` as often as not. A
 compressed dump shares no chunk with last night's, so content says nothing.
+
+A later independent test, by a model, found four ways round the count (`pipes-still-expire-each-other`). Two are closed: a tag with
+the time in it, and a logout in mid-loop. **Two are open:** a pipe that is killed after running for over a minute starts the count
+again, and a pipe that reaches a named job through `--stdin-from-command` isn't counted.

@@ -259,7 +259,8 @@ fn pipes_that_one_script_feeds_to_one_job_expire_only_their_own_earlier_nights()
     for night in ["monday", "tuesday"] {
         // Cron too starts each night's script in a session of its own.
         let mut script = std::process::Command::new("setsid");
-        let lines = r#"for database in shop blog; do echo $database $0 | "$@"; done"#;
+        let lines =
+            r#"for database in shop blog; do echo $database $0 | "$@" --tag $(date +%FT%T); sleep 1; done"#;
         script.args(["--wait", "sh", "-ec", lines, night]).arg(backup.get_program()).args(backup.get_args());
         script.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
         Process::run(&mut script)?.ok()?;

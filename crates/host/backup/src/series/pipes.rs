@@ -12,7 +12,7 @@ use cairn_core::envelope::Envelope;
 use cairn_env::OsDisk;
 use cairn_format::keys::HostKeys;
 
-use super::{Job, hash};
+use super::{Job, hash, undated};
 use crate::store::cache;
 
 const NOTE: Envelope = Envelope { name: "count of pipes", magic: *b"CRPI", version: 1 };
@@ -32,7 +32,9 @@ pub struct Turn {
 impl Job {
     /// For a job that reads a pipe. It adds a tag to any but the first of a row. Without a cache, each counts as the first.
     pub fn take_turn(&mut self, keys: &HostKeys, cache_dir: &Path) -> Option<Turn> {
-        let job = hash(keys, "pipes", &(&self.machine, &self.name, &self.tags, &self.paths));
+        // As for a series, a date in a tag or a path makes no difference.
+        let paths = Vec::from_iter(self.paths.iter().map(|path| undated(path, None)));
+        let job = hash(keys, "pipes", &(&self.machine, &self.name, self.recipe(keys), paths));
         let turn = Turn::next(cache::folder_in(cache_dir), job);
         let turn = turn.inspect_err(|error| tracing::debug!(%error, "the pipe isn't counted")).ok()?;
         self.tags.extend((turn.number > 1).then(|| format!("pipe-{}", turn.number)));
@@ -49,7 +51,8 @@ impl Turn {
         let (mut bytes, session) = (Vec::new(), session());
         note.read_to_end(&mut bytes)?;
         let goes_on = note.metadata()?.modified()?.elapsed().is_ok_and(|pause| pause < LONGEST_PAUSE);
-        let last = NOTE.decode::<(Session, u32)>(&bytes).ok().filter(|(of, _)| goes_on && *of == session);
+        let last =
+            NOTE.decode::<(Session, u32)>(&bytes).ok().filter(|(of, _)| goes_on && is_same(of, &session));
         let number = last.map_or(1, |(_, number)| number.saturating_add(1));
         note.rewind().and(note.set_len(0))?;
         note.write_all(&NOTE.encode(&(session, number)))?;
@@ -67,6 +70,11 @@ impl Drop for Turn {
 /// Its id, and when its leader began. Cron and systemd give each run a new one.
 type Session = (Option<String>, Option<String>);
 
+/// The leader may have gone meanwhile, as when someone logs out.
+fn is_same(earlier: &Session, now: &Session) -> bool {
+    earlier.0 == now.0 && (earlier.1 == now.1 || now.1.is_none())
+}
+
 fn session() -> Session {
     let field = |process: &str, number: usize| {
         let status = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
@@ -75,4 +83,11 @@ fn session() -> Session {
     let id = field("self", SESSION_FIELD);
     let began = id.as_ref().and_then(|leader| field(leader, START_TIME_FIELD));
     (id, began)
+}
+
+#[test]
+fn a_session_outlasts_its_leader_but_not_the_reuse_of_its_id() {
+    let session = |began: Option<&str>| (Some("7".to_owned()), began.map(str::to_owned));
+    assert!(is_same(&session(Some("100")), &session(None)));
+    assert!(!is_same(&session(Some("100")), &session(Some("200"))));
 }
