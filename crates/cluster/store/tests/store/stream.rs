@@ -31,6 +31,16 @@ fn shards_that_arrive_in_a_stream_keep_a_spinning_disk_busy_with_bytes() {
         .await;
         let cost = drive.take_cost();
         assert!(100e6 / cost.time().as_secs_f64() > 0.7 * 180e6, "{cost:?}");
+
+        put(&shelf, 500).await.unwrap();
+        drive.take_cost();
+        put(&shelf, 600).await.unwrap();
+        let cost = drive.take_cost();
+        assert!(
+            cost.seeks <= 3,
+            "a small shard costs one seek, and two for one commit of the journal: {cost:?}"
+        );
+        assert!(cost.bytes < 1000, "nothing but its record is written: {cost:?}");
     });
 }
 
