@@ -52,15 +52,26 @@ pub async fn collect(
         // Once, and now. A round may begin much later, or again, when more has been forgotten.
         ledger.submit(Command::Discard { grace: options.grace(&map.settings.policy) }).await?;
     }
-    let (mut done, mut is_first) = (Progress::default(), true);
+    let (mut done, mut rounds) = (Progress::default(), Vec::new());
     loop {
         let round = run_round(ledger, options, &mut show).await?;
         done = round.after(&done);
-        // A round takes only so many packs, and none of a backup whose crash it is the first to notice.
-        let may_get_further = std::mem::take(&mut is_first) || round.packs_retired > 0;
-        if !options.purge || options.dry_run || round.packs_deferred == 0 || !may_get_further {
+        rounds.push(round);
+        if !options.purge || options.dry_run || !may_get_further(&rounds) {
             return Ok(done);
         }
+    }
+}
+
+/// Whether a purge needs another round. One takes only so many packs, and none of a backup whose crash it is the first
+/// to notice. Retiring packs is no progress in itself: a busy cluster has new garbage for each round, and a lost pack stays.
+fn may_get_further(rounds: &[Progress]) -> bool {
+    match rounds {
+        [] => true,
+        [.., last] if last.packs_deferred == 0 => false,
+        [_] => true,
+        [_, last] => last.packs_retired > 0,
+        [.., before, last] => last.packs_retired > 0 && last.packs_deferred < before.packs_deferred,
     }
 }
 
@@ -90,4 +101,15 @@ async fn run_round(
             return outcome.map(|()| total);
         }
     }
+}
+
+#[test]
+fn a_purge_goes_on_while_it_gains_and_ends_beside_a_lost_pack_however_much_new_garbage_comes() {
+    let rounds_run = |deferred: &[u64]| {
+        let round = |&packs_deferred| Progress { packs_deferred, packs_retired: 5, ..Progress::default() };
+        let rounds = Vec::from_iter(deferred.iter().map(round));
+        (1..=rounds.len()).find(|&count| !may_get_further(&rounds[..count]))
+    };
+    assert_eq!(rounds_run(&[1; 100]), Some(3));
+    assert_eq!(rounds_run(&[1, 40, 30, 20, 10, 0, 0]), Some(6));
 }
