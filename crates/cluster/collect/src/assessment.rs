@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cairn_client::Cluster;
 use cairn_core::{Level, Result, SnapshotId};
-use cairn_ledger::{Command, Lease, Ledger, PackSet, Replica, Role, View};
+use cairn_ledger::{Command, Lease, Ledger, PackSet, Packs, Replica, Role, View};
 use cairn_mark::{Coordinator, Enlistment};
 use tokio::{
     sync::Mutex,
@@ -24,13 +24,13 @@ const NAMES_SHOWN: usize = 10;
 /// Assesses each loss, and again whenever damage may have healed. It runs on the leader.
 pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica, assessing: &Mutex<()>) {
     let has_new_loss = |ledger: &Ledger| ledger.snapshots().assessed_loss() < ledger.snapshots().last_loss();
-    // Damage heals when a backup stores a missing chunk, or a lost pack is found.
+    // Damage heals when a backup stores a missing chunk, or a lost pack is found and in the index again.
     let means_of_healing = |ledger: &Ledger| {
         let snapshots = ledger.snapshots();
         let is_damaged = !snapshots.damaged().is_empty();
         is_damaged.then(|| {
             (
-                ledger.packs().lost().len(),
+                away(ledger.packs()).len(),
                 ledger.hosts().iter().map(|host| host.last_success).collect::<Vec<_>>(),
             )
         })
@@ -46,7 +46,7 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica, assessi
                 // An assessment may have taken as long as the outage that hid the packs, so their return ends the rest.
                 let have_packs_returned = lost_before
                     .as_ref()
-                    .is_some_and(|lost: &PackSet| ledger.packs().lost().len() < lost.len());
+                    .is_some_and(|lost: &PackSet| away(ledger.packs()).len() < lost.len());
                 if have_packs_returned
                     || Instant::now() >= rested && means_of_healing(&ledger) != assessed_with
                 {
@@ -77,7 +77,12 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica, assessi
     }
 }
 
-/// `lost_before` has the packs that were lost at the last assessment, if this leader made it.
+/// The packs whose chunks an assessment may count as missing. One that is found doesn't help until its entries are back.
+fn away(packs: &Packs) -> PackSet {
+    packs.lost().iter().copied().chain(packs.unindexed()).collect()
+}
+
+/// `lost_before` has the packs that were [`away`] at the last assessment, if this leader made it.
 async fn assess(
     cluster: &Cluster,
     replica: &Replica,
@@ -108,7 +113,7 @@ async fn assess(
         cluster.ledger.submit(Command::Distrust(healed)).await?;
     }
     cluster.ledger.submit(Command::Assess { loss: view.last_loss, damaged }).await?;
-    *lost_before = Some(view.packs.lost().clone());
+    *lost_before = Some(away(&view.packs));
     cluster.env.step("collect.assessed").await;
     lease.close().await
 }

@@ -149,6 +149,25 @@ fn a_pack_omitted_from_a_rebuilt_segment_stays_until_its_entries_are_back() {
     }
 }
 
+#[test]
+fn a_snapshot_heals_once_the_entries_of_its_found_pack_are_back_however_long_that_takes() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let pack = plant_listing(cluster, &host, &[sealed(&host, 16), sealed(&host, 8)], 1).await?;
+        let hit = commit_without(&host, &Tree::file(&host.keys, 8)).await?;
+        let finding: Vec<_> = (0..3).map(|_| cluster.world.stop_at("store.found")).collect();
+        cluster.admin.ledger.submit(Command::Omit(vec![pack])).await?;
+        until_damaged_are(cluster, &[hit]).await;
+        let reindexing: Vec<_> = (0..16).map(|_| cluster.world.stop_at("consolidate.written")).collect();
+        drop(finding);
+        cluster.until("it is found", async || cluster.ledger().packs().unindexed().eq([pack])).await;
+        sleep(Duration::from_secs(60)).await;
+        assert!(cluster.ledger().packs().is_omitted(pack));
+        drop(reindexing);
+        until_damaged_are(cluster, &[]).await;
+        Ok(())
+    });
+}
+
 /// The chunk is an old mark, so the rescue doesn't look for it, and the first plan saw no entry for it.
 #[test]
 fn a_lost_victim_that_is_found_and_reused_in_mid_round_stays() {
