@@ -81,6 +81,8 @@ struct State {
     syncs_lack_space: bool,
     failing_folder_syncs: usize,
     failing_reads: usize,
+    /// What failed reads give in place of `EIO`.
+    read_errno: Option<i32>,
     tripwire: Option<(usize, Box<dyn FnOnce() + Send>)>,
     arm: Arm,
     is_dead: bool,
@@ -111,7 +113,7 @@ impl State {
     fn begin_read(&mut self, name: &str) -> io::Result<()> {
         let fails = self.failing_reads > 0 || self.unreadable.iter().any(|end| name.ends_with(end));
         self.failing_reads = self.failing_reads.saturating_sub(1);
-        if fails { Err(io::Error::from_raw_os_error(EIO)) } else { Ok(()) }
+        if fails { Err(io::Error::from_raw_os_error(self.read_errno.unwrap_or(EIO))) } else { Ok(()) }
     }
 
     fn folder(&mut self, path: &str) -> &mut Folder {
@@ -293,6 +295,11 @@ impl Drive {
     /// Makes reads of the files whose names have one of these endings fail with `EIO`, until it is called with none.
     pub fn set_unreadable(&self, endings: &'static [&'static str]) {
         self.state.lock().unreadable = endings;
+    }
+
+    /// From now on, the reads that are made to fail give this instead of `EIO`.
+    pub fn set_read_errno(&self, errno: i32) {
+        self.state.lock().read_errno = Some(errno);
     }
 
     /// While this is set, no file on it can be opened, through no fault of its own.

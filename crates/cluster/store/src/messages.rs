@@ -167,6 +167,9 @@ pub struct Held {
     pub header: ShardHeader,
     /// It doesn't count and is being rebuilt: some block of it is damaged, or its disk can't be relied on.
     pub rotten: bool,
+    /// It is `rotten` only because its disk is being retired. That disk stays until the shard has been moved.
+    #[serde(default)]
+    pub is_leaving: bool,
 }
 
 /// Rule 5: lists a closed writer's shards, from sequence number `from` on. The node answers once it has

@@ -24,6 +24,8 @@ pub struct Redundancy {
     pub in_reach: usize,
     /// Shards with a damaged block. Their nodes are mending them, and serve the other blocks.
     pub rotten: usize,
+    /// Those of the `rotten` that are whole, on disks that are being retired.
+    pub leaving: usize,
     /// Slots whose nodes didn't answer.
     pub silent: usize,
     /// The header of one of its shards.
@@ -68,7 +70,8 @@ impl Redundancy {
 
     /// Whether it has lost shards, and only silent nodes could make up the number. They may have lost theirs too.
     pub fn may_be_gone(&self) -> bool {
-        !self.is_readable() && self.sound + self.silent < self.code.width()
+        let whole = self.sound + self.leaving;
+        whole < self.code.data.into() && whole + self.silent < self.code.width()
     }
 
     /// Whether too few shards are left, whatever the silent nodes hold.
@@ -171,8 +174,15 @@ impl Objects {
 }
 
 fn count(map: &ClusterMap, id: ObjectId, group: &Group, answers: &Answers) -> Redundancy {
-    let mut tally =
-        Redundancy { code: group.code(), sound: 0, in_reach: 0, rotten: 0, silent: 0, header: None };
+    let mut tally = Redundancy {
+        code: group.code(),
+        sound: 0,
+        in_reach: 0,
+        rotten: 0,
+        leaving: 0,
+        silent: 0,
+        header: None,
+    };
     for (index, slot) in (0..).zip(&group.slots) {
         let held_by = |node| answers.get(&node)?.get(&id).filter(|held| held.header.belongs(group, index));
         let best = slot.holders().filter_map(held_by).min_by_key(|held| held.rotten);
@@ -182,7 +192,10 @@ fn count(map: &ClusterMap, id: ObjectId, group: &Group, answers: &Answers) -> Re
         match best {
             Some(Held { rotten: false, .. }) => tally.sound += 1,
             _ if slot.holders().any(|node| !answers.contains_key(&node)) => tally.silent += 1,
-            Some(_) => tally.rotten += 1,
+            Some(held) => {
+                tally.rotten += 1;
+                tally.leaving += usize::from(held.is_leaving);
+            }
             None => {}
         }
     }

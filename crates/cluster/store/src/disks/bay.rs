@@ -239,6 +239,7 @@ impl Bay {
 
     async fn watch(&mut self, disk: &Arc<LoadedDisk>) -> bool {
         let (mut idle_looks, mut writes, mut was_spare, mut is_first_look) = (0, 0, false, true);
+        let mut oldest_read = None;
         loop {
             if !self.is_listed() {
                 self.note(Event::Unlisted);
@@ -262,7 +263,12 @@ impl Bay {
             }
             let is_due = idle_looks >= LOOKS_PER_WRITE || disk.is_suspect.swap(false, Relaxed);
             let must_write = self.health.is_in_doubt() || (is_due && self.is_listed());
-            match self.look(must_write).await {
+            let looked = self.look(must_write).await;
+            let has_written = std::mem::replace(&mut writes, disk.writes.load(Relaxed)) < writes;
+            // A read that hangs keeps its turn, and so stops all other work, though no look may touch what it waits for.
+            let last_oldest = std::mem::replace(&mut oldest_read, disk.shelf.reads.oldest());
+            let is_read_stuck = oldest_read.is_some() && oldest_read == last_oldest && !has_written;
+            match looked {
                 Err(Fault::Changed(cause)) => {
                     tracing::warn!(
                         path = self.place.path,
@@ -277,12 +283,12 @@ impl Bay {
                 }
                 // Writes that were given up on may still add shards, which the next life must find listed.
                 Ok(()) if self.health.is_silent() && !disk.shelf.is_idle() => self.note(Event::Silence),
+                Ok(()) if is_read_stuck => self.note(Event::Silence),
                 Ok(()) => self.note(Event::Passed),
             }
             if !self.is_on_trial && std::mem::take(&mut is_first_look) {
                 self.disks.set_on_trial(&self.place.path, false);
             }
-            let has_written = std::mem::replace(&mut writes, disk.writes.load(Relaxed)) < writes;
             idle_looks = if is_due || has_written { 0 } else { idle_looks + 1 };
             sleep(LOOK_EVERY).await;
         }
@@ -373,4 +379,28 @@ async fn reread(disk: &LoadedDisk) -> Infallible {
         pause = (pause * 2).min(longest);
     }
     std::future::pending().await
+}
+
+#[test]
+fn a_disk_is_out_of_service_while_one_read_hangs_but_not_while_many_are_slow() {
+    cairn_world::World::run(0, async |world| {
+        let process = world.start("node", cairn_core::Principal::Admin);
+        let (home, replica) =
+            (process.mount(&world.drive()), cairn_ledger::Replica::new(cairn_core::NodeId(1)));
+        let (unproved, _scrubbed) = tokio::sync::mpsc::channel(1);
+        let disks =
+            Disks::open(process.env(), replica, crate::Options::default(), home, unproved).await.unwrap();
+        let disk = disks.in_service().remove(0);
+        let mut read = disk.shelf.reads.begin();
+        for _ in 0..10 {
+            sleep(LOOK_EVERY * LOOKS_TO_STALL / 2).await;
+            assert!(disk.is_in_service());
+            read = disk.shelf.reads.begin();
+        }
+        sleep(LOOK_EVERY * (LOOKS_TO_STALL + 4)).await;
+        assert!(!disk.is_in_service());
+        drop(read);
+        sleep(LOOK_EVERY * 4).await;
+        assert!(disk.is_in_service());
+    });
 }

@@ -105,7 +105,7 @@ impl LoadedDisk {
             loaded_at: Instant::now(),
             errors: (shelf.unread_count() as u64).into(),
             is_too_full_to_tidy: false.into(),
-            rot_note: RotNote::load(&env, home, id, &shelf).await?,
+            rot_note: RotNote::load(&env, home, (folder.clone(), id), &shelf).await?,
             // A disk that enters service is counted anyway.
             announced_rot: shelf.rot_findings().into(),
             has_new_rot: Notify::new(),
@@ -166,7 +166,8 @@ impl LoadedDisk {
 
     /// If this fails, the next call tries again. The store's own folder has a bay that reports its faults.
     pub async fn save_rot(&self) {
-        if let Err(error) = self.rot_note.save(&self.env, &self.shelf).await {
+        let save = self.rot_note.save(&self.env, &self.shelf);
+        if let Ok(Err(error)) = self.until(|service| service == Service::None, save).await {
             tracing::debug!(%error, "can't note which shards are rotten");
         }
     }

@@ -191,16 +191,22 @@ impl Disks {
     fn can_do_without(&self, disk: Option<&Arc<LoadedDisk>>) -> bool {
         let (is_rebuilt, node) =
             (self.replica.report(|report| report.missing_shards == Some(0)), self.replica.node());
-        let (is_handing_over, lost) = {
+        let (is_handing_over, lost, is_recovering) = {
             let ledger = self.replica.read();
             let is_left =
                 |group: &Group| group.slot_of(node).is_some_and(|slot| group.slots[slot].node != node);
-            (ledger.map().groups.iter().any(is_left), ledger.packs().lost().clone())
+            (
+                ledger.map().groups.iter().any(is_left),
+                ledger.packs().lost().clone(),
+                ledger.recovery().is_some(),
+            )
         };
         let may_hold = |id: &ObjectId| {
             disk.is_none_or(|disk| disk.shelf.unread_count() > 0 || disk.shelf.find(*id).is_some())
         };
-        is_rebuilt && !is_handing_over && !lost.iter().any(may_hold)
+        // A recovery doesn't list the packs that it couldn't read, and may yet be run again for them.
+        let is_empty = disk.is_some_and(|disk| disk.shelf.count() == 0 && disk.shelf.unread_count() == 0);
+        is_rebuilt && !is_handing_over && !lost.iter().any(may_hold) && (is_empty || !is_recovering)
     }
 
     fn is_listed(&self, path: &str) -> bool {
@@ -311,4 +317,29 @@ impl Disks {
     pub(crate) fn opened_earlier(&self, writer: WriterId) -> bool {
         writer.0 <= self.last_earlier_writer.load(SeqCst)
     }
+}
+
+#[test]
+fn no_disk_with_shards_is_let_go_during_a_recovery() {
+    use cairn_ledger::{Ledger, NodeSpec, Settings};
+
+    use crate::shard::tests::{content, header};
+
+    cairn_world::World::run(0, async |world| {
+        let (process, replica) =
+            (world.start("node", cairn_core::Principal::Admin), Replica::new(cairn_core::NodeId(1)));
+        let spec = NodeSpec { name: "node".into(), address: "node".into(), domain: "rack".into() };
+        let ledger = cairn_ledger::genesis(cairn_core::LedgerId(7), Settings::default(), vec![spec]).unwrap();
+        let (home, (unproved, _scrubbed)) = (process.mount(&world.drive()), mpsc::channel(1));
+        let disks =
+            Disks::open(process.env(), replica.clone(), Options::default(), home, unproved).await.unwrap();
+        let (disk, shard) = (disks.in_service().remove(0), header(1, 0, 100));
+        disk.shelf.put(shard, shard.frame(&content(100))).await.unwrap();
+        replica.report(|report| report.missing_shards = Some(0));
+        let successor = Ledger::succeeding(ledger.remnant(), &Default::default(), WriterId(1)).unwrap();
+        for (ledger, is_spare) in [(ledger, true), (successor, false)] {
+            replica.advance(|state| *state = ledger);
+            assert_eq!(disks.can_do_without(Some(&disk)), is_spare);
+        }
+    });
 }

@@ -13,11 +13,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{ErrorKind, ObjectId, Result, ensure, error};
+use cairn_core::{ErrorKind, ObjectId, Result, WriterId, ensure, error};
 use futures::future::join_all;
 
 use super::{
-    Condition, Disks, Entry, LoadedDisk, Turn,
+    Condition, Disks, Entry, LoadedDisk, Service, Turn,
     backlog::Promise,
     choice::{self, Candidate},
     label::DiskId,
@@ -90,9 +90,13 @@ impl Disks {
         let entries = self.entries.read();
         let rank = |(number, entry): (usize, &Entry)| Some((affinity(entry.disk.as_ref()?.id, id), number));
         let mut ranking: BinaryHeap<_> = entries.iter().enumerate().filter_map(rank).collect();
-        while let Some(disk) = ranking.pop().and_then(|(_, number)| entries[number].disk.as_ref()) {
+        while let Some(Entry { disk: Some(disk), condition, .. }) = ranking.pop().map(|(_, at)| &entries[at])
+        {
             let Some((header, is_sound)) = disk.find(id) else { continue };
-            let found = (disk.clone(), Held { header, rotten: !is_sound });
+            let is_leaving = *condition == Condition::Leaving
+                && *disk.service.borrow() == Service::ReadOnly
+                && disk.shelf.find(id).is_some_and(|(_, is_whole)| is_whole);
+            let found = (disk.clone(), Held { header, rotten: !is_sound, is_leaving });
             if is_sound {
                 return Some(found);
             }
@@ -130,6 +134,18 @@ impl Disks {
     /// The shards on disks in service that are rotten or unsynced.
     pub(crate) fn unsound(&self) -> Vec<ShardHeader> {
         self.in_service().iter().flat_map(|disk| disk.shelf.unsound()).collect()
+    }
+
+    /// The shards of these writers on disks that are out of service. There may be no other node that knows of them.
+    pub(crate) fn stranded(&self, writers: &[WriterId]) -> Vec<ShardHeader> {
+        let mut shards = Vec::new();
+        for disk in self.loaded().iter().filter(|disk| !disk.is_in_service()) {
+            for &writer in writers {
+                let ids = ObjectId::new(writer, 0)..ObjectId::new(WriterId(writer.0 + 1), 0);
+                shards.extend(disk.shelf.list(ids, usize::MAX));
+            }
+        }
+        shards
     }
 
     /// Fails unless the node's lack of a shard proves that it has lost it. A node with no disk to show proves nothing,

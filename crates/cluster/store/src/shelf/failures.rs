@@ -12,6 +12,12 @@ pub fn is_damage(error: &io::Error) -> bool {
         || matches!(error.raw_os_error(), Some(5 | 61 | 84 | 74 | 117))
 }
 
+/// Whether a shard whose read has failed so mustn't be counted on. The block layer has many more codes than [`is_damage`]
+/// knows, such as those of a timeout and of a broken link, so only a shortage is excused.
+pub fn is_failed_read(error: &io::Error) -> bool {
+    is_damage(error) || (error.raw_os_error().is_some() && !cairn_env::is_shortage(error))
+}
+
 /// A shortage of descriptors or memory is `Unavailable`, so that it isn't held against the disk.
 pub(crate) fn from_io(error: io::Error) -> Error {
     if cairn_env::is_shortage(&error) { error!(Unavailable, "{error}") } else { error.into() }

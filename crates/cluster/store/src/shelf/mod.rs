@@ -8,6 +8,7 @@ mod log;
 mod owner;
 mod reading;
 mod scrubbing;
+mod underway;
 mod volume;
 
 use std::{
@@ -28,6 +29,7 @@ use self::{
     log::Log,
     owner::Queue,
     reading::Source,
+    underway::Reads,
 };
 pub(crate) use self::{
     failures::{from_io, remove_if_there, unless_damaged},
@@ -49,6 +51,7 @@ pub struct Shelf {
     log: Log,
     queue: Mutex<Queue>,
     load_failure: OnceLock<Error>,
+    pub(crate) reads: Reads,
 }
 
 impl Shelf {
@@ -62,8 +65,9 @@ impl Shelf {
             ))
         };
         let (files, log) = env.blocking(open).await?;
-        let (queue, load_failure) = Default::default();
-        let shelf = Arc::new(Self { env: env.clone(), folder, catalog, files, log, queue, load_failure });
+        let (queue, load_failure, reads) = Default::default();
+        let shelf =
+            Arc::new(Self { env: env.clone(), folder, catalog, files, log, queue, load_failure, reads });
         let load = |number| shelf.blocking(move |shelf| shelf.load_files(number));
         let mut loads = stream::iter(0..FOLDERS).map(load).buffered(FOLDERS_AT_ONCE);
         while let Some(loaded) = loads.next().await {
@@ -168,6 +172,7 @@ impl Shelf {
     }
 
     fn read_now(self: &Arc<Self>, header: &ShardHeader, ranges: &Ranges, source: Source) -> Result<Bytes> {
+        let _underway = self.reads.begin();
         let locate = || {
             self.catalog.lock().get(header.object.id).filter(|(held, _)| held == header).map(|(_, home)| home)
         };

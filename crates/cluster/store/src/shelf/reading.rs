@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cairn_core::{Error, ErrorKind, Result};
 use cairn_env::Disk;
 
-use super::failures::is_damage;
+use super::failures::is_failed_read;
 use crate::{Ranges, ShardHeader, shard::BLOCK_BYTES};
 
 /// The most that Linux sends to a disk in one operation, by default. A seek takes about as long as reading it.
@@ -40,7 +40,7 @@ impl Body<'_> {
     /// `ranges` of the payload, verified. The disk reads on across small gaps, but damage there does no harm.
     pub fn read(&self, header: &ShardHeader, ranges: &Ranges, source: Source) -> Result<Bytes> {
         let unreadable = |cause: io::Error| {
-            let kind = if is_damage(&cause) { ErrorKind::Corrupt } else { ErrorKind::Io };
+            let kind = if is_failed_read(&cause) { ErrorKind::Corrupt } else { ErrorKind::Io };
             Error::new(kind, format!("{header} can't be read: {cause}"))
         };
         let in_file = |run: &Range<u32>| {

@@ -2,8 +2,8 @@
 
 use cairn_core::{NodeId, ObjectRef};
 use cairn_ledger::{Command, NodeState};
-use cairn_store::Options;
-use tokio::time::sleep;
+use cairn_store::{DiskFolder, Options};
+use tokio::{sync::watch, time::sleep};
 
 use crate::cluster::{Cluster, MEDIUM, SECOND, on_cluster, until};
 
@@ -59,6 +59,81 @@ fn known_rot_outlasts_a_restart() {
         let counts = cluster.objects().count_shards(&packs, true).await.unwrap();
         assert!(counts.iter().all(|count| count.is_complete()));
     });
+}
+
+#[test]
+fn known_rot_outlasts_the_stores_own_folder_and_a_volume_that_is_unreadable_for_a_while() {
+    for is_folder_new in [true, false] {
+        on_cluster(6, "4+2", slow(), async |cluster| {
+            let (packs, node) = (cluster.store(&[MEDIUM; 30]).await, NodeId(6));
+            cluster.restart(node);
+            cluster.until_healthy().await;
+            rot(cluster, node, 1);
+            cluster.objects().count_shards(&packs, true).await.unwrap();
+            cluster.node(node).process.lose_power();
+            let drive = cluster.node(node).drive.clone();
+            if is_folder_new {
+                let (note, _) =
+                    drive.files().into_iter().find(|(path, _)| path.starts_with("store/rot-")).unwrap();
+                drive.lose_file(&note);
+            } else {
+                drive.set_unreadable(&[".volume", ".table"]);
+                cluster.restart(node);
+                sleep(SECOND).await;
+                cluster.node(node).process.crash();
+                drive.mend();
+            }
+            cluster.restart(node);
+            cluster.until_healthy().await;
+            let counts = cluster.objects().count_shards(&packs, true).await.unwrap();
+            assert!(counts.iter().all(|count| count.is_complete()));
+        });
+    }
+}
+
+#[test]
+fn a_shard_counts_as_rotten_whatever_its_read_fails_with_but_for_a_shortage() {
+    // EREMOTEIO, ETIMEDOUT, ENOLINK and ENOMEM.
+    for (errno, rotten) in [(121, 1), (110, 1), (67, 1), (12, 0)] {
+        on_cluster(6, "4+2", slow(), async |cluster| {
+            let (packs, drive) = (cluster.store(&[MEDIUM]).await, &cluster.node(NodeId(6)).drive);
+            drive.set_read_errno(errno);
+            drive.set_unreadable(&[".volume"]);
+            let counts = cluster.objects().count_shards(&packs, true).await.unwrap();
+            assert_eq!(counts[0].rotten, rotten, "errno {errno}");
+        });
+    }
+}
+
+#[test]
+fn a_disk_that_is_retired_hands_over_the_packs_of_an_open_backup_that_no_other_node_has() {
+    for commits_at_once in [false, true] {
+        let listed = watch::Sender::new(Vec::new());
+        on_cluster(1, "1+0", Options { disks: listed.subscribe(), ..slow() }, async |cluster| {
+            let list = async |path: &str| {
+                let folder = cluster.node(NodeId(1)).process.mount(&cluster.world.drive());
+                listed.send_replace(vec![DiskFolder { path: path.into(), folder }]);
+                sleep(SECOND * 2).await;
+            };
+            list("old").await;
+            let (host, mut packs) = (cluster.host("web").await, Vec::new());
+            for len in MEDIUM..MEDIUM + 5 {
+                packs.push(host.put(len).await.unwrap());
+            }
+            list("new").await;
+            let counts = cluster.objects().count_shards(&packs, false).await.unwrap();
+            assert!(!counts.iter().any(|count| count.may_be_gone()), "{counts:?}");
+            if commits_at_once {
+                host.commit(&packs).await;
+            }
+            let has_left = async || {
+                cluster.status().await.reports[&NodeId(1)].disks.iter().all(|disk| disk.path != "old")
+            };
+            until("the disk has left", has_left).await;
+            cluster.assert_readable(&packs).await;
+            listed.send_replace(Vec::new());
+        });
+    }
 }
 
 #[test]

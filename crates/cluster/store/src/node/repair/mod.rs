@@ -81,15 +81,17 @@ impl Store {
         let (mut cursors, mut even_at) = (Cursors::default(), Instant::now());
         loop {
             let basis = self.disks.basis(life);
-            let (prompt, mut duties) = {
+            let (prompt, mut duties, writers) = {
                 let ledger = self.replica.read();
                 unsettled.follow(&ledger);
-                (self.prompt(&ledger), Duties::of(&ledger, self.replica.node()))
+                let writers = Vec::from_iter(ledger.writers().map(|writer| writer.id));
+                (self.prompt(&ledger), Duties::of(&ledger, self.replica.node()), writers)
             };
             unsettled.search(&self).await;
             let began = Instant::now();
             let rotten = self.disks.unsound();
             duties.add_uncommitted(unsettled.lacking().chain(rotten.iter().copied().map(Duty::from)));
+            duties.add_uncommitted(self.disks.stranded(&writers).into_iter().map(Duty::from));
             let pending = duties.count(|duty| self.needs_mending(&duties, duty)).await;
             let rest = (began.elapsed() * REST_PER_SCAN).clamp(SHORTEST_PAUSE, LONGEST_PAUSE * REST_PER_SCAN);
             let unhanded = self.count_unhanded(&duties).await;

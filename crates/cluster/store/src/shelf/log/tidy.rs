@@ -8,7 +8,7 @@ use std::io;
 use super::{Append, Log};
 use crate::shelf::{
     catalog::Home,
-    failures::{is_damage, remove_if_there},
+    failures::{is_damage, is_failed_read, remove_if_there},
     volume::{Record, Table, VolumeName, is_large},
 };
 
@@ -221,7 +221,7 @@ impl Log {
                     }
                     batch.push(Append { header, body: body.into(), from: Some(home) });
                 }
-                Err(error) if is_damage(&error) => note_rotten(),
+                Err(error) if is_failed_read(&error) => note_rotten(),
                 Err(error) => return Err(error),
             }
         }
