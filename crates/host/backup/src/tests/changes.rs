@@ -217,10 +217,11 @@ fn a_cold_ext4_is_read_in_far_fewer_requests_than_it_has_folders() {
             rig.host.always_scouts = always_scouts;
             let before = requests(&rig);
             rig.host.back_up();
-            requests(&rig) - before
+            let made = requests(&rig) - before;
+            rig.host.assert_saved();
+            made
         };
         let made = Vec::from_iter((0..3).map(night));
         assert!(made.iter().any(|&made| made < 700), "{made:?}");
-        rig.host.assert_saved();
     }
 }
