@@ -19,7 +19,9 @@ libfuzzer_sys::fuzz_target!(|input: (u16, u16, &[u8])| {
     let (start, len, bytes) = input;
     let (name, window) = (VolumeName { number: 1, mark: 0 }, bytes.len() as u64);
     let (scanned, next) = name.scan(bytes, 0, window + u64::from(len)).unwrap();
-    assert!(scanned.iter().all(|record| record.end() <= window) && next.is_none_or(|next| next.end > window));
+    assert!(
+        scanned.iter().all(|(record, _)| record.end() <= window) && next.is_none_or(|next| next.end > window)
+    );
     if let Ok(table) = Table::decode(bytes) {
         assert!(table.records.iter().all(|record| record.end() <= table.covered));
     }

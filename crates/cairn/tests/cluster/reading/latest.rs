@@ -74,7 +74,7 @@ fn a_smaller_series_is_named_if_it_has_what_the_chosen_one_left_out() -> Result<
         cairn backup srv/db srv/www/a --job db
         cairn backup srv --job files --exclude '*.ibd'
         for folder in srv srv/db; do cairn restore latest out --path $W/$folder 2>&1 | grep 'Another series'; done
-        cairn restore latest out --path $W/srv/www 2>../said; fails grep 'Another series' ../said",
+        cairn restore latest out --path $W/srv/www 2>../said; fails grep -v '^+' ../said",
     )
 }
 
