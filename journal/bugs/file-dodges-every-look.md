@@ -15,3 +15,6 @@ holds something that moved in six looks and was seen in none.
 Naming every folder that names still leave was rejected, since each mail server would exit 3 every night. So it stays
 possible on a share or an overlay, beyond 1,000 changing folders, and for a file that moves into a fresh folder each
 time.
+
+Open on local disks too. With twelve copies of `a_file_that_dodges_every_listing_is_named` on two cores, the file was missing and
+unnamed in 1 run of 24. The cause isn't known yet, so that test is left out of CI: run it with `--ignored`.

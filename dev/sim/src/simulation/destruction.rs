@@ -39,7 +39,9 @@ impl Storm {
                 return;
             }
             let machine = self.victim();
-            let is_hidden = self.destroy(&machine, &images[machine.id.0 as usize - 1]).await;
+            // A node that has joined meanwhile has no image yet.
+            let Some(images) = images.get(machine.id.0 as usize - 1) else { continue };
+            let is_hidden = self.destroy(&machine, images).await;
             if timeout_at(run.storm_ends, self.until_mended(machine.id, is_hidden)).await.is_err() {
                 return;
             }

@@ -59,7 +59,9 @@ impl Series {
             source: self.source,
             paths: job.paths.clone(),
             time: job.time,
-        }))
+        }))?;
+        // A child that another thread is starting shares the lock, which closing wouldn't end.
+        file.unlock()
     }
 
     /// Call once it has a snapshot.

@@ -61,11 +61,20 @@ fn an_idle_database_that_is_open_for_direct_writes_is_read_once() {
 #[test]
 fn a_direct_write_that_lands_during_the_read_is_named_and_one_to_another_file_is_not() {
     for (len, is_hit) in [(LEN, true), (2 << 20, true), (LEN, false), (2 << 20, false)] {
-        let Some((mut rig, _open, start)) = database(len) else { return };
-        let disk = fs::File::options().write(true).open(rig.work.path().join("image")).unwrap();
-        let (offset, written) = if is_hit { (start, len) } else { ((32 << 20) - 4096, 4096) };
-        rig.host.on_store(move || disk.write_all_at(&vec![7; written], offset).unwrap());
-        let flaws = rig.host.back_up().flaws;
+        let mut flaws = Vec::new();
+        // On a busy machine the write can come after the last read, and the file is then rightly saved as it was.
+        for _ in 0..if is_hit { 5 } else { 1 } {
+            let Some((mut rig, _open, start)) = database(len) else { return };
+            let disk = fs::File::options().write(true).open(rig.work.path().join("image")).unwrap();
+            let (offset, written) = if is_hit { (start, len) } else { ((32 << 20) - 4096, 4096) };
+            rig.host.on_store(move || disk.write_all_at(&vec![7; written], offset).unwrap());
+            flaws = rig.host.back_up().flaws;
+            if !flaws.is_empty() {
+                break;
+            }
+            let entry = rig.host.entry(&rig.host.path("table"));
+            assert!(rig.host.content(&entry) == noise(1, len) && entry.stamp.is_none(), "{len}");
+        }
         assert_eq!(flaws, Vec::from_iter(is_hit.then_some("table: changed while it was read")), "{len}");
     }
 }
