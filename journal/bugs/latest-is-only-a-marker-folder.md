@@ -7,8 +7,6 @@ earlier snapshot had the files.
 
 **Cause.** `Held::at` in `read/latest.rs` enters a folder before it asks whether that is a marker.
 
-**Fix.** None was tried yet.
+**Fix.** Nothing inside a marker counts as files, unless the marker itself was asked for.
 
-**Test.** The script.
-
-Open.
+**Test.** `reading::latest::a_marker_that_is_a_folder_counts_as_little`.

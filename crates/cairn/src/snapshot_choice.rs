@@ -162,8 +162,8 @@ pub fn shortcomings(pinned: &Pinned, paths: &[SnapshotPath]) -> Contents {
     let private = pinned.snapshot.record.open_all(&pinned.tree.keys).ok().and_then(|(_, private)| private);
     let mut contents = private.unwrap_or_default().contents;
     let links = pinned.links();
-    let behind = links.iter().filter(|(named, _)| paths.contains(named)).map(|(_, real)| real);
-    let paths = Vec::from_iter(paths.iter().chain(behind));
+    let behind = paths.iter().filter_map(|path| path.behind(&links));
+    let paths = Vec::from_iter(paths.iter().cloned().chain(behind));
     let is_asked = |path: &[u8]| {
         let touches =
             |path: SnapshotPath| paths.iter().any(|asked| asked.contains(&path) || path.contains(asked));

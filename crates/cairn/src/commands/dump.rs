@@ -34,9 +34,10 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let mut has_begun = false;
     let purpose = Purpose::Browse(std::slice::from_ref(&args.path));
     let find_and_dump = async |pinned: &Pinned| {
-        let entry = pinned.tree.resolve(&args.path).await?.pop();
+        let path = args.path.behind(&pinned.links()).unwrap_or_else(|| args.path.clone());
+        let entry = pinned.tree.resolve(&path).await?.pop();
         has_begun = true;
-        dump(pinned, &args.path, entry).await
+        dump(pinned, &path, entry).await
     };
     let dumped = args.whose.read(context, &args.snapshot, purpose, find_and_dump).await;
     // The path may be a folder's, and bsdtar takes no bytes for a whole archive.

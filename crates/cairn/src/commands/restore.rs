@@ -160,13 +160,21 @@ fn unsaved(pinned: &Pinned, chosen: &[SnapshotPath]) -> Result<Unsaved> {
     Ok(unsaved)
 }
 
-/// Adds what lies behind each chosen symlink that the backup was given, and names what else such links leave out.
+/// Adds what lies behind each chosen symlink that the backup was given, takes a path below one for its real path, and
+/// names what else such links leave out.
 async fn behind_links(
     pinned: &Pinned,
     prefix: &SnapshotPath,
     chosen: &[SnapshotPath],
 ) -> Result<Vec<SnapshotPath>> {
     let (links, mut all) = (pinned.links(), chosen.to_vec());
+    for path in &mut all {
+        let is_link = links.iter().any(|(named, _)| named == path);
+        if let Some(real) = path.behind(&links).filter(|real| !is_link && prefix.contains(real)) {
+            output::note(&format!("note: {path} lies behind a symlink, and is restored as {real}"));
+            *path = real;
+        }
+    }
     let is_chosen = |path| chosen.is_empty() || chosen.iter().any(|chosen| chosen.contains(path));
     for (named, real) in links.iter().filter(|(named, real)| is_chosen(named) && !is_chosen(real)) {
         if chosen.contains(named) && prefix.contains(real) {

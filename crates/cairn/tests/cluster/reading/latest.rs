@@ -88,3 +88,25 @@ fn a_named_link_stands_for_what_it_led_to() -> Result<()> {
         cairn restore $id empty --path $W/srv/site 2>&1 | grep 'was the last to have it'",
     )
 }
+
+#[test]
+fn a_marker_that_is_a_folder_counts_as_little() -> Result<()> {
+    script(
+        "put srv/app/code srv/www/a srv/www/b; cairn backup srv --exclude-if-present .git
+        put srv/app/.git/refs/HEAD; cairn backup srv --exclude-if-present .git
+        cairn restore latest out --strip-prefix $W/srv/app; [ -e out/code ]
+        cairn restore latest git --strip-prefix $W/srv/app/.git; [ -e git/refs/HEAD ]",
+    )
+}
+
+#[test]
+fn a_named_folder_that_has_become_a_link_stands_for_what_that_leads_to() -> Result<()> {
+    script(
+        "put srv/conf srv/site/page; cairn backup srv srv/site
+        mkdir data; mv srv/site data; ln -s ../data/site srv/site; seq 9 >>data/site/page
+        cairn backup srv srv/site 2>../said; fails grep lost ../said
+        cairn restore latest out --strip-prefix $W --path $W/srv/site; cmp out/srv/site/page data/site/page
+        cairn restore latest one --strip-prefix $W --path $W/srv/site/page; cmp one/data/site/page data/site/page
+        cairn dump latest $W/srv/site/page | cmp - data/site/page",
+    )
+}

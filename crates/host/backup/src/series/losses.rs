@@ -16,7 +16,7 @@ use cairn_format::{
 use super::{
     Past, Survey, as_path,
     dates::{has_recent_date, undated},
-    survey::Surveyed,
+    survey::{Surveyed, is_within},
 };
 
 /// A part is compared with the most that it had within this time.
@@ -86,8 +86,8 @@ struct Judge<'a> {
     own: BTreeMap<&'a Path, [Totals; 2]>,
     /// Tonight's parts whose names differ only in a date: the last of them, and what they have together.
     dated: BTreeMap<Vec<u8>, (&'a Path, Totals)>,
-    /// Where a named symlink led last time, and where it leads tonight.
-    moved: BTreeMap<&'a Path, &'a Path>,
+    /// The named paths that lead through a symlink tonight.
+    links: BTreeSet<&'a Path>,
     were_mounted: BTreeSet<&'a Path>,
     mounted: BTreeSet<&'a Path>,
     /// The last of the mounts that are new tonight, by their names without dates.
@@ -174,10 +174,7 @@ impl<'a> Judge<'a> {
             (*last, *sum) = (path, combine(*sum, own[path.as_path()][1], u64::saturating_add));
         }
         dated.retain(|_, (last, _)| has_recent_date(last.as_os_str().as_bytes(), now));
-        let links = BTreeMap::from_iter(survey.layout.links.iter().map(|(named, real)| (&**named, &**real)));
-        let moved = before.surroundings.links.iter();
-        let moved =
-            moved.filter_map(|link| Some((as_path(&link.real), *links.get(as_path(&link.named))?))).collect();
+        let links = survey.layout.links.iter().map(|(named, _)| &**named).collect();
         let were_mounted = BTreeSet::from_iter(before.private.mounts.iter().map(|point| as_path(point)));
         let passing =
             survey.parts.iter().filter(|(_, part)| part.is_passing == Some(true)).map(|(path, _)| path);
@@ -187,19 +184,31 @@ impl<'a> Judge<'a> {
             .difference(&were_mounted)
             .filter(|point| has_recent_date(point.as_os_str().as_bytes(), now));
         let newly_mounted = new.map(|&point| (name(point), point)).collect();
-        Self { survey, now, own, dated, moved, were_mounted, mounted, newly_mounted }
+        Self { survey, now, own, dated, links, were_mounted, mounted, newly_mounted }
     }
 
     /// What there is tonight of `path`, and under which name. A path that is no longer named may have made way for one with
-    /// a later date, as last week's dump does, or for the new target of its symlink.
+    /// a later date, as last week's dump does.
     fn tonight<'p>(&'p self, path: &'p Path) -> (&'p Path, Totals) {
         let own = |path| (path, self.own.get(path).map(|own| own[1]).unwrap_or_default());
-        if self.survey.parts.get(path).is_some_and(|part| part.is_passing.is_some()) || own(path).1.files > 0
-        {
+        if self.is_there(path) {
             return own(path);
         }
         let later = self.dated.get(&name(path)).filter(|(last, _)| *last > path).copied();
-        later.unwrap_or_else(|| own(self.moved.get(path).unwrap_or(&path)))
+        later.unwrap_or_else(|| own(path))
+    }
+
+    fn is_there(&self, path: &Path) -> bool {
+        self.survey.parts.get(path).is_some_and(|part| part.is_passing.is_some())
+            || self.own.get(path).is_some_and(|own| own[1].files > 0)
+    }
+
+    /// The part that has taken the place of `path` tonight. A symlink that leads nowhere takes none.
+    fn successor(&self, path: &Path) -> Option<(&'a Path, Totals)> {
+        let (&place, &[_, has]) = self.own.get_key_value(&*self.survey.new_place(path)?)?;
+        let has_left = is_within(path, &self.links) || !self.is_there(path);
+        let is_target = self.survey.layout.links.iter().any(|(_, real)| place.starts_with(real));
+        (has_left && (is_target || has.bytes > 0)).then_some((place, has))
     }
 
     /// A volume's snapshot may be mounted under each night's date.
@@ -211,6 +220,10 @@ impl<'a> Judge<'a> {
     /// Brings a loss up to date, and says whether it is one.
     fn still_lacks(&self, loss: &mut Loss) -> bool {
         let path = as_path(&loss.path).to_owned();
+        if let Some((place, has)) = self.successor(&path) {
+            (loss.path, loss.has, loss.unmounted) = (bytes(place), has, None);
+            return self.survey.has_fallen(has, loss.had);
+        }
         let is_mount =
             |point: &&Path| self.were_mounted.contains(point) || self.survey.unmounted.contains(*point);
         let point = loss.unmounted.take().or_else(|| path.ancestors().find(is_mount).map(bytes));

@@ -49,6 +49,8 @@ pub struct Survey {
     pub(super) is_stream: bool,
     /// Where the files of the named paths are saved.
     named: BTreeSet<PathBuf>,
+    /// Where those of a named path were saved last time, if that was elsewhere, and where they are now.
+    moved: BTreeMap<PathBuf, PathBuf>,
     /// The series' listed snapshots, oldest first. They are needed only if it [has declined](Self::has_declined).
     pub listed: Vec<(Timestamp, SnapshotId)>,
 }
@@ -95,8 +97,27 @@ impl Survey {
             }
         }
         survey.mounts = survey.lasting(&layout);
-        typed().chain(elsewhere.into_values()).for_each(|path| survey.add_part(path));
+        typed().chain(elsewhere.values().cloned()).for_each(|path| survey.add_part(path));
+        if let Some(Past { details, surroundings, .. }) = &before {
+            let mut earlier =
+                BTreeMap::from_iter(details.paths.iter().map(|path| (as_path(path), as_path(path))));
+            earlier.extend(surroundings.links.iter().map(|link| (as_path(&link.named), as_path(&link.real))));
+            let places = |path: PathBuf| {
+                Some((earlier.get(&*path)?.into(), elsewhere.get(&path).cloned().unwrap_or(path)))
+            };
+            survey.moved = typed().filter_map(places).filter(|(old, new)| old != new).collect();
+        }
+        for place in Vec::from_iter(survey.parts.keys().filter_map(|path| survey.new_place(path))) {
+            survey.parts.entry(place).or_default();
+        }
         Self { before, layout, ..survey }
+    }
+
+    /// Where `path` is saved tonight, if it lay in a named path that has become a symlink, is one no longer, or leads
+    /// elsewhere.
+    pub(super) fn new_place(&self, path: &Path) -> Option<PathBuf> {
+        let (old, new) = path.ancestors().find_map(|above| self.moved.get_key_value(above))?;
+        Some(new.iter().chain(path.iter().skip(old.iter().count())).collect())
     }
 
     /// Has `path` judged by itself, and not only with the folder that it lies in.

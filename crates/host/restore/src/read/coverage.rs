@@ -5,6 +5,11 @@ use cairn_format::{snapshot::Private, surroundings::Surroundings, tree::Kind};
 
 use super::{Depth, Pinned, SnapshotPath, Step, Walk};
 
+pub(super) fn links_of(surroundings: &Surroundings) -> Vec<(SnapshotPath, SnapshotPath)> {
+    let parse = |path: &[u8]| SnapshotPath::parse(path).ok();
+    surroundings.links.iter().filter_map(|link| parse(&link.named).zip(parse(&link.real))).collect()
+}
+
 impl Pinned {
     fn private(&self) -> Private {
         let opened = self.snapshot.record.open_all(&self.tree.keys);
@@ -17,9 +22,7 @@ impl Pinned {
 
     /// Each named path that the snapshot has as a symlink, or behind one, with the path that its files are saved under.
     pub fn links(&self) -> Vec<(SnapshotPath, SnapshotPath)> {
-        let parse = |path: &[u8]| SnapshotPath::parse(path).ok();
-        let links = self.surroundings().links;
-        links.iter().filter_map(|link| parse(&link.named).zip(parse(&link.real))).collect()
+        links_of(&self.surroundings())
     }
 
     /// What the backup left out within its paths, or entered only on the way to one of them.

@@ -14,7 +14,7 @@ use cairn_format::{
 use cairn_source::filter::Filter;
 use futures::{StreamExt, future::try_join_all, stream};
 
-use super::{Depth, SnapshotPath, Step, Tree, Walk, diff::lacks_any};
+use super::{Depth, SnapshotPath, Step, Tree, Walk, coverage::links_of, diff::lacks_any};
 
 const PATHS_AT_ONCE: usize = 16;
 
@@ -83,11 +83,13 @@ impl Held {
             Some(_) => return Ok(Self::File),
         };
         let mut walk = Walk::inside(tree, path.clone(), listing, Depth::Entries);
+        let depth = path.components().count();
         while let Some(step) = walk.next().await? {
             // Damage counts as files, so that the reader gets to name it.
             match step {
                 Step::Leave | Step::Entry(Entry { kind: Kind::Directory(_), .. }) => {}
                 Step::Entry(entry) if markers.is_marker(&entry.name) => {}
+                _ if walk.folder().components().skip(depth).any(|name| markers.is_marker(name)) => {}
                 _ => return Ok(Self::FullFolder),
             }
         }
@@ -272,9 +274,7 @@ impl Candidate {
 
     /// Where the files of `path` are saved, which is elsewhere for a symlink that was named.
     fn behind(&self, path: &SnapshotPath) -> SnapshotPath {
-        let is_named = |named: &[u8]| SnapshotPath::parse(named).is_ok_and(|named| named == *path);
-        let link = self.surroundings.links.iter().find(|link| is_named(&link.named));
-        link.and_then(|link| SnapshotPath::parse(&link.real).ok()).unwrap_or_else(|| path.clone())
+        path.behind(&links_of(&self.surroundings)).unwrap_or_else(|| path.clone())
     }
 
     fn has_emptied(&self, path: &SnapshotPath) -> bool {

@@ -52,6 +52,12 @@ impl SnapshotPath {
         other.0.strip_prefix(&self.0[..]).is_some_and(|rest| matches!(rest, [] | [b'/', ..]))
     }
 
+    /// Where a snapshot with these `links` has this path's files, if it is one of the named symlinks or lies below one.
+    pub fn behind(&self, links: &[(Self, Self)]) -> Option<Self> {
+        let (named, real) = links.iter().filter(|(named, _)| named.contains(self)).max()?;
+        Some(Self([&real.0[..], &self.0[named.0.len()..]].concat()))
+    }
+
     /// For JSON, which escapes controls itself.
     pub fn to_json(&self) -> String {
         format!("/{}", exact_text(self.relative()))

@@ -181,3 +181,20 @@ fn a_part_is_lost_whenever_it_is_under_a_quarter_of_its_most_in_31_days() {
         }
     }
 }
+
+#[test]
+fn a_named_path_that_becomes_a_link_or_a_folder_again_is_judged_where_its_files_are() {
+    let (mut host, job) = (Host::at(Level::THIRD), job("/srv /srv/site"));
+    let at = |real: &str, bytes| Found {
+        links: if real == "/srv/site" { Vec::new() } else { pairs(&[("/srv/site", real)]) },
+        ..found(&[("/srv/a", 900), (&format!("{real}/a"), bytes), (&format!("{real}/up/a"), bytes)])
+    };
+    let mounts = vec![("/srv/site".into(), false), ("/srv/site/up".into(), false)];
+    host.night(&job, &Found { mounts, ..at("/srv/site", 100) });
+    for real in ["/data/site", "/data/site", "/srv/site", "/data/site"] {
+        assert_eq!(host.night(&job, &at(real, 100)), [], "{real}");
+    }
+    assert_eq!(host.night(&job, &at("/srv/site", 1)), lost("/srv/site", 5));
+    assert_eq!(host.night(&job, &at("/data/site", 1)), lost("/data/site", 5));
+    assert_eq!(host.night(&job, &at("/srv/site", 100)), []);
+}
