@@ -18,6 +18,9 @@ excludes.
 **Test.** `reading::covering`: `all_below_a_new_marker_is_spared…`, `a_saved_marker_counts…`, `a_mount_above_the_path…`
 and `a_path_or_target_inside_a_mirror_is_spared`.
 
-A first version named every store above a path as a failure, also where nothing below it would have been deleted. Still
-open: mounts are known by their paths alone, so another disk at the path of a mount or subvolume that the backup entered
-is pruned.
+A first version named every store above a path as a failure, also where nothing below it would have been deleted.
+
+It also knew mounts by their paths alone, so it pruned another disk at such a path, or the folder beneath one that had gone.
+The snapshot now records a hash of each mount's UUID, subvolume or share, and of the folder that it shows. `statfs` alone
+won't do: XFS gives the device's number there. A refusal is named only where something would have been deleted, so a restore
+onto a new, empty disk still exits 0. Tests: `another_disk_where_the_backup_saw_one…` and `another_folder_of_the_same_disk…`.

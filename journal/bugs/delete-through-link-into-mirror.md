@@ -7,8 +7,9 @@ were gone.
 
 **Cause.** `Pruner::begin` looks for a store above TARGET only, and a folder behind a symlink has other ancestors.
 
-**Fix.** None was tried yet.
+**Fix.** The target, each folder behind a symlink, and both ends of each mount have their real ancestors judged, under every
+path that the table of mounts has for them.
 
-**Test.** The script.
+**Test.** `reading::covering::a_mirror_is_spared_behind_a_link_and_at_either_end_of_a_mount`.
 
-Open.
+A container that is given only a mirror's inner folder can't see the mirror's top, and nothing in the folder tells.

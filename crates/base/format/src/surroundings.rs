@@ -51,8 +51,9 @@ pub struct Coverage {
     /// What it left out, or entered only on the way to a named path. A name that a pattern left out isn't listed,
     /// unless it is a marker.
     pub gaps: Vec<Vec<u8>>,
-    /// The folders at which it entered another mount, or a Btrfs subvolume, also on the way to a named path.
-    pub mounts: Vec<Vec<u8>>,
+    /// The folders at which it entered another mount, or a Btrfs subvolume, also on the way to a named path. Each has a
+    /// hash of what was mounted there, if that could be told.
+    pub mounts: Vec<(Vec<u8>, Option<u64>)>,
 }
 
 /// A named path inside another, that leads through a symlink. The snapshot has the symlink, and has the files under

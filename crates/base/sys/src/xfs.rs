@@ -17,6 +17,19 @@ fn ensure_xfs(file: BorrowedFd) -> Result<()> {
     if rustix::fs::fstatfs(file)?.f_type as u32 == 0x5846_5342 { Ok(()) } else { Err(Errno::NOTTY) }
 }
 
+/// Its UUID. `statfs` gives only the device's number.
+pub fn file_system_id(file: BorrowedFd) -> Result<[u8; 16]> {
+    /// `struct xfs_fsop_geom_v1`.
+    #[derive(Default)]
+    #[repr(C)]
+    struct Geometry([u32; 8], [u64; 4], [u8; 16], [u32; 7]);
+    const XFS_IOC_FSGEOMETRY_V1: Opcode = opcode::read::<Geometry>(b'X', 100);
+    ensure_xfs(file)?;
+    let mut geometry = Geometry::default();
+    // SAFETY: that is the answer's layout.
+    unsafe { ioctl(file, Updater::<XFS_IOC_FSGEOMETRY_V1, _>::new(&mut geometry)) }.map(|()| geometry.2)
+}
+
 /// The first `N` extents of a folder, which XFS doesn't tell in the usual way. Holes count, and are left out.
 pub fn folder_extents<const N: usize>(folder: BorrowedFd) -> Result<impl Iterator<Item = Mapping> + use<N>> {
     /// `struct getbmap`, in sectors. The first of a request is its head.

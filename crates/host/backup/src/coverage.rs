@@ -1,6 +1,6 @@
 //! Collects the [`Coverage`] of a snapshot while the walk goes on.
 
-use std::{collections::BTreeSet, os::unix::ffi::OsStringExt, path::PathBuf};
+use std::{collections::BTreeMap, os::unix::ffi::OsStringExt, path::PathBuf};
 
 use cairn_format::surroundings::Coverage;
 use parking_lot::Mutex;
@@ -11,44 +11,48 @@ const MOST_BYTES: usize = 256 << 10;
 /// What any pass of a backup has met.
 #[derive(Default)]
 pub struct Met {
-    gaps: Mutex<Paths>,
-    mounts: Mutex<Paths>,
+    gaps: Mutex<Paths<()>>,
+    mounts: Mutex<Paths<Option<u64>>>,
 }
 
 #[derive(Default)]
-struct Paths {
-    listed: BTreeSet<Vec<u8>>,
+struct Paths<Fact> {
+    listed: BTreeMap<Vec<u8>, Fact>,
     bytes: usize,
 }
 
-impl Paths {
+impl<Fact: Copy + Default + PartialEq> Paths<Fact> {
     fn is_full(&self) -> bool {
         self.bytes > MOST_BYTES
     }
 
-    fn add(&mut self, path: impl FnOnce() -> PathBuf) {
+    /// Of a path that is met with two different facts, neither is kept.
+    fn add(&mut self, path: impl FnOnce() -> PathBuf, fact: Fact) {
         if !self.is_full() {
             let path = path().into_os_string().into_vec();
-            let bytes = path.len();
-            self.bytes += if self.listed.insert(path) { bytes } else { 0 };
+            self.bytes += if self.listed.contains_key(&path) { 0 } else { path.len() + size_of::<Fact>() };
+            let known = self.listed.entry(path).or_insert(fact);
+            if *known != fact {
+                *known = Fact::default();
+            }
         }
     }
 }
 
 impl Met {
     pub fn note_gap(&self, path: impl FnOnce() -> PathBuf) {
-        self.gaps.lock().add(path);
+        self.gaps.lock().add(path, ());
     }
 
-    pub fn note_mount(&self, path: impl FnOnce() -> PathBuf) {
-        self.mounts.lock().add(path);
+    pub fn note_mount(&self, path: impl FnOnce() -> PathBuf, identity: Option<u64>) {
+        self.mounts.lock().add(path, identity);
     }
 
     /// `None` if there are too many gaps to list. A mount that isn't listed is only spared by a restore.
     pub fn coverage(&self) -> Option<Coverage> {
         let (gaps, mounts) = (self.gaps.lock(), self.mounts.lock());
-        let list = |paths: &Paths| paths.listed.iter().cloned().collect();
-        (!gaps.is_full()).then(|| Coverage { gaps: list(&gaps), mounts: list(&mounts) })
+        let mounts = mounts.listed.clone().into_iter().collect();
+        (!gaps.is_full()).then(|| Coverage { gaps: gaps.listed.keys().cloned().collect(), mounts })
     }
 }
 

@@ -192,3 +192,46 @@ fn a_mount_that_was_left_out_keeps_its_attributes() -> Result<()> {
         chmod 2570 srv/share; in_place; [ $(stat -c %a srv/share) = 2570 ]",
     )
 }
+
+#[test]
+fn a_mirror_is_spared_behind_a_link_and_at_either_end_of_a_mount() -> Result<()> {
+    script(
+        "put export/file big/file; cairn backup export big; admin mirror push file://$W/mirror
+        all=$(find mirror | sort); rm -r export
+        ln -s mirror/packs export; fails in_place --delete --exclude file; [ \"$(find mirror | sort)\" = \"$all\" ]
+        rm export; mkdir export; mount --bind mirror/packs export
+        fails cairn restore latest export --strip-prefix $W/export --delete --exclude file
+        [ \"$(find mirror | sort)\" = \"$all\" ]
+        umount export; cp -a mirror/packs big/packs; mount --bind big/packs mirror/packs
+        fails in_place --delete; [ \"$(find mirror | sort)\" = \"$all\" ]",
+    )
+}
+
+#[test]
+fn another_disk_where_the_backup_saw_one_is_spared() -> Result<()> {
+    script(
+        r#"for kind in ext4 xfs btrfs; do
+            command -v mkfs.$kind && grep -qw $kind /proc/filesystems && [ -e /dev/loop-control ] || continue
+            for disk in one two; do rm -f $disk; truncate -s 300M $disk; mkfs.$kind -q $disk; done
+            mkdir -p $kind/disk aside; mount -o loop one $kind/disk; put $kind/disk/sub/saved; cairn backup $kind
+            umount $kind/disk; mount -o loop two $kind/disk; in_place --delete; put $kind/disk/sub/only-copy
+            fails in_place --delete 2>../said; grep "sub: .*didn't see the file system" ../said
+            [ -e $kind/disk/sub/only-copy ]
+            # The first disk comes back as another device.
+            mount --move $kind/disk aside; mount -o loop one $kind/disk; put $kind/disk/sub/new
+            in_place --delete; [ ! -e $kind/disk/sub/new ]
+            umount $kind/disk aside; rm one two
+        done"#,
+    )
+}
+
+#[test]
+fn another_folder_of_the_same_disk_and_a_bare_mount_point_are_spared() -> Result<()> {
+    script(
+        "put ann/saved bob/only-copy srv/home/beneath; mount --bind ann srv/home; cairn backup srv
+        umount srv/home; fails in_place --delete; [ -e srv/home/beneath ]
+        mount --bind bob srv/home; fails in_place --delete; [ -e bob/only-copy ]
+        umount srv/home; mount --bind ann srv/home; put ann/new copy/home/new; in_place --delete; [ ! -e ann/new ]
+        cairn restore latest copy --strip-prefix $W/srv --delete; [ ! -e copy/home/new ]",
+    )
+}

@@ -3,13 +3,13 @@
 
 use std::{
     io,
-    os::fd::{BorrowedFd, OwnedFd},
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
     path::Path,
     sync::Arc,
 };
 
 use cairn_format::tree::Entry;
-use rustix::fs::{AtFlags, FileType, Statx, StatxAttributes, StatxFlags, statx};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, Statx, StatxAttributes, StatxFlags, openat, statx};
 
 use super::{
     names::Hint,
@@ -20,6 +20,7 @@ use cairn_source::{
     filter::{is_cairns_own, is_part_of_mirror},
     guarded,
     inspect::{self, Status},
+    mounts::calls::timed,
     patterns::Progress,
     selection::REFUSED_SYMLINK,
 };
@@ -178,7 +179,11 @@ impl<'a> Scope<'a> {
             None => is_on_other_device || standing.follows_symlink && leads_to_border(&path()),
         };
         if is_folder && (standing.is_wanted || !is_optional) && (mount.is_some() || is_border()) {
-            self.met.note_mount(path);
+            let live = standing.stand_in().map(|_| path());
+            let way = live.as_ref().map_or(name, |live| live.as_os_str().as_encoded_bytes());
+            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+            let top = timed(|| openat(site.directory, way, flags, Mode::empty()));
+            self.met.note_mount(path, top.ok().and_then(|top| mounts.table().identity_of(top.as_fd())));
         }
         Ok(Sight::Seen(Seen { standing, status }))
     }

@@ -48,7 +48,12 @@ pub struct Pruner {
     scope: Scope,
     backed_up: Arc<Selection>,
     /// Of this machine, as it is now.
+    mounts: Table,
     mount_points: HashSet<PathBuf>,
+    /// The folders that a mount shows, under each of their paths.
+    mounted: HashSet<PathBuf>,
+    /// Whether the files go to the paths that they were saved from.
+    is_in_place: bool,
     open: Vec<Open>,
 }
 
@@ -61,8 +66,6 @@ struct Open {
     is_spared: bool,
     /// Why nothing may be deleted here or below, if that is for a mount or a store at or above it.
     barrier: Option<&'static str>,
-    /// Whether it is the topmost folder that is spared only for that.
-    is_refused: bool,
     /// The names that it has, less those that the walk has met so far.
     strangers: BTreeSet<Vec<u8>>,
     /// Of the snapshot's names that lead somewhere without being listed, as where the target ignores case.
@@ -102,8 +105,27 @@ impl Pruner {
             owners: Default::default(),
         });
         let in_backup = Position::at(backed_up.clone(), &selection.prefix);
-        let mount_points = Table::read().visible().map(|row| row.point.clone()).collect();
-        Self { tools, position, in_backup, unsaved, scope, backed_up, mount_points, open: Vec::new() }
+        let mounts = Table::read();
+        let mount_points: HashSet<_> = mounts.visible().map(|row| row.point.clone()).collect();
+        let mounted = mount_points.iter().flat_map(|point| mounts.paths_to(point)).collect();
+        let is_in_place = real_path(tools.target.as_fd()).is_some_and(|real| {
+            SnapshotPath::parse(real.as_os_str().as_encoded_bytes())
+                .is_ok_and(|real| real == selection.prefix)
+        });
+        let open = Vec::new();
+        Self {
+            tools,
+            position,
+            in_backup,
+            unsaved,
+            scope,
+            backed_up,
+            mounts,
+            mount_points,
+            mounted,
+            is_in_place,
+            open,
+        }
     }
 
     /// `steps` include what the restore excludes, since a marker among that tells what the backup left out.
@@ -180,8 +202,6 @@ impl Pruner {
             Step::Leave => {
                 if open.may_be_left_out {
                     open.strangers.clear();
-                } else if let Some(barrier) = open.barrier.filter(|_| open.is_refused) {
-                    worker.note(|| self.position.folder.clone(), Err(error!(Io, "{barrier}")))?;
                 }
                 self.remove_strangers(worker)?;
                 if self.open.pop().is_some_and(|left| left.place.parent.is_some()) {
@@ -226,7 +246,7 @@ impl Pruner {
         if named.contains(&path) || has_marker(folder.as_fd()) {
             return !named.contains(&path);
         }
-        let real = folder.place.parent.is_none().then(|| std::fs::read_link(path_of(folder.as_fd())).ok());
+        let real = folder.place.parent.is_none().then(|| real_path(folder.as_fd()));
         // As far up as the target's folders are called like the snapshot's.
         for real in real.flatten().iter().flat_map(|real| real.ancestors()) {
             let is_alike = real.file_name().map(|name| name.as_encoded_bytes()) == path.components().last();
@@ -245,7 +265,7 @@ impl Pruner {
     /// Lists a folder's names, those of folders with a slash at their end. What spares a folder is looked for in each
     /// one on the way, whether or not that was asked for.
     fn begin(&mut self, worker: &mut Worker, place: Arc<Place>, found: Result<Option<Folder>>) -> Result<()> {
-        let (path, Unsaved { paths: lacked, mounts, filter, .. }) = (&self.position.folder, &self.unsaved);
+        let (path, Unsaved { paths: lacked, filter, .. }) = (&self.position.folder, &self.unsaved);
         let (live, above) = (found.as_ref().ok().and_then(Option::as_ref), self.open.last());
         let is_mount = live.is_some_and(|folder| self.is_mount_point(folder));
         let is_in_gap = self.is_in_gap() || live.is_some_and(|folder| self.is_marked(folder));
@@ -253,17 +273,15 @@ impl Pruner {
             above.is_some_and(|above| above.is_spared) || lacked.iter().any(|lacked| lacked.contains(path));
         let is_ours = self.scope.is_within() && !is_in_gap && !is_spared;
         // Whoever names a mount point as the target means what is mounted there.
-        let is_unknown_mount = above.is_some() && is_mount && !mounts.contains(path);
+        let is_unknown_mount = above.is_some() && live.is_some_and(|folder| !self.was_seen(folder, is_mount));
         let mut barrier = above.and_then(|above| above.barrier).or(is_unknown_mount.then_some(UNKNOWN_MOUNT));
         let lies_in_store = live.filter(|_| barrier.is_none() && !is_spared).map_or(Ok(false), |folder| {
-            Ok(above.is_none() && is_below_store(folder)? || !is_ours && is_store(folder.as_fd())?)
+            Ok(self.is_below_store(folder, is_mount)? || !is_ours && is_store(folder.as_fd())?)
         });
         barrier = barrier.or(matches!(lies_in_store, Ok(true)).then_some(IN_STORE));
-        let is_refused = is_ours && barrier.is_some() && live.is_some();
-        is_spared |= is_refused;
-        let (mut strangers, mut keeps_some) = (BTreeSet::new(), is_in_gap);
+        let (mut strangers, mut keeps_some) = (BTreeSet::new(), is_in_gap || barrier.is_some());
         let list = |found: Option<Folder>| -> Result<_> {
-            let Some(folder) = found.filter(|_| is_ours && !is_refused) else { return Ok(false) };
+            let Some(folder) = found.filter(|_| is_ours) else { return Ok(false) };
             let mut is_store = Ok(false);
             let listed = names::list(folder.as_fd(), |name, kind| {
                 if matches!(is_store, Ok(false)) {
@@ -290,7 +308,6 @@ impl Pruner {
             is_in_gap,
             is_spared,
             barrier,
-            is_refused,
             respelt: HashSet::new(),
             strangers,
             may_be_left_out,
@@ -299,13 +316,44 @@ impl Pruner {
         Ok(())
     }
 
+    /// Whether the present folder lies on what the backup saw there. A restore to another place needs no mounts.
+    fn was_seen(&self, folder: &Folder, is_mount: bool) -> bool {
+        match self.unsaved.mounts.get(&self.position.folder) {
+            Some(seen) if is_mount || self.is_in_place => {
+                seen.is_some() && *seen == self.mounts.identity_of(folder.as_fd())
+            }
+            _ => !is_mount,
+        }
+    }
+
+    /// The walk has judged the folders that it came through. This judges any others that lie above `folder`: those of the
+    /// target, behind a symlink, and at a mount's other end. Without `/proc` it can't tell.
+    fn is_below_store(&self, folder: &Folder, is_mount: bool) -> io::Result<bool> {
+        let Some(real) = real_path(folder.as_fd()) else { return Ok(false) };
+        let has_other_way = folder.place.parent.is_none() || folder.entered().detour.is_some() || is_mount;
+        if !has_other_way && !self.mounted.contains(&real) {
+            return Ok(false);
+        }
+        // Any folder on the way may be shown elsewhere too.
+        let paths = BTreeSet::from_iter(
+            real.ancestors().flat_map(|way| self.mounts.paths_to(way).into_iter().chain([way.to_owned()])),
+        );
+        let ways = BTreeSet::from_iter(paths.iter().flat_map(|path| path.ancestors().skip(1)));
+        for above in ways.into_iter().filter_map(|above| open_way(above).ok()) {
+            if is_store(above.as_fd())? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Before Linux 5.8, only the table of mounts shows a bind mount of the same file system. It takes `/proc`.
     fn is_mount_point(&self, folder: &Folder) -> bool {
         let above = folder.place.parent.as_ref().and_then(|parent| parent.entered.get());
         above.is_some_and(|above| above.identity.0 != folder.entered().identity.0)
             || fs::statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
                 .is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-            || std::fs::read_link(path_of(folder.as_fd())).is_ok_and(|path| self.mount_points.contains(&path))
+            || real_path(folder.as_fd()).is_some_and(|path| self.mount_points.contains(&path))
     }
 
     /// Those of the last open folder. It keeps its own stack, as a tree may be deeper than a thread's.
@@ -338,6 +386,11 @@ impl Pruner {
                 || self.in_backup.excludes(name, is_folder)
                 || self.unsaved.gaps.contains(&path)
                 || self.unsaved.paths.contains(&path);
+            if let Some(barrier) = open.barrier.filter(|_| !stays) {
+                open.strangers.clear();
+                worker.note(|| self.position.folder.clone(), Err(error!(Io, "{barrier}")))?;
+                continue;
+            }
             if stays || !is_folder {
                 self.remove(worker, name, AtFlags::empty(), stays)?;
                 continue;
@@ -400,15 +453,8 @@ fn open_way(path: &Path) -> io::Result<OwnedFd> {
     Ok(fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
 }
 
-/// Without `/proc` it can't tell.
-fn is_below_store(target: &Folder) -> io::Result<bool> {
-    let Ok(real) = std::fs::read_link(path_of(target.as_fd())) else { return Ok(false) };
-    for above in real.ancestors().skip(1).filter_map(|above| open_way(above).ok()) {
-        if is_store(above.as_fd())? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+fn real_path(folder: BorrowedFd) -> Option<PathBuf> {
+    std::fs::read_link(path_of(folder)).ok()
 }
 
 fn kind_in(folder: &Folder, name: &[u8]) -> FileType {

@@ -1,6 +1,6 @@
 //! What a snapshot doesn't cover, and `--delete` must therefore spare.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use cairn_core::{Result, ensure, error};
 use cairn_format::{series::Contents, surroundings::Surroundings};
@@ -14,8 +14,8 @@ pub struct Unsaved {
     pub(super) paths: Vec<SnapshotPath>,
     /// What it left out, with all that is beneath it but for named paths.
     pub(super) gaps: HashSet<SnapshotPath>,
-    /// The mounts that it entered. It knows nothing of any other.
-    pub(super) mounts: HashSet<SnapshotPath>,
+    /// The mounts that it entered, each with its identity. It knows nothing of any other.
+    pub(super) mounts: HashMap<SnapshotPath, Option<u64>>,
     pub(super) filter: Filter,
 }
 
@@ -46,7 +46,9 @@ impl Unsaved {
             |path: &&SnapshotPath| path.components().last().is_some_and(|name| filter.is_marker(name));
         let marked = gaps.iter().chain(&paths).filter(is_marker).map(SnapshotPath::parent);
         gaps.extend(Vec::from_iter(marked.filter(|folder| !named.contains(folder))));
-        Ok(Self { paths, gaps, mounts: parse(coverage.mounts.iter())?, filter })
+        let mounts =
+            coverage.mounts.iter().map(|(path, identity)| Ok((SnapshotPath::parse(path)?, *identity)));
+        Ok(Self { paths, gaps, mounts: mounts.collect::<Result<_>>()?, filter })
     }
 }
 

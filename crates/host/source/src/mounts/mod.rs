@@ -4,6 +4,7 @@
 //! calls are made by a [`probe`].
 
 pub mod calls;
+mod identity;
 mod table;
 mod watch;
 
@@ -121,9 +122,7 @@ impl Mounts {
         let path =
             fs::read_link(format!("/proc/thread-self/fd/{descriptor}")).ok()?.join(OsStr::from_bytes(name));
         // The table also lists mounts that a later one, further up, has hidden.
-        let about = fs::read_to_string(format!("/proc/thread-self/fdinfo/{descriptor}")).ok()?;
-        let id =
-            about.lines().find_map(|line| table::number(line.strip_prefix("mnt_id:")?.trim().as_bytes()))?;
+        let id = id_of(directory)?;
         let is_left_out = matches!(self.table.on(id, &path)?.role(), Role::Kernel | Role::Cairn);
         Some(Mount { has_server: self.served.contains(&path), is_left_out, path })
     }
@@ -198,6 +197,12 @@ impl Mounts {
         thread::Builder::new().spawn(ask).ok()?;
         answer.recv_timeout(self.patience).ok()?
     }
+}
+
+/// Of the mount that `file` lies in.
+fn id_of(file: BorrowedFd) -> Option<u64> {
+    let about = fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", file.as_raw_fd())).ok()?;
+    about.lines().find_map(|line| table::number(line.strip_prefix("mnt_id:")?.trim().as_bytes()))
 }
 
 fn silence() -> io::Error {

@@ -151,6 +151,17 @@ impl Table {
         })
     }
 
+    /// Each path that leads to the same folder as this one, which has no symlinks, through any mount of its file system.
+    pub fn paths_to(&self, path: &Path) -> Vec<PathBuf> {
+        let Some(own) = self.holding(path) else { return vec![path.into()] };
+        let within: PathBuf = own.root.iter().chain(path.iter().skip(own.point.iter().count())).collect();
+        let through = |row: &Row| {
+            let path: PathBuf = row.point.iter().chain(within.strip_prefix(&row.root).ok()?).collect();
+            (self.holding(&path)?.id == row.id).then_some(path)
+        };
+        self.rows.iter().filter(|row| row.device == own.device).filter_map(through).collect()
+    }
+
     /// Whether an automounter has the folder that holds `point`.
     pub fn is_automounted(&self, point: &Path) -> bool {
         point.parent().and_then(|above| self.holding(above)).is_some_and(|row| row.kind == "autofs")
@@ -268,6 +279,13 @@ nonsense
             let table = Table::parse(format!("21 1 0:9 / /srv rw - {mount} rw").as_bytes());
             assert_eq!(table.rows()[0].role(), Role::Data, "{mount}");
         }
+    }
+
+    #[test]
+    fn a_folder_is_reached_through_each_mount_that_shows_it() {
+        let paths_to = |path: &str| Table::parse(HOST).paths_to(path.as_ref());
+        assert_eq!(paths_to("/jail/usr/bin"), ["/usr/bin", "/jail/usr/bin"].map(PathBuf::from));
+        assert_eq!(paths_to("/jail/beneath"), [PathBuf::from("/jail/beneath")]);
     }
 
     #[test]

@@ -32,18 +32,22 @@ pub fn of(file: BorrowedFd) -> Option<Volume> {
     let (kind, id) = (FileSystem::of(file), fstatvfs(file).ok()?.f_fsid);
     // Each subvolume of Btrfs, and each dataset of ZFS, has an id of its own.
     let volume = |mount: u64| Volume { mount: hash((id, mount)), life: hash((id, mount)) };
-    let one_mount = || Some(hash((boot()?, mount_id(file, UNIQUE_MOUNT_ID)?)));
     match kind {
-        FileSystem::Local(_) => mount_of(file).or_else(one_mount).map(volume),
+        FileSystem::Local(_) => mount_of(file).or_else(|| one_mount(file)).map(volume),
         FileSystem::Zfs => Some(volume(0)),
         FileSystem::Overlay => {
-            let (layers, mount) = (layers(file), one_mount());
+            let (layers, mount) = (layers(file), one_mount(file));
             let life =
                 layers.as_ref().map(|all| hash(Vec::from_iter(all.iter().map(|(of, at)| (of.life, at)))));
             Some(Volume { mount: mount.or(layers.map(hash))?, life: life.or(mount)? })
         }
         FileSystem::Memory | FileSystem::Generated | FileSystem::Unknown => None,
     }
+}
+
+/// No other mount has the same, not even the same one in another namespace.
+pub fn one_mount(file: BorrowedFd) -> Option<u64> {
+    Some(hash((boot()?, mount_id(file, UNIQUE_MOUNT_ID)?)))
 }
 
 /// A local file system has a folder in sysfs from its first mount to its last unmount. Unlike a mount id, that
