@@ -50,7 +50,7 @@ pub fn roots_by_layer(ledger: &Ledger, view: &View, now: Timestamp) -> Vec<Roots
 fn days_left(retention: &Retention, verdict: &Verdict, now: Timestamp) -> u64 {
     let policy = retention.rules_for(Scope::Job(verdict.snapshot.host, verdict.snapshot.record.source));
     let days_kept = verdict.reasons.iter().map(|reason| match reason {
-        Reason::Last => u64::from(policy.keep_last),
+        Reason::Last | Reason::Pace => u64::from(policy.keep_last),
         Reason::Daily => policy.keep_daily.into(),
         Reason::Weekly => u64::from(policy.keep_weekly) * 7,
         Reason::Monthly => u64::from(policy.keep_monthly) * 30,

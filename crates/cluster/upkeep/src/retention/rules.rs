@@ -3,7 +3,7 @@
 //! A rule such as "7 daily" keeps the newest snapshot of each of the last seven days *that have one*, so a
 //! host that stops backing up loses nothing. "Newest" means the ledger's order, never a clock's.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, fmt, ops::RangeInclusive, time::Duration};
 
 use cairn_core::{SnapshotId, Timestamp, WriterId};
 use cairn_format::series::Comparison;
@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// Clocks that differ by less than this are taken to agree.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
+/// Backups that come closer together have no pace worth keeping to, and those further apart count as daily.
+const PACES: RangeInclusive<Duration> = Duration::from_secs(600)..=Duration::from_millis(DAY_MS);
 const HOUR_MS: i64 = 3_600_000;
 pub const DAY_MS: u64 = 86_400_000;
 
@@ -69,6 +71,8 @@ pub enum Reason {
     NoRule,
     /// A running backup is compared with it.
     Parent,
+    /// Only a burst of later snapshots has pushed it out of the last ones.
+    Pace,
 }
 
 impl Reason {
@@ -120,6 +124,7 @@ impl fmt::Display for Reason {
             Self::OnHold => "on hold",
             Self::NoRule => "no rule applies",
             Self::Parent => "a running backup follows it",
+            Self::Pace => "the later ones came faster than the job used to run",
             Self::Daily => "daily",
             Self::Weekly => "weekly",
             Self::Monthly => "monthly",
@@ -170,7 +175,34 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
     for snapshot in fullest(&good).into_iter().filter(|snapshot| is_flawed || snapshot.comparison.is_none()) {
         kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Fullest]);
     }
+    for snapshot in overtaken(&good, rules.keep_last, now) {
+        kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Pace]);
+    }
     kept
+}
+
+/// The snapshots that would still be among the last `count`, if their series had gone on at the pace at which it made them. So
+/// a host that was broken into, or a script gone wild, wears them out no faster than time does. Their dates are the cluster's,
+/// and nothing that comes later changes how far apart they are.
+fn overtaken(history: &[Dated], count: u32, now: Timestamp) -> Vec<&Dated> {
+    // Between others, snapshots have expired.
+    let gap_before = |at: usize| {
+        let (earlier, later) = (&history[at.checked_sub(1)?], &history[at]);
+        (later.comparison.as_ref()?.with == earlier.writer).then(|| later.time.since(earlier.time))
+    };
+    let mut spared = Vec::new();
+    for at in 1..history.len() {
+        let Some(gap) = gap_before(at) else { continue };
+        // One long gap is a weekend or an outage.
+        let pace = gap.min(gap_before(at - 1).unwrap_or(gap)).min(*PACES.end());
+        // The earlier of the two is all that shows the later one's pace, so it stays with one that has been pushed out.
+        let is_pushed_out = history.len() - at > count as usize;
+        let from = history[at - usize::from(!is_pushed_out)].time;
+        if PACES.contains(&pace) && now.since(from) < pace * count.saturating_sub(1) {
+            spared.extend(&history[at - 1..=at]);
+        }
+    }
+    spared
 }
 
 /// The snapshots that no later one replaces. A job that is always a little incomplete has no complete snapshot to fall
@@ -277,6 +309,46 @@ mod tests {
             (73, vec![Last, Daily, Weekly, Monthly]),
         ];
         assert_eq!(kept, expected.map(|(id, reasons)| (SnapshotId(id), reasons)).into());
+    }
+
+    /// Backs up at each of these minutes, and expires after each. Returns the minutes of those that are left at `end`.
+    fn last_five(minutes: impl IntoIterator<Item = u64>, end: u64) -> Vec<u64> {
+        let (rules, mut history) = (Rules { keep_last: 5, ..Rules::default() }, Vec::<Dated>::new());
+        let expire = |history: &mut Vec<Dated>, minute: u64| {
+            let kept = keep(&rules, history, Timestamp(minute * 60_000));
+            history.retain(|snapshot| kept.contains_key(&snapshot.id));
+        };
+        for minute in minutes {
+            let with = history.last().map(|last| last.writer).unwrap_or_default();
+            let comparison = Some(Comparison { with, ..Comparison::default() });
+            let (id, writer, time) = (SnapshotId(minute), WriterId(minute + 1), Timestamp(minute * 60_000));
+            history.push(Dated { id, writer, time, comparison, ..Dated::default() });
+            expire(&mut history, minute);
+        }
+        expire(&mut history, end);
+        history.iter().map(|snapshot| snapshot.id.0).collect()
+    }
+
+    #[test]
+    fn a_burst_pushes_no_snapshot_out_much_sooner_than_its_series_would_have() {
+        const DAY: u64 = 1440;
+        let attack = || (0..10).map(|night| night * DAY).chain((1..100).map(|minute| 9 * DAY + minute));
+        assert!(last_five(attack(), 10 * DAY).starts_with(&[6 * DAY, 7 * DAY, 8 * DAY, 9 * DAY]));
+        let goes_on = || attack().chain((1..95).map(|hour| 9 * DAY + 100 + hour * 60));
+        assert!(last_five(goes_on(), 13 * DAY - 1).contains(&(9 * DAY)));
+        assert_eq!(last_five(attack(), 13 * DAY).len(), 5);
+    }
+
+    #[test]
+    fn a_series_that_keeps_its_pace_keeps_just_the_last() {
+        let shaky = |pace: u64| move |run: u64| run * pace + run * 7919 % (pace / 8 + 1);
+        let weekdays = Vec::from_iter((0..40).filter(|day| day % 7 < 5).map(|day| day * 1440));
+        let paces = [1, 60, 1440, 7 * 1440].map(|pace| Vec::from_iter((0..40).map(shaky(pace))));
+        for minutes in paces.iter().chain([&weekdays]) {
+            for runs in (5..minutes.len()).map(|count| &minutes[..count]) {
+                assert_eq!(last_five(runs.iter().copied(), runs[runs.len() - 1]), runs[runs.len() - 5..]);
+            }
+        }
     }
 
     #[test]
