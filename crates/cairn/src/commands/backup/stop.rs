@@ -39,9 +39,12 @@ impl StopTime {
             Self::Once(instant) => instant,
             Self::Daily(time) => {
                 let on = |days: i32| {
-                    (now.date() + days.days()).to_datetime(time).to_zoned(now.time_zone().clone())
+                    let time =
+                        now.time_zone().to_ambiguous_timestamp((now.date() + days.days()).to_datetime(time));
+                    // When the clocks go back, they show it twice.
+                    [time.compatible(), time.later()]
                 };
-                let mut times = (0..3).filter_map(|days| Some(on(days).ok()?.timestamp()));
+                let mut times = (0..3).flat_map(on).flatten();
                 times.find(|time| *time > now.timestamp()).unwrap_or(Timestamp::MAX)
             }
         }
@@ -89,5 +92,10 @@ fn a_time_of_day_is_its_next_occurrence_also_when_the_clocks_change() {
     assert_eq!(after("6:00").unwrap(), "2027-03-28T04:00:00Z");
     assert_eq!(after("02:30").unwrap(), "2027-03-28T01:30:00Z");
     assert_eq!(after("2027-04-01T00:00:00Z").unwrap(), "2027-04-01T00:00:00Z");
+    let repeated = "2027-10-31T01:10:00Z".parse::<Timestamp>().unwrap().to_zoned(now.time_zone().clone());
+    assert_eq!(
+        StopTime::Daily(civil::time(2, 30, 0, 0)).after(&repeated).to_string(),
+        "2027-10-31T01:30:00Z"
+    );
     assert!(after("6pm").is_err() && after("25:00").is_err());
 }

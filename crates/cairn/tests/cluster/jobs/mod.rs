@@ -3,6 +3,7 @@
 mod databases;
 mod endings;
 mod subvolumes;
+mod timer;
 mod volumes;
 
 use std::{
