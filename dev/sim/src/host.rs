@@ -308,7 +308,7 @@ async fn read_files(reader: &ChunkReader, keys: &HostKeys, folders: &[Chunk]) ->
 async fn compare(connection: &Cluster, lease: &Lease, keys: &HostKeys, tree: &Tree) -> Result<()> {
     let opened = lease.opened();
     let details = opened.parent.as_ref().expect("a reader pins its snapshot").snapshot.record.open(keys)?;
-    let reader = ChunkReader::new(connection, opened.position);
+    let reader = ChunkReader::for_a_command(connection, opened.position);
     let read = async |references: Vec<ChunkRef>| {
         reader.read(keys, &references).await?.into_iter().collect::<Result<Vec<_>>>()
     };

@@ -103,7 +103,7 @@ async fn search(
     let series_of = |(snapshot, _): &(Snapshot, Wholeness)| (snapshot.host, snapshot.record.source);
     listed.sort_by_key(series_of);
     let series: Vec<_> = listed.chunk_by(|a, b| series_of(a) == series_of(b)).collect();
-    let reader = ChunkReader::new(&cluster, position);
+    let reader = ChunkReader::for_a_command(&cluster, position);
     let search_batch = async |batch: &[&[(Snapshot, Wholeness)]]| {
         let (mut report, mut trees, mut searched) = (Report::default(), Vec::new(), Vec::new());
         for series in batch {

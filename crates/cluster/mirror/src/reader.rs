@@ -195,10 +195,12 @@ impl ChunkSource for Mirror {
             let has_gaps = wanted.len() < stretch.len();
             let _room = self.spare_bytes.acquire_many(if has_gaps { stretch.len() as u32 } else { 0 }).await;
             let bytes = self.site.read_part(Name::Object(Kind::Pack, pack.id), stretch.clone()).await?;
+            // Nor must a connection's buffer, of which a short answer is a slice.
+            let needs_copying = has_gaps || stretch.len() < JOINED_BYTES as usize;
             let cut = |range: Range<u32>| {
                 let part =
                     bytes.slice((range.start - stretch.start) as usize..(range.end - stretch.start) as usize);
-                (range.start, if has_gaps { part.to_vec().into() } else { part })
+                (range.start, if needs_copying { part.to_vec().into() } else { part })
             };
             Result::Ok(wanted.iter().map(cut).collect::<Vec<_>>())
         };

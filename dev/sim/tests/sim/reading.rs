@@ -23,3 +23,20 @@ fn files_of_many_nights_in_every_folder_cost_requests_by_the_pack_and_not_by_the
         assert!(reads() - before <= 4 * packs + 4, "{} requests for {packs} packs", reads() - before);
     });
 }
+
+#[test]
+fn a_restore_waits_out_four_minutes_without_enough_nodes() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(9)).await;
+        let (host, tree) = (cluster.enrol("web1").await, Tree::of(0..40));
+        let snapshot = host.back_up(&tree).await.unwrap();
+        // The first three are voters, so the ledger keeps its quorum.
+        let down = || (4..=9).map(cairn_core::NodeId);
+        down().for_each(|node| cluster.machine(node).process.crash());
+        let back = async {
+            tokio::time::sleep(std::time::Duration::from_secs(240)).await;
+            down().for_each(|node| cluster.restart(node));
+        };
+        tokio::join!(host.restore(snapshot, &tree), back).0.unwrap();
+    });
+}

@@ -59,11 +59,13 @@ impl ChunkReader {
 
     /// How many bytes of chunks [`ChunkReader::read_ahead`] keeps waiting.
     pub fn window_bytes(&self) -> u64 {
+        // A mirror's reader keeps its part of the index in memory, where a cluster's asks the nodes.
+        let is_of_mirror = matches!(self.shared.source, Source::Other(_));
         match self.shared.env.cores() {
             1 => LEAST_WINDOW_BYTES,
-            // A mirror's reader keeps its part of the index in memory, where a cluster's asks the nodes.
-            2 if matches!(self.shared.source, Source::Other(_)) => SMALL_WINDOW_BYTES / 3,
+            2 if is_of_mirror => SMALL_WINDOW_BYTES / 3,
             2 => SMALL_WINDOW_BYTES,
+            _ if is_of_mirror => WINDOW_BYTES / 2,
             _ => WINDOW_BYTES,
         }
     }

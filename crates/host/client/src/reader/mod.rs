@@ -31,6 +31,8 @@ use crate::Cluster;
 
 /// Long enough for a node's process to be restarted.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// As long as a command waits for the ledger. A node's job tries again later, but a restore would call files damaged.
+const PATIENCE_OF_A_COMMAND: Duration = Duration::from_secs(300);
 /// A ledger that takes longer to answer was out of service.
 const LEDGER_OUTAGE: Duration = Duration::from_secs(2);
 /// The stored bytes that one reader may be fetching or decoding at once.
@@ -119,6 +121,11 @@ impl ChunkReader {
     /// Reads chunks that were committed at or before `position`.
     pub fn new(cluster: &Cluster, position: Position) -> Self {
         Self::with_patience(cluster, position, PATIENCE)
+    }
+
+    /// The same for a restore, or whatever else a user has asked to read.
+    pub fn for_a_command(cluster: &Cluster, position: Position) -> Self {
+        Self::with_patience(cluster, position, PATIENCE_OF_A_COMMAND)
     }
 
     /// Waits for silent nodes for about `patience`, in all.

@@ -24,7 +24,7 @@ pub async fn excerpts(
     folder: &SnapshotPath,
 ) -> Result<Excerpts> {
     let listed = cluster.ledger.snapshots(Some(host.into()), SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
-    let reader = ChunkReader::new(cluster, cluster.ledger.ask(GetPosition).await?);
+    let reader = ChunkReader::for_a_command(cluster, cluster.ledger.ask(GetPosition).await?);
     let find = async |snapshot: &Snapshot| -> Result<_> {
         let root = snapshot.record.open(&keys)?.root;
         let tree = Tree { env: cluster.env.clone(), reader: reader.clone(), keys, root };

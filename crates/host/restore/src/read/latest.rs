@@ -113,7 +113,10 @@ async fn fills_any(other: &Saved, own: &Saved, paths: Vec<SnapshotPath>) -> bool
 impl Wanted<'_> {
     pub async fn find(&self, cluster: &Cluster, host: Option<String>, keys: HostKeys) -> Result<Latest> {
         let listed = cluster.ledger.snapshots(host.clone(), SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
-        let reader = ChunkReader::new(cluster, cluster.ledger.ask(cairn_ledger::queries::GetPosition).await?);
+        let reader = ChunkReader::for_a_command(
+            cluster,
+            cluster.ledger.ask(cairn_ledger::queries::GetPosition).await?,
+        );
         self.find_among(listed.into_iter().map(|(snapshot, _)| snapshot).collect(), reader, host, keys).await
     }
 

@@ -111,7 +111,7 @@ impl Pinned {
             Ok(opened) => opened,
             Err(refusal) => return lease.close().await.and(Err(refusal)),
         };
-        let reader = ChunkReader::new(cluster, lease.opened().position);
+        let reader = ChunkReader::for_a_command(cluster, lease.opened().position);
         let tree = Tree { env: cluster.env.clone(), reader, keys, root: details.root };
         let lease = Arc::new(Mutex::new(lease));
         let keeper = cluster.env.spawn(keep_pinned(lease.clone(), id));
