@@ -8,8 +8,8 @@ for a minute.
 
 **Cause.** A new leader holds the queue from the end of the last run, and counts runs that never held a place.
 
-**Fix.** None yet. A test of the simulation passed without a fix, so nothing was changed.
+**Fix.** Only runs that had a writer count.
 
-**Test.** The script.
-
-Open.
+**Test.** `a_job_that_fails_before_it_has_a_place_keeps_no_new_leaders_queue_shut` in the simulation. Earlier versions of it passed
+without the fix: the ledger takes a failure with the same reason for a repeat, and a leader that dies at once leaves a successor
+that hasn't applied the note yet.

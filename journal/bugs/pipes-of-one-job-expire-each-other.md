@@ -7,19 +7,21 @@ Scripts: `pipes-of-one-job-expire-each-other`. Found by an independent test of t
 
 **Cause.** They were one series. Cairn sees the same name, path and options, as it does when one job runs twice.
 
-**Fix.** The cache counts the pipes that one session feeds to a job with less than a minute between them. The second
-gets the tag `pipe-2` and a warning, and so on. Each is then a series that expires only its own earlier nights.
+**Fix.** A pipe's series also goes by the command lines of the processes that called the backup, up to its session's leader. That tells
+lines of a crontab apart, and runs of one script with other arguments. The cache counts the pipes that the same callers feed to a job
+in one session, and the second gets the tag `pipe-2` and a warning, and so on. A pipe that can't be counted is a series of its own.
 
-**Test.** `pipes_that_one_script_feeds_to_one_job_expire_only_their_own_earlier_nights` in
-`cairn/tests/cluster/series.rs`.
+**Test.** `pipes_that_one_script_feeds_to_one_job…` and `pipes_of_two_cron_lines…` in `cairn/tests/cluster/series.rs`, and
+`a_row_lasts_as_long_as_its_session_or_the_night`.
 
-The first version also counted a pipe that is named beside folders, and a second run then missed a lost disk.
+The first version ended the count after a minute's pause, and knew neither callers nor `--stdin-from-command`. A later independent test, by
+a model, found ways round each (`pipes-still-expire-each-other`). Counting a FIFO that is named beside folders made a second run miss a lost disk.
 
-**Cost.** A pipe that is tried again at once, from the same shell or script, begins a series too. **Still so.** Pipes
-from two lines of a crontab, or more than a minute apart, or without a cache, share a series: nothing tells them from
-one job that runs twice. **Rejected on paper.** The command at the pipe's other end is `gzip` as often as not. A
-compressed dump shares no chunk with last night's, so content says nothing.
+**Cost.** A pipe that is tried again from the same shell, or whose line of the crontab is edited, begins a series. So does each named pipe
+once, after an upgrade. A scheduler that runs a job hourly in one session gets about twenty series, and one that calls it from a script
+with a new name each night gets one each night, with a warning.
 
-A later independent test, by a model, found four ways round the count (`pipes-still-expire-each-other`). Two are closed: a tag with
-the time in it, and a logout in mid-loop. **Two are open:** a pipe that is killed after running for over a minute starts the count
-again, and a pipe that reaches a named job through `--stdin-from-command` isn't counted.
+**Open.** Two sessions with the same command lines share a series: units that differ only in a variable, or pipes that come by `ssh` over
+a minute apart. The second can't be told from one job that runs twice. Counting variables would end expiry under every scheduler that
+numbers its runs, which is what `--job` is given for. The command at the pipe's other end may have ended already, and a compressed dump
+shares no chunk with last night's.

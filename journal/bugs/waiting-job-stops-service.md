@@ -1,11 +1,15 @@
 # A job runs `before` and then waits for its turn
 
-Open.
-
 **Found by** an independent test of the file of jobs, by a model.
 
 **How it showed.** Under `--max-backups`, a service that `before` had stopped stayed down for the whole wait in the queue.
 
 **Cause.** A turn is granted by opening the backup's writer, which needs the series. That depends on the paths, which `before` may only then list.
 
-**Fix.** None was tried. It needs a turn that can be held before the writer opens.
+**Fix.** The leader already keeps a granted place while the host goes on asking for it. So a job with `before` or a volume's snapshot
+waits first, goes on asking, and opens its writer under the same ticket. The series of the paths as given will do for the order.
+If the cluster can't be reached, `before` still runs, since it may open the way there.
+
+**Cost.** The place is taken while `before` runs. A new leader knows nothing of it, so a job that meets an election just then may wait again.
+
+**Test.** `a_job_runs_before_only_once_it_has_a_place_and_keeps_that`.

@@ -64,3 +64,32 @@ fn the_next_run_of_its_job_does_not_evict_a_dump_that_has_paused() -> Result<()>
     std::fs::write(gate, "")?;
     first.wait()?.ok().and(second.wait()?.ok()).map(drop)
 }
+
+#[test]
+fn a_job_runs_before_only_once_it_has_a_place_and_keeps_that() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, db, web) = (cluster.admin(), cluster.host("db")?, cluster.host("web")?);
+    admin.json(&["policy", "set", "--max-backups", "1"])?;
+    let [gate, stopped, go, jobs, state] =
+        ["gate", "stopped", "go", "jobs.toml", "state"].map(|name| cluster.path(name));
+    let dump = start_dump(&db, &gate)?;
+    await_running(admin, |listed| listed.first().is_some_and(|dump| dump["state"] != "waiting"))?;
+    let before = format!("touch {stopped:?}; until [ -e {go:?} ]; do sleep .1; done");
+    std::fs::write(&jobs, format!("[[job]]\nname = 'cold'\npaths = [{jobs:?}]\nbefore = '{before}'\n"))?;
+    let job = Process::start(&mut web.command(&[
+        "run",
+        "--jobs",
+        crate::text(&jobs),
+        "--state-dir",
+        crate::text(&state),
+    ]))?;
+    await_running(admin, |listed| listed.len() == 2 || stopped.exists())?;
+    assert!(!stopped.exists(), "`before` ran while another backup had the only place");
+    std::fs::write(gate, "")?;
+    dump.wait()?.ok()?;
+    wait_for("`before` runs", || Ok(stopped.exists().then_some(())))?;
+    let later = start_dump(&db, &cluster.path(""))?;
+    await_running(admin, |listed| listed.iter().any(|it| it["host"] == "db" && it["state"] == "waiting"))?;
+    std::fs::write(go, "")?;
+    job.wait()?.ok().and(later.wait()?.ok()).map(drop)
+}

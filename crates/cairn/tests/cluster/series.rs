@@ -259,9 +259,12 @@ fn pipes_that_one_script_feeds_to_one_job_expire_only_their_own_earlier_nights()
     for night in ["monday", "tuesday"] {
         // Cron too starts each night's script in a session of its own.
         let mut script = std::process::Command::new("setsid");
-        let lines =
-            r#"for database in shop blog; do echo $database $0 | "$@" --tag $(date +%FT%T); sleep 1; done"#;
-        script.args(["--wait", "sh", "-ec", lines, night]).arg(backup.get_program()).args(backup.get_args());
+        let lines = r#"for database in shop blog; do echo $database $NIGHT | "$@" --tag $(date +%FT%T); sleep 1; done"#;
+        script
+            .args(["--wait", "sh", "-ec", lines, "sh"])
+            .env("NIGHT", night)
+            .arg(backup.get_program())
+            .args(backup.get_args());
         script.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
         Process::run(&mut script)?.ok()?;
     }
@@ -269,6 +272,32 @@ fn pipes_that_one_script_feeds_to_one_job_expire_only_their_own_earlier_nights()
         |id: &Value| Ok(host.run(&["dump", id.as_str().unwrap_or_default(), "/dev/stdin"])?.ok()?.stdout);
     let kept: Vec<_> = keep_last(&cluster, "1")?.iter().map(dump).collect::<Result<_>>()?;
     assert_eq!(kept, ["shop tuesday\n", "blog tuesday\n"]);
+    Ok(())
+}
+
+#[test]
+fn pipes_of_two_cron_lines_through_a_filter_or_over_ssh_expire_only_their_own_earlier_nights() -> Result<()> {
+    let filter = r#"for db in shop blog; do echo $db $NIGHT | timeout 1h "$@" --label $NIGHT --stdin-from-command -- cat; done"#;
+    let lines = [r#"echo shop $NIGHT | "$@" /dev/stdin"#, r#"echo blog $NIGHT | "$@" /dev/stdin"#];
+    let remote = r#"for db in shop blog; do echo $db $NIGHT | setsid --wait "$@" /dev/stdin; done"#;
+    let nights = ["monday", "tuesday"];
+    for (lines, path, nights) in [
+        (&[filter][..], "/stdin", &nights[..]),
+        (&lines, "/dev/stdin", &nights),
+        (&[remote], "/dev/stdin", &nights[1..]),
+    ] {
+        let (cluster, host) = one_host()?;
+        let backup = host.command(&["backup", "--job", "dumps"]);
+        for (night, line) in nights.iter().flat_map(|night| lines.iter().map(move |line| (night, line))) {
+            let mut cron = Command::new("setsid");
+            cron.args(["--wait", "sh", "-ec", line, "sh"]).arg(backup.get_program()).args(backup.get_args());
+            cron.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
+            Process::run(cron.env("NIGHT", night))?.ok()?;
+        }
+        let dump = |id: &Value| Ok(host.run(&["dump", id.as_str().unwrap_or_default(), path])?.ok()?.stdout);
+        let kept: Vec<_> = keep_last(&cluster, "1")?.iter().map(dump).collect::<Result<_>>()?;
+        assert_eq!(kept, ["shop tuesday\n", "blog tuesday\n"], "{lines:?}");
+    }
     Ok(())
 }
 

@@ -34,7 +34,9 @@ fn places(ledger: &Ledger, now: Timestamp) -> Places {
 pub(crate) fn first_queue(ledger: &Ledger, now: Timestamp) -> Queue {
     let (places, hosts) = (places(ledger, now), ledger.hosts());
     let jobs = hosts.iter().flat_map(|host| hosts.jobs().of_host(host.id));
-    let last_end = jobs.filter_map(|(_, job)| Some(job.runs.last()?.time)).max();
+    // A run that failed before it had a writer freed no place.
+    let runs = jobs.flat_map(|(_, job)| &job.runs).filter(|run| run.writer.is_some());
+    let last_end = runs.map(|run| run.time).max();
     let free_for = now.since(last_end.unwrap_or_default());
     Queue::held_for(if places.running < places.total { free_for } else { Duration::ZERO })
 }

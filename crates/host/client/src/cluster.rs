@@ -1,8 +1,13 @@
+use std::sync::Arc;
+
 use cairn_env::{Endpoint, Env};
 use cairn_index::IndexClient;
 use cairn_ledger::LedgerClient;
 use cairn_store::Objects;
+use parking_lot::Mutex;
 use tokio::sync::watch;
+
+use crate::session::KeptPlace;
 
 /// A handle on each of a cluster's three services. Cheap to clone.
 #[derive(Clone)]
@@ -13,6 +18,8 @@ pub struct Cluster {
     pub index: IndexClient,
     /// How many backups are ahead of this process's. It is sent each time that the backup is told to wait for its turn.
     pub queued_behind: watch::Sender<u64>,
+    /// See [`Self::keep_place`].
+    pub kept_place: Arc<Mutex<Option<KeptPlace>>>,
 }
 
 impl Cluster {
@@ -27,6 +34,7 @@ impl Cluster {
             objects: Objects::new(env.clone(), ledger.clone()),
             index: IndexClient::new(env.clone(), ledger.clone()),
             queued_behind: watch::Sender::default(),
+            kept_place: Arc::default(),
             env,
             ledger,
         }

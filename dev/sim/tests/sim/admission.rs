@@ -184,6 +184,41 @@ fn a_drain_costs_each_running_backup_one_command() {
 }
 
 #[test]
+fn a_job_that_fails_before_it_has_a_place_keeps_no_new_leaders_queue_shut() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let hosts = enrol(&cluster, 3).await;
+        limit(&cluster, 2).await;
+        let _long = hosts[0].start_backup(lasting(SECOND * 1000, 0));
+        sleep(SECOND * 120).await;
+        let (_process, broken) = hosts[2].connect();
+        let restart = async || {
+            // The ledger takes the same reason for a repeat of the same note.
+            let (label, reason) = (Default::default(), broken.env.random().to_string().into());
+            let failure =
+                Command::NoteFailure { source: cairn_core::SourceId(7), writer: None, label, reason };
+            broken.ledger.submit(failure).await.unwrap();
+            // So that the next leader has applied it.
+            sleep(SECOND).await;
+            cluster.restart(cluster.leader().map_or(NodeId(1), |leader| leader.id));
+            sleep(SECOND * 6).await;
+        };
+        restart().await;
+        let restarts = async {
+            loop {
+                restart().await;
+            }
+        };
+        let tree = Tree::of(20..24);
+        tokio::select! {
+            biased;
+            () = restarts => {}
+            ended = timeout(SECOND * 90, hosts[1].back_up(&tree)) => drop(ended.expect("it gets its turn").unwrap()),
+        }
+    });
+}
+
+#[test]
 fn backups_begin_while_a_voter_keeps_restarting() {
     for places in [2, 300] {
         World::run(1, async |world| {

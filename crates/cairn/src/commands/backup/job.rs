@@ -11,7 +11,7 @@ use cairn_backup::{
     Source, names_a_descriptor,
     series::{Job, Turn, this_machine},
 };
-use cairn_client::passes;
+use cairn_client::{Cluster, passes};
 use cairn_core::{Context as _, Error, Result, ensure};
 use cairn_env::Env;
 use cairn_format::keys::HostKeys;
@@ -32,46 +32,61 @@ const PATIENCE_OF_A_JOB: Duration = Duration::from_secs(20);
 /// Cron gives every command a pipe, and closes its end within this.
 const CRON_CLOSES: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
-/// The job of a backup that is about to read `source`.
-pub fn of_source(args: &Args, env: &Env, keys: &HostKeys, source: &Source) -> Result<Job> {
-    let mut job = describe(args, env, keys, source.paths())?;
-    if job.name.is_none() && reads_a_pipe(&job, source) {
-        job.options.push([&b"once "[..], &env.random().to_le_bytes()].concat());
-        output::note(
-            "warning: all pipes look alike, so this snapshot won't expire by any rule; name its job with --job",
-        );
-    }
-    Ok(job)
-}
-
-/// Keeps apart the pipes that one script feeds to a named job that saves nothing else. Hold the result until the backup ends.
-pub fn count_pipe(
-    job: &mut Job,
+/// The job of a backup that is about to read `source`. Hold the turn until the backup ends.
+pub fn of_source(
     args: &Args,
+    context: &Context,
     keys: &HostKeys,
     source: &Source,
-    context: &Context,
-) -> Option<Turn> {
-    let is_told_apart =
-        job.name.is_none() || job.paths.len() > 1 || job.is_stream || job.is_import || args.is_of_jobs;
-    if is_told_apart || args.dry_run || !reads_a_pipe(job, source) {
-        return None;
+) -> Result<(Job, Option<Turn>)> {
+    let ledger = context.ledger()?;
+    let mut job = describe(args, ledger.env(), keys, source.paths())?;
+    // A pipe that has a name of its own, and stands beside other paths, is a file like them.
+    let is_told_apart = job.is_import || job.paths.len() > 1 && !has_descriptor(&job);
+    if args.is_of_jobs || job.name.is_some() && is_told_apart || !reads_a_pipe(&job, source) {
+        return Ok((job, None));
     }
-    let turn = job.take_turn(keys, &context.cache_dir())?;
-    if turn.number > 1 {
-        output::note(&format!(
-            "warning: this job has just been fed another pipe, so this one gets the tag pipe-{}, and expires apart; give \
-             each pipe a --job or --tag of its own",
-            turn.number
-        ));
+    let advice = if job.name.is_none() {
+        "name its job with --job".into()
+    } else {
+        job.note_callers();
+        if args.dry_run {
+            return Ok((job, None));
+        }
+        let reads_input =
+            job.is_stream || job.paths.iter().any(|path| path == b"/dev/stdin" || path.ends_with(b"/fd/0"));
+        match job.take_turn(keys, &context.cache_dir(), reads_input && Turn::input_is_remote()) {
+            Ok(turn) => {
+                if turn.number > 1 {
+                    output::note(&format!(
+                        "warning: this job has just been fed another pipe, so this one gets the tag pipe-{}, and expires \
+                         apart; give each pipe a --job or --tag of its own",
+                        turn.number
+                    ));
+                }
+                return Ok((job, Some(turn)));
+            }
+            Err(cause) => format!("they are counted in the cache, so mend that ({cause})"),
+        }
+    };
+    job.options.push([&b"once "[..], &ledger.env().random().to_le_bytes()].concat());
+    // The options of a named job's files don't tell it from another.
+    if job.name.is_some() {
+        job.origin.extend(job.options.concat());
     }
-    Some(turn)
+    output::note(&format!(
+        "warning: all pipes look alike, so this snapshot won't expire by any rule; {advice}"
+    ));
+    Ok((job, None))
+}
+
+fn has_descriptor(job: &Job) -> bool {
+    job.paths.iter().any(|path| names_a_descriptor(Path::new(OsStr::from_bytes(path))))
 }
 
 /// Whether it saves whatever someone else feeds it. Nothing but a name then says what it is a backup of.
 fn reads_a_pipe(job: &Job, source: &Source) -> bool {
-    let is_descriptor = |path: &Vec<u8>| names_a_descriptor(Path::new(OsStr::from_bytes(path)));
-    if job.is_stream { may_have_input() } else { job.paths.iter().any(is_descriptor) || source.has_pipe() }
+    if job.is_stream { may_have_input() } else { has_descriptor(job) || source.has_pipe() }
 }
 
 /// Whether a command may get anything from the standard input that it inherits, a terminal apart.
@@ -136,19 +151,29 @@ fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Res
     })
 }
 
+/// Waits until the cluster has a place for the job's backup, which then finds it kept in what this returns.
+pub async fn wait_for_place(args: &Args, context: &Context) -> Result<Cluster> {
+    let (keys, cluster) = (super::keys(context)?, context.cluster()?);
+    if cluster.ledger.refresh_map().await?.settings.policy.max_backups > 0 {
+        // The paths may be listed only later, and the series decides only the order in the queue.
+        let series = as_given(args, &cluster.env, &keys)?.find_failed_series(&cluster.ledger, &keys).await?;
+        let _explaining = (!args.quiet).then(|| crate::running::explain_wait(&cluster));
+        cluster.keep_place(series.source).await?;
+    }
+    Ok(cluster)
+}
+
+/// The job as far as it can be told without a look at the disk.
+fn as_given(args: &Args, env: &Env, keys: &HostKeys) -> Result<Job> {
+    describe(args, env, keys, args.paths().iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect())
+}
+
 /// Tells the cluster of a failure outside a job's passes, as when its disk is gone. A command that has no name and has never
 /// worked is more likely a slip of the hand, and isn't recorded.
 pub async fn note_failure(args: &Args, context: &Context, cause: &Error) {
     let (Ok(keys), Ok(ledger)) = (&super::keys(context), &context.ledger()) else { return };
-    let paths = args.paths();
     let note = async {
-        let job = describe(
-            args,
-            ledger.env(),
-            keys,
-            paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect(),
-        )
-        .ok()?;
+        let job = as_given(args, ledger.env(), keys).ok()?;
         let mut series = job.find_failed_series(ledger, keys).await.ok()?;
         if job.name.is_none() && !series.has_snapshots() {
             return Some(());

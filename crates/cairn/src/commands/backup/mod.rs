@@ -28,7 +28,7 @@ use serde::Serialize;
 use self::watcher::{NamedFlaw, Watcher};
 pub use self::{
     child::Child,
-    job::note_failure,
+    job::{note_failure, wait_for_place},
     leash::Leash,
     stop::{StopTime, out_of_time, signal_or_time, signalled, time_of_day},
     systemd::report_step,
@@ -147,6 +147,9 @@ pub struct Args {
     pub dumps: Option<Streams>,
     #[arg(skip)]
     pub stand_ins: StandIns,
+    /// It keeps the backup's place.
+    #[arg(skip)]
+    pub cluster: Option<cairn_client::Cluster>,
 }
 
 fn parse_tag(text: &str) -> Result<String, String> {
@@ -224,7 +227,7 @@ pub async fn save(
     stop: impl Future<Output = Error>,
 ) -> Result<(Report, Exit)> {
     let (keys, ledger, mut stop) = (keys(context)?, context.ledger()?, std::pin::pin!(stop));
-    let source = args.source();
+    let (source, cluster) = (args.source(), args.cluster.take());
     let args = &*args;
     let source = match source {
         Ok(source) => Arc::new(source),
@@ -233,8 +236,7 @@ pub async fn save(
             return Err(cause);
         }
     };
-    let mut job = job::of_source(args, ledger.env(), &keys, &source)?;
-    let _turn = job::count_pipe(&mut job, args, &keys, &source, context);
+    let (job, turn) = job::of_source(args, context, &keys, &source)?;
     let is_unnamed_command = job.is_stream && job.name.is_none();
     let mut series = tokio::select! {
         found = job.find_series(&ledger, &keys) => found?,
@@ -252,6 +254,15 @@ pub async fn save(
     if is_unnamed_command && !series.has_snapshots() && !args.quiet {
         output::note(
             "this command begins a new series; if its environment changes each night, name its job with --job",
+        );
+    }
+    if turn.as_ref().is_some_and(|turn| turn.number == 1)
+        && !series.has_snapshots()
+        && series.follows_namesake(&job)
+    {
+        output::note(
+            "warning: this pipe begins a new series, as other commands feed it than before. If theirs change each night, \
+             no snapshot expires: run the dump with --stdin-from-command, and with </dev/null",
         );
     }
     if let Some(other) = series.other_machine(&job) {
@@ -281,7 +292,7 @@ pub async fn save(
     };
     let watcher = Arc::new(Watcher::new(args.verbose, args.quiet));
     let interrupted = async { watcher.interrupt(stop.await) };
-    let cluster = context.cluster()?;
+    let cluster = cluster.map_or_else(|| context.cluster(), Ok)?;
     let display = watcher.show_progress(&cluster.env, &request.source);
     let _reporting = systemd::report_progress(&cluster, watcher.clone());
     let _explaining = (!args.quiet).then(|| crate::running::explain_wait(&cluster));

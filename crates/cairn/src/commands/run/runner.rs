@@ -53,7 +53,18 @@ pub struct Runner<'a> {
 impl Runner<'_> {
     pub async fn run(&self, mut job: Job) -> Outcome {
         let folders = [self.state_dir.into(), self.context.cache_dir()];
-        let turn = async { Ok(if job.has_hooks() { turn::wait(&job.name, folders).await } else { None }) };
+        let turn = async {
+            let turn = if job.has_hooks() { turn::wait(&job.name, folders).await } else { None };
+            // No service should be down, and no volume's snapshot fill up, while the job waits for other hosts.
+            if job.before.is_some() || job.snapshot.is_some() {
+                job.backup.cluster = match backup::wait_for_place(&job.backup, self.context).await {
+                    Err(cause) if cause == cairn_ledger::stopped() => return Err(cause),
+                    // `before` may be what opens the way to the cluster.
+                    kept => kept.ok(),
+                };
+            }
+            Ok(turn)
+        };
         let (saved, failures) = match self.unless_stopped(turn).await {
             Ok(_turn) => self.save_and_undo(&mut job).await,
             Err(cause) => (Err(self.note(&job, cause).await), Vec::new()),
@@ -79,7 +90,7 @@ impl Runner<'_> {
             Err(cause) => (Err(cause.clone()), Some(cause)),
         };
         self.leash.end_command().await;
-        job.backup.stand_ins = Default::default();
+        (job.backup.stand_ins, job.backup.cluster) = Default::default();
         let removed = snapshots.remove();
         let undone =
             undo(&job.name, "after", &job.after, if saved.is_ok() { "saved" } else { "failed" }).await;

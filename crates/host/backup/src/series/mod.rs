@@ -58,7 +58,7 @@ pub struct Job {
     /// The options that decide what is saved of the paths: the command, or what to leave out.
     pub options: Vec<Vec<u8>>,
     pub is_stream: bool,
-    /// The folder that a command runs in.
+    /// The folder that a command runs in, and the commands that feed a pipe.
     pub origin: Vec<u8>,
     /// What has been lost at or below these paths is meant to be gone.
     pub accepted: Vec<PathBuf>,
@@ -157,6 +157,11 @@ impl Job {
 impl Series {
     pub fn has_snapshots(&self) -> bool {
         self.parent.as_ref().is_some_and(|parent| parent.source == self.source)
+    }
+
+    /// Whether its parent was made by a job of the same name.
+    pub fn follows_namesake(&self, job: &Job) -> bool {
+        self.parent.as_ref().is_some_and(|parent| parent.private.job == job.name)
     }
 
     /// Its listed backups that aren't damaged, oldest first.

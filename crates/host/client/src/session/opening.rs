@@ -1,10 +1,13 @@
 //! Opening a session's writer, once it is the backup's turn (rule 32).
 
-use cairn_core::{ErrorKind, Level, Result, SourceId};
+use cairn_core::{Error, ErrorKind, Level, Result, SnapshotId, SourceId};
+use cairn_env::Task;
 use cairn_ledger::{
     Intent, Lease, Role,
     admission::{AskTurn, Turn},
+    stopped,
 };
+use futures::FutureExt;
 use tokio::time::{Instant, sleep};
 
 use super::Options;
@@ -18,27 +21,74 @@ pub(super) async fn open_lease(cluster: &Cluster, options: &Options) -> Result<L
     }
 }
 
-async fn open_in_turn(cluster: &Cluster, source: SourceId, mut intent: Intent) -> Result<Lease> {
-    let (ledger, mut nonce, began) = (&cluster.ledger, cluster.env.random(), Instant::now());
-    loop {
-        // A refusal brings the newest map, with the limit that this one may have lacked.
-        let map = ledger.map().await?;
-        intent.can_wait = map.level >= Level::THIRD;
-        let turn = match map.settings.policy.max_backups {
-            0 => Turn::Go,
-            _ => {
-                ledger.ask(AskTurn { nonce, source, parent: intent.parent, waited: began.elapsed() }).await?
-            }
-        };
-        if let Turn::Wait { ahead, ask_again_in } = turn {
+/// A place that the leader has granted. It stays granted while the host goes on asking for it.
+pub struct KeptPlace {
+    ticket: Ticket,
+    /// It ends only if the admin stops the backup.
+    asking: Task<Error>,
+}
+
+#[derive(Clone, Copy)]
+struct Ticket {
+    nonce: u64,
+    began: Instant,
+}
+
+impl Ticket {
+    fn new(cluster: &Cluster) -> Self {
+        Self { nonce: cluster.env.random(), began: Instant::now() }
+    }
+
+    fn request(self, source: SourceId, parent: Option<SnapshotId>) -> AskTurn {
+        AskTurn { nonce: self.nonce, source, parent, waited: self.began.elapsed() }
+    }
+
+    async fn wait(self, cluster: &Cluster, source: SourceId, parent: Option<SnapshotId>) -> Result<()> {
+        while cluster.ledger.map().await?.settings.policy.max_backups > 0
+            && let Turn::Wait { ahead, ask_again_in } =
+                cluster.ledger.ask(self.request(source, parent)).await?
+        {
             cluster.queued_behind.send_replace(ahead);
             sleep(ask_again_in).await;
-            continue;
         }
-        match Lease::open_backup(ledger, nonce, source, intent.clone()).await {
+        Ok(())
+    }
+}
+
+impl Cluster {
+    /// Waits for a backup's turn, and keeps the place for the next session that is opened with this handle. A new leader
+    /// knows of no such place, and may have that session wait again.
+    pub async fn keep_place(&self, source: SourceId) -> Result<()> {
+        let (ticket, ledger) = (Ticket::new(self), self.ledger.clone());
+        ticket.wait(self, source, None).await?;
+        let pause = ledger.map().await?.settings.heartbeat_interval();
+        let asking = self.env.spawn(async move {
+            loop {
+                sleep(pause).await;
+                if ledger.ask(ticket.request(source, None)).await == Err(stopped()) {
+                    return stopped();
+                }
+            }
+        });
+        *self.kept_place.lock() = Some(KeptPlace { ticket, asking });
+        Ok(())
+    }
+}
+
+async fn open_in_turn(cluster: &Cluster, source: SourceId, mut intent: Intent) -> Result<Lease> {
+    let (ledger, kept) = (&cluster.ledger, cluster.kept_place.lock().take());
+    let mut ticket = match kept {
+        Some(KeptPlace { ticket, asking }) => asking.now_or_never().map_or(Ok(ticket), Err)?,
+        None => Ticket::new(cluster),
+    };
+    loop {
+        // A refusal brings the newest map, with the limit that this one may have lacked.
+        ticket.wait(cluster, source, intent.parent).await?;
+        intent.can_wait = ledger.map().await?.level >= Level::THIRD;
+        match Lease::open_backup(ledger, ticket.nonce, source, intent.clone()).await {
             Err(error) if error.is(ErrorKind::Stale) && intent.can_wait => {}
             // This machine has gone back to an image of itself.
-            Err(error) if error == Lease::spent_nonce() => nonce = cluster.env.random(),
+            Err(error) if error == Lease::spent_nonce() => ticket.nonce = cluster.env.random(),
             opened => return opened,
         }
     }
