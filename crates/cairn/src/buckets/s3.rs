@@ -20,6 +20,7 @@ use object_store::{
     path::{self, Path},
     prefix::PrefixStore,
 };
+use tokio::sync::Semaphore;
 
 use super::WRITE_LIMIT;
 
@@ -41,6 +42,8 @@ const MAX_EMPTY_PAGES: u32 = 10_000;
 const PAGE_ATTEMPTS: u32 = 3;
 /// After so many in a row, the next push removes the rest.
 const MAX_FAILED_REMOVALS: u32 = 40;
+/// Each takes a connection, which keeps a buffer of up to 400 KB for as long as it stays open.
+const READS_AT_ONCE: usize = 96;
 /// How a server says that the bucket or its disk is full.
 const NO_ROOM: [&str; 3] = ["QuotaExceeded", "StorageFull", "507 Insufficient Storage"];
 
@@ -51,6 +54,7 @@ pub struct S3 {
     /// Empty, or with a `/` at its end.
     prefix: String,
     errors: Errors,
+    reads: Semaphore,
 }
 
 impl S3 {
@@ -104,6 +108,7 @@ impl S3 {
             listing,
             prefix: if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") },
             errors,
+            reads: Semaphore::new(READS_AT_ONCE),
         })
     }
 }
@@ -235,6 +240,7 @@ impl Bucket for S3 {
 
     fn read(&self, name: String, range: Range<u32>) -> BoxFuture<'_, Result<Bytes>> {
         Box::pin(async move {
+            let _turn = self.reads.acquire().await;
             let read =
                 self.store.get_range(&name.as_str().into(), range.start.into()..range.end.into()).await;
             let is_short = match &read {
