@@ -306,3 +306,33 @@ impl Bucket for S3 {
         })
     }
 }
+
+#[tokio::test]
+async fn reads_that_get_no_answer_open_no_more_connections() {
+    let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (endpoint, secret) =
+        (Some(format!("http://{}", server.local_addr().unwrap())), Secret("test".into()));
+    let access = Access { endpoint, region: None, key_id: secret.clone(), key: secret, token: None };
+    let bucket = S3::open("bucket", "", &access).unwrap();
+    let reads = futures::future::join_all((0..READS_AT_ONCE + 20).map(|_| bucket.read("pack".into(), 0..1)));
+    let mut open = Vec::new();
+    let count = async {
+        while open.len() < READS_AT_ONCE {
+            open.push(server.accept().await.unwrap().0);
+        }
+        // Any other kind of request goes at once, and so comes after all the reads that have begun.
+        let next = async {
+            let (mut connection, mut method) = (server.accept().await.unwrap().0, [0; 4]);
+            tokio::io::AsyncReadExt::read_exact(&mut connection, &mut method).await.unwrap();
+            method
+        };
+        tokio::select! {
+            method = next => method,
+            len = bucket.len("pack".into()) => panic!("nothing answers, and yet: {len:?}"),
+        }
+    };
+    tokio::select! {
+        method = count => assert_eq!(&method, b"HEAD"),
+        _ = reads => panic!("nothing answers"),
+    }
+}
