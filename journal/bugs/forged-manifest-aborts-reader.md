@@ -6,8 +6,7 @@ Found by the fuzz target `mirror`.
 
 **Cause.** `imbl`'s maps reserve room for as many entries as the input claims.
 
-**Fix.** None was tried yet.
+**Fix.** The library's support for `serde` is turned off, and all its maps, sets and vectors are read through those of `std`. The bytes are the
+same. A field that doesn't go that way doesn't compile.
 
-**Test.** The fuzz target, within three minutes.
-
-Open.
+**Test.** `fourth::a_made_up_length_is_refused_wherever_it_stands`, over a state and a remnant.

@@ -4,13 +4,16 @@ use std::{ffi::OsStr, ops::RangeInclusive, sync::Arc};
 
 use cairn_core::{ErrorKind, Result, SnapshotId, Timestamp, ensure};
 use cairn_format::keys::HostKeys;
-use cairn_ledger::{MirrorLag, MirrorSchedule, Mirroring};
-use cairn_mirror::{Address, Buckets, Mirror, Site, SnapshotRow};
+use cairn_ledger::{MirrorLag, MirrorSchedule, Mirroring, queries::GetMirroring};
+use cairn_mirror::{
+    Address, Buckets, Mirror, Site, SnapshotRow,
+    push::{Untold, tell_mirrors},
+};
 use cairn_restore::read::{Latest, Wanted};
 use humantime::format_duration;
 use serde_json::{Value, json};
 
-use crate::{buckets::RealBuckets, context::Context, output, units};
+use crate::{buckets::RealBuckets, context::Context, exit::Exit, output, units};
 
 /// Unlike clap's own parsers, it doesn't repeat what it refuses, which may hold a secret.
 #[derive(Clone)]
@@ -58,15 +61,14 @@ pub async fn open(context: &Context, address: &Address) -> Result<Arc<Mirror>> {
     let mirror =
         Mirror::open(Site::open(&credential.env()?, Arc::new(RealBuckets), address, access, false).await?)
             .await?;
-    // This is no barrier: the credential has its keys, and only the bucket can keep another program out. So a list that
-    // can't be read stops no restore.
+    // This is no barrier: the credential has its keys, and only the bucket can keep another program out.
     if credential.admin().is_err()
-        && let Ok(remnant) = mirror.site.remnant(&mirror.manifest()).await
+        && let Some(remnant) = mirror.hosts().await
     {
         ensure!(
             !remnant.has_revoked(credential.principal()?),
             Denied,
-            "this credential was revoked before the mirror's last push; use its successor, or the admin's"
+            "this credential was revoked; use its successor, or the admin's"
         );
     }
     Ok(mirror)
@@ -84,9 +86,40 @@ pub async fn snapshots(
     let credential = context.credential()?;
     let host = host.or(credential.admin().is_err().then(|| credential.name()));
     host.map_or(Ok(()), |host| credential.keys_of(host).map(drop))?;
-    mirror
-        .snapshots(|row| host.is_none_or(|host| row.record.host == host) && ids.contains(&row.record.id()))
-        .await
+    let (hosts, reader) = (if host.is_some() { mirror.hosts().await } else { None }, credential.principal()?);
+    let is_wanted = |SnapshotRow { record, .. }: &SnapshotRow| {
+        host.is_none_or(|host| record.host == host)
+            && ids.contains(&record.id())
+            && hosts.is_none_or(|hosts| !hosts.is_of_former_host(record, reader))
+    };
+    mirror.snapshots(is_wanted).await
+}
+
+/// Ends a revocation. It is incomplete while the cluster's mirror lacks it.
+pub async fn pass_on_revocation(context: &Context) -> Result<Exit> {
+    let ledger = context.ledger()?;
+    let lent = context.credential()?.admin().ok().and_then(|_| RealBuckets.own_access().ok()?);
+    let untold = match tell_mirrors(&ledger, lent).await {
+        Ok(untold) => untold,
+        // As from a leader of an earlier release, or of one that has no mirrors.
+        Err(cause) => match ledger.ask(GetMirroring).await {
+            Err(error) if error.is(ErrorKind::Newer) => Vec::new(),
+            answer => Vec::from_iter(answer?.0.url.map(|url| Untold {
+                url,
+                is_watched: true,
+                reason: cause.message,
+            })),
+        },
+    };
+    for Untold { url, reason, .. } in &untold {
+        output::note(&format!(
+            "warning: the mirror {} wasn't told ({}). A cluster that is filled from it would let the credential in, until \
+             the admin runs `cairn mirror push`",
+            output::escape(url),
+            output::escape(reason)
+        ));
+    }
+    Ok(if untold.iter().any(|untold| untold.is_watched) { Exit::Incomplete } else { Exit::Complete })
 }
 
 /// What `latest` means. A forgotten snapshot counts only if no listed one is of the host or job that was asked for.

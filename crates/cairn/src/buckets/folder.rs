@@ -285,7 +285,7 @@ impl Bucket for Folder {
             // A check would make it as another user, and the nodes could then neither read nor clear it.
             self.call(0, |root| Ok(root.make_folder(Name::SUSPECTS)?)).await?;
             let mut dead = Vec::new();
-            for folder in Kind::ALL.map(Kind::folder).into_iter().chain([Name::MANIFESTS]) {
+            for folder in Kind::ALL.map(Kind::folder).into_iter().chain([Name::MANIFESTS, Name::RESERVE]) {
                 let drafts: Vec<_> = self.walk(folder, |name| drafted(name).is_some()).try_collect().await?;
                 let is_dead = |name: &String| drafted(name).is_some_and(|name| name.manifest() <= committed);
                 dead.extend(drafts.into_iter().map(|(name, _)| name).filter(is_dead));

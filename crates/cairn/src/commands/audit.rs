@@ -147,6 +147,9 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         Command::GiveUp(id) => ("node gone", node(id)),
         Command::Stop(writers) => ("host stop", vec![format!("{} backups", writers.len())]),
         Command::RaiseLevel { level, .. } => ("level raise", vec![level.to_string()]),
+        Command::NoteLevelHold(is_held) => {
+            (if *is_held { "level hold" } else { "level release" }, Vec::new())
+        }
         Command::EndRecovery => ("recover", Vec::new()),
         Command::Init { .. } => ("init", Vec::new()),
         other => ("change", vec![format!("{other:?}")]),

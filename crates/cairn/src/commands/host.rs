@@ -140,10 +140,14 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             usage(context, Some(&name)).await?;
         }
         Action::Usage => usage(context, None).await?,
-        Action::Remove { name, yes } => remove(context, name, yes).await?,
+        Action::Remove { name, yes } => {
+            remove(context, name, yes).await?;
+            return crate::mirrors::pass_on_revocation(context).await;
+        }
         Action::Revoke { name } => {
             context.ledger()?.submit(Command::RevokeHost(name.clone())).await?;
             context.print(&json!({ "revoked": name }), || format!("revoked {name}"))?;
+            return crate::mirrors::pass_on_revocation(context).await;
         }
     }
     Ok(Exit::Complete)

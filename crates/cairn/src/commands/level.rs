@@ -4,13 +4,17 @@ use std::time::Duration;
 
 use cairn_core::{Level, Result, ensure, error};
 use cairn_env::{Endpoint, Env, Rpc};
-use cairn_ledger::level::{GetLevels, Hold, Levels, Raise, Support};
+use cairn_ledger::{
+    Command, LedgerClient,
+    level::{GetLevels, Hold, Levels, Raise, Support},
+};
 use futures::future::join_all;
 use serde_json::json;
 
 use crate::{context::Context, exit::Exit, output};
 
 const PATIENCE: Duration = Duration::from_secs(5);
+const LEADER_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,16 +51,29 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let ledger = context.ledger()?;
     let (env, seeds) = (ledger.env(), ledger.seeds());
     let before = Survey::take(env, &seeds).await?;
-    match args.action.unwrap_or(Action::Show) {
+    let action = args.action.unwrap_or(Action::Show);
+    let held = match action {
         Action::Show => return before.show(context),
-        Action::Hold => before.set_hold(env, Some(before.level)).await?,
-        Action::Release => before.set_hold(env, None).await?,
-        Action::Raise { clients } => {
-            before.set_hold(env, None).await?;
-            ledger.ask(Raise { clients }).await?;
-        }
+        Action::Hold => Some(before.level),
+        Action::Release | Action::Raise { .. } => None,
+    };
+    before.set_hold(env, held).await?;
+    let is_recorded = before.level < Level::FOURTH || record(&ledger, held.is_some()).await;
+    if let Action::Raise { clients } = action {
+        ledger.ask(Raise { clients }).await?;
     }
-    Survey::take(env, &seeds).await?.show(context)
+    let exit = Survey::take(env, &seeds).await?.show(context)?;
+    Ok(if is_recorded { exit } else { Exit::Incomplete })
+}
+
+/// A hold needs no leader, but the audit record does.
+async fn record(ledger: &LedgerClient, is_held: bool) -> bool {
+    let answer = tokio::time::timeout(LEADER_PATIENCE, ledger.submit(Command::NoteLevelHold(is_held))).await;
+    let answer = answer.unwrap_or_else(|_| Err(error!(Unavailable, "no leader answers")));
+    if let Err(error) = &answer {
+        output::note(&format!("warning: the audit record may lack this ({error}); run it again later"));
+    }
+    answer.is_ok()
 }
 
 async fn call<R: Rpc>(env: &Env, node: &Endpoint, request: &R) -> Result<R::Reply> {

@@ -193,8 +193,8 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
     }
     let verdict = if report.is_clean() {
         cluster.ledger.submit(Command::EndRecovery).await?;
-        "Filled. Put the new nodes' addresses in the hosts' credentials, set the policy and the mirror's schedule again, and \
-         revoke again any host or operator that was revoked after the last push."
+        "Filled. Put the new nodes' addresses in the hosts' credentials, and set the policy and the mirror's schedule \
+         again. If a revocation warned that this mirror wasn't told, and no push followed, revoke again."
     } else {
         "Backups, restores and pushes work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
     };

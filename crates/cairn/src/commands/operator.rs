@@ -69,6 +69,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             context.credential()?.require(Access::Managers)?;
             context.ledger()?.submit(Command::RevokeOperator(name.clone())).await?;
             context.print(&json!({ "revoked": name }), || format!("revoked {name}"))?;
+            return crate::mirrors::pass_on_revocation(context).await;
         }
     }
     Ok(Exit::Complete)

@@ -70,7 +70,7 @@ impl Origin {
             Denied,
             "this credential doesn't open the snapshots in {address}; use the admin's of the cluster that pushed them"
         );
-        let remnant = mirror.site.remnant(&manifest).await?;
+        let remnant = mirror.site.latest_remnant(&manifest).await?;
         Ok(Some(Predecessor { admin, remnant, last_writer: manifest.last_writer }))
     }
 }

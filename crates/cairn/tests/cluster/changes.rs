@@ -138,3 +138,15 @@ fn a_search_and_a_check_are_in_the_audit_record_with_all_else_that_concerns_the_
     assert_eq!(json!(deeds), expected);
     Ok(())
 }
+
+#[test]
+fn holding_and_releasing_the_level_are_in_the_audit_record() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let manager = add_operator(&cluster, "ann", "manage")?;
+    ask(&manager, "level hold")?;
+    ask(&manager, "level release")?;
+    let events = ask(cluster.admin(), "audit --by ann")?;
+    let actions = Vec::from_iter(events.as_array().into_iter().flatten().map(|event| &event["action"]));
+    assert_eq!(actions, ["level hold", "level release"]);
+    Ok(())
+}

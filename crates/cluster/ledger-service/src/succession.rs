@@ -66,20 +66,14 @@ pub(crate) fn read_replacement(disk: &dyn Disk) -> Result<Option<(LedgerId, Ledg
 impl LedgerService {
     /// What the ledger would be with the end of this node's log, which may have been committed without its knowing.
     pub fn remnant_with_tail(&self) -> Option<(Remnant, Inventory)> {
-        let applied = self.replica.read().clone();
-        let mut ledger = applied.clone();
+        let ledger = self.replica.read().clone();
         let tail = self.raft.log_after(ledger.position().0);
         if tail.is_empty() || !ledger.is_initialised() {
             return None;
         }
-        for (index, command) in tail {
-            match command.map(|command| Proposal::decode(&command)) {
-                Some(Ok(proposal)) => drop(ledger.apply_briefly(Position(index), proposal)),
-                Some(Err(_)) => break,
-                None => ledger.skip_to(Position(index)),
-            }
-        }
-        Some((ledger.remnant(), ledger.inventory_since(&applied)))
+        Some(ledger.remnant_after(tail.into_iter().map_while(|(index, command)| {
+            Some((Position(index), command.map(|command| Proposal::decode(&command)).transpose().ok()?))
+        })))
     }
 
     /// Leaves Raft, so that the old voters neither commit anything more nor take in an emptied node. Says whether that is news.

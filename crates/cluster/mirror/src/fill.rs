@@ -61,7 +61,7 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
         return Ok(filled);
     };
     // The old cluster may have revoked, locked and pushed since `cairn init --mirror` read its hosts and settings.
-    ledger.submit(Command::Inherit(site.remnant(&manifest).await?.into())).await?;
+    ledger.submit(Command::Inherit(site.latest_remnant(&manifest).await?.into())).await?;
     let (copier, mut parts) =
         (Copier::new(cluster, mirror, Pass::First).await?, site.rows::<PackRow>(&manifest.packs));
     while let Some(mut packs) = parts.try_next().await? {
@@ -98,7 +98,7 @@ pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fil
         tracing::warn!("below format level 4 a fill can't take what it has left out; see `cairn level`");
         return Ok(Filled::default());
     }
-    ledger.submit(Command::Inherit(site.remnant(&manifest).await?.into())).await?;
+    ledger.submit(Command::Inherit(site.latest_remnant(&manifest).await?.into())).await?;
     let copier = Copier::new(cluster, mirror, Pass::TopUp).await?;
     let (mut parts, mut filled) = (site.rows::<PackRow>(&manifest.packs), Filled::default());
     while let Some(packs) = parts.try_next().await? {

@@ -270,6 +270,31 @@ impl Site {
     pub async fn remnant(&self, manifest: &Manifest) -> Result<Remnant> {
         wire::decode(&self.rows::<u8>(&manifest.remnant).try_concat().await?, "the mirror's list of hosts")
     }
+
+    /// The positions of the notes of revocations, in order.
+    pub(crate) async fn revocations(&self) -> Result<Vec<Position>> {
+        let position = async |(name, _)| Ok(if let Name::Revocation(at) = name { Some(at) } else { None });
+        let mut positions: Vec<_> =
+            self.list(Name::REVOCATIONS).try_filter_map(position).try_collect().await?;
+        positions.sort_unstable();
+        Ok(positions)
+    }
+
+    /// The manifest's remnant, or a later one that a revocation has left.
+    pub async fn latest_remnant(&self, manifest: &Manifest) -> Result<Remnant> {
+        let (pushed, noted) = try_join(self.remnant(manifest), self.revocations()).await?;
+        for position in noted.into_iter().rev().take_while(|&position| position > pushed.position) {
+            let name = Name::Revocation(position);
+            let Some(len) = self.len(name).await? else { continue };
+            let read = self.read(name, len).await;
+            let advice = || format!("{name} says who was revoked last; to go on without it, move it away");
+            let note: Remnant = wire::decode(&read.context(advice)?, "the mirror's list of hosts")?;
+            if note.map.ledger == manifest.ledger || note.predecessors.contains(&manifest.ledger) {
+                return Ok(note);
+            }
+        }
+        Ok(pushed)
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use cairn_core::ObjectId;
+use cairn_core::{ObjectId, Position};
 
 /// The rest of an object's id is the number of the manifest that it was written for.
 const RANDOM_BITS: u32 = 44;
@@ -39,6 +39,10 @@ pub enum Name {
     Object(Kind, ObjectId),
     /// Asks the next push to replace that object.
     Suspect(Kind, ObjectId),
+    /// The ledger's remnant at this position, which has a revocation that the last push lacks.
+    Revocation(Position),
+    /// It only takes up room, which a full mirror needs to free itself.
+    Reserve(u32),
 }
 
 pub fn new_id(manifest: u32, random: u64) -> ObjectId {
@@ -52,12 +56,15 @@ pub fn written_for(id: ObjectId) -> u32 {
 impl Name {
     pub const MANIFESTS: &str = "manifests";
     pub const SUSPECTS: &str = "suspects";
+    pub const REVOCATIONS: &str = "revoked";
+    pub const RESERVE: &str = "reserve";
 
-    /// The number of the manifest that it was written for.
+    /// The number of the manifest that it was written for, or else 0.
     pub fn manifest(self) -> u32 {
         match self {
             Self::Manifest { number, .. } => number,
             Self::Object(_, id) | Self::Suspect(_, id) => written_for(id),
+            Self::Revocation(_) | Self::Reserve(_) => 0,
         }
     }
 
@@ -74,6 +81,8 @@ impl Name {
             Self::SUSPECTS => {
                 last.split_once('-').and_then(|(of, n)| Some(Self::Suspect(kind(of)?, id(n)?)))?
             }
+            Self::REVOCATIONS => Self::Revocation(Position(id(last)?.0)),
+            Self::RESERVE => Self::Reserve(last.parse().ok()?),
             _ => Self::Object(kind(folder)?, id(last)?),
         };
         (name.to_string() == text).then_some(name)
@@ -92,6 +101,8 @@ impl fmt::Display for Name {
             }
             Self::Object(kind, ObjectId(id)) => write!(f, "{}/{id:016x}", kind.folder()),
             Self::Suspect(kind, ObjectId(id)) => write!(f, "{}/{}-{id:016x}", Self::SUSPECTS, kind.folder()),
+            Self::Revocation(Position(position)) => write!(f, "{}/{position:016x}", Self::REVOCATIONS),
+            Self::Reserve(number) => write!(f, "{}/{number}", Self::RESERVE),
         }
     }
 }
@@ -102,7 +113,7 @@ proptest::proptest! {
     fn only_a_names_own_spelling_is_taken_for_it(number in 0..=LAST_MANIFEST, random: u64, kind in 0..4usize, is_copy: bool) {
         let (kind, id) = (Kind::ALL[kind], new_id(number, random));
         assert_eq!(written_for(id), number);
-        for name in [Name::Manifest { number, is_copy }, Name::Object(kind, id), Name::Suspect(kind, id)] {
+        for name in [Name::Manifest { number, is_copy }, Name::Object(kind, id), Name::Suspect(kind, id), Name::Revocation(Position(random)), Name::Reserve(number)] {
             assert_eq!(Name::parse(&name.to_string()), Some(name));
             assert_eq!(Name::parse(&format!("{name}#1")), None);
             assert_eq!(Name::parse(&name.to_string().replacen('/', "/x/", 1)), None);

@@ -7,11 +7,15 @@ use std::{mem, ops::Range, sync::Arc, time::Duration};
 
 use cairn_client::{ChunkReader, ChunkSource};
 use cairn_core::{ChunkId, GroupId, Level, ObjectRef, Place, Result, error};
+use cairn_ledger::Remnant;
 use cairn_store::{Ranges, Scattered};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::{OnceCell, Semaphore},
+    time::Instant,
+};
 
 use crate::{Kind, Manifest, Name, Site, SnapshotRow, index::Index, site::SHORT_TAIL_BYTES};
 
@@ -42,6 +46,7 @@ pub struct Mirror {
     /// What the latest headers said, and the ones before them.
     known: Mutex<[Known; 2]>,
     spare_bytes: Semaphore,
+    hosts: OnceCell<Option<Remnant>>,
 }
 
 #[derive(Default)]
@@ -67,11 +72,18 @@ impl Mirror {
             refreshed: None.into(),
             known: Mutex::default(),
             spare_bytes,
+            hosts: OnceCell::new(),
         }))
     }
 
     pub fn manifest(&self) -> Arc<Manifest> {
         self.manifest.lock().clone()
+    }
+
+    /// What it knows of the hosts. That is no barrier, so a list that can't be read stops no restore.
+    pub async fn hosts(&self) -> Option<&Remnant> {
+        let read = async || self.site.latest_remnant(&self.manifest()).await.ok();
+        self.hosts.get_or_init(read).await.as_ref()
     }
 
     pub fn reader(self: &Arc<Self>) -> ChunkReader {

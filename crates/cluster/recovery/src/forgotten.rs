@@ -45,7 +45,7 @@ impl ForgottenNote {
         loop {
             let now = {
                 let ledger = replica.read();
-                Forgotten { position: ledger.position(), tombstones: ledger.tombstones().clone() }
+                Forgotten { position: ledger.position(), tombstones: ledger.tombstones() }
             };
             let position = now.position;
             // A ledger that has gone back knows less than the note.

@@ -346,7 +346,8 @@ async fn fetch_inventory(env: &Env, node: Endpoint, newest: &Remnant) -> Result<
     let rest = env.call(&node, &RecallInventory(newest.map.ledger)).await?;
     let mut rest = rest.fetch(env, &node, RecallInventory::METHOD).await?;
     rest.trash.retain(|old| old.snapshot.committed <= newest.position);
-    Ok(Inventory { snapshots, ..rest })
+    rest.snapshots = snapshots;
+    Ok(rest)
 }
 
 /// Returns what the nodes say, and those that are loading.

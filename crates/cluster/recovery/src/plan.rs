@@ -83,7 +83,9 @@ impl Plan {
         // An earlier note may name a snapshot that a hold or a fill has since brought back.
         let notes = inquest.testimonies.values().map(|said| &said.forgotten);
         let later = notes.filter(|note| newest.is_none_or(|copy| copy.position < note.position));
+        let mut inventory = inquest.inventory.clone();
         if let Some(note) = later.max_by_key(|note| note.position) {
+            newest.into_iter().for_each(|copy| inventory.drop_purged(copy, note.position, &note.tombstones));
             let older = std::mem::replace(&mut remnant.tombstones, note.tombstones.clone());
             remnant.tombstones.include(&older);
         }
@@ -134,8 +136,8 @@ impl Plan {
             map.groups.push(group);
         }
         let last_writer = tallies().map(|(_, tally)| tally.last_writer).max().unwrap_or_default();
-        let listed_snapshots = newest.map(|_| inquest.inventory.snapshots.len() as u64);
-        let mut ledger = Ledger::succeeding(remnant, &inquest.inventory, last_writer)?;
+        let listed_snapshots = newest.map(|_| inventory.snapshots.len() as u64);
+        let mut ledger = Ledger::succeeding(remnant, &inventory, last_writer)?;
         inquest.others.iter().for_each(|(other, inventory)| ledger.inherit(other, inventory));
         let may_lack_protections = inquest.lacks_commits();
         if may_lack_protections {

@@ -342,6 +342,30 @@ fn a_snapshot_that_was_purged_while_a_node_was_off_stays_gone_when_the_ledger_is
 }
 
 #[test]
+fn a_copy_of_the_ledger_from_before_a_purge_does_not_bring_the_snapshot_back() {
+    for was_in_trash in [false, true] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+            let host = cluster.enrol("web").await;
+            let purged = host.back_up(&Tree::of(0..8)).await.unwrap();
+            let kept = host.back_up(&Tree::of(8..16)).await.unwrap();
+            if was_in_trash {
+                submit(&cluster, Command::Forget(vec![purged])).await;
+            }
+            sleep(SECOND * 5).await;
+            stop(&cluster, &[3]);
+            cluster.forget(vec![purged]).await.unwrap();
+            sleep(SECOND * 5).await;
+            lose_ledger(&cluster, &[1, 2]);
+            start(&cluster, &[1, 2]).await;
+            start(&cluster, &[3]).await;
+            assert_eq!(cluster.recover(false).await, Ok(vec![]));
+            assert_eq!(Vec::from_iter(cluster.ledger().snapshots().kept().map(|it| it.id)), [kept]);
+        });
+    }
+}
+
+#[test]
 fn a_node_that_is_cut_off_serves_no_reads_to_a_revoked_host() {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(3)).await;

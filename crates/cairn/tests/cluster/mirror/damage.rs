@@ -114,7 +114,10 @@ fn a_listing_that_shows_nothing_and_a_bucket_that_removes_nothing_do_no_harm() -
     assert!(push(admin, URL, &[])?["refused_removal"].is_string() && bytes_in(&s3.folder()) > 1 << 20);
     admin.run(&["check", "--mirror", URL])?.ok()?;
     s3.front.forbids_removal.store(false, Relaxed);
-    assert!(push(admin, URL, &[])?["refused_removal"].is_null() && bytes_in(&s3.folder()) < 10_000);
+    assert!(
+        push(admin, URL, &[])?["refused_removal"].is_null()
+            && super::bytes_beside_reserve(&s3.folder()) < 10_000
+    );
     Ok(())
 }
 

@@ -170,3 +170,24 @@ fn a_purge_of_a_full_mirror_starts_the_delay_and_has_no_pack_copied() -> Result<
     assert!(figure(&push(admin, URL, &[])?, "bytes_sent") < 20_000);
     admin.run(&["check", "--read-data", "--mirror", URL])?.ok().map(drop)
 }
+
+#[test]
+fn a_mirror_with_no_room_for_a_catalogue_frees_itself() -> Result<()> {
+    for pushes in [1, 2] {
+        let s3 = S3::start()?;
+        let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+        let (admin, host) = (cluster.admin(), cluster.host("web")?);
+        let first = host.snapshot(&source(&cluster, 1, 2)?)?;
+        (0..pushes).try_for_each(|_| push(admin, URL, &[]).map(drop))?;
+        admin.run(&["forget", &first])?.ok()?;
+        let second = host.snapshot(&source(&cluster, 2, 1)?)?;
+        *s3.front.quirk.lock() = Some(Quirk::HasHardQuota(s3.front.bytes_stored()));
+        assert_eq!(admin.run(&["mirror", "push", URL])?.code, Some(1));
+        assert_eq!(listed(&host, URL)?, [first]);
+        admin.run(&["check", "--read-data", "--mirror", URL])?.ok()?;
+        assert_eq!(admin.run(&["mirror", "push", URL, "--purge", "--delay", "0s"])?.code, Some(3));
+        assert_eq!(listed(&host, URL)?, [second]);
+        admin.run(&["check", "--read-data", "--mirror", URL])?.ok()?;
+    }
+    Ok(())
+}

@@ -30,11 +30,13 @@ fn a_snapshot_that_is_held_or_locked_in_the_trash_stays_whole_in_the_mirror() ->
     admin.run(&["forget", &snapshot])?.ok()?;
     push(admin, &url, &[])?;
     admin.run(&["hold", "add", "case", "--host", "web"])?.ok()?;
-    let erase = || (0..3).try_for_each(|_| push(admin, &url, &["--purge", "--delay", "0s"]).map(drop));
-    erase()?;
+    for _ in 0..3 {
+        let purged = admin.run(&["mirror", "push", &url, "--purge", "--delay", "0s"])?;
+        assert!(purged.code == Some(3) && purged.stdout.contains("locked or held"), "{purged:?}");
+    }
     Manifest::of(&files)?.expect_same(&restored(&host, &url, &snapshot, &files)?)?;
     admin.run(&["hold", "release", "case"])?.ok()?;
-    erase()?;
+    (0..3).try_for_each(|_| push(admin, &url, &["--purge", "--delay", "0s"]).map(drop))?;
     assert!(listed(admin, &url)?.is_empty() && bytes_in(&folder.join("packs")) == 0);
     Ok(())
 }
@@ -156,5 +158,46 @@ fn a_credential_that_was_revoked_before_the_last_push_is_refused_and_a_later_one
     let later = cairn_lab::harness::Client { config: cluster.path("later.toml"), ..host };
     admin.run(&["host", "add", "web", "--out", text(&later.config)])?.ok()?;
     assert_eq!(listed(&later, &url)?, [snapshot]);
+    Ok(())
+}
+
+#[test]
+fn a_purge_says_that_a_lock_keeps_what_the_cluster_had_erased_before_it() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (cluster.admin(), in_folder(&cluster));
+    let snapshot = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &[])?;
+    admin.run(&["forget", &snapshot])?.ok()?;
+    admin.run(&["gc", "--purge"])?.ok()?;
+    admin.run(&["policy", "set", "--lock", "1h"])?.ok()?;
+    // The delay that was asked for keeps it anyway.
+    push(admin, &url, &["--purge", "--delay", "1min"])?;
+    let purged = admin.run(&["mirror", "push", &url, "--purge", "--delay", "0s"])?;
+    assert!(purged.code == Some(3) && purged.stdout.contains("lock is longer"), "{purged:?}");
+    assert_eq!(listed(admin, &url)?, [snapshot]);
+    Ok(())
+}
+
+#[test]
+fn a_reused_name_finds_nothing_of_its_former_holder() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (_, url)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    let former = host.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &[])?;
+    admin.run(&["host", "remove", "web", "--yes"])?.ok()?;
+    admin.run(&["gc", "--purge"])?.ok()?;
+    let next = cairn_lab::harness::Client { config: cluster.path("next.toml"), ..host };
+    admin.run(&["host", "add", "web", "--out", text(&next.config)])?.ok()?;
+    // Before the mirror has heard of the newcomer, and after.
+    for _ in 0..2 {
+        assert_eq!(next.run(&["ls", "--mirror", &url, "latest"])?.code, Some(1));
+        assert!(listed(&next, &url)?.is_empty());
+        push(admin, &url, &[])?;
+    }
+    assert_eq!(admin.run(&["ls", "--mirror", &url, "--host", "web", "latest"])?.code, Some(1));
+    admin.run(&["ls", "--mirror", &url, &former])?.ok()?;
+    let own = next.snapshot(&source(&cluster, 2, 1)?)?;
+    push(admin, &url, &[])?;
+    assert_eq!(listed(&next, &url)?, [own]);
     Ok(())
 }

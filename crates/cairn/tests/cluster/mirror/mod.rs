@@ -59,6 +59,12 @@ fn bytes_in(folder: &Path) -> u64 {
     files_in(folder).iter().map(|file| file.metadata().unwrap().len()).sum()
 }
 
+fn bytes_beside_reserve(mirror: &Path) -> u64 {
+    let reserve = bytes_in(&mirror.join("reserve"));
+    assert!(reserve < 100_000, "{reserve}");
+    bytes_in(mirror) - reserve
+}
+
 #[test]
 fn every_reading_command_works_from_a_mirror_with_no_node_running() -> Result<()> {
     let mut cluster = crate::start(ClusterSpec::nodes(3))?;
@@ -119,7 +125,7 @@ fn repacking_sends_nothing_and_what_is_forgotten_goes_only_after_the_delay() -> 
     push(admin, &url, &["--delay", "0s"])?;
     push(admin, &url, &[])?;
     assert_eq!(listed(&host, &url)?, [second]);
-    assert!(bytes_in(&folder) < 1_100_000, "{}", bytes_in(&folder));
+    assert!(bytes_beside_reserve(&folder) < 1_100_000, "{}", bytes_in(&folder));
     Manifest::of(&files)?.expect_same(&restored(&host, &url, "latest", &files)?)?;
     admin.run(&["check", "--read-data", "--mirror", &url])?.ok()?;
     Ok(())

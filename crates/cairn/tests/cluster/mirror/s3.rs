@@ -39,6 +39,8 @@ pub enum Quirk {
     Archives,
     /// It takes no pack that would bring it to more bytes.
     HasQuota(u64),
+    /// It takes no object of any kind that would.
+    HasHardQuota(u64),
 }
 
 #[derive(Default)]
@@ -123,6 +125,10 @@ fn refusal(status: u16, code: &str, rest: &str) -> Response<Body> {
 }
 
 impl Front {
+    pub fn bytes_stored(&self) -> u64 {
+        super::bytes_in(&self.folder)
+    }
+
     fn count(&self, what: &str) {
         *self.counts.lock().entry(what.into()).or_default() += 1;
     }
@@ -164,8 +170,10 @@ impl Front {
             Some(Quirk::Archives) if method == Method::GET && is_pack && is_large() => {
                 return Ok(refusal(403, "InvalidObjectState", ""));
             }
-            Some(Quirk::HasQuota(bytes))
-                if method == Method::PUT && is_pack && super::bytes_in(&self.folder) + len > bytes =>
+            Some(quota @ (Quirk::HasQuota(bytes) | Quirk::HasHardQuota(bytes)))
+                if method == Method::PUT
+                    && (is_pack || matches!(quota, Quirk::HasHardQuota(_)))
+                    && self.bytes_stored() + len > bytes =>
             {
                 // A reply before the body has been read would look like a broken connection.
                 let _ = Body::from(request.into_body()).store_all_limited(usize::MAX).await;

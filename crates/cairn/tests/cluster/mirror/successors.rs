@@ -172,3 +172,40 @@ fn a_ledger_that_went_back_lets_no_later_snapshot_expire() -> Result<()> {
     assert_eq!(listed(&admin, &url)?, [later]);
     Ok(())
 }
+
+#[test]
+fn a_fill_keeps_out_whoever_was_revoked_after_the_last_push() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, near), config) = (cluster.admin(), in_folder(&cluster), cluster.path("ann.toml"));
+    let (far, host) = (format!("{near}-far"), cluster.host("web")?);
+    for name in ["db", "late", "gone"] {
+        cluster.host(name)?;
+    }
+    host.snapshot(&source(&cluster, 1, 1)?)?;
+    admin.run(&["operator", "add", "ann", "--role", "manage", "--out", text(&config)])?.ok()?;
+    push(admin, &far, &[])?;
+    push(admin, &near, &[])?;
+    Client { config, ..admin.clone() }.run(&["host", "revoke", "web"])?.ok()?;
+    assert!(host.run(&["snapshots", "--mirror", &near])?.stderr.contains("was revoked"));
+    admin.run(&["host", "remove", "gone", "--yes"])?.ok()?;
+    let new = made_for(&far, admin)?;
+    admin.run(&["host", "revoke", "late"])?.ok()?;
+    admin.run(&["operator", "revoke", "ann"])?.ok()?;
+    new.admin().run(&["mirror", "fill", &far])?.ok()?;
+    let hosts = new.admin().json(&["host", "list"])?;
+    let valid = hosts.as_array().unwrap().iter().filter(|host| host["revoked"] == false);
+    assert_eq!(Vec::from_iter(valid.map(|host| &host["name"])), ["db"]);
+    assert_eq!(new.admin().json(&["operator", "list"])?[0]["state"], "revoked");
+
+    // A drill's revocations are its own.
+    let notes = files_in(&folder.join("revoked"));
+    new.admin().run(&["host", "revoke", "db"])?.ok()?;
+    assert_eq!(files_in(&folder.join("revoked")), notes);
+    push(admin, &near, &[])?;
+    assert!(files_in(&folder.join("revoked")).is_empty());
+
+    fs::rename(&folder, cluster.path("away"))?;
+    let untold = admin.run(&["host", "revoke", "db"])?;
+    assert!(untold.code == Some(3) && untold.stderr.contains("cairn mirror push"), "{untold:?}");
+    Ok(())
+}

@@ -39,6 +39,7 @@ impl Command {
             | Self::SetCode(_)
             | Self::RevokeHost(_)
             | Self::Stop(_)
+            | Self::NoteLevelHold(_)
             | Self::Drain(_)
             | Self::CancelDrain(_)
             | Self::GiveUp(_) => Access::Managers,

@@ -35,6 +35,7 @@ pub struct Event {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Trail {
     /// Oldest first.
+    #[serde(with = "super::cautious")]
     pub events: Vector<Event>,
     /// How many older ones have made room.
     pub dropped: u64,
@@ -44,6 +45,7 @@ pub struct Trail {
 /// Whoever has the most makes room, so that nobody can push another's events out with a flood of their own.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Audit {
+    #[serde(with = "super::cautious")]
     pub trails: OrdMap<Actor, Trail>,
     bytes: u64,
 }

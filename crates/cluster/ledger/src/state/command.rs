@@ -313,6 +313,8 @@ pub enum Command {
         nonce: u64,
         snapshot: SnapshotId,
     },
+    /// From level 4, and only for the audit record: someone has held the level, or released it.
+    NoteLevelHold(bool),
 }
 
 impl Command {

@@ -1,9 +1,32 @@
 //! Removing a host that has left, and giving its name to another.
 
-use cairn_core::{HostId, Level, Principal, Result, Timestamp, ensure};
+use std::collections::BTreeMap;
+
+use cairn_core::{HostId, Level, Principal, Result, Timestamp, WriterId, ensure};
 use cairn_format::snapshot::SnapshotRecord;
 
-use super::{Hosts, Ledger, Rules, Scope};
+use super::{Actor, Command, Event, Hosts, Ledger, Lineage, Remnant, Rules, Scope};
+
+impl Remnant {
+    /// Whether the snapshot is of an earlier host than the one that now has its name. `reader` may have got it after this.
+    pub fn is_of_former_host(&self, record: &SnapshotRecord, reader: Principal) -> bool {
+        let is_newcomer = |id| {
+            !self.hosts.knows(id) && Lineage::generation_of_host(id) == Lineage::generation_at(self.position)
+        };
+        self.fourth.former_host_of(record).is_some()
+            || is_newcomer(reader.host()) && self.hosts.named(&record.host).is_some()
+    }
+}
+
+impl super::Fourth {
+    fn former_host_of(&self, record: &SnapshotRecord) -> Option<HostId> {
+        self.former_hosts
+            .get(&record.host)?
+            .iter()
+            .find(|&(_, &last)| record.writer <= last)
+            .map(|(&id, _)| id)
+    }
+}
 
 impl Ledger {
     /// Its snapshots go through the trash like any others, so the lock covers them.
@@ -60,11 +83,56 @@ impl Ledger {
 
     /// The host of a snapshot from before a recovery or a fill. Its name may have gone to another host since.
     pub(super) fn recall_host(&mut self, record: &SnapshotRecord) -> Option<HostId> {
-        let mut former = self.fourth.former_hosts.get(&record.host).into_iter().flatten();
-        former
-            .find(|&(_, &last)| record.writer <= last)
-            .map(|(&id, _)| id)
-            .or_else(|| self.hosts.recall(record))
+        self.fourth.former_host_of(record).or_else(|| self.hosts.recall(record))
+    }
+
+    /// Below level 4 a newcomer took over the id of a removed host, and only the audit record shows that. These are the
+    /// last such removals, by name.
+    pub fn unnoted_departures(&self) -> BTreeMap<&str, &Event> {
+        let people =
+            self.audit.trails.iter().filter(|(actor, _)| matches!(actor, Actor::Admin | Actor::Operator(_)));
+        let mut events = Vec::from_iter(people.flat_map(|(_, trail)| &trail.events));
+        events.sort_by_key(|event| event.position);
+        let (mut removed, mut replaced) = (BTreeMap::new(), BTreeMap::new());
+        for event in events {
+            match (&event.command, &event.snapshots) {
+                (Command::RemoveHost(name), _) => _ = removed.entry(name.as_str()).or_insert(event),
+                (Command::Undelete(_), Some((name, _))) => _ = removed.remove(name.as_str()),
+                (Command::AddHosts(names), _) => {
+                    replaced.extend(names.iter().filter_map(|name| removed.remove_entry(name.as_str())))
+                }
+                _ => {}
+            }
+        }
+        replaced.retain(|&name, _| !self.fourth.former_hosts.contains_key(name));
+        replaced
+    }
+
+    /// Gives the hosts of [`Ledger::unnoted_departures`] ids of their own, in the remnant for a mirror with these snapshots.
+    pub fn add_former_hosts<'a>(
+        &self,
+        remnant: &mut Remnant,
+        records: impl Iterator<Item = &'a SnapshotRecord>,
+    ) {
+        let (departures, mut lasts) = (self.unnoted_departures(), BTreeMap::new());
+        for record in records {
+            let Some((&name, removal)) = departures.get_key_value(record.host.as_str()) else { continue };
+            let was_forgotten_by_it = removal.snapshots.iter().any(|(_, ids)| ids.contains(&record.id()));
+            if was_forgotten_by_it || !record.is_import() && record.time < removal.time {
+                lasts
+                    .entry(name)
+                    .and_modify(|last| *last = record.writer.max(*last))
+                    .or_insert(record.writer);
+            }
+        }
+        for (name, last) in lasts {
+            // A newcomer's clock may be behind, and all that the cluster still keeps is the newcomer's.
+            let Some(holder) = self.hosts.named(name) else { continue };
+            let own = self.snapshots.kept_of_host(holder.id).map(|kept| WriterId(kept.record.writer.0 - 1));
+            if let Some(id) = remnant.hosts.add_former(holder, Lineage::spare_id_of(holder.id)) {
+                remnant.fourth.former_hosts.insert(name.into(), [(id, own.fold(last, WriterId::min))].into());
+            }
+        }
     }
 
     /// A host's key follows from its name, so a newcomer could read whatever a removed host has left.

@@ -15,6 +15,7 @@ use super::{Age, rejection::Rejection};
 #[serde(default)]
 pub struct Fourth {
     /// Until when each undeleted snapshot was locked. Forgetting it again mustn't cut that short.
+    #[serde(with = "super::cautious")]
     pub(super) undeleted_locks: OrdMap<SnapshotId, Age>,
     /// For a name that was given away: each earlier holder, and the last writer that can have been theirs.
     pub(super) former_hosts: BTreeMap<String, BTreeMap<HostId, WriterId>>,
@@ -23,7 +24,9 @@ pub struct Fourth {
     /// By address, whatever the schedule.
     pub(super) mirrors: BTreeMap<String, super::KnownMirror>,
     /// The snapshots that were undeleted since the last push began, and when.
+    #[serde(with = "super::cautious")]
     pub(super) undeleted: OrdMap<SnapshotId, Position>,
     /// The packs that the admin rejected under a lock, until they are retired.
+    #[serde(with = "super::cautious")]
     pub(super) rejections: OrdMap<ObjectId, Rejection>,
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// For each writer, the sequence numbers of the packs that each round noted. No safety depends on it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Garbage(OrdMap<WriterId, Vec<(Timestamp, RoaringBitmap)>>);
+pub struct Garbage(#[serde(with = "super::cautious")] OrdMap<WriterId, Vec<(Timestamp, RoaringBitmap)>>);
 
 impl Garbage {
     pub fn since(&self, pack: ObjectId) -> Option<Timestamp> {

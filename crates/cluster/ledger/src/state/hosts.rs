@@ -1,6 +1,6 @@
 //! Enrolled hosts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use cairn_core::{Build, HostId, Result, Timestamp, check_name, ensure, error};
 use cairn_format::snapshot::SnapshotRecord;
@@ -149,6 +149,27 @@ impl Hosts {
     /// The next host of this name gets another id.
     pub(super) fn free_name(&mut self, name: &str) {
         self.by_name.remove(name);
+    }
+
+    /// Adds a removed host that had the name of `holder` before it, unless the id is taken.
+    pub(super) fn add_former(&mut self, holder: &Host, id: HostId) -> Option<HostId> {
+        let Entry::Vacant(place) = self.hosts.entry(id) else { return None };
+        let (last_success, last_failure, build, quota, may_import) = Default::default();
+        let (name, credential) = (holder.name.clone(), holder.credential);
+        let (revoked, is_removed) = (true, true);
+        place.insert(Host {
+            id,
+            name,
+            credential,
+            revoked,
+            last_success,
+            last_failure,
+            build,
+            quota,
+            is_removed,
+            may_import,
+        });
+        Some(id)
     }
 
     /// Adds the hosts that only `other` has, and its revocations. Returns the id here of each of its hosts.

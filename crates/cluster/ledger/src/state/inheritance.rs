@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use cairn_core::{HostId, Level, Result, Timestamp, ensure};
 
 use super::{
-    Forgotten, Inventory, Keeping, Ledger, Lineage, NamedHold, Policy, Remnant, Rules, Scope, Snapshot,
-    Wholeness,
+    Forgotten, Fourth, Inventory, Keeping, Ledger, Lineage, NamedHold, Policy, Remnant, Rules, Scope,
+    Snapshot, Wholeness,
 };
 
 /// Stands in for the holds, the lock and the rules that a recovery may have lost, until the admin releases it.
@@ -41,23 +41,32 @@ impl Ledger {
     }
 
     fn inherit_fourth(&mut self, other: &Remnant, hosts: &BTreeMap<HostId, HostId>) {
-        for (&ledger, &position) in
-            other.fourth.inherited.iter().chain([(&other.map.ledger, &other.position)])
-        {
+        // Every field is named, so that whoever adds one must decide how it is merged.
+        let Fourth {
+            inherited,
+            former_hosts,
+            mirrors,
+            undeleted_locks,
+            rejections,
+            // All of a successor's snapshots wait for its first push.
+            undeleted: _,
+        } = &other.fourth;
+        for (&ledger, &position) in inherited.iter().chain([(&other.map.ledger, &other.position)]) {
             let known = self.fourth.inherited.entry(ledger).or_default();
             *known = position.max(*known);
         }
-        for (name, former) in &other.fourth.former_hosts {
+        for (name, former) in former_hosts {
             let former = former.iter().filter_map(|(id, &last)| Some((*hosts.get(id)?, last)));
             self.fourth.former_hosts.entry(name.clone()).or_default().extend(former);
         }
-        for (url, theirs) in &other.fourth.mirrors {
+        for (url, theirs) in mirrors {
             let own = self.fourth.mirror_mut(url);
             (own.manifest, own.delay) = (own.manifest.max(theirs.manifest), own.delay.max(theirs.delay));
         }
-        for (&id, &until) in &other.fourth.undeleted_locks {
+        for (&id, &until) in undeleted_locks {
             self.keep_lock_of_listed(id, self.age.after(other.age.until(until)));
         }
+        rejections.iter().for_each(|(&pack, &theirs)| self.inherit_rejection(pack, theirs, other.age));
     }
 
     fn inherit_rules(&mut self, other: &Remnant, hosts: &BTreeMap<HostId, HostId>) {
@@ -106,8 +115,12 @@ impl Ledger {
                 self.snapshots.list(snapshot);
             }
             let Some(old) = old else {
-                // The other ledger has come past the command that forgot it, and so has undeleted it.
-                if self.snapshots.trash.get(&id).is_some_and(|own| own.unlisted <= other.position) {
+                let is_undone = |own: &Forgotten| match &inventory.undone {
+                    Some(undone) => undone.contains(&own.deed()),
+                    // The other ledger has come past the command that forgot it.
+                    None => own.unlisted <= other.position,
+                };
+                if self.snapshots.trash.get(&id).is_some_and(is_undone) {
                     self.undelete(&[id]).expect("it is in the trash");
                 }
                 continue;

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cairn_core::{Level, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure};
+use cairn_core::{LedgerId, Level, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -156,12 +156,30 @@ impl Ledger {
     }
 
     /// Those of these snapshots that this ledger neither keeps, nor remembers having let go.
-    pub fn never_had(&self, ids: impl Iterator<Item = SnapshotId>) -> Vec<SnapshotId> {
+    fn never_had(&self, ids: impl Iterator<Item = SnapshotId>) -> Vec<SnapshotId> {
         let forgotten = self.tombstones.ids();
         ids.filter(|id| self.snapshots.get_kept(*id).is_none() && !forgotten.contains(id)).collect()
     }
 
-    /// Whether a credential has been revoked since the last push. A cluster that is filled from the mirror would let it in.
+    /// The same for the snapshots of a mirror's manifest, which is given by its ledger and its number. A ledger that has
+    /// recorded that very push has had them all, though it may no longer remember each.
+    pub fn never_had_of(
+        &self,
+        url: &str,
+        manifest: (LedgerId, u32),
+        ids: impl Iterator<Item = SnapshotId>,
+    ) -> Vec<SnapshotId> {
+        let is_own = manifest == (self.id(), self.known_mirror(url).manifest);
+        if is_own && self.tombstones.is_full() { Vec::new() } else { self.never_had(ids) }
+    }
+
+    /// The addresses of the mirrors that have been pushed to, by this ledger or a predecessor.
+    pub fn known_mirrors(&self) -> BTreeSet<String> {
+        let urls = self.fourth.mirrors.keys().chain(&self.mirroring.url);
+        urls.filter(|url| self.known_mirror(url).manifest > 0).cloned().collect()
+    }
+
+    /// Whether a credential has been revoked since the last push. The mirror may have missed the word of that.
     pub fn mirror_lacks_revocation(&self) -> bool {
         let Some(pushed) = &self.mirroring.last_push else { return false };
         let trails =

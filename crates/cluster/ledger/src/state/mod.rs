@@ -6,6 +6,7 @@ mod access;
 mod admission;
 mod age;
 mod audit;
+mod cautious;
 mod collection;
 mod command;
 mod decision;
@@ -299,6 +300,7 @@ impl Ledger {
                 let role = Role::Reader { snapshot: Some(snapshot) };
                 return self.open(by, time, nonce, role, Some(snapshot), None);
             }
+            Command::NoteLevelHold(_) => {}
             Command::MarkFound(packs) => self.packs.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }

@@ -51,6 +51,7 @@ impl Operator {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Operators {
+    #[serde(with = "super::cautious")]
     all: OrdMap<u32, Operator>,
     /// No id up to this one is issued again.
     last: u32,

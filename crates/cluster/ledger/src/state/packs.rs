@@ -27,6 +27,7 @@ pub struct WriterPacks {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Packs {
+    #[serde(with = "super::cautious")]
     live: OrdMap<WriterId, WriterPacks>,
     condemned: Arc<PackSet>,
     lost: PackSet,
@@ -40,7 +41,7 @@ pub struct Packs {
     #[serde(default)]
     withdrawn: Arc<PackSet>,
     /// From level 3, during an adoption: the old ledger's packs that have yet to be found.
-    #[serde(default)]
+    #[serde(default, with = "super::cautious")]
     awaited: OrdMap<WriterId, RoaringBitmap>,
 }
 

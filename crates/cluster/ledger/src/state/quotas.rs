@@ -24,10 +24,13 @@ struct Share {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Charges {
     /// Sorted by host.
+    #[serde(with = "super::cautious")]
     shares: OrdMap<WriterId, Vec<Share>>,
+    #[serde(with = "super::cautious")]
     totals: OrdMap<HostId, u64>,
     /// What collection has copied since it last retired packs. It doesn't count while the originals do, or a round could
     /// make a backup fail.
+    #[serde(with = "super::cautious")]
     copied: OrdMap<HostId, u64>,
 }
 

@@ -17,8 +17,8 @@ use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Adoption, Age, Audit, Batch, ClusterMap, Forgotten, Fourth, Garbage, Hosts, Jobs, Ledger, Lock,
-    Mirroring, NodeState, Operators, Packs, Snapshot, Tombstones, WriterPacks,
+    Adoption, Age, Audit, Batch, ClusterMap, Command, Forgotten, Fourth, Garbage, Hosts, Jobs, Ledger, Lock,
+    Mirroring, NodeState, Operators, Packs, Proposal, Snapshot, Tombstones, WriterPacks, trash::Forgetting,
 };
 
 const WRITER_BITS: u32 = 32;
@@ -57,6 +57,15 @@ impl Lineage {
     /// How many generations lie before the ledger of this position.
     pub(super) fn generation_at(position: Position) -> u64 {
         position.0 >> POSITION_BITS
+    }
+
+    pub(super) fn generation_of_host(id: HostId) -> u64 {
+        (id.0 >> HOST_BITS).into()
+    }
+
+    /// An id in the other half of the same generation, which no ledger's numbers reach.
+    pub(super) fn spare_id_of(id: HostId) -> HostId {
+        HostId(id.0 ^ 1 << (HOST_BITS - 1))
     }
 
     pub(super) fn generation_of_map(version: u64) -> u64 {
@@ -117,9 +126,26 @@ pub struct Inventory {
     pub audit: Audit,
     #[serde(default)]
     pub charges: super::Charges,
+    /// For the end of a log, the forgettings that it undoes. Its position doesn't say which it has seen, since another
+    /// leader may have put other commands there.
+    #[serde(default)]
+    pub(super) undone: Option<BTreeSet<Forgetting>>,
 }
 
 impl Inventory {
+    /// Takes out the snapshots that had left the trash by `position`, which is later than `copy`. A successor may not have
+    /// known of a hold, so its word doesn't count against one.
+    pub fn drop_purged(&mut self, copy: &Remnant, position: Position, purged: &Tombstones) {
+        let is_same_story = Lineage::generation_at(position) == Lineage::generation_at(copy.position);
+        let purged = purged.ids();
+        let stays = |snapshot: &Snapshot| {
+            !purged.contains(&snapshot.id) || !is_same_story && copy.keeping.holds.on(snapshot).is_some()
+        };
+        self.snapshots.retain(stays);
+        self.trash.retain(|old| stays(&old.snapshot));
+        self.distrusted = &self.distrusted & &self.ids().collect();
+    }
+
     /// Whether a predecessor's copy has no deed and no snapshot that this ledger hasn't heard of. To merge it would only
     /// bring back what has been released since. Below level 4 there is no other way to tell.
     pub fn has_outlived(&self, tombstones: &Tombstones, other: &Self) -> bool {
@@ -175,7 +201,7 @@ impl Ledger {
             map,
             hosts,
             lineage,
-            tombstones,
+            tombstones: _,
             mirroring,
             age,
             lock,
@@ -187,7 +213,7 @@ impl Ledger {
             charges: _,
             audit: _,
             last_unlocking: _,
-            snapshots,
+            snapshots: _,
             packs: _,
             garbage: _,
             // A successor finds these on the disks, or starts them afresh.
@@ -202,14 +228,12 @@ impl Ledger {
             growth: _,
             stopped: _,
         } = self;
-        let mut tombstones = tombstones.clone();
-        tombstones.retain(|&id| snapshots.get(id).is_none());
         Remnant {
             position: *position,
             map: map.clone(),
             hosts: hosts.without_jobs(),
             predecessors: lineage.predecessors.clone(),
-            tombstones,
+            tombstones: self.tombstones(),
             age: *age,
             lock: lock.clone(),
             keeping: keeping.clone(),
@@ -251,12 +275,35 @@ impl Ledger {
             trash: self.snapshots.forgotten().cloned().collect(),
             audit: self.audit.clone(),
             charges: self.charges.clone(),
+            undone: None,
         }
     }
 
+    /// The remnant as it would be after these entries of a log, and what they add to the inventory.
+    pub fn remnant_after(
+        &self,
+        tail: impl IntoIterator<Item = (Position, Option<Proposal>)>,
+    ) -> (Remnant, Inventory) {
+        let (mut later, mut undone) = (self.clone(), BTreeSet::new());
+        for (position, proposal) in tail {
+            if let Some(proposal) = proposal {
+                let ids = if let Command::Undelete(ids) = &proposal.command { &ids[..] } else { &[] };
+                let in_trash = ids.iter().filter_map(|id| later.snapshots.trash.get(id));
+                let deeds = Vec::from_iter(in_trash.map(Forgotten::deed));
+                if later.apply_briefly(position, proposal).is_ok() {
+                    undone.extend(deeds);
+                }
+            }
+            later.skip_to(position);
+        }
+        (later.remnant(), later.inventory_since(self, undone))
+    }
+
     /// The little of the inventory that a merge needs, if it also has that of `earlier`.
-    pub fn inventory_since(&self, earlier: &Self) -> Inventory {
-        let listed = self.snapshots.iter().filter(|it| earlier.snapshots.get(it.id).is_none());
+    fn inventory_since(&self, earlier: &Self, undone: BTreeSet<Forgetting>) -> Inventory {
+        let undeleted = BTreeSet::from_iter(undone.iter().map(|&(id, ..)| id));
+        let is_news = |id| earlier.snapshots.get(id).is_none() || undeleted.contains(&id);
+        let listed = self.snapshots.iter().filter(|it| is_news(it.id));
         let snapshots = Vec::from_iter(listed.cloned());
         let trash = self
             .snapshots
@@ -265,11 +312,15 @@ impl Ledger {
         let name_in = |ledger: &Self, host, source| ledger.hosts.jobs.get(host, source)?.name;
         let jobs = self.hosts.jobs.names(|host, source| name_in(earlier, host, source).is_none());
         let audit = self.audit.with_only_last_deed();
-        Inventory { snapshots, trash: trash.cloned().collect(), jobs, audit, ..Inventory::default() }
+        let (trash, undone) = (trash.cloned().collect(), Some(undone));
+        Inventory { snapshots, trash, jobs, audit, undone, ..Inventory::default() }
     }
 
-    pub fn tombstones(&self) -> &Tombstones {
-        &self.tombstones
+    /// Without those of snapshots that a recovery has brought back.
+    pub fn tombstones(&self) -> Tombstones {
+        let mut tombstones = self.tombstones.clone();
+        tombstones.retain(|&id| self.snapshots.get(id).is_none() && !self.snapshots.trash.contains_key(&id));
+        tombstones
     }
 
     pub(super) fn note_forgotten(&mut self, id: SnapshotId) {

@@ -29,6 +29,14 @@ impl Ledger {
         self.packs.reject(&packs);
     }
 
+    /// Takes in what a lock keeps in another ledger, whose age is `other_age`.
+    pub(super) fn inherit_rejection(&mut self, pack: ObjectId, theirs: Rejection, other_age: Age) {
+        let since = Age(self.age.0.saturating_sub(other_age.0.saturating_sub(theirs.since.0)));
+        let locked_until = self.age.after(other_age.until(theirs.locked_until));
+        let own = self.fourth.rejections.entry(pack).or_insert(Rejection { since, locked_until });
+        *own = Rejection { since: since.max(own.since), locked_until: locked_until.max(own.locked_until) };
+    }
+
     /// Whether the pack is rejected, and a lock still keeps it. A longer lock also covers what was rejected before it.
     pub fn is_kept_by_lock(&self, pack: ObjectId) -> bool {
         self.fourth.rejections.get(&pack).is_some_and(|rejection| {

@@ -33,6 +33,7 @@ impl Bound {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Bounds {
     /// Only parents need one, so each series has one or two.
+    #[serde(with = "super::cautious")]
     of: OrdMap<SnapshotId, Arc<Bound>>,
     /// Hosts' packs on whose copies collection has relied.
     survivors: Arc<RoaringTreemap>,

@@ -72,12 +72,14 @@ impl Scope {
 pub struct NamedHold {
     pub since: Timestamp,
     /// All their snapshots, also those in the trash and those to come.
+    #[serde(with = "super::cautious")]
     pub hosts: OrdSet<HostId>,
+    #[serde(with = "super::cautious")]
     pub snapshots: OrdSet<SnapshotId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Holds(pub OrdMap<String, NamedHold>);
+pub struct Holds(#[serde(with = "super::cautious")] pub OrdMap<String, NamedHold>);
 
 impl Holds {
     /// The name of a hold on this snapshot.
@@ -131,6 +133,7 @@ impl Retention {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Keeping {
     /// A job that has a name is listed under the hash of that, so that its later series get its rules too.
+    #[serde(with = "super::cautious")]
     pub(super) rules: OrdMap<Scope, Rules>,
     pub(super) holds: Holds,
 }

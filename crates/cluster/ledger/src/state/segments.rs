@@ -22,7 +22,9 @@ pub struct Listing {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Segments {
+    #[serde(with = "super::cautious")]
     listed: OrdMap<ObjectId, Listing>,
+    #[serde(with = "super::cautious")]
     by_position: OrdSet<(Position, ObjectId)>,
     /// Swapped out but pinned, each with the positions at which it was listed.
     pinned: BTreeMap<ObjectId, (SegmentRef, std::ops::Range<Position>)>,

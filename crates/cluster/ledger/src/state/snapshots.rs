@@ -13,10 +13,13 @@ use super::{Batch, Forgotten, Ledger, Reliance, Role, Snapshot, Wholeness, relia
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshots {
+    #[serde(with = "super::cautious")]
     listed: OrdMap<SnapshotId, Snapshot>,
+    #[serde(with = "super::cautious")]
     by_source: OrdMap<(HostId, SourceId, Position), SnapshotId>,
     /// Forgotten but pinned, each with the position that forgot it.
     pinned: BTreeMap<SnapshotId, (Snapshot, Position)>,
+    #[serde(with = "super::cautious")]
     records: OrdSet<ObjectId>,
     last_loss: Epoch,
     assessed_loss: Epoch,
@@ -26,7 +29,7 @@ pub struct Snapshots {
     distrusted: BTreeSet<SnapshotId>,
     #[serde(default)]
     pub(super) bounds: Bounds,
-    #[serde(default)]
+    #[serde(default, with = "super::cautious")]
     pub(super) trash: Trash,
 }
 

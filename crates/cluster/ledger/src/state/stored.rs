@@ -91,7 +91,12 @@ impl Proposal {
             Level::FIRST | Level::SECOND => {
                 envelope::encode(&(LEVEL_MARK, Level::SECOND, self.frozen::<level2::Proposal>()?))
             }
-            Level::THIRD if matches!(self.command, Command::Inherit(_) | Command::ReadOn { .. }) => {
+            Level::THIRD
+                if matches!(
+                    self.command,
+                    Command::Inherit(_) | Command::ReadOn { .. } | Command::NoteLevelHold(_)
+                ) =>
+            {
                 return None;
             }
             _ => envelope::encode(&(LEVEL_MARK, level, self)),

@@ -18,7 +18,7 @@ pub struct Tombstones(VecDeque<SnapshotId>);
 
 impl Tombstones {
     pub(super) fn add(&mut self, id: SnapshotId) {
-        if self.0.len() >= MAX_TOMBSTONES {
+        if self.is_full() {
             self.0.pop_front();
         }
         self.0.push_back(id);
@@ -30,7 +30,12 @@ impl Tombstones {
 
     /// `false` only if the snapshot was surely never forgotten.
     pub(super) fn may_have_had(&self, id: SnapshotId) -> bool {
-        self.0.len() >= MAX_TOMBSTONES || self.0.contains(&id)
+        self.is_full() || self.0.contains(&id)
+    }
+
+    /// Whether some may have made room.
+    pub(super) fn is_full(&self) -> bool {
+        self.0.len() >= MAX_TOMBSTONES
     }
 
     pub(super) fn retain(&mut self, keep: impl FnMut(&SnapshotId) -> bool) {

@@ -24,6 +24,15 @@ pub struct Forgotten {
     pub locked_until: Age,
 }
 
+/// Tells one forgetting of a snapshot from any other, also in a log that went another way.
+pub(super) type Forgetting = (SnapshotId, Position, Timestamp);
+
+impl Forgotten {
+    pub(super) fn deed(&self) -> Forgetting {
+        (self.snapshot.id, self.unlisted, self.time)
+    }
+}
+
 pub(super) type Trash = OrdMap<SnapshotId, Forgotten>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use cairn_core::{
 };
 use cairn_env::wire;
 use cairn_index::MAX_SEGMENT_ENTRIES;
-use cairn_ledger::{Command, Lease, Ledger, Pushed, Remnant, Replica, Role, View};
+use cairn_ledger::{Command, Lease, Ledger, Pushed, Replica, Role, View};
 use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay};
 use cairn_upkeep::clock::agreed_time;
 use futures::StreamExt;
@@ -21,6 +21,8 @@ use super::{
     compare::{Absorb, Compare, NEW, OLD, ReportNeeds},
     job::{Connect, Load, Pushing, ReadHeaders, Terms, WriteLayer},
     listing::Listing,
+    reserve,
+    revocations::remnant_of,
     rules::{self, Clock, DEFAULT_DELAY},
     send::SendChunks,
     survey::Survey,
@@ -113,7 +115,13 @@ impl Attempt<'_> {
         };
         let mut workers = enlistment.begin::<Pushing>(cluster, replica, lease.writer(), &view).await?;
         let probe = self.connect(&mut workers, number).await?;
-        let mut holdings = self.take_stock(&mut workers, &survey, &old, &old_packs, has_lost_packs).await?;
+        let left = match aim {
+            _ if has_lost_packs => survey.left_for(0, &old_packs),
+            Aim::Send => survey.left_for(number, &old_packs),
+            // To take them in would need room for their index, and to give them up makes some.
+            Aim::MakeRoom => Vec::new(),
+        };
+        let mut holdings = self.take_stock(&mut workers, &survey, &old, &old_packs, left).await?;
 
         self.enter(Phase::Marking);
         let is_certain = mark(&mut workers, &view, &listing).await?;
@@ -133,12 +141,26 @@ impl Attempt<'_> {
         let needs = gather_needs(&mut workers, holdings.packs.len()).await?;
         let is_irreplaceable =
             |(pack, &bytes): (&PackRow, &u32)| pack.condition != Condition::Sound && bytes > 0;
+        let is_kept_by_lock = || {
+            let gone = old_snapshots.iter().filter(|row| !listing.rows.contains_key(&row.record.id()));
+            let unneeded = holdings.packs.iter().zip(&needs).filter(|(_, bytes)| **bytes == 0);
+            let dates = gone.map(|row| row.forgotten).chain(unneeded.map(|(pack, _)| pack.unneeded));
+            dates
+                .map(|date| clock.dated(date))
+                .any(|date| clock.keeps(date) && !Clock { delay, ..clock }.keeps(date))
+        };
         let held_back = if is_recovering {
             Some("the cluster's recovery or fill hasn't ended")
         } else if !is_certain {
             Some("a snapshot has a tree that neither the cluster nor the mirror can read; see `cairn check`")
         } else if options.purge && self.was_full {
             Some("the mirror was full, and a purge needs room for a copy of each pack that it cleans")
+        } else if options.purge && !listing.protected.is_empty() {
+            Some(
+                "some forgotten snapshots are locked or held; see `cairn undelete --list` and `cairn hold list`",
+            )
+        } else if options.purge && is_kept_by_lock() {
+            Some("the policy's lock is longer, and binds the mirror too; see `cairn policy`")
         } else if options.purge && holdings.packs.iter().zip(&needs).any(is_irreplaceable) {
             Some("some packs also hold chunks that the cluster has lost; see `cairn check`")
         } else {
@@ -155,6 +177,7 @@ impl Attempt<'_> {
         };
         holdings.packs = holdings.packs.into_iter().zip(needs).filter_map(judge).collect();
         if aim == Aim::MakeRoom && !lets_go && !survey.has_dropped_packs(&old, &old_packs) {
+            site.bucket.remove(vec![probe.to_string()]).await?;
             return lease.close().await.map(|()| false);
         }
 
@@ -175,7 +198,10 @@ impl Attempt<'_> {
         self.enter(Phase::Committing);
         let Holdings { mut packs, mut index, fresh_entries } = holdings;
         packs.sort_unstable_by_key(|pack| pack.id);
-        let merged = index.split_off(rules::layers_to_keep(&index, fresh_entries, entries_in_use));
+        let merged = match aim {
+            Aim::Send => index.split_off(rules::layers_to_keep(&index, fresh_entries, entries_in_use)),
+            Aim::MakeRoom => Vec::new(),
+        };
         let bits = bits_for(rules::entries_in(&merged) + fresh_entries);
         let mut layer = workers.perform(&WriteLayer { merged, bits }).await?.concat();
         layer.sort_by_key(|segment| *segment.range.prefixes().start());
@@ -186,7 +212,7 @@ impl Attempt<'_> {
         let snapshots = clock.snapshots(old_snapshots, rows, |id| protected.contains_key(&id));
         let (mut remnant, last_writer) = {
             let ledger = replica.read();
-            (remnant_of(&ledger), ledger.last_writer())
+            (remnant_of(&ledger, &snapshots), ledger.last_writer())
         };
         remnant.note_manifest(&url, number);
         let manifest = Manifest {
@@ -227,7 +253,12 @@ impl Attempt<'_> {
             progress.bytes_stored = stored.map(u64::from).sum();
             progress.held_back = held_back.map(Into::into);
         });
-        self.sweep(survey.garbage([(&old, &old_packs), (&manifest, &packs)]), probe).await;
+        let mut garbage = survey.garbage([(&old, &old_packs), (&manifest, &packs)]);
+        garbage.extend(survey.revocations_up_to(remnant.position));
+        self.sweep(garbage, probe).await;
+        if aim == Aim::Send {
+            reserve::set_aside(site, &manifest).await;
+        }
         self.check_is_readable(&packs).await.map(|()| true)
     }
 
@@ -301,7 +332,8 @@ impl Attempt<'_> {
             return Ok(());
         }
         let in_doubt = rows.iter().filter(|row| row.forgotten.is_none() || old.ledger != ledger.id());
-        let unknown = ledger.never_had(in_doubt.map(|row| row.record.id()));
+        let (url, ids) = (self.site.address.to_string(), in_doubt.map(|row| row.record.id()));
+        let unknown = ledger.never_had_of(&url, (old.ledger, old.number), ids);
         let Some(example) = unknown.first() else { return Ok(()) };
         Err(error!(
             Invalid,
@@ -329,9 +361,8 @@ impl Attempt<'_> {
         survey: &Survey,
         old: &Manifest,
         old_packs: &[PackRow],
-        has_lost_packs: bool,
+        left: Vec<PackRow>,
     ) -> Result<Holdings> {
-        let left = survey.left_for(if has_lost_packs { 0 } else { old.number + 1 }, old_packs);
         let (unreadable, mut fresh_entries) = read_headers(workers, left.clone(), vec![IdRange::ALL]).await?;
         let mut packs = old_packs.to_vec();
         packs.extend(left.into_iter().filter(|pack| !unreadable.contains(&pack.id)));
@@ -426,15 +457,4 @@ async fn gather_needs(workers: &mut Coordinator<Pushing>, packs: usize) -> Resul
 fn bits_for(entries: u64) -> u8 {
     (entries.div_ceil(MAX_SEGMENT_ENTRIES as u64 / 2).next_power_of_two().ilog2() as u8)
         .min(IdRange::MAX_BITS)
-}
-
-/// What a new cluster takes over: the credentials that were issued and revoked, the rules and holds, and the size of a chunk.
-fn remnant_of(ledger: &Ledger) -> Remnant {
-    let mut remnant =
-        Remnant { tombstones: Default::default(), mirroring: Default::default(), ..ledger.remnant() };
-    ledger.add_rules_by_series(&mut remnant);
-    let old = std::mem::take(&mut remnant.map);
-    (remnant.map.ledger, remnant.map.settings, remnant.map.client_level) =
-        (old.ledger, old.settings, old.client_level);
-    remnant
 }

@@ -74,7 +74,9 @@ pub struct Records {
 }
 
 impl Job for Pushing {
-    const METHODS: Methods = methods!("mirroring");
+    /// A worker of 0.3.0 would drop what this release keeps, so the two never share a run. The other names stay, so that
+    /// a worker which was upgraded during a run can say that it has lost its share.
+    const METHODS: Methods = Methods { enlist: "mirroring.enlist", ..methods!("mirror") };
     const RECALLS_TREES: bool = false;
     const PURPOSE: fn(&'static str) -> Purpose = Purpose::Mirror;
     type Records = Records;
@@ -280,4 +282,14 @@ impl Step<Pushing> for WriteLayer {
         }
         Ok(written)
     }
+}
+
+#[test]
+fn a_push_of_the_last_release_enlists_no_worker_but_can_ask_after_its_share() {
+    let Methods { enlist, probe, deliver, send_ahead, perform } = Pushing::METHODS;
+    assert_ne!(enlist, "mirror.enlist");
+    assert_eq!(
+        [probe, deliver, send_ahead, perform],
+        ["mirror.probe", "mirror.deliver", "mirror.send_ahead", "mirror.perform"]
+    );
 }

@@ -14,6 +14,8 @@ mod caller;
 mod compare;
 mod job;
 mod listing;
+mod reserve;
+mod revocations;
 mod rules;
 mod send;
 mod service;
@@ -21,6 +23,7 @@ mod survey;
 
 pub use self::{
     caller::{Options, Phase, Progress, push},
+    revocations::{Untold, tell_mirrors},
     rules::DEFAULT_DELAY,
     service::Pusher,
 };

@@ -11,7 +11,10 @@ use cairn_ledger::{
 };
 use cairn_mark::{Enlistment, Steps, Worker};
 use cairn_upkeep::clock::agreed_time;
-use futures::{FutureExt, future::Shared};
+use futures::{
+    FutureExt,
+    future::{Shared, join_all},
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -24,9 +27,11 @@ use super::{
     caller::Push,
     compare::{Absorb, Compare, ReportNeeds},
     job::{Connect, Load, Pushing, ReadHeaders, WriteLayer},
+    reserve,
+    revocations::{self, TellMirrors, Untold},
     send::SendChunks,
 };
-use crate::{Buckets, Site};
+use crate::{Access, Address, Buckets, Site};
 
 /// How often a caller hears of progress.
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
@@ -40,6 +45,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 /// How long the schedule waits after a failure, and the longest that it trusts the wall clock not to have been corrected.
 const LONGEST_NAP: Duration = Duration::from_secs(600);
 const REVOCATION_POLL: Duration = Duration::from_secs(1);
+/// Someone waits for a revocation.
+const TELLING_PATIENCE: Duration = Duration::from_secs(30);
 /// Every node keeps the reason for a failure.
 const MAX_REASON_BYTES: usize = 500;
 
@@ -82,6 +89,7 @@ impl Pusher {
         let pusher =
             Arc::new(Self { cluster, replica, buckets, jobs: Mutex::default(), turns: Mutex::default() });
         router.on(&pusher, Self::serve);
+        router.on(&pusher, Self::tell_mirrors);
         pusher.cluster.env.spawn(pusher.clone().lead_when_elected()).detach();
         Ok(())
     }
@@ -117,6 +125,49 @@ impl Pusher {
         };
         let progress = job.progress.borrow().clone();
         Ok(Routed::Served((progress, outcome.ok())))
+    }
+
+    async fn tell_mirrors(
+        self: Arc<Self>,
+        peer: Principal,
+        call: ToLeader<TellMirrors>,
+    ) -> Result<Routed<Vec<Untold>>> {
+        if !self.replica.is_leader() {
+            return Ok(Routed::Redirect(None));
+        }
+        call.check_ledger(self.replica.read().id())?;
+        // A new leader may have yet to apply the revocation.
+        self.cluster.ledger.refresh_map().await?;
+        self.replica.reach(self.cluster.ledger.position()).await;
+        let (urls, watched) = {
+            let ledger = self.replica.read();
+            (ledger.known_mirrors(), ledger.mirroring().url.clone())
+        };
+        let lent = call.request.0.filter(|_| peer == Principal::Admin);
+        let tell = async |url: String| {
+            let is_watched = watched.as_ref() == Some(&url);
+            let telling = async {
+                let address = url.parse()?;
+                let access = self.access_to(&address, lent.clone())?;
+                let site =
+                    Site::open(&self.cluster.env, self.buckets.clone(), &address, access, false).await?;
+                revocations::tell(&site, &self.replica, is_watched).await
+            };
+            let told = timeout(TELLING_PATIENCE, telling).await;
+            let error = told.unwrap_or_else(|_| Err(error!(Unavailable, "it doesn't answer"))).err()?;
+            Some(Untold { url, is_watched, reason: error.message })
+        };
+        Ok(Routed::Served(join_all(urls.into_iter().map(tell)).await.into_iter().flatten().collect()))
+    }
+
+    fn access_to(&self, address: &Address, lent: Option<Access>) -> Result<Option<Access>> {
+        if lent.is_some() || !matches!(address, Address::S3 { .. }) {
+            return Ok(lent);
+        }
+        self.buckets.own_access()?.map(Some).ok_or_else(|| {
+            let leader = self.replica.name_of(self.replica.node());
+            error!(Invalid, "node {leader} has no keys to S3; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for every node, or for `cairn mirror push`")
+        })
     }
 
     fn begin(self: Arc<Self>, ticket: u64, options: Options) -> Job {
@@ -196,12 +247,7 @@ impl Pusher {
         progress: &watch::Sender<Progress>,
     ) -> Result<()> {
         let Self { cluster, replica, buckets, .. } = self;
-        if options.access.is_none() && matches!(options.address, crate::Address::S3 { .. }) {
-            options.access = Some(buckets.own_access()?.ok_or_else(|| {
-                let leader = replica.name_of(replica.node());
-                error!(Invalid, "node {leader} has no keys to S3; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for every node, or for `cairn mirror push`")
-            })?);
-        }
+        options.access = self.access_to(&options.address, options.access.take())?;
         let site = Site::open(
             &cluster.env,
             buckets.clone(),
@@ -266,13 +312,18 @@ impl Pusher {
 
 /// One commit drops what has expired, and the sweep after the next removes it.
 async fn make_room(attempt: &Attempt<'_>, enlistment: &mut Enlistment) {
-    for _ in 0..2 {
-        let outcome = attempt.run(enlistment, Aim::MakeRoom).await;
-        if !outcome
-            .inspect_err(|error| tracing::warn!(%error, "can't make room in the mirror"))
-            .unwrap_or(false)
-        {
-            return;
+    let making = async {
+        reserve::release(attempt.site).await?;
+        if attempt.run(enlistment, Aim::MakeRoom).await? {
+            attempt.run(enlistment, Aim::MakeRoom).await?;
         }
+        Result::<_>::Ok(())
+    };
+    if let Err(error) = making.await {
+        tracing::warn!(%error, "can't make room in the mirror");
+    }
+    // Before new packs take it.
+    if let Ok(Some(manifest)) = attempt.site.newest().await {
+        reserve::set_aside(attempt.site, &manifest).await;
     }
 }

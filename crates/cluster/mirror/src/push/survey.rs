@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{ObjectId, Result};
+use cairn_core::{ObjectId, Position, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{Condition, Kind, Manifest, Name, PackRow, Site, name::written_for};
@@ -14,6 +14,7 @@ pub struct Survey {
     /// For each kind, the ids and lengths in order.
     listed: [Vec<(ObjectId, u32)>; 4],
     suspects: BTreeSet<Name>,
+    revocations: Vec<Position>,
 }
 
 impl Survey {
@@ -29,7 +30,12 @@ impl Survey {
             listed[kind as usize].sort_unstable();
         }
         let suspects = site.list(Name::SUSPECTS).map_ok(|(name, _)| name).try_collect().await?;
-        Ok(Self { listed, suspects })
+        Ok(Self { listed, suspects, revocations: site.revocations().await? })
+    }
+
+    /// The notes that a manifest whose remnant has this position makes needless.
+    pub fn revocations_up_to(&self, position: Position) -> impl Iterator<Item = Name> {
+        self.revocations.iter().filter(move |&&noted| noted <= position).map(|&noted| Name::Revocation(noted))
     }
 
     /// Those of the manifest's objects that are missing, have another length, or were reported.

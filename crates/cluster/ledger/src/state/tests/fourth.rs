@@ -309,3 +309,99 @@ fn a_merge_keeps_the_longer_rules_of_a_job_under_its_name_or_its_series() {
         assert_eq!(new.0.retention().rules_for(scope).keep_last, 100);
     }
 }
+
+#[test]
+fn a_merge_keeps_a_rejected_pack_for_as_long_as_the_other_side_would_have() {
+    let mut old = Bench::small();
+    let pack = object(&old.back_up(ALICE).0, 0);
+    let mut new = old.successor(10);
+    new.adopt(vec![pack]);
+    new.wait(DAY * 100);
+    old.admin(Command::SetLock(DAY * 14));
+    old.admin(Command::Reject(vec![pack.id]));
+    old.wait(DAY * 4);
+    new.0.inherit(&old.0.remnant(), &old.0.inventory());
+    new.wait(DAY * 9);
+    assert!(new.0.is_kept_by_lock(pack.id));
+    new.wait(DAY);
+    assert!(!new.0.is_kept_by_lock(pack.id));
+}
+
+#[test]
+fn a_made_up_length_is_refused_wherever_it_stands() {
+    let mut bench = Bench::small();
+    bench.back_up(ALICE);
+    bench.appoint("ann");
+    let (state, remnant) = (
+        cairn_core::envelope::encode(&(&bench.0, &bench.0.fourth)),
+        cairn_env::wire::encode(&bench.0.remnant()),
+    );
+    let huge = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x3f];
+    // In the wire's format a struct says how long it is, so there the bytes are overwritten.
+    let forged = |bytes: &[u8], at: usize, over: usize| {
+        [&bytes[..at], &huge, bytes.get(at + over..).unwrap_or_default()].concat()
+    };
+    let of_state = (0..state.len())
+        .filter(|&at| cairn_core::envelope::decode::<(Ledger, Fourth)>(&forged(&state, at, 1), "").is_err());
+    let of_remnant = (0..remnant.len())
+        .filter(|&at| cairn_env::wire::decode::<Remnant>(&forged(&remnant, at, huge.len()), "").is_err());
+    assert!(of_state.count() > 0 && of_remnant.count() > 0);
+}
+
+#[test]
+fn the_end_of_a_log_undeletes_only_the_forgetting_that_it_has_seen() {
+    let mut behind = Bench::small();
+    let (_, id) = behind.back_up(ALICE);
+    let (forget, undelete) = (Command::Forget(vec![id]), Command::Undelete(vec![id]));
+    let is_listed = |behind: &Bench, committed: &[&Command], tail: &[&Command]| {
+        let mut newest = Bench(behind.0.clone());
+        committed.iter().for_each(|&command| _ = newest.admin(command.clone()));
+        let entries = (behind.0.position.0 + 1..)
+            .zip(tail)
+            .map(|(at, &command)| (Position(at), Some(Proposal::new(ADMIN, Timestamp(at), command.clone()))));
+        let ((remnant, inventory), mut new) = (behind.0.remnant_after(entries), newest.successor(10));
+        new.0.inherit(&remnant, &inventory);
+        new.0.snapshots.get(id).is_some()
+    };
+    assert!(is_listed(&behind, &[&forget], &[&forget, &undelete]));
+    behind.admin(forget.clone());
+    assert!(is_listed(&behind, &[], &[&undelete]));
+    // A deposed leader's log, which never had the second forgetting.
+    let other = Command::SetLock(Duration::ZERO);
+    assert!(!is_listed(&behind, &[&undelete, &forget], &[&undelete, &other, &other]));
+}
+
+#[test]
+fn a_push_is_not_refused_because_more_was_forgotten_than_the_ledger_remembers() {
+    let mut bench = Bench::small();
+    let (_, id) = bench.back_up(ALICE);
+    let pushed = Pushed { manifest: 7, began: Timestamp(0), position: bench.0.position, left_out: 0 };
+    bench.run(NODE, Command::NotePush { url: "url".into(), outcome: Ok(pushed) }).unwrap();
+    bench.admin(Command::Forget(vec![id]));
+    bench.admin(Command::Discard { grace: Duration::ZERO });
+    (0..1 << 17).for_each(|other| bench.0.note_forgotten(SnapshotId(other)));
+    let unknown = |ledger, manifest| bench.0.never_had_of("url", (ledger, manifest), [id].into_iter()).len();
+    // The others are pushes of a history that this ledger has lost, and of another ledger.
+    assert_eq!([unknown(bench.0.id(), 7), unknown(bench.0.id(), 8), unknown(LedgerId(1), 7)], [0, 1, 1]);
+}
+
+#[test]
+fn a_mirror_tells_apart_the_holders_of_a_name_that_was_reused_at_level_3() {
+    for is_undeleted in [false, true] {
+        let mut bench = Bench::small();
+        bench.0.map.level = Level::THIRD;
+        let (first, id) = bench.back_up(ALICE);
+        bench.admin(Command::RemoveHost("alice".into()));
+        if is_undeleted {
+            bench.admin(Command::Undelete(vec![id]));
+        }
+        bench.admin(Command::Discard { grace: Duration::ZERO });
+        let holder = bench.enrol("alice");
+        let (second, _) = bench.back_up(holder);
+        let (records, mut remnant) = ([record(&first), record(&second)], bench.0.remnant());
+        bench.0.add_former_hosts(&mut remnant, records.iter());
+        assert_eq!(records.each_ref().map(|it| remnant.is_of_former_host(it, ADMIN)), [!is_undeleted, false]);
+        let mut new = Bench::small().0.awaiting_fill(remnant, bench.0.last_writer).unwrap();
+        assert_eq!(records.map(|it| new.recall_host(&it) == Some(holder.host())), [is_undeleted, true]);
+    }
+}
