@@ -162,12 +162,12 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
     let own = dice.pick(ledger.writers())?;
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
-    let command = match dice.below(55) {
-        54 => Command::NoteLevelHold(dice.chance(0.5)),
+    let command = match dice.below(54) {
         50 => Command::ReadOn {
             nonce: dice.roll(),
             snapshot: dice.pick(ledger.snapshots().forgotten())?.snapshot.id,
         },
+        51 if ledger.lineage().predecessors.is_empty() => Command::NoteLevelHold(source == SourceId(0)),
         51 => {
             let mut remnant = ledger.remnant();
             remnant.map.ledger = dice.pick(remnant.predecessors.iter().copied())?;
