@@ -28,9 +28,8 @@ A later look walks the tree that the last look built, and lists only the folders
 that have gone** unless their inode has turned up elsewhere. So a file has to dodge every look, not only the last. A *sweep* visits all
 folders and no files. Between sweeps, *quick looks* visit only those that have changed before.
 
-A look that no folder disturbs is a proof, and ends the search. Without one, the search ends after 23 to 38 looks, and exits 0 unless some inode
-was listed six times and never caught. That is a judgement and no proof. The alternative is exit 3 from every mail server every
-night. What it leaves open is a file that moves during every look, or into a fresh folder during every sweep.
+A look that no folder disturbs is a proof, and ends the search. Without one, the search ends after 23 to 53 looks, and exits 0 only if
+inotify shows that some sweep missed nothing ([the bug](bugs/file-dodges-every-look.md) that led to this).
 
 Keeping fails when two things want one name, or when a folder's old copy is dropped for its new one: a file may have left it in between.
 That is a *setback*. The count of looks starts again, and after eight the folders are named. After the third sweep, a file that was born during the backup never

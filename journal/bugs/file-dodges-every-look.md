@@ -7,14 +7,19 @@ it. After 45 moves the backup exited 0 without it.
 
 **Cause.** Only a file that some listing had shown could be named.
 
-**Fix.** `walk/departures.rs` follows each rename between watched folders by its inotify cookie. A folder is named if it
-holds something that moved in six looks and was seen in none.
+**The first fix** followed renames with inotify, and named what had moved in six looks and was seen in none. Its test still failed in 272 runs
+of 960, with 24 copies on two cores. A file counted as seen once a `stat` had found it. If it moved before it was opened, that was one escape of the
+six that name a file, and it was never suspected again. Coarse ctimes were a wrong guess. Links, shares and fresh folders weren't covered at all.
 
-**Test.** `a_file_that_dodges_every_listing_is_named` in `host/backup/src/tests/displacing.rs`.
+**Fix.** The burden of proof is turned round (`walk/departures.rs`). Exit 0 needs an undisturbed look, or a sweep in which every disturbing folder was
+watched throughout, and all that left a name is saved or new. From the third sweep without one, every folder is watched. After the eighth, the folders
+are named.
 
-Naming every folder that names still leave was rejected, since each mail server would exit 3 every night. So it stays
-possible on a share or an overlay, beyond 1,000 changing folders, and for a file that moves into a fresh folder each
-time.
+**Test.** The four that have `dodges` in their names in `host/backup/src/tests/displacing.rs`, and
+`a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new` in `walk/departures.rs`. The first test passed 120 runs of 120 under the same load.
 
-Open on local disks too. With twelve copies of `a_file_that_dodges_every_listing_is_named` on two cores, the file was missing and
-unnamed in 1 run of 24. The cause isn't known yet, so that test is left out of CI: run it with `--ignored`.
+**Cost.** A share that never rests for one sweep now gives exit 3, and so can a busy local tree with more folders than watches. A busy tree may get
+three more sweeps, and up to 114,000 watches.
+
+**Still so.** The events of `RENAME_EXCHANGE` are those of a move there and back, so a file that dodges every look that way is followed wrongly.
+A `fanotify` mark would tell them apart, for root. It wasn't built.

@@ -208,7 +208,6 @@ fn two_trees_with_the_same_times_that_swap_names_on_a_share_are_both_saved() {
 }
 
 #[test]
-#[ignore = "an open bug: on a busy machine it fails about one run in 24. See journal/bugs/file-dodges-every-look.md"]
 fn a_file_that_dodges_every_listing_is_named() {
     let mut host = Host::new();
     ["a/bait", "z/mail"].iter().for_each(|name| host.write(name, name));
@@ -222,6 +221,45 @@ fn a_file_that_dodges_every_listing_is_named() {
     });
     let flaws = host.back_up().flaws;
     assert!(saved_marks(&host).contains(&"z/mail".into()) || !flaws.is_empty());
+}
+
+/// As above, with a large file that `shift` moves, or leaves, at each step. `top` is where the source's files really are.
+fn dodge(host: &mut Host, top: &Path, shift: fn(usize, &Path, &Path) -> bool) {
+    shell(top, "mkdir a z; echo bait >a/bait; echo mail >z/mail; truncate -s 2M z/mail").unwrap();
+    let (top, mut mail) = (top.to_owned(), top.join("z/mail"));
+    at_each_step(host, move |step| {
+        let [here, next] = if step % 2 == 0 { ["a", "z"] } else { ["z", "a"] };
+        let to = top.join(format!("{here}/mail{step}"));
+        if shift(step, &mail, &to) {
+            mail = to;
+        }
+        fs::write(top.join(format!("{next}/new{step}")), "").unwrap();
+    });
+    let flaws = host.back_up().flaws;
+    assert!(saved_marks(host).iter().any(|mark| mark.starts_with("mail")) || !flaws.is_empty());
+}
+
+#[test]
+fn a_file_that_is_seen_once_and_gone_when_it_is_opened_and_dodges_all_other_listings_is_named() {
+    let mut host = Host::new();
+    let top = host.path("");
+    dodge(&mut host, &top, |step, from, to| step != 4 && fs::rename(from, to).is_ok());
+}
+
+#[test]
+fn a_file_that_dodges_every_listing_by_links_is_named() {
+    let mut host = Host::new();
+    let top = host.path("");
+    dodge(&mut host, &top, |_, from, to| {
+        fs::hard_link(from, to).and_then(|()| fs::remove_file(from)).is_ok()
+    });
+}
+
+#[test]
+fn a_file_that_dodges_every_listing_on_a_share_is_named() {
+    let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+    let Some(_share) = Server::of(served.path(), Duration::ZERO).mount(host.source.path()) else { return };
+    dodge(&mut host, served.path(), |_, from, to| fs::rename(from, to).is_ok());
 }
 
 #[test]

@@ -89,9 +89,10 @@ impl<'a> Worker<'_, 'a> {
     }
 
     fn see_again(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
+        self.moves.note_sought(site.folder, name);
         let sight = self.see(site, name, hint);
-        if !matches!(sight, Sight::Gone) {
-            self.moves.note_seen(site.folder, name);
+        if matches!(sight, Sight::Gone) {
+            self.moves.note_missed(site.folder, name);
         }
         sight
     }
@@ -102,6 +103,7 @@ impl<'a> Worker<'_, 'a> {
             // That folder is only on the way to a named path, so no look will search it for this one.
             return Verdict::Settled(Some(self.keep_out_of_reach(site.folder, old)));
         }
+        self.moves.note_missed(site.folder, &old.entry.name);
         self.moves.note_disturbed(site.folder);
         Verdict::Settled(Some(old.entry))
     }

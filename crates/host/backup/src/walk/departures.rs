@@ -1,15 +1,14 @@
-//! Tells a folder that only gains names from one that names leave.
+//! Proves that a sweep missed nothing, though folders changed in it.
 //!
-//! A look misses a file only if it leaves some folder before that folder's listing is over. A ctime can't tell that from
-//! a new name, so a folder of sessions or uploads would be listed in every look there is. The kernel can: it queues
-//! the event while it still holds the folder's lock, which a listing needs too.
-//!
-//! The same events let a name be followed from one watched folder to the next, and so show a file that no listing does.
+//! A sweep misses a file only if the name that it had at the start leaves its folder before that folder's turn is over. A ctime
+//! can't tell that from a new name. The kernel can: it queues an event while it still holds the folder's lock, which a listing
+//! needs too. So a sweep is *sound* if each folder that disturbed it was watched throughout, and whatever left a name in it was
+//! saved by some look, or is a new file.
 
 use std::{
-    mem::MaybeUninit,
+    fs,
+    mem::{self, MaybeUninit},
     os::fd::{AsRawFd, BorrowedFd, OwnedFd},
-    path::PathBuf,
 };
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -18,122 +17,257 @@ use rustix::{
     io::Errno,
 };
 
-/// Watches count against a limit that the user's other programs share, of at least 8,192.
-const MOST_WATCHES: usize = 1000;
-/// With their names, at most some 9 MB.
+/// Some 6 MB here, and each keeps an inode in the kernel's memory.
+const MOST_WATCHES: usize = 114_000;
+/// The least that a kernel gives each user.
+const USUAL_WATCH_LIMIT: usize = 8192;
+/// With their names, at most some 10 MB.
 const MOST_MOVERS: usize = 28_000;
 
-/// A file or folder that was renamed into a watched folder.
-#[derive(Clone, Copy, Default)]
+/// A watch, and a name in its folder.
+type Name = (i32, Vec<u8>);
+/// A bit for each sweep.
+type Sweeps = u128;
+
+/// A file or folder that may be older than the pass, and isn't known to be saved.
+#[derive(Clone, Copy)]
 struct Mover {
-    /// In how many looks it has moved, and the last of them.
-    looks: u32,
-    last_look: Option<u32>,
-    was_seen: bool,
+    /// The look in which it came, or zero.
+    since: u32,
+    /// It is a new file if it is then written. Otherwise it may be a link to an old one.
+    was_created: bool,
+    /// The sweeps in which it left a name.
+    dodged: Sweeps,
+}
+
+#[derive(Clone, Copy)]
+struct Watch {
+    /// The look in which it was set.
+    since: u32,
+    /// After this look, all in the folder is saved but the movers.
+    listed_in: u32,
+}
+
+impl Watch {
+    fn new(since: u32) -> Self {
+        Self { since, listed_in: u32::MAX }
+    }
 }
 
 /// In any doubt, a name may have left.
 #[derive(Default)]
 pub struct Departures {
-    queue: Option<OwnedFd>,
+    /// With the most watches that it may have.
+    queue: Option<(OwnedFd, usize)>,
     look: u32,
-    /// Each watched folder's watch, by its identity, the look in which it was set, and its path then.
-    watches: FxHashMap<(u64, u64), (i32, u32, PathBuf)>,
-    /// By their watches and names.
-    movers: FxHashMap<(i32, Vec<u8>), Mover>,
-    /// Those that have left a name, by the cookie that their arrival will have.
-    under_way: FxHashMap<u32, Mover>,
-    /// The watches that have fired in this look, and those that have ended.
+    /// By the folders' identities.
+    numbers: FxHashMap<(u64, u64), i32>,
+    watches: FxHashMap<i32, Watch>,
+    /// The watches that have lost a name in this look.
     fired: FxHashSet<i32>,
-    ended: FxHashSet<i32>,
-    has_lost_events: bool,
+    movers: FxHashMap<u64, Mover>,
+    last_mover: u64,
+    names: FxHashMap<Name, u64>,
+    /// What has left a name in this look, by the cookie that its arrival will have. `None` is saved.
+    under_way: FxHashMap<u32, Option<u64>>,
+    /// The cookies that were left over from the last look.
+    overdue: FxHashSet<u32>,
+    /// The movers that this look is saving, unless they slip away.
+    sought: FxHashMap<Name, u64>,
+    sweeps: u32,
+    /// Zero in any other look.
+    this_sweep: Sweeps,
+    /// Those that are sound, if the movers that dodged them are saved.
+    watched_sweeps: Sweeps,
+    /// Whether a folder that is removed was watched, as far as there was room.
+    pub has_watched_all: bool,
 }
 
 impl Departures {
-    /// The folder must be on a file system that only this kernel writes to.
-    pub fn watch(&mut self, identity: (u64, u64), folder: BorrowedFd, path: impl FnOnce() -> PathBuf) {
-        if self.watches.len() >= MOST_WATCHES || self.watches.contains_key(&identity) {
+    /// Call after each listing, or on finding that none is needed. Only this kernel may write to the folder.
+    /// Some watches are kept for those that have changed.
+    pub fn watch(&mut self, identity: (u64, u64), folder: BorrowedFd, has_changed: bool) {
+        self.read_events();
+        if let Some(watch) = self.numbers.get(&identity).and_then(|number| self.watches.get_mut(number)) {
+            if watch.since < self.look {
+                watch.listed_in = watch.listed_in.min(self.look);
+            }
             return;
         }
-        self.queue =
-            self.queue.take().or_else(|| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok());
+        self.queue = self.queue.take().or_else(open_queue);
+        let Some((queue, most)) = &self.queue else { return };
         let link = format!("/proc/self/fd/{}", folder.as_raw_fd());
-        // A name that moves in may take the place of another.
-        let events = WatchFlags::MOVE | WatchFlags::DELETE | WatchFlags::ONLYDIR;
-        let watch = self.queue.as_ref().and_then(|queue| inotify::add_watch(queue, link, events).ok());
-        self.watches.extend(watch.map(|watch| (identity, (watch, self.look, path()))));
-    }
-
-    pub fn begin_look(&mut self, look: u32) {
-        self.read_events();
-        self.fired.clear();
-        self.under_way.clear();
-        self.look = look;
-    }
-
-    pub fn note_seen(&mut self, identity: (u64, u64), name: &[u8]) {
-        if let Some(&(watch, ..)) = self.watches.get(&identity)
-            && let Some(mover) = self.movers.get_mut(&(watch, name.to_vec()))
+        let events = WatchFlags::MOVE | WatchFlags::DELETE | WatchFlags::CREATE | WatchFlags::CLOSE_WRITE;
+        if self.numbers.len() < if has_changed { *most } else { most / 8 * 7 }
+            && let Ok(number) = inotify::add_watch(queue, link, events | WatchFlags::ONLYDIR)
         {
-            mover.was_seen = true;
+            self.numbers.insert(identity, number);
+            self.watches.entry(number).or_insert(Watch::new(self.look));
         }
     }
 
-    /// For when what was seen may have been given up again.
-    pub fn forget_movers(&mut self) {
-        self.movers.clear();
+    pub fn begin_look(&mut self, look: u32, is_sweep: bool) {
+        self.end_look();
+        self.fired.clear();
+        self.overdue = mem::take(&mut self.under_way).into_keys().collect();
+        self.look = look;
+        self.this_sweep = if is_sweep { Sweeps::checked_shl(1, self.sweeps).unwrap_or(0) } else { 0 };
+        self.sweeps += u32::from(is_sweep);
+        self.watched_sweeps |= self.this_sweep;
     }
 
-    /// The folders that now hold something which has moved in this many looks, and was seen in none.
-    pub fn hiding_places(&mut self, least_looks: u32) -> Vec<PathBuf> {
+    fn end_look(&mut self) {
         self.read_events();
-        let hidden = self.movers.iter().filter(|(_, mover)| !mover.was_seen && mover.looks >= least_looks);
-        let watches: FxHashSet<i32> = hidden.map(|((watch, _), _)| *watch).collect();
-        self.watches
-            .values()
-            .filter(|(watch, ..)| watches.contains(watch))
-            .map(|(.., path)| path.clone())
-            .collect()
+        self.sought.drain().for_each(|(_, mover)| _ = self.movers.remove(&mover));
+        self.names.retain(|_, mover| self.movers.contains_key(mover));
+        let in_sight: FxHashSet<_> = self.names.values().collect();
+        for (_, lost) in self.movers.extract_if(|mover, _| !in_sight.contains(mover)) {
+            self.watched_sweeps &= !lost.dodged;
+        }
+    }
+
+    /// Ask between looks.
+    pub fn has_sound_sweep(&mut self) -> bool {
+        self.end_look();
+        self.movers.values().fold(self.watched_sweeps, |sound, mover| sound & !mover.dodged) != 0
+    }
+
+    /// Call before the name is looked up. What has it will count as saved.
+    pub fn note_sought(&mut self, identity: (u64, u64), name: &[u8]) {
+        let Some(&number) = self.numbers.get(&identity) else { return };
+        self.read_events();
+        if let Some((name, mover)) = self.names.get_key_value(&(number, name.to_vec())) {
+            self.sought.insert(name.clone(), *mover);
+        }
+    }
+
+    /// What was sought under this name wasn't saved after all.
+    pub fn note_missed(&mut self, identity: (u64, u64), name: &[u8]) {
+        if let Some(&number) = self.numbers.get(&identity) {
+            self.sought.remove(&(number, name.to_vec()));
+        }
+    }
+
+    /// A name may have left this folder since the look began.
+    pub fn note_disturbed(&mut self, identity: (u64, u64)) {
+        if self.watched_throughout(identity).is_none() {
+            self.watched_sweeps &= !self.this_sweep;
+        }
+    }
+
+    /// For when what was saved may have been given up again.
+    pub fn start_over(&mut self) {
+        self.read_events();
+        self.lose_track();
+        (self.sweeps, self.watched_sweeps) = (0, 0);
     }
 
     /// Whether it is sure that no name has left the folder since this look began.
     pub fn has_kept_all_names(&mut self, identity: (u64, u64)) -> bool {
-        let Some(&(watch, since, _)) = self.watches.get(&identity) else { return false };
+        self.watched_throughout(identity).is_some_and(|number| !self.fired.contains(&number))
+    }
+
+    fn watched_throughout(&mut self, identity: (u64, u64)) -> Option<i32> {
         self.read_events();
-        since < self.look
-            && !self.has_lost_events
-            && !self.fired.contains(&watch)
-            && !self.ended.contains(&watch)
+        let number = *self.numbers.get(&identity)?;
+        (self.watches.get(&number)?.since < self.look).then_some(number)
+    }
+
+    fn lose_track(&mut self) {
+        let dodged = self.movers.drain().fold(self.this_sweep, |all, (_, mover)| all | mover.dodged);
+        self.watched_sweeps &= !dodged;
+        (self.names, self.under_way, self.sought) = Default::default();
+        self.watches.values_mut().for_each(|watch| *watch = Watch::new(self.look));
     }
 
     fn read_events(&mut self) {
-        let Some(queue) = &self.queue else { return };
+        let Some((queue, most)) = self.queue.take() else { return };
         let mut buffer = [MaybeUninit::uninit(); 4096];
-        let mut events = inotify::Reader::new(queue, &mut buffer);
+        let mut events = inotify::Reader::new(&queue, &mut buffer);
         // A folder could lose names as fast as they are read. The kernel's own queue is a quarter as long.
-        for _ in 0..1 << 16 {
+        let has_read_all = (0..1 << 16).any(|_| {
             match events.next() {
-                Err(Errno::AGAIN) => return,
-                Ok(event) if event.events().contains(ReadFlags::IGNORED) => self.ended.insert(event.wd()),
-                Ok(event) if !event.events().contains(ReadFlags::QUEUE_OVERFLOW) => {
-                    let name = (event.wd(), event.file_name().map_or(Vec::new(), |it| it.to_bytes().into()));
-                    let former = self.movers.remove(&name);
-                    if event.events().contains(ReadFlags::MOVED_FROM) {
-                        self.under_way.extend(former.map(|mover| (event.cookie(), mover)));
-                    } else if event.events().contains(ReadFlags::MOVED_TO) {
-                        let mut mover = self.under_way.remove(&event.cookie()).unwrap_or_default();
-                        mover.looks += u32::from(mover.last_look.replace(self.look) != Some(self.look));
-                        if self.movers.len() < MOST_MOVERS {
-                            self.movers.insert(name, mover);
-                        }
-                    }
-                    self.fired.insert(event.wd())
-                }
-                Ok(_) | Err(_) => break,
-            };
+                Err(Errno::AGAIN) => return true,
+                Ok(event) if !event.events().contains(ReadFlags::QUEUE_OVERFLOW) => self.follow(&event),
+                Ok(_) | Err(_) => self.lose_track(),
+            }
+            if self.movers.len().max(self.under_way.len()) >= MOST_MOVERS {
+                self.lose_track();
+            }
+            false
+        });
+        if !has_read_all {
+            self.lose_track();
         }
-        self.has_lost_events = true;
+        self.queue = Some((queue, most));
     }
+
+    fn follow(&mut self, event: &inotify::Event) {
+        let (kind, cookie) = (event.events(), event.cookie());
+        let name = (event.wd(), event.file_name().map_or(Vec::new(), |it| it.to_bytes().into()));
+        if kind.contains(ReadFlags::IGNORED) {
+            self.watches.remove(&event.wd());
+        } else if kind.contains(ReadFlags::CLOSE_WRITE) {
+            if self.names.get(&name).and_then(|it| self.movers.get(it)).is_some_and(|it| it.was_created) {
+                self.names.remove(&name).and_then(|mover| self.movers.remove(&mover));
+            }
+        } else if kind.contains(ReadFlags::CREATE) {
+            let mover = self.add_mover(self.look, true);
+            self.arrive(name, Some(mover));
+        } else if kind.contains(ReadFlags::MOVED_TO) {
+            // It may take the place of another.
+            self.fired.insert(event.wd());
+            self.names.remove(&name).inspect(|&former| self.note_dodge(former));
+            let since = if self.overdue.contains(&cookie) { 0 } else { self.look };
+            let mover = self.under_way.remove(&cookie).unwrap_or_else(|| Some(self.add_mover(since, false)));
+            self.arrive(name, mover);
+        } else if kind.intersects(ReadFlags::MOVED_FROM | ReadFlags::DELETE) {
+            let (mover, is_moved) = (self.leave(&name), kind.contains(ReadFlags::MOVED_FROM));
+            self.under_way.extend(is_moved.then_some((cookie, mover)));
+            // A folder may take a mover along, or have let one go unwatched.
+            let is_old = mover.and_then(|it| self.movers.get(&it)).is_none_or(|it| it.since < self.look);
+            if kind.contains(ReadFlags::ISDIR) && is_old && (is_moved || !self.has_watched_all) {
+                self.watched_sweeps &= !self.this_sweep;
+            }
+        }
+    }
+
+    fn add_mover(&mut self, since: u32, was_created: bool) -> u64 {
+        self.last_mover += 1;
+        self.movers.insert(self.last_mover, Mover { since, was_created, dodged: 0 });
+        self.last_mover
+    }
+
+    fn arrive(&mut self, name: Name, mover: Option<u64>) {
+        // The look may have met this one instead.
+        if self.sought.get(&name) != mover.as_ref() {
+            self.sought.remove(&name);
+        }
+        self.names.extend(mover.map(|mover| (name, mover)));
+    }
+
+    /// Returns what had the name, unless that is saved.
+    fn leave(&mut self, name: &Name) -> Option<u64> {
+        self.fired.insert(name.0);
+        let was_listed = self.watches.get(&name.0).is_some_and(|watch| watch.listed_in < self.look);
+        let mover = self.names.remove(name).or_else(|| (!was_listed).then(|| self.add_mover(0, false)))?;
+        self.note_dodge(mover);
+        Some(mover)
+    }
+
+    fn note_dodge(&mut self, mover: u64) {
+        if let Some(mover) = self.movers.get_mut(&mover).filter(|mover| mover.since < self.look) {
+            mover.dodged |= self.this_sweep;
+        }
+    }
+}
+
+/// Watches count against a limit that the user's other programs share, so this takes at most half.
+fn open_queue() -> Option<(OwnedFd, usize)> {
+    let queue = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
+    let limit = fs::read_to_string("/proc/sys/fs/inotify/max_user_watches").ok();
+    let limit = limit.and_then(|text| text.trim().parse().ok()).unwrap_or(USUAL_WATCH_LIMIT);
+    Some((queue, MOST_WATCHES.min(limit / 2)))
 }
 
 #[test]
@@ -142,7 +276,7 @@ fn only_a_folder_that_was_watched_all_through_a_look_and_lost_no_name_has_kept_t
 
     let (folder, mut departures) = (tempfile::tempdir().unwrap(), Departures::default());
     let path = |name| folder.path().join(name);
-    departures.watch((1, 1), fs::File::open(folder.path()).unwrap().as_fd(), PathBuf::new);
+    departures.watch((1, 1), fs::File::open(folder.path()).unwrap().as_fd(), true);
     assert!(!departures.has_kept_all_names((1, 1)) && !departures.has_kept_all_names((1, 2)));
     let changes: [(&dyn Fn() -> _, _); 5] = [
         (&|| fs::write(path("a"), ""), true),
@@ -152,10 +286,44 @@ fn only_a_folder_that_was_watched_all_through_a_look_and_lost_no_name_has_kept_t
         (&|| fs::remove_dir_all(folder.path()), false),
     ];
     for (look, (change, has_kept_all)) in (1..).zip(changes) {
-        departures.begin_look(look);
+        departures.begin_look(look, true);
         change().unwrap();
         assert_eq!(departures.has_kept_all_names((1, 1)), has_kept_all, "{look}");
     }
-    departures.begin_look(9);
+    departures.begin_look(9, true);
     assert!(!departures.has_kept_all_names((1, 1)), "a new folder may get its inode");
+}
+
+#[test]
+fn a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new() {
+    use std::{os::fd::AsFd, process::Command};
+
+    // What happens in a look, and then in a sweep; which name the next look saves; and whether the sweep is sound.
+    let cases = [
+        (":", "mv saved b", "", true),
+        (":", "rm saved", "", true),
+        ("echo >a", "rm a", "", true),
+        (":", "mv ../outside a; mv a b", "", true),
+        ("mv ../outside a", "mv a b", "", false),
+        ("mv ../outside a", "mv a b", "b", true),
+        ("mv ../outside a", "mv a b; mv saved a", "a", false),
+        ("mv ../outside a; echo >>a", "mv a ..", "", false),
+        ("ln ../outside a", "ln a b; rm a", "", false),
+        (":", "mv folder b", "b", false),
+    ];
+    for (before, during, saved, is_sound) in cases {
+        let (top, mut departures) = (tempfile::tempdir().unwrap(), Departures::default());
+        let path = top.path().join("watched");
+        fs::create_dir(&path).unwrap();
+        let steps = ["mkdir folder; touch saved ../outside", before, during];
+        for (look, step) in (0..).zip(steps) {
+            departures.begin_look(look, look == 2);
+            assert!(Command::new("sh").args(["-ec", step]).current_dir(&path).status().unwrap().success());
+            departures.watch((1, 1), fs::File::open(&path).unwrap().as_fd(), true);
+            departures.note_disturbed((1, 1));
+        }
+        departures.begin_look(3, false);
+        departures.note_sought((1, 1), saved.as_bytes());
+        assert_eq!(departures.has_sound_sweep(), is_sound, "{before}; {during}");
+    }
 }

@@ -103,6 +103,9 @@ impl<'a> Worker<'_, 'a> {
                 return Err(io::ErrorKind::NotFound.into());
             }
         }
+        if standing.is_wanted && (is_listed || !must_list) {
+            self.moves.watch(&folder);
+        }
         if was_saved && !must_list && standing.is_wanted && folder.status.stamp != before.stamp {
             // Its entry will have a stamp under which it wasn't listed.
             self.moves.note_disturbed(&folder);

@@ -3,13 +3,15 @@
 //! A walk misses a file that moves from a folder it hasn't listed yet to one that it has. So a look proves that
 //! nothing is missing only if no folder changed between the look's start and that folder's turn. Failing that,
 //! the next look adds what it finds to what the last one saved, and a file stays missing only if it dodges them
-//! all. See `journal/moving-names.md`.
+//! all. If [`super::departures`] can't rule that out, the doubt is named. See `journal/moving-names.md`.
 
 /// A file that moves all the time dodges about one look in three.
 const FIRST_QUICK_LOOKS: u32 = 16;
 const LATER_QUICK_LOOKS: u32 = 4;
 /// On a busy server each sweep finds more folders that have changed, so sweeps need a limit.
 const MOST_SWEEPS: u32 = 5;
+/// While none of them is sound.
+const MOST_SWEEPS_IN_DOUBT: u32 = 8;
 /// To catch a file that keeps turning up in listings, and is gone when its turn comes.
 const CHASING_LOOKS: u32 = 32;
 /// After this many, folders are taken to move for ever. Each time, those that moved are read again.
@@ -36,6 +38,8 @@ pub struct Outcome {
     pub had_setback: bool,
     /// A file has been listed more than once, and never caught.
     pub has_fugitive: bool,
+    /// No sweep so far is known to have missed nothing.
+    pub is_in_doubt: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -43,8 +47,10 @@ pub enum Next {
     Look(Look),
     /// Nothing is missing.
     Proved,
-    /// Nothing is missing that any listing has shown, fugitives apart.
+    /// Nothing is missing, fugitives apart.
     Searched,
+    /// Something may have dodged every look.
+    Doubted,
     GiveUp,
 }
 
@@ -69,7 +75,7 @@ impl Schedule {
             Look::First => return Next::Look(Look::Sweep),
             Look::Sweep => {
                 self.sweeps += 1;
-                self.is_ending = self.sweeps == MOST_SWEEPS || self.sweeps > 1 && !outcome.found_new_change;
+                self.is_ending = self.sweeps >= MOST_SWEEPS || self.sweeps > 1 && !outcome.found_new_change;
                 self.quick_looks_left = if self.sweeps == 1 { FIRST_QUICK_LOOKS } else { LATER_QUICK_LOOKS };
             }
             Look::Quick if outcome.was_disturbed => self.quick_looks_left -= 1,
@@ -79,7 +85,8 @@ impl Schedule {
             (self.quick_looks_left, self.has_chased) = (CHASING_LOOKS, true);
         }
         match self.quick_looks_left {
-            0 if self.is_ending => Next::Searched,
+            0 if self.is_ending && !outcome.is_in_doubt => Next::Searched,
+            0 if self.sweeps == MOST_SWEEPS_IN_DOUBT => Next::Doubted,
             0 => Next::Look(Look::Sweep),
             _ => Next::Look(Look::Quick),
         }
@@ -100,5 +107,6 @@ fn a_still_tree_takes_one_look_and_no_tree_takes_very_many() {
     assert_eq!(run(busy), (Next::Searched, 23));
     assert_eq!(run(Outcome { found_new_change: true, ..busy }), (Next::Searched, 38));
     assert_eq!(run(Outcome { has_fugitive: true, ..busy }), (Next::Searched, 55));
+    assert_eq!(run(Outcome { is_in_doubt: true, ..busy }), (Next::Doubted, 53));
     assert_eq!(run(Outcome { had_setback: true, ..busy }), (Next::GiveUp, 9));
 }

@@ -102,26 +102,36 @@ pub fn walk<'a>(
     if stages.only_counts() {
         return Ok(root);
     }
-    let (mut schedule, mut look) = (Schedule::default(), Look::First);
+    let (mut schedule, mut look, mut last_sweeps_trouble) = (Schedule::default(), Look::First, Vec::new());
     let mut unsettled = loop {
+        let restless = walk.moves.restless();
+        if look == Look::Sweep {
+            last_sweeps_trouble.clone_from(&restless);
+        }
         look = match schedule.after(look, walk.moves.outcome()) {
             Next::Look(next) => next,
             Next::Proved => break Vec::new(),
             Next::Searched => break walk.moves.uncaught(),
-            Next::GiveUp => break walk.moves.restless(),
+            Next::Doubted => break [walk.moves.uncaught(), or_root(last_sweeps_trouble)].concat(),
+            Next::GiveUp => break restless,
         };
-        let restless = walk.moves.restless();
         match walk.look_again(look, root)? {
             Some(next) => root = next,
-            None => break if restless.is_empty() { vec![PathBuf::from("/")] } else { restless },
+            None => break or_root(restless),
         }
     };
     unsettled.sort();
+    unsettled.dedup();
     unsettled.iter().for_each(|path| stages.report.flaw(path, Flaw::KeptMoving));
     walk.old_trees.begin_later_look();
     survey.conclude(&|node| walk.old_trees.chunk(node), root, stages.report);
     stages.report.verdict()?;
     Ok(root)
+}
+
+/// A doubt must be named even if it has no place.
+fn or_root(paths: Vec<PathBuf>) -> Vec<PathBuf> {
+    if paths.is_empty() { vec![PathBuf::from("/")] } else { paths }
 }
 
 struct Walk<'a> {

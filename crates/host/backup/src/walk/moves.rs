@@ -20,7 +20,7 @@ use super::{
     departures::Departures,
     identity::{Border, Identity, Saved},
     looks::{Look, Outcome},
-    moment::Moment,
+    moment::{Birth, Moment},
 };
 use crate::folder::Folder;
 use cairn_source::inspect::Status;
@@ -34,6 +34,8 @@ const MOST_KEPT_MOUNTED: usize = 256;
 /// A short-lived file can slip away a few times, since each new one may get the same inode.
 const ESCAPES_TO_CHASE: u32 = 2;
 const ESCAPES_TO_NAME: u32 = 6;
+/// If none before it was sound, this sweep begins to watch the folders that haven't changed too.
+const SWEEP_TO_WATCH_ALL: u32 = 3;
 
 /// A view, a device and an inode. That is all that a listing tells of a file.
 type Listed = (u64, u64, u64);
@@ -48,6 +50,7 @@ pub struct Moves {
     pub sweeps: u32,
     pub pass_start: Moment,
     look_start: Moment,
+    watches_all: bool,
     hasher: RandomState,
     state: Mutex<State>,
 }
@@ -76,6 +79,8 @@ struct State {
     /// Has the next look list every changed folder, also those that have been still since the last.
     must_list_again: bool,
     departures: Departures,
+    /// The folders that were made during this look, and so held nothing at its start.
+    newborn: Table<(u64, u64), ()>,
     outcome: Outcome,
     /// Where this look met trouble.
     restless: Table<Place, PathBuf>,
@@ -108,12 +113,22 @@ impl<K: Hash + Eq, V> Table<K, V> {
 impl Moves {
     pub fn new() -> Self {
         let (now, hasher, state) = (Moment::now(), RandomState::new(), Mutex::default());
-        Self { look: Look::First, number: 0, sweeps: 0, pass_start: now, look_start: now, hasher, state }
+        Self {
+            look: Look::First,
+            number: 0,
+            sweeps: 0,
+            pass_start: now,
+            look_start: now,
+            watches_all: false,
+            hasher,
+            state,
+        }
     }
 
     pub fn outcome(&mut self) -> Outcome {
         let has_fugitive = self.fugitives(ESCAPES_TO_CHASE).next().is_some();
-        Outcome { has_fugitive, ..self.state.get_mut().outcome }
+        let state = self.state.get_mut();
+        Outcome { has_fugitive, is_in_doubt: !state.departures.has_sound_sweep(), ..state.outcome }
     }
 
     pub fn begin(&mut self, look: Look) {
@@ -121,25 +136,27 @@ impl Moves {
         if mem::take(&mut state.outcome).had_setback {
             // Files were passed over because they had a home, which may just have been given up.
             (state.file_homes, state.fugitives) = Default::default();
-            state.departures.forget_movers();
+            state.departures.start_over();
             state.must_list_again = true;
         }
         if mem::take(&mut state.must_list_again) {
             state.changed.rows.values_mut().for_each(|stamp| *stamp = None);
         }
-        state.restless = Table::default();
-        state.departures.begin_look(self.number + 1);
+        (state.restless, state.newborn) = Default::default();
         let knows_the_way = !state.ways.has_overflowed;
         self.look = if knows_the_way { look } else { Look::Sweep };
         self.sweeps += u32::from(self.look == Look::Sweep);
+        if self.look == Look::Sweep {
+            state.departures.has_watched_all = self.watches_all;
+            self.watches_all |= self.sweeps >= SWEEP_TO_WATCH_ALL && !state.departures.has_sound_sweep();
+        }
+        state.departures.begin_look(self.number + 1, self.look == Look::Sweep);
         (self.number, self.look_start) = (self.number + 1, Moment::now());
     }
 
-    /// The files that were listed again and again and never saved, and the folders of those that dodged the listings too.
+    /// The files that were listed again and again and never saved.
     pub fn uncaught(&mut self) -> Vec<PathBuf> {
-        let mut paths = self.state.get_mut().departures.hiding_places(ESCAPES_TO_NAME);
-        paths.extend(self.fugitives(ESCAPES_TO_NAME).cloned());
-        paths
+        self.fugitives(ESCAPES_TO_NAME).cloned().collect()
     }
 
     fn fugitives(&mut self, least_escapes: u32) -> impl Iterator<Item = &PathBuf> {
@@ -225,15 +242,34 @@ impl Moves {
 
     /// Whether every name that the folder had when this look began was still there when its listing ended.
     fn has_only_gained(&self, folder: &Arc<Folder>, is_whole: bool) -> bool {
-        let descriptor = folder.descriptor().ok().filter(|_| folder.ground().shows_all_changes());
-        let (identity, departures) = (folder.status.identity(), &mut self.state.lock().departures);
-        descriptor.inspect(|open| departures.watch(identity, open.as_fd(), || folder.path()));
-        is_whole && departures.has_kept_all_names(identity)
+        is_whole
+            && folder.ground().shows_all_changes()
+            && self.state.lock().departures.has_kept_all_names(folder.status.identity())
     }
 
-    /// A later look has found something under this name.
-    pub fn note_seen(&self, folder: &Folder, name: &[u8]) {
-        self.state.lock().departures.note_seen(folder.status.identity(), name);
+    /// Call once the folder is listed, or found not to need that.
+    pub fn watch(&self, folder: &Arc<Folder>) {
+        let has_changed = self.may_have_moved(folder.status.stamp.ctime);
+        if (has_changed || self.watches_all)
+            && !folder.ground().has_foreign_clock()
+            && let Ok(open) = folder.descriptor()
+        {
+            let is_newborn = has_changed && self.look_start.birth_of(open.as_fd(), b".") == Birth::After;
+            self.state.lock().departures.watch(folder.status.identity(), open.as_fd(), has_changed);
+            if is_newborn {
+                self.state.lock().newborn.set(folder.status.identity(), ());
+            }
+        }
+    }
+
+    /// A later look is about to save what has this name, unless that is saved already.
+    pub fn note_sought(&self, folder: &Folder, name: &[u8]) {
+        self.state.lock().departures.note_sought(folder.status.identity(), name);
+    }
+
+    /// It hasn't, after all.
+    pub fn note_missed(&self, folder: &Folder, name: &[u8]) {
+        self.state.lock().departures.note_missed(folder.status.identity(), name);
     }
 
     /// A name in the folder is no longer what its listing said.
@@ -243,6 +279,9 @@ impl Moves {
 
     fn note_change(&self, folder: &Folder, stamp: Option<Stamp>, is_disturbing: bool) {
         let state = &mut *self.state.lock();
+        if is_disturbing && !state.newborn.rows.contains_key(&folder.status.identity()) {
+            state.departures.note_disturbed(folder.status.identity());
+        }
         state.outcome.found_new_change |= !state.changed.rows.contains_key(&self.place_of(folder));
         state.changed.set(self.place_of(folder), stamp);
         if is_disturbing {
@@ -390,6 +429,7 @@ impl Moves {
 
     /// The name was listed with this inode, and was gone when its turn came.
     pub fn note_escape(&self, folder: &Folder, name: &[u8], inode: u64) {
+        self.note_missed(folder, name);
         self.note_disturbed(folder);
         let mut state = self.state.lock();
         if self.look != Look::First
