@@ -81,6 +81,7 @@ struct State {
     narrow: BTreeSet<(Arc<str>, Arc<str>)>,
     isolated: BTreeSet<Arc<str>>,
     without_ledger: BTreeSet<Arc<str>>,
+    closed_ports: BTreeSet<Arc<str>>,
     intakes: BTreeMap<Arc<str>, Intake>,
     weather: Weather,
     calls: BTreeMap<&'static str, usize>,
@@ -158,6 +159,11 @@ impl Net {
         self.state.lock().isolated.insert(name.into());
     }
 
+    /// Loses the calls to a process, as its firewall might. Its own calls still get their replies.
+    pub fn close_port(&self, name: &str) {
+        self.state.lock().closed_ports.insert(name.into());
+    }
+
     /// Loses a process's requests to the ledger, whichever node they go to, and no others.
     pub fn set_without_ledger(&self, name: &str, is_without: bool) {
         let names = &mut self.state.lock().without_ledger;
@@ -171,6 +177,7 @@ impl Net {
         state.narrow.clear();
         state.isolated.clear();
         state.without_ledger.clear();
+        state.closed_ports.clear();
     }
 
     /// How many calls of each method have been made.
@@ -268,7 +275,8 @@ impl Flight {
         let net = caller.world().net();
         let is_barred =
             method.starts_with("ledger.") && net.state.lock().without_ledger.contains(caller.name());
-        if is_barred || !net.carry(caller.name(), &to.address, request.size()).await {
+        let is_closed = *caller.name() != to.address && net.state.lock().closed_ports.contains(&to.address);
+        if is_barred || is_closed || !net.carry(caller.name(), &to.address, request.size()).await {
             return None;
         }
         let peer = net.process(&to.address);

@@ -17,6 +17,7 @@ mod overdue;
 mod passing_on;
 mod proposing;
 mod queue;
+mod reach;
 mod requests;
 mod senders;
 mod slowness;
@@ -178,6 +179,7 @@ impl LedgerService {
         service.route(router);
         router.on_bulk(&service, Self::try_link);
         service.env.spawn(service.clone().keep_supervising()).detach();
+        service.env.spawn(service.clone().keep_checking_reach()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();
         service.env.spawn(service.clone().keep_metering()).detach();
         service.env.spawn(service.clone().keep_comparing()).detach();

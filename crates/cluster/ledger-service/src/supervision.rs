@@ -19,7 +19,7 @@ const QUORUM_PATIENCE: Duration = Duration::from_millis(500);
 /// A node that is silent for this long is called. It is down if that fails, or takes as long again.
 pub(crate) const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(650);
 /// A node that answers calls but doesn't report, because it can't catch up, is down after this.
-const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 /// A node that doesn't refuse the call must also have been silent for this many times as long as is usual. That is no
 /// longer while reports arrive in time, and TCP doubles its wait after each loss when they don't.
 const SILENCE_FACTOR: u32 = 4;

@@ -1,11 +1,14 @@
 //! Giving the nodes a new ledger, unless an earlier run of the recovery has.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use cairn_client::Cluster;
 use cairn_core::{LedgerId, Result, ensure, error};
 use cairn_env::{Endpoint, Env};
-use cairn_ledger::{LedgerClient, Settings, messages::GetStatus, queries::GetRecovery};
+use cairn_ledger::{
+    ClusterMap, Command, LedgerClient, Remnant, Settings, messages::GetStatus, queries::GetRecovery,
+};
+use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::{Inquest, Plan};
@@ -14,13 +17,13 @@ use super::{Inquest, Plan};
 const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Returns a connection to the new ledger. With `anew` even a ledger that works is replaced. See [`Plan::draw`] for
-/// `settle`. Nothing changes unless `approve` accepts the plan. It is given `None` if an earlier run has left a ledger to go on with.
+/// `settle`. Nothing changes unless `approve` accepts the plan, and it is asked again if other nodes answer by the end. It is given `None` if an earlier run has left a ledger to go on with.
 pub async fn take_over(
     env: &Env,
     seeds: Vec<Endpoint>,
     anew: bool,
-    settle: impl FnOnce(&Settings) -> Settings,
-    approve: impl FnOnce(Option<&Plan>) -> Result<()>,
+    settle: impl Fn(&Settings) -> Settings,
+    approve: impl Fn(Option<&Plan>) -> Result<()>,
 ) -> Result<Cluster> {
     let mut inquest = Inquest::hold(env, seeds.clone()).await?;
     if !anew {
@@ -30,15 +33,44 @@ pub async fn take_over(
         }
         env.step("recovery.decided").await;
         // Nodes may have started during the wait for a leader.
-        inquest = Inquest::hold(env, seeds).await?;
+        inquest = Inquest::hold(env, seeds.clone()).await?;
     }
-    let plan = Plan::draw(&inquest, LedgerId(env.random().max(1)), settle)?;
-    approve(Some(&plan))?;
+    let id = LedgerId(env.random().max(1));
+    let draft = Plan::draw(&inquest, id, &settle)?;
+    approve(Some(&draft))?;
+    draft.check_room()?;
+    env.step("recovery.approved").await;
+    // What a working ledger confirms from now on would be in no copy that the plan was drawn from.
+    halt_those_that_work(env, &inquest).await;
+    inquest = Inquest::hold(env, seeds).await?;
+    let plan = Plan::draw(&inquest, id, &settle)?;
+    let answering = |plan: &Plan| Vec::from_iter(plan.ledger.map().members().map(|node| (node.id, node.up)));
+    if answering(&plan) != answering(&draft) {
+        approve(Some(&plan))?;
+    }
     env.step("recovery.planned").await;
     let map = plan.carry_out(env).await?;
     let cluster = Cluster::connect(env.clone(), inquest.endpoints());
     cluster.ledger.learn_map(map);
     Ok(cluster)
+}
+
+/// Halts each ledger that the nodes belong to, unless it has no leader.
+async fn halt_those_that_work(env: &Env, inquest: &Inquest) {
+    let mut ledgers = BTreeMap::<_, (_, Vec<_>)>::new();
+    for (said, node) in inquest.testimonies.values().zip(inquest.endpoints()) {
+        if let Some(Remnant { map, .. }) = &said.remnant {
+            ledgers.entry(map.ledger).or_insert((map, Vec::new())).1.push(node);
+        }
+    }
+    let halt = async |(map, nodes): (&ClusterMap, _)| {
+        let ledger = Cluster::connect(env.clone(), nodes).ledger;
+        // The request then names its ledger, so it can't halt the successor however late it arrives.
+        ledger.learn_map(map.clone());
+        let outcome = timeout(LEADER_PATIENCE, ledger.submit(Command::Halt)).await;
+        tracing::debug!(ledger = %map.ledger, ?outcome, "asked a ledger to halt");
+    };
+    join_all(ledgers.into_values().map(halt)).await;
 }
 
 /// Whether an earlier run has left a working ledger on all the nodes. It refuses a ledger that needs no recovery.

@@ -12,6 +12,7 @@ mod lock;
 mod losses;
 mod mirror;
 mod parity;
+mod reach;
 mod reading;
 mod recovered_state;
 mod recovery;

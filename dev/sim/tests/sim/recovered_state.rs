@@ -152,8 +152,11 @@ fn a_recovery_that_was_stopped_after_moving_one_node_goes_on_without_anew() {
         let snapshot = cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
         let ((process, outcome), mut stop) =
             (cluster.start_recovery(true), world.stop_at("recovery.planned"));
+        // The old ledger mustn't be halted, but keep its majority.
+        world.net().set_without_ledger(process.name(), true);
         let cut_off = async {
             stop.reached().await;
+            world.net().set_without_ledger(process.name(), false);
             (1..6).for_each(|node| world.net().cut(process.name(), &format!("node{node}")));
             drop(stop);
         };
@@ -264,4 +267,25 @@ fn a_snapshot_on_unverified_copies_is_not_called_whole_before_or_after_a_recover
         }
         Ok(())
     });
+}
+
+#[test]
+fn what_a_working_ledger_confirms_during_a_recovery_is_kept() {
+    for step in ["recovery.approved", "recovery.planned"] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+            let snapshot = cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+            let mut stop = world.stop_at(step);
+            let meanwhile = async {
+                stop.reached().await;
+                let forgotten = cluster.forget(vec![snapshot]).await;
+                drop(stop);
+                forgotten.is_ok()
+            };
+            let (recovered, was_confirmed) = tokio::join!(biased; cluster.recover(true), meanwhile);
+            assert_eq!(recovered, Ok(vec![]));
+            assert_eq!(listed(&cluster).is_empty(), was_confirmed, "at {step}");
+            assert_eq!(was_confirmed, step == "recovery.approved");
+        });
+    }
 }

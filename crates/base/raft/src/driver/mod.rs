@@ -225,6 +225,11 @@ impl<M: Machine> Raft<M> {
         });
     }
 
+    /// On the leader: makes way for another voter.
+    pub fn resign(self: &Arc<Self>) {
+        self.drive(|state| state.protocol.resign());
+    }
+
     /// Waits until the machine meets a commit that it can't apply. The node has then stopped voting, and must exit.
     pub async fn stopped(&self) -> Error {
         self.stopped.wait().await.clone()

@@ -25,6 +25,8 @@ const RETRY_TICKS: Range<u32> = 1..6;
 /// The first wait for votes, each of which takes a sync. Only a hung disk uses it up: a call to a dead
 /// or frozen node fails sooner. It doubles for as long as no leader emerges.
 const BALLOT_TICKS: u32 = 200;
+/// How long a leader that has resigned leaves the others to elect one of themselves.
+const RESIGNED_TICKS: u32 = 100;
 
 pub(super) struct Election {
     awaited: BTreeSet<NodeId>,
@@ -42,6 +44,14 @@ impl Protocol {
         self.reassure();
         if leader.is_some() {
             self.candidacies = 0;
+        }
+    }
+
+    /// If this node leads, it makes way for another voter. Safety doesn't depend on it.
+    pub fn resign(&mut self) {
+        if matches!(self.role, Role::Leader(_)) {
+            self.follow(None);
+            self.resigned_ticks = RESIGNED_TICKS;
         }
     }
 
@@ -67,8 +77,9 @@ impl Protocol {
     pub(super) fn tick_election(&mut self) {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         self.patience_ticks = self.patience_ticks.saturating_sub(1);
+        self.resigned_ticks = self.resigned_ticks.saturating_sub(1);
         match self.backed() {
-            _ if self.patience_ticks == 0 => self.stand(),
+            _ if self.patience_ticks == 0 && self.resigned_ticks == 0 => self.stand(),
             Some(node) if node != self.me && self.silent_ticks == PROBE_TICKS => {
                 self.call(node, Purpose::Probe, Request::Probe);
             }

@@ -78,6 +78,8 @@ pub struct Protocol {
     silent_ticks: u32,
     /// Until this node stands for election.
     patience_ticks: u32,
+    /// Until it may stand at all, having resigned.
+    resigned_ticks: u32,
     /// How often it has asked for votes since it last knew a leader.
     candidacies: u32,
     calls: Vec<Call>,
@@ -101,6 +103,7 @@ impl Protocol {
             ticket: seed,
             silent_ticks: 0,
             patience_ticks: 0,
+            resigned_ticks: 0,
             candidacies: 0,
             calls: Vec::new(),
             random: seed,

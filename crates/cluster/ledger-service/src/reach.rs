@@ -1,0 +1,99 @@
+//! A leader that other nodes can't reach makes way for a voter that they can.
+//!
+//! Raft sees no such fault, since the leader makes all of its calls, and only to voters. But a node that can't report counts
+//! as down, and serves no host.
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::{NodeId, Principal, Result};
+use cairn_env::{Endpoint, rpc};
+use cairn_ledger::messages::WhoLeads;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::{LedgerService, supervision::LONGEST_SILENCE};
+
+const CHECK_PAUSE: Duration = Duration::from_secs(1);
+const CALL_PATIENCE: Duration = Duration::from_secs(2);
+/// If every voter has such a fault, the lead mustn't go round and round.
+const RESIGNATION_PAUSE: Duration = Duration::from_secs(60);
+/// How many of the silent nodes one check looks at.
+const SAMPLE_NODES: usize = 16;
+
+/// Says for each of these nodes whether it answers a call.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TryCalling(Vec<NodeId>);
+rpc!(TryCalling, "ledger.try_calling", Nodes, Vec<bool>);
+
+impl LedgerService {
+    pub(crate) async fn keep_checking_reach(self: Arc<Self>) {
+        loop {
+            let term = self.raft.status().until(|status| status.leading.is_some()).await.leading;
+            sleep(CHECK_PAUSE).await;
+            let silent = self.too_many_silent();
+            let are_cut_off = join_all(silent.into_iter().map(|node| self.reaches_only_others(node))).await;
+            if are_cut_off.contains(&true) && self.status().leading == term {
+                tracing::warn!(
+                    "nodes that reach other voters can't reach this one, so it gives up the lead; check its firewall and routes"
+                );
+                self.raft.resign();
+                sleep(RESIGNATION_PAUSE).await;
+            }
+        }
+    }
+
+    /// Some of the nodes that don't report, if they are all the others, or more than the code bears.
+    fn too_many_silent(&self) -> Vec<NodeId> {
+        let (mut nodes, parity) = {
+            let ledger = self.replica.read();
+            let others =
+                ledger.map().members().map(|node| node.id).filter(|&node| node != self.settings.node);
+            (Vec::from_iter(others), usize::from(ledger.settings().code.parity))
+        };
+        let (others, liveness) = (nodes.len(), self.liveness.lock());
+        nodes.retain(|&node| liveness.silence(node) > LONGEST_SILENCE);
+        if nodes.len() <= parity && nodes.len() < others {
+            return Vec::new();
+        }
+        let first = if nodes.len() > SAMPLE_NODES { self.env.random() as usize % nodes.len() } else { 0 };
+        nodes.rotate_left(first);
+        nodes.truncate(SAMPLE_NODES);
+        nodes
+    }
+
+    /// Whether the path between `node` and this one is broken, in either direction, where that of another voter isn't.
+    async fn reaches_only_others(&self, node: NodeId) -> bool {
+        let me = self.settings.node;
+        let voters = Vec::from_iter(self.status().voters.nodes().filter(|voter| ![me, node].contains(voter)));
+        if self.is_answered_by(node).await {
+            let reached = self.ask_to_call(node, [&[me], &voters[..]].concat()).await;
+            reached.first() == Some(&false) && reached.contains(&true)
+        } else {
+            join_all(voters.iter().map(|&voter| self.ask_to_call(voter, vec![node])))
+                .await
+                .concat()
+                .contains(&true)
+        }
+    }
+
+    /// Empty if `caller` doesn't say.
+    async fn ask_to_call(&self, caller: NodeId, nodes: Vec<NodeId>) -> Vec<bool> {
+        let Some(caller) = self.endpoint_of(caller) else { return Vec::new() };
+        let answer = timeout(2 * CALL_PATIENCE, self.env.call(&caller, &TryCalling(nodes))).await;
+        answer.ok().and_then(Result::ok).unwrap_or_default()
+    }
+
+    pub(crate) async fn try_calling(self: Arc<Self>, _: Principal, request: TryCalling) -> Result<Vec<bool>> {
+        Ok(join_all(request.0.into_iter().take(SAMPLE_NODES).map(|node| self.is_answered_by(node))).await)
+    }
+
+    async fn is_answered_by(&self, node: NodeId) -> bool {
+        let Some(node) = self.endpoint_of(node) else { return false };
+        matches!(timeout(CALL_PATIENCE, self.env.call(&node, &WhoLeads)).await, Ok(Ok(_)))
+    }
+
+    fn endpoint_of(&self, node: NodeId) -> Option<Endpoint> {
+        self.replica.read().map().node(node).map(|node| node.endpoint())
+    }
+}

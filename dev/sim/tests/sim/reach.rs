@@ -1,0 +1,61 @@
+//! Faults of the leader's paths that leave it its quorum.
+
+use std::time::Duration;
+
+use cairn_ledger::messages::GetStatus;
+use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use tokio::time::{sleep, timeout};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+#[test]
+fn work_goes_on_when_the_leaders_port_is_closed() {
+    for (seed, nodes) in [(1, 3), (2, 7), (3, 9)] {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(nodes)).await;
+            let (host, tree) = (cluster.enrol("web").await, Tree::of(0..20));
+            cluster.until_healthy().await;
+            world.net().close_port(cluster.leader().unwrap().process.name());
+            let snapshot = timeout(MINUTE, host.back_up(&tree)).await.expect("another node leads").unwrap();
+            host.restore(snapshot, &tree).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn restores_go_on_when_only_the_leader_is_cut_from_many_nodes() {
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(9)).await;
+            let (host, tree) = (cluster.enrol("web").await, Tree::of(0..20));
+            let snapshot = host.back_up(&tree).await.unwrap();
+            sleep(MINUTE).await;
+            let (leader, voters) =
+                (cluster.leader().unwrap(), cluster.admin.ledger.ask(GetStatus).await.unwrap().voters);
+            let followers = cluster.machines().into_iter().filter(|machine| !voters.contains(&machine.id));
+            let followers = Vec::from_iter(followers.map(|machine| machine.process.name().clone()));
+            assert_eq!(followers.len(), 4);
+            world.net().partition(&[leader.process.name()], &followers);
+            sleep(MINUTE).await;
+            assert!(cluster.ledger().map().members().all(|node| node.up));
+            host.restore(snapshot, &tree).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn nodes_that_are_dead_cost_no_election() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(9)).await;
+        sleep(MINUTE).await;
+        let (leader, voters) =
+            (cluster.leader().unwrap().id, cluster.admin.ledger.ask(GetStatus).await.unwrap().voters);
+        let followers = cluster.machines().into_iter().filter(|machine| !voters.contains(&machine.id));
+        followers.for_each(|machine| machine.process.crash());
+        for _ in 0..1200 {
+            sleep(MINUTE / 600).await;
+            assert_eq!(cluster.leader().map(|machine| machine.id), Some(leader));
+        }
+        assert!(world.net().calls().contains_key("ledger.try_calling"));
+    });
+}
