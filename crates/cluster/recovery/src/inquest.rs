@@ -13,7 +13,7 @@ use cairn_core::{
 };
 use cairn_env::{Endpoint, Env, Router, Rpc, rpc};
 use cairn_ledger::{
-    Inventory, Ledger, Lineage, Milestone, NodeSpec, Remnant, Replica,
+    Inventory, Ledger, Lineage, Milestone, NodeSpec, NodeState, Remnant, Replica,
     level::GetLevels,
     messages::Routed,
     queries::{ListSnapshots, SnapshotPage},
@@ -76,6 +76,14 @@ pub(super) struct Testimony {
 impl Testimony {
     fn copies(&self) -> impl Iterator<Item = &Remnant> {
         self.remnant.iter().chain(self.with_tail.iter().map(|(tail, _)| tail))
+    }
+
+    /// Whether the node belongs to a ledger that `newest` replaced, and which has gone on since.
+    pub(super) fn has_gone_on_without(&self, newest: &Remnant) -> bool {
+        self.remnant.as_ref().is_some_and(|own| {
+            let is_member = own.map.members().any(|node| node.id == self.node);
+            is_member && newest.predecessors.contains(&own.map.ledger) && newest.may_learn_from(own)
+        })
     }
 
     fn endpoint(&self) -> Endpoint {
@@ -212,7 +220,8 @@ impl Inquest {
     /// out would give up what only it holds.
     pub async fn hold(env: &Env, seeds: Vec<Endpoint>) -> Result<Self> {
         loop {
-            let (testimonies, loading) = ask_around(env, seeds.clone()).await?;
+            let (testimonies, mut loading) = ask_around(env, seeds.clone()).await?;
+            loading.extend(check_the_removed(env, &testimonies).await?);
             if loading.is_empty() {
                 ensure!(
                     !testimonies.is_empty(),
@@ -383,6 +392,33 @@ async fn ask_around(
         }
     }
     Ok((testimonies, loading))
+}
+
+/// Nodes that missed a recovery may have confirmed backups while they were drained. Only the admin can say whether they
+/// are still to be trusted. Returns those that are loading. Anything may have a removed node's address, so no error counts.
+async fn check_the_removed(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -> Result<Vec<Endpoint>> {
+    let newest = testimonies.values().flat_map(|said| &said.remnant).max_by_key(|copy| copy.position);
+    let Some(newest) = newest.filter(|copy| !copy.predecessors.is_empty()) else { return Ok(Vec::new()) };
+    let removed = newest.map.nodes.iter().filter(|node| node.state == NodeState::Removed);
+    let unasked = removed.filter(|node| !testimonies.contains_key(&node.id)).map(|node| node.endpoint());
+    let (mut loading, mut options) = (Vec::new(), Vec::new());
+    for (answer, node) in join_all(unasked.map(async |node| (env.call(&node, &Examine).await, node))).await {
+        match answer {
+            Ok(Some(said)) if said.has_gone_on_without(newest) => {
+                options.push(format!("--node {}", node.address))
+            }
+            Ok(None) => loading.push(node),
+            _ => {}
+        }
+    }
+    ensure!(
+        options.is_empty(),
+        Invalid,
+        "drained nodes have gone on with an earlier ledger, and may have backups that no others have; to take them back, \
+         add --anew {}; to go on without what they hold, stop them",
+        options.join(" ")
+    );
+    Ok(loading)
 }
 
 pub(super) async fn wait_while_loading(env: &Env, node: &Endpoint) -> Result<Testimony> {

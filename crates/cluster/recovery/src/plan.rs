@@ -98,6 +98,7 @@ impl Plan {
 
         let mut claims: BTreeMap<GroupId, Vec<Claim>> = BTreeMap::new();
         let Remnant { map, predecessors, .. } = &mut remnant;
+        newest.map(|newest| take_back_removed(map, inquest, newest)).transpose()?;
         enrol_nodes(map, inquest);
         for said in
             inquest.testimonies.values().filter(|said| map.node(said.node).is_some_and(|node| node.up))
@@ -147,6 +148,26 @@ impl Plan {
             inquest.others.iter().any(|(other, _)| Some(other.map.ledger) != newest.map(|it| it.map.ledger));
         Ok(Self { ledger, listed_snapshots, shards, has_merged, may_lack_protections })
     }
+}
+
+/// A drain took these nodes for dead, and only they have the backups that they confirmed meanwhile.
+fn take_back_removed(map: &mut ClusterMap, inquest: &Inquest, newest: &Remnant) -> Result<()> {
+    for said in inquest.testimonies.values().filter(|said| said.has_gone_on_without(newest)) {
+        let Some(at) =
+            map.nodes.iter().position(|node| (node.id, node.state) == (said.node, NodeState::Removed))
+        else {
+            continue;
+        };
+        let NodeSpec { name, address, .. } = &said.spec;
+        ensure!(
+            !map.nodes.iter().any(|node| node.state != NodeState::Removed && node.spec.name == *name),
+            Invalid,
+            "the drained node {name} at {address} may have backups that no other has, but another node has its name now; \
+             give it a new name in its node.toml and restart it, or stop it to go on without what it holds"
+        );
+        map.nodes[at].state = NodeState::Active;
+    }
+    Ok(())
 }
 
 /// Leaves exactly the nodes that answered up. The others stay members, to be drained or brought back.

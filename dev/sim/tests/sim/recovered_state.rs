@@ -2,10 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, HostId, NodeId, SnapshotId, Timestamp};
-use cairn_ledger::{Command, Ledger, Wholeness, WriterPacks, messages::GetStatus, queries::GetLosses};
+use cairn_core::{ErrorKind, HostId, NodeId, Principal, SnapshotId, Timestamp};
+use cairn_ledger::{
+    Command, Ledger, NodeState, Wholeness, WriterPacks, messages::GetStatus, queries::GetLosses,
+};
 use cairn_node::LEDGER_FOLDER;
-use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use cairn_recovery::Inquest;
+use cairn_sim::{Blueprint, Machine, TestCluster, Tree, World};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -140,7 +143,7 @@ fn a_node_that_has_yet_to_open_its_log_is_waited_for() {
         let slow = cluster.machine(NodeId(2));
         slow.process.set_work_delay(SECOND * 5);
         let seeds = cluster.machines().iter().map(|machine| machine.process.endpoint()).collect();
-        let inquest = cairn_recovery::Inquest::hold(&cluster.admin.env, seeds).await.unwrap();
+        let inquest = Inquest::hold(&cluster.admin.env, seeds).await.unwrap();
         assert_eq!(inquest.endpoints().len(), 3);
     });
 }
@@ -288,4 +291,45 @@ fn what_a_working_ledger_confirms_during_a_recovery_is_kept() {
             assert_eq!(was_confirmed, step == "recovery.approved");
         });
     }
+}
+
+#[test]
+fn an_old_majority_that_was_drained_behind_a_cut_is_taken_back_with_its_backups() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(9)).await;
+        let (host, tree) = (cluster.enrol("web").await, Tree::of(0..20));
+        sleep(SECOND * 60).await;
+        let voters = cluster.admin.ledger.ask(GetStatus).await.unwrap().voters;
+        let away = Vec::from_iter(voters.into_iter().take(3));
+        let (far, near): (Vec<_>, Vec<_>) =
+            cluster.machines().into_iter().partition(|it| away.contains(&it.id));
+        let names =
+            |machines: &[Machine]| Vec::from_iter(machines.iter().map(|it| it.process.name().clone()));
+        let (far_names, near_names) = (names(&far), names(&near));
+        world.net().partition(&far_names, &near_names);
+        // The hosts reach both sides, so the backup comes first.
+        near.iter().for_each(|machine| machine.process.crash());
+        let snapshot = host.back_up(&tree).await.unwrap();
+        far.iter().for_each(|machine| machine.process.crash());
+        near.iter().for_each(|machine| cluster.restart(machine.id));
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        let cluster = cluster.reconnected();
+        for command in away.iter().flat_map(|&node| [Command::Drain(node), Command::GiveUp(node)]) {
+            cluster.admin.ledger.submit(command).await.unwrap();
+        }
+        let is_removed = |&node| cluster.ledger().map().node(node).unwrap().state == NodeState::Removed;
+        cluster.until("they are removed", async || away.iter().all(is_removed)).await;
+
+        away.iter().for_each(|&node| cluster.restart(node));
+        world.net().heal();
+        sleep(SECOND * 20).await;
+        let rescuer = world.start("rescuer", Principal::Admin).env();
+        let refusal = Inquest::hold(&rescuer, vec![near[0].process.endpoint()]).await.err().unwrap();
+        assert!(
+            far_names.iter().all(|name| refusal.message.contains(&format!("--node {name}"))),
+            "{refusal}"
+        );
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+        host.restore(snapshot, &tree).await.unwrap();
+    });
 }

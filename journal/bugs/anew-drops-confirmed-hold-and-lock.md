@@ -1,0 +1,16 @@
+# `recover --anew` drops what the working ledger confirms meanwhile
+
+Scripts: `anew-drops-confirmed-hold-and-lock`, `anew-beside-gc-revives-forgotten`. Found by an independent test of the cluster under cuts, by a model.
+
+**How it showed.** A hold, a lock and a revocation exited 0 half a second into `recover --anew`, and were gone afterwards. A collection
+in that window made forgotten snapshots return.
+
+**Cause.** The plan was drawn from the nodes' copies while the old ledger still committed. The second inquest, after the halted
+handover, looked only at shards.
+
+**Fix.** Once the plan is approved, each ledger that has a leader is halted, and the inquest is held again. A ledger with no leader costs
+a wait of five seconds. One that finds a leader only after that can still commit until the handover, as the manual says of a lost
+ledger's last commits.
+
+**Test.** `what_a_working_ledger_confirms_during_a_recovery_is_kept`. In `a_recovery_that_was_stopped_after_moving_one_node_goes_on_without_anew`
+the halt is now lost on its way, so that the old ledger keeps working as that test needs.
