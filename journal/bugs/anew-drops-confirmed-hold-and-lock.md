@@ -14,3 +14,4 @@ ledger's last commits.
 
 **Test.** `what_a_working_ledger_confirms_during_a_recovery_is_kept`. In `a_recovery_that_was_stopped_after_moving_one_node_goes_on_without_anew`
 the halt is now lost on its way, so that the old ledger keeps working as that test needs.
+In `a_backup_that_a_reviving_ledger_confirms_during_a_recovery_is_kept` the ledger revives after the halt was asked for, for the same reason.

@@ -189,14 +189,16 @@ fn a_backup_that_a_reviving_ledger_confirms_during_a_recovery_is_kept() -> Resul
     let (early, late) = (source(&cluster, 1, 1)?, source(&cluster, 2, 1)?);
     let first = host.snapshot(&early)?;
     (1..3).try_for_each(|node| cluster.kill(node))?;
-    for step in ["recovery.decided", "recovery.planned"] {
+    // A restarted voter needs both others, so the ledger has no leader that the recovery could halt.
+    cluster.restart(1)?;
+    for step in ["recovery.halt_asked", "recovery.planned"] {
         cluster.hooks().arm(step)?;
     }
     let recovery = Process::start(&mut admin.command(&["recover", "--yes"]))?;
-    cluster.hooks().reached("recovery.decided")?;
-    (1..3).try_for_each(|node| cluster.restart(node))?;
+    cluster.hooks().reached("recovery.halt_asked")?;
+    cluster.restart(2)?;
     admin.wait_healthy()?;
-    cluster.hooks().release("recovery.decided")?;
+    cluster.hooks().release("recovery.halt_asked")?;
     cluster.hooks().reached("recovery.planned")?;
     // Successive writers get different groups.
     let later = (0..3).map(|_| host.snapshot(&late)).collect::<Result<Vec<_>>>()?;

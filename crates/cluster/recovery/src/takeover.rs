@@ -42,6 +42,7 @@ pub async fn take_over(
     env.step("recovery.approved").await;
     // What a working ledger confirms from now on would be in no copy that the plan was drawn from.
     halt_those_that_work(env, &inquest).await;
+    env.step("recovery.halt_asked").await;
     inquest = Inquest::hold(env, seeds).await?;
     let plan = Plan::draw(&inquest, id, &settle)?;
     let answering = |plan: &Plan| Vec::from_iter(plan.ledger.map().members().map(|node| (node.id, node.up)));
