@@ -3,8 +3,12 @@
 use std::{collections::HashSet, future::ready, sync::Arc};
 
 use bytes::Bytes;
-use cairn_core::{Error, ErrorKind, Result};
-use cairn_format::tree::Kind;
+use cairn_core::{Error, ErrorKind, ObjectId, Result};
+use cairn_format::{
+    chunk::{ChunkKind, ChunkRef},
+    tree::Kind,
+};
+use cairn_ledger::PackSet;
 use cairn_restore::read::{SnapshotPath, Step, Tree, Walk};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -50,24 +54,47 @@ pub async fn confirm(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Resul
     Ok(())
 }
 
-/// The snapshots whose files need one of the `lacking` chunks. Those among them that are `rejected_trees` can still be
-/// read, so no walk stumbles over them.
+/// The chunks that snapshots need, and whose every copy is in a pack that is lost or rejected. They may still be read,
+/// but the cluster no longer keeps them safe, and counts their snapshots as damaged.
+#[derive(Default)]
+pub struct Unkept {
+    pub packs: PackSet,
+    chunks: Vec<u64>,
+    /// Those of `chunks` that are trees. No walk stumbles over one that can be read.
+    trees: Vec<u64>,
+}
+
+impl Unkept {
+    pub fn note(&mut self, chunk: &ChunkRef, packs: impl Iterator<Item = ObjectId>) {
+        self.packs.extend(packs);
+        self.chunks.push(fingerprint(chunk));
+        self.trees.extend((chunk.kind == ChunkKind::Tree).then(|| fingerprint(chunk)));
+    }
+}
+
+/// The snapshots whose files need one of the `lacking` or `unkept` chunks. The files that can be read are named only
+/// in a snapshot that lacks nothing.
 pub async fn trace(
     check: &Reading,
     sets: &mut Sets,
     lacking: Vec<u64>,
-    rejected_trees: Vec<u64>,
+    unkept: &Unkept,
 ) -> Result<Vec<DamagedSnapshot>> {
-    let (hit, at_risk) = (Arc::new(with_ancestors(sets, lacking)?), with_ancestors(sets, rejected_trees)?);
-    let is_hit = |subject: &&Subject| subject.root.is_some_and(|root| hit.contains(&fingerprint(&root)));
+    let (hit, at_risk) = (with_ancestors(sets, lacking)?, with_ancestors(sets, unkept.chunks.clone())?);
+    let (causes, trees) = ([hit, at_risk].map(Arc::new), with_ancestors(sets, unkept.trees.clone())?);
+    let reaches = |subject: &Subject, set: &HashSet<u64>| {
+        subject.root.is_some_and(|root| set.contains(&fingerprint(&root)))
+    };
+    let is_hit = |subject: &&Subject| causes.iter().any(|cause| reaches(subject, cause));
     let judge = async |subject: &Subject| {
-        let mut damaged = name_paths(check, subject, &hit).await?;
-        if damaged.paths.is_empty() && subject.root.is_some_and(|root| at_risk.contains(&fingerprint(&root)))
-        {
-            damaged = subject.lacking(vec![SnapshotPath::root()]);
+        for cause in causes.iter().filter(|cause| reaches(subject, cause)) {
+            let damaged = name_paths(check, subject, cause).await?;
+            if !damaged.paths.is_empty() {
+                return Ok(Some(damaged));
+            }
         }
         // An amended folder still names the chunks of the files that it has dropped, and no restore reads those.
-        Ok((!damaged.paths.is_empty()).then_some(damaged))
+        Ok(reaches(subject, &trees).then(|| subject.lacking(vec![SnapshotPath::root()])))
     };
     let judged = stream::iter(check.subjects.iter().filter(is_hit)).map(judge).buffered(SNAPSHOTS_AT_ONCE);
     judged.try_filter_map(|damaged| ready(Ok(damaged))).try_collect().await

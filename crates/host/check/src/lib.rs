@@ -27,7 +27,7 @@ mod verdicts;
 use std::time::Duration;
 
 use cairn_client::{ChunkReader, Cluster};
-use cairn_core::{Error, ErrorKind, HostId, Level, Result, SnapshotId, ensure};
+use cairn_core::{ErrorKind, HostId, Level, Result, SnapshotId, ensure, error};
 use cairn_ledger::{Command, Hosts, Lease, PackSet, Role, Snapshot, queries::ListHosts};
 
 pub use self::{
@@ -38,7 +38,7 @@ pub use self::{
 };
 use self::{
     context::{Check, Reading},
-    damage::Gaps,
+    damage::{Gaps, Unkept},
     records::Sets,
     scope::Scope,
 };
@@ -72,15 +72,14 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
     let mut report = Report { snapshots: check.subjects.len() as u64, ..Report::default() };
     let mut gaps = Gaps::default();
     trees::visit(&check, &mut sets, &mut gaps).await?;
-    let mut rejected = packs::Rejected::default();
-    let (mut faults, suspects) = packs::examine(&check, &mut sets, &mut rejected, &mut report).await?;
+    let mut unkept = Unkept::default();
+    let (mut faults, suspects) = packs::examine(&check, &mut sets, &mut unkept, &mut report).await?;
     damage::confirm(&check, &mut sets, &mut gaps).await?;
     packs::convict(suspects, &gaps, &mut faults);
-    gaps.missing.extend(rejected.chunks);
     report.lost_packs = check.view.packs.lost().len() as u64;
-    report.damaged_snapshots = damage::trace(&check, &mut sets, gaps.missing, rejected.trees).await?;
+    report.damaged_snapshots = damage::trace(&check, &mut sets, gaps.missing, &unkept).await?;
     report.damaged_snapshots.extend(damage::without_roots(&check));
-    report.unchecked_snapshots = damage::trace(&check, &mut sets, gaps.silent, Vec::new()).await?;
+    report.unchecked_snapshots = damage::trace(&check, &mut sets, gaps.silent, &Unkept::default()).await?;
     if faults.is_empty() && report.is_clean() {
         check.note_verified(&report).await?;
         return Ok(report);
@@ -127,14 +126,13 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
         tracing::warn!(%error, "can't mark the bad packs as lost; check again");
         report.bad_packs.iter_mut().for_each(|bad| bad.is_marked_lost = false);
     }
-    report.bad_packs.extend(rejected.packs.into_iter().map(|pack| BadPack {
-        pack,
-        error: Error::new(
-            ErrorKind::Corrupt,
-            "an earlier check rejected it, though its files may still restore",
-        ),
-        culprits: Vec::new(),
-        is_marked_lost: true,
+    report.bad_packs.extend(unkept.packs.into_iter().map(|pack| {
+        let error = if check.view.packs.may_be_found(pack) {
+            error!(NotFound, "it is lost unless its disks return, though some of its files may still restore")
+        } else {
+            error!(Corrupt, "an earlier check rejected it, though its files may still restore")
+        };
+        BadPack { pack, error, culprits: Vec::new(), is_marked_lost: true }
     }));
     check.note_verified(&report).await?;
     Ok(report)

@@ -85,9 +85,9 @@ pub async fn check_mirror(
 
     damage::confirm(&reading, &mut sets, &mut gaps).await?;
     bad.extend(examine_packs_of(site, &reading, &mut sets, &gaps.missing, &bad).await?);
-    report.damaged_snapshots = damage::trace(&reading, &mut sets, gaps.missing, Vec::new()).await?;
+    report.damaged_snapshots = damage::trace(&reading, &mut sets, gaps.missing, &Default::default()).await?;
     report.damaged_snapshots.extend(damage::without_roots(&reading));
-    report.unchecked_snapshots = damage::trace(&reading, &mut sets, gaps.silent, Vec::new()).await?;
+    report.unchecked_snapshots = damage::trace(&reading, &mut sets, gaps.silent, &Default::default()).await?;
     // Two pushes may have ended meanwhile, and the second removes what only our manifest names.
     let newest = site.newest().await?.map_or(0, |newest| newest.number);
     if newest > manifest.number + 1 && !(bad.is_empty() && report.is_clean()) {

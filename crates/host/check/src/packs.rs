@@ -9,16 +9,16 @@ use bytes::Bytes;
 use cairn_client::ChunkReader;
 use cairn_core::{Error, ErrorKind, HostId, IdRange, ObjectId, ObjectRef, Result, error};
 use cairn_env::sorter::Sorter;
-use cairn_format::{chunk::ChunkKind, keys::HostKeys, pack::Listed};
+use cairn_format::{keys::HostKeys, pack::Listed};
 use cairn_index::Union;
-use cairn_ledger::{PackCondition, PackSet};
+use cairn_ledger::PackCondition;
 use cairn_store::{Objects, Redundancy, messages::Parity};
 use futures::{StreamExt, future::try_join, stream};
 use parking_lot::Mutex;
 
 use super::{
     context::Check,
-    damage::Gaps,
+    damage::{Gaps, Unkept},
     records::{Need, Sets, StoredCopy, fingerprint, pages},
     report::Report,
 };
@@ -66,24 +66,14 @@ struct Findings {
     bytes_read: u64,
 }
 
-/// The chunks that snapshots need, and whose every copy is in a pack that an earlier check rejected. They may still
-/// be read, but the cluster no longer keeps them safe, and counts their snapshots as damaged.
-#[derive(Default)]
-pub struct Rejected {
-    pub packs: PackSet,
-    pub chunks: Vec<u64>,
-    /// Those of `chunks` that are trees.
-    pub trees: Vec<u64>,
-}
-
 /// Turns `needs` into `doubts`.
 pub async fn examine(
     check: &Check<'_>,
     sets: &mut Sets,
-    rejected: &mut Rejected,
+    unkept: &mut Unkept,
     report: &mut Report,
 ) -> Result<(Vec<Fault>, Vec<Suspect>)> {
-    report.chunks = locate_needs(check, sets, rejected).await?;
+    report.chunks = locate_needs(check, sets, unkept).await?;
     if check.scope.reads_index {
         // An attempt starts from the beginning, and the set drops what it is given twice.
         let copies = Mutex::new(&mut sets.copies);
@@ -145,24 +135,20 @@ pub async fn examine(
 }
 
 /// Asks for each needed chunk as a restore would, and returns how many there are.
-async fn locate_needs(check: &Check<'_>, sets: &mut Sets, rejected: &mut Rejected) -> Result<u64> {
+async fn locate_needs(check: &Check<'_>, sets: &mut Sets, unkept: &mut Unkept) -> Result<u64> {
     let (packs, mut count) = (&check.view.packs, 0);
-    let is_rejected = |pack| packs.lost().contains(&pack) && !packs.may_be_found(pack);
     for page in pages(&mut sets.needs) {
         let needs = page?;
         let ids: Vec<_> = needs.iter().map(Need::id).collect();
         let located =
             check.reader.patiently(|| check.cluster.index.locate(check.view.position, &ids)).await?;
         for (&need, mut places) in needs.iter().zip(located) {
-            if !places.is_empty() && places.iter().all(|place| is_rejected(place.pack.id)) {
-                rejected.packs.extend(places.iter().map(|place| place.pack.id));
-                rejected.chunks.extend(need.reference().as_ref().map(fingerprint));
-                let tree = need.reference().filter(|reference| reference.kind == ChunkKind::Tree);
-                rejected.trees.extend(tree.as_ref().map(fingerprint));
-            }
-            places.retain(|place| !packs.lost().contains(&place.pack.id));
+            let lost = Vec::from_iter(places.extract_if(.., |place| packs.lost().contains(&place.pack.id)));
             if places.is_empty() {
                 sets.doubts.add(&[need])?;
+                if let Some(reference) = need.reference().filter(|_| !lost.is_empty()) {
+                    unkept.note(&reference, lost.iter().map(|place| place.pack.id));
+                }
             }
             let Check { scope, options, .. } = check;
             places.retain(|place| {

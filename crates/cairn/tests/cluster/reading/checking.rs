@@ -101,6 +101,11 @@ fn damage_is_named_and_a_restore_saves_all_the_rest() -> Result<()> {
     failed_check(scene.cluster.admin(), &[])?;
 
     scene.back_up()?;
+    // The first snapshot's own trees lie in the lost pack, and nobody uploads those again.
+    let left = failed_check(scene.cluster.admin(), &["--read-data"])?["damaged_snapshots"].clone();
+    assert_eq!(left, json!([{ "id": first, "host": "web", "path_count": 1, "paths": ["/"] }]));
+    scene.host.run(&["dump", &first, &scene.name("victim")])?.ok()?;
+    scene.cluster.admin().run(&["forget", &first])?.ok()?;
     scene.cluster.admin().run(&["check", "--read-data"])?.ok()?;
     scene.host.expect_restores(&second, &scene.source)
 }
@@ -194,6 +199,27 @@ fn check_and_status_agree_about_a_rejected_pack_whose_other_chunks_still_restore
     let hit = damaged.iter().find(|snapshot| snapshot["id"] == relying.as_str());
     assert_eq!(hit.map(|hit| &hit["paths"]), Some(&json!([scene.name("sound")])), "{report}");
     admin.wait_for_status("the same damage", |status| status["damaged_snapshots"] == damaged.len()).map(drop)
+}
+
+#[test]
+fn a_snapshot_whose_trees_can_be_read_only_from_a_lost_pack_fails_the_check() -> Result<()> {
+    let scene = Scene::new()?;
+    let (admin, victim) = (scene.cluster.admin(), noise(1, 16 << 10));
+    // The trees lie at the end of the pack, in other blocks than the victim.
+    scene.write("a-victim", &victim)?;
+    scene.write("b-padding", &noise(2, 100_000))?;
+    let first = scene.back_up()?;
+    rot_chunk(&scene, &victim)?;
+    failed_check(admin, &["--read-data"])?;
+    admin.wait_for_status("the loss to be assessed", |status| status["damaged_snapshots"] == 1)?;
+    scene.write("new", b"new")?;
+    scene.back_up()?;
+    scene.host.run(&["dump", &first, &scene.name("a-victim")])?.ok()?;
+
+    let report = failed_check(admin, &["--read-data"])?;
+    assert_eq!(report["damaged_snapshots"][0]["id"], first.as_str(), "{report}");
+    assert!(report["damaged_snapshots"][1].is_null() && report["bad_packs"][0]["marked_lost"] == true);
+    Ok(())
 }
 
 #[test]
