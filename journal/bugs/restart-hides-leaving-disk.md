@@ -7,8 +7,10 @@ vanish took it out, and a cluster of one node lost eight packs.
 
 **Cause.** `Disks::open` reports its disks before `find_leaving` has run.
 
-**Fix.** None was tried yet.
+**Fix.** A node reads its notes of the disks, and enters them all, before it loads or reports any. Only the loads still
+go in turn. One note that couldn't be read used to hide every leaving disk until the next start. Now it hides no other,
+and is read again. That part has no test of its own.
 
-**Test.** The script.
+**Test.** In the simulation, `health::disks::a_node_that_starts_never_shows_its_disks_without_the_one_that_is_leaving`.
 
-Open.
+A node that is down, or has yet to read its notes, lists no disks at all. The manual now says so.

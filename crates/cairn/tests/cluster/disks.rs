@@ -148,6 +148,73 @@ fn a_disk_that_hangs_can_be_replaced() -> Result<()> {
     until_disk_is(&cluster, &bay, "up")
 }
 
+/// Makes the first node's reads of these files hang, until the result is dropped.
+fn hang_reads(cluster: &LocalCluster, files: &[PathBuf]) -> Result<Process> {
+    let (mut strace, pid) = (Command::new("strace"), cluster.node_pid(0).to_string());
+    strace.args(["-fqq", "-o/dev/null", "-epread64", "-einject=pread64:delay_enter=900s", "-p", &pid]);
+    let strace = Process::start(strace.args(files.iter().flat_map(|file| ["-P", text(file)])))?;
+    wait_for("every thread to be traced", || {
+        let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+        let mut states = threads.flat_map(|thread| fs::read_to_string(thread.path().join("status")));
+        Ok(states.all(|state| !state.contains("TracerPid:\t0\n")).then_some(()))
+    })?;
+    Ok(strace)
+}
+
+fn volumes(disk: &Path) -> Result<Vec<PathBuf>> {
+    let files = fs::read_dir(disk.join("volumes"))?.flatten().map(|file| file.path());
+    Ok(files.filter(|file| file.extension() == Some("volume".as_ref())).collect())
+}
+
+#[test]
+fn a_read_that_hangs_in_compaction_fails_its_disk_and_holds_up_no_collection() -> Result<()> {
+    if !rustix::process::geteuid().is_root() {
+        eprintln!("skipped: only root may trace any process");
+        return Ok(());
+    }
+    let cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (disk, admin, host) = (cluster.path("disk"), cluster.admin(), cluster.host("host")?);
+    fs::create_dir(&disk)?;
+    with_disk(&cluster, &disk)?;
+    // Only small shards are left in the volume, so they are copied out of it.
+    let small = cluster.path("small");
+    fs::write(&small, b"kept")?;
+    host.snapshot(&small)?;
+    let old = host.snapshot(&source(&cluster, 1, 20)?)?;
+    admin.json(&["gc"])?;
+    admin.wait_settled()?;
+    let hanging = hang_reads(&cluster, &volumes(&disk)?)?;
+    admin.json(&["forget", &old])?;
+    let collection = Process::start(&mut admin.command(&["gc", "--grace=0s"]))?;
+    until_disk_is(&cluster, &disk, "failed")?;
+    collection.wait()?.ok()?;
+    drop(hanging);
+    until_disk_is(&cluster, &disk, "up")
+}
+
+#[test]
+fn a_call_that_hangs_while_a_disk_is_loaded_fails_that_disk() -> Result<()> {
+    if !rustix::process::geteuid().is_root() {
+        eprintln!("skipped: only root may trace any process");
+        return Ok(());
+    }
+    let cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (disk, away) = (cluster.path("disk"), cluster.path("away"));
+    fs::create_dir(&disk)?;
+    with_disk(&cluster, &disk)?;
+    cluster.host("host")?.snapshot(&source(&cluster, 0, 1)?)?;
+    let files = volumes(&disk)?;
+    fs::rename(&disk, &away)?;
+    until_disk_is(&cluster, &disk, "failed")?;
+    let hanging = hang_reads(&cluster, &files)?;
+    fs::rename(&away, &disk)?;
+    cluster.admin().wait_for_status("the hang to be named", |status| {
+        status["nodes"][0]["disks"].to_string().contains("hasn't answered")
+    })?;
+    drop(hanging);
+    until_disk_is(&cluster, &disk, "up")
+}
+
 #[test]
 fn status_names_the_damage_that_a_recovery_has_found() -> Result<()> {
     let mut cluster = crate::start(ClusterSpec::nodes(1))?;

@@ -13,12 +13,14 @@ use std::{
 };
 
 use cairn_core::{Result, ensure};
+use cairn_env::Disk;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::{
     Disks, LoadedDisk,
     admission::{Admission, Verdict},
+    calls::{Calls, Oldest},
     health::{Condition, Event, Health, LOOK_EVERY, LOOKS_TO_STALL},
     label::{DiskId, Label},
     probe::{Fault, probe},
@@ -28,6 +30,8 @@ use crate::DiskFolder;
 
 /// A disk that has stored no shard for this many looks is made to write something. Half way there, its files are closed.
 const LOOKS_PER_WRITE: u32 = 20;
+/// Writes that end excuse a call for this many looks, since it may be waiting behind them.
+const LOOKS_BEHIND_WRITES: u32 = 3 * LOOKS_TO_STALL;
 /// The fewest and the most looks between two attempts to load a disk that can't be.
 const LOOKS_TO_RETRY: (u32, u32) = (4, 120);
 /// The same, for what a load couldn't read. A bad sector may hold up the whole disk for half a minute each time.
@@ -56,6 +60,9 @@ impl Claims {
 pub struct Bay {
     disks: Arc<Disks>,
     place: DiskFolder,
+    /// The folder of `place`, for the work of the disk that is loaded there.
+    watched: Arc<dyn Disk>,
+    calls: Calls,
     is_home: bool,
     health: Health,
     disk: Option<Arc<LoadedDisk>>,
@@ -70,8 +77,11 @@ pub struct Bay {
 impl Bay {
     pub fn new(disks: Arc<Disks>, place: DiskFolder, is_home: bool) -> Self {
         let is_from_start = disks.began_without_shards.borrow().is_none();
+        let calls = if is_home { disks.home_calls.clone() } else { Calls::default() };
         Self {
             is_from_start,
+            watched: calls.watch(place.folder.clone()),
+            calls,
             disks,
             place,
             is_home,
@@ -81,6 +91,10 @@ impl Bay {
             is_on_trial: false,
             is_silent: Arc::default(),
         }
+    }
+
+    pub fn path(&self) -> &str {
+        &self.place.path
     }
 
     /// Ends once the path has left the node's settings, and its shards are no longer needed.
@@ -147,19 +161,26 @@ impl Bay {
         ensure!(!self.is_displaced(id), Stale, "it has another path now");
         id.map_or(Ok(()), |id| disks.claims.claim(id, Arc::downgrade(&claim) as _))?;
         self.note(Event::Loading);
+        self.calls.forget();
         let load = LoadedDisk::load(
             disks.env.clone(),
-            self.place.folder.clone(),
+            self.watched.clone(),
             id,
             disks.home.clone(),
             disks.gaps.clone(),
         );
-        // A large disk may take minutes, so it is the looks that tell whether it hangs.
+        // A large disk may take minutes, so it is the looks and its single calls that tell whether it hangs.
         let watch = async {
+            let mut oldest = Oldest::default();
             loop {
-                sleep(LOOK_EVERY * LOOKS_PER_WRITE).await;
+                for _ in 0..LOOKS_PER_WRITE {
+                    sleep(LOOK_EVERY).await;
+                    self.note(if oldest.look(&self.calls) > 0 { Event::Silence } else { Event::Progress });
+                    if !self.is_listed() && self.health.is_silent() {
+                        self.note(Event::Unlisted);
+                    }
+                }
                 let _ = self.look(self.is_listed()).await;
-                self.note(Event::Progress);
             }
         };
         let disk = tokio::select! {
@@ -239,7 +260,7 @@ impl Bay {
 
     async fn watch(&mut self, disk: &Arc<LoadedDisk>) -> bool {
         let (mut idle_looks, mut writes, mut was_spare, mut is_first_look) = (0, 0, false, true);
-        let mut oldest_read = None;
+        let mut oldest = Oldest::default();
         loop {
             if !self.is_listed() {
                 self.note(Event::Unlisted);
@@ -265,9 +286,8 @@ impl Bay {
             let must_write = self.health.is_in_doubt() || (is_due && self.is_listed());
             let looked = self.look(must_write).await;
             let has_written = std::mem::replace(&mut writes, disk.writes.load(Relaxed)) < writes;
-            // A read that hangs keeps its turn, and so stops all other work, though no look may touch what it waits for.
-            let last_oldest = std::mem::replace(&mut oldest_read, disk.shelf.reads.oldest());
-            let is_read_stuck = oldest_read.is_some() && oldest_read == last_oldest && !has_written;
+            // A call that hangs keeps its turn or a lock, and so stops other work, though no look may touch what it waits for.
+            let is_call_stuck = oldest.look(&self.calls) > if has_written { LOOKS_BEHIND_WRITES } else { 0 };
             match looked {
                 Err(Fault::Changed(cause)) => {
                     tracing::warn!(
@@ -283,7 +303,7 @@ impl Bay {
                 }
                 // Writes that were given up on may still add shards, which the next life must find listed.
                 Ok(()) if self.health.is_silent() && !disk.shelf.is_idle() => self.note(Event::Silence),
-                Ok(()) if is_read_stuck => self.note(Event::Silence),
+                Ok(()) if is_call_stuck => self.note(Event::Silence),
                 Ok(()) => self.note(Event::Passed),
             }
             if !self.is_on_trial && std::mem::take(&mut is_first_look) {
@@ -391,16 +411,36 @@ fn a_disk_is_out_of_service_while_one_read_hangs_but_not_while_many_are_slow() {
         let disks =
             Disks::open(process.env(), replica, crate::Options::default(), home, unproved).await.unwrap();
         let disk = disks.in_service().remove(0);
-        let mut read = disk.shelf.reads.begin();
+        let mut read = disks.home_calls.begin();
         for _ in 0..10 {
             sleep(LOOK_EVERY * LOOKS_TO_STALL / 2).await;
             assert!(disk.is_in_service());
-            read = disk.shelf.reads.begin();
+            read = disks.home_calls.begin();
         }
         sleep(LOOK_EVERY * (LOOKS_TO_STALL + 4)).await;
         assert!(!disk.is_in_service());
         drop(read);
         sleep(LOOK_EVERY * 4).await;
         assert!(disk.is_in_service());
+    });
+}
+
+#[test]
+fn writes_that_end_do_not_hide_a_call_that_hangs() {
+    cairn_world::World::run(0, async |world| {
+        let process = world.start("node", cairn_core::Principal::Admin);
+        let (home, replica) =
+            (process.mount(&world.drive()), cairn_ledger::Replica::new(cairn_core::NodeId(1)));
+        let (unproved, _scrubbed) = tokio::sync::mpsc::channel(1);
+        let disks =
+            Disks::open(process.env(), replica, crate::Options::default(), home, unproved).await.unwrap();
+        let (disk, _call) = (disks.in_service().remove(0), disks.home_calls.begin());
+        for (looks, is_in_service) in [(LOOKS_BEHIND_WRITES, true), (2 * LOOKS_TO_STALL, false)] {
+            for _ in 0..2 * looks {
+                disk.writes.fetch_add(1, Relaxed);
+                sleep(LOOK_EVERY / 2).await;
+            }
+            assert_eq!(disk.is_in_service(), is_in_service);
+        }
     });
 }

@@ -108,18 +108,19 @@ impl Mounts {
         Ok(None)
     }
 
-    /// The paths that have notes.
-    pub fn paths(&self) -> Result<BTreeSet<String>> {
+    /// The paths that have notes, and whether all could be read. One that can't hides no other.
+    pub fn paths(&self) -> (BTreeSet<String>, Result<()>) {
         let mut paths = BTreeSet::new();
-        for folder in self.folders() {
+        let mut add = |folder: &dyn Disk, name: &str| {
+            paths.extend(read(folder, name)?.map(|noted| noted.path).filter(|path| file_name(path) == name));
+            Ok(())
+        };
+        let add_all = |folder: io::Result<Arc<dyn Disk>>| {
             let folder = folder?;
-            for name in folder.list()? {
-                paths.extend(
-                    read(&*folder, &name)?.map(|noted| noted.path).filter(|path| file_name(path) == name),
-                );
-            }
-        }
-        Ok(paths)
+            folder.list()?.iter().map(|name| add(&*folder, name)).fold(Ok(()), Result::and)
+        };
+        let outcome = self.folders().map(add_all).fold(Ok(()), Result::and);
+        (paths, outcome)
     }
 
     /// A place that is too full for the folder, or may not be written to, has no notes.

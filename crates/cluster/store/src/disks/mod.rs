@@ -6,6 +6,7 @@
 mod admission;
 mod backlog;
 mod bay;
+mod calls;
 mod choice;
 mod evening;
 mod gaps;
@@ -21,21 +22,28 @@ mod scrub;
 mod space;
 mod spares;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::SeqCst},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
 };
 
 use cairn_core::{Context, ErrorKind, ObjectId, ObjectRef, Result, WriterId};
 use cairn_env::{Disk, Env};
 use cairn_ledger::{Group, Replica, Slot};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{mpsc, watch},
+    time::sleep,
+};
 
 use self::{
     bay::{Bay, Claims},
+    calls::Calls,
     gaps::Gaps,
-    health::{Condition, Service},
+    health::{Condition, LOOK_EVERY, Service},
     label::Mounts,
     loaded::Wear,
 };
@@ -47,6 +55,9 @@ pub(crate) use self::{
     schedule::{Purpose, Turn},
 };
 use crate::{DiskFolder, Options};
+
+/// Between two attempts to read the notes of the disks.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1000);
 
 /// What is known of one bay.
 #[derive(Clone)]
@@ -79,7 +90,9 @@ pub struct Disks {
     last_earlier_writer: AtomicU64,
     pub(crate) gaps: Arc<Gaps>,
     /// The store's own folder.
-    home: Arc<dyn Disk>,
+    pub(crate) home: Arc<dyn Disk>,
+    /// Those to `home`, whoever makes them.
+    home_calls: Calls,
     /// Takes the packs that a scrub meets for the first time.
     unproved: mpsc::Sender<ObjectRef>,
     /// Whether the node had none of its shards when it first caught up with the ledger. `None` until then.
@@ -97,12 +110,15 @@ impl Disks {
     ) -> Result<Arc<Self>> {
         let (mut listed, home) =
             (options.disks.clone(), DiskFolder { path: options.home_path.clone(), folder: home });
+        let home_calls = Calls::default();
+        let watched = home_calls.watch(home.folder.clone());
         let disks = Arc::new(Self {
             env,
             gaps: Gaps::new(replica.clone()),
-            home: home.folder.clone(),
             replica,
-            mounts: Mounts([home.folder.clone()].into_iter().chain(options.site.notes.clone()).collect()),
+            mounts: Mounts([watched.clone()].into_iter().chain(options.site.notes.clone()).collect()),
+            home: watched,
+            home_calls,
             options,
             unproved,
             began_without_shards: watch::Sender::default(),
@@ -114,14 +130,22 @@ impl Disks {
             life: watch::Sender::default(),
             last_earlier_writer: u64::MAX.into(),
         });
-        // The home goes first, so that it keeps its shelf if another path leads to the same folder.
-        disks.add_bay(home, true);
-        disks.until_loaded().await?;
-        disks.follow(listed.borrow_and_update().clone());
-        disks.until_loaded().await?;
-        // These come last, since a disk that has only moved to another path belongs to that one.
-        disks.find_leaving().await;
-        disks.until_loaded().await?;
+        // All have their entries before the first report, since a disk that it left out would seem to have left.
+        let home = Vec::from_iter(disks.enter(home, true));
+        let in_settings = listed.borrow_and_update().clone();
+        let in_settings =
+            Vec::from_iter(in_settings.into_iter().filter_map(|place| disks.enter(place, true)));
+        let (leaving, has_read_notes) = disks.find_leaving().await;
+        // The home goes first, so that it keeps its shelf if another path leads to the same folder. Those that are
+        // leaving come last, since a disk that has only moved to another path belongs to that one.
+        for bays in [home, in_settings, leaving] {
+            let paths = Vec::from_iter(bays.iter().map(|bay| bay.path().to_owned()));
+            disks.tend(bays);
+            disks.until_loaded(&paths).await?;
+        }
+        if !has_read_notes {
+            disks.env.spawn(disks.clone().keep_finding_leaving()).detach();
+        }
         let following = disks.clone();
         let follow = async move {
             while listed.changed().await.is_ok() {
@@ -134,8 +158,8 @@ impl Disks {
     }
 
     /// Fails if a later build has written to a disk. Leaving that disk out would pass its shards off as lost.
-    async fn until_loaded(&self) -> Result<()> {
-        let is_loading = |entry: &Entry| entry.condition == Condition::Loading;
+    async fn until_loaded(&self, paths: &[String]) -> Result<()> {
+        let is_loading = |entry: &Entry| entry.condition == Condition::Loading && paths.contains(&entry.path);
         let mut changes = self.changed.subscribe();
         while self.entries.read().iter().any(is_loading) {
             changes.changed().await.expect("this holds the sender");
@@ -151,29 +175,43 @@ impl Disks {
     fn follow(self: &Arc<Self>, listed: Vec<DiskFolder>) {
         let paths: Vec<String> = listed.iter().map(|place| place.path.clone()).collect();
         // In this order, so that the home takes no shards between one list and the next.
-        listed.into_iter().for_each(|place| self.add_bay(place, true));
+        self.tend(listed.into_iter().filter_map(|place| self.enter(place, true)));
         self.entries.write()[1..].iter_mut().for_each(|entry| entry.is_listed = paths.contains(&entry.path));
     }
 
-    /// Gives a bay to each disk that has left the settings, and that the last process had not finished with.
-    async fn find_leaving(self: &Arc<Self>) {
-        let (mounts, Some(folder_at)) = (self.mounts.clone(), &self.options.site.folder_at) else { return };
-        let paths = self.env.blocking(move || mounts.paths()).await;
-        let paths =
-            paths.inspect_err(|error| tracing::warn!(%error, "can't tell whether a disk was leaving"));
-        for path in paths.into_iter().flatten() {
-            if let Some(folder) = folder_at(&path) {
-                self.add_bay(DiskFolder { path, folder }, false);
-            }
+    /// Enters each disk that has left the settings, and that the last process had not finished with. Says whether it
+    /// could read all notes.
+    async fn find_leaving(self: &Arc<Self>) -> (Vec<Bay>, bool) {
+        let Some(folder_at) = &self.options.site.folder_at else { return (Vec::new(), true) };
+        let mounts = self.mounts.clone();
+        let (paths, outcome) = self.env.blocking(move || mounts.paths()).await;
+        let outcome =
+            outcome.inspect_err(|error| tracing::warn!(%error, "can't tell whether a disk was leaving"));
+        let enter = |path: String| self.enter(DiskFolder { folder: folder_at(&path)?, path }, false);
+        (paths.into_iter().filter_map(enter).collect(), outcome.is_ok())
+    }
+
+    async fn keep_finding_leaving(self: Arc<Self>) {
+        let (mut pause, mut has_read_notes) = (LOOK_EVERY, false);
+        while !has_read_notes {
+            sleep(pause).await;
+            let bays;
+            (bays, has_read_notes) = self.find_leaving().await;
+            self.tend(bays);
+            pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
 
-    /// The first is the home.
-    fn add_bay(self: &Arc<Self>, place: DiskFolder, is_listed: bool) {
+    fn tend(&self, bays: impl IntoIterator<Item = Bay>) {
+        bays.into_iter().for_each(|bay| self.env.spawn(bay.tend()).detach());
+    }
+
+    /// Gives the bay to tend, unless the path has one. The first is the home.
+    fn enter(self: &Arc<Self>, place: DiskFolder, is_listed: bool) -> Option<Bay> {
         let mut entries = self.entries.write();
         if let Some(entry) = entries.iter_mut().find(|entry| entry.path == place.path) {
             entry.is_listed |= is_listed;
-            return;
+            return None;
         }
         let (path, is_home) = (place.path.clone(), entries.is_empty());
         entries.push(Entry {
@@ -184,7 +222,7 @@ impl Disks {
             disk: None,
             earlier_wear: Wear::default(),
         });
-        self.env.spawn(Bay::new(self.clone(), place, is_home).tend()).detach();
+        Some(Bay::new(self.clone(), place, is_home))
     }
 
     /// Whether nothing needs the shards of a disk that is leaving. If it isn't loaded, it might hold any.

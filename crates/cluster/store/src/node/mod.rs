@@ -37,7 +37,6 @@ pub struct Store {
     ledger: LedgerClient,
     objects: Objects,
     options: Options,
-    disk: Arc<dyn Disk>,
     disks: Arc<Disks>,
     copies: Arc<Copies>,
     digests: Digests,
@@ -62,12 +61,12 @@ impl Store {
         router: &mut Router,
     ) -> Result<Arc<Self>> {
         let (scrubbed, unproved) = tokio::sync::mpsc::channel(1);
-        let disks = Disks::open(env.clone(), replica.clone(), options.clone(), disk.clone(), scrubbed)
+        let disks = Disks::open(env.clone(), replica.clone(), options.clone(), disk, scrubbed)
             .await
             .context(|| "loading the shards")?;
         let store = Arc::new(Self {
             objects: Objects::new(env.clone(), ledger.clone()),
-            copies: Copies::open(&env, disk.clone(), options.disks.clone()).await,
+            copies: Copies::open(&env, disks.home.clone(), options.disks.clone()).await,
             staging: Staging::new(&env),
             digests: Digests::default(),
             verifier: Verifier::default(),
@@ -80,7 +79,6 @@ impl Store {
             replica,
             ledger,
             options,
-            disk,
             disks,
         });
         store.env.spawn(store.clone().compare_scrubbed(unproved)).detach();

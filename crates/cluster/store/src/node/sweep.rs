@@ -307,7 +307,7 @@ impl Store {
         if has_gone_back {
             self.env.spawn(halt(self.ledger.clone())).detach();
         }
-        let disk = self.disk.clone();
+        let disk = self.disks.home.clone();
         let consult = move || -> Result<bool> {
             if has_gone_back {
                 disk.replace(DISTRUSTED_FILE, &DISTRUSTED.encode(&ledger))?;

@@ -8,7 +8,6 @@ mod log;
 mod owner;
 mod reading;
 mod scrubbing;
-mod underway;
 mod volume;
 
 use std::{
@@ -29,7 +28,6 @@ use self::{
     log::Log,
     owner::Queue,
     reading::Source,
-    underway::Reads,
 };
 pub(crate) use self::{
     failures::{from_io, remove_if_there, unless_damaged},
@@ -51,7 +49,6 @@ pub struct Shelf {
     log: Log,
     queue: Mutex<Queue>,
     load_failure: OnceLock<Error>,
-    pub(crate) reads: Reads,
 }
 
 impl Shelf {
@@ -65,9 +62,8 @@ impl Shelf {
             ))
         };
         let (files, log) = env.blocking(open).await?;
-        let (queue, load_failure, reads) = Default::default();
-        let shelf =
-            Arc::new(Self { env: env.clone(), folder, catalog, files, log, queue, load_failure, reads });
+        let (queue, load_failure) = Default::default();
+        let shelf = Arc::new(Self { env: env.clone(), folder, catalog, files, log, queue, load_failure });
         let load = |number| shelf.blocking(move |shelf| shelf.load_files(number));
         let mut loads = stream::iter(0..FOLDERS).map(load).buffered(FOLDERS_AT_ONCE);
         while let Some(loaded) = loads.next().await {
@@ -172,7 +168,6 @@ impl Shelf {
     }
 
     fn read_now(self: &Arc<Self>, header: &ShardHeader, ranges: &Ranges, source: Source) -> Result<Bytes> {
-        let _underway = self.reads.begin();
         let locate = || {
             self.catalog.lock().get(header.object.id).filter(|(held, _)| held == header).map(|(_, home)| home)
         };

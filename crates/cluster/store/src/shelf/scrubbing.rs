@@ -142,7 +142,6 @@ impl Shelf {
             return stretch.headers().collect();
         };
         self.blocking(move |shelf| {
-            let _underway = shelf.reads.begin();
             let bytes = shelf.log.read_uncached(name, first.offset..first.offset + stretch.bytes());
             let is_sound = |record: &Record| {
                 let body = (record.offset - first.offset) as usize + PREFIX_BYTES

@@ -402,6 +402,27 @@ fn a_disk_is_still_leaving_after_a_restart_even_if_it_is_mounted_late() {
 }
 
 #[test]
+fn a_node_that_starts_never_shows_its_disks_without_the_one_that_is_leaving() {
+    each_seed(2, async |world| {
+        let filled = Filled::new(&world, 1, 2).await;
+        filled.cluster.machine(LONE).process.crash();
+        filled.cluster.machine(LONE).retire_disk(0);
+        filled.disk(LONE, 0).set_mounted(false);
+        filled.disk(LONE, 1).spin();
+        filled.cluster.restart(LONE);
+        let (machine, began, mut has_loaded) = (filled.cluster.machine(LONE), Instant::now(), false);
+        while began.elapsed() < SECOND * 5 {
+            let shown =
+                machine.replica().map(|it| it.report(|report| report.disks.clone())).unwrap_or_default();
+            assert!(shown.is_empty() || shown.iter().any(|disk| disk.path == "disk0"), "{shown:?}");
+            has_loaded |= shown.iter().any(|disk| disk.state == DiskState::Loading);
+            sleep(SECOND / 1000).await;
+        }
+        assert!(has_loaded);
+    });
+}
+
+#[test]
 fn a_bare_mount_point_is_not_taken_for_a_new_disk_unless_it_is_marked() {
     each_seed(2, async |world| {
         let filled = Filled::new(&world, 6, 1).await;
