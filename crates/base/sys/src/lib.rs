@@ -7,6 +7,7 @@ pub mod btrfs;
 mod descriptors;
 mod extents;
 pub mod file_map;
+mod lock;
 mod names;
 mod pages;
 pub mod probe;
@@ -18,6 +19,7 @@ pub use self::{
     beneath::{Mounts, open_beneath},
     descriptors::inherited,
     extents::{SYNC_FIRST, extents},
+    lock::Lockable,
     names::load_no_name_services,
     pages::{cached_or_evicted_bytes, start_write_back, start_write_back_of, uncached},
 };

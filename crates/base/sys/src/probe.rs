@@ -6,7 +6,7 @@
 use std::{
     ffi::CString,
     io,
-    os::fd::{AsFd, BorrowedFd},
+    os::fd::{AsFd, BorrowedFd, RawFd},
     thread,
     time::{Duration, Instant},
 };
@@ -24,12 +24,14 @@ const INHERITED_BELOW: i32 = 1024;
 /// Whether all the paths, taken from `directory`, answer in time. An error is an answer too.
 pub fn answer(directory: BorrowedFd, paths: &[CString], patience: Duration) -> io::Result<bool> {
     let (reader, writer) = io::pipe()?;
+    let locks = crate::lock::descriptors();
     // SAFETY: the child only makes system calls. It takes no lock, allocates nothing and never returns.
     let child = match unsafe { libc::fork() } {
-        0 => ask(directory, paths, writer.as_fd()),
+        0 => ask(directory, paths, writer.as_fd(), &locks),
         -1 => return Err(io::Error::last_os_error()),
         child => Pid::from_raw(child).expect("it is positive"),
     };
+    drop(locks);
     let deadline = Instant::now() + patience;
     let ready = retry_on_intr(|| {
         let left = Timespec::try_from(deadline.saturating_duration_since(Instant::now()));
@@ -46,7 +48,7 @@ pub fn answer(directory: BorrowedFd, paths: &[CString], patience: Duration) -> i
     Ok(ready? > 0)
 }
 
-fn ask(directory: BorrowedFd, paths: &[CString], done: BorrowedFd) -> ! {
+fn ask(directory: BorrowedFd, paths: &[CString], done: BorrowedFd, locks: &[RawFd]) -> ! {
     // Whoever reads our output, or waits for a lock that we inherited, must not wait for this process too. Our
     // own descriptors stay, since closing a file waits for its server.
     for descriptor in 0..INHERITED_BELOW {
@@ -56,6 +58,11 @@ fn ask(directory: BorrowedFd, paths: &[CString], done: BorrowedFd) -> ! {
                 libc::close(descriptor);
             }
         }
+    }
+    // Nor must the next run of a backup that is killed.
+    for &lock in locks {
+        // SAFETY: this process never uses or drops their owners.
+        unsafe { libc::close(lock) };
     }
     for path in paths {
         // This starts an automounter, and `statfs` goes to the server even when all else is cached.

@@ -29,7 +29,7 @@ use cairn_source::{
     stand_ins::{Held, StandIns},
     trust::Clock,
 };
-use cairn_sys::btrfs::file_system_id;
+use cairn_sys::{Lockable, btrfs::file_system_id};
 use rustix::fs::{FlockOperation, flock};
 
 pub use self::plan::Plan;
@@ -55,7 +55,7 @@ struct Note {
     /// Only its maker has this.
     shelf: Option<Shelf>,
     path: PathBuf,
-    _lock: File,
+    _lock: Lockable,
 }
 
 impl Snapshots {
@@ -168,16 +168,16 @@ impl Note {
         flock(draft.as_file(), FlockOperation::LockExclusive)?;
         draft.write_all(&serde_json::to_vec(&snapshot)?)?;
         draft.as_file().sync_all()?;
-        let _lock = draft.persist(&path)?;
+        let _lock = draft.persist(&path)?.into();
         state_folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())?;
         Ok(Self { snapshot, shelf: None, path, _lock })
     }
 
     /// `None` while its maker runs.
     fn abandoned(path: &Path) -> Option<Result<Self>> {
-        let file = File::open(path).ok()?;
-        flock(&file, FlockOperation::NonBlockingLockExclusive).ok()?;
-        let snapshot = serde_json::from_reader(&file)
+        let file = Lockable::from(File::open(path).ok()?);
+        flock(&*file, FlockOperation::NonBlockingLockExclusive).ok()?;
+        let snapshot = serde_json::from_reader(&*file)
             .map_err(io::Error::from)
             .context(|| format!("can't read {path:?}"));
         Some(snapshot.map(|snapshot| Self { snapshot, shelf: None, path: path.into(), _lock: file }))

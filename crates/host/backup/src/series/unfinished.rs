@@ -11,6 +11,7 @@ use std::{
 use cairn_core::{SourceId, Timestamp, envelope::Envelope};
 use cairn_env::OsDisk;
 use cairn_format::keys::HostKeys;
+use cairn_sys::Lockable;
 use serde::{Deserialize, Serialize};
 
 use super::{Job, Series, choice::is_gone, hash};
@@ -36,12 +37,14 @@ impl Series {
 
     fn exchange_note(&mut self, keys: &HostKeys, job: &Job, folder: &Path) -> io::Result<()> {
         OsDisk::at(folder)?;
-        let mut file = File::options()
+        let note = File::options()
             .read(true)
             .write(true)
             .create(true)
             .truncate(false)
             .open(job.note(keys, folder))?;
+        let note = Lockable::from(note);
+        let mut file = &*note;
         // Two jobs that begin at once mustn't both take one series.
         file.try_lock()?;
         let mut bytes = Vec::new();
@@ -59,9 +62,7 @@ impl Series {
             source: self.source,
             paths: job.paths.clone(),
             time: job.time,
-        }))?;
-        // A child that another thread is starting shares the lock, which closing wouldn't end.
-        file.unlock()
+        }))
     }
 
     /// Call once it has a snapshot.

@@ -13,6 +13,7 @@ use std::{
 };
 
 use cairn_source::prefetch;
+use cairn_sys::Lockable;
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -27,7 +28,7 @@ const SAVE_BYTES: u64 = 256 << 20;
 
 pub struct Log {
     path: PathBuf,
-    file: File,
+    file: Lockable,
     pub index: Index,
     /// The numbers of the slots, by both their keys.
     numbers: FxHashMap<u64, u32>,
@@ -63,6 +64,7 @@ impl Log {
     pub fn open(path: PathBuf, is_read_only: bool) -> io::Result<Self> {
         let mut options = File::options();
         let file = options.read(true).write(!is_read_only).create(!is_read_only).mode(0o600).open(&path)?;
+        let file = Lockable::from(file);
         if !is_read_only && let Err(fs::TryLockError::WouldBlock) = file.try_lock() {
             return Err(io::Error::other("another backup of this job is running"));
         }
@@ -278,13 +280,6 @@ impl Log {
             options.write(true).create(true).truncate(false).mode(0o600).open(index_path(&self.path))?;
         file.write_all_at(&bytes, 0)?;
         file.set_len(bytes.len() as u64)
-    }
-}
-
-impl Drop for Log {
-    /// Closing isn't enough, since a child that is just being started shares the lock until it has run its program.
-    fn drop(&mut self) {
-        self.file.unlock().ok();
     }
 }
 

@@ -1,0 +1,55 @@
+//! A file's lock that ends with its holder.
+//!
+//! An `flock` lasts until every copy of its descriptor is closed. A child that another thread is starting has a copy until it
+//! runs its program, and a [`crate::probe`] keeps one for as long as its server is silent.
+
+use std::{
+    fs::File,
+    ops::Deref,
+    os::fd::{AsRawFd, RawFd},
+    sync::{Mutex, MutexGuard, PoisonError},
+};
+
+static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
+
+/// Those of all [`Lockable`] files. They stay open while this is held.
+pub(crate) fn descriptors() -> MutexGuard<'static, Vec<RawFd>> {
+    DESCRIPTORS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// A file that is unlocked when it is dropped, and that no probe keeps open.
+pub struct Lockable(File);
+
+impl From<File> for Lockable {
+    fn from(file: File) -> Self {
+        descriptors().push(file.as_raw_fd());
+        Self(file)
+    }
+}
+
+impl Deref for Lockable {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        &self.0
+    }
+}
+
+impl Drop for Lockable {
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+        descriptors().retain(|&descriptor| descriptor != self.0.as_raw_fd());
+    }
+}
+
+#[test]
+fn a_lock_ends_with_its_holder_though_a_copy_of_the_descriptor_lives_on() {
+    let file = rustix::fs::memfd_create("lock", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
+    let open = || File::open(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap();
+    let held = Lockable::from(open());
+    held.lock().unwrap();
+    let _childs_copy = held.try_clone().unwrap();
+    assert!(open().try_lock().is_err());
+    drop(held);
+    open().try_lock().unwrap();
+}
