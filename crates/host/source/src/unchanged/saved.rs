@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::list::{self, List};
 use crate::watch::Mark;
 
-const FORMAT: Envelope = Envelope { name: "list of extents", magic: *b"CRNX", version: 2 };
+const FORMAT: Envelope = Envelope { name: "list of extents", magic: *b"CRXT", version: 2 };
 /// A file that has been still for this long is read whole when it next changes.
 const ABANDONED_AFTER: Duration = Duration::from_secs(35 * 24 * 3600);
 
