@@ -18,3 +18,6 @@ A copy of the script with the folder at 0755, with release builds on two cores o
 **What is open.** The round is slower than it was, and one of five passed the script's limit of 2. A debug build's logs showed writes that were made again
 because a starved node was silent. The likely cause of the time, which wasn't shown, is the [search of `/proc`](direct-write-missed-if-cached.md)
 that each backup of a recent file now makes, and that here meets 300 other backups' sockets.
+
+The search now passes over sockets and pipes after one `readlink`, where it made an `lstat` and read the descriptor's `fdinfo`. What that gains wasn't
+measured: on a machine with a load of 100, 0.3.0 itself took 31 and 52 s, and a debug build didn't finish.

@@ -99,6 +99,8 @@ fn sees_all_processes() -> bool {
 /// The device and inode of each file that is seen to be open for direct writes, by a process or by a loop device.
 fn open_directly() -> Identities {
     let identity = |process: &Path, link: DirEntry| {
+        // Most are sockets, pipes and the like, whose links aren't paths. One that is too long to read is a path.
+        fs::read_link(link.path()).map_or(true, |target| target.is_absolute()).then_some(())?;
         // The link's mode tells whether the file is open for writing.
         link.metadata().ok().filter(|link| link.mode() & 0o200 != 0)?;
         let about = fs::read_to_string(process.join("fdinfo").join(link.file_name())).ok()?;
