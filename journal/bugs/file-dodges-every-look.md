@@ -21,5 +21,5 @@ are named.
 **Cost.** A share that never rests for one sweep now gives exit 3, and so can a busy local tree with more folders than watches. A busy tree may get
 three more sweeps, and up to 114,000 watches.
 
-**Still so.** The events of `RENAME_EXCHANGE` are those of a move there and back, so a file that dodges every look that way is followed wrongly.
+Open for swaps, which the script in `dev/open-bugs` makes. The events of `RENAME_EXCHANGE` are those of a move there and back, so a file that dodges every look that way is followed wrongly.
 A `fanotify` mark would tell them apart, for root. It wasn't built.

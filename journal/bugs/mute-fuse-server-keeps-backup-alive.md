@@ -17,3 +17,6 @@ Open.
 Two ways were weighed, and neither was built. Reading shares through a helper process would copy every byte, and would have to cover each
 call on a file. A supervising parent that exits in the child's place would change which process gets signals, locks and limits on every host
 that has any FUSE mount.
+
+A third way copies nothing, and wasn't built either: `timed` could make each call in a task of `clone(CLONE_VM | CLONE_FILES | CLONE_VFORK)`, which is
+no thread and can be left behind. The backup would have to close its output and what it inherited before it exits, since that task shares them.

@@ -16,3 +16,8 @@ rest checks all of it, and names a miss. The lists of 0.3.0 are passed over.
 **Cost.** One whole reading each time that a large file comes to rest. **Still so.** With the service, which is off by
 default, a file that changes every night can hide such a write from up to 27 backups. A write beneath a file that has no
 ordinary write is never seen, since no timestamp moves. Btrfs is left as it was, since its checksums refuse such bytes.
+
+Open, for a file that changes every night, and no fix is possible while ranges go unread. Take two nights that differ only in a write to the image from
+outside. It passes through no part of this kernel, so the trace, the disk's counters, the extents and the timestamps are the same on both. Ext4 and XFS keep no
+checksums of data. Only the bytes differ, so a backup that tells the nights apart must read every range, which is what it does without the service.
+Reading a larger share would only shorten the wait. The script in `dev/open-bugs` shows the first stale night.

@@ -13,5 +13,8 @@ they are built. The two nights take 102 and 65 MiB.
 **Test.** `memory_holds_few_and_the_file_gives_the_rest_back_or_fails_the_pass` in `walk/shelf.rs`, and
 `large_xattrs_that_wait_for_a_subfolder_are_all_saved` in `host/backup/src/tests/shapes.rs`.
 
-Without room in the cache's folder they stay in memory. Each open folder still holds a leaf, so a deep chain with such a
-file at every level isn't bounded.
+Without room in the cache's folder they stay in memory.
+
+Open for a deep chain with such a file at every level, which the script in `dev/open-bugs` makes. With 300 levels the first backup took 629 MiB, an unchanged
+night 84, and one after every file was touched 1,213. Side by side, the same folders took 140. The guess that each open folder holds an old leaf can't
+explain a first backup. The cause wasn't found, and no fix was tried.
