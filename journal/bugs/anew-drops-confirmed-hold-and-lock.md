@@ -15,3 +15,10 @@ ledger's last commits.
 **Test.** `what_a_working_ledger_confirms_during_a_recovery_is_kept`. In `a_recovery_that_was_stopped_after_moving_one_node_goes_on_without_anew`
 the halt is now lost on its way, so that the old ledger keeps working as that test needs.
 In `a_backup_that_a_reviving_ledger_confirms_during_a_recovery_is_kept` the ledger revives after the halt was asked for, for the same reason.
+
+**What the first fix missed.** An independent test of it, by a model, showed two ways round.
+
+- `anew-misses-halt-of-unreached-leader`: the halt timed out if the admin couldn't reach the leader, which was taken for a ledger without one.
+  The command now refuses if the ledger answers through another node. Test: `a_recovery_that_cannot_halt_a_working_ledger_replaces_nothing`.
+- `anew-drops-revocation-while-halted`: a halted ledger still takes revocations, and must, to shut a thief out. Such a revocation now exits 3, and
+  says to repeat it. Test: `a_revocation_that_a_recovery_may_drop_is_incomplete`.

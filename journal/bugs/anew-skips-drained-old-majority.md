@@ -12,3 +12,6 @@ all removed nodes and took them back by itself. That would have let a stolen nod
 says which to name with `--node`.
 
 **Test.** `an_old_majority_that_was_drained_behind_a_cut_is_taken_back_with_its_backups`.
+
+**What the first fix missed.** `anew-skips-restarted-drained-followers`, from an independent test of it, by a model: a node that doesn't vote
+remembers no ledger after a restart, so only voters were taken back. Now every member of the ledger that went on is, and the test has such nodes.

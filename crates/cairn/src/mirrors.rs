@@ -95,9 +95,16 @@ pub async fn snapshots(
     mirror.snapshots(is_wanted).await
 }
 
-/// Ends a revocation. It is incomplete while the cluster's mirror lacks it.
+/// Ends a revocation. It is incomplete while the cluster's mirror lacks it, or a recovery may drop it.
 pub async fn pass_on_revocation(context: &Context) -> Result<Exit> {
     let ledger = context.ledger()?;
+    let is_halted = ledger.ask(cairn_ledger::messages::GetStatus).await?.summary.halted;
+    if is_halted {
+        output::note(
+            "warning: the ledger has halted, and a recovery that is under way may not see this; revoke the credential \
+             again once `cairn recover` has ended",
+        );
+    }
     let lent = context.credential()?.admin().ok().and_then(|_| RealBuckets.own_access().ok()?);
     let untold = match tell_mirrors(&ledger, lent).await {
         Ok(untold) => untold,
@@ -119,7 +126,11 @@ pub async fn pass_on_revocation(context: &Context) -> Result<Exit> {
             output::escape(reason)
         ));
     }
-    Ok(if untold.iter().any(|untold| untold.is_watched) { Exit::Incomplete } else { Exit::Complete })
+    Ok(if is_halted || untold.iter().any(|untold| untold.is_watched) {
+        Exit::Incomplete
+    } else {
+        Exit::Complete
+    })
 }
 
 /// What `latest` means. A forgotten snapshot counts only if no listed one is of the host or job that was asked for.

@@ -231,6 +231,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             chosen: &chosen,
             prefix,
             excluded,
+            links: pinned.links(),
             views,
             gaps: &pinned.gaps(),
             owners: args.owners(pinned).await?,

@@ -225,6 +225,18 @@ fn a_recovery_that_is_stopped_between_its_two_ledgers_can_be_run_again() -> Resu
     host.expect_restores(&snapshot, &path)
 }
 
+#[test]
+fn a_revocation_that_a_recovery_may_drop_is_incomplete() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (admin, _thief) = (cluster.admin(), cluster.host("thief")?);
+    cluster.hooks().arm("recovery.planned")?;
+    let _recovery = Process::start(&mut admin.command(&["recover", "--anew", "--yes"]))?;
+    cluster.hooks().reached("recovery.planned")?;
+    let revoked = admin.run(&["host", "revoke", "thief"])?;
+    assert!(revoked.code == Some(3) && revoked.stderr.contains("again once"), "{}", revoked.stderr);
+    Ok(())
+}
+
 /// Left to go on, the ledger would give `other` the number of the lost backup, whose cache would then vouch for
 /// packs that hold other chunks.
 #[test]

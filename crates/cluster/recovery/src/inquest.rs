@@ -78,14 +78,6 @@ impl Testimony {
         self.remnant.iter().chain(self.with_tail.iter().map(|(tail, _)| tail))
     }
 
-    /// Whether the node belongs to a ledger that `newest` replaced, and which has gone on since.
-    pub(super) fn has_gone_on_without(&self, newest: &Remnant) -> bool {
-        self.remnant.as_ref().is_some_and(|own| {
-            let is_member = own.map.members().any(|node| node.id == self.node);
-            is_member && newest.predecessors.contains(&own.map.ledger) && newest.may_learn_from(own)
-        })
-    }
-
     fn endpoint(&self) -> Endpoint {
         Endpoint { address: self.spec.address.clone(), node: Some(self.node) }
     }
@@ -394,6 +386,17 @@ async fn ask_around(
     Ok((testimonies, loading))
 }
 
+/// The members of the ledgers that `newest` replaced, and that have gone on since. Only their voters keep a copy.
+pub(super) fn gone_on_without<'a>(
+    newest: &Remnant,
+    all: impl Iterator<Item = &'a Testimony>,
+) -> BTreeSet<NodeId> {
+    let has_gone_on =
+        |copy: &&Remnant| newest.predecessors.contains(&copy.map.ledger) && newest.may_learn_from(copy);
+    let copies = all.flat_map(|said| &said.remnant).filter(has_gone_on);
+    copies.flat_map(|copy| copy.map.members().map(|node| node.id)).collect()
+}
+
 /// Nodes that missed a recovery may have confirmed backups while they were drained. Only the admin can say whether they
 /// are still to be trusted. Returns those that are loading. Anything may have a removed node's address, so no error counts.
 async fn check_the_removed(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -> Result<Vec<Endpoint>> {
@@ -401,16 +404,17 @@ async fn check_the_removed(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>)
     let Some(newest) = newest.filter(|copy| !copy.predecessors.is_empty()) else { return Ok(Vec::new()) };
     let removed = newest.map.nodes.iter().filter(|node| node.state == NodeState::Removed);
     let unasked = removed.filter(|node| !testimonies.contains_key(&node.id)).map(|node| node.endpoint());
-    let (mut loading, mut options) = (Vec::new(), Vec::new());
+    let (mut loading, mut answers) = (Vec::new(), Vec::new());
     for (answer, node) in join_all(unasked.map(async |node| (env.call(&node, &Examine).await, node))).await {
         match answer {
-            Ok(Some(said)) if said.has_gone_on_without(newest) => {
-                options.push(format!("--node {}", node.address))
-            }
+            Ok(Some(said)) => answers.push(said),
             Ok(None) => loading.push(node),
-            _ => {}
+            Err(_) => {}
         }
     }
+    let gone_on = gone_on_without(newest, testimonies.values().chain(&answers));
+    let unnamed = answers.iter().filter(|said| gone_on.contains(&said.node));
+    let options = Vec::from_iter(unnamed.map(|said| format!("--node {}", said.spec.address)));
     ensure!(
         options.is_empty(),
         Invalid,

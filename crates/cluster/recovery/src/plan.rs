@@ -10,7 +10,7 @@ use cairn_ledger::{ClusterMap, Group, Ledger, Node, NodeSpec, NodeState, Remnant
 
 use super::{
     clashes,
-    inquest::{Holding, Inquest, Tally},
+    inquest::{Holding, Inquest, Tally, gone_on_without},
 };
 
 /// Nodes that are away may know groups that no others do. So new groups begin this far on, and further by chance, in case
@@ -152,7 +152,8 @@ impl Plan {
 
 /// A drain took these nodes for dead, and only they have the backups that they confirmed meanwhile.
 fn take_back_removed(map: &mut ClusterMap, inquest: &Inquest, newest: &Remnant) -> Result<()> {
-    for said in inquest.testimonies.values().filter(|said| said.has_gone_on_without(newest)) {
+    let gone_on = gone_on_without(newest, inquest.testimonies.values());
+    for said in inquest.testimonies.values().filter(|said| gone_on.contains(&said.node)) {
         let Some(at) =
             map.nodes.iter().position(|node| (node.id, node.state) == (said.node, NodeState::Removed))
         else {

@@ -8,13 +8,14 @@ use cairn_env::{Endpoint, Env};
 use cairn_ledger::{
     ClusterMap, Command, LedgerClient, Remnant, Settings, messages::GetStatus, queries::GetRecovery,
 };
-use futures::future::join_all;
+use futures::future::try_join_all;
 use tokio::time::timeout;
 
 use super::{Inquest, Plan};
 
 /// Several elections' worth. A ledger that answers within this isn't lost.
 const LEADER_PATIENCE: Duration = Duration::from_secs(5);
+const HALT_ATTEMPTS: u32 = 3;
 
 /// Returns a connection to the new ledger. With `anew` even a ledger that works is replaced. See [`Plan::draw`] for
 /// `settle`. Nothing changes unless `approve` accepts the plan, and it is asked again if other nodes answer by the end. It is given `None` if an earlier run has left a ledger to go on with.
@@ -41,7 +42,7 @@ pub async fn take_over(
     draft.check_room()?;
     env.step("recovery.approved").await;
     // What a working ledger confirms from now on would be in no copy that the plan was drawn from.
-    halt_those_that_work(env, &inquest).await;
+    halt_those_that_work(env, &inquest).await?;
     env.step("recovery.halt_asked").await;
     inquest = Inquest::hold(env, seeds).await?;
     let plan = Plan::draw(&inquest, id, &settle)?;
@@ -57,7 +58,7 @@ pub async fn take_over(
 }
 
 /// Halts each ledger that the nodes belong to, unless it has no leader.
-async fn halt_those_that_work(env: &Env, inquest: &Inquest) {
+async fn halt_those_that_work(env: &Env, inquest: &Inquest) -> Result<()> {
     let mut ledgers = BTreeMap::<_, (_, Vec<_>)>::new();
     for (said, node) in inquest.testimonies.values().zip(inquest.endpoints()) {
         if let Some(Remnant { map, .. }) = &said.remnant {
@@ -68,10 +69,21 @@ async fn halt_those_that_work(env: &Env, inquest: &Inquest) {
         let ledger = Cluster::connect(env.clone(), nodes).ledger;
         // The request then names its ledger, so it can't halt the successor however late it arrives.
         ledger.learn_map(map.clone());
-        let outcome = timeout(LEADER_PATIENCE, ledger.submit(Command::Halt)).await;
-        tracing::debug!(ledger = %map.ledger, ?outcome, "asked a ledger to halt");
+        for _ in 0..HALT_ATTEMPTS {
+            // Other nodes pass a question on to a leader that this machine can't reach, but no such command.
+            let halt = timeout(LEADER_PATIENCE, ledger.submit(Command::Halt));
+            let (halt, status) = tokio::join!(biased; halt, timeout(LEADER_PATIENCE, ledger.ask(GetStatus)));
+            if matches!(halt, Ok(Ok(_))) || !matches!(status, Ok(Ok(status)) if !status.summary.halted) {
+                return Ok(());
+            }
+        }
+        Err(error!(
+            Unavailable,
+            "the ledger works, but its leader can't be asked to halt it, so no ledger was replaced; run this on a machine \
+             that reaches the leader, or stop that node"
+        ))
     };
-    join_all(ledgers.into_values().map(halt)).await;
+    try_join_all(ledgers.into_values().map(halt)).await.map(drop)
 }
 
 /// Whether an earlier run has left a working ledger on all the nodes. It refuses a ledger that needs no recovery.

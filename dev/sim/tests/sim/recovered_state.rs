@@ -296,11 +296,15 @@ fn what_a_working_ledger_confirms_during_a_recovery_is_kept() {
 #[test]
 fn an_old_majority_that_was_drained_behind_a_cut_is_taken_back_with_its_backups() {
     World::run(1, async |world| {
-        let cluster = TestCluster::start(&world, Blueprint::new(9)).await;
+        let mut blueprint = Blueprint::new(12);
+        blueprint.settings.code = cairn_core::Code { data: 4, parity: 2 };
+        let cluster = TestCluster::start(&world, blueprint).await;
         let (host, tree) = (cluster.enrol("web").await, Tree::of(0..20));
         sleep(SECOND * 60).await;
         let voters = cluster.admin.ledger.ask(GetStatus).await.unwrap().voters;
-        let away = Vec::from_iter(voters.into_iter().take(3));
+        // The others keep no ledger on their disks, so after a restart they remember none.
+        let others = cluster.machines().into_iter().map(|it| it.id).filter(|node| !voters.contains(node));
+        let away = Vec::from_iter(voters.iter().copied().take(3).chain(others.take(3)));
         let (far, near): (Vec<_>, Vec<_>) =
             cluster.machines().into_iter().partition(|it| away.contains(&it.id));
         let names =
@@ -331,5 +335,18 @@ fn an_old_majority_that_was_drained_behind_a_cut_is_taken_back_with_its_backups(
         );
         assert_eq!(cluster.recover(true).await, Ok(vec![]));
         host.restore(snapshot, &tree).await.unwrap();
+    });
+}
+
+#[test]
+fn a_recovery_that_cannot_halt_a_working_ledger_replaces_nothing() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(7)).await;
+        sleep(SECOND * 60).await;
+        let (old, (process, outcome)) = (cluster.ledger().id(), cluster.start_recovery(true));
+        world.net().cut(process.name(), cluster.leader().unwrap().process.name());
+        let error = outcome.await.unwrap_err();
+        assert!(error.message.contains("reaches the leader"), "{error}");
+        assert_eq!(cluster.ledger().id(), old);
     });
 }

@@ -235,3 +235,28 @@ fn another_folder_of_the_same_disk_and_a_bare_mount_point_are_spared() -> Result
         cairn restore latest copy --strip-prefix $W/srv --delete; [ ! -e copy/home/new ]",
     )
 }
+
+#[test]
+fn what_is_excluded_by_the_path_of_a_named_link_is_spared() -> Result<()> {
+    script(
+        "put srv/conf data/site/www/page data/site/www/uploads/index; ln -s ../data/site srv/site; cairn backup srv srv/site
+        for path in srv/site/www srv/site; do
+            put data/site/www/uploads/only-copy data/site/www/new
+            in_place --path $W/$path --exclude $W/srv/site/www/uploads --delete
+            [ -e data/site/www/uploads/only-copy ]; [ ! -e data/site/www/new ]
+        done
+        put data/site/new; in_place --exclude $W/srv/site --delete; [ -e data/site/new ]",
+    )
+}
+
+#[test]
+fn a_changed_mount_behind_a_named_link_is_spared() -> Result<()> {
+    script(
+        "put blue/site/saved green/site/only-copy; mkdir live; mount --bind blue live; ln -s live/site site; cairn backup site
+        put blue/site/new; in_place --delete; [ ! -e blue/site/new ]
+        umount live; mount --bind green live; fails in_place --delete; [ -e green/site/only-copy ]
+        mkdir -p big/home/ann; ln -s big/home home; mount -t tmpfs ann big/home/ann; put home/ann/saved
+        id=$(cairn --json backup home | jq -r .snapshot); umount big/home/ann; put home/ann/only-copy
+        fails cairn restore $id $W/home --strip-prefix $W/home --delete; [ -e home/ann/only-copy ]",
+    )
+}

@@ -176,7 +176,8 @@ impl<'a> Scope<'a> {
                 false
             }
             Some(_) => leads_to_border(&path()),
-            None => is_on_other_device || standing.follows_symlink && leads_to_border(&path()),
+            // A symlink may cross any mount on its way.
+            None => is_on_other_device || standing.follows_symlink,
         };
         if is_folder && (standing.is_wanted || !is_optional) && (mount.is_some() || is_border()) {
             let live = standing.stand_in().map(|_| path());

@@ -61,6 +61,8 @@ pub struct Request<'a> {
     /// The folder of the snapshot that the target stands for.
     pub prefix: SnapshotPath,
     pub excluded: Option<Patterns>,
+    /// See [`Pinned::links`](crate::read::Pinned::links).
+    pub links: Vec<(SnapshotPath, SnapshotPath)>,
     /// Mount points that are made, and left empty.
     pub views: &'a [View],
     /// See [`Pinned::gaps`](crate::read::Pinned::gaps).
@@ -90,8 +92,13 @@ pub async fn restore(
     let top = tree.resolve(&prefix).await?.pop().map(|entry| owners.apply(entry));
     let is_folder = top.as_ref().is_none_or(|top| matches!(top.kind, Kind::Directory(_)));
     ensure!(is_folder, Invalid, "{prefix} is not a folder in this snapshot, so it can't be stripped");
-    let selection =
-        Arc::new(Selection { prefix, chosen: chosen.iter().cloned().collect(), excluded, owners });
+    let selection = Arc::new(Selection {
+        prefix,
+        chosen: chosen.iter().cloned().collect(),
+        excluded,
+        links: request.links,
+        owners,
+    });
     let hollow = || views.iter().map(|view| view.path.clone());
     let walk = async |depth| {
         let walk = Walk::selected(tree, chosen, depth).await?.without_contents_of(hollow());
@@ -113,8 +120,8 @@ pub async fn restore(
     if let Some(mut unsaved) = request.delete_except {
         unsaved.paths.extend(hollow());
         let pruner = Pruner::new(tools.clone(), selection.clone(), scope(), backed_up, unsaved);
-        let (prefix, (chosen, excluded, owners)) = (selection.prefix.clone(), Default::default());
-        let all = Arc::new(Selection { prefix, chosen, excluded, owners });
+        let (prefix, (chosen, excluded, links, owners)) = (selection.prefix.clone(), Default::default());
+        let all = Arc::new(Selection { prefix, chosen, excluded, links, owners });
         pruner.run(&tree.env, all.apply(walk(Depth::Entries).await?), &mut report).await?;
     }
     let root = Place::root_at(&selection.prefix);

@@ -2,8 +2,12 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
+    ffi::OsStr,
     io,
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::ffi::OsStrExt,
+    },
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -102,16 +106,18 @@ impl Pruner {
             prefix: SnapshotPath::root(),
             chosen: backed_up.iter().cloned().collect(),
             excluded: unsaved.filter.patterns.take(),
+            links: Vec::new(),
             owners: Default::default(),
         });
         let in_backup = Position::at(backed_up.clone(), &selection.prefix);
         let mounts = Table::read();
         let mount_points: HashSet<_> = mounts.visible().map(|row| row.point.clone()).collect();
         let mounted = mount_points.iter().flat_map(|point| mounts.paths_to(point)).collect();
-        let is_in_place = real_path(tools.target.as_fd()).is_some_and(|real| {
-            SnapshotPath::parse(real.as_os_str().as_encoded_bytes())
-                .is_ok_and(|real| real == selection.prefix)
-        });
+        let prefix = PathBuf::from_iter(
+            [&b"/"[..]].into_iter().chain(selection.prefix.components()).map(OsStr::from_bytes),
+        );
+        let is_in_place = real_path(tools.target.as_fd())
+            .is_some_and(|real| real == prefix || prefix.canonicalize().is_ok_and(|prefix| real == prefix));
         let open = Vec::new();
         Self {
             tools,

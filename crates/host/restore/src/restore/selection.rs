@@ -14,6 +14,8 @@ pub struct Selection {
     pub prefix: SnapshotPath,
     pub chosen: BTreeSet<SnapshotPath>,
     pub excluded: Option<Patterns>,
+    /// The named symlinks, each with its real path. The patterns apply under both.
+    pub links: Vec<(SnapshotPath, SnapshotPath)>,
     pub owners: Owners,
 }
 
@@ -35,10 +37,14 @@ impl Position {
     }
 
     pub fn enter(&mut self, name: &[u8]) {
+        let is_excluded = self.matches(name, true);
+        let below = self.patterns().map(|(patterns, (reached, _))| {
+            let mut below = patterns.enter(reached, name);
+            self.links_to(name).for_each(|named| below.include(&patterns.reach(named.components())));
+            below
+        });
         self.folder.push(name);
-        let is_excluded = self.matches(name, true) && !self.selection.chosen.contains(&self.folder);
-        let below =
-            self.patterns().map(|(patterns, (reached, _))| (patterns.enter(reached, name), is_excluded));
+        let below = below.map(|below| (below, is_excluded && !self.selection.chosen.contains(&self.folder)));
         self.reached.extend(below);
     }
 
@@ -57,8 +63,23 @@ impl Position {
 
     fn matches(&self, name: &[u8], is_folder: bool) -> bool {
         self.patterns().is_some_and(|(patterns, (reached, is_excluded))| {
-            *is_excluded || patterns.rules(reached, name).exclude(is_folder)
+            *is_excluded
+                || patterns.rules(reached, name).exclude(is_folder)
+                || self.links_to(name).any(|named| {
+                    let above = patterns.reach(named.parent().components());
+                    named
+                        .components()
+                        .last()
+                        .is_some_and(|link| patterns.rules(&above, link).exclude(is_folder))
+                })
         })
+    }
+
+    /// The named symlinks that lead to this name in the present folder.
+    fn links_to(&self, name: &[u8]) -> impl Iterator<Item = &SnapshotPath> {
+        let is_here =
+            move |real: &SnapshotPath| real.components().last() == Some(name) && real.parent() == self.folder;
+        self.selection.links.iter().filter(move |(_, real)| is_here(real)).map(|(named, _)| named)
     }
 
     fn patterns(&self) -> Option<(&Patterns, &(patterns::Progress, bool))> {

@@ -68,6 +68,13 @@ struct ByText {
 }
 
 impl Progress {
+    /// That of a folder which has the path of `other` too.
+    pub fn include(&mut self, other: &Self) {
+        self.0.extend(&other.0);
+        self.0.sort_unstable();
+        self.0.dedup();
+    }
+
     /// If so, no pattern matches anything in that folder.
     pub fn is_over(&self) -> bool {
         self.0.is_empty()
@@ -125,6 +132,11 @@ impl Patterns {
         reached.sort_unstable();
         reached.dedup();
         Progress(reached)
+    }
+
+    /// That of the folder that these names lead to from `/`.
+    pub fn reach<'a>(&self, names: impl Iterator<Item = &'a [u8]>) -> Progress {
+        names.fold(self.start(), |above, name| self.enter(&above, name))
     }
 
     /// It may visit a step twice.

@@ -1,0 +1,12 @@
+# `restore --delete` deletes what `--exclude` names, behind a named symlink
+
+Scripts: `delete-ignores-exclude-behind-link`. Found by an independent test of the fixes to restores, by a model.
+
+**How it showed.** `/srv/site` led to `/data/site`. `--path /srv/site/www --exclude /srv/site/www/uploads --delete` deleted new uploads, with exit 0.
+
+**Cause.** `--path` was turned into the real path, and the patterns were matched only against that.
+
+**Fix.** On entering a link's real path, the patterns also get as far as the link's own path takes them (`restore/selection.rs`).
+A backup's patterns still match only the real path, so it saves such a folder.
+
+**Test.** `what_is_excluded_by_the_path_of_a_named_link_is_spared`.
