@@ -112,7 +112,13 @@ impl Pruner {
         let in_backup = Position::at(backed_up.clone(), &selection.prefix);
         let mounts = Table::read();
         let mount_points: HashSet<_> = mounts.visible().map(|row| row.point.clone()).collect();
-        let mounted = mount_points.iter().flat_map(|point| mounts.paths_to(point)).collect();
+        let mut mounted = HashSet::new();
+        for point in &mount_points {
+            // Thousands of mounts may show one folder, and the first of them yields all its paths.
+            if !mounted.contains(point) {
+                mounted.extend(mounts.paths_to(point));
+            }
+        }
         let prefix = PathBuf::from_iter(
             [&b"/"[..]].into_iter().chain(selection.prefix.components()).map(OsStr::from_bytes),
         );
