@@ -19,3 +19,5 @@ round trips.
 
 An earlier release sends no ticket, so its commands can still act twice. The nonces are in the leader's memory, so a
 late opening that meets a new leader still opens a writer, which is evicted after a lease.
+
+Open. The script of this name shows it.

@@ -14,3 +14,5 @@ same disks in both cases. Asking for all five would stop every backup whenever o
 
 **Test.** `regressions::two_voters_that_return_with_old_disks_together_lose_no_commit_unnoticed` in the simulation
 demands the halt.
+
+Open. The script of this name shows it.

@@ -28,6 +28,12 @@ impl LedgerService {
             {
                 Ok(())
             }
+            // A fill.
+            Principal::Admin
+                if matches!(command, Command::Charge(_)) && self.replica.read().recovery().is_some() =>
+            {
+                Ok(())
+            }
             // The steps of a collection could retire any pack, and the ledger can't check a mark.
             Principal::Admin if is_locked && matches!(access, Access::Leader | Access::Trusted) => {
                 let is_harmless = matches!(

@@ -152,19 +152,25 @@ struct Copier {
     cluster: Cluster,
     site: Site,
     pass: Pass,
-    /// By source, the host that is charged for a chunk, and blamed if it is forged. Only a snapshot can tell.
+    /// By source, the host that is charged for a chunk, and blamed if it is forged.
     uploaders: BTreeMap<u32, HostId>,
 }
 
 impl Copier {
     async fn new(cluster: &Cluster, mirror: &Mirror, pass: Pass) -> Result<Arc<Self>> {
         let (mut parts, mut uploaders) = (mirror.site.rows(&mirror.manifest().snapshots), BTreeMap::new());
+        let mut note = |source, host| {
+            // Writers of two generations may have the same low bits.
+            let known = uploaders.entry(source).or_insert(host);
+            *known = if *known == host { host } else { WriterPacks::UNKNOWN_HOST };
+        };
         while let Some(rows) = parts.try_next().await? {
             for SnapshotRow { record, host, .. } in rows {
-                // Writers of two generations may have the same low bits.
-                let known = uploaders.entry(record.writer.0 as u32).or_insert(host);
-                *known = if *known == host { host } else { WriterPacks::UNKNOWN_HOST };
+                note(record.writer.0 as u32, host);
             }
+        }
+        for (host, sources) in mirror.site.remnant(&mirror.manifest()).await?.uploaders {
+            sources.into_iter().for_each(|source| note(source, host));
         }
         Ok(Arc::new(Self { cluster: cluster.clone(), site: mirror.site.clone(), pass, uploaders }))
     }
@@ -178,14 +184,19 @@ async fn copy_packs(
 ) -> Result<Batch> {
     let copy = |&pack| copier.cluster.env.spawn(copy_pack(copier.clone(), output.clone(), pack));
     let mut copies = stream::iter(packs).map(copy).buffer_unordered(PACKS_AT_ONCE);
-    let (mut batch, mut entries) = (Batch::default(), Vec::new());
+    let (mut batch, mut entries, mut charges) = (Batch::default(), Vec::new(), Vec::new());
     while let Some(copied) = copies.try_next().await? {
         filled.damaged_packs += u64::from(copied.is_none());
-        for (pack, listed) in copied.unwrap_or_default() {
+        for Copied { pack, listed, bytes_by_origin } in copied.unwrap_or_default() {
+            charges.extend(bytes_by_origin.into_iter().map(|(host, bytes)| (pack.id, host, bytes)));
             filled.bytes += u64::from(pack.len);
             batch.packs.push(pack);
             entries.extend(listed);
         }
+    }
+    let ledger = &copier.cluster.ledger;
+    if !charges.is_empty() && ledger.map().await?.level >= Level::FOURTH {
+        ledger.submit(Command::Charge(charges)).await?;
     }
     batch.segments = cairn_index::write_segments(output, entries, IdRange::ALL).await?;
     Ok(batch)
@@ -202,12 +213,14 @@ async fn commit(output: &ObjectWriter, adoption: Adoption) -> Result<()> {
     lease.close().await
 }
 
+struct Copied {
+    pack: ObjectRef,
+    listed: Vec<Entry>,
+    bytes_by_origin: BTreeMap<HostId, u32>,
+}
+
 /// The cluster's packs that it has become, unless it is damaged.
-async fn copy_pack(
-    copier: Arc<Copier>,
-    output: ObjectWriter,
-    row: PackRow,
-) -> Result<Option<Vec<(ObjectRef, Vec<Entry>)>>> {
+async fn copy_pack(copier: Arc<Copier>, output: ObjectWriter, row: PackRow) -> Result<Option<Vec<Copied>>> {
     let Copier { ref cluster, ref site, pass, ref uploaders } = *copier;
     // It may hold a forged chunk under a sound hash, so it gives only what no other pack has.
     if pass == Pass::First && row.condition == Condition::Damaged && row.unneeded.is_some() {
@@ -246,7 +259,11 @@ async fn copy_pack(
             builder.push(chunk, &body[place.offset as usize..place.range().end as usize], host);
         }
         let (object, pack) = output.put_pack(builder).await?;
-        copied.push((object, pack.entries(object).collect()));
+        copied.push(Copied {
+            pack: object,
+            listed: pack.entries(object).collect(),
+            bytes_by_origin: pack.bytes_by_origin(),
+        });
     }
     Ok(Some(copied))
 }

@@ -3,6 +3,7 @@
 mod damage;
 mod disaster;
 mod faults;
+mod forgeries;
 mod keeping;
 mod rules;
 mod s3;

@@ -115,6 +115,29 @@ fn what_a_fill_has_copied_is_charged_to_its_host_once_it_is_repacked() -> Result
 }
 
 #[test]
+fn a_quota_counts_what_a_fill_has_copied_though_its_first_snapshot_has_gone() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (_, url)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    let files = source(&cluster, 1, 3)?;
+    admin.run(&["host", "set", "web", "--quota", "1GB"])?.ok()?;
+    let first = host.snapshot(&files)?;
+    push(admin, &url, &["--delay", "0s"])?;
+    fs::remove_file(files.join("0"))?;
+    host.snapshot(&files)?;
+    admin.run(&["forget", &first])?.ok()?;
+    admin.run(&["gc", "--purge"])?.ok()?;
+    push(admin, &url, &[])?;
+    admin.run(&["policy", "set", "--lock", "1h"])?.ok()?;
+    push(admin, &url, &[])?;
+    let new = made_for(&url, admin)?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    let hosts = new.admin().json(&["host", "usage"])?;
+    let web = hosts.as_array().unwrap().iter().find(|host| host["name"] == "web").unwrap();
+    assert!(web["stored_bytes"].as_u64() >= Some(3 << 20), "{hosts}");
+    Ok(())
+}
+
+#[test]
 fn a_fill_that_is_run_again_takes_in_a_later_push() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, host, (folder, near)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));

@@ -116,6 +116,7 @@ impl Ledger {
         }
         // Every commit waits for this step, and a night's victims are millions. So each writer is looked up once.
         for packs in Vec::from_iter(retired.iter().copied()).chunk_by(|a, b| a.writer() == b.writer()) {
+            self.note_repacked(packs[0].writer());
             self.packs.retire(packs[0].writer(), packs);
             self.garbage.remove(packs[0].writer(), packs);
             self.charges.remove(packs[0].writer(), packs);

@@ -29,4 +29,6 @@ pub struct Fourth {
     /// The packs that the admin rejected under a lock, until they are retired.
     #[serde(with = "super::cautious")]
     pub(super) rejections: OrdMap<ObjectId, Rejection>,
+    /// The latest writer of a host of which a pack has been retired.
+    pub(super) last_repacked: WriterId,
 }

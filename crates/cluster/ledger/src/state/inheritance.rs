@@ -50,7 +50,9 @@ impl Ledger {
             rejections,
             // All of a successor's snapshots wait for its first push.
             undeleted: _,
+            last_repacked,
         } = &other.fourth;
+        self.fourth.last_repacked = self.fourth.last_repacked.max(*last_repacked);
         for (&ledger, &position) in inherited.iter().chain([(&other.map.ledger, &other.position)]) {
             let known = self.fourth.inherited.entry(ledger).or_default();
             *known = position.max(*known);

@@ -1,9 +1,15 @@
 //! When the cluster pushes to its mirror, and how that last went. The mirror itself is the truth about what it holds, and
 //! no secret is kept here.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use cairn_core::{LedgerId, Level, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure};
+use cairn_core::{
+    HostId, LedgerId, Level, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure,
+};
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -63,6 +69,17 @@ impl Remnant {
         }
     }
 }
+
+/// The first writers that could still add packs when a push began.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Horizon {
+    /// `None` below level 4, which doesn't record whose packs are retired.
+    pub uploads: Option<WriterId>,
+    pub copies: WriterId,
+}
+
+/// The low bits of the writers of each host that has a quota, as a mirror knows a chunk's source.
+pub type Uploaders = BTreeMap<HostId, RoaringBitmap>;
 
 /// How far the mirror is behind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -171,6 +188,42 @@ impl Ledger {
     ) -> Vec<SnapshotId> {
         let is_own = manifest == (self.id(), self.known_mirror(url).manifest);
         if is_own && self.tombstones.is_full() { Vec::new() } else { self.never_had(ids) }
+    }
+
+    pub fn horizon(&self) -> Horizon {
+        let first = |are_backups| {
+            let open = self.writers().filter(|writer| {
+                !matches!(writer.role, super::Role::Reader { .. }) && writer.is_backup() == are_backups
+            });
+            open.map(|writer| writer.id).fold(WriterId(self.last_writer.0 + 1), WriterId::min)
+        };
+        // A salvage's copies count as the host's, and it comes after the backup.
+        Horizon { uploads: (self.level() >= Level::FOURTH).then(|| first(true)), copies: first(false) }
+    }
+
+    /// The first writer whose copies may be all that is left of an upload which the push at `horizon` didn't see.
+    pub fn first_to_copy_unseen(&self, horizon: Horizon) -> Option<WriterId> {
+        let is_repacked = horizon.uploads.is_none_or(|first| first <= self.fourth.last_repacked);
+        (is_repacked || !self.packs.lost().is_empty()).then_some(horizon.copies)
+    }
+
+    pub(super) fn note_repacked(&mut self, writer: WriterId) {
+        if self.level() >= Level::FOURTH
+            && self.packs.of_writer(writer).is_some_and(|packs| packs.host.is_some())
+        {
+            self.fourth.last_repacked = self.fourth.last_repacked.max(writer);
+        }
+    }
+
+    /// Adds the writers that have live packs. The earlier ones stay, since the mirror doesn't repack as the cluster does.
+    pub fn add_uploaders(&self, uploaders: &mut Uploaders) {
+        let has_quota = |host: HostId| self.hosts.get(host).is_some_and(|host| host.quota.is_some());
+        uploaders.retain(|&host, _| has_quota(host));
+        for (writer, packs) in self.packs.writers() {
+            if let Some(host) = packs.host.filter(|&host| has_quota(host)) {
+                uploaders.entry(host).or_default().insert(writer.0 as u32);
+            }
+        }
     }
 
     /// The addresses of the mirrors that have been pushed to, by this ledger or a predecessor.

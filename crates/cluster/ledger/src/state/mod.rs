@@ -75,7 +75,7 @@ pub use self::{
     inheritance::LOST_LEDGER_HOLD,
     jobs::{Ending, Intent, Job, Jobs, Run},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
-    mirror::{KnownMirror, MirrorLag, Mirroring},
+    mirror::{Horizon, KnownMirror, MirrorLag, Mirroring, Uploaders},
     operators::{Operator, OperatorSpec, Operators},
     outcome::{Grant, Opened, Outcome, Parent, View},
     packs::{LivePacks, PackSet, Packs, WriterPacks},

@@ -122,10 +122,13 @@ impl Ledger {
 
     /// This comes before the packs are committed, so that no crash leaves them uncharged.
     pub(super) fn charge_copies(&mut self, parts: &[(ObjectId, HostId, u32)]) {
+        // A fill's copies stand beside no originals.
+        let is_fill = self.level() >= Level::FOURTH && self.recovery.is_some();
         for &(pack, host, bytes) in parts {
             if self.writer(pack.writer()).is_some()
                 && self.hosts.knows(host)
                 && self.charges.add(pack, host, bytes)
+                && !is_fill
             {
                 *self.charges.copied.entry(host).or_default() += u64::from(bytes);
             }

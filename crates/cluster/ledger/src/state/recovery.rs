@@ -105,6 +105,12 @@ pub struct Remnant {
     /// The highest number of a node that was removed. A mirror has this in place of the map's nodes.
     #[serde(default)]
     pub last_removed_node: u32,
+    /// Only in a mirror.
+    #[serde(default)]
+    pub horizon: Option<super::Horizon>,
+    /// Only in a mirror.
+    #[serde(default)]
+    pub uploaders: super::Uploaders,
 }
 
 /// The part of a lost ledger's state that is too large to fetch from every node.
@@ -246,6 +252,8 @@ impl Ledger {
                 .iter()
                 .rfind(|node| node.state == NodeState::Removed)
                 .map_or(0, |node| node.id.0),
+            horizon: None,
+            uploaders: Default::default(),
         }
     }
 
@@ -346,6 +354,8 @@ impl Ledger {
             fourth,
             last_writer: _,
             last_removed_node: _,
+            horizon: _,
+            uploaders: _,
         } = remnant;
         map.settings.check()?;
         // Half a generation of slack, for the writers that left nothing on the disks.

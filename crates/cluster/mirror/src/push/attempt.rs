@@ -9,7 +9,7 @@ use cairn_core::{
 };
 use cairn_env::wire;
 use cairn_index::MAX_SEGMENT_ENTRIES;
-use cairn_ledger::{Command, Lease, Ledger, Pushed, Replica, Role, View};
+use cairn_ledger::{Command, Horizon, Lease, Ledger, Pushed, Replica, Role, View};
 use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay};
 use cairn_upkeep::clock::agreed_time;
 use futures::StreamExt;
@@ -81,13 +81,15 @@ impl Attempt<'_> {
         self.check_may_follow(&old, &replica.read())?;
         let (mut old_snapshots, _) = self.read_list::<SnapshotRow>(&old.snapshots).await?;
         let (mut old_packs, has_lost_packs) = self.read_list::<PackRow>(&old.packs).await?;
-        let old_age = match site.remnant(&old).await {
-            Ok(remnant) => Some(remnant.age),
-            Err(error) if is_damage(&error) || old.number == 0 => None,
+        let (old_age, old_horizon, mut uploaders) = match site.remnant(&old).await {
+            Ok(remnant) => (Some(remnant.age), remnant.horizon, remnant.uploaders),
+            Err(error) if is_damage(&error) || old.number == 0 => Default::default(),
             Err(error) => return Err(error),
         };
         let (url, number, survey) = (site.address.to_string(), old.number + 1, Survey::take(site).await?);
 
+        let old_horizon = old_horizon.unwrap_or(Horizon { uploads: None, copies: old.last_writer });
+        let horizon = if aim == Aim::Send { replica.read().horizon() } else { old_horizon };
         let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
         let view = Arc::new(lease.pin(true).await?);
         let now = agreed_time(&cluster.ledger).await?;
@@ -128,11 +130,16 @@ impl Attempt<'_> {
         cluster.env.step("mirror.marked").await;
         self.enter(Phase::Comparing);
         let packs = holdings.packs.iter().map(|pack| (pack.id, pack.condition)).collect();
+        let unseen_since = {
+            let ledger = replica.read();
+            // To a successor every pack is a new copy, and it would read the whole mirror back.
+            ledger.first_to_copy_unseen(old_horizon).filter(|_| old.ledger == ledger.id())
+        };
         let load = Load {
             packs,
             bits: bits_for(rules::entries_in(&holdings.index)),
             layers: holdings.index.clone(),
-            terms: Terms { sends: aim == Aim::Send, copying_since },
+            terms: Terms { sends: aim == Aim::Send, copying_since, unseen_since },
         };
         let entries_in_use = workers.perform(&load).await?.into_iter().sum();
         drop(load);
@@ -212,8 +219,10 @@ impl Attempt<'_> {
         let snapshots = clock.snapshots(old_snapshots, rows, |id| protected.contains_key(&id));
         let (mut remnant, last_writer) = {
             let ledger = replica.read();
+            ledger.add_uploaders(&mut uploaders);
             (remnant_of(&ledger, &snapshots), ledger.last_writer())
         };
+        (remnant.horizon, remnant.uploaders) = (Some(horizon), uploaders);
         remnant.note_manifest(&url, number);
         let manifest = Manifest {
             number,

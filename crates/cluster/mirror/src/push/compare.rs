@@ -49,7 +49,7 @@ impl Step<Pushing> for Compare {
         let visit = move |share: &Share<Pushing>, slice: Slice, parcels: &mut [Parcel<Pushing>]| {
             for errand in compare(share, &slice)? {
                 let place = errand.entry().place;
-                sum.fetch_add(place.len.into(), Relaxed);
+                sum.fetch_add(if errand.is_in_doubt() { 0 } else { place.len.into() }, Relaxed);
                 parcels[share.roster().keeper(place.pack.id)].job.errands.push(errand);
             }
             Ok(())
@@ -66,6 +66,9 @@ fn compare(share: &Share<Pushing>, slice: &Slice) -> Result<Vec<Errand>> {
     };
     let mut offered = slice.entries().iter().filter(|entry| !table.is_lost(entry.place.pack.id)).peekable();
     let terms = job.terms.get().expect("they come with the table");
+    // Once collection has copied a host's upload, nothing tells it from the chunk that the mirror has.
+    let is_in_doubt =
+        |pack: ObjectId| is_from_host(pack) || terms.unseen_since.is_some_and(|since| since <= pack.writer());
     let (mut errands, mut present, mut offers) = (Vec::new(), Vec::new(), Vec::<&Entry>::new());
     // The mirror may have far more in this stretch than the cluster has, so that comes in pages.
     let (mut next, end) = (Some(*slice.prefixes().start()), *slice.prefixes().end());
@@ -101,6 +104,8 @@ fn compare(share: &Share<Pushing>, slice: &Slice) -> Result<Vec<Errand>> {
                 // Most copies are settled without asking the ledger who wrote them.
                 if is_lacking(true) && (is_lacking(is_from_host(entry.place.pack.id)) || may_differ()) {
                     errands.push(Errand::new(&entry, is_marked));
+                } else if rules::may_be_other(&entry, held) && is_in_doubt(entry.place.pack.id) {
+                    errands.push(Errand::new(&entry, is_marked).unless_same());
                 }
             }
             if !is_marked {

@@ -57,6 +57,8 @@ pub struct Terms {
     pub sends: bool,
     /// The collector of a round that is under way. Its copies stand beside their originals.
     pub copying_since: Option<WriterId>,
+    /// From this writer on, a node's copy may be of an upload that no push has seen.
+    pub unseen_since: Option<WriterId>,
 }
 
 pub(super) struct Tally {

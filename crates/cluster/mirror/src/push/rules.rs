@@ -31,7 +31,8 @@ pub fn source_of(entry: &Entry) -> u32 {
 
 /// Whether to send this copy, given the mirror's.
 ///
-/// What a node has copied forward is the chunk that the mirror has, if it is as long. That is why repacking sends nothing.
+/// What a node has copied forward is the chunk that the mirror has, if it is as long and a push has seen its original. That is why
+/// repacking sends nothing.
 /// What another host has uploaded may differ, and without a key nobody can tell which of the two is forged.
 pub fn is_lacking(offer: &Offer, held: &[(Entry, Condition)], is_marked: bool) -> bool {
     let is_same = |(entry, condition): &(Entry, Condition)| {
@@ -42,6 +43,15 @@ pub fn is_lacking(offer: &Offer, held: &[(Entry, Condition)], is_marked: bool) -
     // A forgotten snapshot may need what a damaged pack had.
     let is_wanted = is_marked || held.iter().any(|(_, condition)| *condition == Condition::Damaged);
     is_wanted && !held.iter().any(is_same)
+}
+
+/// Whether the mirror has a copy that is as long as this one, and none that was taken from this one's writer.
+pub fn may_be_other(offered: &Entry, held: &[(Entry, Condition)]) -> bool {
+    let is_like = |(entry, condition): &&(Entry, Condition)| {
+        *condition == Condition::Sound && entry.place.len == offered.place.len
+    };
+    let sources = || held.iter().filter(is_like).map(|(entry, _)| entry.place.pack.group.0);
+    sources().next().is_some() && sources().all(|source| source != source_of(offered))
 }
 
 /// Whether a marked chunk keeps its copy in a pack of this condition needed.

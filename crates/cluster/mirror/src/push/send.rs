@@ -1,18 +1,18 @@
 //! Copying chunks from the cluster's packs into new packs of the mirror, in their old order.
 
-use std::{mem, sync::Arc};
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use bytes::Bytes;
 use cairn_client::ChunkReader;
 use cairn_core::{
-    ChunkId, Context, Entry, ErrorKind, GroupId, HostId, ObjectRef, Place, Position, Result, ensure,
+    ChunkId, Context, Entry, ErrorKind, GroupId, HostId, ObjectRef, Place, Position, Result, ensure, error,
 };
 use cairn_env::sorter::Record;
 use cairn_format::{
     chunk::is_tree,
     pack::{PackBuilder, TARGET_BYTES, decode_header},
 };
-use cairn_mark::{FlatPlace, Share, Step, Wave};
+use cairn_mark::{FlatPlace, Job, Share, Step, Wave};
 use cairn_store::{Ranges, Scrutiny};
 use futures::{
     StreamExt, TryStreamExt,
@@ -43,12 +43,22 @@ pub struct Errand {
     place: FlatPlace,
     chunk: [u8; 32],
     /// Nothing keeps an unmarked chunk from being collected meanwhile.
-    is_marked: u64,
+    is_marked: u32,
+    is_in_doubt: u32,
 }
 
 impl Errand {
     pub fn new(entry: &Entry, is_marked: bool) -> Self {
-        Self { place: entry.place.into(), chunk: entry.chunk.0, is_marked: is_marked.into() }
+        Self { place: entry.place.into(), chunk: entry.chunk.0, is_marked: is_marked.into(), is_in_doubt: 0 }
+    }
+
+    /// It is then sent only if the mirror turns out not to have these very bytes.
+    pub fn unless_same(self) -> Self {
+        Self { is_in_doubt: 1, ..self }
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt != 0
     }
 
     pub fn entry(&self) -> Entry {
@@ -131,7 +141,30 @@ async fn read_batch(
 ) -> Result<Vec<(Entry, Bytes)>> {
     let packs = batch.chunk_by(|a, b| a.pack() == b.pack());
     let reads: Vec<_> = packs.map(|errands| read_pack(share, reader, errands)).collect();
-    Ok(try_join_all(reads).await?.concat())
+    let read = try_join_all(reads).await?.concat();
+    let doubtful = BTreeSet::from_iter(batch.iter().filter(|errand| errand.is_in_doubt()).map(Errand::entry));
+    let (doubtful, mut lacking): (Vec<_>, Vec<_>) =
+        read.into_iter().partition(|(entry, _)| doubtful.contains(entry));
+    lacking.extend(those_that_differ(share, doubtful).await?);
+    Ok(lacking)
+}
+
+/// Reads the mirror's copies back. One that can't be read counts as different.
+async fn those_that_differ(share: &Share<Pushing>, ours: Vec<(Entry, Bytes)>) -> Result<Vec<(Entry, Bytes)>> {
+    if ours.is_empty() {
+        return Ok(ours);
+    }
+    let mirror = share.job.spare_reader().await;
+    let mirror =
+        mirror.ok_or_else(|| error!(Unavailable, "can't open the mirror to compare chunks with it"))?;
+    let (ids, bytes): (Vec<_>, Vec<_>) =
+        ours.iter().map(|(entry, stored)| (entry.chunk, stored.clone())).unzip();
+    let is_same = move |number: usize, theirs: Bytes| {
+        ensure!(theirs == bytes[number], NotFound, "the mirror has another copy of a chunk");
+        Ok(())
+    };
+    let found = mirror.read_with(&ids, is_same).await?;
+    Ok(ours.into_iter().zip(found).filter(|(_, found)| found.is_err()).map(|(chunk, _)| chunk).collect())
 }
 
 async fn read_pack(

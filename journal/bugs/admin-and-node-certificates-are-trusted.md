@@ -1,0 +1,15 @@
+# A node's certificate can retire any pack, and the admin's can't be revoked
+
+A6 of the list of known bugs. Found by a review of the design, by a model.
+
+**How it showed.** By reading alone. `docs/security.md` states both limits.
+
+**Cause.** The ledger has no key, so it can't check a mark, and must take a leader's word. Every key and certificate derives from the admin's key.
+
+**Fix.** The leader takes `Retire` only from its own process, so a copy of a certificate can't send it (`lock.rs` in the simulation). A program that
+speaks Raft with one can. Raft assumes that voters don't lie, and the only defence, in `journal/roles.md`, would keep every retired pack for the length of the lock.
+
+To revoke the admin's certificate would end nothing: its holder has the key that signs a new one, and that opens every backup. That takes a new key,
+and so a new cluster. Hosts' certificates don't expire on purpose (`journal/certificates.md`), and can be revoked.
+
+Open, as limits of the threat model. Nothing was built for either.
