@@ -268,7 +268,6 @@ fn a_forged_chunk_that_only_the_mirror_still_has_is_named_and_then_replaced() ->
     admin.json(&["check"])?;
     let purged = admin.json(&["gc", "--purge"])?;
     assert!(purged["bytes_copied"].as_u64() >= Some(10_000), "{purged}");
-    admin.json(&["mirror", "push", &url])?;
 
     let check = admin.run(&["check", "--mirror", &url, "--read-data"])?;
     assert!(check.code == Some(1) && check.stdout.contains("popular"), "{}{}", check.stdout, check.stderr);
