@@ -2,7 +2,7 @@
 //! each restart.
 #![no_main]
 
-use cairn_core::{Code, HostId, LedgerId, NodeId, Position, Principal, Timestamp};
+use cairn_core::{Code, HostId, LedgerId, Level, NodeId, Position, Principal, Timestamp};
 use cairn_ledger::{Command, Ledger, NodeSpec, Proposal, Settings, genesis, queries::Summary};
 
 const CALLERS: [Principal; 5] = [
@@ -21,6 +21,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut rest = bytes;
     while let Ok(((caller, command), after)) = postcard::take_from_bytes::<(u8, Command)>(rest) {
         rest = after;
+        // The leader takes this command from no caller, and itself proposes only a level that its nodes support.
+        if matches!(command, Command::RaiseLevel { level, .. } if level > Level::NEWEST) {
+            continue;
+        }
         let (by, position) =
             (CALLERS[usize::from(caller) % CALLERS.len()], Position(ledger.position().0 + 1));
         let mut before = ledger.clone();
