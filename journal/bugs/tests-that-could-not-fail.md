@@ -14,8 +14,23 @@
 | A direct write gets no stamp | A new file that isn't cached might have had none anyway | The file is cached, and must get a stamp once it is closed |
 | The audit | Any number of commands could exit with 1, and a rewound backup could end in any way | No command may fail, but a rewound backup or the restore of a forgotten snapshot. A rewound backup may die only of a signal or a library's panic |
 
+A second reader compared the fault tests that were changed later with those of 0.3.0, by reading them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Nights on Btrfs | Its files are years old, since new ones get no stamp there | As strict: the bounds are the same, and it also checks that a new file is read again |
+| A small shard's seeks | Up to three, where it was one | Looser, by the recorded cost of writing no zeros ahead. It now bounds the bytes too |
+| `latest` and a rival series | Any message fails it, where one did | Stricter |
+| A direct write during the read | Up to five tries | As strict: a try that names nothing must have saved the old bytes without a stamp, and one try must name the file |
+| A node's certificate under a lock | The admin's `Reject` is no longer refused | The product changed. Nodes are still refused, and two new tests check that a rejected pack outlasts the lock |
+| Recoding and the reserves | Four seeds, where it was one | Stricter |
+
+`dev/open-bugs/run` left out the scripts that need an earlier release when the checkout had no history, and passed. It now fails.
+The fuzz target `ledger` raised the level beyond the newest, which no leader proposes, and stopped on its own input. It now skips that command.
+
 **Wrong guesses.** We took the excess over dwindling data for a night's lag, but measured against the night before it still broke the limit.
 A test of direct writes without a loop device read the file twice, since others write to that disk, so it was dropped.
 
 **Still weak.** `a_collection_that_waits_behind_another_outlasts_a_pause_of_the_leader` passes if `Collector::serve` stops asking whether its
 node still leads. The ledger's size over sixty nights leaves out the audit record, which has a bound of its own.
+The cold ext4 still takes the best of three nights, and the limits above for a paced round, dwindling data and dense patching are still looser than at first.
