@@ -32,6 +32,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// A job fails after this many attempts in a row that got nowhere. With their pauses, they take about a minute.
 const MAX_ATTEMPTS: u32 = 12;
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// A job waits a lease for nodes that it can't do without. A short lease makes no machine restart sooner.
+const SHORTEST_WAIT_FOR_NODES: Duration = Duration::from_secs(60);
 /// How many finished jobs the leader remembers, for callers that have yet to hear the outcome.
 const FINISHED_JOBS_KEPT: usize = 64;
 /// A new leader waits this long for the caller of an interrupted round to ask again, with its own options.
@@ -266,7 +268,7 @@ impl Collector {
     /// for a restart. The map alone can't tell: it counts a moving slot as away when either of its nodes is, though
     /// every shard may be readable. So an attempt that a node's failure interrupted proves nothing.
     async fn lacks_nodes(&self, were_up: &[NodeId]) -> bool {
-        let patience = self.replica.read().settings().lease;
+        let patience = self.replica.read().settings().lease.max(SHORTEST_WAIT_FOR_NODES);
         let is_worth_a_retry =
             |ledger: &Ledger| !ledger.has_data_out_of_reach() || nodes_up(ledger) != were_up;
         timeout(patience, self.replica.until(is_worth_a_retry)).await.is_err()

@@ -13,6 +13,8 @@ use cairn_sim::{Backup, Blueprint, TestCluster, Tree, World};
 use cairn_world::Drive;
 use tokio::time::{sleep, timeout};
 
+use crate::health::unreadable::switch_off;
+
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// Damages every shard in those of these files that are the store's, up to the sizes given.
@@ -259,6 +261,45 @@ fn no_pack_is_taken_on_trust_while_a_node_with_a_new_disk_counts_its_shards() {
                 sleep(MINUTE / 6000).await;
             }
             assert!(is_up(emptied.id));
+        });
+    }
+}
+
+/// Seeds 912, 1727, 2000 and 2504. The wait for the nodes was one lease, which may be seconds.
+#[test]
+fn a_collection_outlasts_half_a_minute_without_more_nodes_than_the_code_bears() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint { disks: 1, ..Blueprint::new(1) }).await;
+        cluster.enrol("web").await.back_up(&Tree::of(0..20)).await.unwrap();
+        let disk = &cluster.machine(NodeId(1)).disks[0];
+        disk.set_mounted(false);
+        cluster.until("it is down", async || !cluster.ledger().map().is_up(NodeId(1))).await;
+        let (collected, ()) = tokio::join!(cluster.collect(), async {
+            sleep(MINUTE / 2).await;
+            disk.set_mounted(true);
+        });
+        collected.unwrap();
+    });
+}
+
+/// Seed 1248. Two nodes are too small for a shard, though not full, and one of the two large ones is down.
+#[test]
+fn a_store_is_not_called_full_while_a_node_with_room_is_only_down() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let configure = |config: &mut cairn_node::Config| {
+                config.store.capacity_bytes = (config.ledger.node.0 <= 2).then_some(512 << 10);
+            };
+            let mut blueprint = Blueprint { configure: std::sync::Arc::new(configure), ..Blueprint::new(4) };
+            blueprint.settings.code = "2+1".parse().unwrap();
+            let cluster = TestCluster::start(&world, blueprint).await;
+            let (host, tree) = (cluster.enrol("web").await, Tree::of([Tree::HUGE_FILE]));
+            switch_off(&cluster, &[NodeId(4)]).await;
+            let (saved, ()) = tokio::join!(host.back_up(&tree), async {
+                sleep(MINUTE / 6).await;
+                cluster.restart(NodeId(4));
+            });
+            host.restore(saved.unwrap(), &tree).await.unwrap();
         });
     }
 }

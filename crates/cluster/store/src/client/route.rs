@@ -152,7 +152,7 @@ impl Route {
                 if self.spread.take().is_some() || self.wide_objects > SPREAD_AFTER_OBJECTS {
                     self.objects_until_spread = 0;
                 }
-                granted.map_err(|error| self.explain(error))?
+                granted.map_err(|error| self.explain(error, &map))?
             }
         };
         // The leader refuses a group that full nodes leave short. It takes one that it hasn't heard from for merely away.
@@ -173,13 +173,17 @@ impl Route {
         Ok(self.grant.insert(grant).clone())
     }
 
-    fn has_met_full_node(&self) -> bool {
-        self.shunned.values().any(|shun| shun.cause.is(ErrorKind::Full))
+    /// Whether it has met a full node, and too few have room even once those that are away are back.
+    fn lacks_room(&self, map: &ClusterMap) -> bool {
+        let is_full = |shun: &Shun| shun.cause.is(ErrorKind::Full);
+        let has_room = |node: &&Node| !node.full && !self.shunned.get(&node.id).is_some_and(is_full);
+        self.shunned.values().any(is_full)
+            && map.active().filter(has_room).count() <= map.settings.code.parity.into()
     }
 
     /// Adds what the nodes said to a refused grant, and gives them all another chance.
-    fn explain(&mut self, mut refusal: Error) -> Error {
-        if refusal.is(ErrorKind::Unavailable) && self.has_met_full_node() {
+    fn explain(&mut self, mut refusal: Error, map: &ClusterMap) -> Error {
+        if refusal.is(ErrorKind::Unavailable) && self.lacks_room(map) {
             refusal = full();
         }
         for (node, Shun { cause, .. }) in std::mem::take(&mut self.shunned) {
