@@ -28,6 +28,10 @@ A second reader compared the fault tests that were changed later with those of 0
 `dev/open-bugs/run` left out the scripts that need an earlier release when the checkout had no history, and passed. It now fails.
 The fuzz target `ledger` raised the level beyond the newest, which no leader proposes, and stopped on its own input. It now skips that command.
 
+The test of a paced round later failed in one seed, with quiet rounds of 1.33, 0.98 and 0.90 s against a paced one of 2.63 s. It compared a first round, which
+reads every tree, with one that remembers the lists. Now a round runs before any is timed. The seeds and limits are the same. With the delay a paced round
+takes at least 2.59 times as long. Without it the least is 1.63, so the first limit of 2 still can't be put back there.
+
 **Wrong guesses.** We took the excess over dwindling data for a night's lag, but measured against the night before it still broke the limit.
 A test of direct writes without a loop device read the file twice, since others write to that disk, so it was dropped.
 

@@ -33,6 +33,9 @@ fn a_round_slows_down_only_beside_more_backups_than_nodes_and_still_ends() {
             for machine in cluster.machines().iter().filter(|_| work_millis > 0) {
                 machine.process.set_work_delay(Duration::from_millis(work_millis));
             }
+            // The first round reads every tree, and later ones remember the lists. Only the pace may differ here.
+            time_a_dry_run(&cluster).await.unwrap();
+            sleep(Duration::from_secs(10)).await;
             let ((_process, connection), mut backups, mut times) = (host.connect(), Vec::new(), Vec::new());
             for source in (0..4).map(SourceId) {
                 backups.push(Lease::open(&connection.ledger, Role::Backup { source }).await.unwrap());
