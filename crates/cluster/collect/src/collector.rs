@@ -16,7 +16,7 @@ use futures::{FutureExt, future::Shared};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -32,7 +32,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// A job fails after this many attempts in a row that got nowhere. With their pauses, they take about a minute.
 const MAX_ATTEMPTS: u32 = 12;
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
-/// A job waits a lease for nodes that it can't do without. A short lease makes no machine restart sooner.
+/// No attempt is given up sooner for lack of nodes, since a short lease makes no machine restart faster.
 const SHORTEST_WAIT_FOR_NODES: Duration = Duration::from_secs(60);
 /// How many finished jobs the leader remembers, for callers that have yet to hear the outcome.
 const FINISHED_JOBS_KEPT: usize = 64;
@@ -228,7 +228,7 @@ impl Collector {
                 progress.send_modify(|progress| *progress = ending.progress.after(progress));
                 return Ok(());
             }
-            let nodes_up = nodes_up(&self.replica.read());
+            let (nodes_up, began) = (nodes_up(&self.replica.read()), Instant::now());
             match collection::collect(&self.cluster, &self.replica, &mut attempt, &progress).await {
                 Ok(begun_by) if begun_by != ticket && goal == Goal::OwnRound => failures = 0,
                 Ok(_) => {
@@ -236,7 +236,9 @@ impl Collector {
                     tracing::info!(%epoch, packs_retired, bytes_freed, bytes_copied, options.dry_run, "collected");
                     return Ok(());
                 }
-                Err(error) if error.is(ErrorKind::Unavailable) && self.lacks_nodes(&nodes_up).await => {
+                Err(error)
+                    if error.is(ErrorKind::Unavailable) && self.lacks_nodes(&nodes_up, began).await =>
+                {
                     tracing::error!(%error, "collection failed");
                     return Err(error!(
                         Unavailable,
@@ -267,8 +269,9 @@ impl Collector {
     /// Whether an attempt that began with `were_up` failed for lack of the others, and they stay away for time enough
     /// for a restart. The map alone can't tell: it counts a moving slot as away when either of its nodes is, though
     /// every shard may be readable. So an attempt that a node's failure interrupted proves nothing.
-    async fn lacks_nodes(&self, were_up: &[NodeId]) -> bool {
-        let patience = self.replica.read().settings().lease.max(SHORTEST_WAIT_FOR_NODES);
+    async fn lacks_nodes(&self, were_up: &[NodeId], began: Instant) -> bool {
+        let rest = SHORTEST_WAIT_FOR_NODES.saturating_sub(began.elapsed());
+        let patience = self.replica.read().settings().lease.max(rest);
         let is_worth_a_retry =
             |ledger: &Ledger| !ledger.has_data_out_of_reach() || nodes_up(ledger) != were_up;
         timeout(patience, self.replica.until(is_worth_a_retry)).await.is_err()
