@@ -106,6 +106,13 @@ impl Departures {
         }
     }
 
+    /// The folder is watched, and is still as this look has listed it.
+    pub fn note_unchanged(&mut self, identity: (u64, u64)) {
+        if let Some(watch) = self.numbers.get(&identity).and_then(|number| self.watches.get_mut(number)) {
+            watch.listed_in = watch.listed_in.min(self.look);
+        }
+    }
+
     pub fn begin_look(&mut self, look: u32, is_sweep: bool) {
         self.end_look();
         self.fired.clear();
@@ -325,5 +332,20 @@ fn a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new() {
         departures.begin_look(3, false);
         departures.note_sought((1, 1), saved.as_bytes());
         assert_eq!(departures.has_sound_sweep(), is_sound, "{before}; {during}");
+    }
+}
+
+#[test]
+fn what_leaves_a_folder_that_was_listed_only_once_is_saved_if_the_folder_held_still_until_its_watch() {
+    use std::os::fd::AsFd;
+
+    for held_still in [true, false] {
+        let (folder, mut departures) = (tempfile::tempdir().unwrap(), Departures::default());
+        fs::write(folder.path().join("file"), "").unwrap();
+        departures.watch((1, 1), fs::File::open(folder.path()).unwrap().as_fd(), true);
+        held_still.then(|| departures.note_unchanged((1, 1)));
+        departures.begin_look(1, true);
+        fs::remove_file(folder.path().join("file")).unwrap();
+        assert_eq!(departures.has_sound_sweep(), held_still);
     }
 }

@@ -104,7 +104,7 @@ impl<'a> Worker<'_, 'a> {
             }
         }
         if standing.is_wanted && (is_listed || !must_list) {
-            self.moves.watch(&folder);
+            self.moves.watch(&folder, (changes_show || !must_list) && folder.status.stamp == before.stamp);
         }
         if was_saved && !must_list && standing.is_wanted && folder.status.stamp != before.stamp {
             // Its entry will have a stamp under which it wasn't listed.

@@ -247,8 +247,8 @@ impl Moves {
             && self.state.lock().departures.has_kept_all_names(folder.status.identity())
     }
 
-    /// Call once the folder is listed, or found not to need that.
-    pub fn watch(&self, folder: &Arc<Folder>) {
+    /// Call once the folder is listed, or found not to need that. See [`Self::note_listed`] for `held_still`.
+    pub fn watch(&self, folder: &Arc<Folder>, held_still: bool) {
         let has_changed = self.may_have_moved(folder.status.stamp.ctime);
         if (has_changed || self.watches_all)
             && !folder.ground().has_foreign_clock()
@@ -256,6 +256,10 @@ impl Moves {
         {
             let is_newborn = has_changed && self.look_start.birth_of(open.as_fd(), b".") == Birth::After;
             self.state.lock().departures.watch(folder.status.identity(), open.as_fd(), has_changed);
+            // No quick look would enter it again, so its names would stay in doubt until the next sweep.
+            if held_still && Status::of(open.as_fd()).is_ok_and(|now| now.stamp == folder.status.stamp) {
+                self.state.lock().departures.note_unchanged(folder.status.identity());
+            }
             if is_newborn {
                 self.state.lock().newborn.set(folder.status.identity(), ());
             }
