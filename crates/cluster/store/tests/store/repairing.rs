@@ -67,6 +67,20 @@ fn repair_is_throttled_and_takes_the_least_protected_first() {
 }
 
 #[test]
+fn repair_rebuilds_before_its_search_for_worse_cases_has_ended() {
+    on_cluster(6, "4+2", Options::default(), async |cluster| {
+        let packs = cluster.store(&[MEDIUM; 8]).await;
+        let mut searching = cluster.world.stop_at("store.surveyed_in_vain");
+        cluster.lose_shards(NodeId(6));
+        searching.reached().await;
+        cluster.until_complete(&packs).await;
+        drop(searching);
+        cluster.until_healthy().await;
+        assert_complete(cluster, &packs).await;
+    });
+}
+
+#[test]
 fn a_drained_node_is_emptied_whether_alive_or_dead_and_while_it_is_written_to() {
     for is_dead in [false, true] {
         on_cluster(6, "4+2", Options::default(), async |cluster| {

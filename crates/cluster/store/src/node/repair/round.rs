@@ -1,5 +1,8 @@
 //! Mending the least protected objects first. A pass goes in rounds, each for the objects with one number of spare
 //! shards. Asking the peers again in each round is cheap beside rebuilding, and needs no queue.
+//!
+//! The first round usually finds nothing, and on a large node it takes minutes. So while a round only asks, the next
+//! one's objects are mended ahead of it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +14,7 @@ use cairn_core::{ObjectId, Result};
 use cairn_ledger::Command;
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{
     duties::{Duties, Duty, SCANNED_AT_ONCE},
@@ -35,6 +38,9 @@ const SCATTERED_OBJECTS: usize = 1 << 19;
 /// A rate over less time than this says nothing.
 const SHORTEST_SAMPLE: Duration = Duration::from_millis(250);
 
+/// Once a round has had nothing to mend for this long, the next one's objects get the disks.
+const IDLE_PATIENCE: Duration = Duration::from_secs(10);
+
 /// The rounds of one pass.
 pub struct Rounds<'a> {
     store: &'a Arc<Store>,
@@ -55,6 +61,9 @@ struct Tally {
     next: Option<usize>,
     /// The numbers of spare shards at which something couldn't be mended. They get no further round.
     stuck: BTreeSet<usize>,
+    /// How many of this round's pages are being mended, and how many have been.
+    busy_pages: usize,
+    mended_pages: u64,
 }
 
 #[derive(Default)]
@@ -82,7 +91,11 @@ impl<'a> Rounds<'a> {
     pub async fn run(self) -> Result<Outcome> {
         let mut round = Some(0);
         while let Some(spares) = round {
-            self.round(spares).await?;
+            tokio::select! {
+                biased;
+                ended = self.round(spares) => ended?,
+                Err(error) = self.mend_ahead() => return Err(error),
+            }
             round = self.tally.lock().next.take();
         }
         Ok(self.tally.into_inner().outcome)
@@ -104,6 +117,44 @@ impl<'a> Rounds<'a> {
         Ok(())
     }
 
+    /// Whatever this fails at, or is stopped in, the next round meets again.
+    async fn mend_ahead(&self) -> Result<()> {
+        let (mut duties, mut idle_at) = (self.duties.iter(), None);
+        self.until_idle(&mut idle_at).await;
+        while let needy = self.next_scattered(&mut duties).await
+            && !needy.is_empty()
+        {
+            for page in needy.chunks(MAX_BATCH) {
+                let spares = self.until_idle(&mut idle_at).await;
+                let mut due = self.survey(page).await?;
+                due.retain(|(_, state)| state.spares() == spares);
+                self.mend_all(due).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until the round has had nothing to mend for a while, and gives the next round's number of spare shards.
+    /// `idle_at` is the count of mended pages when this last looked.
+    async fn until_idle(&self, idle_at: &mut Option<u64>) -> usize {
+        loop {
+            {
+                let tally = self.tally.lock();
+                let before =
+                    std::mem::replace(idle_at, (tally.busy_pages == 0).then_some(tally.mended_pages));
+                if let Some(spares) = tally.next.filter(|_| before.is_some() && before == *idle_at) {
+                    return spares;
+                }
+            }
+            sleep(IDLE_PATIENCE).await;
+        }
+    }
+
+    async fn survey(&self, page: &[Duty]) -> Result<Vec<(Duty, Redundancy)>> {
+        let ids = Vec::from_iter(page.iter().map(|duty| (duty.id, duty.group)));
+        Ok(page.iter().copied().zip(self.store.objects.survey(&ids, false).await?).collect())
+    }
+
     /// The next objects that need mending. Those written together lie on one disk of each node, so they are shuffled.
     async fn next_scattered(&self, duties: &mut impl Iterator<Item = Duty>) -> Vec<Duty> {
         let mut needy = Vec::new();
@@ -119,9 +170,7 @@ impl<'a> Rounds<'a> {
     }
 
     async fn mend_page(&self, page: &[Duty], spares: usize, stuck: &BTreeSet<usize>) -> Result<()> {
-        let Self { store, duties, .. } = *self;
-        let ids = Vec::from_iter(page.iter().map(|duty| (duty.id, duty.group)));
-        let mut due = Vec::from_iter(page.iter().copied().zip(store.objects.survey(&ids, false).await?));
+        let mut due = self.survey(page).await?;
         due.retain(|(_, state)| !stuck.contains(&state.spares()));
         {
             let others = due.iter().map(|(_, state)| state.spares()).filter(|&has| has != spares);
@@ -129,8 +178,22 @@ impl<'a> Rounds<'a> {
             *next = others.chain(*next).min();
         }
         due.retain(|(_, state)| state.spares() <= spares);
-        due.sort_by_key(|(_, state)| (state.spares(), state.silent));
+        if due.is_empty() {
+            self.store.env.step("store.surveyed_in_vain").await;
+            return Ok(());
+        }
+        self.tally.lock().busy_pages += 1;
+        let stuck = self.mend_all(due).await?;
+        let mut tally = self.tally.lock();
+        tally.stuck.extend(stuck);
+        (tally.busy_pages, tally.mended_pages) = (tally.busy_pages - 1, tally.mended_pages + 1);
+        Ok(())
+    }
 
+    /// Gives the numbers of spare shards at which something couldn't be mended.
+    async fn mend_all(&self, mut due: Vec<(Duty, Redundancy)>) -> Result<BTreeSet<usize>> {
+        let (Self { store, duties, .. }, mut stuck) = (self, BTreeSet::new());
+        due.sort_by_key(|(_, state)| (state.spares(), state.silent));
         let mend = |(duty, state): (Duty, Redundancy)| async move {
             let _room = self.room.take(1, state.header.map_or(0, |header| header.payload_len())).await;
             (duty, state, store.mend(duties, duty, state, self.pace).await)
@@ -139,7 +202,7 @@ impl<'a> Rounds<'a> {
         let (mut lost, mut found, mut segments) = (Vec::new(), Vec::new(), Vec::new());
         while let Some((duty @ Duty { id, .. }, state, mending)) = mendings.next().await {
             let is_stuck = store.needs_mending(duties, duty);
-            self.tally.lock().stuck.extend(is_stuck.then_some(state.spares()));
+            stuck.extend(is_stuck.then_some(state.spares()));
             match mending {
                 Mending::Later => continue,
                 Mending::Done => {
@@ -163,7 +226,7 @@ impl<'a> Rounds<'a> {
         for segment in segments {
             store.ledger.ask(Suspect(segment)).await?;
         }
-        Ok(())
+        Ok(stuck)
     }
 
     fn note_mended(&self, bytes: u64) {
