@@ -232,3 +232,17 @@ fn a_fill_keeps_out_whoever_was_revoked_after_the_last_push() -> Result<()> {
     assert!(untold.code == Some(3) && untold.stderr.contains("cairn mirror push"), "{untold:?}");
     Ok(())
 }
+
+#[test]
+fn a_recovered_cluster_tells_each_of_its_mirrors_of_a_revocation() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (_, near)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    let urls = [format!("{near}-far"), near];
+    urls.iter().try_for_each(|url| push(admin, url, &[]).map(drop))?;
+    admin.run(&["recover", "--anew", "--yes"])?.ok()?;
+    admin.run(&["host", "revoke", "web"])?.ok()?;
+    for url in &urls {
+        assert!(host.run(&["snapshots", "--mirror", url])?.stderr.contains("was revoked"), "{url}");
+    }
+    Ok(())
+}

@@ -31,14 +31,25 @@ pub async fn tell_mirrors(ledger: &LedgerClient, access: Option<Access>) -> Resu
 pub(super) async fn tell(site: &Site, replica: &Replica, is_watched: bool) -> Result<()> {
     let lacks_pushes = || cairn_core::error!(NotFound, "it has no manifest, so it may not be mounted");
     let manifest = site.newest().await?.ok_or_else(lacks_pushes)?;
-    let (is_ours, needs_rows) = {
+    let (is_own, is_inherited, first_event, needs_rows) = {
         let ledger = replica.read();
-        // A drill knows the mirrors of the cluster that it was filled from, but watches none.
-        let is_inherited = is_watched && ledger.lineage().predecessors.contains(&manifest.ledger);
-        (manifest.ledger == ledger.id() || is_inherited, !ledger.unnoted_departures().is_empty())
+        let oldest = ledger.audit().trails.values().filter_map(|trail| trail.events.front());
+        (
+            manifest.ledger == ledger.id(),
+            ledger.lineage().predecessors.contains(&manifest.ledger),
+            oldest.map(|event| event.position).min(),
+            !ledger.unnoted_departures().is_empty(),
+        )
     };
-    if !is_ours {
+    if !is_own && !is_inherited {
         return Ok(());
+    }
+    // A drill knows the mirrors of the cluster that it was filled from, and mustn't write to them. It watches none, and
+    // only a recovery keeps the audit record.
+    if !is_own && !is_watched {
+        let pushed = site.remnant(&manifest).await?.position;
+        let is_recovered = first_event.is_some_and(|first| first <= pushed);
+        cairn_core::ensure!(is_recovered, Denied, "an earlier cluster wrote it, and this may be a drill");
     }
     let rows = site.rows(if needs_rows { &manifest.snapshots } else { &[] }).try_concat().await?;
     let mut remnant = remnant_of(&replica.read(), &rows);
