@@ -10,6 +10,9 @@
 waits first, goes on asking, and opens its writer under the same ticket. The series of the paths as given will do for the order.
 If the cluster can't be reached, `before` still runs, since it may open the way there.
 
-**Cost.** The place is taken while `before` runs. A new leader knows nothing of it, so a job that meets an election just then may wait again.
+The first version kept the place without end. An independent test, by a model, then stopped a whole fleet with a `before` that itself ran a backup
+(`nested-backup-waits-for-own-place`). The place now lapses after 45 seconds; see `a_place_that_is_kept_and_not_used_goes_to_the_next`.
+
+**Cost.** The place is taken while `before` runs, and a job whose `before` takes longer than that waits again. A new leader knows nothing of it, so a job that meets an election just then may wait again.
 
 **Test.** `a_job_runs_before_only_once_it_has_a_place_and_keeps_that`.

@@ -384,3 +384,43 @@ fn latest_is_the_newest_snapshot_that_has_the_path() -> Result<()> {
     assert_eq!(field(&host.json(&["diff", "latest", &old])?, "change"), ["added"]);
     Ok(())
 }
+
+/// Runs a line as cron would with bash, with a backup of the job `night` as `"$@"`.
+fn as_cron(cluster: &LocalCluster, host: &Client, line: &str) -> Result<cairn_lab::harness::Finished> {
+    let (backup, mut cron) = (host.command(&["backup", "--json", "--job", "night"]), Command::new("setsid"));
+    cron.args(["--wait", "bash", "-c", line, "bash"]).arg(backup.get_program()).args(backup.get_args());
+    cron.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    Process::run(cron.current_dir(cluster.path("")))
+}
+
+#[test]
+fn folders_beside_a_pipe_are_missed_whoever_calls() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    write(&cluster.path("srv/rows"), b"rows")?;
+    as_cron(&cluster, &host, r#"echo dump | "$@" srv /dev/stdin"#)?.ok()?;
+    let by_hand = as_cron(&cluster, &host, r#"rm srv/rows; echo dump | "$@" srv /dev/stdin"#)?.ok()?;
+    assert_eq!(by_hand.json()?["emptied"], json!([text(&cluster.path("srv"))]));
+    Ok(())
+}
+
+#[test]
+fn a_piped_job_that_failed_before_it_began_is_cleared_by_its_next_run() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let line = r#"echo dump | "$@" --exclude-file list /dev/stdin"#;
+    assert_eq!(as_cron(&cluster, &host, line)?.code, Some(1));
+    assert_eq!(hosts(&cluster, "failed")?, json!(["web"]));
+    write(&cluster.path("list"), b"x")?;
+    as_cron(&cluster, &host, line)?.ok()?;
+    assert_eq!(hosts(&cluster, "failed")?, json!([]));
+    Ok(())
+}
+
+#[test]
+fn pipes_in_a_row_whose_callers_are_out_of_sight_are_kept_apart() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    for line in [r#"exec "$@" <(echo shop)"#, r#"exec "$@" <(echo blog)"#] {
+        as_cron(&cluster, &host, line)?.ok()?;
+    }
+    assert_eq!(keep_last(&cluster, "1")?.len(), 2);
+    Ok(())
+}

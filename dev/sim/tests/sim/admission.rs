@@ -243,3 +243,18 @@ fn backups_begin_while_a_voter_keeps_restarting() {
         });
     }
 }
+
+#[test]
+fn a_place_that_is_kept_and_not_used_goes_to_the_next() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let hosts = enrol(&cluster, 2).await;
+        limit(&cluster, 1).await;
+        let (_process, keeper) = hosts[0].connect();
+        keeper.keep_place(cairn_core::SourceId(7)).await.unwrap();
+        let tree = Tree::of(20..24);
+        let mut backup = std::pin::pin!(hosts[1].back_up(&tree));
+        assert!(timeout(SECOND * 30, &mut backup).await.is_err(), "the place is kept for a while");
+        timeout(SECOND * 60, backup).await.expect("it gets its turn").unwrap();
+    });
+}

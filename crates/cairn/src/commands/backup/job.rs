@@ -41,21 +41,23 @@ pub fn of_source(
 ) -> Result<(Job, Option<Turn>)> {
     let ledger = context.ledger()?;
     let mut job = describe(args, ledger.env(), keys, source.paths())?;
-    // A pipe that has a name of its own, and stands beside other paths, is a file like them.
-    let is_told_apart = job.is_import || job.paths.len() > 1 && !has_descriptor(&job);
-    if args.is_of_jobs || job.name.is_some() && is_told_apart || !reads_a_pipe(&job, source) {
+    if goes_by_its_name(args, &job) || !reads_a_pipe(&job, source) {
         return Ok((job, None));
     }
     let advice = if job.name.is_none() {
         "name its job with --job".into()
     } else {
-        job.note_callers();
+        let has_callers = job.note_callers();
         if args.dry_run {
             return Ok((job, None));
         }
         let reads_input =
             job.is_stream || job.paths.iter().any(|path| path == b"/dev/stdin" || path.ends_with(b"/fd/0"));
-        match job.take_turn(keys, &context.cache_dir(), reads_input && Turn::input_is_remote()) {
+        match job.take_turn(
+            keys,
+            &context.cache_dir(),
+            !has_callers || reads_input && Turn::input_is_remote(),
+        ) {
             Ok(turn) => {
                 if turn.number > 1 {
                     output::note(&format!(
@@ -80,8 +82,18 @@ pub fn of_source(
     Ok((job, None))
 }
 
+/// Whether its name settles its series, whoever feeds it. Folders beside a pipe must stay in one, or their losses would go unseen.
+fn goes_by_its_name(args: &Args, job: &Job) -> bool {
+    let has_other_paths = job.paths.len() > 1 && !job.paths.iter().all(|path| is_descriptor(path));
+    args.is_of_jobs || job.name.is_some() && (job.is_import || has_other_paths)
+}
+
+fn is_descriptor(path: &[u8]) -> bool {
+    names_a_descriptor(Path::new(OsStr::from_bytes(path)))
+}
+
 fn has_descriptor(job: &Job) -> bool {
-    job.paths.iter().any(|path| names_a_descriptor(Path::new(OsStr::from_bytes(path))))
+    job.paths.iter().any(|path| is_descriptor(path))
 }
 
 /// Whether it saves whatever someone else feeds it. Nothing but a name then says what it is a backup of.
@@ -165,7 +177,13 @@ pub async fn wait_for_place(args: &Args, context: &Context) -> Result<Cluster> {
 
 /// The job as far as it can be told without a look at the disk.
 fn as_given(args: &Args, env: &Env, keys: &HostKeys) -> Result<Job> {
-    describe(args, env, keys, args.paths().iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect())
+    let paths = args.paths().iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect();
+    let mut job = describe(args, env, keys, paths)?;
+    let is_fed = |job: &Job| if job.is_stream { may_have_input() } else { has_descriptor(job) };
+    if job.name.is_some() && !goes_by_its_name(args, &job) && is_fed(&job) {
+        job.note_callers();
+    }
+    Ok(job)
 }
 
 /// Tells the cluster of a failure outside a job's passes, as when its disk is gone. A command that has no name and has never

@@ -46,7 +46,9 @@ struct Row {
 
 impl Job {
     /// For a job that reads a pipe, so that two lines of a crontab, or two runs of a script with other arguments, differ.
-    pub fn note_callers(&mut self) {
+    /// Says whether any caller is in sight: a shell may have ended, or have given its process to the backup.
+    pub fn note_callers(&mut self) -> bool {
+        let known = self.origin.len();
         let own = fs::read("/proc/self/cmdline").unwrap_or_default();
         let arguments = &own[own.iter().position(|&byte| byte == 0).unwrap_or(0)..];
         let session = field("self", SESSION_FIELD);
@@ -56,14 +58,20 @@ impl Job {
             // One such as `timeout` only repeats the backup's arguments, of which some may differ within a series.
             self.origin.extend([b"\n", line.strip_suffix(arguments).unwrap_or(&line)].concat());
         }
+        self.origin.len() > known
     }
 
     /// For a job that reads a pipe. It adds a tag to any but the first of a row.
-    pub fn take_turn(&mut self, keys: &HostKeys, cache_dir: &Path, pipe_is_remote: bool) -> io::Result<Turn> {
+    pub fn take_turn(
+        &mut self,
+        keys: &HostKeys,
+        cache_dir: &Path,
+        feeder_is_unseen: bool,
+    ) -> io::Result<Turn> {
         // As for a series, a date in a tag or a path makes no difference.
         let paths = Vec::from_iter(self.paths.iter().map(|path| undated(path, None)));
         let job = hash(keys, "pipes", &(&self.machine, &self.name, self.recipe(keys), paths));
-        let turn = Turn::next(cache::folder_in(cache_dir), job, pipe_is_remote)?;
+        let turn = Turn::next(cache::folder_in(cache_dir), job, feeder_is_unseen)?;
         self.tags.extend((turn.number > 1).then(|| format!("pipe-{}", turn.number)));
         Ok(turn)
     }
@@ -78,7 +86,7 @@ impl Turn {
             .is_some_and(|its| Some(its) == input("self"))
     }
 
-    fn next(folder: PathBuf, job: u64, is_remote: bool) -> io::Result<Self> {
+    fn next(folder: PathBuf, job: u64, feeder_is_unseen: bool) -> io::Result<Self> {
         OsDisk::at(&folder)?;
         let path = folder.join(format!("pipes-{job:016x}"));
         let mut note = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
@@ -87,7 +95,7 @@ impl Turn {
         note.read_to_end(&mut bytes)?;
         let follows_closely = note.metadata()?.modified()?.elapsed().is_ok_and(|pause| pause < LONGEST_PAUSE);
         let mut rows: Vec<Row> = NOTE.decode(&bytes).unwrap_or_default();
-        let session = if is_remote { Session::default() } else { session() };
+        let session = if feeder_is_unseen { Session::default() } else { session() };
         let number = count(&mut rows, session, SystemTime::now(), follows_closely);
         note.rewind()?;
         let bytes = NOTE.encode(&rows);

@@ -1,6 +1,8 @@
 //! Opening a session's writer, once it is the backup's turn (rule 32).
 
-use cairn_core::{Error, ErrorKind, Level, Result, SnapshotId, SourceId};
+use std::time::Duration;
+
+use cairn_core::{ErrorKind, Level, Result, SnapshotId, SourceId};
 use cairn_env::Task;
 use cairn_ledger::{
     Intent, Lease, Role,
@@ -13,6 +15,9 @@ use tokio::time::{Instant, sleep};
 use super::Options;
 use crate::Cluster;
 
+/// Enough to stop a service. Whatever takes longer may itself be waiting for a place, or for nothing that will come.
+const LONGEST_KEPT: Duration = Duration::from_secs(45);
+
 pub(super) async fn open_lease(cluster: &Cluster, options: &Options) -> Result<Lease> {
     cluster.ledger.level_to_write().await?;
     match options.dry_run {
@@ -24,8 +29,8 @@ pub(super) async fn open_lease(cluster: &Cluster, options: &Options) -> Result<L
 /// A place that the leader has granted. It stays granted while the host goes on asking for it.
 pub struct KeptPlace {
     ticket: Ticket,
-    /// It ends only if the admin stops the backup.
-    asking: Task<Error>,
+    /// It fails if the admin stops the backup.
+    asking: Task<Result<()>>,
 }
 
 #[derive(Clone, Copy)]
@@ -57,18 +62,20 @@ impl Ticket {
 
 impl Cluster {
     /// Waits for a backup's turn, and keeps the place for the next session that is opened with this handle. A new leader
-    /// knows of no such place, and may have that session wait again.
+    /// knows of no such place, and may have that session wait again. So may one that comes too late.
     pub async fn keep_place(&self, source: SourceId) -> Result<()> {
         let (ticket, ledger) = (Ticket::new(self), self.ledger.clone());
         ticket.wait(self, source, None).await?;
         let pause = ledger.map().await?.settings.heartbeat_interval();
         let asking = self.env.spawn(async move {
-            loop {
+            let end = Instant::now() + LONGEST_KEPT;
+            while Instant::now() + pause < end {
                 sleep(pause).await;
                 if ledger.ask(ticket.request(source, None)).await == Err(stopped()) {
-                    return stopped();
+                    return Err(stopped());
                 }
             }
+            Ok(())
         });
         *self.kept_place.lock() = Some(KeptPlace { ticket, asking });
         Ok(())
@@ -78,7 +85,7 @@ impl Cluster {
 async fn open_in_turn(cluster: &Cluster, source: SourceId, mut intent: Intent) -> Result<Lease> {
     let (ledger, kept) = (&cluster.ledger, cluster.kept_place.lock().take());
     let mut ticket = match kept {
-        Some(KeptPlace { ticket, asking }) => asking.now_or_never().map_or(Ok(ticket), Err)?,
+        Some(KeptPlace { ticket, asking }) => asking.now_or_never().unwrap_or(Ok(())).map(|()| ticket)?,
         None => Ticket::new(cluster),
     };
     loop {
