@@ -16,3 +16,6 @@ The first version kept the place without end. An independent test, by a model, t
 **Cost.** The place is taken while `before` runs, and a job whose `before` takes longer than that waits again. A new leader knows nothing of it, so a job that meets an election just then may wait again.
 
 **Test.** `a_job_runs_before_only_once_it_has_a_place_and_keeps_that`.
+
+That test found two more faults of the first version, which only their scripts check. The wait didn't extend the systemd unit's time (`waiting-job-times-out-unit`), and
+now does. A job whose `before` opens the way to the cluster waited five minutes before it ran that (`before-waits-out-closed-tunnel`), and now waits 20 seconds.

@@ -4,6 +4,7 @@ use std::{
     ffi::OsStr,
     os::unix::ffi::{OsStrExt, OsStringExt},
     path::Path,
+    sync::Arc,
     time::Duration,
 };
 
@@ -12,7 +13,7 @@ use cairn_backup::{
     series::{Job, Turn, this_machine},
 };
 use cairn_client::{Cluster, passes};
-use cairn_core::{Context as _, Error, Result, ensure};
+use cairn_core::{Context as _, Error, Result, ensure, error};
 use cairn_env::Env;
 use cairn_format::keys::HostKeys;
 use rustix::{
@@ -20,7 +21,7 @@ use rustix::{
     fs::FileType,
 };
 
-use super::{Args, environment};
+use super::{Args, environment, systemd, watcher::Watcher};
 use crate::{context::Context, output};
 
 /// Tags are kept in the ledger, which every node holds in memory.
@@ -166,7 +167,10 @@ fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Res
 /// Waits until the cluster has a place for the job's backup, which then finds it kept in what this returns.
 pub async fn wait_for_place(args: &Args, context: &Context) -> Result<Cluster> {
     let (keys, cluster) = (super::keys(context)?, context.cluster()?);
-    if cluster.ledger.refresh_map().await?.settings.policy.max_backups > 0 {
+    // The job's `before` may be what opens the way to the cluster.
+    let map = tokio::time::timeout(PATIENCE_OF_A_JOB, cluster.ledger.refresh_map()).await;
+    if map.map_err(|_| error!(Unavailable, "no node answers"))??.settings.policy.max_backups > 0 {
+        let _reporting = systemd::report_progress(&cluster, Arc::new(Watcher::new(false, true)));
         // The paths may be listed only later, and the series decides only the order in the queue.
         let series = as_given(args, &cluster.env, &keys)?.find_failed_series(&cluster.ledger, &keys).await?;
         let _explaining = (!args.quiet).then(|| crate::running::explain_wait(&cluster));
