@@ -3,6 +3,7 @@
 import http.server
 import os
 import re
+import socket
 import threading
 import urllib.parse
 
@@ -61,6 +62,13 @@ class Server(http.server.ThreadingHTTPServer):
 
     def handle_error(self, *_):
         pass
+
+
+def port():
+    """One on which nothing listens."""
+    with socket.socket() as s:
+        s.bind(("127.0.0.1", 0))
+        return s.getsockname()[1]
 
 
 def serve():
