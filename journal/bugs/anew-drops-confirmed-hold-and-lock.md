@@ -16,7 +16,7 @@ ledger's last commits.
 the halt is now lost on its way, so that the old ledger keeps working as that test needs.
 In `a_backup_that_a_reviving_ledger_confirms_during_a_recovery_is_kept` the ledger revives after the halt was asked for, for the same reason.
 
-**What the first fix missed.** An independent test of it, by a model, showed two ways round.
+**What the first fix missed.** An independent test of it, by a model, suspected two ways round. Its scripts didn't hit either, so they were closed by reading.
 
 - `anew-misses-halt-of-unreached-leader`: the halt timed out if the admin couldn't reach the leader, which was taken for a ledger without one.
   The command now refuses if the ledger answers through another node. Test: `a_recovery_that_cannot_halt_a_working_ledger_replaces_nothing`.
