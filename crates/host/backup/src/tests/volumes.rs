@@ -78,20 +78,25 @@ fn a_file_from_the_future_is_read_once() {
     assert!(rig.host.back_up().read.is_empty());
 }
 
+/// The writer is a process of its own. A descriptor of ours would live on in any process that another test is starting.
 #[test]
 fn a_file_that_is_open_for_direct_writes_gets_no_stamp_after_one() {
-    use std::os::unix::fs::{FileExt, OpenOptionsExt};
+    use std::process::{Command, Stdio};
 
     let Some(mut rig) = rig_on("ext4") else { return };
-    let file =
-        fs::File::options().write(true).custom_flags(libc::O_DIRECT).open(rig.host.path("file")).unwrap();
-    let room = vec![2; 8192];
-    file.write_all_at(&room[room.as_ptr().addr().wrapping_neg() % 4096..][..4096], 0).unwrap();
+    let mut writer = Command::new("dd")
+        .args(["of=file", "oflag=direct", "conv=notrunc", "bs=4096", "iflag=fullblock"])
+        .current_dir(rig.host.source.path())
+        .stdin(Stdio::piped())
+        .spawn()
+        .unwrap();
+    writer.stdin.as_mut().unwrap().write_all(&[b'x'; 4096]).unwrap();
+    rig.run("timeout 60 sh -c \"until grep -q x $M/file; do sleep 0.01; done\"");
     // In a container a new file that isn't cached would get no stamp anyway.
     rig.run("warm");
     rig.host.back_up();
     assert_eq!(rig.host.entry(&rig.host.path("file")).stamp, None);
-    drop(file);
+    writer.kill().and_then(|()| writer.wait()).unwrap();
     rig.run("warm");
     rig.host.back_up();
     assert!(rig.host.entry(&rig.host.path("file")).stamp.is_some());
