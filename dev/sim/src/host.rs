@@ -7,14 +7,15 @@ use cairn_client::{
     ChunkReader, Cluster, Offer, Options, Origin, Reread, Wants,
     passes::{self, Attempt},
 };
-use cairn_core::{ChunkId, Principal, Result, SnapshotId};
+use cairn_core::{ChunkId, Principal, Result, SnapshotId, Timestamp};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::{HostKeys, Key},
+    series::Comparison,
     snapshot::{Details, Private, Public},
     tree::Extent,
 };
-use cairn_ledger::{Lease, Role};
+use cairn_ledger::{Intent, Lease, Role};
 use cairn_world::{Drive, Process};
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -38,6 +39,8 @@ pub struct Backup {
     /// it, a later pass or another host stores the same chunks, and hides the loss of an acknowledged pack.
     pub has_strays: bool,
     pub verify_reuse: bool,
+    /// Makes it an import.
+    pub date: Option<Timestamp>,
 }
 
 impl From<Tree> for Backup {
@@ -51,6 +54,7 @@ impl From<Tree> for Backup {
             flushes: false,
             has_strays: false,
             verify_reuse: false,
+            date: None,
         }
     }
 }
@@ -164,6 +168,7 @@ impl Host {
             checkpoint_interval: backup.checkpoint_interval,
             limit_bytes_per_second: backup.limit_bytes_per_second,
             verify_reuse: backup.verify_reuse,
+            intent: Intent { date: backup.date, ..Intent::default() },
             cache: Some(process.mount(&self.drive)),
             ..Options::new(self.keys.source(&paths()))
         };
@@ -215,7 +220,8 @@ impl passes::Source for Reading<'_> {
     }
 
     async fn additions(&self, _: &Attempt, _: &Details) -> Result<(Public, Private)> {
-        Ok(Default::default())
+        let comparison = self.backup.date.map(|_| Comparison { is_import: true, ..Comparison::default() });
+        Ok((Public { comparison, ..Public::default() }, Private::default()))
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {

@@ -44,9 +44,7 @@ pub async fn keep_going_back(run: &Run, host: usize) {
         let (began, tree) = (Instant::now(), backups[1].tree.clone());
         let index = {
             let mut all = run.backups.lock();
-            let saved =
-                |backup: &Backup| Saved { host, tree: backup.tree.clone(), snapshot: None, forgotten: false };
-            all.extend(backups.iter().map(saved));
+            all.extend(backups.iter().map(|backup| Saved::of(host, backup)));
             all.len() - 1
         };
         let (twins, outcome) = run.hosts[host].start_imaged_backup(backups);

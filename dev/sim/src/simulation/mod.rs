@@ -83,12 +83,14 @@ struct Scenario {
     /// Whether hosts also have thousands of tiny files and a huge one, which take other paths through the
     /// index and the store.
     has_crowds: bool,
+    /// Whether hosts put snapshots with old dates between their backups, into the same series.
+    has_imports: bool,
     log_bytes: usize,
     voter_patience: Duration,
 }
 
 impl Scenario {
-    fn draw(dice: &Dice) -> Self {
+    fn draw(seed: u64, dice: &Dice) -> Self {
         let one_of = |choices: &[u64]| choices[dice.below(choices.len())];
         let shapes = [
             (1, 1, 0),
@@ -134,6 +136,7 @@ impl Scenario {
             keep_last: (collects && dice.chance(0.25)).then(|| 1 + dice.below(3) as u32),
             has_disaster,
             has_crowds: dice.chance(0.06),
+            has_imports: seed % 4 == 1,
             log_bytes: one_of(&[1 << 10, 16 << 10, 8 << 20]) as usize,
             voter_patience: Duration::from_secs(one_of(&[3, 120])),
             sizes: dice.chance(0.5).then(|| dice.roll()),
@@ -255,13 +258,17 @@ impl Drop for Replay {
 pub fn simulate(seed: u64) -> (u64, Tally) {
     let _on_failure = Replay(seed);
     World::run(seed, async |world| {
-        let scenario = Scenario::draw(world.dice());
+        let scenario = Scenario::draw(seed, world.dice());
         tracing::info!("{scenario:?}");
         let cluster = TestCluster::start(&world, scenario.blueprint()).await;
         // Every third storm has one host more, which keeps going back in time.
         let host_count = scenario.hosts + usize::from(scenario.fault_gap.is_some() && seed.is_multiple_of(3));
         let names: Vec<_> = (1..=host_count).map(|number| format!("host{number}")).collect();
         let hosts = join_all(names.iter().map(|name| cluster.enrol(name))).await;
+        for host in names.into_iter().filter(|_| scenario.has_imports) {
+            let allow = Command::AllowImports { host, is_allowed: true };
+            cluster.admin.ledger.submit(allow).await.expect("the cluster is healthy");
+        }
         let vault = OptionFuture::from(scenario.guard.map(|guard| Vault::fill(&cluster, guard))).await;
         if let Some(keep_last) = scenario.keep_last {
             let (collect_every, grace) = (Some(Duration::from_secs(7)), Some(Duration::ZERO));

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cairn_client::{ChunkReader, Options, Session};
-use cairn_core::{Error, Result, SnapshotId, SourceId};
+use cairn_core::{Error, Result, SnapshotId, SourceId, Timestamp};
 use cairn_world::Process;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -14,6 +14,8 @@ use crate::{Backup, Tree, cluster::PATIENCE};
 /// Few enough that hosts keep meeting each other's files, and files that were just collected.
 const FILES: usize = 48;
 const CROWD_FILES: usize = 2000;
+/// They are dated in the 1970s, which no clock of a storm goes back to.
+const SPAN_OF_IMPORTS: Duration = Duration::from_secs(10 * 365 * 86_400);
 const SECOND: Duration = Duration::from_secs(1);
 
 /// A backup that was started.
@@ -25,6 +27,14 @@ pub struct Saved {
     pub snapshot: Option<SnapshotId>,
     /// Set just before the admin asks to forget it.
     pub forgotten: bool,
+    is_import: bool,
+}
+
+impl Saved {
+    pub fn of(host: usize, backup: &Backup) -> Self {
+        let is_import = backup.date.is_some();
+        Self { host, tree: backup.tree.clone(), snapshot: None, forgotten: false, is_import }
+    }
 }
 
 pub async fn work(run: &Run) {
@@ -49,20 +59,20 @@ impl Run {
     /// Whether the admin or the policy may have removed that backup's snapshot by now.
     pub(super) fn may_be_gone(&self, index: usize) -> bool {
         let backups = self.backups.lock();
-        let newer = backups[index + 1..].iter().filter(|other| other.host == backups[index].host).count();
+        // An import may expire as it arrives, and takes no backup's place.
+        let is_rival = |other: &&Saved| other.host == backups[index].host && !other.is_import;
+        let newer = backups[index + 1..].iter().filter(is_rival).count();
         // A backup whose process was killed may commit its snapshot later still, after its successor's.
-        let unheard = backups[..index]
-            .iter()
-            .filter(|other| other.host == backups[index].host && other.snapshot.is_none())
-            .count();
-        backups[index].forgotten
-            || self.scenario.keep_last.is_some_and(|kept| newer + unheard >= kept as usize)
+        let unheard =
+            backups[..index].iter().filter(is_rival).filter(|other| other.snapshot.is_none()).count();
+        let may_expire = |kept: u32| backups[index].is_import || newer + unheard >= kept as usize;
+        backups[index].forgotten || self.scenario.keep_last.is_some_and(may_expire)
     }
 
     pub(super) async fn back_up(&self, host: usize, backup: Backup) -> Option<Result<SnapshotId>> {
         let index = {
             let mut backups = self.backups.lock();
-            backups.push(Saved { host, tree: backup.tree.clone(), snapshot: None, forgotten: false });
+            backups.push(Saved::of(host, &backup));
             backups.len() - 1
         };
         let (began, tree) = (Instant::now(), backup.tree.clone());
@@ -144,9 +154,12 @@ pub async fn keep_backing_up(run: &Run, host: usize, goes_on: impl Fn() -> bool)
             verify_reuse: dice.chance(0.2),
             flushes: dice.chance(if run.scenario.collects { 0.3 } else { 0.8 }),
             has_strays: !run.scenario.collects,
+            date: (run.scenario.has_imports && run.is_stormy() && dice.chance(0.4))
+                .then(|| Timestamp(dice.up_to(SPAN_OF_IMPORTS).as_millis() as u64)),
         };
+        let completed = if backup.date.is_some() { "imports completed" } else { "backups completed" };
         match run.back_up(host, backup).await {
-            Some(Ok(_)) => run.count("backups completed"),
+            Some(Ok(_)) => run.count(completed),
             Some(Err(error)) => {
                 run.bear("a backup", &error);
                 run.count("backups refused");
