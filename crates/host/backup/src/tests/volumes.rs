@@ -81,7 +81,10 @@ fn a_file_from_the_future_is_read_once() {
 /// The writer is a process of its own. A descriptor of ours would live on in any process that another test is starting.
 #[test]
 fn a_file_that_is_open_for_direct_writes_gets_no_stamp_after_one() {
-    use std::process::{Command, Stdio};
+    use std::{
+        io::Write,
+        process::{Command, Stdio},
+    };
 
     let Some(mut rig) = rig_on("ext4") else { return };
     let mut writer = Command::new("dd")
