@@ -1,15 +1,17 @@
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use cairn_core::{Context as _, ErrorKind, Result, error};
+use cairn_core::{Context as _, ErrorKind, Result, ensure, error};
 use cairn_env::OsDisk;
 use cairn_format::tree::{Entry, Kind};
 use cairn_restore::{
     read::{Difference, Pinned, SnapshotPath, View, write_file},
-    restore::{Accounts, Notice, Overwrite, Owners, Problem, Progress, Request, Unsaved, restore},
+    restore::{
+        Accounts, Notice, Overwrite, Owners, Problem, Progress, Request, Unsaved, leads_elsewhere, restore,
+    },
 };
 use cairn_source::patterns::Patterns;
 use serde_json::json;
@@ -164,6 +166,7 @@ fn unsaved(pinned: &Pinned, chosen: &[SnapshotPath]) -> Result<Unsaved> {
 /// names what else such links leave out.
 async fn behind_links(
     pinned: &Pinned,
+    target: &Path,
     prefix: &SnapshotPath,
     chosen: &[SnapshotPath],
 ) -> Result<Vec<SnapshotPath>> {
@@ -171,6 +174,18 @@ async fn behind_links(
     for path in &mut all {
         let is_link = links.iter().any(|(named, _)| named == path);
         if let Some(real) = path.behind(&links).filter(|real| !is_link && prefix.contains(real)) {
+            if let Some((named, end)) = links.iter().filter(|(named, _)| named.contains(path)).max() {
+                let comes_back = chosen.iter().any(|chosen| chosen.contains(named));
+                ensure!(
+                    comes_back
+                        || !prefix.contains(named)
+                        || !prefix.contains(end)
+                        || !leads_elsewhere(target, prefix, named, end),
+                    Invalid,
+                    "{named} led to {end} when it was saved, and doesn't in the target. To restore {path} where it is now, \
+                     make that the target, with --strip-prefix {real}; for its old place, use --path {real}"
+                );
+            }
             output::note(&format!("note: {path} lies behind a symlink, and is restored as {real}"));
             *path = real;
         }
@@ -216,7 +231,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         let watched = progress.clone();
         let done = move || (format!("{} files", watched.files.load(Relaxed)), watched.bytes.load(Relaxed));
         let _shown = meter.show(&pinned.tree.env, done);
-        let chosen = behind_links(pinned, &prefix, &chosen).await?;
+        let chosen = behind_links(pinned, &args.target, &prefix, &chosen).await?;
         let views = &pinned.spare_views(&chosen, excluded.as_ref()).await;
         for View { path, origin } in views {
             meter.note(&format!(

@@ -130,8 +130,19 @@ impl Source {
         Self::files_among(Mounts::read(mounts::PATIENCE), stand_ins, paths, filter)
     }
 
-    fn files_among(mounts: Mounts, stand_ins: StandIns, paths: &[PathBuf], filter: Filter) -> Result<Self> {
+    fn files_among(
+        mounts: Mounts,
+        stand_ins: StandIns,
+        paths: &[PathBuf],
+        mut filter: Filter,
+    ) -> Result<Self> {
         let (selection, paths) = Selection::of(paths, &stand_ins, &filter, &mounts)?;
+        if let Some(patterns) = &mut filter.patterns {
+            for (named, real) in &selection.links {
+                let [named, real] = [named, real].map(|path| path.iter().skip(1).map(OsStrExt::as_bytes));
+                patterns.add_link(named, real);
+            }
+        }
         let ways = Ways::of(&mounts, &selection, &paths);
         Ok(Self {
             kind: SourceKind::Files(Box::new(Files {

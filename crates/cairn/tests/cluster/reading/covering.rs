@@ -260,3 +260,27 @@ fn a_changed_mount_behind_a_named_link_is_spared() -> Result<()> {
         fails cairn restore $id $W/home --strip-prefix $W/home --delete; [ -e home/ann/only-copy ]",
     )
 }
+
+#[test]
+fn a_backup_excludes_by_the_path_of_a_named_link_too_and_deleting_spares_that() -> Result<()> {
+    script(
+        "put srv/conf data/site/page data/site/uploads/only-copy; ln -s ../data/site srv/site
+        cairn backup srv srv/site --exclude $W/srv/site/uploads
+        cairn ls latest $W/data/site/page; fails cairn ls latest $W/data/site/uploads
+        put data/site/new; in_place --delete; [ -e data/site/uploads/only-copy ]; [ ! -e data/site/new ]",
+    )
+}
+
+#[test]
+fn a_path_below_a_named_link_that_now_leads_elsewhere_is_refused() -> Result<()> {
+    script(
+        "put srv/conf v1/www/page v2/www/page; ln -s ../v1 srv/site; cairn backup srv srv/site
+        in_copy() { cairn restore latest copy --strip-prefix $W \"$@\"; }
+        in_copy; in_copy --path $W/srv/site/www --delete
+        ln -sfn ../v2 srv/site; cp -a v2 copy; ln -sfn ../v2 copy/srv/site; put v1/www/only-copy copy/v1/www/only-copy
+        fails in_place --path $W/srv/site/www --delete 2>../said; grep -- \"--strip-prefix $W/v1/www\" ../said
+        fails in_copy --path $W/srv/site/www --delete
+        [ -e v1/www/only-copy ]; [ -e copy/v1/www/only-copy ]
+        ln -sfn ../v1 srv/site; rm -r v1; in_place --path $W/srv/site/www --delete; [ -e srv/site/www/page ]",
+    )
+}

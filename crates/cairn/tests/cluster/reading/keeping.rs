@@ -86,6 +86,21 @@ fn deleting_knows_a_name_in_another_spelling() -> Result<()> {
 }
 
 #[test]
+fn what_was_left_out_or_is_excluded_is_spared_in_any_spelling_only_where_case_is_ignored() -> Result<()> {
+    let body = r#"put srv/page srv/Cache/x srv/media/old; head -c 2000 /dev/urandom >srv/Big; chmod -R 777 srv
+        cairn backup srv --exclude Cache --exclude '*.[A-C]AK' --exclude-larger-than 1kB
+        spelt="cache/x big a.bak uploads/only new/1/2 media/new"
+        for target in usb/srv plain; do
+            for path in $spelt page stray new/3; do put $target/$path; done
+            cairn restore latest $target --strip-prefix $W/srv --delete --overwrite never \
+                --exclude Uploads --exclude $W/srv/New/1/2 --exclude Media
+            [ ! -e $target/stray ]; [ ! -e $target/new/3 ]
+        done
+        for path in $spelt; do [ -e usb/srv/$path ]; [ ! -e plain/$path ]; done"#;
+    script(&[USB, body].concat())
+}
+
+#[test]
 fn a_file_that_is_spared_is_not_replaced_under_another_spelling() -> Result<()> {
     let body =
         "put src/Makefile src/makefile; touch -d 2020-01-01 src/Makefile; chmod 777 src/*; cairn backup src

@@ -4,16 +4,24 @@
 //! like any other: whatever changes later can make that fail, but can't redirect it.
 
 use std::{
+    ffi::OsStr,
     io,
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::ffi::OsStrExt,
+    },
+    path::{Path, PathBuf},
 };
 
 use cairn_core::escape;
 use rustix::{
-    fs::{self, FileType, Mode, OFlags, Stat},
+    fs::{self, AtFlags, FileType, Mode, OFlags, Stat},
     io::Errno,
     process::geteuid,
 };
+
+use super::target::path_of;
+use crate::read::SnapshotPath;
 
 /// The kernel's limit too.
 const MAX_LINKS: usize = 40;
@@ -72,6 +80,39 @@ pub fn resolve(root: BorrowedFd, path: &[u8]) -> io::Result<Vec<u8>> {
         }
     }
     Ok(if passed.is_empty() { b".".to_vec() } else { joined(&passed) })
+}
+
+pub fn real_path(folder: BorrowedFd) -> Option<PathBuf> {
+    std::fs::read_link(path_of(folder)).ok()
+}
+
+/// Whether the files go to the paths that they were saved from.
+pub fn is_in_place(target: BorrowedFd, prefix: &SnapshotPath) -> bool {
+    let prefix = Path::new("/").join(OsStr::from_bytes(prefix.relative()));
+    real_path(target)
+        .is_some_and(|real| real == prefix || prefix.canonicalize().is_ok_and(|prefix| real == prefix))
+}
+
+/// Whether the target has the path `named`, and that no longer leads to `real`, as it did in the snapshot.
+pub fn leads_elsewhere(
+    target: &Path,
+    prefix: &SnapshotPath,
+    named: &SnapshotPath,
+    real: &SnapshotPath,
+) -> bool {
+    let Ok(target) = fs::open(target, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else { return false };
+    let route = |path: &SnapshotPath| {
+        let names = path.components().skip(prefix.components().count());
+        Vec::from_iter([&b"."[..]].into_iter().chain(names)).join(&b'/')
+    };
+    let find = |route: &[u8], flags| fs::statat(&target, route, flags).ok().map(|it| (it.st_dev, it.st_ino));
+    if is_in_place(target.as_fd(), prefix) {
+        let end = |path| find(&route(path), AtFlags::empty());
+        return find(&route(named), AtFlags::SYMLINK_NOFOLLOW).is_some() && end(named) != end(real);
+    }
+    // In a copy, a link may well lead nowhere.
+    let end = |path| find(&resolve(target.as_fd(), &route(path)).ok()?, AtFlags::empty());
+    end(named).is_some_and(|found| Some(found) != end(real))
 }
 
 fn is_ours(stat: &Stat) -> bool {

@@ -7,6 +7,7 @@
 
 mod abandoned;
 mod attributes;
+mod caseless;
 mod compare;
 mod detour;
 mod draft;
@@ -41,15 +42,16 @@ use cairn_env::Disk;
 use cairn_format::tree::Kind;
 use cairn_source::patterns::Patterns;
 
-use self::{
-    durable::Kernel, place::Place, plan::Planner, pool::Pool, prune::Pruner, selection::Selection,
-    source::Store, target::Target, write::Tools,
-};
 pub use self::{
+    detour::leads_elsewhere,
     old::Overwrite,
     owners::{Accounts, Owners},
     progress::{Notice, Problem, Progress},
     unsaved::Unsaved,
+};
+use self::{
+    durable::Kernel, place::Place, plan::Planner, pool::Pool, prune::Pruner, selection::Selection,
+    source::Store, target::Target, write::Tools,
 };
 use crate::read::{Depth, Scope, SnapshotPath, Tree, View, Walk};
 
@@ -92,13 +94,9 @@ pub async fn restore(
     let top = tree.resolve(&prefix).await?.pop().map(|entry| owners.apply(entry));
     let is_folder = top.as_ref().is_none_or(|top| matches!(top.kind, Kind::Directory(_)));
     ensure!(is_folder, Invalid, "{prefix} is not a folder in this snapshot, so it can't be stripped");
-    let selection = Arc::new(Selection {
-        prefix,
-        chosen: chosen.iter().cloned().collect(),
-        excluded,
-        links: request.links,
-        owners,
-    });
+    let selection =
+        Selection { prefix, chosen: chosen.iter().cloned().collect(), excluded, links: Vec::new(), owners };
+    let selection = Arc::new(selection.through(request.links));
     let hollow = || views.iter().map(|view| view.path.clone());
     let walk = async |depth| {
         let walk = Walk::selected(tree, chosen, depth).await?.without_contents_of(hollow());
@@ -119,7 +117,7 @@ pub async fn restore(
     // Deleting goes first: it makes room, and can't take a restored file for a stranger where the target respells names.
     if let Some(mut unsaved) = request.delete_except {
         unsaved.paths.extend(hollow());
-        let pruner = Pruner::new(tools.clone(), selection.clone(), scope(), backed_up, unsaved);
+        let pruner = Pruner::new(tools.clone(), selection.clone(), scope(), backed_up, unsaved)?;
         let (prefix, (chosen, excluded, links, owners)) = (selection.prefix.clone(), Default::default());
         let all = Arc::new(Selection { prefix, chosen, excluded, links, owners });
         pruner.run(&tree.env, all.apply(walk(Depth::Entries).await?), &mut report).await?;

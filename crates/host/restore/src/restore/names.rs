@@ -10,6 +10,7 @@ use std::{
     os::fd::BorrowedFd,
 };
 
+use cairn_source::patterns::without_case;
 use rustix::{
     fs::{Dir, FileType},
     io::Result,
@@ -61,8 +62,7 @@ impl Names {
 /// Equal for names that differ only in case.
 pub fn key(name: &[u8]) -> u64 {
     let mut hasher = DefaultHasher::new();
-    // A sigma's small form depends on its place in the word.
-    String::from_utf8_lossy(name).to_lowercase().replace('ς', "σ").hash(&mut hasher);
+    without_case(name).hash(&mut hasher);
     hasher.finish()
 }
 

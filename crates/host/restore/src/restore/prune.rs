@@ -2,12 +2,8 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
-    ffi::OsStr,
     io,
-    os::{
-        fd::{AsFd, BorrowedFd, OwnedFd},
-        unix::ffi::OsStrExt,
-    },
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -23,6 +19,8 @@ use rustix::{
 };
 
 use super::{
+    caseless::{Caseless, ignores_case},
+    detour::{is_in_place, real_path},
     folder::{Folder, is_draft},
     names,
     place::Place,
@@ -30,7 +28,6 @@ use super::{
     selection::{Position, Selection},
     source::Steps,
     stores::{is_sign_of_store, is_store},
-    target::path_of,
     unsaved::Unsaved,
     write::{Tools, Worker},
 };
@@ -48,6 +45,7 @@ pub struct Pruner {
     position: Position,
     /// The same, among the patterns of the backup.
     in_backup: Position,
+    caseless: Caseless,
     unsaved: Unsaved,
     scope: Scope,
     backed_up: Arc<Selection>,
@@ -74,6 +72,8 @@ struct Open {
     strangers: BTreeSet<Vec<u8>>,
     /// Of the snapshot's names that lead somewhere without being listed, as where the target ignores case.
     respelt: HashSet<Trait>,
+    /// Whether it does, or a folder above it.
+    ignores_case: bool,
     /// A snapshot shows a file system that it left out as an empty folder.
     may_be_left_out: bool,
     /// Whether any of its strangers stays.
@@ -100,15 +100,17 @@ impl Pruner {
         scope: Scope,
         backed_up: &[SnapshotPath],
         mut unsaved: Unsaved,
-    ) -> Self {
+    ) -> Result<Self> {
         let position = Position::at(selection.clone(), &selection.prefix);
-        let backed_up = Arc::new(Selection {
+        let backed_up = Selection {
             prefix: SnapshotPath::root(),
             chosen: backed_up.iter().cloned().collect(),
             excluded: unsaved.filter.patterns.take(),
             links: Vec::new(),
             owners: Default::default(),
-        });
+        };
+        let backed_up = Arc::new(backed_up.through(selection.links.clone()));
+        let caseless = Caseless::new(&selection, &backed_up, &unsaved)?;
         let in_backup = Position::at(backed_up.clone(), &selection.prefix);
         let mounts = Table::read();
         let mount_points: HashSet<_> = mounts.visible().map(|row| row.point.clone()).collect();
@@ -119,16 +121,13 @@ impl Pruner {
                 mounted.extend(mounts.paths_to(point));
             }
         }
-        let prefix = PathBuf::from_iter(
-            [&b"/"[..]].into_iter().chain(selection.prefix.components()).map(OsStr::from_bytes),
-        );
-        let is_in_place = real_path(tools.target.as_fd())
-            .is_some_and(|real| real == prefix || prefix.canonicalize().is_ok_and(|prefix| real == prefix));
+        let is_in_place = is_in_place(tools.target.as_fd(), &selection.prefix);
         let open = Vec::new();
-        Self {
+        Ok(Self {
             tools,
             position,
             in_backup,
+            caseless,
             unsaved,
             scope,
             backed_up,
@@ -137,7 +136,7 @@ impl Pruner {
             mounted,
             is_in_place,
             open,
-        }
+        })
     }
 
     /// `steps` include what the restore excludes, since a marker among that tells what the backup left out.
@@ -178,7 +177,8 @@ impl Pruner {
                 }
                 let parent = open.place.clone();
                 let is_folder = matches!(entry.kind, Kind::Directory(_));
-                let is_excluded = self.position.excludes(&entry.name, is_folder);
+                let is_excluded = self.position.excludes(&entry.name, is_folder)
+                    || open.ignores_case && self.caseless.excludes(&entry.name, is_folder);
                 // A folder that stands where a file belongs goes too, if files may be replaced at all.
                 let is_in_the_way = !is_folder
                     && !is_excluded
@@ -229,11 +229,13 @@ impl Pruner {
     fn enter(&mut self, name: &[u8]) {
         self.position.enter(name);
         self.in_backup.enter(name);
+        self.caseless.enter(name);
     }
 
     fn leave(&mut self) {
         self.position.leave();
         self.in_backup.leave();
+        self.caseless.leave();
     }
 
     /// Whether the backup left out the present folder, or one above it that it lies in and no named path does.
@@ -292,6 +294,7 @@ impl Pruner {
         });
         barrier = barrier.or(matches!(lies_in_store, Ok(true)).then_some(IN_STORE));
         let (mut strangers, mut keeps_some) = (BTreeSet::new(), is_in_gap || barrier.is_some());
+        let mut is_caseless = above.is_some_and(|above| above.ignores_case);
         let list = |found: Option<Folder>| -> Result<_> {
             let Some(folder) = found.filter(|_| is_ours) else { return Ok(false) };
             let mut is_store = Ok(false);
@@ -306,6 +309,7 @@ impl Pruner {
                     strangers.insert([name, if kind.is_dir() { b"/" } else { b"" }].concat());
                 }
             });
+            is_caseless = is_caseless || ignores_case(folder.as_fd(), &strangers);
             Ok(listed.map_err(std::io::Error::from).and(is_store)?)
         };
         let is_store = lies_in_store.and(found).and_then(list);
@@ -322,6 +326,7 @@ impl Pruner {
             barrier,
             respelt: HashSet::new(),
             strangers,
+            ignores_case: is_caseless,
             may_be_left_out,
             keeps_some,
         });
@@ -397,7 +402,8 @@ impl Pruner {
                 || self.position.excludes(name, is_folder)
                 || self.in_backup.excludes(name, is_folder)
                 || self.unsaved.gaps.contains(&path)
-                || self.unsaved.paths.contains(&path);
+                || self.unsaved.paths.contains(&path)
+                || open.ignores_case && self.caseless.spares(name, is_folder);
             if let Some(barrier) = open.barrier.filter(|_| !stays) {
                 open.strangers.clear();
                 worker.note(|| self.position.folder.clone(), Err(error!(Io, "{barrier}")))?;
@@ -463,10 +469,6 @@ fn identity_of(worker: &mut Worker, folder: &Arc<Place>, name: &[u8]) -> Result<
 
 fn open_way(path: &Path) -> io::Result<OwnedFd> {
     Ok(fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
-}
-
-fn real_path(folder: BorrowedFd) -> Option<PathBuf> {
-    std::fs::read_link(path_of(folder)).ok()
 }
 
 fn kind_in(folder: &Folder, name: &[u8]) -> FileType {

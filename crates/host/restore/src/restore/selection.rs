@@ -14,7 +14,7 @@ pub struct Selection {
     pub prefix: SnapshotPath,
     pub chosen: BTreeSet<SnapshotPath>,
     pub excluded: Option<Patterns>,
-    /// The named symlinks, each with its real path. The patterns apply under both.
+    /// The named symlinks, each with its real path. The patterns apply under both, if they were added by [`Self::through`].
     pub links: Vec<(SnapshotPath, SnapshotPath)>,
     pub owners: Owners,
 }
@@ -38,11 +38,7 @@ impl Position {
 
     pub fn enter(&mut self, name: &[u8]) {
         let is_excluded = self.matches(name, true);
-        let below = self.patterns().map(|(patterns, (reached, _))| {
-            let mut below = patterns.enter(reached, name);
-            self.links_to(name).for_each(|named| below.include(&patterns.reach(named.components())));
-            below
-        });
+        let below = self.patterns().map(|(patterns, (reached, _))| patterns.enter(reached, name));
         self.folder.push(name);
         let below = below.map(|below| (below, is_excluded && !self.selection.chosen.contains(&self.folder)));
         self.reached.extend(below);
@@ -88,6 +84,13 @@ impl Position {
 }
 
 impl Selection {
+    pub fn through(mut self, links: Vec<(SnapshotPath, SnapshotPath)>) -> Self {
+        if let Some(patterns) = &mut self.excluded {
+            links.iter().for_each(|(named, real)| patterns.add_link(named.components(), real.components()));
+        }
+        Self { links, ..self }
+    }
+
     /// `steps` are those of a walk from `/` that meets nothing beside the prefix.
     pub fn apply(self: &Arc<Self>, steps: Steps) -> Steps {
         let (selection, mut position) = (self.clone(), Position::at(self.clone(), &SnapshotPath::root()));

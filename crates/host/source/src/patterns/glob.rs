@@ -9,6 +9,8 @@ enum Token {
     Any,
     /// `[a-z]`, or `[!a-z]` if the flag is set. `?` is a negated class that lists nothing.
     Class(bool, Vec<RangeInclusive<char>>),
+    /// The same, for a small letter that may have been a capital.
+    CaselessClass(bool, Vec<RangeInclusive<char>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -40,8 +42,26 @@ impl Glob {
         Ok(Self(tokens.into()))
     }
 
+    pub fn of_text(text: String) -> Self {
+        Self([Token::Text(text)].into())
+    }
+
+    pub fn any_depth() -> Self {
+        Self([Token::Any, Token::Any].into())
+    }
+
     pub fn any_name() -> Self {
         Self([Token::Any].into())
+    }
+
+    /// One that matches the [`without_case`] of all that this one does.
+    pub fn without_case(&self) -> Self {
+        let token = |token: &Token| match token.clone() {
+            Token::Text(text) => Token::Text(without_case(text.as_bytes())),
+            Token::Class(is_negated, ranges) => Token::CaselessClass(is_negated, ranges),
+            other => other,
+        };
+        Self(self.0.iter().map(token).collect())
     }
 
     /// Whether it is `**`, which stands for any number of names.
@@ -78,7 +98,12 @@ impl Glob {
                 }
                 Some((Token::Text(text), _)) => name.starts_with(text.as_bytes()).then_some(text.len()),
                 Some((Token::Class(is_negated, ranges), _)) => first_character(name)
-                    .filter(|(found, _)| ranges.iter().any(|range| range.contains(found)) != *is_negated)
+                    .filter(|&(found, _)| lists(ranges, found) != *is_negated)
+                    .map(|(_, len)| len),
+                Some((Token::CaselessClass(is_negated, ranges), _)) => first_character(name)
+                    .filter(|&(found, _)| {
+                        found.to_uppercase().chain([found]).any(|it| lists(ranges, it) != *is_negated)
+                    })
                     .map(|(_, len)| len),
             };
             (tokens, name) = match (taken, last_star) {
@@ -90,6 +115,16 @@ impl Glob {
             };
         }
     }
+}
+
+fn lists(ranges: &[RangeInclusive<char>], found: char) -> bool {
+    ranges.iter().any(|range| range.contains(&found))
+}
+
+/// Equal for names that differ only in case.
+pub fn without_case(name: &[u8]) -> String {
+    // A sigma's small form depends on its place in the word.
+    String::from_utf8_lossy(name).to_lowercase().replace('ς', "σ")
 }
 
 /// With its length. A byte that isn't UTF-8 counts as one character.

@@ -14,6 +14,7 @@ use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use cairn_core::{Context, Result, ensure, error};
 use rustc_hash::FxHashMap;
 
+pub use self::glob::without_case;
 use self::{glob::Glob, syntax::Pattern};
 
 /// Some 300 MB: a million patterns with three names each that no other has.
@@ -33,6 +34,8 @@ pub struct Patterns {
     literals: FxHashMap<Box<[u8]>, u32>,
     literal_steps: FxHashMap<(Step, u32), Step>,
     globs: FxHashMap<Step, Globs>,
+    /// For the end of a folder's real path, the steps that the symlinks to it have reached.
+    linked: FxHashMap<Step, Vec<Step>>,
     /// As they were given, unless they are too many for a snapshot to record.
     pub(crate) texts: Option<Vec<String>>,
 }
@@ -68,13 +71,6 @@ struct ByText {
 }
 
 impl Progress {
-    /// That of a folder which has the path of `other` too.
-    pub fn include(&mut self, other: &Self) {
-        self.0.extend(&other.0);
-        self.0.sort_unstable();
-        self.0.dedup();
-    }
-
     /// If so, no pattern matches anything in that folder.
     pub fn is_over(&self) -> bool {
         self.0.is_empty()
@@ -82,6 +78,10 @@ impl Progress {
 }
 
 impl Rules {
+    fn include(&mut self, Self([file, folder]): Self) {
+        self.0 = [self.0[0].max(file), self.0[1].max(folder)];
+    }
+
     pub fn exclude(self, is_folder: bool) -> bool {
         self.0[usize::from(is_folder)].1
     }
@@ -109,17 +109,68 @@ impl Patterns {
         builder.finish().map(Some)
     }
 
+    /// Has what lies in the folder `real` match also as it is spelt through the symlink `named`. Both are counted from `/`.
+    pub fn add_link<'a>(
+        &mut self,
+        named: impl Iterator<Item = &'a [u8]>,
+        real: impl Iterator<Item = &'a [u8]>,
+    ) {
+        let Progress(reached) = self.reach(named);
+        let end = real.fold(0, |from, name| self.literal_step(from, name));
+        self.linked.entry(end).or_default().extend(reached);
+    }
+
+    /// The same patterns, for names that are given [`without_case`].
+    pub fn without_case(&self) -> Result<Self> {
+        // A step has a higher number than the one that leads to it.
+        let mut ways = vec![None; self.steps.len()];
+        let names = FxHashMap::from_iter(self.literals.iter().map(|(name, number)| (number, name)));
+        for ((from, literal), &to) in &self.literal_steps {
+            ways[to as usize] = Some((*from, Glob::of_text(without_case(names[literal]))));
+        }
+        for (&from, Globs { always, by_text }) in &self.globs {
+            for (glob, to) in always.iter().chain(by_text.iter().flat_map(|it| it.globs.iter().flatten())) {
+                ways[*to as usize] = Some((from, glob.without_case()));
+            }
+        }
+        let (mut builder, mut twins) = (Builder::new(), Vec::<Step>::new());
+        for (step, Ending { rules, any_depth }) in self.steps.iter().enumerate() {
+            if let Some(to) = any_depth.filter(|&to| to as usize != step) {
+                ways[to as usize] = Some((step as Step, Glob::any_depth()));
+            }
+            let twin = ways[step].take().map_or(0, |(from, name)| builder.step(twins[from as usize], name));
+            builder.patterns.steps[twin as usize].rules.include(*rules);
+            twins.push(twin);
+        }
+        for (&end, reached) in &self.linked {
+            let linked = builder.patterns.linked.entry(twins[end as usize]).or_default();
+            linked.extend(reached.iter().map(|&step| twins[step as usize]));
+        }
+        builder.finish()
+    }
+
+    fn literal_step(&mut self, from: Step, name: &[u8]) -> Step {
+        let (new, count) = (self.steps.len() as Step, self.literals.len() as u32);
+        let literal = *self.literals.entry(name.into()).or_insert(count);
+        let next = *self.literal_steps.entry((from, literal)).or_insert(new);
+        self.steps.extend((next == new).then(Ending::default));
+        next
+    }
+
     /// That of `/`.
     pub fn start(&self) -> Progress {
-        Progress([0].into_iter().chain(self.steps[0].any_depth).collect())
+        Progress(self.reached_with(0).collect())
+    }
+
+    /// All that a path has reached, once it has reached `step`.
+    fn reached_with(&self, step: Step) -> impl Iterator<Item = Step> {
+        let linked = self.linked.get(&step).into_iter().flatten().copied();
+        [step].into_iter().chain(self.steps[step as usize].any_depth).chain(linked)
     }
 
     pub fn rules(&self, folder: &Progress, name: &[u8]) -> Rules {
         let mut last = Rules::default();
-        self.follow(folder, name, |step| {
-            let Rules([file, folder]) = self.steps[step as usize].rules;
-            last.0 = [last.0[0].max(file), last.0[1].max(folder)];
-        });
+        self.follow(folder, name, |step| last.include(self.steps[step as usize].rules));
         last
     }
 
@@ -128,7 +179,7 @@ impl Patterns {
         let any_depth = |step: Step| self.steps[step as usize].any_depth;
         let mut reached: Vec<_> =
             above.0.iter().copied().filter(|&step| any_depth(step) == Some(step)).collect();
-        self.follow(above, name, |step| reached.extend([step].into_iter().chain(any_depth(step))));
+        self.follow(above, name, |step| reached.extend(self.reached_with(step)));
         reached.sort_unstable();
         reached.dedup();
         Progress(reached)
@@ -168,12 +219,13 @@ struct Builder {
 
 impl Builder {
     fn new() -> Self {
-        let (literals, literal_steps, globs, glob_steps) = Default::default();
+        let (literals, literal_steps, globs, linked, glob_steps) = Default::default();
         let patterns = Patterns {
             steps: vec![Ending::default()],
             literals,
             literal_steps,
             globs,
+            linked,
             texts: Some(Vec::new()),
         };
         Self { patterns, glob_steps, count: 0, text_bytes: 0 }
@@ -203,16 +255,14 @@ impl Builder {
     }
 
     fn step(&mut self, from: Step, name: Glob) -> Step {
-        let Patterns { steps, literals, literal_steps, .. } = &mut self.patterns;
+        if let Some(text) = name.literal() {
+            return self.patterns.literal_step(from, text.as_bytes());
+        }
+        let steps = &mut self.patterns.steps;
         let (new, is_any_depth) = (steps.len() as Step, name.is_any_depth());
-        let next = match name.literal() {
-            Some(text) => {
-                let count = literals.len() as u32;
-                let literal = *literals.entry(text.as_bytes().into()).or_insert(count);
-                *literal_steps.entry((from, literal)).or_insert(new)
-            }
-            None if is_any_depth => *steps[from as usize].any_depth.get_or_insert(new),
-            None => *self.glob_steps.entry((from, name)).or_insert(new),
+        let next = match is_any_depth {
+            true => *steps[from as usize].any_depth.get_or_insert(new),
+            false => *self.glob_steps.entry((from, name)).or_insert(new),
         };
         if next == new {
             steps.push(Ending { any_depth: is_any_depth.then_some(new), ..Ending::default() });

@@ -93,3 +93,20 @@ fn among_many_patterns_a_name_is_compared_with_few() {
     let deep = (0..1000).fold(patterns.start(), |progress, _| patterns.enter(&progress, b"shared.e1x"));
     assert_eq!(deep.0.len(), 2);
 }
+
+#[test]
+fn patterns_without_case_match_the_small_letters_of_what_they_matched() {
+    let many = (0..20).map(|number| format!("*.Bak{number}"));
+    let texts = ["/Srv/**/Cache/", "/srv/[!a-z]x", "*.LOG", "!Keep.log", "/Link/Ölfass"].map(String::from);
+    let mut exact = patterns(&Vec::from_iter(many.chain(texts))).unwrap();
+    exact.add_link([&b"Link"[..]].into_iter(), [&b"Real"[..]].into_iter());
+    let caseless = exact.without_case().unwrap();
+    for path in ["/Srv/a/B/Cache", "/srv/Ax", "/a/X.LOG", "/X.Bak17", "/Real/Ölfass"] {
+        let small = without_case(path.as_bytes());
+        assert!(excludes(&exact, path, true) && !excludes(&exact, &small, true), "{path}");
+        assert!(excludes(&caseless, &small, true), "{path}");
+    }
+    for path in ["/srv/cache", "/keep.log", "/other/ölfass", "/x.bak20"] {
+        assert!(!excludes(&caseless, path, false), "{path}");
+    }
+}

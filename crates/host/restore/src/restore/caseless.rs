@@ -1,0 +1,100 @@
+//! What `--delete` must spare where the target ignores case, and so may list a name in another spelling than a pattern
+//! or the snapshot has.
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    os::fd::BorrowedFd,
+    sync::Arc,
+};
+
+use cairn_core::Result;
+use cairn_source::patterns::{Patterns, without_case};
+use rustix::{
+    fs::{AtFlags, statat},
+    io::Errno,
+};
+
+use super::{
+    selection::{Position, Selection},
+    unsaved::Unsaved,
+};
+use crate::read::SnapshotPath;
+
+/// Follows a walk.
+pub struct Caseless {
+    in_restore: Position,
+    in_backup: Position,
+    unsaved: HashSet<SnapshotPath>,
+}
+
+impl Caseless {
+    pub fn new(restored: &Selection, backed_up: &Selection, unsaved: &Unsaved) -> Result<Self> {
+        let position = |selection: &Selection| -> Result<_> {
+            let links = selection.links.iter().map(|(named, real)| (folded(named), folded(real)));
+            let selection = Selection {
+                prefix: folded(&selection.prefix),
+                chosen: selection.chosen.iter().map(folded).collect(),
+                excluded: selection.excluded.as_ref().map(Patterns::without_case).transpose()?,
+                links: links.collect(),
+                owners: Default::default(),
+            };
+            Ok(Position::at(Arc::new(selection), &folded(&restored.prefix)))
+        };
+        let unsaved = unsaved.gaps.iter().chain(&unsaved.paths).map(folded).collect();
+        Ok(Self { in_restore: position(restored)?, in_backup: position(backed_up)?, unsaved })
+    }
+
+    pub fn enter(&mut self, name: &[u8]) {
+        let name = without_case(name);
+        self.in_restore.enter(name.as_bytes());
+        self.in_backup.enter(name.as_bytes());
+    }
+
+    pub fn leave(&mut self) {
+        self.in_restore.leave();
+        self.in_backup.leave();
+    }
+
+    /// Whether the restore does, in any spelling.
+    pub fn excludes(&self, name: &[u8], is_folder: bool) -> bool {
+        self.in_restore.excludes(without_case(name).as_bytes(), is_folder)
+    }
+
+    /// Whether the restore excludes this name, or the backup left it out, in any spelling.
+    pub fn spares(&self, name: &[u8], is_folder: bool) -> bool {
+        let name = without_case(name).into_bytes();
+        self.in_restore.excludes(&name, is_folder)
+            || self.in_backup.excludes(&name, is_folder)
+            || self.unsaved.contains(&self.in_restore.folder.join(&name))
+    }
+}
+
+fn folded(path: &SnapshotPath) -> SnapshotPath {
+    let mut folded = SnapshotPath::root();
+    path.components().for_each(|name| folded.push(without_case(name).as_bytes()));
+    folded
+}
+
+/// No call says so, so it asks for a name in a spelling that isn't `listed`. A folder's is listed with a slash at its end.
+pub fn ignores_case(folder: BorrowedFd, listed: &BTreeSet<Vec<u8>>) -> bool {
+    let look_up = |name: &[u8]| statat(folder, name, AtFlags::SYMLINK_NOFOLLOW).map(drop);
+    let tell = |name: &[u8]| {
+        // File systems differ in which other letters have a case.
+        let is_plain = name.iter().any(u8::is_ascii_alphabetic);
+        let spellings = match str::from_utf8(name) {
+            Ok(name) if !is_plain => [name.to_uppercase(), name.to_lowercase()].map(String::into_bytes),
+            _ => [name.to_ascii_uppercase(), name.to_ascii_lowercase()],
+        };
+        let other = spellings.into_iter().find(|other| other != name)?;
+        if listed.contains(&other) || listed.contains(&[&other[..], b"/"].concat()) {
+            return is_plain.then_some(false);
+        }
+        match look_up(&other) {
+            Err(Errno::NOENT | Errno::NAMETOOLONG | Errno::INVAL | Errno::ILSEQ) => {
+                (is_plain && look_up(name).is_ok()).then_some(false)
+            }
+            _ => Some(true),
+        }
+    };
+    listed.iter().find_map(|name| tell(name.strip_suffix(b"/").unwrap_or(name))).unwrap_or(false)
+}
