@@ -3,7 +3,7 @@
 //! A rule such as "7 daily" keeps the newest snapshot of each of the last seven days *that have one*, so a
 //! host that stops backing up loses nothing. "Newest" means the ledger's order, never a clock's.
 
-use std::{collections::BTreeMap, fmt, ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use cairn_core::{SnapshotId, Timestamp, WriterId};
 use cairn_format::series::Comparison;
@@ -13,8 +13,10 @@ use serde::{Deserialize, Serialize};
 
 /// Clocks that differ by less than this are taken to agree.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
-/// Backups that come closer together have no pace worth keeping to, and those further apart count as daily.
-const PACES: RangeInclusive<Duration> = Duration::from_secs(600)..=Duration::from_millis(DAY_MS);
+/// Backups that are further apart count as daily.
+const SLOWEST_PACE: Duration = Duration::from_millis(DAY_MS);
+/// No snapshot is spared for less, or whoever tries a rule out would see it do nothing.
+const SHORTEST_RESPITE: Duration = Duration::from_secs(600);
 const HOUR_MS: i64 = 3_600_000;
 pub const DAY_MS: u64 = 86_400_000;
 
@@ -185,21 +187,20 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
 /// a host that was broken into, or a script gone wild, wears them out no faster than time does. Their dates are the cluster's,
 /// and nothing that comes later changes how far apart they are.
 fn overtaken(history: &[Dated], count: u32, now: Timestamp) -> Vec<&Dated> {
-    // Between others, snapshots have expired.
-    let gap_before = |at: usize| {
-        let (earlier, later) = (&history[at.checked_sub(1)?], &history[at]);
-        (later.comparison.as_ref()?.with == earlier.writer).then(|| later.time.since(earlier.time))
-    };
     let mut spared = Vec::new();
-    for at in 1..history.len() {
-        let Some(gap) = gap_before(at) else { continue };
-        // One long gap is a weekend or an outage.
-        let pace = gap.min(gap_before(at - 1).unwrap_or(gap)).min(*PACES.end());
-        // The earlier of the two is all that shows the later one's pace, so it stays with one that has been pushed out.
-        let is_pushed_out = history.len() - at > count as usize;
-        let from = history[at - usize::from(!is_pushed_out)].time;
-        if PACES.contains(&pace) && now.since(from) < pace * count.saturating_sub(1) {
-            spared.extend(&history[at - 1..=at]);
+    for (at, pair @ [earlier, later]) in history.array_windows().enumerate() {
+        // Between others, snapshots have expired.
+        if later.comparison.as_ref().is_none_or(|comparison| comparison.with != earlier.writer) {
+            continue;
+        }
+        let pace = later.time.since(earlier.time).min(SLOWEST_PACE);
+        let respite = pace * count.saturating_sub(1);
+        // The earlier of the two is all that shows the later one's pace, so it stays with one that has been pushed out. Until
+        // then it goes a little sooner, or a job that runs early would have one snapshot too many.
+        let is_pushed_out = history.len() - at - 1 > count as usize;
+        let margin = if is_pushed_out { Duration::ZERO } else { (respite / 4).min(pace) };
+        if respite >= SHORTEST_RESPITE && now.since(later.time) + margin < respite {
+            spared.extend(pair);
         }
     }
     spared
@@ -312,8 +313,8 @@ mod tests {
     }
 
     /// Backs up at each of these minutes, and expires after each. Returns the minutes of those that are left at `end`.
-    fn last_five(minutes: impl IntoIterator<Item = u64>, end: u64) -> Vec<u64> {
-        let (rules, mut history) = (Rules { keep_last: 5, ..Rules::default() }, Vec::<Dated>::new());
+    fn last(keep_last: u32, minutes: impl IntoIterator<Item = u64>, end: u64) -> Vec<u64> {
+        let (rules, mut history) = (Rules { keep_last, ..Rules::default() }, Vec::<Dated>::new());
         let expire = |history: &mut Vec<Dated>, minute: u64| {
             let kept = keep(&rules, history, Timestamp(minute * 60_000));
             history.retain(|snapshot| kept.contains_key(&snapshot.id));
@@ -333,10 +334,24 @@ mod tests {
     fn a_burst_pushes_no_snapshot_out_much_sooner_than_its_series_would_have() {
         const DAY: u64 = 1440;
         let attack = || (0..10).map(|night| night * DAY).chain((1..100).map(|minute| 9 * DAY + minute));
-        assert!(last_five(attack(), 10 * DAY).starts_with(&[6 * DAY, 7 * DAY, 8 * DAY, 9 * DAY]));
+        assert!(last(5, attack(), 10 * DAY).starts_with(&[6 * DAY, 7 * DAY, 8 * DAY, 9 * DAY]));
         let goes_on = || attack().chain((1..95).map(|hour| 9 * DAY + 100 + hour * 60));
-        assert!(last_five(goes_on(), 13 * DAY - 1).contains(&(9 * DAY)));
-        assert_eq!(last_five(attack(), 13 * DAY).len(), 5);
+        assert!(last(5, goes_on(), 13 * DAY - 1).contains(&(9 * DAY)));
+        assert_eq!(last(5, attack(), 13 * DAY).len(), 5);
+    }
+
+    #[test]
+    fn neither_reruns_nor_a_small_count_nor_a_short_pace_let_a_burst_through() {
+        const DAY: u64 = 1440;
+        for rerun in [5, 30, 240] {
+            let nights = (0..7).flat_map(|night| [night * DAY, night * DAY + rerun]);
+            let kept = last(7, nights.chain((300..320).map(|minute| 6 * DAY + minute)), 7 * DAY);
+            assert!((3..7).all(|night| kept.contains(&(night * DAY))), "{rerun}: {kept:?}");
+        }
+        let nights = (0..7).map(|night| night * DAY).chain((60..70).map(|minute| 6 * DAY + minute));
+        assert!(last(2, nights, 7 * DAY - 1).contains(&(6 * DAY)));
+        let often = (0..=200).map(|run| run * 5).chain(1001..1200);
+        assert!(last(100, often, 1400).contains(&1000));
     }
 
     #[test]
@@ -346,7 +361,7 @@ mod tests {
         let paces = [1, 60, 1440, 7 * 1440].map(|pace| Vec::from_iter((0..40).map(shaky(pace))));
         for minutes in paces.iter().chain([&weekdays]) {
             for runs in (5..minutes.len()).map(|count| &minutes[..count]) {
-                assert_eq!(last_five(runs.iter().copied(), runs[runs.len() - 1]), runs[runs.len() - 5..]);
+                assert_eq!(last(5, runs.iter().copied(), runs[runs.len() - 1]), runs[runs.len() - 5..]);
             }
         }
     }
