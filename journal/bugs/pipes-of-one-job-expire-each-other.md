@@ -25,7 +25,13 @@ was noted without the callers, and never cleared (`pipe-failure-never-clears`), 
 once, after an upgrade. A scheduler that runs a job hourly in one session gets about twenty series, and one that calls it from a script
 with a new name each night gets one each night, with a warning.
 
-**Open.** Two sessions with the same command lines share a series: units that differ only in a variable, or pipes without a caller in sight that come over
-a minute apart. So do different pipes beside the same folders. The second can't be told from one job that runs twice. Counting variables would end expiry under every scheduler that
-numbers its runs, which is what `--job` is given for. The command at the pipe's other end may have ended already, and a compressed dump
-shares no chunk with last night's.
+**The rest** (`pipes-still-expire-each-other`). Units that differ only in a variable, pipes over a minute apart with no caller in sight, and different pipes beside the same folders
+still shared a series. Each attempt had asked which series a pipe belongs to, where one too many hides losses or ends expiry. Now doubt doesn't touch the series. The snapshot records a hash of all
+that the host saw of its *feeder*, or a random number if it saw none, and with each snapshot that it keeps, expiry keeps the last of every other feeder from the 25 hours before.
+That covers whatever runs daily, and also named commands that differ in a variable. Tests: `dumps_that_share_a_series…`, `pipes_beside_folders…` and those in `retention/feeders.rs`.
+
+The hash is stored as a hold that names no snapshot, so 0.3.0 still reads the record. A nightly job whose feeder is unseen or changes keeps up to twice as many snapshots, and an hourly one 25 times.
+To judge each feeder that recurs as a series was rejected: a variable with a release's number would leave a full set behind at every release, unseen.
+
+**Open** (`weekly-pipes-expire-each-other`): different dumps that come over 25 hours apart, into one job by one command line. Over `ssh`, the host gets just what it gets from one job
+whose data has changed, for a compressed dump shares no chunk with the last. So no rule can keep the one and expire the other.

@@ -42,6 +42,27 @@ pub struct Comparison {
     pub holds: Vec<Hold>,
     /// Its host chose its date. It is compared with no other snapshot, and none with it.
     pub is_import: bool,
+    /// A keyed hash of all that the host could see of what fed it, if it holds a pipe or a command's output. Snapshots that differ in
+    /// this may hold different things.
+    #[serde(skip)]
+    pub feeder: Option<u64>,
+}
+
+/// The feeder is stored as a last hold with this time. That names no snapshot, so 0.3.0 passes over it.
+const OF_A_FEEDER: Timestamp = Timestamp(u64::MAX);
+
+impl Comparison {
+    pub(crate) fn to_stored(&self) -> Self {
+        let mut stored = self.clone();
+        let as_hold = |feeder| Hold { snapshot: SnapshotId(feeder), since: OF_A_FEEDER };
+        stored.holds.extend(stored.feeder.take().map(as_hold));
+        stored
+    }
+
+    pub(crate) fn from_stored(mut stored: Self) -> Self {
+        stored.feeder = stored.holds.pop_if(|hold| hold.since == OF_A_FEEDER).map(|hold| hold.snapshot.0);
+        stored
+    }
 }
 
 /// Asks expiry to spare an earlier snapshot of the series.

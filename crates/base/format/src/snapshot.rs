@@ -194,7 +194,7 @@ impl SnapshotRecord {
             None => (2, envelope::encode(public), envelope::encode(&(details, private))),
             Some(comparison) => (
                 3,
-                envelope::encode(&(public, comparison)),
+                envelope::encode(&(public, comparison.to_stored())),
                 envelope::encode(&(details, private, &private.contents)),
             ),
         };
@@ -233,7 +233,7 @@ impl SnapshotRecord {
             return envelope::decode(public, RECORD.name).map(Some);
         }
         let (public, comparison) = envelope::decode(public, RECORD.name)?;
-        Ok(Some(Public { comparison: Some(comparison), ..public }))
+        Ok(Some(Public { comparison: Some(Comparison::from_stored(comparison)), ..public }))
     }
 
     pub fn is_import(&self) -> bool {
@@ -356,7 +356,8 @@ mod tests {
     #[test]
     fn a_comparison_makes_a_record_of_level_3_which_also_has_its_contents() {
         let (record, details) = sample();
-        let public = Public { comparison: Some(Comparison::default()), ..Public::default() };
+        let comparison = Some(Comparison { feeder: Some(7), ..Comparison::default() });
+        let public = Public { comparison, ..Public::default() };
         let mut private = Private::default();
         private.contents.parts.push(Part { path: b"/etc".into(), totals: None, is_passing: false });
         let record = record.with_additions(&keys("a"), &details, &public, &private);

@@ -259,10 +259,10 @@ fn pipes_that_one_script_feeds_to_one_job_expire_only_their_own_earlier_nights()
     for night in ["monday", "tuesday"] {
         // Cron too starts each night's script in a session of its own.
         let mut script = std::process::Command::new("setsid");
-        let lines = r#"for database in shop blog; do echo $database $NIGHT | "$@" --tag $(date +%FT%T); sleep 1; done"#;
+        let lines = r#"for database in shop blog; do echo $database $INVOCATION_ID | "$@" --tag $(date +%FT%T); sleep 1; done"#;
         script
             .args(["--wait", "sh", "-ec", lines, "sh"])
-            .env("NIGHT", night)
+            .env("INVOCATION_ID", night)
             .arg(backup.get_program())
             .args(backup.get_args());
         script.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
@@ -277,9 +277,10 @@ fn pipes_that_one_script_feeds_to_one_job_expire_only_their_own_earlier_nights()
 
 #[test]
 fn pipes_of_two_cron_lines_through_a_filter_or_over_ssh_expire_only_their_own_earlier_nights() -> Result<()> {
-    let filter = r#"for db in shop blog; do echo $db $NIGHT | timeout 1h "$@" --label $NIGHT --stdin-from-command -- cat; done"#;
-    let lines = [r#"echo shop $NIGHT | "$@" /dev/stdin"#, r#"echo blog $NIGHT | "$@" /dev/stdin"#];
-    let remote = r#"for db in shop blog; do echo $db $NIGHT | setsid --wait "$@" /dev/stdin; done"#;
+    let filter = r#"for db in shop blog; do echo $db $INVOCATION_ID | timeout 1h "$@" --label $INVOCATION_ID --stdin-from-command -- cat; done"#;
+    let lines =
+        [r#"echo shop $INVOCATION_ID | "$@" /dev/stdin"#, r#"echo blog $INVOCATION_ID | "$@" /dev/stdin"#];
+    let remote = r#"for db in shop blog; do echo $db $INVOCATION_ID | setsid --wait "$@" /dev/stdin; done"#;
     let nights = ["monday", "tuesday"];
     for (lines, path, nights) in [
         (&[filter][..], "/stdin", &nights[..]),
@@ -292,7 +293,7 @@ fn pipes_of_two_cron_lines_through_a_filter_or_over_ssh_expire_only_their_own_ea
             let mut cron = Command::new("setsid");
             cron.args(["--wait", "sh", "-ec", line, "sh"]).arg(backup.get_program()).args(backup.get_args());
             cron.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
-            Process::run(cron.env("NIGHT", night))?.ok()?;
+            Process::run(cron.env("INVOCATION_ID", night))?.ok()?;
         }
         let dump = |id: &Value| Ok(host.run(&["dump", id.as_str().unwrap_or_default(), path])?.ok()?.stdout);
         let kept: Vec<_> = keep_last(&cluster, "1")?.iter().map(dump).collect::<Result<_>>()?;
@@ -387,10 +388,15 @@ fn latest_is_the_newest_snapshot_that_has_the_path() -> Result<()> {
 
 /// Runs a line as cron would with bash, with a backup of the job `night` as `"$@"`.
 fn as_cron(cluster: &LocalCluster, host: &Client, line: &str) -> Result<cairn_lab::harness::Finished> {
+    Process::run(&mut cron(cluster, host, line))
+}
+
+fn cron(cluster: &LocalCluster, host: &Client, line: &str) -> Command {
     let (backup, mut cron) = (host.command(&["backup", "--json", "--job", "night"]), Command::new("setsid"));
     cron.args(["--wait", "bash", "-c", line, "bash"]).arg(backup.get_program()).args(backup.get_args());
     cron.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    Process::run(cron.current_dir(cluster.path("")))
+    cron.current_dir(cluster.path(""));
+    cron
 }
 
 #[test]
@@ -422,5 +428,39 @@ fn pipes_in_a_row_whose_callers_are_out_of_sight_are_kept_apart() -> Result<()> 
         as_cron(&cluster, &host, line)?.ok()?;
     }
     assert_eq!(keep_last(&cluster, "1")?.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn dumps_that_share_a_series_expire_only_those_of_the_same_feeder() -> Result<()> {
+    for (line, path) in [
+        (r#"echo $DATABASE | "$@" /dev/stdin"#, "/dev/stdin"),
+        (r#"echo $DATABASE | "$@" srv /dev/stdin"#, "/dev/stdin"),
+        (r#""$@" --stdin-from-command -- printenv DATABASE </dev/null"#, "/stdin"),
+    ] {
+        let (cluster, host) = one_host()?;
+        write(&cluster.path("srv/rows"), b"rows")?;
+        for database in ["shop", "blog", "shop", "blog"] {
+            Process::run(cron(&cluster, &host, line).env("DATABASE", database))?.ok()?;
+        }
+        let dump = |id: &Value| Ok(host.run(&["dump", id.as_str().unwrap_or_default(), path])?.ok()?.stdout);
+        let kept: Vec<_> = keep_last(&cluster, "1")?.iter().map(dump).collect::<Result<_>>()?;
+        assert_eq!(kept, ["shop\n", "blog\n"], "{line}");
+    }
+    Ok(())
+}
+
+#[test]
+fn pipes_beside_folders_are_kept_apart_in_a_loop_and_with_no_caller_in_sight() -> Result<()> {
+    let in_a_loop = r#"for name in shop blog; do echo $name | "$@" srv /dev/stdin; done"#;
+    let unseen = r#"exec "$@" srv <(echo $RANDOM)"#;
+    for lines in [&[in_a_loop][..], &[unseen; 2]] {
+        let (cluster, host) = one_host()?;
+        write(&cluster.path("srv/rows"), b"rows")?;
+        for line in lines {
+            as_cron(&cluster, &host, line)?.ok()?;
+        }
+        assert_eq!(keep_last(&cluster, "1")?.len(), 2, "{lines:?}");
+    }
     Ok(())
 }

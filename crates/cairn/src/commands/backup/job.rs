@@ -10,7 +10,7 @@ use std::{
 
 use cairn_backup::{
     Source, names_a_descriptor,
-    series::{Job, Turn, this_machine},
+    series::{Job, Turn, callers, this_machine},
 };
 use cairn_client::{Cluster, passes};
 use cairn_core::{Context as _, Error, Result, ensure, error};
@@ -42,37 +42,59 @@ pub fn of_source(
 ) -> Result<(Job, Option<Turn>)> {
     let ledger = context.ledger()?;
     let mut job = describe(args, ledger.env(), keys, source.paths())?;
-    if goes_by_its_name(args, &job) || !reads_a_pipe(&job, source) {
+    if args.is_of_jobs || job.name.is_some() && job.is_import {
         return Ok((job, None));
     }
-    let advice = if job.name.is_none() {
-        "name its job with --job".into()
-    } else {
-        let has_callers = job.note_callers();
-        if args.dry_run {
-            return Ok((job, None));
+    let variables = environment::deciding(std::env::vars_os());
+    if !reads_a_pipe(&job, source) {
+        if job.is_stream && job.name.is_some() {
+            job.note_feeder(keys, &[&variables]);
         }
-        let reads_input =
-            job.is_stream || job.paths.iter().any(|path| path == b"/dev/stdin" || path.ends_with(b"/fd/0"));
-        match job.take_turn(
-            keys,
-            &context.cache_dir(),
-            !has_callers || reads_input && Turn::input_is_remote(),
-        ) {
-            Ok(turn) => {
-                if turn.number > 1 {
-                    output::note(&format!(
-                        "warning: this job has just been fed another pipe, so this one gets the tag pipe-{}, and expires \
-                         apart; give each pipe a --job or --tag of its own",
-                        turn.number
-                    ));
-                }
-                return Ok((job, Some(turn)));
-            }
-            Err(cause) => format!("they are counted in the cache, so mend that ({cause})"),
+        return Ok((job, None));
+    }
+    let once = ledger.env().random();
+    if job.name.is_none() {
+        stand_alone(&mut job, once, "name its job with --job");
+        return Ok((job, None));
+    }
+    let (callers, has_own_series) = (callers(), !goes_by_its_name(args, &job));
+    if has_own_series {
+        job.origin.extend(&callers);
+    }
+    if args.dry_run {
+        return Ok((job, None));
+    }
+    let reads_input =
+        job.is_stream || job.paths.iter().any(|path| path == b"/dev/stdin" || path.ends_with(b"/fd/0"));
+    let is_unseen = callers.is_empty() || reads_input && Turn::input_is_remote();
+    let turn = job.take_turn(keys, &context.cache_dir(), is_unseen);
+    match &turn {
+        Ok(turn) if !is_unseen => {
+            let folder = std::env::current_dir().unwrap_or_default();
+            let signs = [&callers, &variables, folder.as_os_str().as_bytes(), &turn.number.to_le_bytes()];
+            job.note_feeder(keys, &signs);
         }
-    };
-    job.options.push([&b"once "[..], &ledger.env().random().to_le_bytes()].concat());
+        _ => job.feeder = Some(once),
+    }
+    match &turn {
+        Ok(Turn { number: number @ 2.., .. }) if has_own_series => {
+            job.tags.push(format!("pipe-{number}"));
+            output::note(&format!(
+                "warning: this job has just been fed another pipe, so this one gets the tag pipe-{number}, and expires \
+                 apart; give each pipe a --job or --tag of its own"
+            ));
+        }
+        Err(cause) if has_own_series => {
+            stand_alone(&mut job, once, &format!("they are counted in the cache, so mend that ({cause})"));
+        }
+        _ => {}
+    }
+    Ok((job, turn.ok()))
+}
+
+/// Makes a series of this one run.
+fn stand_alone(job: &mut Job, once: u64, advice: &str) {
+    job.options.push([&b"once "[..], &once.to_le_bytes()].concat());
     // The options of a named job's files don't tell it from another.
     if job.name.is_some() {
         job.origin.extend(job.options.concat());
@@ -80,7 +102,6 @@ pub fn of_source(
     output::note(&format!(
         "warning: all pipes look alike, so this snapshot won't expire by any rule; {advice}"
     ));
-    Ok((job, None))
 }
 
 /// Whether its name settles its series, whoever feeds it. Folders beside a pipe must stay in one, or their losses would go unseen.
@@ -158,6 +179,7 @@ fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Res
         is_stream: args.stdin_from_command,
         labels: args.label.clone(),
         origin,
+        feeder: None,
         accepted: accepted.chain(everything).collect::<Result<_>>()?,
         time: args.time.unwrap_or_else(|| env.wall_clock()),
         is_import: args.time.is_some(),
@@ -185,7 +207,7 @@ fn as_given(args: &Args, env: &Env, keys: &HostKeys) -> Result<Job> {
     let mut job = describe(args, env, keys, paths)?;
     let is_fed = |job: &Job| if job.is_stream { may_have_input() } else { has_descriptor(job) };
     if job.name.is_some() && !goes_by_its_name(args, &job) && is_fed(&job) {
-        job.note_callers();
+        job.origin.extend(callers());
     }
     Ok(job)
 }

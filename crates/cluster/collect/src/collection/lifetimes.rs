@@ -59,7 +59,7 @@ fn days_left(retention: &Retention, verdict: &Verdict, now: Timestamp) -> u64 {
         Reason::Within => policy.keep_within.as_secs() / DAY.as_secs(),
         Reason::Parent => 0,
         Reason::OnHold | Reason::NoRule => u64::MAX,
-        Reason::Loss | Reason::Fullest | Reason::Held => 30,
+        Reason::Loss | Reason::Fullest | Reason::Held | Reason::Feeder => 30,
     });
     days_kept
         .max()

@@ -9,7 +9,10 @@ use cairn_core::{SnapshotId, Timestamp};
 use cairn_format::series::STEEP_FALL;
 use cairn_ledger::Rules;
 
-use super::rules::{self, Dated, Reason};
+use super::{
+    feeders,
+    rules::{self, Dated, Reason},
+};
 
 /// The snapshots to keep, out of one series' `history`, oldest first.
 ///
@@ -74,6 +77,7 @@ fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Sna
             reasons.extend((!reasons.contains(&Reason::Held)).then_some(Reason::Held));
         }
     }
+    feeders::keep_others(history, &mut kept);
     kept
 }
 
@@ -90,7 +94,7 @@ mod tests {
         let comparison = Some(Comparison {
             with: WriterId(with),
             holds: held.iter().map(hold).collect(),
-            is_import: false,
+            ..Comparison::default()
         });
         let (id, writer, time) = (SnapshotId(number), WriterId(number), Timestamp(number * DAY_MS));
         Dated { id, writer, time, bytes: 1000, comparison, ..Dated::default() }
@@ -134,7 +138,8 @@ mod tests {
     fn a_run_that_overran_is_held_with_the_parent_of_the_one_that_found_a_loss() {
         let holds = vec![Hold { snapshot: SnapshotId(1), since: Timestamp(3 * DAY_MS) }];
         let finder = |number, with| {
-            let comparison = Comparison { with: WriterId(with), holds: holds.clone(), is_import: false };
+            let comparison =
+                Comparison { with: WriterId(with), holds: holds.clone(), ..Comparison::default() };
             Dated { comparison: Some(comparison), ..night(number, with, &[]) }
         };
         // It has a loss of its own, so no rule keeps it as the last without one.

@@ -1,5 +1,6 @@
 //! Expiry of snapshots by policy. Each job's series is judged apart.
 
+mod feeders;
 mod holds;
 mod rules;
 

@@ -41,7 +41,7 @@ impl Dated {
         self.comparison.as_ref().is_some_and(|comparison| comparison.is_import)
     }
 
-    fn is_incomplete(&self) -> bool {
+    pub fn is_incomplete(&self) -> bool {
         self.is_flawed || self.emptied_paths > 0
     }
 
@@ -75,6 +75,8 @@ pub enum Reason {
     Parent,
     /// Only a burst of later snapshots has pushed it out of the last ones.
     Pace,
+    /// A snapshot of the next day or less is kept, but was fed by something else.
+    Feeder,
 }
 
 impl Reason {
@@ -127,6 +129,7 @@ impl fmt::Display for Reason {
             Self::NoRule => "no rule applies",
             Self::Parent => "a running backup follows it",
             Self::Pace => "the later ones came faster than the job used to run",
+            Self::Feeder => "a later one that is kept may hold another dump",
             Self::Daily => "daily",
             Self::Weekly => "weekly",
             Self::Monthly => "monthly",

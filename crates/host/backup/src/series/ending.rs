@@ -71,6 +71,7 @@ impl Job {
                 with,
                 holds,
                 is_import: self.is_import,
+                feeder: self.feeder,
             }),
         };
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));

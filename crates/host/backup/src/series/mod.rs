@@ -34,7 +34,7 @@ use cairn_ledger::{Intent, LedgerClient, Snapshot, Wholeness};
 pub(crate) use self::dates::undated;
 pub use self::{
     machine::this_machine,
-    pipes::Turn,
+    pipes::{Turn, callers},
     survey::{Layout, Survey},
 };
 
@@ -60,6 +60,8 @@ pub struct Job {
     pub is_stream: bool,
     /// The folder that a command runs in, and the commands that feed a pipe.
     pub origin: Vec<u8>,
+    /// See [`cairn_format::series::Comparison::feeder`].
+    pub feeder: Option<u64>,
     /// What has been lost at or below these paths is meant to be gone.
     pub accepted: Vec<PathBuf>,
     /// By the host's clock, where it only serves to recognise tonight's date in a name. An import's snapshot gets this date.

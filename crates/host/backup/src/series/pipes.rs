@@ -1,5 +1,6 @@
 //! A pipe doesn't say what it brings, and one job may be fed different things. So a pipe's series also goes by the commands that
 //! called the backup, and by how many pipes those have fed to the job in their session, which the host counts in its cache.
+//! What can't decide the series, because it may change with each run, goes into the snapshot's *feeder*, which expiry reads.
 
 use std::{
     fs::{self, File},
@@ -44,36 +45,34 @@ struct Row {
     count: u32,
 }
 
+/// The command lines that called this backup, so that two lines of a crontab, or two runs of a script with other arguments, differ.
+/// None may be in sight: a shell may have ended, or have given its process to the backup.
+pub fn callers() -> Vec<u8> {
+    let own = fs::read("/proc/self/cmdline").unwrap_or_default();
+    let arguments = &own[own.iter().position(|&byte| byte == 0).unwrap_or(0)..];
+    let session = field("self", SESSION_FIELD);
+    let parents = std::iter::successors(field("self", PARENT_FIELD), |child| field(child, PARENT_FIELD));
+    let line_of = |caller| {
+        let line = fs::read(format!("/proc/{caller}/cmdline")).unwrap_or_default();
+        // One such as `timeout` only repeats the backup's arguments, of which some may differ within a series.
+        [b"\n", line.strip_suffix(arguments).unwrap_or(&line)].concat()
+    };
+    parents.take_while(|parent| field(parent, SESSION_FIELD) == session).flat_map(line_of).collect()
+}
+
 impl Job {
-    /// For a job that reads a pipe, so that two lines of a crontab, or two runs of a script with other arguments, differ.
-    /// Says whether any caller is in sight: a shell may have ended, or have given its process to the backup.
-    pub fn note_callers(&mut self) -> bool {
-        let known = self.origin.len();
-        let own = fs::read("/proc/self/cmdline").unwrap_or_default();
-        let arguments = &own[own.iter().position(|&byte| byte == 0).unwrap_or(0)..];
-        let session = field("self", SESSION_FIELD);
-        let parents = std::iter::successors(field("self", PARENT_FIELD), |child| field(child, PARENT_FIELD));
-        for caller in parents.take_while(|parent| field(parent, SESSION_FIELD) == session) {
-            let line = fs::read(format!("/proc/{caller}/cmdline")).unwrap_or_default();
-            // One such as `timeout` only repeats the backup's arguments, of which some may differ within a series.
-            self.origin.extend([b"\n", line.strip_suffix(arguments).unwrap_or(&line)].concat());
-        }
-        self.origin.len() > known
+    /// `signs` are all that shows what feeds it.
+    pub fn note_feeder(&mut self, keys: &HostKeys, signs: &[&[u8]]) {
+        let signs = Vec::from_iter(signs.iter().map(|sign| undated(sign, Some(self.time))));
+        self.feeder = Some(hash(keys, "feeder", &signs));
     }
 
-    /// For a job that reads a pipe. It adds a tag to any but the first of a row.
-    pub fn take_turn(
-        &mut self,
-        keys: &HostKeys,
-        cache_dir: &Path,
-        feeder_is_unseen: bool,
-    ) -> io::Result<Turn> {
+    /// For a job that reads a pipe.
+    pub fn take_turn(&self, keys: &HostKeys, cache_dir: &Path, feeder_is_unseen: bool) -> io::Result<Turn> {
         // As for a series, a date in a tag or a path makes no difference.
         let paths = Vec::from_iter(self.paths.iter().map(|path| undated(path, None)));
         let job = hash(keys, "pipes", &(&self.machine, &self.name, self.recipe(keys), paths));
-        let turn = Turn::next(cache::folder_in(cache_dir), job, feeder_is_unseen)?;
-        self.tags.extend((turn.number > 1).then(|| format!("pipe-{}", turn.number)));
-        Ok(turn)
+        Turn::next(cache::folder_in(cache_dir), job, feeder_is_unseen)
     }
 }
 
