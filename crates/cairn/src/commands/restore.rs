@@ -219,6 +219,9 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let (mut listed, mut failed, mut planned) = (Vec::new(), 0u64, Vec::new());
     let report = |notice| match notice {
         Notice::Planned(difference) => planned.push(difference),
+        Notice::TwinOfExcluded(View { path, origin }) => meter.note(&format!(
+            "{path} is left as it is: in the target it is the same as {origin}, which is excluded"
+        )),
         Notice::Problem(Problem { path, error }) => {
             meter.note(&format!("{path}: {}", output::escape(&error.message)));
             failed += 1;
@@ -248,6 +251,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             excluded,
             links: pinned.links(),
             views,
+            all_views: pinned.views(),
             gaps: &pinned.gaps(),
             owners: args.owners(pinned).await?,
             target: &args.target,

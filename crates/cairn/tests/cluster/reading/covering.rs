@@ -284,3 +284,18 @@ fn a_path_below_a_named_link_that_now_leads_elsewhere_is_refused() -> Result<()>
         ln -sfn ../v1 srv/site; rm -r v1; in_place --path $W/srv/site/www --delete; [ -e srv/site/www/page ]",
     )
 }
+
+#[test]
+fn what_is_excluded_is_safe_under_every_path_that_the_target_has_for_it() -> Result<()> {
+    script(
+        "put srv/www/index srv/www/uploads/edited; mkdir -p srv/jail/www srv/other; ln -s srv/www site
+        mount --bind srv/www srv/jail/www; mount --bind srv/www/uploads srv/other; cairn backup srv site
+        for path in srv/www/uploads srv/jail/www/uploads site/uploads; do
+            put srv/www/new srv/www/uploads/only-copy; echo today >srv/www/uploads/edited
+            in_place --delete --exclude $W/$path 2>../said; grep 'other is left as it is' ../said
+            [ -e srv/www/uploads/only-copy ]; grep today srv/www/uploads/edited; [ ! -e srv/www/new ]
+        done
+        put srv/www/new; in_place --delete --exclude $W/srv/www; [ -e srv/www/new ]; grep today srv/www/uploads/edited
+        in_place --delete --exclude $W/srv/jail --exclude $W/site; [ ! -e srv/www/new ]",
+    )
+}

@@ -12,13 +12,17 @@ pub struct View {
 }
 
 impl Pinned {
-    /// The views that a restore of the `chosen` paths, or of everything, can leave empty.
-    pub async fn spare_views(&self, chosen: &[SnapshotPath], excluded: Option<&Patterns>) -> Vec<View> {
+    pub fn views(&self) -> Vec<View> {
         let recorded = self.surroundings();
         let parse = |path: &[u8]| SnapshotPath::parse(path).ok();
-        let views: Vec<_> = (recorded.views.iter())
+        (recorded.views.iter())
             .filter_map(|view| Some(View { path: parse(&view.path)?, origin: parse(&view.origin)? }))
-            .collect();
+            .collect()
+    }
+
+    /// The views that a restore of the `chosen` paths, or of everything, can leave empty.
+    pub async fn spare_views(&self, chosen: &[SnapshotPath], excluded: Option<&Patterns>) -> Vec<View> {
+        let views = self.views();
         let is_restored = |path| chosen.is_empty() || chosen.iter().any(|chosen| chosen.contains(path));
         let mut spare = Vec::new();
         for View { path, origin } in &views {

@@ -36,6 +36,7 @@ impl Caseless {
                 chosen: selection.chosen.iter().map(folded).collect(),
                 excluded: selection.excluded.as_ref().map(Patterns::without_case).transpose()?,
                 links: links.collect(),
+                twins_of_excluded: selection.twins_of_excluded.iter().map(folded).collect(),
                 owners: Default::default(),
             };
             Ok(Position::at(Arc::new(selection), &folded(&restored.prefix)))

@@ -93,6 +93,12 @@ pub fn is_in_place(target: BorrowedFd, prefix: &SnapshotPath) -> bool {
         .is_some_and(|real| real == prefix || prefix.canonicalize().is_ok_and(|prefix| real == prefix))
 }
 
+/// From the target, to a path at or beneath the prefix.
+pub fn route(prefix: &SnapshotPath, path: &SnapshotPath) -> Vec<u8> {
+    let names = path.components().skip(prefix.components().count());
+    Vec::from_iter([&b"."[..]].into_iter().chain(names)).join(&b'/')
+}
+
 /// Whether the target has the path `named`, and that no longer leads to `real`, as it did in the snapshot.
 pub fn leads_elsewhere(
     target: &Path,
@@ -101,10 +107,7 @@ pub fn leads_elsewhere(
     real: &SnapshotPath,
 ) -> bool {
     let Ok(target) = fs::open(target, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else { return false };
-    let route = |path: &SnapshotPath| {
-        let names = path.components().skip(prefix.components().count());
-        Vec::from_iter([&b"."[..]].into_iter().chain(names)).join(&b'/')
-    };
+    let route = |path| route(prefix, path);
     let find = |route: &[u8], flags| fs::statat(&target, route, flags).ok().map(|it| (it.st_dev, it.st_ino));
     if is_in_place(target.as_fd(), prefix) {
         let end = |path| find(&route(path), AtFlags::empty());

@@ -32,6 +32,7 @@ mod stores;
 mod target;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod unsaved;
 mod write;
 
@@ -67,6 +68,8 @@ pub struct Request<'a> {
     pub links: Vec<(SnapshotPath, SnapshotPath)>,
     /// Mount points that are made, and left empty.
     pub views: &'a [View],
+    /// See [`Pinned::views`](crate::read::Pinned::views).
+    pub all_views: Vec<View>,
     /// See [`Pinned::gaps`](crate::read::Pinned::gaps).
     pub gaps: &'a [SnapshotPath],
     pub owners: Owners,
@@ -95,8 +98,14 @@ pub async fn restore(
     let is_folder = top.as_ref().is_none_or(|top| matches!(top.kind, Kind::Directory(_)));
     ensure!(is_folder, Invalid, "{prefix} is not a folder in this snapshot, so it can't be stripped");
     let selection =
-        Selection { prefix, chosen: chosen.iter().cloned().collect(), excluded, links: Vec::new(), owners };
-    let selection = Arc::new(selection.through(request.links));
+        Selection { chosen: chosen.iter().cloned().collect(), excluded, owners, ..Selection::whole(prefix) };
+    let mut selection = Arc::new(selection.through(request.links));
+    if selection.excluded.is_some() {
+        let twins = twins::find(target, &selection.prefix, backed_up, request.all_views);
+        let is_chosen = |twin: &View| chosen.is_empty() || chosen.iter().any(|it| it.contains(&twin.path));
+        let left_out = twins::share_patterns(&mut selection, twins, backed_up);
+        left_out.into_iter().filter(is_chosen).map(Notice::TwinOfExcluded).for_each(&mut report);
+    }
     let hollow = || views.iter().map(|view| view.path.clone());
     let walk = async |depth| {
         let walk = Walk::selected(tree, chosen, depth).await?.without_contents_of(hollow());
@@ -118,8 +127,7 @@ pub async fn restore(
     if let Some(mut unsaved) = request.delete_except {
         unsaved.paths.extend(hollow());
         let pruner = Pruner::new(tools.clone(), selection.clone(), scope(), backed_up, unsaved)?;
-        let (prefix, (chosen, excluded, links, owners)) = (selection.prefix.clone(), Default::default());
-        let all = Arc::new(Selection { prefix, chosen, excluded, links, owners });
+        let all = Arc::new(Selection::whole(selection.prefix.clone()));
         pruner.run(&tree.env, all.apply(walk(Depth::Entries).await?), &mut report).await?;
     }
     let root = Place::root_at(&selection.prefix);

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use cairn_core::{Error, Result, ensure};
 use tokio::sync::watch;
 
-use crate::read::{Difference, SnapshotPath};
+use crate::read::{Difference, SnapshotPath, View};
 
 /// What a restore has done so far. Other threads may watch it.
 #[derive(Default)]
@@ -48,4 +48,6 @@ pub enum Notice {
     Problem(Problem),
     /// What a dry run would change.
     Planned(Difference),
+    /// It isn't restored, since in the target it is the same as its origin, which is excluded.
+    TwinOfExcluded(View),
 }

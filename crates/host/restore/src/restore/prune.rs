@@ -103,11 +103,9 @@ impl Pruner {
     ) -> Result<Self> {
         let position = Position::at(selection.clone(), &selection.prefix);
         let backed_up = Selection {
-            prefix: SnapshotPath::root(),
             chosen: backed_up.iter().cloned().collect(),
             excluded: unsaved.filter.patterns.take(),
-            links: Vec::new(),
-            owners: Default::default(),
+            ..Selection::whole(SnapshotPath::root())
         };
         let backed_up = Arc::new(backed_up.through(selection.links.clone()));
         let caseless = Caseless::new(&selection, &backed_up, &unsaved)?;

@@ -16,6 +16,8 @@ pub struct Selection {
     pub excluded: Option<Patterns>,
     /// The named symlinks, each with its real path. The patterns apply under both, if they were added by [`Self::through`].
     pub links: Vec<(SnapshotPath, SnapshotPath)>,
+    /// See [`super::twins`]. They count as if a pattern matched them.
+    pub twins_of_excluded: BTreeSet<SnapshotPath>,
     pub owners: Owners,
 }
 
@@ -49,6 +51,11 @@ impl Position {
         self.reached.pop();
     }
 
+    /// Whether the present folder is excluded, but for any chosen paths in it.
+    pub fn is_in_excluded(&self) -> bool {
+        self.reached.last().is_some_and(|(_, is_excluded)| *is_excluded)
+    }
+
     /// No pattern keeps out a path that was chosen, or a folder that leads there.
     pub fn excludes(&self, name: &[u8], is_folder: bool) -> bool {
         let leads_on = |path: SnapshotPath| {
@@ -58,9 +65,11 @@ impl Position {
     }
 
     fn matches(&self, name: &[u8], is_folder: bool) -> bool {
+        let twins = &self.selection.twins_of_excluded;
         self.patterns().is_some_and(|(patterns, (reached, is_excluded))| {
             *is_excluded
                 || patterns.rules(reached, name).exclude(is_folder)
+                || !twins.is_empty() && twins.contains(&self.folder.join(name))
                 || self.links_to(name).any(|named| {
                     let above = patterns.reach(named.parent().components());
                     named
@@ -84,6 +93,12 @@ impl Position {
 }
 
 impl Selection {
+    /// All that lies in the prefix.
+    pub fn whole(prefix: SnapshotPath) -> Self {
+        let (chosen, excluded, links, twins_of_excluded, owners) = Default::default();
+        Self { prefix, chosen, excluded, links, twins_of_excluded, owners }
+    }
+
     pub fn through(mut self, links: Vec<(SnapshotPath, SnapshotPath)>) -> Self {
         if let Some(patterns) = &mut self.excluded {
             links.iter().for_each(|(named, real)| patterns.add_link(named.components(), real.components()));
