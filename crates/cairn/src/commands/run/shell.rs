@@ -2,7 +2,7 @@
 
 use std::process::{Command, Stdio};
 
-/// `bash -e` passes over a line of the form `a && b` in which `a` fails. This stands before the next line, and fails
+/// `bash -e` passes over `a && b` if `a` fails. This stands before the next command, and fails
 /// in its place. After a success it runs no command, since any would overwrite `PIPESTATUS`.
 const CHECK: &str = "case $? in 0) ;; *) (exit $?) ;; esac; ";
 
@@ -11,15 +11,18 @@ pub struct Script(String);
 
 impl Script {
     pub fn new(text: &str) -> Self {
-        let (mut script, mut start) = (String::new(), 0);
-        for line in text.split_inclusive('\n') {
-            if is_whole(&script[start..]) {
-                // Bash stops by itself at any other line that fails.
-                let may_pass = ["&&", "!"].iter().any(|sign| script[start..].contains(sign));
-                start = script.len();
+        // Where the outermost command began, and where the last check would have stood.
+        let (mut script, mut start, mut checked) = (String::new(), 0, 0);
+        for piece in text.split_inclusive(['\n', ';']) {
+            // Bash stops by itself at any other command that fails.
+            let may_pass = ["&&", "!"].iter().any(|sign| script[checked..].contains(sign));
+            let is_whole = !script.is_empty() && is_between_commands(&script[start..], "");
+            if is_whole || may_pass && is_between_commands_of_a_group(&script[start..]) {
+                checked = script.len();
+                start = if is_whole { checked } else { start };
                 script += if may_pass { CHECK } else { "" };
             }
-            script += line;
+            script += piece;
         }
         Self(script)
     }
@@ -33,14 +36,32 @@ impl Script {
     }
 }
 
-/// Whether the next line begins a command of its own. Bash judges that, and runs nothing. It only warns of a
-/// here-document that hasn't ended, and says nothing of a line that is continued.
-fn is_whole(lines: &str) -> bool {
-    let parse =
-        || Command::new("bash").args(["-n", "-O", "extglob", "-c", lines]).env("LC_ALL", "C").output();
-    !lines.is_empty()
-        && !lines.ends_with("\\\n")
-        && parse().is_ok_and(|parsed| parsed.status.success() && parsed.stderr.is_empty())
+/// Whether a command has ended with `head`, and another may begin, if `tail` closes what is open. A lone `;` is an error
+/// there, and none in a quotation, in a comment or after a backslash.
+fn is_between_commands(head: &str, tail: &str) -> bool {
+    let parses_with = |probe: &str| parses(&format!("{head}{probe}\n{tail}"));
+    parses_with("") && parses_with(CHECK) && !parses_with(" ;")
+}
+
+/// The same inside up to three of `( )` and `{ }`, unless they are a function's.
+fn is_between_commands_of_a_group(head: &str) -> bool {
+    let tail = |depth, kinds: u32| {
+        String::from_iter((0..depth).map(|at| [")\n", "}\n"][(kinds >> at & 1) as usize]))
+    };
+    let mut tails = (1..=3).flat_map(|depth| (0..1 << depth).map(move |kinds| tail(depth, kinds)));
+    let command = head.strip_prefix(CHECK).unwrap_or(head).trim_start();
+    let is_name = |name: &str| !name.is_empty() && !name.trim_end().contains([' ', '\n', '=', '$']);
+    let is_function = command.starts_with("function ")
+        || command
+            .split_once('(')
+            .is_some_and(|(name, rest)| is_name(name) && rest.trim_start().starts_with(')'));
+    !is_function && tails.any(|tail| is_between_commands(head, &tail))
+}
+
+/// Bash judges that, and runs nothing. It only warns of a here-document that hasn't ended.
+fn parses(script: &str) -> bool {
+    let parsed = Command::new("bash").args(["-n", "-O", "extglob", "-c", script]).env("LC_ALL", "C").output();
+    parsed.is_ok_and(|parsed| parsed.status.success() && parsed.stderr.is_empty())
 }
 
 #[test]
@@ -49,14 +70,34 @@ fn a_line_that_fails_ends_the_script_and_nothing_else_changes() {
         let ended = Script::new(text).command("job").output().unwrap();
         ended.status.success().then(|| String::from_utf8(ended.stdout).unwrap())
     };
-    for failing in
-        ["false && true\necho on", "false && true\n\n# note\necho on", "x=$(false; true)\n", "false | cat"]
-    {
+    for failing in [
+        "false && true\necho on",
+        "false && true\n\n# note\necho on",
+        "x=$(false; true)\n",
+        "false | cat",
+        "false && true; echo on",
+        "(false && true\necho on) | cat",
+        "{ (false && true; echo on); } | cat",
+        "x=$(false && true; echo on)",
+    ] {
         assert_eq!(run(failing), None, "{failing}");
     }
     let sound = "cat <<END\na\nEND\necho 'b\nc' \\\nd |\ncat\nif false\nthen\n:\nelse\necho $LINENO\nfi\n\
                  false && true || true\nset +e\n(exit 7)\necho $?\n";
     assert_eq!(run(sound).as_deref(), Some("a\nb\nc d\n12\n7\n"));
+    for (sound, expected) in [
+        ("true && echo 'a;b' c\\; d # e; it's\necho f", "a;b c; d\nf\n"),
+        ("(true &&\ncat <<END; echo d\na && b; c\nEND\n)", "a && b; c\nd\n"),
+        ("x=('&&'\nb); echo ${x[1]} ${y:-a&&b;c} $((1 &&\n2))", "b a&&b;c 1\n"),
+        ("for ((i = 0; i < 2 && 1; i++)); do false && true; echo $i; done", "0\n1\n"),
+        ("case a in a) true && echo a;; b) ;; esac; (false && true; echo b) || true", "a\nb\n"),
+        (
+            "true && true\nf () { false && true; echo a; }; function g { false && true\necho b; }; f; g",
+            "a\nb\n",
+        ),
+    ] {
+        assert_eq!(run(sound).as_deref(), Some(expected), "{sound}");
+    }
 }
 
 #[test]
