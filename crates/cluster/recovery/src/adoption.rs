@@ -96,6 +96,7 @@ pub async fn adopt(
         show(adopted);
     }
     lease.close().await?;
+    crate::holding::hold_recalled_hosts(&cluster.ledger).await?;
     Ok(adopted)
 }
 

@@ -7,6 +7,7 @@ mod adoption;
 mod clashes;
 mod forgotten;
 mod handover;
+mod holding;
 mod inquest;
 mod plan;
 mod takeover;

@@ -126,9 +126,14 @@ fn a_revocation_at_the_very_end_of_the_log_is_kept() {
 
 #[test]
 fn with_no_copy_or_an_old_one_everything_is_held_until_the_admin_releases_it() {
-    for has_old_copy in [false, true] {
+    for (level, has_old_copy) in
+        [Level::THIRD, Level::NEWEST].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         World::run(1, async |world| {
-            let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+            let configure =
+                Arc::new(move |config: &mut cairn_node::Config| config.ledger.newest_level = level);
+            let cluster =
+                TestCluster::start_at(level, &world, Blueprint { configure, ..Blueprint::new(6) }).await;
             let host = cluster.enrol("web").await;
             if has_old_copy {
                 // A node that doesn't vote keeps this recovery's first state on its disk.
