@@ -136,7 +136,7 @@ impl Source {
         paths: &[PathBuf],
         mut filter: Filter,
     ) -> Result<Self> {
-        let (selection, paths) = Selection::of(paths, &stand_ins, &filter, &mounts)?;
+        let (selection, paths) = Selection::of(paths, &stand_ins, &mut filter, &mounts)?;
         if let Some(patterns) = &mut filter.patterns {
             for (named, real) in &selection.links {
                 let [named, real] = [named, real].map(|path| path.iter().skip(1).map(OsStrExt::as_bytes));

@@ -40,11 +40,11 @@ pub const REFUSED_SYMLINK: &str =
 const MAX_DEPTH: usize = 2048;
 
 impl Selection {
-    /// Also returns the paths, absolute and sorted. It fails if none exists.
+    /// Also returns the paths, absolute and sorted. It fails if none exists. The filter learns where its exact paths with `..` lead.
     pub fn of(
         paths: &[PathBuf],
         stand_ins: &StandIns,
-        filter: &Filter,
+        filter: &mut Filter,
         mounts: &Mounts,
     ) -> Result<(Self, Vec<PathBuf>)> {
         let mut resolved = Vec::new();
@@ -57,6 +57,9 @@ impl Selection {
                 Invalid,
                 "a path is deeper than {MAX_DEPTH} folders"
             );
+            if has_dots && std::path::absolute(path).is_ok_and(|listed| filter.exact.contains(&listed)) {
+                filter.exact.insert(absolute.clone());
+            }
             resolved.push(absolute);
         }
         resolved.sort();

@@ -40,6 +40,24 @@ fn a_folder_of_dumps_does_not_stand_for_the_real_one() -> Result<()> {
 }
 
 #[test]
+fn a_piped_dump_does_not_stand_for_the_host() -> Result<()> {
+    script(
+        "put home/notes; cairn backup home --job files; echo rows | cairn backup --job db /dev/stdin
+        fails cairn restore latest out; [ ! -e out/dev ]
+        cairn restore latest out --job db; grep rows out/dev/stdin",
+    )
+}
+
+#[test]
+fn a_symlink_that_is_listed_by_way_of_dots_is_saved_as_one() -> Result<()> {
+    script(
+        "put data/file other/secret here/file; ln -s ../other data/link
+        (cd here; find ../data ! -type d -print0 | cairn backup --files-from -)
+        cairn restore latest out --strip-prefix $W; [ -L out/data/link ]; [ ! -e out/other ]",
+    )
+}
+
+#[test]
 fn find_joins_one_version_that_is_stored_in_two_ways() -> Result<()> {
     script(
         "mkdir srv; head -c 100000 /dev/urandom >srv/image; truncate -s 3M srv/image; cairn backup srv

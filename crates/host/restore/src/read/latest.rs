@@ -1,6 +1,11 @@
 //! What `latest` means: the newest snapshot that has what was asked for.
 
-use std::collections::{BTreeSet, HashSet};
+use std::{
+    collections::{BTreeSet, HashSet},
+    ffi::OsStr,
+    os::unix::ffi::OsStrExt,
+    path::Path,
+};
 
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{ErrorKind, Result, SnapshotId, SourceId, error};
@@ -11,7 +16,7 @@ use cairn_format::{
     surroundings::{Omissions, Surroundings},
     tree::{Entry, Kind},
 };
-use cairn_source::filter::Filter;
+use cairn_source::{filter::Filter, selection::names_a_descriptor};
 use futures::{StreamExt, future::try_join_all, stream};
 
 use super::{Depth, SnapshotPath, Step, Tree, Walk, coverage::links_of, diff::lacks_any};
@@ -137,7 +142,9 @@ impl Wanted<'_> {
                 let (details, private) = snapshot.record.open_all(&keys)?;
                 let (source, time) = (snapshot.record.source, snapshot.record.time);
                 let is_single = details.files == 1 && details.paths.len() == 1;
-                let is_stream = private.as_ref().map_or(is_single, |private| private.is_stream);
+                let is_piped =
+                    details.paths.iter().all(|path| names_a_descriptor(Path::new(OsStr::from_bytes(path))));
+                let is_stream = is_piped || private.as_ref().map_or(is_single, |private| private.is_stream);
                 let (private, is_complete) = (private.unwrap_or_default(), snapshot.public().is_complete());
                 let (id, surroundings) =
                     (snapshot.id, Surroundings::decode(&private.uptime).unwrap_or_default());
