@@ -1,7 +1,8 @@
-//! Faults of the leader's paths that leave it its quorum.
+//! Faults that leave the leader its quorum, and a node its connections.
 
 use std::time::Duration;
 
+use cairn_core::IdRange;
 use cairn_ledger::messages::GetStatus;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::{sleep, timeout};
@@ -39,6 +40,25 @@ fn restores_go_on_when_only_the_leader_is_cut_from_many_nodes() {
             sleep(MINUTE).await;
             assert!(cluster.ledger().map().members().all(|node| node.up));
             host.restore(snapshot, &tree).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_restore_ends_though_one_index_server_is_dead_and_the_others_ssd_hangs() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+            let (host, tree) = (cluster.enrol("web").await, Tree::of(0..20));
+            let snapshot = host.back_up(&tree).await.unwrap();
+            cluster.collect().await.unwrap();
+            sleep(MINUTE).await;
+            let servers =
+                Vec::from_iter(cluster.ledger().map().index_servers(IdRange::ALL).iter().map(|node| node.id));
+            cluster.machine(servers[1]).process.crash();
+            sleep(MINUTE / 20).await;
+            cluster.machine(servers[0]).process.set_work_delay(MINUTE * 100_000);
+            timeout(2 * MINUTE, host.restore(snapshot, &tree)).await.expect("the restore ends").unwrap();
         });
     }
 }

@@ -176,7 +176,13 @@ impl IndexClient {
         nodes.sort_by_cached_key(|node| (!node.up, node.slow.is_some(), self.env.random()));
         let mut failure = error!(Unavailable, "no node can search the index");
         for node in nodes {
-            match self.env.call(&node.endpoint(), &request).await {
+            let endpoint = node.endpoint();
+            let reply = tokio::select! {
+                biased;
+                reply = self.env.call(&endpoint, &request) => reply,
+                () = self.ledger.until_down(node.id) => Err(error!(Unavailable, "node {} is down", node.spec.name)),
+            };
+            match reply {
                 Ok(found) if found.len() == ids.len() => return Ok(found),
                 Ok(_) => {}
                 // Every node would meet the same damage, and give the same refusal.

@@ -128,6 +128,7 @@ impl Routing {
             biased;
             reply = self.ledger.env().call(&endpoint, request) => reply,
             _ = self.ledger.until_slow(map, [node.id]) => return Err(error!(Unavailable, "it has been found slow")),
+            () = self.ledger.until_down(node.id) => Err(error!(Unavailable, "it is down")),
         };
         reply.inspect_err(|error| {
             tracing::debug!(%error, node = %node.id, "an index server didn't answer");

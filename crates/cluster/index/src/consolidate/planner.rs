@@ -196,7 +196,11 @@ impl<'a> Planner<'a> {
             let (endpoint, node, rest) = (node.endpoint(), node.id, self.rest);
             let call = async move {
                 let request = Consolidate(job);
-                let outcome = caller.call(&endpoint, &request).await;
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = caller.call(&endpoint, &request) => outcome,
+                    error = replica.until_failed(node) => Err(error),
+                };
                 match &outcome {
                     // The next plan must see the swap.
                     Ok(position) => replica.reach(*position).await,

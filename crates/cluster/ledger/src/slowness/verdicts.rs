@@ -12,8 +12,18 @@ const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const PAUSE: Duration = Duration::from_millis(50);
 /// A process asks the leader this often while its requests are late.
 const LISTEN_FOR: Duration = Duration::from_secs(5);
+/// A node that is marked down may still serve, and then answers within this time.
+const DOWN_PATIENCE: Duration = Duration::from_secs(6);
 
 impl LedgerClient {
+    /// Waits until a call to this node isn't worth waiting for. A node whose disk hangs keeps its connections alive.
+    pub async fn until_down(&self, node: NodeId) {
+        sleep(DOWN_PATIENCE).await;
+        while self.known_map().is_none_or(|map| map.node(node).is_some_and(|node| node.up)) {
+            sleep(FIRST_PAUSE).await;
+        }
+    }
+
     /// Waits until one of `nodes` is found slow, and returns it. Those that are slow in `map` don't count, since the
     /// caller chose them for want of others.
     pub async fn until_slow(&self, map: &ClusterMap, nodes: impl IntoIterator<Item = NodeId>) -> NodeId {
