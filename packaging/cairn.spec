@@ -22,7 +22,14 @@ you enable it.
 '%{packaging}/stage' '%{cairn_binary}' '%{buildroot}'
 cd '%{buildroot}/usr/share/zsh' && mv vendor-completions site-functions
 
-# The scripts are the Debian package's, given the arguments that dpkg would give. RPM's own argument is
+%pre
+# A file that was deployed while the package was away is newer than the one that the removal set aside.
+[ "$1" = 1 ] || exit 0
+for saved in "${DPKG_ROOT:-}"/etc/cairn/*.rpmsave; do
+    [ ! -e "${saved%%.rpmsave}" ] || mv --backup=numbered "$saved" "$saved.old"
+done
+
+# The other scripts are the Debian package's, given the arguments that dpkg would give. RPM's own argument is
 # the number of versions that will be left installed.
 %post
 # Unlike dpkg, RPM sets edited files aside at a removal. The timer that is started again must run the same jobs.
