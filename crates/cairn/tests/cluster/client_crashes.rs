@@ -93,6 +93,26 @@ fn an_evicted_client_resumes_by_itself_and_sends_no_pack_twice() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_flaw_that_only_an_earlier_pass_had_is_not_recorded() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1).lease("2s"))?;
+    let (host, path) = (cluster.host("host")?, source(&cluster, 0, 1)?);
+    let (late, never) = (cluster.path("late"), cluster.path("never"));
+    cluster.hooks().arm("backup.record_stored")?;
+    let backup = host.start_backup(&path, &[crate::text(&late), crate::text(&never)])?;
+    cluster.hooks().reached("backup.record_stored")?;
+    backup.signal(Signal::STOP);
+    cluster.admin().wait_settled()?;
+    write(&late, b"here now")?;
+    cluster.hooks().release("backup.record_stored")?;
+    backup.signal(Signal::CONT);
+
+    let report = backup.wait()?.json()?;
+    let named = Vec::from_iter(report["flaws"].as_array().unwrap().iter().map(|flaw| &flaw["path"]));
+    assert_eq!(named, [crate::text(&never)], "{report}");
+    Ok(())
+}
+
 /// Rule 3.
 #[test]
 fn checkpoints_go_on_while_the_source_is_stalled() -> Result<()> {

@@ -95,7 +95,8 @@ pub struct Shortage {
 /// Follows a backup, from any of its threads.
 pub trait Observer: Send + Sync + 'static {
     fn counters(&self) -> &Counters;
-    /// A pass that is made again may repeat itself.
+    /// The flaws of earlier passes say nothing of the snapshot that this one makes.
+    fn begin_pass(&self) {}
     fn flaw(&self, _path: &Path, _flaw: &Flaw) {}
     /// A folder's content is left out from this snapshot on. That is no flaw.
     fn left_out(&self, _path: &Path, _reason: LeftOut) {}
@@ -107,7 +108,7 @@ pub trait Observer: Send + Sync + 'static {
     fn interruption(&self) -> cairn_core::Error {
         cairn_client::passes::interrupted()
     }
-    /// The first of the flaws so far, for the snapshot's record.
+    /// The first of this pass's flaws, for the snapshot's record.
     fn first_flaws(&self) -> Vec<FlawedFile> {
         Vec::new()
     }
@@ -147,6 +148,7 @@ impl<'a> Report<'a> {
     pub fn new(observer: &'a dyn Observer) -> Self {
         let Counters { files, bytes, flawed_files, .. } = observer.counters();
         [files, bytes, flawed_files].iter().for_each(|counter| counter.store(0, Relaxed));
+        observer.begin_pass();
         Self { observer, failure: OnceLock::new() }
     }
 

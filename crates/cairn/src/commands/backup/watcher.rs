@@ -94,6 +94,10 @@ impl Observer for Watcher {
         &self.counters
     }
 
+    fn begin_pass(&self) {
+        self.flaws.lock().clear();
+    }
+
     fn flaw(&self, path: &Path, flaw: &Flaw) {
         self.meter.note(&format!("warning: {}: {}", output::path(path), output::escape(flaw.to_string())));
         let mut flaws = self.flaws.lock();

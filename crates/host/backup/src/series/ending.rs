@@ -52,8 +52,7 @@ impl Job {
         others.dedup();
         losses.extend(others);
         let sizes = flaws.iter().map(|flaw| flaw.path.len() + flaw.problem.len());
-        // An earlier pass may have met flaws that the last one didn't.
-        flaws.truncate(if details.flawed_files > 0 { self::fitting(sizes, FLAWS_BYTES) } else { 0 });
+        flaws.truncate(self::fitting(sizes, FLAWS_BYTES));
 
         let mut reasons = Vec::from_iter(losses.last().map(ToString::to_string));
         reasons.extend((emptied_paths > 1).then(|| format!("{emptied_paths} paths have lost data")));
