@@ -7,7 +7,7 @@ use std::{
     os::unix::{fs::FileExt, process::CommandExt},
     process::{self, Command, ExitStatus, Stdio},
     sync::atomic::Ordering::Relaxed,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use cairn_core::{Result, ensure, error};
@@ -29,8 +29,8 @@ const POLL: Duration = Duration::from_millis(20);
 /// Waits for the end of its input, which comes when the backup is gone, and then ends its process group.
 const GUARD_SCRIPT: &str = "trap '' TERM; read -r _; kill -TERM 0; kill -CONT 0; sleep 5; kill -KILL 0";
 
-/// They take a while to end, and are reaped later.
-static ENDING_GUARDS: Mutex<Vec<process::Child>> = Mutex::new(Vec::new());
+/// Guards and commands that take a while to end, and are reaped later.
+static ENDING: Mutex<Vec<process::Child>> = Mutex::new(Vec::new());
 
 pub struct Child {
     /// What messages call it.
@@ -153,10 +153,24 @@ impl Child {
         if self.process.as_ref().is_some_and(|process| state.process == Some(Pid::from_child(process))) {
             (state.process, state.lifeline) = (None, None);
         }
-        let mut guards = ENDING_GUARDS.lock();
-        guards.extend(self.guard.take());
-        guards.retain_mut(|guard| matches!(guard.try_wait(), Ok(None)));
+        ENDING.lock().extend(self.guard.take());
+        reap();
     }
+
+    /// Waits until nothing is left of the commands that failed or were stopped. Their guards end only once they have killed it.
+    pub async fn until_remains_have_ended() {
+        let began = Instant::now();
+        while !reap() && began.elapsed() < Leash::PATIENCE {
+            tokio::time::sleep(POLL).await;
+        }
+    }
+}
+
+/// Says whether all have ended.
+fn reap() -> bool {
+    let mut ending = ENDING.lock();
+    ending.retain_mut(|process| matches!(process.try_wait(), Ok(None)));
+    ending.is_empty()
 }
 
 fn last_bytes(file: &File, most: u64) -> io::Result<Vec<u8>> {
@@ -194,6 +208,10 @@ impl Drop for Child {
             let _ = kill_process(Pid::from_child(process), Signal::TERM);
         }
         self.let_go();
+        if let Some(mut process) = self.process.take() {
+            process.stdout = None;
+            ENDING.lock().push(process);
+        }
         self.log_messages();
     }
 }

@@ -9,8 +9,6 @@ use std::{
 use parking_lot::{Mutex, MutexGuard};
 use rustix::process::{Pid, Signal, kill_process};
 
-/// A little more than a command gets between SIGTERM and SIGKILL.
-const PATIENCE: Duration = Duration::from_secs(6);
 const POLL: Duration = Duration::from_millis(20);
 
 /// For commands that run one after another.
@@ -28,6 +26,9 @@ pub struct State {
 }
 
 impl Leash {
+    /// A little more than a command gets between SIGTERM and SIGKILL.
+    pub(super) const PATIENCE: Duration = Duration::from_secs(6);
+
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock()
     }
@@ -42,7 +43,7 @@ impl Leash {
             }
         }
         let began = Instant::now();
-        while self.state().process.is_some() && began.elapsed() < PATIENCE {
+        while self.state().process.is_some() && began.elapsed() < Self::PATIENCE {
             tokio::time::sleep(POLL).await;
         }
     }

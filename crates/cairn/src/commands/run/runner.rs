@@ -181,6 +181,7 @@ impl Runner<'_> {
 /// Runs a command that undoes `before`. It runs whatever has failed, and to its end.
 async fn undo(job: &str, key: &str, script: &Option<Script>, result: &str) -> Result<()> {
     let Some(script) = script else { return Ok(()) };
+    Child::until_remains_have_ended().await;
     let mut command = script.command(job);
     command.env("CAIRN_RESULT", result);
     Child::new(&format!("`{key}`"), command).run().await

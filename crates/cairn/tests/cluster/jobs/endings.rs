@@ -111,6 +111,19 @@ fn a_hang_up_ends_a_silent_dump_and_then_after_runs() -> Result<()> {
 }
 
 #[test]
+fn after_waits_for_what_is_left_of_a_before_that_was_stopped() -> Result<()> {
+    let host = Host::new()?;
+    let rest = r#"dump = 'echo rows'
+        before = '(trap "" TERM; exec flock $W/lock sh -c "touch $W/started; exec sleep 600"); true'
+        after = 'flock --wait 2 $W/lock touch $W/alone'"#;
+    host.write_jobs(&dump_job("a", rest))?;
+    let mut run = host.start()?;
+    host.sh(&format!("kill {}", run.id()))?;
+    assert!(run.wait()?.code() == Some(1) && host.path("alone").exists());
+    Ok(())
+}
+
+#[test]
 fn a_list_that_never_comes_does_not_keep_after_from_running() -> Result<()> {
     let host = Host::new()?;
     host.sh("mkfifo list")?;
