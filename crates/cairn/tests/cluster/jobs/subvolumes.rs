@@ -92,6 +92,20 @@ fn a_subvolume_that_was_not_found_is_named() -> Result<()> {
 }
 
 #[test]
+fn a_subvolume_that_the_users_own_snapshot_lacks_is_named() -> Result<()> {
+    let Some(host) = btrfs_host()? else { return Ok(()) };
+    host.sh("cd disk; btrfs subvolume create home; btrfs subvolume create home/ann; echo x >home/ann/data
+        btrfs subvolume snapshot -r home snap")?;
+    let [home, ann, snap] = ["home", "home/ann", "snap"].map(|name| host.path("disk").join(name));
+    for named in [&home, &ann] {
+        let from = format!("--read-from={}={}", home.display(), snap.display());
+        let saved = host.client.run(&["backup", crate::text(named), &from])?;
+        assert!(saved.code == Some(3) && saved.stderr.contains("home/ann: "), "{saved:?}");
+    }
+    host.client.run(&["backup", crate::text(&snap)])?.ok().map(drop)
+}
+
+#[test]
 fn a_snapshot_that_a_crash_left_stays_noted_until_it_is_gone() -> Result<()> {
     let Some(host) = btrfs_host()? else { return Ok(()) };
     let hook = "after_snapshot = 'touch $W/started; sleep 600'";

@@ -89,6 +89,19 @@ fn a_tagged_cache_keeps_only_its_tag() {
 }
 
 #[test]
+fn a_path_that_is_named_below_a_marked_folder_brings_no_neighbour() {
+    let mut host = host_with(&["ann/.skip", "ann/docs/other", "ann/docs/wanted/file"]);
+    host.back_up_only(
+        &["", "ann/docs/wanted"],
+        Filter { markers: [b".skip"[..].into()].into(), ..Filter::default() },
+    );
+    assert_eq!(
+        host.saved_names(),
+        ["ann", "ann/.skip", "ann/docs", "ann/docs/wanted", "ann/docs/wanted/file"]
+    );
+}
+
+#[test]
 fn the_backups_own_cache_is_left_out() {
     let mut host = host_with(&["file"]);
     host.cache = tempfile::tempdir_in(host.source.path()).unwrap();

@@ -96,10 +96,14 @@ impl<'a> Scope<'a> {
         }
     }
 
+    /// None counts in a folder that was named.
+    pub(super) fn marker_in(&self, directory: BorrowedFd, standing: Standing) -> Option<&[u8]> {
+        (standing.is_wanted && !standing.is_named()).then(|| self.filter.marker_in(directory)).flatten()
+    }
+
     /// The only names to look at in a directory that was just opened, or `None` for all that it has.
     pub(super) fn chosen_names(&self, directory: BorrowedFd, standing: Standing) -> Option<Page> {
-        let marker =
-            (standing.is_wanted && !standing.is_named()).then(|| self.filter.marker_in(directory)).flatten();
+        let marker = self.marker_in(directory, standing);
         if standing.is_wanted && marker.is_none() {
             return None;
         }

@@ -145,7 +145,12 @@ impl<'a> Scope<'a> {
         let is_own = self.own_cache == Some(status.identity())
             || is_cairns_own(site.directory, name, status.file_type)
             || is_folder && !site.standing.is_named() && is_part_of_mirror(site.directory, name);
-        if rules.exclude(is_folder) || filter.is_too_large(&status) || is_own || is_kept_out {
+        // Of a marked folder, only the marker and the ways to named paths are looked at.
+        let is_marked_out = !is_optional
+            && !filter.is_marker(name)
+            && self.marker_in(site.directory, site.standing).is_some();
+        if rules.exclude(is_folder) || filter.is_too_large(&status) || is_own || is_kept_out || is_marked_out
+        {
             if is_optional {
                 if !rules.exclude(is_folder) || filter.is_marker(name) {
                     self.met.note_gap(path);
@@ -162,9 +167,9 @@ impl<'a> Scope<'a> {
         {
             standing = standing.excluded();
         }
-        if self.selection.inner.is_some() && standing.is_wanted && hides_subvolume(site, name, &status) {
+        if standing.is_wanted && hides_subvolume(site, name, standing, &status) {
             return Err(io::Error::other(
-                "it is a subvolume that got no snapshot, as when it has just been made or renamed",
+                "it is a subvolume that got no snapshot of its own, as when it has just been made or renamed",
             ));
         }
         if site.standing.is_wanted && !standing.is_wanted {
@@ -200,11 +205,17 @@ fn leads_to_border(path: &Path) -> bool {
 }
 
 /// A snapshot shows each subvolume in it as an empty folder. That is the truth only if the live folder is such a one too.
-fn hides_subvolume(site: &Site, name: &[u8], status: &Status) -> bool {
+fn hides_subvolume(site: &Site, name: &[u8], standing: Standing, status: &Status) -> bool {
     let is_stub = |status: &Status| status.stamp.inode == SUBVOLUME_INODES[1];
-    let live =
-        || Status::at(rustix::fs::CWD, site.folder.path_of(name).as_os_str().as_encoded_bytes(), false);
-    is_stub(status) && is_subvolume(site.directory, status) && !live().is_ok_and(|live| is_stub(&live))
+    let is_on_btrfs = || {
+        inspect::open(site.directory, standing.location(name), OFlags::PATH)
+            .is_ok_and(|itself| is_subvolume(itself.as_fd(), status))
+    };
+    let live = || {
+        let path = site.folder.path_of(name);
+        Status::at(rustix::fs::CWD, path.as_os_str().as_encoded_bytes(), standing.follows_symlink)
+    };
+    is_stub(status) && is_on_btrfs() && !live().is_ok_and(|live| is_stub(&live))
 }
 
 /// Each subvolume has a device number of its own, though it is part of its parent's file system.
