@@ -21,5 +21,19 @@ are named.
 **Cost.** A share that never rests for one sweep now gives exit 3, and so can a busy local tree with more folders than watches. A busy tree may get
 three more sweeps, and up to 114,000 watches.
 
-Open for swaps, which the script in `dev/open-bugs` makes. The events of `RENAME_EXCHANGE` are those of a move there and back, so a file that dodges every look that way is followed wrongly.
-A `fanotify` mark would tell them apart, for root. It wasn't built.
+## Swaps, links and excluded folders
+
+A second independent test, also by a model, found three more gaps.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A file that dodged by `RENAME_EXCHANGE` was missing with exit 0 | A swap's events are those of a move there and back | When a name is left straight after a move to it, both readings are followed: a double of the mover stays at that name. It is dropped if the name proves empty |
+| So was one that moved by `link` and `unlink`, and was then opened for writing | A name that was created and then written counted as a new file | Between looks each mover is looked up (`walk/whereabouts.rs`). It is new only by its time of birth. For up to 128 others a handle shows whether they were removed for good |
+| Renaming an excluded folder during each sweep gave exit 3 | Any folder's move spoilt a sweep | A folder that leaves an excluded name doesn't |
+
+A `fanotify` mark had been thought necessary for swaps. It would have served only root.
+
+**Test.** `a_file_that_dodges_every_listing_by_links_and_is_then_written_is_named`, `an_excluded_folder_may_be_renamed_in_every_look_and_another_may_not`,
+and the cases of `a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new`, which has the swaps. The script for swaps now ends in exit 3.
+
+**Cost.** Where files have no sure time of birth, as on an overlay, over 128 short-lived files at once can give exit 3. The paths of the watched folders take up to 8 MiB.

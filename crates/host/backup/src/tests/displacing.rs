@@ -256,6 +256,43 @@ fn a_file_that_dodges_every_listing_by_links_is_named() {
 }
 
 #[test]
+fn a_file_that_dodges_every_listing_by_links_and_is_then_written_is_named() {
+    let mut host = Host::new();
+    let top = host.path("");
+    dodge(&mut host, &top, |_, from, to| {
+        let moved = fs::hard_link(from, to).and_then(|()| fs::remove_file(from));
+        moved.and_then(|()| fs::File::options().append(true).open(to)).is_ok()
+    });
+}
+
+#[test]
+fn an_excluded_folder_may_be_renamed_in_every_look_and_another_may_not() {
+    for (pattern, is_named) in [("*.tmp", false), ("*.bak", true)] {
+        let mut host = Host::new();
+        ["a/bait", "z/0.tmp/file"].iter().for_each(|name| host.write(name, name));
+        let top = host.path("");
+        at_each_step(&mut host, move |step| {
+            fs::rename(top.join(format!("z/{step}.tmp")), top.join(format!("z/{}.tmp", step + 1))).unwrap();
+            fs::write(top.join(format!("a/new{step}")), "").unwrap();
+        });
+        let patterns = Patterns::new(&[pattern.into()], &[""; 0]).unwrap();
+        let flaws = host.back_up_only(&[""], Filter { patterns, ..Filter::default() }).flaws;
+        assert_eq!(!flaws.is_empty(), is_named, "{flaws:?}");
+    }
+}
+
+#[test]
+fn a_file_that_is_copied_to_another_disk_and_then_removed_is_saved_whole() {
+    let mut host = Host::new();
+    ["m/file", "z/video"].iter().for_each(|name| host.write(name, "the whole video"));
+    let top = host.path("");
+    shell(&top, "touch -d 2020-01-01 z/video; mkdir a; head -c 3 z/video >a/video").unwrap();
+    at_step(&mut host, 1, &top, "tail -c +4 z/video >>a/video; touch -r z/video a/video; rm z/video");
+    assert_eq!(host.back_up().flaws, [""; 0]);
+    host.assert_saved();
+}
+
+#[test]
 fn a_file_that_dodges_every_listing_on_a_share_is_named() {
     let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
     let Some(_share) = Server::of(served.path(), Duration::ZERO).mount(host.source.path()) else { return };

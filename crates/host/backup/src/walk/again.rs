@@ -9,6 +9,7 @@ use rustix::fs::FileType;
 use super::{
     identity::{Identity, Saved},
     job::SMALL_FILE_BYTES,
+    looks::Look,
     moment::Birth,
     names::Hint,
     old::OldListing,
@@ -25,6 +26,10 @@ const LOOKS_FOR_NEW_FILES: u32 = 4;
 /// sweep it takes the place of what is saved under its name. After that it doesn't, or a file that is replaced all the
 /// time would be a setback for ever.
 const SWEEPS_FOR_NEW_VERSIONS: u32 = 3;
+/// A file whose mtime was this near to the start of the pass may have been an unfinished copy. Each costs a `stat`, so only the
+/// first sweep allows for a long pause, or for a server's wrong clock.
+const FIRST_COPY_PAUSE_SECONDS: i64 = 24 * 60 * 60;
+const COPY_PAUSE_SECONDS: i64 = 60;
 
 pub enum Verdict<'a> {
     /// The name's entry, if it is to have one.
@@ -58,8 +63,11 @@ impl<'a> Worker<'_, 'a> {
         };
         let old = self.moves.saved(folder, old);
         let way = old.is_folder().then(|| self.moves.way_into(folder, name)).flatten();
+        let is_finished_copy = self.is_finished_copy(site, hint, &old.entry);
         // A named device or pipe is saved as a file, and must not be read twice.
-        if way.is_none() && !is_listed || !old.is_folder() && site.standing.child(name).is_named() {
+        if !is_finished_copy
+            && (way.is_none() && !is_listed || !old.is_folder() && site.standing.child(name).is_named())
+        {
             return Verdict::Settled(Some(old.entry));
         }
         let seen = match self.see_again(site, name, hint) {
@@ -74,6 +82,10 @@ impl<'a> Worker<'_, 'a> {
             Sight::LeftOut | Sight::Own | Sight::MountPoint => return Verdict::Settled(Some(old.entry)),
         };
         if old.is(folder, site.directory, &seen.status, self.moves.pass_start) {
+            if is_finished_copy {
+                self.give_up(folder, old.entry, true);
+                return Verdict::Read(seen, None);
+            }
             let must_enter = old.is_folder()
                 && (way == Some(true) || self.moves.has_changed(Some(folder), name, old.stamp, &seen.status));
             return match must_enter {
@@ -86,6 +98,18 @@ impl<'a> Worker<'_, 'a> {
             return Verdict::Settled(Some(self.keep_out_of_reach(folder, old)));
         }
         if is_listed { self.judge_replacement(site, old, seen) } else { self.keep_for_now(site, old) }
+    }
+
+    /// `mv` takes a file to another disk by copying it, setting the copy's mtime back, and removing the original. The copy
+    /// may have been read before it was whole, and the original have gone before its turn.
+    fn is_finished_copy(&self, site: &Site<'_, 'a>, hint: Hint, old: &Entry) -> bool {
+        let pause = if self.moves.sweeps == 1 { FIRST_COPY_PAUSE_SECONDS } else { COPY_PAUSE_SECONDS };
+        let is_older =
+            |status: Status| status.file_type == FileType::RegularFile && status.mtime() < old.mtime;
+        self.moves.look == Look::Sweep
+            && matches!(old.kind, Kind::File(_))
+            && old.mtime.seconds >= self.moves.pass_start.time().seconds - pause
+            && matches!(self.see(site, &old.name, hint), Sight::Seen(seen) if is_older(seen.status))
     }
 
     fn see_again(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {

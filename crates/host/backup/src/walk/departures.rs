@@ -3,26 +3,37 @@
 //! A sweep misses a file only if the name that it had at the start leaves its folder before that folder's turn is over. A ctime
 //! can't tell that from a new name. The kernel can: it queues an event while it still holds the folder's lock, which a listing
 //! needs too. So a sweep is *sound* if each folder that disturbed it was watched throughout, and whatever left a name in it was
-//! saved by some look, or is a new file.
+//! saved by some look, is a new file, or has no name any more.
 
 use std::{
     fs,
     mem::{self, MaybeUninit},
     os::fd::{AsRawFd, BorrowedFd, OwnedFd},
+    sync::Arc,
 };
 
+use cairn_source::patterns::{Patterns, Progress};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::{
     fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags},
     io::Errno,
 };
 
-/// Some 6 MB here, and each keeps an inode in the kernel's memory.
+use super::{
+    moment::Moment,
+    whereabouts::{Found, Whereabouts},
+};
+
+/// Some 20 MB here, with their whereabouts, and each keeps an inode in the kernel's memory.
 const MOST_WATCHES: usize = 114_000;
 /// The least that a kernel gives each user.
 const USUAL_WATCH_LIMIT: usize = 8192;
 /// With their names, at most some 10 MB.
 const MOST_MOVERS: usize = 28_000;
+/// Each takes a descriptor.
+const MOST_HANDLES: usize = 128;
+/// More movers may come while others are looked up.
+const ROUNDS_OF_LOOKUPS: usize = 3;
 
 /// A watch, and a name in its folder.
 type Name = (i32, Vec<u8>);
@@ -34,8 +45,10 @@ type Sweeps = u128;
 struct Mover {
     /// The look in which it came, or zero.
     since: u32,
-    /// It is a new file if it is then written. Otherwise it may be a link to an old one.
-    was_created: bool,
+    /// Events don't tell a new file from a link to an old one, so each is looked up once.
+    was_looked_up: bool,
+    /// It has its name only if another mover's last move was a swap.
+    is_double: bool,
     /// The sweeps in which it left a name.
     dodged: Sweeps,
 }
@@ -67,7 +80,19 @@ pub struct Departures {
     fired: FxHashSet<i32>,
     movers: FxHashMap<u64, Mover>,
     last_mover: u64,
+    last_looked_up: u64,
     names: FxHashMap<Name, u64>,
+    /// Of the movers that were looked up.
+    handles: FxHashMap<u64, Arc<OwnedFd>>,
+    /// The movers that are being looked up, unless their names change meanwhile.
+    asked_for: FxHashMap<Name, u64>,
+    whereabouts: Whereabouts,
+    /// The watches whose last event was a move to a name: that name, and whether what it replaced may be unsaved.
+    just_arrived: FxHashMap<i32, (Vec<u8>, bool)>,
+    /// The names that old folders have left, and in which sweeps. A folder may take a mover along.
+    left_by_folders: FxHashMap<Name, Sweeps>,
+    /// Without it, no file is known to be new.
+    pass_start: Option<Moment>,
     /// What has left a name in this look, by the cookie that its arrival will have. `None` is saved.
     under_way: FxHashMap<u32, Option<u64>>,
     /// The cookies that were left over from the last look.
@@ -84,11 +109,30 @@ pub struct Departures {
 }
 
 impl Departures {
+    pub fn new(pass_start: Moment) -> Self {
+        Self { pass_start: Some(pass_start), ..Self::default() }
+    }
+
     /// Call after each listing, or on finding that none is needed. Only this kernel may write to the folder.
     /// Some watches are kept for those that have changed.
-    pub fn watch(&mut self, identity: (u64, u64), folder: BorrowedFd, has_changed: bool) {
+    pub fn watch(
+        &mut self,
+        identity: (u64, u64),
+        folder: BorrowedFd,
+        has_changed: bool,
+        progress: &Progress,
+    ) {
         self.read_events();
-        if let Some(watch) = self.numbers.get(&identity).and_then(|number| self.watches.get_mut(number)) {
+        // Most are new files, and needn't be kept.
+        if self.last_mover - self.last_looked_up > MOST_MOVERS as u64 / 4 {
+            self.settle_harmless();
+            self.look_up_movers();
+        }
+        let link = format!("/proc/self/fd/{}", folder.as_raw_fd());
+        if let Some(&number) = self.numbers.get(&identity)
+            && let Some(watch) = self.watches.get_mut(&number)
+        {
+            self.whereabouts.note(number, identity, &link, progress);
             if watch.since < self.look {
                 watch.listed_in = watch.listed_in.min(self.look);
             }
@@ -96,12 +140,12 @@ impl Departures {
         }
         self.queue = self.queue.take().or_else(open_queue);
         let Some((queue, most)) = &self.queue else { return };
-        let link = format!("/proc/self/fd/{}", folder.as_raw_fd());
-        let events = WatchFlags::MOVE | WatchFlags::DELETE | WatchFlags::CREATE | WatchFlags::CLOSE_WRITE;
+        let events = WatchFlags::MOVE | WatchFlags::DELETE | WatchFlags::CREATE;
         if self.numbers.len() < if has_changed { *most } else { most / 8 * 7 }
-            && let Ok(number) = inotify::add_watch(queue, link, events | WatchFlags::ONLYDIR)
+            && let Ok(number) = inotify::add_watch(queue, &link, events | WatchFlags::ONLYDIR)
         {
             self.numbers.insert(identity, number);
+            self.whereabouts.note(number, identity, &link, progress);
             self.watches.entry(number).or_insert(Watch::new(self.look));
         }
     }
@@ -123,20 +167,81 @@ impl Departures {
         self.watched_sweeps |= self.this_sweep;
     }
 
-    fn end_look(&mut self) {
+    pub fn end_look(&mut self) {
         self.read_events();
         self.sought.drain().for_each(|(_, mover)| _ = self.movers.remove(&mover));
         self.names.retain(|_, mover| self.movers.contains_key(mover));
+        self.settle_lost();
+        (0..ROUNDS_OF_LOOKUPS).for_each(|_| self.look_up_movers());
+        self.settle_lost();
+    }
+
+    /// A mover that has no name here has dodged its sweeps, unless it has none anywhere.
+    fn settle_lost(&mut self) {
         let in_sight: FxHashSet<_> = self.names.values().collect();
-        for (_, lost) in self.movers.extract_if(|mover, _| !in_sight.contains(mover)) {
-            self.watched_sweeps &= !lost.dodged;
+        for (mover, lost) in self.movers.extract_if(|mover, _| !in_sight.contains(mover)) {
+            let is_removed = |file: &Arc<OwnedFd>| rustix::fs::fstat(file).is_ok_and(|it| it.st_nlink == 0);
+            if !self.handles.get(&mover).is_some_and(is_removed) {
+                self.watched_sweeps &= !lost.dodged;
+            }
+        }
+        self.handles.retain(|mover, _| self.movers.contains_key(mover));
+    }
+
+    /// Forgets the movers that have no name here, and haven't dodged a sweep.
+    fn settle_harmless(&mut self) {
+        let in_sight: FxHashSet<_> = self.names.values().chain(self.under_way.values().flatten()).collect();
+        self.movers.retain(|number, mover| mover.dodged != 0 || in_sight.contains(number));
+    }
+
+    fn look_up_movers(&mut self) {
+        self.last_looked_up = self.last_mover;
+        let Some(pass_start) = self.pass_start else { return };
+        let is_due = |mover: &u64| self.movers.get(mover).is_some_and(|mover| !mover.was_looked_up);
+        self.asked_for = self
+            .names
+            .iter()
+            .filter(|(_, mover)| is_due(mover))
+            .map(|(name, mover)| (name.clone(), *mover))
+            .collect();
+        for name in Vec::from_iter(self.asked_for.keys().cloned()) {
+            let found = self.whereabouts.look_up(name.0, &name.1, pass_start);
+            self.read_events();
+            let Some(number) = self.asked_for.remove(&name) else { continue };
+            if !matches!(found, Found::Unknown)
+                && self.just_arrived.get(&name.0).is_some_and(|(it, _)| *it == name.1)
+            {
+                // The rest of a swap would have shown by now.
+                self.just_arrived.remove(&name.0);
+            }
+            let Some(mover) = self.movers.get_mut(&number) else { continue };
+            mover.was_looked_up = true;
+            let is_harmless = match found {
+                Found::New => true,
+                Found::Nothing => mover.is_double,
+                Found::File(file) if self.handles.len() < MOST_HANDLES => {
+                    self.handles.insert(number, file.into());
+                    false
+                }
+                Found::File(_) | Found::Unknown => false,
+            };
+            if is_harmless {
+                self.names.remove(&name);
+                self.movers.remove(&number);
+            }
         }
     }
 
-    /// Ask between looks.
-    pub fn has_sound_sweep(&mut self) -> bool {
-        self.end_look();
-        self.movers.values().fold(self.watched_sweeps, |sound, mover| sound & !mover.dodged) != 0
+    /// What lies in an excluded folder is no part of the backup, wherever it goes.
+    pub fn excuse_excluded_folders(&mut self, patterns: &Patterns) {
+        self.left_by_folders
+            .retain(|(watch, name), _| !self.whereabouts.excludes_folder(patterns, *watch, name));
+    }
+
+    /// Ask after [`Self::end_look`].
+    pub fn has_sound_sweep(&self) -> bool {
+        let dodged = self.movers.values().map(|mover| &mover.dodged).chain(self.left_by_folders.values());
+        dodged.fold(self.watched_sweeps, |sound, dodged| sound & !dodged) != 0
     }
 
     /// Call before the name is looked up. What has it will count as saved.
@@ -182,8 +287,9 @@ impl Departures {
 
     fn lose_track(&mut self) {
         let dodged = self.movers.drain().fold(self.this_sweep, |all, (_, mover)| all | mover.dodged);
-        self.watched_sweeps &= !dodged;
+        self.watched_sweeps &= !self.left_by_folders.drain().fold(dodged, |all, (_, sweeps)| all | sweeps);
         (self.names, self.under_way, self.sought) = Default::default();
+        (self.handles, self.asked_for, self.just_arrived) = Default::default();
         self.watches.values_mut().for_each(|watch| *watch = Watch::new(self.look));
     }
 
@@ -198,7 +304,7 @@ impl Departures {
                 Ok(event) if !event.events().contains(ReadFlags::QUEUE_OVERFLOW) => self.follow(&event),
                 Ok(_) | Err(_) => self.lose_track(),
             }
-            if self.movers.len().max(self.under_way.len()) >= MOST_MOVERS {
+            if self.movers.len().max(self.under_way.len()).max(self.left_by_folders.len()) >= MOST_MOVERS {
                 self.lose_track();
             }
             false
@@ -212,37 +318,75 @@ impl Departures {
     fn follow(&mut self, event: &inotify::Event) {
         let (kind, cookie) = (event.events(), event.cookie());
         let name = (event.wd(), event.file_name().map_or(Vec::new(), |it| it.to_bytes().into()));
+        let just_arrived = self.just_arrived.remove(&name.0).filter(|(arrival, _)| *arrival == name.1);
+        self.asked_for.remove(&name);
         if kind.contains(ReadFlags::IGNORED) {
             self.watches.remove(&event.wd());
-        } else if kind.contains(ReadFlags::CLOSE_WRITE) {
-            if self.names.get(&name).and_then(|it| self.movers.get(it)).is_some_and(|it| it.was_created) {
-                self.names.remove(&name).and_then(|mover| self.movers.remove(&mover));
-            }
+            self.whereabouts.forget(event.wd());
         } else if kind.contains(ReadFlags::CREATE) {
-            let mover = self.add_mover(self.look, true);
+            // The name was free.
+            if let Some(former) =
+                self.names.get(&name).filter(|it| self.movers.get(it).is_some_and(|it| it.is_double))
+            {
+                self.movers.remove(former);
+            }
+            let mover = self.add_mover(self.look);
             self.arrive(name, Some(mover));
         } else if kind.contains(ReadFlags::MOVED_TO) {
             // It may take the place of another.
             self.fired.insert(event.wd());
-            self.names.remove(&name).inspect(|&former| self.note_dodge(former));
+            let former = self.names.remove(&name).inspect(|&former| self.note_dodge(former));
+            self.just_arrived.insert(name.0, (name.1.clone(), former.is_some() || !self.was_listed(name.0)));
             let since = if self.overdue.contains(&cookie) { 0 } else { self.look };
-            let mover = self.under_way.remove(&cookie).unwrap_or_else(|| Some(self.add_mover(since, false)));
+            let mover = self.under_way.remove(&cookie).unwrap_or_else(|| Some(self.add_mover(since)));
             self.arrive(name, mover);
         } else if kind.intersects(ReadFlags::MOVED_FROM | ReadFlags::DELETE) {
-            let (mover, is_moved) = (self.leave(&name), kind.contains(ReadFlags::MOVED_FROM));
+            let (mut mover, is_moved) = (self.leave(&name), kind.contains(ReadFlags::MOVED_FROM));
+            if let Some((_, has_met_unsaved)) = just_arrived.filter(|_| is_moved) {
+                mover = self.allow_for_swap(&name, mover, has_met_unsaved);
+            }
             self.under_way.extend(is_moved.then_some((cookie, mover)));
             // A folder may take a mover along, or have let one go unwatched.
             let is_old = mover.and_then(|it| self.movers.get(&it)).is_none_or(|it| it.since < self.look);
-            if kind.contains(ReadFlags::ISDIR) && is_old && (is_moved || !self.has_watched_all) {
-                self.watched_sweeps &= !self.this_sweep;
+            if kind.contains(ReadFlags::ISDIR)
+                && is_old
+                && (is_moved || !self.has_watched_all)
+                && self.this_sweep != 0
+            {
+                *self.left_by_folders.entry(name).or_default() |= self.this_sweep;
             }
         }
     }
 
-    fn add_mover(&mut self, since: u32, was_created: bool) -> u64 {
+    /// `RENAME_EXCHANGE` shows as a move to a name, and then one from it. So the `arrival` may have stayed, and what it
+    /// met there may be what leaves. Returns the mover that stands for whatever does.
+    fn allow_for_swap(&mut self, name: &Name, arrival: Option<u64>, has_met_unsaved: bool) -> Option<u64> {
+        let mut dodged = 0;
+        if let Some((number, &mover)) = arrival.and_then(|it| Some((it, self.movers.get(&it)?))) {
+            let double = self.add_mover(mover.since);
+            self.movers.insert(double, Mover { was_looked_up: false, is_double: true, ..mover });
+            self.handles.extend(self.handles.get(&number).map(|file| (double, file.clone())));
+            self.names.insert(name.clone(), double);
+            dodged = mover.dodged;
+        }
+        if !has_met_unsaved {
+            return arrival;
+        }
+        arrival.and_then(|it| self.movers.remove(&it));
+        let either = self.add_mover(0);
+        self.movers.entry(either).and_modify(|mover| mover.dodged = dodged | self.this_sweep);
+        Some(either)
+    }
+
+    fn add_mover(&mut self, since: u32) -> u64 {
         self.last_mover += 1;
-        self.movers.insert(self.last_mover, Mover { since, was_created, dodged: 0 });
+        self.movers
+            .insert(self.last_mover, Mover { since, was_looked_up: false, is_double: false, dodged: 0 });
         self.last_mover
+    }
+
+    fn was_listed(&self, watch: i32) -> bool {
+        self.watches.get(&watch).is_some_and(|watch| watch.listed_in < self.look)
     }
 
     fn arrive(&mut self, name: Name, mover: Option<u64>) {
@@ -256,8 +400,9 @@ impl Departures {
     /// Returns what had the name, unless that is saved.
     fn leave(&mut self, name: &Name) -> Option<u64> {
         self.fired.insert(name.0);
-        let was_listed = self.watches.get(&name.0).is_some_and(|watch| watch.listed_in < self.look);
-        let mover = self.names.remove(name).or_else(|| (!was_listed).then(|| self.add_mover(0, false)))?;
+        let was_listed = self.was_listed(name.0);
+        let mover = self.names.remove(name).or_else(|| (!was_listed).then(|| self.add_mover(0)))?;
+        self.movers.entry(mover).and_modify(|mover| mover.is_double = false);
         self.note_dodge(mover);
         Some(mover)
     }
@@ -283,7 +428,7 @@ fn only_a_folder_that_was_watched_all_through_a_look_and_lost_no_name_has_kept_t
 
     let (folder, mut departures) = (tempfile::tempdir().unwrap(), Departures::default());
     let path = |name| folder.path().join(name);
-    departures.watch((1, 1), fs::File::open(folder.path()).unwrap().as_fd(), true);
+    departures.watch((1, 1), fs::File::open(folder.path()).unwrap().as_fd(), true, &Progress::default());
     assert!(!departures.has_kept_all_names((1, 1)) && !departures.has_kept_all_names((1, 2)));
     let changes: [(&dyn Fn() -> _, _); 5] = [
         (&|| fs::write(path("a"), ""), true),
@@ -305,6 +450,10 @@ fn only_a_folder_that_was_watched_all_through_a_look_and_lost_no_name_has_kept_t
 fn a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new() {
     use std::{os::fd::AsFd, process::Command};
 
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+
+    let identity_of =
+        |path: &std::path::Path| rustix::fs::stat(path).map(|it| (it.st_dev, it.st_ino)).unwrap();
     // What happens in a look, and then in a sweep; which name the next look saves; and whether the sweep is sound.
     let cases = [
         (":", "mv saved b", "", true),
@@ -316,21 +465,35 @@ fn a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new() {
         ("mv ../outside a", "mv a b; mv saved a", "a", false),
         ("mv ../outside a; echo >>a", "mv a ..", "", false),
         ("ln ../outside a", "ln a b; rm a", "", false),
+        ("ln ../outside a; echo >>a", "ln a b; rm a; echo >>b", "", false),
+        ("mv ../outside a", "rm a", "", true),
+        ("mv ../outside a", "swap a saved", "a", false),
+        ("mv ../outside a", "swap saved a", "a", false),
+        ("mv ../outside a", "mv a b; mv b a", "a", true),
         (":", "mv folder b", "b", false),
     ];
     for (before, during, saved, is_sound) in cases {
-        let (top, mut departures) = (tempfile::tempdir().unwrap(), Departures::default());
+        let top = tempfile::tempdir().unwrap();
         let path = top.path().join("watched");
         fs::create_dir(&path).unwrap();
-        let steps = ["mkdir folder; touch saved ../outside", before, during];
+        fs::write(top.path().join("outside"), "").unwrap();
+        let (mut departures, identity) = (Departures::new(Moment::now()), identity_of(&path));
+        let steps = ["mkdir folder; touch saved", before, during];
         for (look, step) in (0..).zip(steps) {
             departures.begin_look(look, look == 2);
-            assert!(Command::new("sh").args(["-ec", step]).current_dir(&path).status().unwrap().success());
-            departures.watch((1, 1), fs::File::open(&path).unwrap().as_fd(), true);
-            departures.note_disturbed((1, 1));
+            if let ["swap", one, other] = Vec::from_iter(step.split(' '))[..] {
+                renameat_with(CWD, path.join(one), CWD, path.join(other), RenameFlags::EXCHANGE).unwrap();
+            } else {
+                assert!(
+                    Command::new("sh").args(["-ec", step]).current_dir(&path).status().unwrap().success()
+                );
+            }
+            departures.watch(identity, fs::File::open(&path).unwrap().as_fd(), true, &Progress::default());
+            departures.note_disturbed(identity);
         }
         departures.begin_look(3, false);
-        departures.note_sought((1, 1), saved.as_bytes());
+        departures.note_sought(identity, saved.as_bytes());
+        departures.end_look();
         assert_eq!(departures.has_sound_sweep(), is_sound, "{before}; {during}");
     }
 }
@@ -342,10 +505,11 @@ fn what_leaves_a_folder_that_was_listed_only_once_is_saved_if_the_folder_held_st
     for held_still in [true, false] {
         let (folder, mut departures) = (tempfile::tempdir().unwrap(), Departures::default());
         fs::write(folder.path().join("file"), "").unwrap();
-        departures.watch((1, 1), fs::File::open(folder.path()).unwrap().as_fd(), true);
+        departures.watch((1, 1), fs::File::open(folder.path()).unwrap().as_fd(), true, &Progress::default());
         held_still.then(|| departures.note_unchanged((1, 1)));
         departures.begin_look(1, true);
         fs::remove_file(folder.path().join("file")).unwrap();
+        departures.end_look();
         assert_eq!(departures.has_sound_sweep(), held_still);
     }
 }

@@ -44,9 +44,9 @@ impl<'a> Worker<'_, 'a> {
         let standing = self.scope.root();
         let seen =
             Seen { standing, status: Status::fresh_at(rustix::fs::CWD, standing.location(b"/"), true)? };
-        let opened = self.open_folder(None, b"/", &seen, old.is_some(), None)?;
         let progress =
             self.scope.filter.patterns.as_ref().map(|patterns| patterns.start()).unwrap_or_default();
+        let opened = self.open_folder(None, b"/", &seen, &progress, old.is_some(), None)?;
         self.begin(opened, seen.standing, progress, old, target);
         Ok(())
     }
@@ -57,6 +57,7 @@ impl<'a> Worker<'_, 'a> {
         above: Option<&Arc<Folder>>,
         name: &[u8],
         seen: &Seen,
+        progress: &Progress,
         has_old: bool,
         old_stamp: Option<Stamp>,
     ) -> io::Result<Opened> {
@@ -104,7 +105,11 @@ impl<'a> Worker<'_, 'a> {
             }
         }
         if standing.is_wanted && (is_listed || !must_list) {
-            self.moves.watch(&folder, (changes_show || !must_list) && folder.status.stamp == before.stamp);
+            let held_still = (changes_show || !must_list) && folder.status.stamp == before.stamp;
+            // An excluded folder may lead to a named path.
+            let leads_on = standing.selection.is_some_and(|selection| !selection.children.is_empty());
+            let unmatched = Progress::default();
+            self.moves.watch(&folder, held_still, if leads_on { &unmatched } else { progress });
         }
         if was_saved && !must_list && standing.is_wanted && folder.status.stamp != before.stamp {
             // Its entry will have a stamp under which it wasn't listed.
@@ -158,6 +163,7 @@ impl<'a> Worker<'_, 'a> {
             Some(&above),
             &name,
             &Seen { standing, status },
+            &progress,
             old_top.is_some(),
             old_stamp,
         ) {

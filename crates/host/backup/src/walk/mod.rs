@@ -35,6 +35,7 @@ mod shelf;
 mod sight;
 mod stream;
 mod threads;
+mod whereabouts;
 mod worker;
 
 use std::{
@@ -108,6 +109,7 @@ pub fn walk<'a>(
         if look == Look::Sweep {
             last_sweeps_trouble.clone_from(&restless);
         }
+        walk.moves.end_look(scope.filter.patterns.as_ref());
         look = match schedule.after(look, walk.moves.outcome()) {
             Next::Look(next) => next,
             Next::Proved => break Vec::new(),

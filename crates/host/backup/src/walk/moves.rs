@@ -23,7 +23,10 @@ use super::{
     moment::{Birth, Moment},
 };
 use crate::folder::Folder;
-use cairn_source::inspect::Status;
+use cairn_source::{
+    inspect::Status,
+    patterns::{Patterns, Progress},
+};
 
 /// At most some 7 MB for each table. It just fills a hash table of a power of two.
 const MOST_ROWS: usize = 114_000;
@@ -112,7 +115,8 @@ impl<K: Hash + Eq, V> Table<K, V> {
 
 impl Moves {
     pub fn new() -> Self {
-        let (now, hasher, state) = (Moment::now(), RandomState::new(), Mutex::default());
+        let (now, hasher) = (Moment::now(), RandomState::new());
+        let state = Mutex::new(State { departures: Departures::new(now), ..State::default() });
         Self {
             look: Look::First,
             number: 0,
@@ -123,6 +127,12 @@ impl Moves {
             hasher,
             state,
         }
+    }
+
+    pub fn end_look(&mut self, patterns: Option<&Patterns>) {
+        let departures = &mut self.state.get_mut().departures;
+        departures.end_look();
+        patterns.inspect(|patterns| departures.excuse_excluded_folders(patterns));
     }
 
     pub fn outcome(&mut self) -> Outcome {
@@ -248,14 +258,14 @@ impl Moves {
     }
 
     /// Call once the folder is listed, or found not to need that. See [`Self::note_listed`] for `held_still`.
-    pub fn watch(&self, folder: &Arc<Folder>, held_still: bool) {
+    pub fn watch(&self, folder: &Arc<Folder>, held_still: bool, progress: &Progress) {
         let has_changed = self.may_have_moved(folder.status.stamp.ctime);
         if (has_changed || self.watches_all)
             && !folder.ground().has_foreign_clock()
             && let Ok(open) = folder.descriptor()
         {
             let is_newborn = has_changed && self.look_start.birth_of(open.as_fd(), b".") == Birth::After;
-            self.state.lock().departures.watch(folder.status.identity(), open.as_fd(), has_changed);
+            self.state.lock().departures.watch(folder.status.identity(), open.as_fd(), has_changed, progress);
             // No quick look would enter it again, so its names would stay in doubt until the next sweep.
             if held_still && Status::of(open.as_fd()).is_ok_and(|now| now.stamp == folder.status.stamp) {
                 self.state.lock().departures.note_unchanged(folder.status.identity());

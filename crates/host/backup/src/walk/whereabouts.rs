@@ -1,0 +1,97 @@
+//! Where the watched folders are, so that what their events don't say can be found out between two looks.
+
+use std::{
+    mem::MaybeUninit,
+    os::fd::{AsFd, OwnedFd},
+};
+
+use cairn_source::{
+    inspect::Status,
+    patterns::{Patterns, Progress},
+};
+use cairn_sys::{Mounts, open_beneath};
+use rustc_hash::FxHashMap;
+use rustix::{
+    fs::{self, FileType, Mode, OFlags, RawDir},
+    io::Errno,
+};
+
+use super::moment::{Birth, Moment};
+
+const MOST_PATH_BYTES: usize = 8 << 20;
+
+/// By the numbers of the watches.
+#[derive(Default)]
+pub struct Whereabouts {
+    folders: FxHashMap<i32, Watched>,
+    path_bytes: usize,
+}
+
+struct Watched {
+    identity: (u64, u64),
+    /// Without symlinks. It is empty if there was no room.
+    path: Box<[u8]>,
+    /// Nothing matches in a folder that was met with two different ones.
+    progress: Progress,
+}
+
+pub enum Found {
+    Nothing,
+    /// A file that was made during the pass.
+    New,
+    /// It may be older. The handle will show whether it still has a name.
+    File(OwnedFd),
+    Unknown,
+}
+
+impl Whereabouts {
+    /// `link` is the folder's in `/proc`.
+    pub fn note(&mut self, watch: i32, identity: (u64, u64), link: &str, progress: &Progress) {
+        let new = || Watched { identity, path: Box::default(), progress: progress.clone() };
+        let folder = self.folders.entry(watch).or_insert_with(new);
+        if folder.progress != *progress {
+            folder.progress = Progress::default();
+        }
+        if self.path_bytes < MOST_PATH_BYTES
+            && let Ok(path) = fs::readlink(link, Vec::new())
+        {
+            self.path_bytes = self.path_bytes - folder.path.len() + path.as_bytes().len();
+            folder.path = path.as_bytes().into();
+        }
+    }
+
+    pub fn forget(&mut self, watch: i32) {
+        self.path_bytes -= self.folders.remove(&watch).map_or(0, |folder| folder.path.len());
+    }
+
+    pub fn excludes_folder(&self, patterns: &Patterns, watch: i32, name: &[u8]) -> bool {
+        self.folders.get(&watch).is_some_and(|folder| patterns.rules(&folder.progress, name).exclude(true))
+    }
+
+    /// What has this name now. When it returns, the events that gave it the name have been queued.
+    pub fn look_up(&self, watch: i32, name: &[u8], pass_start: Moment) -> Found {
+        let Some(folder) = self.open(watch) else { return Found::Unknown };
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let is_file =
+            |file: &OwnedFd| Status::of(file.as_fd()).is_ok_and(|it| it.file_type != FileType::Directory);
+        let found = match fs::openat(&folder, name, flags, Mode::empty()) {
+            Err(Errno::NOENT) => Found::Nothing,
+            Ok(file) if is_file(&file) => match pass_start.birth_of(folder.as_fd(), name) {
+                Birth::After => Found::New,
+                Birth::Before | Birth::Unknown(_) => Found::File(file),
+            },
+            _ => Found::Unknown,
+        };
+        // Unlike a lookup, a listing waits for the folder's lock.
+        let mut buffer = [MaybeUninit::uninit(); 512];
+        if matches!(RawDir::new(&folder, &mut buffer).next(), Some(Ok(_))) { found } else { Found::Unknown }
+    }
+
+    fn open(&self, watch: i32) -> Option<OwnedFd> {
+        let Watched { identity, path, .. } = self.folders.get(&watch)?;
+        let root = fs::open("/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let way = [b".", path.strip_suffix(b"/").unwrap_or(path)].concat();
+        let folder = open_beneath(root.as_fd(), &way, OFlags::RDONLY, Mounts::Enter).ok()?;
+        Status::of(folder.as_fd()).is_ok_and(|found| found.identity() == *identity).then_some(folder)
+    }
+}
