@@ -1,6 +1,6 @@
 # Repair and sweeping were slow at 53 million packs
 
-Open for the sweep. It was seen once, in [a run at the target's counts](../a-day.md) (W3): repair rebuilt nothing in two
+It was seen once, in [a run at the target's counts](../a-day.md) (W3): repair rebuilt nothing in two
 minutes, and six nodes hadn't finished sweeping after 175 s.
 
 **Cause, for repair.** Its first round surveys all of a node's objects for those with no spare shard, and mends only
@@ -13,5 +13,9 @@ objects may share the disks with up to 1,024 others. The counts that precede a p
 **Test.** `repairing::repair_rebuilds_before_its_search_for_worse_cases_has_ended`, which holds the survey up. The run
 at 53 million packs wasn't repeated.
 
-**The sweep** was only read, and has no script. In compaction each turn of the loop frees a volume's garbage or accepts
-it, and no way to spin was found. But each turn scans all volumes for the next, and a round of collection waits for it.
+**The sweep** removed 1,024 shards at a time. Each lot waited for a digest of the ledger if anything had been committed
+since the last, and at that size there is one every 6 s. So beside running backups, a night's 370,000 shards would take a
+node over half an hour. Each lot also rewrote tables, and could compact shards that the next was to remove. A lot now has
+65,536, and `sweeping::thousands_of_retired_packs_wait_for_one_digest_of_a_busy_ledger_and_not_for_many` counts the digests.
+
+That this slowed the six nodes isn't shown. Compaction of small shards may have, and a round still waits for it.

@@ -29,6 +29,9 @@ use crate::{
 
 /// Gathers the changes of a busy ledger into few sweeps.
 const PAUSE: Duration = Duration::from_millis(200);
+/// Each removal waits for a digest of the ledger, which on a large and busy one takes seconds. It also rewrites the
+/// table of every volume that it touches, and may compact shards that the next would have removed.
+const REMOVED_AT_ONCE: usize = 1 << 16;
 const ALL: RangeInclusive<ObjectId> = ObjectId(0)..=ObjectId(u64::MAX);
 /// Names a ledger that this node has seen go back in time.
 const DISTRUSTED: Envelope = Envelope { name: "note of a distrusted ledger", magic: *b"CRND", version: 1 };
@@ -256,7 +259,7 @@ impl Store {
                         unwanted.push(*header);
                     }
                 }
-                if unwanted.len() >= MAX_BATCH {
+                if unwanted.len() >= REMOVED_AT_ONCE {
                     self.remove(std::mem::take(&mut unwanted)).await?;
                 }
                 let Some(last) = page.get(MAX_BATCH - 1) else { break };

@@ -69,6 +69,30 @@ fn retired_packs_give_their_space_back_also_on_a_node_that_was_down() {
 }
 
 #[test]
+fn thousands_of_retired_packs_wait_for_one_digest_of_a_busy_ledger_and_not_for_many() {
+    on_cluster(1, "1+0", Options::default(), async |cluster| {
+        let packs = cluster.store(&[1; 6000]).await;
+        let job = cluster.job("collector").await;
+        let (collector, victims) = (job.lease.writer(), packs.iter().map(|pack| pack.id).collect());
+        let Ok(Outcome::Epoch(epoch)) = cluster.admin.submit(Command::Condemn { collector, victims }).await
+        else {
+            panic!()
+        };
+        cluster.admin.submit(Command::Mark { collector, epoch }).await.unwrap();
+        let digests = || cluster.world.net().calls().get("ledger.compare").copied().unwrap_or(0);
+        cluster.admin.submit(Command::Retire { collector, epoch, survivors: None }).await.unwrap();
+        let before = digests();
+        let commits = async {
+            loop {
+                cluster.admin.submit(Command::MARK).await.unwrap();
+            }
+        };
+        let left = tokio::select! { biased; left = shards_left(cluster, &packs) => left, () = commits => unreachable!() };
+        assert!(left.iter().all(|&count| count == 0) && digests() - before <= 2, "{}", digests() - before);
+    });
+}
+
+#[test]
 fn a_ledger_that_has_gone_back_in_time_is_never_obeyed() {
     on_cluster(1, "1+0", Options::default(), async |cluster| {
         let node = NodeId(1);
