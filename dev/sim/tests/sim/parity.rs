@@ -230,6 +230,30 @@ fn a_collection_that_is_asked_for_during_an_assessment_frees_what_was_forgotten_
 }
 
 #[test]
+fn the_scrub_comes_back_to_a_pack_whose_wrong_parity_was_on_a_node_that_was_down() {
+    let configure = |config: &mut cairn_node::Config| config.store.scrub_period = Duration::from_secs(20_000);
+    scenario(
+        Blueprint { configure: std::sync::Arc::new(configure), ..Blueprint::new(6) },
+        async |cluster, host| {
+            let (_, pack) = miscode(cluster, &host, 4).await?;
+            let [first, wrong] = [0, 4].map(|slot| holder(cluster, pack, slot));
+            stop(cluster, wrong).await;
+            // A lap takes the last volume of the one before for new in any case, and each start begins another.
+            cluster.restart(first);
+            sleep(Duration::from_secs(5)).await;
+            host.back_up(&Tree::of((5..11).map(|file| file * 8))).await?;
+            sleep(Duration::from_secs(1500)).await;
+            cluster.restart(first);
+            cluster.restart(wrong);
+            cluster
+                .until("it is mended", async || cluster.is_healthy().await && agrees(cluster, pack).await)
+                .await;
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn the_scrub_mends_wrong_parity_in_a_pack_that_no_other_host_reuses() {
     let configure = |config: &mut cairn_node::Config| config.store.scrub_period = Duration::from_secs(86_400);
     scenario(

@@ -22,6 +22,7 @@ mod scrub;
 mod space;
 mod spares;
 
+pub use self::scrub::Unproved;
 use std::{
     sync::{
         Arc,
@@ -30,7 +31,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Context, ErrorKind, ObjectId, ObjectRef, Result, WriterId};
+use cairn_core::{Context, ErrorKind, ObjectId, Result, WriterId};
 use cairn_env::{Disk, Env};
 use cairn_ledger::{Group, Replica, Slot};
 use parking_lot::{Mutex, RwLock};
@@ -94,7 +95,7 @@ pub struct Disks {
     /// Those to `home`, whoever makes them.
     home_calls: Calls,
     /// Takes the packs that a scrub meets for the first time.
-    unproved: mpsc::Sender<ObjectRef>,
+    unproved: mpsc::Sender<Unproved>,
     /// Whether the node had none of its shards when it first caught up with the ledger. `None` until then.
     began_without_shards: watch::Sender<Option<bool>>,
 }
@@ -106,7 +107,7 @@ impl Disks {
         replica: Replica,
         options: Options,
         home: Arc<dyn Disk>,
-        unproved: mpsc::Sender<ObjectRef>,
+        unproved: mpsc::Sender<Unproved>,
     ) -> Result<Arc<Self>> {
         let (mut listed, home) =
             (options.disks.clone(), DiskFolder { path: options.home_path.clone(), folder: home });

@@ -4,7 +4,7 @@ use std::{convert::Infallible, time::Duration};
 
 use cairn_core::{ObjectKind, ObjectRef};
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, oneshot},
     time::{Instant, sleep},
 };
 
@@ -20,8 +20,11 @@ const STRETCH_BYTES: u64 = 32 << 20;
 /// How often the cursor is saved. Nor does a read cover more than is due in this time.
 const SAVE_EVERY: Duration = Duration::from_secs(20 * 60);
 
-/// It waits for `unproved` to take the packs that it meets for the first time.
-pub async fn scrub(disk: &LoadedDisk, period: Duration, unproved: mpsc::Sender<ObjectRef>) -> Infallible {
+/// A pack whose shards may never have been compared, and where to say whether that is now done or needless.
+pub type Unproved = (ObjectRef, oneshot::Sender<bool>);
+
+/// It waits for `unproved` to judge the packs that it meets for the first time. One that can't be is met anew in the next lap.
+pub async fn scrub(disk: &LoadedDisk, period: Duration, unproved: mpsc::Sender<Unproved>) -> Infallible {
     let rest = SHORTEST_PAUSE.max(period.mul_f64(LONGEST_PAUSE_SHARE));
     sleep(rest.min(SAVE_EVERY)).await;
     let (mut lap, mut saved_at) = (Lap::resume(disk.shelf.clone()).await, Instant::now());
@@ -41,11 +44,16 @@ pub async fn scrub(disk: &LoadedDisk, period: Duration, unproved: mpsc::Sender<O
                 let is_new_pack =
                     |header: &ShardHeader| header.kind == ObjectKind::Pack && lap.is_new(&stretch);
                 let new_packs = Vec::from_iter(stretch.headers().filter(is_new_pack));
+                let volume = stretch.volume_number();
                 if let Err(error) = disk.verify_all(stretch).await {
                     tracing::warn!(%error, "can't scrub a shard");
                 }
                 for header in new_packs {
-                    let _ = unproved.send(header.object).await;
+                    let (reply, is_proved) = oneshot::channel();
+                    let _ = unproved.send((header.object, reply)).await;
+                    if is_proved.await != Ok(true) {
+                        lap.keep_new(volume);
+                    }
                 }
                 owed = owed.saturating_sub(began.elapsed());
                 if saved_at.elapsed() + owed >= SAVE_EVERY && disk.is_in_service() {

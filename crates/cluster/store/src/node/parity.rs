@@ -12,7 +12,7 @@ use std::{
 };
 
 use cairn_core::{NodeId, ObjectId, ObjectKind, ObjectRef, Principal, Result, error};
-use cairn_ledger::{ClusterMap, Command};
+use cairn_ledger::{ClusterMap, Command, Writer};
 use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
@@ -23,6 +23,7 @@ use super::Store;
 use crate::{
     ShardHeader,
     client::{Located, Stripe},
+    disks::Unproved,
     erasure,
     messages::{MendParity, NoteAgreement, Parity, VerifyParity},
 };
@@ -54,7 +55,11 @@ struct Known {
 
 impl Known {
     fn agrees(&self, pack: ObjectId) -> bool {
-        self.young.contains(&pack) || self.old.contains(&pack) || self.unfinished.contains_key(&pack)
+        self.all_agree(pack) || self.unfinished.contains_key(&pack)
+    }
+
+    fn all_agree(&self, pack: ObjectId) -> bool {
+        self.young.contains(&pack) || self.old.contains(&pack)
     }
 
     fn note_agreement(&mut self, pack: ObjectId, silent: Vec<NodeId>) {
@@ -203,21 +208,36 @@ impl Store {
     }
 
     /// A host's pack that no other host reuses would never be compared, and wrong parity would show only once it is
-    /// needed. So the node of its first slot compares it when the scrub first comes by.
-    pub(super) async fn compare_scrubbed(self: Arc<Self>, mut packs: mpsc::Receiver<ObjectRef>) {
+    /// needed. So the node of its first slot compares it when the scrub comes by, until all its shards have answered.
+    pub(super) async fn compare_scrubbed(self: Arc<Self>, mut packs: mpsc::Receiver<Unproved>) {
         self.disks.until_after_life(0).await;
-        while let Some(pack) = packs.recv().await {
-            let is_due = {
+        while let Some((pack, reply)) = packs.recv().await {
+            let (is_due, may_become_due) = {
                 let ledger = self.replica.read();
+                let (packs, writer) = (ledger.packs(), pack.id.writer());
                 let slots = ledger.map().group(pack.group).map_or(&[][..], |group| &group.slots);
-                matches!(slots, [first, _, ..] if first.node == self.replica.node())
-                    && ledger.packs().is_sound(pack.id)
-                    && ledger.packs().of_writer(pack.id.writer()).is_some_and(|packs| packs.host.is_some())
+                let is_first = matches!(slots, [first, _, ..] if first.node == self.replica.node());
+                let is_of_host = packs.of_writer(writer).is_some_and(|packs| packs.host.is_some());
+                let is_uncommitted =
+                    !packs.is_live(pack.id) && ledger.writer(writer).is_some_and(Writer::is_backup);
+                (
+                    is_first && is_of_host && packs.is_sound(pack.id),
+                    is_first && (is_uncommitted || is_of_host && packs.may_be_found(pack.id)),
+                )
             };
-            if is_due && !matches!(timeout(SCRUB_PATIENCE, self.compare_shards(pack, false)).await, Ok(Ok(_)))
-            {
-                tracing::warn!(pack = %pack.id, "can't verify parity; run `cairn check --read-data`");
-            }
+            let is_proved = if is_due {
+                match timeout(SCRUB_PATIENCE, self.compare_shards(pack, false)).await {
+                    Ok(Ok(Parity::Agrees)) => self.verifier.known.lock().all_agree(pack.id),
+                    Ok(Ok(Parity::Disputed)) => true,
+                    _ => {
+                        tracing::warn!(pack = %pack.id, "can't verify parity; the next scrub tries again");
+                        false
+                    }
+                }
+            } else {
+                !may_become_due
+            };
+            let _ = reply.send(is_proved);
         }
     }
 

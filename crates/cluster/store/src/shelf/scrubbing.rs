@@ -30,6 +30,8 @@ struct News {
     first: u32,
     /// Later volumes are left for the next lap, or a busy disk's would never end. `None` until the lap begins.
     last: Option<u32>,
+    /// The next lap takes this volume and the later ones for new again.
+    kept: Option<u32>,
 }
 
 const START: Cursor = Cursor::Volume { number: 0, mark: 0, offset: 0 };
@@ -53,6 +55,11 @@ pub struct Stretch {
 impl Stretch {
     pub fn headers(&self) -> impl Iterator<Item = ShardHeader> {
         self.records.iter().map(|record| record.header)
+    }
+
+    /// Zero for a shard that has its own file.
+    pub fn volume_number(&self) -> u32 {
+        self.volume.map_or(0, |name| name.number)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -80,7 +87,12 @@ impl Lap {
 
     /// Whether no earlier lap is known to have read these shards.
     pub fn is_new(&self, stretch: &Stretch) -> bool {
-        stretch.volume.map_or(0, |name| name.number) >= self.news.first
+        stretch.volume_number() >= self.news.first
+    }
+
+    /// Has the next lap take this volume for new again.
+    pub fn keep_new(&mut self, volume: u32) {
+        self.news.kept = Some(self.news.kept.map_or(volume, |kept| kept.min(volume)));
     }
 
     /// The next stretch, of up to `bytes` or one shard. It may be empty. `None` ends a lap.
@@ -98,7 +110,7 @@ impl Lap {
                 self.cursor = last.map_or(START, |last| Cursor::Files { after: Some(last) });
                 if last.is_none() {
                     // The last volume may have grown since the lap came to it.
-                    self.news = News { first: last_volume, last: None };
+                    self.news = News { first: self.news.kept.unwrap_or(last_volume), last: None, kept: None };
                 }
                 let records = Vec::from_iter(found.map(|&header| Record { header, offset: 0 }));
                 return last.map(|_| Stretch { volume: None, records });
