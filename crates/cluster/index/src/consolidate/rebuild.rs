@@ -116,8 +116,9 @@ impl Worker<'_> {
         };
         let (is_live, is_lost) = {
             let ledger = self.replica.read();
-            // A rejected pack never gets its entries back, so one that a lock keeps is waited for like a sound one.
-            (ledger.packs().is_live(id), ledger.packs().lost().contains(&id) && !ledger.is_kept_by_lock(id))
+            // A rejected pack never gets its entries back, and may have the last copy of a sound chunk. So it is
+            // waited for like a sound one.
+            (ledger.packs().is_live(id), ledger.packs().may_be_found(id) || ledger.packs().is_omitted(id))
         };
         if is_live {
             if !(is_lost || shards.is_gone() || is_damage(&error)) {

@@ -107,6 +107,34 @@ fn a_rebuild_passes_over_a_pack_that_is_gone() {
 }
 
 #[test]
+fn a_rebuild_waits_for_the_nodes_of_a_rejected_pack() {
+    cairn_sim::World::run(1, async |world| {
+        let mut blueprint = cairn_sim::Blueprint::new(9);
+        blueprint.settings.code = "1+0".parse().unwrap();
+        let cluster = &TestCluster::start(&world, blueprint).await;
+        let voters = cluster.admin.ledger.ask(cairn_ledger::messages::GetStatus).await.unwrap().voters;
+        let (job, entries, holder) = loop {
+            let job = Writer::job(cluster).await;
+            let entries = job.pack(0..100).await;
+            let holder = cluster.ledger().map().group(entries[0].place.pack.group).unwrap().slots[0].node;
+            if !voters.contains(&holder) {
+                break (job, entries, holder);
+            }
+        };
+        cluster.machine(holder).process.crash();
+        cluster.until("it is down", async || !cluster.ledger().map().is_up(holder)).await;
+        let mut delta = write_delta(&job.objects, entries.clone()).await.unwrap();
+        SPOILERS[0](&mut delta);
+        job.commit(&entries, delta).await;
+        job.submit(Command::Reject(vec![entries[0].place.pack.id])).await;
+        sleep(SECOND * 60).await;
+        cluster.restart(holder);
+        until_consolidated(cluster).await;
+        assert_eq!(union(cluster).await.unwrap(), set(&entries));
+    });
+}
+
+#[test]
 fn a_pack_that_turns_up_again_gets_its_entries_back() {
     on_cluster(async |cluster| {
         let job = Writer::job(cluster).await;
