@@ -1,12 +1,17 @@
-# In one seed the planner never comes to rest
+# A passing fault stopped the evening out for an hour
 
-Open. Found by the simulation.
+Found by the simulation.
 
-**How it showed.** Seed 292 failed with "waited in vain until the planner is at rest", on the commit "Show leaving disks from the start, and watch every
-call to a disk" with the fixes of the store's and collection's patience. The other 799 of seeds 0 to 799 passed. Later commits changed what each seed draws.
+**How it showed.** Seed 292 failed with "waited in vain until the planner is at rest", on the commit "Wait for nodes that are
+down before gc gives up or a backup calls the store full". Later commits changed what each seed draws.
 
-**Cause.** Not looked into, so it may be the judge's fault.
+**Cause.** A shard of 2 MB began to cross a link that a fault had slowed, and was still on its way 40 s later. The leader took
+the move back, as it should, and then planned none between those two nodes for an hour. The judge waits ten minutes.
 
-**Fix.** None was tried yet.
+**Fix.** The pause starts at five minutes, and doubles up to an hour. With that change alone, seed 292 passes on that commit.
 
-**Test.** None.
+**Cost.** A path that stays broken gets three more tries in its first hour and a quarter, and each may cost `healthy` a minute.
+
+**Test.** `balancing::standstill::a_move_that_stood_still_is_soon_tried_again_and_then_ever_less_often`.
+
+The log looked like a repair pass that hung, and the first guess was a lost wake-up in the disk's schedule.
