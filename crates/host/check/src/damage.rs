@@ -58,17 +58,25 @@ pub async fn confirm(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Resul
 /// but the cluster no longer keeps them safe, and counts their snapshots as damaged.
 #[derive(Default)]
 pub struct Unkept {
-    pub packs: PackSet,
-    chunks: Vec<u64>,
+    /// Each chunk, with each of its packs.
+    chunks: Vec<(u64, ObjectId)>,
     /// Those of `chunks` that are trees. No walk stumbles over one that can be read.
     trees: Vec<u64>,
 }
 
 impl Unkept {
     pub fn note(&mut self, chunk: &ChunkRef, packs: impl Iterator<Item = ObjectId>) {
-        self.packs.extend(packs);
-        self.chunks.push(fingerprint(chunk));
+        self.chunks.extend(packs.map(|pack| (fingerprint(chunk), pack)));
         self.trees.extend((chunk.kind == ChunkKind::Tree).then(|| fingerprint(chunk)));
+    }
+
+    pub fn remove(&mut self, saved: &HashSet<u64>) {
+        self.chunks.retain(|(chunk, _)| !saved.contains(chunk));
+        self.trees.retain(|tree| !saved.contains(tree));
+    }
+
+    pub fn packs(&self) -> PackSet {
+        self.chunks.iter().map(|&(_, pack)| pack).collect()
     }
 }
 
@@ -80,7 +88,8 @@ pub async fn trace(
     lacking: Vec<u64>,
     unkept: &Unkept,
 ) -> Result<Vec<DamagedSnapshot>> {
-    let (hit, at_risk) = (with_ancestors(sets, lacking)?, with_ancestors(sets, unkept.chunks.clone())?);
+    let at_risk = unkept.chunks.iter().map(|&(chunk, _)| chunk).collect();
+    let (hit, at_risk) = (with_ancestors(sets, lacking)?, with_ancestors(sets, at_risk)?);
     let (causes, trees) = ([hit, at_risk].map(Arc::new), with_ancestors(sets, unkept.trees.clone())?);
     let reaches = |subject: &Subject, set: &HashSet<u64>| {
         subject.root.is_some_and(|root| set.contains(&fingerprint(&root)))

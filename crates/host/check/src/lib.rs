@@ -5,6 +5,7 @@
 //! patches meanwhile, if data is to be read, apply each patch and check what it gives
 //! packs   sort those chunks' copies and the index's entries by pack, and examine each pack once
 //! damage  read each chunk that has a doubtful copy, and trace the failures up to snapshots and files
+//! rescue  if the admin reads data, store the sound chunks of rejected packs again
 //! ```
 //!
 //! A large store is checked in [`steps`], and the nodes then clear most packs.
@@ -19,6 +20,7 @@ mod packs;
 mod patches;
 mod records;
 mod report;
+mod rescue;
 mod scope;
 mod steps;
 mod trees;
@@ -76,6 +78,10 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
     let (mut faults, suspects) = packs::examine(&check, &mut sets, &mut unkept, &mut report).await?;
     damage::confirm(&check, &mut sets, &mut gaps).await?;
     packs::convict(suspects, &gaps, &mut faults);
+    if options.is_admin && options.read_share > 0.0 {
+        let wrong = faults.iter().filter(|fault| fault.is_wrong).map(|fault| fault.pack).collect();
+        unkept.remove(&rescue::rescue(&check, &mut sets, &wrong).await?);
+    }
     report.lost_packs = check.view.packs.lost().len() as u64;
     report.damaged_snapshots = damage::trace(&check, &mut sets, gaps.missing, &unkept).await?;
     report.damaged_snapshots.extend(damage::without_roots(&check));
@@ -126,11 +132,14 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
         tracing::warn!(%error, "can't mark the bad packs as lost; check again");
         report.bad_packs.iter_mut().for_each(|bad| bad.is_marked_lost = false);
     }
-    report.bad_packs.extend(unkept.packs.into_iter().map(|pack| {
+    report.bad_packs.extend(unkept.packs().into_iter().map(|pack| {
         let error = if check.view.packs.may_be_found(pack) {
             error!(NotFound, "it is lost unless its disks return, though some of its files may still restore")
         } else {
-            error!(Corrupt, "an earlier check rejected it, though its files may still restore")
+            error!(
+                Corrupt,
+                "it was rejected; the admin's `cairn check --read-data` saves what is sound in it"
+            )
         };
         BadPack { pack, error, culprits: Vec::new(), is_marked_lost: true }
     }));

@@ -25,6 +25,8 @@ pub struct Sets {
     pub copies: Sorter<StoredCopy>,
     /// The needs that may have no good copy.
     pub doubts: Sorter<Need>,
+    /// The needed copies in rejected packs.
+    pub rejected: Sorter<StoredCopy>,
 }
 
 impl Sets {
@@ -34,6 +36,7 @@ impl Sets {
             edges: Sorter::new(disk.clone(), "edges".into(), BUFFER_BYTES),
             copies: Sorter::new(disk.clone(), "copies".into(), BUFFER_BYTES),
             doubts: Sorter::new(disk.clone(), "doubts".into(), BUFFER_BYTES),
+            rejected: Sorter::new(disk.clone(), "rejected".into(), BUFFER_BYTES),
         }
     }
 }

@@ -150,10 +150,7 @@ fn a_host_that_publishes_wrong_bytes_is_named_and_the_next_backup_heals_them() -
     scene.back_up()?;
     scene.host.expect_restores(&poisoned, &scene.source)?;
     scene.host.run(&["check", "--read-data"])?.ok()?;
-    // The rogue's own tree lies in the rejected pack, and nobody uploads that again.
-    let left = failed_check(admin, &["--read-data"])?["damaged_snapshots"].clone();
-    assert!(left[0]["host"] == "rogue" && left[1].is_null(), "{left}");
-    admin.run(&["forget", left[0]["id"].as_str().unwrap_or_default()])?.ok()?;
+    // The rogue's own tree lay in the rejected pack, and the first check has stored it again.
     admin.run(&["check", "--read-data"])?.ok().map(drop)
 }
 
@@ -165,20 +162,19 @@ fn wrong_bytes_are_named_and_healed_under_a_lock_too() -> Result<()> {
     let poisoned = scene.host.start_backup(&scene.source, &["--no-verify-reuse"])?.wait()?.snapshot()?;
     let report = failed_check(admin, &["--read-data"])?;
     assert_eq!(report["damaged_snapshots"][0]["paths"], json!([scene.name("popular")]));
-    // The rogue's own snapshot is hit too.
-    admin.wait_for_status("the loss to be assessed", |status| status["damaged_snapshots"] == 2)?;
+    admin.wait_for_status("the loss to be assessed", |status| status["damaged_snapshots"] == 1)?;
     // No parent is left to warn the next backup, and it verifies nothing.
     admin.run(&["forget", &poisoned])?.ok()?;
     let healed = scene.host.start_backup(&scene.source, &["--no-verify-reuse"])?.wait()?.snapshot()?;
     admin.run(&["undelete", &poisoned])?.ok()?;
-    admin.wait_for_status("only the rogue's snapshot to stay damaged", |status| {
-        status["lost_packs"] == 1 && status["damaged_snapshots"] == 1
+    admin.wait_for_status("the damage to heal", |status| {
+        status["lost_packs"] == 1 && status["damaged_snapshots"] == 0
     })?;
     [healed, poisoned].iter().try_for_each(|snapshot| scene.host.expect_restores(snapshot, &scene.source))
 }
 
 #[test]
-fn check_and_status_agree_about_a_rejected_pack_whose_other_chunks_still_restore() -> Result<()> {
+fn a_snapshot_that_needs_only_the_sound_chunks_of_a_rejected_pack_is_whole_without_that_pack() -> Result<()> {
     let (scene, content) = (Scene::on(ClusterSpec::nodes(3))?, noise(1, 10_000));
     let (admin, mut rogue) = (scene.cluster.admin(), Rogue::new(&scene.cluster.host("rogue")?)?);
     let forged = Chunk::data(&rogue.keys, noise(2, 10_000).into());
@@ -194,11 +190,13 @@ fn check_and_status_agree_about_a_rejected_pack_whose_other_chunks_still_restore
     admin.run(&["forget", &poisoned])?.ok()?;
     scene.restore("target", &[])?.1.ok()?;
 
-    let report = failed_check(admin, &[])?;
-    let damaged = report["damaged_snapshots"].as_array().cloned().unwrap_or_default();
-    let hit = damaged.iter().find(|snapshot| snapshot["id"] == relying.as_str());
-    assert_eq!(hit.map(|hit| &hit["paths"]), Some(&json!([scene.name("sound")])), "{report}");
-    admin.wait_for_status("the same damage", |status| status["damaged_snapshots"] == damaged.len()).map(drop)
+    assert_eq!(admin.json(&["check"])?["damaged_snapshots"], json!([]));
+    admin.json(&["gc", "--grace", "0s"])?;
+    admin.wait_for_status("no damage", |status| status["damaged_snapshots"] == 0)?;
+    admin.json(&["gc"])?;
+    assert_eq!(admin.json(&["status"])?["lost_packs"], 0);
+    scene.host.run(&["dump", &relying, &scene.name("sound")])?.ok()?;
+    admin.run(&["check", "--read-data"])?.ok().map(drop)
 }
 
 #[test]
@@ -449,10 +447,11 @@ fn status_doubts_a_snapshot_on_a_surviving_copy_until_a_check_has_read_it() -> R
     let admin = scene.cluster.admin();
     scene.back_up()?;
     failed_check(admin, &["--read-data"])?;
-    admin.wait_for_status("the snapshot is in doubt", |status| status["unverified_snapshots"] == 1)?;
+    // The other is the rogue's, whose tree the check has stored again.
+    admin.wait_for_status("the snapshots are in doubt", |status| status["unverified_snapshots"] == 2)?;
     admin.run(&["check"])?;
     let text = admin.run(&["status"])?.ok()?.stdout;
-    assert!(text.contains("UNVERIFIED  1 snapshots") && text.contains("check --read-data"), "{text}");
+    assert!(text.contains("UNVERIFIED  2 snapshots") && text.contains("check --read-data"), "{text}");
     admin.run(&["check", "--read-data"])?;
     assert_eq!(admin.json(&["status"])?["unverified_snapshots"], 0);
     Ok(())
