@@ -9,9 +9,14 @@ were unverified.
 **Cause.** A snapshot that heals while any pack is still lost is distrusted, since another host's copy may have stood in
 for that pack's.
 
-**Fix.** Open. Two ways were examined, and neither was built. Distrusting only the snapshots that need a chunk of a pack
-that is still lost fails once a rebuilt segment has omitted that pack, as happens in the same outage: nothing then says
-what it held, and a forged copy would be trusted. A series' bound can't tell either, since the loss drops it. An exact
-fix needs the ledger to record why a snapshot is distrusted, so that the return of the last pack can undo it.
+**Fix.** From level 4 the ledger notes which snapshots an assessment has distrusted since the store was last whole. Once
+every lost pack is back and in the index, so is every copy that a host verified, and that distrust ends. It stays if a
+lost pack was retired meanwhile, or found while it was condemned.
 
-**Test.** Only the script.
+A victim that was chosen as sound and then lost was retired unread, in favour of another copy. Had it been found first,
+that would have ended the distrust of the very copy that replaced it. The round now spares it.
+
+Distrusting only the snapshots that need a chunk of a pack that is still lost fails once a rebuilt segment has omitted
+that pack: nothing then says what it held.
+
+**Test.** `losses::a_snapshot_that_heals_beside_a_lost_pack_is_trusted_again_only_if_that_returns`.

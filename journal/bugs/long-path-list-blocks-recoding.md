@@ -12,5 +12,6 @@ can be narrowed.
 
 **Test.** `health::reshaping::a_snapshot_with_a_long_list_of_paths_does_not_hold_up_a_narrower_code`.
 
-Such a record from an earlier release still holds the change up until its snapshot is forgotten and collected. Moving it
-would give one name two groups, or one group two codes, and a recovery rebuilds both from the shards' headers.
+Such a record from an earlier release is stored again by the leader, under a new name, and `MoveRecord` lists that. It
+takes level 4. A recovery accepts a long record from a later writer than its own, and of two copies lists the later.
+`health::reshaping::a_record_under_the_wide_code_moves_to_the_narrower_one_and_a_recovery_finds_it_there` shows both.

@@ -1,17 +1,20 @@
 # A narrower code ends the grace of an unfinished backup's uploads
 
-Open.
-
 Scripts: `narrower-code-ends-grace`. Found by an independent test of the known issues, by a model.
 
 **How it showed.** A first backup was stopped, and the code went from 4+2 to 2+2. The next round freed its uploads, and
 96 MiB were sent where 30 had been left. No snapshot is harmed.
 
-**Cause.** `grace.rs` spares no pack that is too wide, so that the change can end.
+**Cause.** `grace.rs` spared no pack that is too wide, so that the change could end.
 
-**Fix.** None. Sparing them would hold up the change, and the drain after it, for up to seven periods after each
-attempt, which `salvage::what_a_dead_backup_left_does_not_hold_up_a_change_to_a_narrower_code` forbids. To keep both
-promises, a round would have to copy such packs whole and hand their grace to the copies, which takes a new command of
-the ledger. That wasn't built.
+**Fix.** Before a round, the leader copies such packs whole. `HandOnGrace` gives the copies the date and the series of
+the originals, and withdraws those, so the round takes them like any victim. What can't be copied keeps its grace, and
+so does everything below level 4. The change then waits.
 
-**Test.** Only the script.
+**Cost.** The leader copies these packs alone, and doesn't give way to backups. The next attempt reads its files again,
+since the packs that it remembers are gone, but sends nothing again.
+
+**Test.** `salvage::what_a_dead_backup_left_keeps_its_grace_under_a_narrower_code`.
+
+The grace went by the number of hosts' writers that still have packs, which copying would have reset to one. It now also
+counts their dates.

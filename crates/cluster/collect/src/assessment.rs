@@ -140,25 +140,28 @@ async fn distrust_survivors(cluster: &Cluster, replica: &Replica, enlistment: &m
     lease.close().await
 }
 
-/// Names the snapshots that have an unreadable tree, if there are any.
-pub(crate) async fn name_broken(
+/// The snapshots that have an unreadable tree. The replica knows them all by the end.
+pub(crate) async fn find_broken(
     cluster: &Cluster,
     replica: &Replica,
     enlistment: &mut Enlistment,
-) -> Result<Option<String>> {
+) -> Result<Vec<SnapshotId>> {
     let (lease, view, mut coordinator) = trace(cluster, replica, enlistment).await?;
     let broken = blame::blame(&mut coordinator, &view).await?;
     replica.reach(view.position).await;
-    let name = |&id: &SnapshotId| match replica.read().snapshots().get_kept(id) {
+    lease.close().await.map(|()| broken)
+}
+
+pub(crate) fn name(ledger: &Ledger, snapshots: &[SnapshotId]) -> String {
+    let name = |&id: &SnapshotId| match ledger.snapshots().get_kept(id) {
         Some(snapshot) => format!("snapshot {id} of host {}", snapshot.record.host),
         None => format!("snapshot {id}"),
     };
-    let mut names = broken.iter().take(NAMES_SHOWN).map(name).collect::<Vec<_>>().join(", ");
-    if broken.len() > NAMES_SHOWN {
-        names += &format!(" and {} more, which `cairn check` lists", broken.len() - NAMES_SHOWN);
+    let mut names = snapshots.iter().take(NAMES_SHOWN).map(name).collect::<Vec<_>>().join(", ");
+    if snapshots.len() > NAMES_SHOWN {
+        names += &format!(" and {} more, which `cairn check` lists", snapshots.len() - NAMES_SHOWN);
     }
-    lease.close().await?;
-    Ok((!broken.is_empty()).then_some(names))
+    names
 }
 
 /// Marks from every snapshot, pinned so that no collection pulls a tree away, and remembers the references.

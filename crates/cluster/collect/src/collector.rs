@@ -221,6 +221,7 @@ impl Collector {
             has_advanced: false,
             enlistment: Default::default(),
             notices,
+            broken: Default::default(),
         };
         loop {
             // Another leader or job may have finished this job's round, and a second would take as long again.
@@ -235,6 +236,9 @@ impl Collector {
                     let Progress { epoch, packs_retired, bytes_freed, bytes_copied, .. } = *progress.borrow();
                     tracing::info!(%epoch, packs_retired, bytes_freed, bytes_copied, options.dry_run, "collected");
                     return Ok(());
+                }
+                Err(error) if attempt.broken.take_news() => {
+                    tracing::warn!(%error, "collection goes on with what broken snapshots can't need");
                 }
                 Err(error)
                     if error.is(ErrorKind::Unavailable) && self.lacks_nodes(&nodes_up, began).await =>

@@ -33,6 +33,7 @@ impl Command {
                 | Self::Retire { .. }
                 | Self::Swap { .. }
                 | Self::Settle { .. }
+                | Self::MoveRecord { .. }
                 | Self::Filled { .. }
                 | Self::Forget(_)
                 | Self::Discard { .. }

@@ -7,10 +7,10 @@ use std::{
 };
 
 use cairn_client::Cluster;
-use cairn_core::{Context, Entry, ErrorKind, IdRange, ObjectId, ObjectKind, ObjectRef, Result};
+use cairn_core::{Context, Entry, ErrorKind, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result};
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Adoption, Batch, Command, Lease, Lineage, Recovery, Role, queries::GetRecovery};
-use cairn_store::{ObjectWriter, ShardHeader};
+use cairn_store::{ObjectWriter, SMALL_OBJECT_BYTES, ShardHeader};
 use futures::{StreamExt, future::try_join_all, stream};
 use tokio::time::sleep;
 
@@ -138,9 +138,13 @@ async fn read(cluster: &Cluster, kind: ObjectKind, object: ObjectRef) -> Result<
         }
         Ok(Find::Snapshot(SnapshotRecord::decode(&cluster.objects.read(object, 0..object.len).await?)?))
     };
-    // A fill from a mirror stores the records of earlier generations.
-    let may_have_stored =
-        |writer| writer == object.id.writer() || Lineage::is_earlier(writer, object.id.writer());
+    // A fill from a mirror stores the records of earlier generations, and a change of the code those of earlier writers.
+    let moves_records = cluster.ledger.map().await?.level >= Level::FOURTH;
+    let may_have_stored = |writer| {
+        writer == object.id.writer()
+            || Lineage::is_earlier(writer, object.id.writer())
+            || (moves_records && writer < object.id.writer() && object.len as usize > SMALL_OBJECT_BYTES)
+    };
     match persist(attempt).await {
         Ok(Find::Snapshot(record)) if !may_have_stored(record.writer) => Ok(Find::Unreadable),
         Err(error) => match error.kind {

@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use cairn_core::{Code, GroupId, ObjectId, WriterId};
-use cairn_ledger::{Command, Ledger, LedgerClient, Replica, policy::groups};
-use cairn_store::{Objects, SMALL_OBJECT_BYTES};
+use cairn_core::{Code, GroupId, Level, ObjectId, ObjectKind, Result, WriterId};
+use cairn_ledger::{Command, Lease, Ledger, LedgerClient, Replica, Role, Snapshot, policy::groups};
+use cairn_store::{ObjectWriter, Objects, SMALL_OBJECT_BYTES};
 use tokio::time::{Instant, sleep};
 
 /// A round may leave packs behind that backups still use, or while nodes are away. The pause before the next doubles
@@ -16,11 +16,15 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(12 * 3600);
 const REST_PER_LOOK: u32 = 100;
 /// How many plain copies to ask the nodes about at once.
 const SURVEYED_AT_ONCE: usize = 1024;
+/// How many records to move after one look.
+const RECORDS_AT_ONCE: usize = 256;
 
 /// What stands between a change of the code and its end.
 enum Left {
     /// Only collection can remove them.
     Packs,
+    /// Earlier releases stored long records under the wide code.
+    Records(Vec<Snapshot>),
     /// Writers, index segments or groups that will go by themselves, or nodes that don't answer.
     Waiting,
     Nothing,
@@ -50,6 +54,11 @@ pub async fn keep_recoding<F: Future>(
             let left = what_is_left(&state, objects, code, last_old_writer).await;
             rest = (began.elapsed() * REST_PER_LOOK).clamp(SHORTEST_PAUSE, SHORTEST_PAUSE * 30);
             match left {
+                Left::Records(snapshots) => {
+                    if let Err(error) = move_records(ledger, objects, &snapshots).await {
+                        tracing::warn!(%error, "can't store snapshots' records under the new code; trying again");
+                    }
+                }
                 // Should this fail, the next look tries again.
                 Left::Nothing => drop(ledger.submit(Command::Recoded(code)).await),
                 Left::Packs if next_round <= began && has_room_for(&state, code) => {
@@ -63,8 +72,21 @@ pub async fn keep_recoding<F: Future>(
     }
 }
 
+/// Stores the ledger's own copy of each record, as plain copies.
+async fn move_records(ledger: &LedgerClient, objects: &Objects, snapshots: &[Snapshot]) -> Result<()> {
+    let lease = Lease::open(ledger, Role::Maintenance).await?;
+    let output = ObjectWriter::new(objects, &lease, None);
+    for snapshot in snapshots {
+        let stored = snapshot.record.encode();
+        let object =
+            output.put(ObjectKind::SnapshotRecord, stored.len(), |_| vec![stored.clone().into()]).await?;
+        ledger.submit(Command::MoveRecord { snapshot: snapshot.id, object }).await?;
+    }
+    lease.close().await
+}
+
 /// Whether packs can be written under the whole code without any node's reserve.
-fn has_room_for(ledger: &Ledger, code: Code) -> bool {
+pub fn has_room_for(ledger: &Ledger, code: Code) -> bool {
     groups::grant(ledger.map(), 0, &[], false).is_ok_and(|layouts| layouts[0].nodes.len() == code.width())
 }
 
@@ -77,6 +99,12 @@ async fn what_is_left(ledger: &Ledger, objects: &Objects, code: Code, last_old_w
     };
     if ledger.packs().groups().any(is_behind) {
         return Left::Packs;
+    }
+    let is_coded = |id| map.group(id).is_some_and(|group| group.data_shards > 1 && group.is_too_wide(code));
+    let records = ledger.snapshots().kept().filter(|snapshot| is_coded(snapshot.object.group));
+    let records = Vec::from_iter(records.take(RECORDS_AT_ONCE).cloned());
+    if !records.is_empty() && ledger.level() >= Level::FOURTH && has_room_for(ledger, code) {
+        return Left::Records(records);
     }
     // Plain copies may be of an earlier code, or just small. The ledger doesn't know how long they are.
     let is_copied = |&(pack, id): &(ObjectId, GroupId)| {

@@ -112,6 +112,33 @@ fn a_snapshot_relies_on_wherever_collection_has_left_its_chunks() {
 }
 
 #[test]
+fn a_snapshot_that_heals_beside_a_lost_pack_is_trusted_again_only_if_that_returns() {
+    for returns in [true, false] {
+        scenario(Blueprint::new(3), async |cluster, host| {
+            let other = cluster.enrol("other").await;
+            let hit = [host.back_up(&Tree::of([1])).await?, other.back_up(&Tree::of([2])).await?];
+            let packs = [pack_of(cluster, &host, 1).await?, pack_of(cluster, &other, 2).await?];
+            let _finding: Vec<_> = (0..16).map(|_| cluster.world.stop_at("store.found")).collect();
+            let admin = &cluster.admin.ledger;
+            admin.submit(Command::MarkLost(packs.into())).await?;
+            until_damaged_are(cluster, &hit).await;
+            admin.submit(Command::MarkFound(vec![packs[0]])).await?;
+            until_damaged_are(cluster, &hit[1..]).await;
+            assert!(cluster.ledger().snapshots().is_distrusted(hit[0]));
+            if !returns {
+                cluster.forget(vec![hit[1]]).await?;
+                cluster.collect().await?;
+                assert!(!cluster.ledger().packs().is_live(packs[1]));
+            }
+            admin.submit(Command::MarkFound(vec![packs[1]])).await?;
+            until_damaged_are(cluster, &[]).await;
+            assert_eq!(cluster.ledger().snapshots().unverified().count(), usize::from(!returns));
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn an_election_puts_no_parent_in_doubt() {
     scenario(Blueprint::new(12), async |cluster, host| {
         host.back_up(&Tree::of(0..40)).await?;

@@ -80,6 +80,24 @@ fn what_a_dead_backup_left_does_not_hold_up_a_change_to_a_narrower_code() {
 }
 
 #[test]
+fn what_a_dead_backup_left_keeps_its_grace_under_a_narrower_code() {
+    on_six_nodes(async |cluster| {
+        let casualty = Casualty::on(cluster).await;
+        let before = casualty.assert_salvaged(cluster).await;
+        let date = |pack: ObjectRef| cluster.ledger().packs().of_writer(pack.id.writer()).unwrap().salvaged;
+        let salvaged = date(before[1]);
+        cluster.admin.ledger.submit(cairn_ledger::Command::SetCode("2+2".parse().unwrap())).await.unwrap();
+        cluster.until("the change ends", async || !cluster.ledger().map().is_recoding).await;
+        cairn_collect::collect(&cluster.admin.ledger, Default::default(), |_| {}).await.unwrap();
+        let after = casualty.assert_salvaged(cluster).await;
+        assert!(after[0] == before[0] && after[1] != before[1] && date(after[1]) == salvaged);
+        assert!(after.iter().all(|pack| cluster.ledger().packs().is_offered(pack.id)));
+        cluster.collect().await.unwrap();
+        assert_eq!(cluster.ledger().packs().count(), 0);
+    });
+}
+
+#[test]
 fn whole_packs_are_adopted_where_they_lie() {
     on_six_nodes(async |cluster| {
         let casualty = Casualty::on(cluster).await;

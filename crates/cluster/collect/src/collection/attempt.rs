@@ -24,6 +24,7 @@ use super::{
     notes::{Notes, Stage},
     progress::{Ending, Options, Progress},
     round::{Attempt, Round},
+    uploads,
 };
 
 /// Finishes the round that was interrupted, or else runs a new one. Returns the ticket of the job that began it.
@@ -37,6 +38,10 @@ pub async fn collect(
     if purges_uploads(&replica.read(), attempt.options) {
         let patience = replica.read().settings().lease;
         let _ = timeout(patience, replica.until(|ledger| !has_salvage_due(ledger))).await;
+    }
+    if !attempt.options.dry_run {
+        let grace = attempt.options.grace(&replica.read().settings().policy);
+        uploads::recode(cluster, replica, grace).await?;
     }
     let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
     let outcome = tokio::select! {
@@ -65,7 +70,8 @@ async fn run(
         view.roots.retain(|(id, _)| !due.contains(id));
     }
     let view = Arc::new(view);
-    let (coordinator, was_interrupted) = if dry_run {
+    let uses_bookmarks = !dry_run && attempt.broken.is_empty();
+    let (coordinator, was_interrupted) = if !uses_bookmarks {
         (attempt.enlistment.begin(cluster, replica, lease.writer(), &view).await?, false)
     } else {
         attempt
@@ -96,11 +102,11 @@ async fn run(
         roots: Vec::new(),
         fence: None,
         calm_since,
-        next_bookmark: (!dry_run).then(|| Instant::now() + first_budget),
+        next_bookmark: uses_bookmarks.then(|| Instant::now() + first_budget),
         has_unsaved_work: false,
         is_spoilt: false,
     };
-    let outcome = round.run().await;
+    let outcome = round.run().await.and_then(|()| round.attempt.broken.verdict());
     if purges_uploads(&replica.read(), round.attempt.options) {
         let missed = packs_salvaged_since(&replica.read(), &round.notes.nominate);
         progress.send_modify(|progress| progress.packs_deferred = progress.packs_deferred.max(missed));
@@ -205,6 +211,7 @@ impl Round<'_> {
     async fn begin_or_resume(&mut self) -> Result<()> {
         // Later attempts leave newer roots to the fence, or the first mark would chase the backups for ever.
         let Some(notes) = self.coordinator.load().await? else {
+            self.mark_lost_chunks().await?;
             let newest = self.roots_of(0).await;
             let snapshots = self.replica.read().snapshots().clone();
             let forgotten =

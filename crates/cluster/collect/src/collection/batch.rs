@@ -49,6 +49,10 @@ impl Round<'_> {
         self.spare_omitted();
         let replica = self.replica;
         self.spare(|victim| replica.read().is_kept_by_lock(victim.pack.id));
+        let (ledger, broken) = (replica.read().clone(), &self.attempt.broken);
+        let mut needed = self.notes.batch.ids();
+        needed.retain(|&pack| broken.may_need(&ledger, &self.view, pack));
+        self.spare(|victim| needed.contains(&victim.pack.id));
         let batch = &mut self.notes.batch;
         let has_marks = std::mem::take(&mut batch.has_new_marks) || scope == Scope::AllMarks;
         if batch.victims.is_empty() || !has_marks {
@@ -68,7 +72,10 @@ impl Round<'_> {
         self.spare(|&Candidate { pack, condition, .. }| match condition {
             Condition::Needless => may_be_back(pack.id),
             Condition::Lost => may_be_back(pack.id) || packs.is_omitted(pack.id),
-            Condition::Sound | Condition::Narrowed | Condition::TooWide => packs.is_omitted(pack.id),
+            // One that was lost meanwhile isn't read, and its return would end the distrust of the copies that replace it.
+            Condition::Sound | Condition::Narrowed | Condition::TooWide => {
+                packs.is_omitted(pack.id) || packs.may_be_found(pack.id)
+            }
         });
     }
 
@@ -135,7 +142,10 @@ impl Round<'_> {
         env.step("collect.drained").await;
         self.view = Arc::new(fence.mark().await?);
         fence.check(&self.view, &self.notes.batch.relied_on).inspect_err(|_| self.is_spoilt = true)?;
-        self.coordinator.add_roots(&self.view.roots).await?;
+        if !self.attempt.broken.is_empty() {
+            self.replica.reach(self.view.position).await;
+        }
+        self.coordinator.add_roots(&self.attempt.broken.others(&self.view.roots)).await?;
         self.mark().await?;
         env.step("collect.marked_again").await;
         self.fence = Some(fence);

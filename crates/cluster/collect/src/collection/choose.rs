@@ -24,7 +24,7 @@ impl Round<'_> {
             self.roots =
                 self.cluster.env.compute(move || lifetimes::roots_by_layer(&ledger, &view, now)).await;
         }
-        std::mem::take(&mut self.roots[layer])
+        self.attempt.broken.others(&std::mem::take(&mut self.roots[layer]))
     }
 
     pub async fn mark_layer(&mut self, layer: usize) -> Result<Stage> {
@@ -84,6 +84,12 @@ impl Round<'_> {
             losses
         };
         victims.splice(..0, losses.into_iter().filter(|loss| !chosen.contains(&loss.pack.id)));
+        // A worker's replica may be ahead, and our view must have all of a victim's entries.
+        victims.retain(|&Candidate { pack, .. }| {
+            !nominate.spared.contains(&pack.id.writer()) || self.view.packs.is_withdrawn(pack.id)
+        });
+        let ledger = self.replica.read().clone();
+        victims.retain(|victim| !self.attempt.broken.may_need(&ledger, &self.view, victim.pack.id));
         self.progress.send_modify(|progress| {
             progress.packs_deferred = packs_deferred;
             (progress.bytes_live, progress.packs_chosen) =

@@ -19,8 +19,9 @@ const MOST_PERIODS: usize = 7;
 #[derive(Default)]
 struct Unfinished {
     writers: Vec<WriterId>,
-    attempts: usize,
-    last_salvaged: Timestamp,
+    /// The other writers have copied packs of these, and have the same date.
+    of_hosts: usize,
+    salvaged: BTreeSet<Timestamp>,
 }
 
 pub fn spared_writers(ledger: &Ledger, now: Timestamp, grace: Duration) -> BTreeSet<WriterId> {
@@ -30,28 +31,23 @@ pub fn spared_writers(ledger: &Ledger, now: Timestamp, grace: Duration) -> BTree
     for (writer, packs) in ledger.packs().writers() {
         let Some(salvaged) = packs.salvaged else { continue };
         spared.extend(is_within(salvaged, grace).then_some(writer));
-        let Some((host, source)) = packs.attempted else { continue };
-        let mut records = ledger.snapshots().series(host, source).map(|snapshot| &snapshot.record);
-        if records.all(|record| record.writer < writer || record.is_import()) {
-            let series = unfinished.entry((host, source)).or_default();
+        if let Some(series) = ledger.unfinished_series_of(writer) {
+            let series = unfinished.entry(series).or_default();
             series.writers.push(writer);
-            // The other writers are salvagers, which copied packs of these attempts.
-            series.attempts += usize::from(packs.host.is_some());
-            series.last_salvaged = salvaged;
+            series.of_hosts += usize::from(packs.host.is_some());
+            series.salvaged.insert(salvaged);
         }
     }
     let under_way: BTreeSet<_> = ledger.writers().filter_map(|writer| writer.series()).collect();
     for (id, series) in unfinished {
-        let period = grace.saturating_mul(series.attempts.clamp(1, MOST_PERIODS) as u32);
-        if is_within(series.last_salvaged, period) || (under_way.contains(&id) && !grace.is_zero()) {
+        // Of some attempts only copies may be left, and a recovery gives several the same date.
+        let attempts = series.of_hosts.max(series.salvaged.len());
+        let period = grace.saturating_mul(attempts.min(MOST_PERIODS) as u32);
+        if series.salvaged.iter().any(|&time| is_within(time, period))
+            || (under_way.contains(&id) && !grace.is_zero())
+        {
             spared.extend(series.writers);
         }
     }
-    // A change to a narrower code can't end beside such packs, and a drain or a rack's redundancy may be waiting for that.
-    let map = ledger.map();
-    let is_too_wide = |group| map.group(group).is_some_and(|group| group.is_too_wide(map.settings.code));
-    spared.retain(|&writer| {
-        !ledger.packs().of_writer(writer).is_some_and(|packs| packs.groups().any(is_too_wide))
-    });
     spared
 }

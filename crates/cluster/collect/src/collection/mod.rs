@@ -6,6 +6,7 @@
 mod attempt;
 mod batch;
 mod bookmarks;
+mod broken;
 mod carry;
 mod choose;
 mod copies;
@@ -22,6 +23,7 @@ mod progress;
 mod room;
 mod round;
 mod tally;
+mod uploads;
 mod usage;
 mod victims;
 
@@ -38,6 +40,7 @@ pub(crate) use self::{
 pub(crate) fn steps() -> Steps<Collection> {
     Steps::default()
         .with::<lifetimes::EndLayer>()
+        .with::<broken::MarkLost>()
         .with::<tally::Tally>()
         .with::<nominate::Nominate>()
         .with::<plan::BeginBatch>()

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use cairn_core::{Code, HostId, ObjectRef, Result, Timestamp, WriterId};
+use cairn_core::{Code, HostId, Level, ObjectRef, Result, Timestamp, WriterId};
 use cairn_ledger::{Command, Ledger};
 use cairn_mark::{Share, Step};
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,9 @@ impl Nominate {
     fn candidate(&self, ledger: &Ledger, usage: &Usage) -> Option<Candidate> {
         let writer = usage.pack.writer();
         let written = ledger.packs().of_writer(writer)?;
-        if writer >= self.collector || self.spared.contains(&writer) {
+        // No backup can reuse a pack that is withdrawn, so it has no use for grace.
+        let has_lost_grace = ledger.level() >= Level::FOURTH && ledger.packs().is_withdrawn(usage.pack);
+        if writer >= self.collector || (self.spared.contains(&writer) && !has_lost_grace) {
             return None;
         }
         let pack = ObjectRef { id: usage.pack, group: ledger.packs().group_of(usage.pack)?, len: usage.len };

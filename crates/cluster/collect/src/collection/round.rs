@@ -17,6 +17,7 @@ use tokio::{sync::watch, time::Instant};
 
 use super::{
     bookmarks,
+    broken::Broken,
     fence::Fence,
     job::Collection,
     lifetimes::Roots,
@@ -41,6 +42,7 @@ pub struct Attempt {
     pub has_advanced: bool,
     pub enlistment: Enlistment,
     pub notices: Notices,
+    pub broken: Broken,
 }
 
 pub struct Round<'a> {
@@ -100,15 +102,21 @@ impl Round<'_> {
     }
 
     async fn explain(&mut self, cause: Error) -> Result<Error> {
-        Ok(match assessment::name_broken(self.cluster, self.replica, &mut self.attempt.enlistment).await? {
-            Some(names) => error!(
-                Invalid,
-                "collection stopped, since a tree can't be read ({cause}). It belongs to {names}. Back that data \
-                 up again to heal it, or drop what is named with `cairn forget` and the admin's `cairn gc --grace 0s`. \
-                 That takes any lock or hold on it to have ended; see `cairn undelete --list`"
-            ),
-            None => error!(Stale, "a tree went away during the mark ({cause})"),
-        })
+        let broken =
+            assessment::find_broken(self.cluster, self.replica, &mut self.attempt.enlistment).await?;
+        if broken.is_empty() {
+            return Ok(error!(Stale, "a tree went away during the mark ({cause})"));
+        }
+        let ledger = self.replica.read();
+        let error = error!(
+            Invalid,
+            "a tree can't be read ({cause}), so collection kept all that may lie below it. It belongs to {}. \
+             Back that data up again to heal it, or drop what is named with `cairn forget` and the admin's \
+             `cairn gc --grace 0s`. That takes any lock or hold on it to have ended; see `cairn undelete --list`",
+            assessment::name(&ledger, &broken)
+        );
+        self.attempt.broken.note(&ledger, &broken, &error);
+        Ok(error)
     }
 
     /// Call it only between steps that have succeeded, and with all that they reported in the notes.

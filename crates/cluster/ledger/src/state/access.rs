@@ -75,6 +75,8 @@ impl Command {
             | Self::Mark { .. }
             | Self::Retire { .. }
             | Self::Assess { .. }
+            | Self::HandOnGrace { .. }
+            | Self::MoveRecord { .. }
             | Self::Distrust(_) => Access::Leader,
 
             Self::Open { role: Role::Maintenance, .. }

@@ -114,6 +114,10 @@ impl Ledger {
                 self.fourth.rejections.remove(pack);
             }
         }
+        self.give_up_lost(&Vec::from_iter(self.packs.lost().intersection(&retired).copied()));
+        if survivors.is_none() && !retired.is_empty() {
+            self.fourth.bounds_of_hosts.clear();
+        }
         // Every commit waits for this step, and a night's victims are millions. So each writer is looked up once.
         for packs in Vec::from_iter(retired.iter().copied()).chunk_by(|a, b| a.writer() == b.writer()) {
             self.note_repacked(packs[0].writer());
@@ -151,6 +155,7 @@ impl Ledger {
     pub(super) fn mark_lost(&mut self, packs: &[ObjectId]) {
         let lost: Vec<ObjectId> = packs.iter().copied().filter(|&pack| self.packs.mark_lost(pack)).collect();
         if !lost.is_empty() {
+            self.begin_doubts();
             self.snapshots.bounds.note_lost(&self.packs, &lost);
             self.epoch.0 += 1;
             self.snapshots.note_loss(self.epoch);

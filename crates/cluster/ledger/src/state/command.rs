@@ -315,6 +315,16 @@ pub enum Command {
     },
     /// From level 4, and only for the audit record: someone has held the level, or released it.
     NoteLevelHold(bool),
+    /// From level 4. `copier` has committed copies of these packs of one crashed backup, and they have its grace from now on.
+    HandOnGrace {
+        copier: WriterId,
+        originals: Vec<ObjectId>,
+    },
+    /// From level 4. The snapshot's record has been stored again, by an open writer of the leader's.
+    MoveRecord {
+        snapshot: SnapshotId,
+        object: ObjectRef,
+    },
 }
 
 impl Command {

@@ -1,12 +1,12 @@
 //! The state that level 4 added. It is stored after the rest, so the types of level 3 still give the bytes that they gave.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use cairn_core::{HostId, LedgerId, ObjectId, Position, SnapshotId, WriterId};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Age, rejection::Rejection};
+use super::{Age, doubts::Doubts, rejection::Rejection, reliance::Bound};
 
 /// Below level 4 every field keeps its default, since there is nowhere to store it.
 ///
@@ -31,4 +31,16 @@ pub struct Fourth {
     pub(super) rejections: OrdMap<ObjectId, Rejection>,
     /// The latest writer of a host of which a pack has been retired.
     pub(super) last_repacked: WriterId,
+    /// `None` if a pack has been given up since the store was last known to be whole.
+    pub(super) doubts: Option<Doubts>,
+    /// What any snapshot of each host may rely on, lost packs included. Nothing is known of a host that has none.
+    #[serde(with = "super::cautious")]
+    pub(super) bounds_of_hosts: OrdMap<HostId, Arc<Bound>>,
+}
+
+impl Fourth {
+    /// Drops what holds only for the packs and snapshots that one ledger has seen come.
+    pub(super) fn drop_first_hand_knowledge(&mut self) {
+        (self.doubts, self.bounds_of_hosts) = Default::default();
+    }
 }

@@ -51,7 +51,10 @@ impl Ledger {
             // All of a successor's snapshots wait for its first push.
             undeleted: _,
             last_repacked,
+            doubts: _,
+            bounds_of_hosts: _,
         } = &other.fourth;
+        self.fourth.drop_first_hand_knowledge();
         self.fourth.last_repacked = self.fourth.last_repacked.max(*last_repacked);
         for (&ledger, &position) in inherited.iter().chain([(&other.map.ledger, &other.position)]) {
             let known = self.fourth.inherited.entry(ledger).or_default();

@@ -11,6 +11,7 @@ mod collection;
 mod command;
 mod decision;
 mod departure;
+mod doubts;
 mod fourth;
 mod garbage;
 mod groups;
@@ -32,6 +33,7 @@ mod placement;
 mod pushes;
 mod quotas;
 mod ranges;
+mod recoding;
 mod recovery;
 mod rejection;
 mod reliance;
@@ -276,7 +278,10 @@ impl Ledger {
                 self.mark_lost(&packs);
                 self.packs.omit(&packs, position);
             }
-            Command::Reindexed { packs, as_of } => self.packs.note_reindexed(&packs, as_of),
+            Command::Reindexed { packs, as_of } => {
+                self.packs.note_reindexed(&packs, as_of);
+                self.end_doubts_if_all_is_back();
+            }
             Command::Reject(packs) => self.reject(by, packs),
             Command::Adopt { writer, adoption } => self.adopt(by, time, writer, adoption)?,
             Command::EndRecovery => self.end_recovery()?,
@@ -288,7 +293,7 @@ impl Ledger {
             Command::Recoded(code) => self.end_recoding(code),
             Command::Dissolve(groups) => self.dissolve(&groups),
             Command::NoteStored(bytes) => self.growth.note(time, bytes),
-            Command::Distrust(snapshots) => self.snapshots.distrust(snapshots),
+            Command::Distrust(snapshots) => self.distrust(by, snapshots),
             Command::Verified { loss, snapshots } => self.snapshots.note_verified(loss, &snapshots),
             Command::Stop(writers) => self.stop(&writers),
             Command::SetSlow { node, part } => self.map.set_slow(node, part)?,
@@ -301,7 +306,9 @@ impl Ledger {
                 return self.open(by, time, nonce, role, Some(snapshot), None);
             }
             Command::NoteLevelHold(_) => {}
-            Command::MarkFound(packs) => self.packs.mark_found(&packs),
+            Command::HandOnGrace { copier, originals } => self.hand_on_grace(by, copier, &originals)?,
+            Command::MoveRecord { snapshot, object } => self.move_record(by, snapshot, object)?,
+            Command::MarkFound(packs) => self.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
         }
         Ok(Outcome::Done)

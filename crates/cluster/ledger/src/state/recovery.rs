@@ -234,6 +234,8 @@ impl Ledger {
             growth: _,
             stopped: _,
         } = self;
+        let mut fourth = fourth.clone();
+        fourth.drop_first_hand_knowledge();
         Remnant {
             position: *position,
             map: map.clone(),
@@ -245,7 +247,7 @@ impl Ledger {
             keeping: keeping.clone(),
             operators: operators.clone(),
             mirroring: mirroring.clone(),
-            fourth: fourth.clone(),
+            fourth,
             last_writer: Some(*last_writer),
             last_removed_node: map
                 .nodes
@@ -502,6 +504,7 @@ impl Ledger {
 
     pub(super) fn advance_adoption(&mut self, next: Option<ObjectId>) {
         self.recovery = Some(next.map_or(Recovery::AwaitingCheck, |next| Recovery::Adopting { next }));
+        self.fourth.drop_first_hand_knowledge();
         if next.is_none() {
             // A pack that is gone has left no list of its chunks, so any snapshot may now rest on a forged copy of one.
             if self.packs.give_up_awaited() {
@@ -529,7 +532,13 @@ impl Ledger {
     }
 
     fn adopt_snapshot(&mut self, record: SnapshotRecord, object: ObjectRef, bytes: u64) {
-        if self.level() >= Level::THIRD && Lineage::is_earlier(record.writer, object.id.writer()) {
+        let is_moved = self.level() >= Level::FOURTH && record.writer < object.id.writer();
+        if is_moved && self.snapshots.get_kept(record.id()).is_some_and(|kept| kept.record == record) {
+            // The old ledger's copy may be from before the move, and name a record that has gone since.
+            return self.note_later_record(record.id(), object);
+        }
+        if is_moved || self.level() >= Level::THIRD && Lineage::is_earlier(record.writer, object.id.writer())
+        {
             self.snapshots
                 .inherit_distrust(self.snapshots.get_kept(record.id()).is_none().then(|| record.id()));
             return self.list_copied_snapshot(record, object, bytes);

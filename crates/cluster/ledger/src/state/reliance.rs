@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use cairn_core::{GroupId, ObjectId, Result, SnapshotId, WriterId, ensure};
+use cairn_core::{GroupId, HostId, Level, ObjectId, Result, SnapshotId, WriterId, ensure};
 use imbl::OrdMap;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use super::{Ledger, PackSet, Packs, Reliance, Snapshot, Wholeness, Writer};
 const MOST_WRITERS: u64 = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Bound {
+pub(super) struct Bound {
     /// It covers this writer and all before it.
     up_to: WriterId,
     later: RoaringTreemap,
@@ -27,6 +27,19 @@ struct Bound {
 impl Bound {
     fn covers(&self, writer: WriterId) -> bool {
         writer <= self.up_to || self.later.contains(writer.0)
+    }
+
+    /// Also covers `writers`. Those whose packs have all gone drop out.
+    fn with(self, writers: impl IntoIterator<Item = WriterId>, packs: &Packs) -> Self {
+        let Self { mut up_to, later } = self;
+        let all = later.into_iter().map(WriterId).chain(writers);
+        let with_packs = all.filter(|&writer| writer > up_to && packs.of_writer(writer).is_some());
+        let mut later: RoaringTreemap = with_packs.map(|writer| writer.0).collect();
+        if let Some(last) = later.len().checked_sub(MOST_WRITERS + 1).and_then(|rank| later.select(rank)) {
+            later.remove_range(..=last);
+            up_to = WriterId(last);
+        }
+        Self { up_to, later }
     }
 }
 
@@ -81,6 +94,34 @@ impl Ledger {
             || bounds.all_cover(&self.packs, pack)
     }
 
+    /// Whether a snapshot of the host may rely on this pack. A loss doesn't change the answer, so it also holds for
+    /// what lies below a tree that can't be read: each such chunk has a copy in one of these packs, if only a lost one.
+    pub fn may_host_rely_on(&self, host: HostId, pack: ObjectId) -> bool {
+        self.fourth.bounds_of_hosts.get(&host).is_none_or(|bound| bound.covers(pack.writer()))
+            || self.snapshots.bounds.all_cover(&self.packs, pack)
+    }
+
+    /// These packs are going, and nobody has said where their chunks live on.
+    pub(super) fn drop_bounds_of_hosts(&mut self, packs: &[ObjectId]) {
+        let is_untouched =
+            |&(host, _): &(HostId, _)| !packs.iter().any(|&pack| self.may_host_rely_on(host, pack));
+        self.fourth.bounds_of_hosts =
+            self.fourth.bounds_of_hosts.clone().into_iter().filter(is_untouched).collect();
+    }
+
+    fn extend_bound_of_host(&mut self, host: HostId, reliance: Option<&Reliance>) {
+        let earlier = self.fourth.bounds_of_hosts.remove(&host).map(Arc::unwrap_or_clone);
+        let Some(reliance) = reliance else { return };
+        let earlier = earlier.unwrap_or_else(|| {
+            let mut forgotten = self.snapshots.forgotten().map(|old| &old.snapshot);
+            let has_snapshots =
+                self.snapshots.kept_of_host(host).next().is_some() || forgotten.any(|old| old.host == host);
+            Bound { up_to: if has_snapshots { self.last_writer } else { WriterId(0) }, ..Bound::default() }
+        });
+        let bound = earlier.with(reliance.writers.iter().copied(), &self.packs);
+        self.fourth.bounds_of_hosts.insert(host, Arc::new(bound));
+    }
+
     /// Whether a restore of the snapshot may need a pack or a segment in one of these groups.
     pub fn may_need_groups(&self, snapshot: SnapshotId, groups: &BTreeSet<GroupId>) -> bool {
         let bounds = &self.snapshots.bounds;
@@ -110,6 +151,9 @@ impl Ledger {
 
     /// Call it once the snapshot's packs are committed, and before it is listed or its writer settles.
     pub(super) fn note_reliance(&mut self, snapshot: &Snapshot, reliance: Option<Reliance>) {
+        if self.level() >= Level::FOURTH {
+            self.extend_bound_of_host(snapshot.host, reliance.as_ref());
+        }
         let (writer, bounds) = (&self.writers[&snapshot.record.writer], &self.snapshots.bounds.of);
         // Even a parent that wasn't trusted counts. Its chunks were only looked up, so the copies that this host has
         // verified may be others than those that the index named.
@@ -118,16 +162,7 @@ impl Ledger {
             None => Bound { up_to: self.last_writer, ..Bound::default() },
         };
         let bound = reliance.map(|reliance| {
-            let Bound { mut up_to, later } = writer.parent.map(inherited).unwrap_or_default();
-            let all = later.into_iter().map(WriterId).chain(reliance.writers);
-            let with_packs = all.filter(|&writer| writer > up_to && self.packs.of_writer(writer).is_some());
-            let mut later: RoaringTreemap = with_packs.map(|writer| writer.0).collect();
-            if let Some(last) = later.len().checked_sub(MOST_WRITERS + 1).and_then(|rank| later.select(rank))
-            {
-                later.remove_range(..=last);
-                up_to = WriterId(last);
-            }
-            Bound { up_to, later }
+            writer.parent.map(inherited).unwrap_or_default().with(reliance.writers, &self.packs)
         });
         let is_parent = |id| self.writers().any(|other| other.id != writer.id && other.parent == Some(id));
         // The job's next backup doesn't follow an import, and so still needs the bound of its last one.

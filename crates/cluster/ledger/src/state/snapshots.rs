@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
-    Epoch, HostId, Level, ObjectId, Position, Principal, Result, SnapshotId, SourceId, Timestamp, ensure,
+    Epoch, HostId, Level, ObjectId, ObjectRef, Position, Principal, Result, SnapshotId, SourceId, Timestamp,
+    ensure,
 };
 use cairn_format::snapshot::SnapshotRecord;
 use imbl::{OrdMap, OrdSet};
@@ -194,8 +195,12 @@ impl Snapshots {
     /// A later loss may have taken the very copies that were read.
     pub(super) fn note_verified(&mut self, loss: Epoch, snapshots: &[SnapshotId]) {
         if loss == self.last_loss {
-            snapshots.iter().for_each(|id| _ = self.distrusted.remove(id));
+            self.trust(snapshots);
         }
+    }
+
+    pub(super) fn trust<'a>(&mut self, snapshots: impl IntoIterator<Item = &'a SnapshotId>) {
+        snapshots.into_iter().for_each(|id| _ = self.distrusted.remove(id));
     }
 
     pub(super) fn distrust(&mut self, mut snapshots: Vec<SnapshotId>) {
@@ -215,6 +220,15 @@ impl Snapshots {
         self.by_source.insert((snapshot.host, snapshot.record.source, snapshot.committed), snapshot.id);
         self.records.insert(snapshot.object.id);
         self.listed.insert(snapshot.id, snapshot);
+    }
+
+    pub(super) fn replace_record(&mut self, id: SnapshotId, object: ObjectRef) {
+        let pinned = self.pinned.get_mut(&id).map(|(snapshot, _)| snapshot);
+        let trashed = self.trash.get_mut(&id).map(|old| &mut old.snapshot);
+        if let Some(snapshot) = self.listed.get_mut(&id).or(pinned).or(trashed) {
+            self.records.remove(&std::mem::replace(&mut snapshot.object, object).id);
+            self.records.insert(object.id);
+        }
     }
 
     /// Its record stays kept, so the caller must put it in the trash or pin it.

@@ -94,7 +94,11 @@ impl Proposal {
             Level::THIRD
                 if matches!(
                     self.command,
-                    Command::Inherit(_) | Command::ReadOn { .. } | Command::NoteLevelHold(_)
+                    Command::Inherit(_)
+                        | Command::ReadOn { .. }
+                        | Command::NoteLevelHold(_)
+                        | Command::HandOnGrace { .. }
+                        | Command::MoveRecord { .. }
                 ) =>
             {
                 return None;

@@ -162,7 +162,22 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
     let own = dice.pick(ledger.writers())?;
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
-    let command = match dice.below(54) {
+    let command = match dice.below(57) {
+        // The script comes to it too seldom.
+        56 => Command::Init { id: LedgerId(1), settings: Default::default(), nodes: Vec::new() },
+        54 => {
+            let (writer, _) = dice.pick(ledger.packs().writers())?;
+            let originals = ledger.packs().written_by(writer).map(|(pack, _)| pack).collect();
+            return Some((own.owner, Command::HandOnGrace { copier: own.id, originals }));
+        }
+        55 => {
+            let (id, group) = (cairn_core::ObjectId::new(own.id, 9), own.groups.first()?.id);
+            let snapshot = dice.pick(ledger.snapshots().kept())?.id;
+            return Some((
+                own.owner,
+                Command::MoveRecord { snapshot, object: cairn_core::ObjectRef { id, group, len: 1 } },
+            ));
+        }
         50 => Command::ReadOn {
             nonce: dice.roll(),
             snapshot: dice.pick(ledger.snapshots().forgotten())?.snapshot.id,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_client::{Options, Session};
-use cairn_core::{Result, SnapshotId};
+use cairn_core::{ObjectId, Result, SnapshotId};
 use cairn_format::chunk::Chunk;
 use cairn_ledger::Command;
 use cairn_sim::{Blueprint, Host, Machine, TestCluster, Tree};
@@ -17,6 +17,12 @@ use super::{
 /// A snapshot whose root lists a tree that was never stored.
 async fn commit_broken(host: &Host) -> Result<SnapshotId> {
     commit_without(host, &Chunk::tree(&host.keys, Vec::new(), "never stored".into())).await
+}
+
+/// A pack that only a tree which can't be read could keep.
+async fn garbage_once_used_by(cluster: &TestCluster, host: &Host) -> Result<ObjectId> {
+    cluster.forget(vec![host.back_up(&Tree::of([16])).await?]).await?;
+    Ok(places_of_file(cluster, host, 16).await?[0].pack.id)
 }
 
 pub async fn until_damaged_are(cluster: &TestCluster, expected: &[SnapshotId]) {
@@ -33,7 +39,7 @@ pub async fn until_damaged_are(cluster: &TestCluster, expected: &[SnapshotId]) {
 fn a_broken_snapshot_stops_either_mark_and_is_named() {
     scenario(Blueprint::new(3), async |cluster, host| {
         let (faulty, sound) = (cluster.enrol("faulty").await, host.back_up(&Tree::of(0..8)).await?);
-        let dead = plant(cluster, &host, &[sealed(&host, 16)]).await?;
+        let dead = garbage_once_used_by(cluster, &faulty).await?;
         let mut stop = cluster.world.stop_at("collect.copied");
         let collection = start_collection(cluster);
         stop.reached().await;
@@ -54,7 +60,7 @@ fn a_broken_snapshot_stops_either_mark_and_is_named() {
 #[test]
 fn an_interruption_does_not_make_a_round_forget_an_unreadable_tree() {
     scenario(Blueprint::new(6), async |cluster, host| {
-        let dead = plant(cluster, &host, &[sealed(&host, 16)]).await?;
+        let dead = garbage_once_used_by(cluster, &host).await?;
         commit_broken(&host).await?;
         let collection = start_shaken(cluster).await;
         // Every bookmark is followed by a fault, so the round goes on from each of them.
@@ -71,6 +77,46 @@ fn an_interruption_does_not_make_a_round_forget_an_unreadable_tree() {
         assert!(cluster.world.steps()["collect.resumed"] > 0 && cluster.ledger().packs().is_offered(dead));
         Ok(())
     });
+}
+
+#[test]
+fn a_tree_that_cannot_be_read_keeps_all_that_may_lie_below_it_and_nothing_else() {
+    for is_omitted in [false, true] {
+        scenario(Blueprint::new(3), async |cluster, host| {
+            let (other, tree) = (cluster.enrol("other").await, Tree::of([8, 9]));
+            let (reused, lost) = (
+                plant(cluster, &other, &[sealed(&other, 8)]).await?,
+                plant(cluster, &other, &[sealed(&other, 9)]).await?,
+            );
+            let older = host.back_up(&tree).await?;
+            host.back_up(&Tree::of([1])).await?;
+            // No snapshot of the host has ever relied on these two.
+            let dead = garbage_once_used_by(cluster, &other).await?;
+            let stand_in = plant(cluster, &other, &[sealed(&other, 9)]).await?;
+            let mut stored = Vec::new();
+            tree.folders(&host.keys)[0].0.seal_into(&mut stored)?;
+            let invert = || {
+                let copies = find_on_disks(cluster, &stored[1..]);
+                assert_eq!(copies.len(), 3);
+                copies.iter().for_each(|(machine, path, offset)| machine.drive.rot(path, offset - 1));
+            };
+            invert();
+            cluster.admin.ledger.submit(Command::Reject(vec![lost])).await?;
+            if is_omitted {
+                cluster.admin.ledger.submit(Command::Omit(vec![lost])).await?;
+            }
+            until_damaged_are(cluster, &[older]).await;
+
+            let error = cluster.collect().await.unwrap_err();
+            assert!(error.message.contains(&format!("snapshot {older} of host web")), "{error}");
+            let packs = cluster.ledger().packs().clone();
+            assert_eq!([reused, lost, dead].map(|pack| packs.is_live(pack)), [true, true, is_omitted]);
+            let homes = places_of_file(cluster, &host, 9).await?;
+            assert!(homes.iter().any(|place| place.pack.id >= stand_in && packs.is_sound(place.pack.id)));
+            invert();
+            host.restore(older, &tree).await
+        });
+    }
 }
 
 /// duplicacy 335.

@@ -460,3 +460,45 @@ fn a_snapshot_with_a_long_list_of_paths_does_not_hold_up_a_narrower_code() {
         Ok(())
     });
 }
+
+#[test]
+fn a_record_under_the_wide_code_moves_to_the_narrower_one_and_a_recovery_finds_it_there() {
+    use cairn_format::snapshot::{Details, SnapshotRecord};
+    crate::collection::scenario(Blueprint::new(6), async |cluster, host| {
+        let tree = cairn_sim::Tree::of(0..4);
+        let first = host.back_up(&tree).await?;
+        let paths = Vec::from_iter((0..3000).map(|_| cluster.world.dice().bytes(40)));
+        let details =
+            Details { paths, ..cluster.ledger().snapshots().get(first).unwrap().record.open(&host.keys)? };
+        let (_process, connection) = host.connect();
+        let role = cairn_ledger::Role::Backup { source: host.keys.source(&details.paths) };
+        let lease = cairn_ledger::Lease::open(&connection.ledger, role).await?;
+        let (opened, output) =
+            (lease.opened(), cairn_store::ObjectWriter::new(&connection.objects, &lease, None));
+        let snapshot =
+            SnapshotRecord::seal(&host.keys, opened.writer, opened.host.clone(), opened.time, &details)
+                .with_additions(&host.keys, &details, &Default::default(), &Default::default());
+        // This build would store it as copies, if it knew it for a record.
+        let (id, stored) = (snapshot.id(), snapshot.encode());
+        let record =
+            output.put(cairn_core::ObjectKind::Pack, stored.len(), |_| vec![stored.clone().into()]).await?;
+        assert_eq!(cluster.ledger().map().group(record.group).unwrap().data_shards, 4);
+        let (batch, checked_loss, bytes, reliance, figures) = Default::default();
+        lease
+            .commit(Command::Finish { batch, snapshot, record, checked_loss, bytes, reliance, figures })
+            .await?;
+
+        set_code(cluster, "2+2").await?;
+        cluster.until("the change ends", async || !cluster.ledger().map().is_recoding).await;
+        for machine in cluster.machines() {
+            machine.process.lose_power();
+            let folder = machine.drive.mount().folder(cairn_node::LEDGER_FOLDER)?;
+            folder.list()?.iter().try_for_each(|name| folder.remove(name))?;
+            cluster.restart(machine.id);
+        }
+        sleep(ms(1000)).await;
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+        assert!(cluster.ledger().snapshots().get(id).is_some());
+        Ok(())
+    });
+}
