@@ -58,9 +58,8 @@ pub async fn open(context: &Context, address: &Address) -> Result<Arc<Mirror>> {
     );
     let access = if matches!(address, Address::S3 { .. }) { RealBuckets.own_access()? } else { None };
     let credential = context.credential()?;
-    let mirror =
-        Mirror::open(Site::open(&credential.env()?, Arc::new(RealBuckets), address, access, false).await?)
-            .await?;
+    let site = Site::open(&credential.env()?, Arc::new(RealBuckets), address, access, false).await?;
+    let mirror = Mirror::open(site.for_a_command()).await?;
     // This is no barrier: the credential has its keys, and only the bucket can keep another program out.
     if credential.admin().is_err()
         && let Some(remnant) = mirror.hosts().await

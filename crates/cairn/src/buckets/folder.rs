@@ -29,11 +29,8 @@ use rustix::{
 };
 use tokio::sync::Semaphore;
 
-use super::WRITE_LIMIT;
+use super::{SHORT_LIMIT, limit_for};
 
-/// For a call that moves at most [`FEW_BYTES`].
-const SILENCE_LIMIT: Duration = Duration::from_secs(120);
-const FEW_BYTES: usize = 64 << 10;
 const NAMES_A_CALL: usize = 500;
 const REMOVALS_AT_ONCE: usize = 10;
 /// Each takes a thread, and a client keeps its threads.
@@ -92,7 +89,7 @@ struct Root {
 
 impl Folder {
     pub fn open(path: &str, may_create: bool) -> Result<Self> {
-        let _call = begin_call(path, Target::at(path), SILENCE_LIMIT)?;
+        let _call = begin_call(path, Target::at(path), SHORT_LIMIT)?;
         if may_create && !fs::exists(path)? {
             fs::create_dir_all(path)?;
             // A folder that a crash took away would take the mirror with it.
@@ -117,7 +114,7 @@ impl Folder {
         bytes: usize,
         act: impl FnOnce(&Root) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let limit = if bytes > FEW_BYTES { WRITE_LIMIT } else { SILENCE_LIMIT };
+        let limit = limit_for(bytes);
         let _turn = self.0.turns.acquire().await;
         let (root, call) = (self.0.clone(), begin_call(&self.0.path, self.0.identity.clone(), limit)?);
         let acting = tokio::task::spawn_blocking(move || {
@@ -309,7 +306,7 @@ mod tests {
         let folder = open();
         let (release, held) = mpsc::channel::<()>();
         let hanging = folder.call(0, move |_| Ok(held.recv().is_ok()));
-        let (outcome, ()) = tokio::join!(hanging, tokio::time::advance(SILENCE_LIMIT * 2));
+        let (outcome, ()) = tokio::join!(hanging, tokio::time::advance(SHORT_LIMIT * 2));
         assert!(outcome.unwrap_err().message.contains("doesn't answer"));
         drop(release);
 

@@ -6,12 +6,21 @@ mod s3;
 use std::{env, sync::Arc, time::Duration};
 
 use cairn_core::{Context, Result, error};
+use cairn_env::OsRuntime;
 use cairn_mirror::{Access, Address, Bucket, Buckets, Secret};
 
 use self::{folder::Folder, s3::S3};
 
 /// A node's share of a thin line may take this long for the packs that it sends at once.
 const WRITE_LIMIT: Duration = Duration::from_secs(1800);
+/// For a call that moves at most [`FEW_BYTES`].
+const SHORT_LIMIT: Duration = Duration::from_secs(120);
+const FEW_BYTES: usize = 64 << 10;
+
+/// How long a call may take that shows no progress while it moves about so many bytes.
+fn limit_for(bytes: usize) -> Duration {
+    if bytes > FEW_BYTES { WRITE_LIMIT } else { SHORT_LIMIT }
+}
 
 #[derive(Debug)]
 pub struct RealBuckets;
@@ -26,7 +35,9 @@ impl Buckets for RealBuckets {
             (Address::Folder(path), _) => {
                 Arc::new(Folder::open(path, may_create).context(|| format!("can't open {address}"))?)
             }
-            (Address::S3 { bucket, prefix }, Some(access)) => Arc::new(S3::open(bucket, prefix, access)?),
+            (Address::S3 { bucket, prefix }, Some(access)) => {
+                Arc::new(S3::open(bucket, prefix, access, OsRuntime::count_cores())?)
+            }
             (Address::S3 { .. }, None) => {
                 return Err(error!(
                     Invalid,

@@ -14,15 +14,15 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{
-    BackoffConfig, ClientOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+    BackoffConfig, ClientOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, RetryError,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
     path::{self, Path},
     prefix::PrefixStore,
 };
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::timeout};
 
-use super::WRITE_LIMIT;
+use super::limit_for;
 
 /// With the pauses between them, the retries of one request take about half a minute.
 const RETRIES: usize = 12;
@@ -31,6 +31,12 @@ const BACKOFF: BackoffConfig = BackoffConfig {
     init_backoff: Duration::from_millis(100),
     max_backoff: Duration::from_secs(6),
     base: 5.0,
+};
+/// A read fails soon, since its caller tries again, and has to tell a rotten object from an outage.
+const RETRYING_READS: RetryConfig = RetryConfig {
+    max_retries: 5,
+    backoff: BackoffConfig { max_backoff: Duration::from_millis(400), ..BACKOFF },
+    retry_timeout: Duration::from_secs(45),
 };
 /// Any request but a write may take as long as it likes, but not fall silent.
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
@@ -42,13 +48,22 @@ const MAX_EMPTY_PAGES: u32 = 10_000;
 const PAGE_ATTEMPTS: u32 = 3;
 /// After so many in a row, the next push removes the rest.
 const MAX_FAILED_REMOVALS: u32 = 40;
-/// Each takes a connection, which keeps a buffer of up to 400 KB for as long as it stays open.
-const READS_AT_ONCE: usize = 96;
 /// How a server says that the bucket or its disk is full.
 const NO_ROOM: [&str; 3] = ["QuotaExceeded", "StorageFull", "507 Insufficient Storage"];
 
+/// Each takes a connection, which keeps a buffer of up to 400 KB for as long as it stays open. A client may take 64 MiB on one
+/// core, and 128 MiB on two.
+fn reads_at_once(cores: usize) -> usize {
+    match cores {
+        1 => 16,
+        2 => 48,
+        _ => 96,
+    }
+}
+
 pub struct S3 {
     store: PrefixStore<AmazonS3>,
+    reading: PrefixStore<AmazonS3>,
     writing: PrefixStore<AmazonS3>,
     listing: AmazonS3,
     /// Empty, or with a `/` at its end.
@@ -58,7 +73,7 @@ pub struct S3 {
 }
 
 impl S3 {
-    pub fn open(bucket: &str, prefix: &str, access: &Access) -> Result<Self> {
+    pub fn open(bucket: &str, prefix: &str, access: &Access, cores: usize) -> Result<Self> {
         let Access { endpoint, region, key_id, key, token } = access;
         let secrets: Arc<[_]> = [key_id, key].into_iter().chain(token).cloned().collect();
         // The library panics at what can't go in a header or a URL.
@@ -83,7 +98,6 @@ impl S3 {
         let client = ClientOptions::new().with_allow_http(endpoint.starts_with("http://"));
         let retry = RetryConfig { max_retries: RETRIES, backoff: BACKOFF, ..RetryConfig::default() };
         let mut builder = AmazonS3Builder::new()
-            .with_retry(retry)
             .with_endpoint(endpoint)
             .with_region(region)
             .with_bucket_name(bucket)
@@ -98,17 +112,24 @@ impl S3 {
         }
         let errors = Errors { secrets };
         let prefix = Path::parse(prefix).map_err(|cause| error!(Invalid, "{cause}"))?;
-        let build = |client| {
-            builder.clone().with_client_options(client).build().map_err(|cause| errors.convert(cause))
+        let build = |client, retry| {
+            builder
+                .clone()
+                .with_client_options(client)
+                .with_retry(retry)
+                .build()
+                .map_err(|cause| errors.convert(cause))
         };
-        let listing = build(client.clone().with_timeout_disabled().with_read_timeout(SILENCE_LIMIT))?;
+        let until_silent = client.clone().with_timeout_disabled().with_read_timeout(SILENCE_LIMIT);
+        let listing = build(until_silent.clone(), retry.clone())?;
         Ok(Self {
             store: PrefixStore::new(listing.clone(), prefix.clone()),
-            writing: PrefixStore::new(build(client.with_timeout(WRITE_LIMIT))?, prefix.clone()),
+            reading: PrefixStore::new(build(until_silent, RETRYING_READS)?, prefix.clone()),
+            writing: PrefixStore::new(build(client.with_timeout_disabled(), retry)?, prefix.clone()),
             listing,
             prefix: if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") },
             errors,
-            reads: Semaphore::new(READS_AT_ONCE),
+            reads: Semaphore::new(reads_at_once(cores)),
         })
     }
 }
@@ -176,6 +197,14 @@ impl Pages {
     }
 }
 
+fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source())
+}
+
+fn got_no_answer(error: &object_store::Error) -> bool {
+    causes(error).filter_map(|cause| cause.downcast_ref::<RetryError>()).any(|error| error.status().is_none())
+}
+
 /// The only way for the library's errors to come out.
 #[derive(Clone)]
 struct Errors {
@@ -190,9 +219,8 @@ impl Errors {
             PermissionDenied { .. } | Unauthenticated { .. } => ErrorKind::Denied,
             _ => ErrorKind::Unavailable,
         };
-        let causes = std::iter::successors(Some(&cause as &dyn std::error::Error), |cause| cause.source());
         let (mut text, root) =
-            (cause.to_string(), causes.last().map(ToString::to_string).unwrap_or_default());
+            (cause.to_string(), causes(&cause).last().map(ToString::to_string).unwrap_or_default());
         if !text.contains(&root) {
             text = format!("{text}: {root}");
         }
@@ -226,11 +254,10 @@ impl Errors {
 impl Bucket for S3 {
     fn create(&self, name: String, parts: Vec<Bytes>) -> BoxFuture<'_, Result<bool>> {
         Box::pin(async move {
-            match self
-                .writing
-                .put_opts(&name.into(), PutPayload::from_iter(parts), PutMode::Create.into())
-                .await
-            {
+            let (path, payload) = (name.into(), PutPayload::from_iter(parts));
+            let limit = limit_for(payload.content_length());
+            let written = timeout(limit, self.writing.put_opts(&path, payload, PutMode::Create.into())).await;
+            match written.map_err(|_| error!(Unavailable, "S3 hasn't answered in {} s", limit.as_secs()))? {
                 Ok(_) => Ok(true),
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
                 Err(cause) => Err(self.errors.convert(cause)),
@@ -241,13 +268,13 @@ impl Bucket for S3 {
     fn read(&self, name: String, range: Range<u32>) -> BoxFuture<'_, Result<Bytes>> {
         Box::pin(async move {
             let _turn = self.reads.acquire().await;
-            let read =
-                self.store.get_range(&name.as_str().into(), range.start.into()..range.end.into()).await;
+            let path = name.into();
+            let read = self.reading.get_range(&path, range.start.into()..range.end.into()).await;
             let is_short = match &read {
                 Ok(bytes) => bytes.len() != range.len(),
                 // The refusal of a range has no kind of its own.
-                Err(object_store::Error::Generic { .. }) => {
-                    self.len(name).await?.is_some_and(|len| len < range.end.into())
+                Err(cause @ object_store::Error::Generic { .. }) if !got_no_answer(cause) => {
+                    self.reading.head(&path).await.is_ok_and(|found| found.size < range.end.into())
                 }
                 Err(_) => false,
             };
@@ -307,32 +334,65 @@ impl Bucket for S3 {
     }
 }
 
-#[tokio::test]
-async fn reads_that_get_no_answer_open_no_more_connections() {
-    let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (endpoint, secret) =
-        (Some(format!("http://{}", server.local_addr().unwrap())), Secret("test".into()));
-    let access = Access { endpoint, region: None, key_id: secret.clone(), key: secret, token: None };
-    let bucket = S3::open("bucket", "", &access).unwrap();
-    let reads = futures::future::join_all((0..READS_AT_ONCE + 20).map(|_| bucket.read("pack".into(), 0..1)));
-    let mut open = Vec::new();
-    let count = async {
-        while open.len() < READS_AT_ONCE {
-            open.push(server.accept().await.unwrap().0);
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::AsyncReadExt,
+        net::{TcpListener, TcpStream},
+    };
+
+    use super::*;
+
+    async fn silent_server(cores: usize) -> (TcpListener, S3) {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (endpoint, secret) =
+            (Some(format!("http://{}", server.local_addr().unwrap())), Secret("test".into()));
+        let access = Access { endpoint, region: None, key_id: secret.clone(), key: secret, token: None };
+        (server, S3::open("bucket", "", &access, cores).unwrap())
+    }
+
+    async fn next_request(server: &TcpListener) -> (TcpStream, [u8; 4]) {
+        let (mut connection, mut method) = (server.accept().await.unwrap().0, [0; 4]);
+        connection.read_exact(&mut method).await.unwrap();
+        (connection, method)
+    }
+
+    #[tokio::test]
+    async fn reads_that_get_no_answer_open_no_more_connections() {
+        for (cores, most) in [(1, 16), (8, 96)] {
+            let (server, bucket) = silent_server(cores).await;
+            let reads = futures::future::join_all((0..most + 20).map(|_| bucket.read("pack".into(), 0..1)));
+            let mut open = Vec::new();
+            let count = async {
+                while open.len() < most {
+                    open.push(server.accept().await.unwrap().0);
+                }
+                // Any other kind of request goes at once, and so comes after all the reads that have begun.
+                tokio::select! {
+                    (_, method) = next_request(&server) => method,
+                    len = bucket.len("pack".into()) => panic!("nothing answers, and yet: {len:?}"),
+                }
+            };
+            tokio::select! {
+                method = count => assert_eq!(&method, b"HEAD"),
+                _ = reads => panic!("nothing answers"),
+            }
         }
-        // Any other kind of request goes at once, and so comes after all the reads that have begun.
-        let next = async {
-            let (mut connection, mut method) = (server.accept().await.unwrap().0, [0; 4]);
-            tokio::io::AsyncReadExt::read_exact(&mut connection, &mut method).await.unwrap();
-            method
+    }
+
+    #[tokio::test]
+    async fn a_small_write_that_gets_no_answer_fails_within_minutes() {
+        let (server, bucket) = silent_server(1).await;
+        let waiting = async {
+            let _request = next_request(&server).await;
+            tokio::time::pause();
+            tokio::time::sleep(Duration::from_secs(300)).await;
         };
         tokio::select! {
-            method = next => method,
-            len = bucket.len("pack".into()) => panic!("nothing answers, and yet: {len:?}"),
+            written = bucket.create("probe".into(), vec!["x".into()]) => {
+                assert!(written.unwrap_err().is(ErrorKind::Unavailable))
+            }
+            () = waiting => panic!("it still waits"),
         }
-    };
-    tokio::select! {
-        method = count => assert_eq!(&method, b"HEAD"),
-        _ = reads => panic!("nothing answers"),
     }
 }

@@ -8,6 +8,7 @@ mod fill;
 mod index;
 mod manifest;
 mod name;
+mod patience;
 pub mod push;
 mod reader;
 mod site;

@@ -3,7 +3,7 @@
 //! Manifests are numbered from 1 without a gap and never removed, so the newest is found without trusting a listing, and
 //! a push that was overtaken can never commit. The long lists lie in the *catalogue*. Both are stored twice.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{
@@ -15,10 +15,11 @@ use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Remnant, Snapshot};
 use futures::{
     Stream, StreamExt, TryStreamExt,
-    future::{try_join, try_join_all},
+    future::{Either, select, try_join, try_join_all},
     stream,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::sleep;
 
 use crate::{
     Kind, Name, Site,
@@ -30,6 +31,8 @@ const PART: Envelope = Envelope { name: "mirror catalogue", magic: *b"CRMC", ver
 /// About how much of a list a reader holds at once.
 const PART_BYTES: usize = 2 << 20;
 const PARTS_AT_ONCE: usize = 4;
+/// A rotten object may take minutes to fail, so its spare is asked for after this long.
+const HEAD_START: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -164,12 +167,32 @@ pub(crate) fn is_damage(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::NotFound | ErrorKind::Corrupt)
 }
 
+/// What either of two copies gives. It is missing, or damaged, only if both are.
+async fn either_copy<T>(
+    first: impl Future<Output = Result<T>>,
+    spare: impl Future<Output = Result<T>>,
+    head_start: Duration,
+) -> Result<T> {
+    let (mut first, spare) = (pin!(first), pin!(spare));
+    let (failure, other) = match select(first.as_mut(), pin!(sleep(head_start))).await {
+        Either::Left((Ok(found), _)) => return Ok(found),
+        Either::Left((Err(failure), _)) => (failure, spare.await),
+        Either::Right(_) => match select(first, spare).await {
+            Either::Left((Ok(found), _)) | Either::Right((Ok(found), _)) => return Ok(found),
+            Either::Left((Err(failure), spare)) => (failure, spare.await),
+            Either::Right((Err(failure), first)) => (failure, first.await),
+        },
+    };
+    let doubt = |error: &Error| (!is_damage(error), !error.is(ErrorKind::NotFound));
+    other.map_err(|other| std::cmp::max_by_key(failure, other, doubt))
+}
+
 impl Site {
     /// `None` if nothing has been pushed here.
     pub async fn newest(&self) -> Result<Option<Manifest>> {
-        let number = |(name, _)| if let Name::Manifest { number, .. } = name { number } else { 0 };
-        let listed = self.list(Name::MANIFESTS).map_ok(number).try_collect::<Vec<_>>().await;
-        let mut listed = listed.context(|| format!("can't reach the mirror at {}", self.address))?;
+        let listed = self.list_all(Name::MANIFESTS).await;
+        let listed = listed.context(|| format!("can't reach the mirror at {}", self.address))?;
+        let mut listed: Vec<_> = listed.into_iter().map(Name::manifest).collect();
         listed.sort_unstable();
         listed.dedup();
         for first in listed.into_iter().rev().chain([1]) {
@@ -182,27 +205,31 @@ impl Site {
 
     /// `None` if there is neither manifest `first` nor the next.
     pub(crate) async fn newest_from(&self, first: u32) -> Result<Option<Manifest>> {
-        let lens_of = |number| {
-            let [original, copy] = Manifest::names(number).map(|name| self.len(name));
-            try_join(original, copy)
+        let len_of = async |name| self.len(name).await?.ok_or_else(|| error!(NotFound, "{name} is missing"));
+        let exists = async |number| {
+            let [original, copy] = Manifest::names(number).map(len_of);
+            match either_copy(original, copy, Duration::ZERO).await {
+                Err(error) if error.is(ErrorKind::NotFound) => Ok(false),
+                found => found.map(|_| true),
+            }
         };
-        let (mut number, (mut lens, mut next)) = (first, try_join(lens_of(first), lens_of(first + 1)).await?);
-        while next != (None, None) && number < LAST_MANIFEST {
+        let (mut number, (mut is_there, mut has_next)) =
+            (first, try_join(exists(first), exists(first + 1)).await?);
+        while has_next && number < LAST_MANIFEST {
             number += 1;
-            (lens, next) = (next, lens_of(number + 1).await?);
+            (is_there, has_next) = (true, exists(number + 1).await?);
         }
-        if lens == (None, None) {
+        if !is_there {
             return Ok(None);
         }
-        let read = async |name, len: Option<u32>| {
-            let len = len.ok_or_else(|| error!(NotFound, "{name} is missing"))?;
-            let manifest = Manifest::decode(&self.read(name, len).await?)?;
+        let read = async |name| {
+            let manifest = Manifest::decode(&self.read(name, len_of(name).await?).await?)?;
             ensure!(manifest.number == number, Corrupt, "{name} is another manifest");
             Ok(Some(manifest))
         };
         let [original, copy] = Manifest::names(number);
-        match read(original, lens.0).await {
-            Err(error) if is_damage(&error) => read(copy, lens.1).await.context(|| {
+        match either_copy(read(original), read(copy), HEAD_START).await {
+            Err(error) if is_damage(&error) => Err(error).context(|| {
                 format!("{original} and its copy are both damaged; move them away to use the push before")
             }),
             read => read,
@@ -224,16 +251,11 @@ impl Site {
         parts: &[Part],
     ) -> impl Stream<Item = Result<Vec<T>>> + Send + Unpin + use<T> {
         let site = self.clone();
-        let read = move |Part { copies: [first, second], len }| {
+        let read = move |Part { copies, len }| {
             let site = site.clone();
             site.env.clone().spawn(async move {
-                let body = match site.read(Name::Object(Kind::Catalogue, first), len).await {
-                    Err(error) if is_damage(&error) => {
-                        site.read(Name::Object(Kind::Catalogue, second), len).await
-                    }
-                    read => read,
-                };
-                Part::decode(&body?)
+                let [first, spare] = copies.map(|id| site.read(Name::Object(Kind::Catalogue, id), len));
+                Part::decode(&either_copy(first, spare, HEAD_START).await?)
             })
         };
         stream::iter(parts.to_vec()).map(read).buffered(PARTS_AT_ONCE)
@@ -273,9 +295,9 @@ impl Site {
 
     /// The positions of the notes of revocations, in order.
     pub(crate) async fn revocations(&self) -> Result<Vec<Position>> {
-        let position = async |(name, _)| Ok(if let Name::Revocation(at) = name { Some(at) } else { None });
-        let mut positions: Vec<_> =
-            self.list(Name::REVOCATIONS).try_filter_map(position).try_collect().await?;
+        let position = |name| if let Name::Revocation(at) = name { Some(at) } else { None };
+        let mut positions =
+            Vec::from_iter(self.list_all(Name::REVOCATIONS).await?.into_iter().filter_map(position));
         positions.sort_unstable();
         Ok(positions)
     }

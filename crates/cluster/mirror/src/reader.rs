@@ -19,7 +19,7 @@ use tokio::{
 
 use crate::{Kind, Manifest, Name, Site, SnapshotRow, index::Index, site::SHORT_TAIL_BYTES};
 
-/// Twice this many places are remembered: 7 MB.
+/// Twice this many places are remembered: 7 MB, or half of that on one core.
 const PLACES_KEPT: usize = 50_000;
 /// Of the chunks that aren't known, so many are looked up at first, and four times as many in each later round.
 const FIRST_SAMPLE: usize = 4;
@@ -32,7 +32,8 @@ const LONG_TAIL_BYTES: u32 = 324 << 10;
 const GAP_BYTES: u32 = 32 << 10;
 /// No read grows beyond this for the sake of a gap.
 const JOINED_BYTES: u32 = 512 << 10;
-/// The caller counts only the bytes that it asked for. Reads with gaps may hold this much besides, all together.
+/// The caller counts only the bytes that it asked for. Reads with gaps may hold this much besides, all together, or half
+/// of it on one core.
 const SPARE_BYTES: u32 = 6 << 20;
 const READS_AT_ONCE: usize = 64;
 /// How often chunks that aren't found send the reader to look for a later manifest.
@@ -45,6 +46,7 @@ pub struct Mirror {
     refreshed: tokio::sync::Mutex<Option<Instant>>,
     /// What the latest headers said, and the ones before them.
     known: Mutex<[Known; 2]>,
+    places_kept: usize,
     spare_bytes: Semaphore,
     hosts: OnceCell<Option<Remnant>>,
 }
@@ -64,13 +66,15 @@ impl Mirror {
             )
         })?;
         let (index, manifest) = (Index::new(site.clone()), Arc::new(manifest).into());
-        let spare_bytes = Semaphore::new(SPARE_BYTES as usize);
+        let divisor = if site.env.cores() == 1 { 2 } else { 1 };
+        let spare_bytes = Semaphore::new(SPARE_BYTES as usize / divisor);
         Ok(Arc::new(Self {
             site,
             index,
             manifest,
             refreshed: None.into(),
             known: Mutex::default(),
+            places_kept: PLACES_KEPT / divisor,
             spare_bytes,
             hosts: OnceCell::new(),
         }))
@@ -157,7 +161,7 @@ impl Mirror {
         let likely_len = if chunk_len < SMALL_CHUNK_BYTES { LONG_TAIL_BYTES } else { SHORT_TAIL_BYTES };
         let listed = self.site.read_pack_header(pack, likely_len).await.unwrap_or_default();
         let [latest, earlier] = &mut *self.known.lock();
-        if latest.places.len().max(latest.packs.len()) + listed.len() > PLACES_KEPT {
+        if latest.places.len().max(latest.packs.len()) + listed.len() > self.places_kept {
             *earlier = mem::take(latest);
         }
         latest.packs.insert(pack);

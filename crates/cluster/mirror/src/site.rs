@@ -10,7 +10,7 @@ use cairn_store::Pace;
 use futures::{Stream, TryStreamExt};
 use tokio::time::timeout;
 
-use crate::{Access, Address, Bucket, Buckets, Kind, Name};
+use crate::{Access, Address, Bucket, Buckets, Kind, Name, patience::Patience};
 
 const HASH_BYTES: u32 = 16;
 /// Twice the largest that is written.
@@ -21,6 +21,9 @@ pub const SHORT_TAIL_BYTES: u32 = 32 << 10;
 const WRITE_ATTEMPTS: u32 = 3;
 /// A mount whose server is down never answers.
 const OPEN_LIMIT: Duration = Duration::from_secs(120);
+/// A push then begins another attempt.
+const PATIENCE: Duration = Duration::from_secs(60);
+const PATIENCE_OF_A_COMMAND: Duration = Duration::from_secs(300);
 
 /// Cheap to clone. Lengths here are those of bodies.
 #[derive(Clone)]
@@ -28,6 +31,7 @@ pub struct Site {
     pub env: Env,
     pub address: Address,
     pub(crate) bucket: Arc<dyn Bucket>,
+    patience: Arc<Patience>,
     pace: Option<Arc<Pace>>,
 }
 
@@ -54,7 +58,14 @@ impl Site {
         let opening =
             timeout(OPEN_LIMIT, env.blocking(move || buckets.open(&named, access.as_ref(), may_create)));
         let bucket = opening.await.map_err(|_| error!(Unavailable, "{address} doesn't answer"))??;
-        Ok(Self { env: env.clone(), address: address.clone(), bucket, pace: None })
+        let patience = Patience::new(bucket.clone(), PATIENCE).into();
+        Ok(Self { env: env.clone(), address: address.clone(), bucket, patience, pace: None })
+    }
+
+    /// For a restore, or whatever else a user has asked to read. It waits as long as for a cluster.
+    #[must_use]
+    pub fn for_a_command(self) -> Self {
+        Self { patience: Patience::new(self.bucket.clone(), PATIENCE_OF_A_COMMAND).into(), ..self }
     }
 
     #[must_use]
@@ -93,7 +104,8 @@ impl Site {
 
     /// `None` if there is no such object.
     pub async fn len(&self, name: Name) -> Result<Option<u32>> {
-        Ok(self.bucket.len(name.to_string()).await.context(|| self.reading(name))?.map(body_len))
+        let len = self.patience.ask(Some(name), || self.bucket.len(name.to_string())).await;
+        Ok(len.context(|| self.reading(name))?.map(body_len))
     }
 
     /// Fails unless it can be read, which its length doesn't show.
@@ -116,7 +128,7 @@ impl Site {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        self.bucket.read(name.to_string(), range).await.context(|| self.reading(name))
+        self.patience.read(name, range).await.context(|| self.reading(name))
     }
 
     pub(crate) async fn read_pack_header(&self, pack: ObjectRef, likely_len: u32) -> Result<Vec<Listed>> {
@@ -135,6 +147,11 @@ impl Site {
         let named =
             async |(name, len): (String, u64)| Ok(Name::parse(&name).map(|name| (name, body_len(len))));
         self.bucket.list(folder).try_filter_map(named)
+    }
+
+    /// The same for a folder with few objects. It waits out an outage.
+    pub(crate) async fn list_all(&self, folder: &'static str) -> Result<Vec<Name>> {
+        self.patience.ask(None, || self.list(folder).map_ok(|(name, _)| name).try_collect()).await
     }
 
     /// Leaves word for the next push that an object is damaged.

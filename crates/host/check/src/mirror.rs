@@ -122,7 +122,7 @@ async fn examine_packs_of(
 async fn examine_lists(site: &Site, manifest: &Manifest, reads: bool) -> Result<Vec<BadObject>> {
     let [original, copy] = Manifest::names(manifest.number);
     // The original commits a push, so one that is running or was killed may not have written the copy.
-    let copy = site.len(copy).await?.map(|_| copy);
+    let copy = (site.len(copy).await != Ok(None)).then_some(copy);
     let copies = copy.into_iter().chain([original]).map(|name| (name, manifest.encode().len() as u32));
     let objects = copies.chain(manifest.objects().map(|(kind, id, len)| (Name::Object(kind, id), len)));
     let examine = async |(name, len)| {

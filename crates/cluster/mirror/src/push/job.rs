@@ -173,7 +173,10 @@ impl Step<Pushing> for Connect {
         };
         let site = Site::open(&share.cluster.env, buckets, &self.address, self.access, false).await;
         let site = site.map_err(|error| if is_damage(&error) { not_shared() } else { error })?;
-        site.len(Name::Object(Kind::Probe, self.probe)).await?.ok_or_else(not_shared)?;
+        let probe = Name::Object(Kind::Probe, self.probe);
+        site.len(probe).await?.ok_or_else(not_shared)?;
+        // It is then the first witness.
+        site.touch(probe).await?;
         let (site, manifest) = (site.limited(self.bytes_per_second), written_for(self.probe));
         let (index, reader) = (Index::new(site.clone()), OnceCell::new());
         share.job.connection.get_or_init(|| Connection { site, index, manifest, reader });

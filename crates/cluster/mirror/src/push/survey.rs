@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use cairn_core::{ObjectId, Position, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{Condition, Kind, Manifest, Name, PackRow, Site, name::written_for};
+use crate::{Condition, Kind, Manifest, Name, PackRow, Site, manifest::is_damage, name::written_for};
 
 const LOOKS_AT_ONCE: usize = 32;
 
@@ -54,7 +54,13 @@ impl Survey {
             }
         }
         let confirm = |(name, len, is_suspect)| async move {
-            Ok((is_suspect || site.len(name).await? != Some(len)).then_some(name))
+            if is_suspect {
+                return Ok(Some(name));
+            }
+            match site.len(name).await {
+                Err(error) if is_damage(&error) => Ok(Some(name)),
+                found => Ok((found? != Some(len)).then_some(name)),
+            }
         };
         let found = stream::iter(doubtful).map(confirm).buffer_unordered(LOOKS_AT_ONCE);
         Result::map(found.try_collect::<Vec<_>>().await, |found| found.into_iter().flatten().collect())

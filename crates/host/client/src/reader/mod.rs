@@ -135,8 +135,9 @@ impl ChunkReader {
         Self::over(Arc::new(Shared { env, source, position: position.into(), outage }))
     }
 
+    /// The source does all the waiting.
     pub fn of_source(env: Env, source: Arc<dyn ChunkSource>) -> Self {
-        let (source, outage) = (Source::Other(source), Outage::new(PATIENCE).into());
+        let (source, outage) = (Source::Other(source), Outage::new(Duration::ZERO).into());
         Self::over(Arc::new(Shared { env, source, position: Mutex::default(), outage }))
     }
 

@@ -1,0 +1,260 @@
+//! A server that is out of service, and one that fails only the objects which have rotted.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cairn_core::{ErrorKind, Result, error};
+use cairn_format::chunk::ChunkRef;
+use cairn_mirror::{
+    Access, Address, Bucket, Buckets, Kind, Mirror, Name, PackRow, Site,
+    push::{Options, Progress},
+};
+use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Memory, URL};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy)]
+enum Fate {
+    Fails,
+    Hangs,
+}
+
+struct Request<'a> {
+    method: &'static str,
+    name: &'a str,
+}
+
+type Fault = Box<dyn Fn(Request) -> Option<Fate> + Send>;
+
+#[derive(Clone, Default)]
+struct Server {
+    memory: Memory,
+    fault: Arc<Mutex<Option<Fault>>>,
+}
+
+impl std::fmt::Debug for Server {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Server")
+    }
+}
+
+impl Server {
+    fn set(&self, fault: impl Fn(Request) -> Option<Fate> + Send + 'static) {
+        *self.fault.lock() = Some(Box::new(fault));
+    }
+
+    fn rot(&self, names: Vec<Name>) {
+        let names = Vec::from_iter(names.iter().map(Name::to_string));
+        self.set(move |it| {
+            (it.method == "GET" && names.iter().any(|name| name == it.name)).then_some(Fate::Fails)
+        });
+    }
+
+    /// A request that hangs fails in the end, as a real one does.
+    fn admit(&self, method: &'static str, name: &str) -> BoxFuture<'static, Result<()>> {
+        let fate = self.fault.lock().as_ref().and_then(|fault| fault(Request { method, name }));
+        Box::pin(async move {
+            let Some(fate) = fate else { return Ok(()) };
+            sleep(if matches!(fate, Fate::Hangs) { MINUTE } else { Duration::from_secs(1) }).await;
+            Err(error!(Unavailable, "the server failed"))
+        })
+    }
+}
+
+impl Bucket for Server {
+    fn create(&self, name: String, parts: Vec<Bytes>) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(async move {
+            self.admit("PUT", &name).await?;
+            self.memory.create(name, parts).await
+        })
+    }
+
+    fn read(&self, name: String, range: Range<u32>) -> BoxFuture<'_, Result<Bytes>> {
+        Box::pin(async move {
+            self.admit("GET", &name).await?;
+            self.memory.read(name, range).await
+        })
+    }
+
+    fn len(&self, name: String) -> BoxFuture<'_, Result<Option<u64>>> {
+        Box::pin(async move {
+            self.admit("HEAD", &name).await?;
+            self.memory.len(name).await
+        })
+    }
+
+    fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64)>> {
+        let (admitted, listing) = (self.admit("LIST", folder), self.memory.list(folder));
+        stream::once(admitted.map(|admitted| admitted.map(|()| listing))).try_flatten().boxed()
+    }
+
+    fn remove(&self, names: Vec<String>) -> BoxFuture<'_, Result<()>> {
+        self.memory.remove(names)
+    }
+}
+
+impl Buckets for Server {
+    fn own_access(&self) -> Result<Option<Access>> {
+        Ok(None)
+    }
+
+    fn open(&self, _: &Address, _: Option<&Access>, _: bool) -> Result<Arc<dyn Bucket>> {
+        Ok(Arc::new(self.clone()))
+    }
+}
+
+struct Scene {
+    cluster: TestCluster,
+    host: Host,
+    server: Server,
+}
+
+impl Scene {
+    /// A mirror that has had a push.
+    async fn new(world: &World, nodes: usize) -> Self {
+        let server = Server::default();
+        let shared = server.clone();
+        let configure =
+            Arc::new(move |config: &mut cairn_node::Config| config.buckets = Some(Arc::new(shared.clone())));
+        let cluster = TestCluster::start(world, Blueprint { configure, ..Blueprint::new(nodes) }).await;
+        let scene = Self { host: cluster.enrol("web1").await, cluster, server };
+        scene.host.back_up(&Tree::of(0..8)).await.unwrap();
+        scene.push().await.unwrap();
+        scene
+    }
+
+    async fn push(&self) -> Result<Progress> {
+        let (address, access, delay, bytes_per_second) = (URL.parse()?, None, None, None);
+        let options = Options { address, access, delay, bytes_per_second, purge: false, anew: false };
+        cairn_mirror::push::push(&self.cluster.admin.ledger, options, |_| {}).await
+    }
+
+    async fn open(&self) -> Result<Arc<Mirror>> {
+        let site =
+            Site::open(&self.cluster.admin.env, Arc::new(self.server.clone()), &URL.parse()?, None, false)
+                .await?;
+        Mirror::open(site.for_a_command()).await
+    }
+
+    /// What a restore does for each file.
+    async fn read_root(&self, mirror: &Arc<Mirror>, root: ChunkRef) -> Result<()> {
+        mirror.reader().read_one(&self.host.keys, root).await.map(drop)
+    }
+
+    async fn root(&self, mirror: &Mirror) -> ChunkRef {
+        mirror.snapshots(|_| true).await.unwrap()[0].record.open(&self.host.keys).unwrap().root
+    }
+}
+
+async fn packs_of(mirror: &Mirror) -> Vec<PackRow> {
+    mirror.site.rows(&mirror.manifest().packs).try_concat().await.unwrap()
+}
+
+#[test]
+fn an_object_is_damaged_if_it_alone_keeps_failing() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 1).await;
+        let mirror = scene.open().await.unwrap();
+        let pack = packs_of(&mirror).await[0];
+        scene.server.rot(vec![pack.name()]);
+        for (least, most) in [(5 * MINUTE, 6 * MINUTE), (Duration::ZERO, MINUTE)] {
+            let began = Instant::now();
+            let error = mirror.site.read(pack.name(), pack.len).await.unwrap_err();
+            assert!(error.is(ErrorKind::Corrupt) && (least..most).contains(&began.elapsed()), "{error}");
+        }
+    });
+}
+
+#[test]
+fn no_object_is_damaged_while_every_read_fails() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 1).await;
+        let mirror = scene.open().await.unwrap();
+        let pack = packs_of(&mirror).await[0];
+        scene.server.set(|it| (it.method == "GET").then_some(Fate::Fails));
+        for _ in 0..3 {
+            assert_eq!(
+                mirror.site.read(pack.name(), pack.len).await.unwrap_err().kind,
+                ErrorKind::Unavailable
+            );
+        }
+    });
+}
+
+#[test]
+fn the_spares_of_a_rotten_manifest_and_catalogue_are_read_and_a_push_mends_a_rotten_index() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 1).await;
+        let manifest = scene.open().await.unwrap().manifest();
+        let [original, _] = cairn_mirror::Manifest::names(manifest.number);
+        scene.server.rot(vec![
+            original,
+            Name::Object(Kind::Catalogue, manifest.snapshots[0].copies[0]),
+            Name::Object(Kind::Segment, manifest.index[0][0].object.id),
+        ]);
+        let began = Instant::now();
+        let root = scene.root(&scene.open().await.unwrap()).await;
+        assert!(began.elapsed() < MINUTE);
+        assert_eq!(scene.push().await.unwrap().objects_mended, 1);
+        scene.read_root(&scene.open().await.unwrap(), root).await.unwrap();
+    });
+}
+
+#[test]
+fn a_manifest_that_cannot_be_asked_for_is_not_taken_for_missing() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 1).await;
+        let mirror = scene.open().await.unwrap();
+        scene.push().await.unwrap();
+        scene.server.set(|it| it.name.starts_with("manifests/0000002").then_some(Fate::Fails));
+        assert!(mirror.site.newest().await.is_err());
+    });
+}
+
+#[test]
+fn a_reader_outlasts_an_outage_of_under_five_minutes() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 1).await;
+        for (fate, prefix) in
+            [(Fate::Fails, ""), (Fate::Hangs, ""), (Fate::Fails, "packs/"), (Fate::Hangs, "packs/")]
+        {
+            let mirror = scene.open().await.unwrap();
+            let (root, end) = (scene.root(&mirror).await, Instant::now() + Duration::from_secs(290));
+            scene.server.set(move |it| (Instant::now() < end && it.name.starts_with(prefix)).then_some(fate));
+            scene.read_root(&mirror, root).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_reader_gives_up_after_five_minutes_in_all_and_works_again_once_the_server_does() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 1).await;
+        for fate in [Fate::Fails, Fate::Hangs] {
+            let mirror = scene.open().await.unwrap();
+            let root = scene.root(&mirror).await;
+            scene.server.set(move |_| Some(fate));
+            let reading = async {
+                for _ in 0..1000 {
+                    assert_eq!(
+                        scene.read_root(&mirror, root).await.unwrap_err().kind,
+                        ErrorKind::Unavailable
+                    );
+                }
+            };
+            timeout(6 * MINUTE, reading).await.expect("it should have given up");
+            scene.server.set(|_| None);
+            sleep(Duration::from_secs(10)).await;
+            scene.read_root(&mirror, root).await.unwrap();
+        }
+    });
+}
