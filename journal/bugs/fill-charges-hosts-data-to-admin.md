@@ -8,11 +8,10 @@ nothing.
 **Cause.** The fill gave every chunk the admin as its origin.
 
 **Fix.** The origin is the host whose backup uploaded the chunk, and the fill charges it at once. The mirror knows that host from the backup's
-snapshot, and for a host with a quota also from a list of its writers, which takes about two bytes a backup.
+snapshot, and from a list of each host's writers, which takes about two bytes a backup. A chunk that was repacked before its first push has the host itself as its source.
 
-**Test.** `mirror::successors::what_a_fill_has_copied_is_charged_to_its_host_once_it_is_repacked` and
-`a_quota_counts_what_a_fill_has_copied_though_its_first_snapshot_has_gone`.
+The first fix kept that list only for hosts with a quota, since every reader of the mirror fetched it. It now lies in parts of its own after the remnant, where
+0.3.0 ignores it. Nobody is charged for what 0.3.0 pushed and whose uploader was never recorded.
 
-Open. Nobody is charged for what a host uploaded without a quota, once that snapshot has left the mirror, nor for what was repacked before a push
-first sent it. A list for all hosts was ruled out, since every reader of the mirror would fetch megabytes more each year. The origins that the
-cluster's packs hold have no place in the mirror's frozen format.
+**Test.** `mirror::successors::what_a_fill_has_copied_is_charged_to_its_host_once_it_is_repacked`,
+`what_a_fill_has_copied_is_charged_though_its_first_snapshot_has_gone` and `a_fill_charges_what_was_repacked_before_its_first_push`.

@@ -113,10 +113,17 @@ impl TestCluster {
 
     /// As a release of that level would have founded it.
     pub async fn start_at(level: Level, world: &World, blueprint: Blueprint) -> Self {
+        let cluster = Self::start_from(|genesis| genesis.founded_at(level), world, blueprint);
+        cluster.until_healthy().await;
+        cluster
+    }
+
+    /// `change` makes its first state from that of a new cluster. It doesn't wait for the nodes.
+    pub fn start_from(change: impl FnOnce(Ledger) -> Ledger, world: &World, blueprint: Blueprint) -> Self {
         let ids = || (1..=blueprint.nodes as u32).map(NodeId);
         let ledger = LedgerId(world.dice().roll());
         let genesis = cairn_node::genesis(ledger, blueprint.settings.clone(), ids().map(spec).collect());
-        let genesis = genesis.expect("the settings are valid").founded_at(level);
+        let genesis = change(genesis.expect("the settings are valid"));
         let admin = Cluster::connect(world.start("admin", Principal::Admin).env(), seeds(blueprint.nodes));
         let cluster = Self {
             world: world.clone(),
@@ -130,7 +137,6 @@ impl TestCluster {
             cairn_node::found(&*drive.mount(), &genesis, id).expect("a new drive works");
             cluster.boot(id, drive, cluster.new_disks());
         }
-        cluster.until_healthy().await;
         cluster
     }
 

@@ -231,12 +231,15 @@ impl Errors {
                 "it has been archived, so no restore can read it; bring the mirror's objects back to a class that needs no thawing, and take them out of the bucket's lifecycle rule"
             );
         }
+        if text.contains("RequestTimeTooSkewed") {
+            return error!(Denied, "{text}; set this machine's clock right");
+        }
         if NO_ROOM.iter().any(|code| text.contains(code)) {
             return Error::new(ErrorKind::Full, text);
         }
         // A listing's refusal has no kind of its own.
         match text.contains("403 Forbidden") || kind == ErrorKind::Denied {
-            true => error!(Denied, "{text}; check the keys, and what they are allowed"),
+            true => error!(Denied, "{text}; check the keys, what they are allowed, and this machine's clock"),
             false => Error::new(kind, text),
         }
     }

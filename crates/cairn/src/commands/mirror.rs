@@ -115,6 +115,7 @@ async fn push(context: &Context, address: Address, terms: Terms, purge: bool, an
         "objects_removed": done.objects_removed,
         "refused_removal": done.refused_removal,
         "held_back": done.held_back,
+        "nodes_left_out": done.nodes_left_out,
     });
     context.print(&value, || summarise(&done))?;
     let has_not_erased = purge && (done.held_back.is_some() || done.refused_removal.is_some());
@@ -147,6 +148,9 @@ fn summarise(done: &Progress) -> String {
     );
     lines.extend(
         done.held_back.iter().map(|why| format!("forgotten data may stay beyond the delay, since {why}")),
+    );
+    lines.extend(
+        done.nodes_left_out.iter().map(|node| format!("it did without node {}", output::escape(node))),
     );
     lines.join("\n")
 }
@@ -191,14 +195,25 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
             report = check::examine(how, context, &cluster).await?;
         }
     }
-    let verdict = if report.is_clean() {
+    let missed = cairn_mirror::missed_protections(&cluster, &mirror).await?;
+    for protection in &missed {
+        output::note(&format!(
+            "warning: the mirror has {}, and this cluster doesn't",
+            output::escape(protection)
+        ));
+    }
+    let verdict = if report.is_clean() && !missed.is_empty() {
+        "Backups, restores and pushes work, but nothing is deleted yet. Below format level 4 a fill can't take over what \
+         is named above. Set that by hand, or let the level rise, and run `cairn mirror fill` again."
+    } else if report.is_clean() {
         cluster.ledger.submit(Command::EndRecovery).await?;
         "Filled. Put the new nodes' addresses in the hosts' credentials, and set the policy and the mirror's schedule \
          again. If a revocation warned that this mirror wasn't told, and no push followed, revoke again."
     } else {
         "Backups, restores and pushes work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
     };
-    let value = json!({ "ok": report.is_clean(), "bytes_copied": bytes, "damaged_packs": damaged_packs, "check": check::value(&report) });
+    let value = json!({ "ok": report.is_clean() && missed.is_empty(), "missed": missed, "bytes_copied": bytes, "damaged_packs": damaged_packs, "check": check::value(&report) });
     context.print(&value, || format!("{}\n{verdict}", check::text(&report)))?;
     check::exit(&report)
+        .map(|exit| if report.is_clean() && !missed.is_empty() { Exit::Incomplete } else { exit })
 }

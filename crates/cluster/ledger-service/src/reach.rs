@@ -43,6 +43,16 @@ impl LedgerService {
         }
     }
 
+    /// Resigns if another voter is among `nodes`, and says whether it did.
+    pub fn make_way_for(&self, nodes: &[NodeId]) -> bool {
+        let has_successor =
+            self.status().voters.nodes().any(|voter| voter != self.settings.node && nodes.contains(&voter));
+        if has_successor {
+            self.raft.resign();
+        }
+        has_successor
+    }
+
     /// Some of the nodes that don't report, if they are all the others, or more than the code bears.
     fn too_many_silent(&self) -> Vec<NodeId> {
         let (mut nodes, parity) = {

@@ -3,10 +3,13 @@
 use std::{marker::PhantomData, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Context, LedgerId, Position, Result, WriterId};
+use cairn_core::{Context, LedgerId, NodeId, Position, Result, WriterId};
 use cairn_env::{Env, wire};
 use cairn_ledger::Replica;
-use futures::future::{select_all, try_join_all};
+use futures::{
+    FutureExt,
+    future::{select_all, try_join_all},
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -75,14 +78,29 @@ impl<J: Job> Coordinator<J> {
 
     /// Returns every worker's report. All the parcels of the step have then arrived.
     pub async fn perform<S: Step<J>>(&mut self, step: &S) -> Result<Vec<S::Report>> {
+        self.perform_and(step, |_, report| report).await
+    }
+
+    /// The same for a step that sends no parcels, and that some workers may fail.
+    pub async fn try_on_each<S: Step<J>>(&mut self, step: &S) -> Result<Vec<(NodeId, Result<S::Report>)>> {
+        self.perform_and(step, |node, report| Ok((node, report))).await
+    }
+
+    async fn perform_and<S: Step<J>, T>(
+        &mut self,
+        step: &S,
+        judge: fn(NodeId, Result<S::Report>) -> Result<T>,
+    ) -> Result<Vec<T>> {
         self.steps_taken += 1;
         let (this, bulk) = (&*self, Bytes::from(wire::encode(step)));
         let workers = || this.roster.workers.iter();
         // A worker that has done its part still serves the others, with its shards and its index.
         let failures = workers().map(|peer| Box::pin(this.replica.until_failed(peer.node)));
+        let reports = workers()
+            .map(|peer| this.perform_on::<S>(peer, bulk.clone()).map(|report| judge(peer.node, report)));
         tokio::select! {
             biased;
-            reports = try_join_all(workers().map(|peer| this.perform_on::<S>(peer, bulk.clone()))) => reports,
+            reports = try_join_all(reports) => reports,
             (error, ..) = select_all(failures) => Err(error),
         }
     }

@@ -31,6 +31,8 @@ pub struct Enlistment {
     first_run: Option<WriterId>,
     /// The nodes that the last run left out for a fault, and why.
     pub left_out: BTreeMap<NodeId, String>,
+    /// The nodes that the job itself has found unfit, and why. They work only if no other can.
+    pub barred: BTreeMap<NodeId, String>,
 }
 
 /// The nodes that may work, always in the same order, so that a worker owns the trees that it remembers.
@@ -127,7 +129,11 @@ impl Enlistment {
             }
             Unfit::Disk(how) => (node, format!("its disk can't hold marks: {how}")),
         };
-        let left_out: BTreeMap<_, _> = leave_out(&applicants).into_iter().map(describe).collect();
+        let mut left_out: BTreeMap<_, _> = leave_out(&applicants).into_iter().map(describe).collect();
+        if applicants.keys().all(|node| left_out.contains_key(node) || self.barred.contains_key(node)) {
+            self.barred.clear();
+        }
+        left_out.extend(self.barred.clone());
         for (&node, why) in left_out.iter().filter(|(node, _)| !self.left_out.contains_key(node)) {
             tracing::warn!(node = replica.name_of(node), "marking goes on without a node, since {why}");
         }

@@ -16,13 +16,18 @@ use cairn_format::{
     snapshot::SnapshotRecord,
 };
 use cairn_ledger::{
-    Adoption, Batch, Command, Lease, Recovery, Role, WriterPacks,
-    queries::{GetMirroring, GetRecovery},
+    Adoption, Batch, Command, Lease, Recovery, Role, Scope, WriterPacks,
+    keeping::GetRetention,
+    queries::{GetMirroring, GetRecovery, ListHosts},
+    team::{GetLock, ListOperators},
 };
 use cairn_store::ObjectWriter;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{Condition, Mirror, PackRow, Site, SnapshotRow, manifest::is_damage, site::SHORT_TAIL_BYTES};
+use crate::{
+    Condition, Mirror, PackRow, Site, SnapshotRow, index::host_in, manifest::is_damage,
+    site::SHORT_TAIL_BYTES,
+};
 
 /// Up to 2 GB, and a million entries. A stop wastes no more than that.
 const PACKS_A_STEP: usize = 128;
@@ -61,7 +66,9 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
         return Ok(filled);
     };
     // The old cluster may have revoked, locked and pushed since `cairn init --mirror` read its hosts and settings.
-    ledger.submit(Command::Inherit(site.latest_remnant(&manifest).await?.into())).await?;
+    if ledger.refresh_map().await?.level >= Level::FOURTH {
+        ledger.submit(Command::Inherit(site.latest_remnant(&manifest).await?.into())).await?;
+    }
     let (copier, mut parts) =
         (Copier::new(cluster, mirror, Pass::First).await?, site.rows::<PackRow>(&manifest.packs));
     while let Some(mut packs) = parts.try_next().await? {
@@ -130,6 +137,23 @@ pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fil
     Ok(filled)
 }
 
+/// What the mirror protects, and a fill couldn't take over because the cluster was below level 4. Ask it last, since the level may
+/// have risen meanwhile.
+pub async fn missed_protections(cluster: &Cluster, mirror: &Mirror) -> Result<BTreeSet<String>> {
+    let (ledger, manifest) = (&cluster.ledger, mirror.manifest());
+    let remnant = mirror.site.latest_remnant(&manifest).await?;
+    if ledger.refresh_map().await?.level >= Level::FOURTH {
+        return ledger.submit(Command::Inherit(remnant.into())).await.map(|_| BTreeSet::new());
+    }
+    let (mut parts, mut series) = (mirror.site.rows::<SnapshotRow>(&manifest.snapshots), BTreeSet::new());
+    while let Some(rows) = parts.try_next().await? {
+        series.extend(rows.iter().map(|row| Scope::Job(row.host, row.record.source)));
+    }
+    let (hosts, (operators, _)) = (ledger.ask(ListHosts).await?, ledger.ask(ListOperators).await?);
+    let ((lock, _), retention) = (ledger.ask(GetLock).await?, ledger.ask(GetRetention).await?);
+    Ok(remnant.protections_beyond(&hosts, &operators, &lock, &retention, &series))
+}
+
 async fn copy_records(
     output: &ObjectWriter,
     rows: Vec<SnapshotRow>,
@@ -169,7 +193,7 @@ impl Copier {
                 note(record.writer.0 as u32, host);
             }
         }
-        for (host, sources) in mirror.site.remnant(&mirror.manifest()).await?.uploaders {
+        for (host, sources) in mirror.site.uploaders(&mirror.manifest()).await? {
             sources.into_iter().for_each(|source| note(source, host));
         }
         Ok(Arc::new(Self { cluster: cluster.clone(), site: mirror.site.clone(), pass, uploaders }))
@@ -255,7 +279,8 @@ async fn copy_pack(copier: Arc<Copier>, output: ObjectWriter, row: PackRow) -> R
         while builder.len() < TARGET_BYTES
             && let Some(Listed { entry: Entry { chunk, place }, origin: HostId(source) }) = listed.next()
         {
-            let host = uploaders.get(&source).copied().unwrap_or(WriterPacks::UNKNOWN_HOST);
+            let host =
+                uploaders.get(&source).copied().or(host_in(source)).unwrap_or(WriterPacks::UNKNOWN_HOST);
             builder.push(chunk, &body[place.offset as usize..place.range().end as usize], host);
         }
         let (object, pack) = output.put_pack(builder).await?;

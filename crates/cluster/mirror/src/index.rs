@@ -1,11 +1,11 @@
 //! Reading a mirror's index, a part of a segment at a time.
 //!
 //! An entry's place has no use for a group. That field holds the entry's *source*: the low bits of the writer whose pack
-//! in the cluster the chunk was copied from. So does the origin in a pack's header.
+//! in the cluster the chunk was copied from, or else [`source_for`] its host. So does the origin in a pack's header.
 
 use std::sync::Arc;
 
-use cairn_core::{ChunkId, Entry, GroupId, IdRange, ObjectId, Result, SegmentRef};
+use cairn_core::{ChunkId, Entry, GroupId, HostId, IdRange, ObjectId, Result, SegmentRef};
 use cairn_format::pack::Listed;
 use cairn_index::portable::{self, Directory};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
@@ -41,6 +41,15 @@ pub(crate) struct Index {
 pub(crate) fn entry_of(Listed { mut entry, origin }: Listed) -> Entry {
     entry.place.pack.group = GroupId(origin.0);
     entry
+}
+
+/// The source of a host's chunk that a node had repacked. No writer's low bits have the top one set, nor has a host's id.
+pub(crate) fn source_for(host: HostId) -> Option<u32> {
+    host_in(!host.0).map(|_| !host.0)
+}
+
+pub(crate) fn host_in(source: u32) -> Option<HostId> {
+    (source.leading_ones() > 0).then_some(HostId(!source))
 }
 
 impl Index {

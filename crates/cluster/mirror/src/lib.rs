@@ -15,7 +15,7 @@ mod site;
 
 pub use self::{
     bucket::{Access, Address, Bucket, Buckets, Secret},
-    fill::{Filled, fill, top_up},
+    fill::{Filled, fill, missed_protections, top_up},
     manifest::{Condition, Manifest, PackRow, Part, SnapshotRow},
     name::{Kind, Name},
     reader::Mirror,

@@ -12,7 +12,7 @@ use cairn_core::{
 };
 use cairn_env::wire;
 use cairn_format::snapshot::SnapshotRecord;
-use cairn_ledger::{Remnant, Snapshot};
+use cairn_ledger::{Remnant, Snapshot, Uploaders};
 use futures::{
     Stream, StreamExt, TryStreamExt,
     future::{Either, select, try_join, try_join_all},
@@ -30,6 +30,8 @@ const MANIFEST: Envelope = Envelope { name: "mirror manifest", magic: *b"CRMM", 
 const PART: Envelope = Envelope { name: "mirror catalogue", magic: *b"CRMC", version: 1 };
 /// About how much of a list a reader holds at once.
 const PART_BYTES: usize = 2 << 20;
+/// At most what a part takes besides its rows.
+const PART_OVERHEAD: usize = Envelope::OVERHEAD + 8;
 const PARTS_AT_ONCE: usize = 4;
 /// A rotten object may take minutes to fail, so its spare is asked for after this long.
 const HEAD_START: Duration = Duration::from_secs(10);
@@ -51,7 +53,7 @@ pub struct Manifest {
     pub snapshots: Vec<Part>,
     /// Of [`PackRow`]s, by id.
     pub packs: Vec<Part>,
-    /// Of the bytes of a [`Remnant`], which knows the hosts.
+    /// Of the bytes of a [`Remnant`], which knows the hosts. Its last part is short, and any after that hold the [`Uploaders`].
     pub remnant: Vec<Part>,
 }
 
@@ -132,6 +134,12 @@ impl Manifest {
             "the mirror's manifest lists a malformed index"
         );
         Ok(manifest)
+    }
+
+    /// The parts of the remnant itself, and those of the uploaders, which only a push and a fill need.
+    fn split_remnant(&self) -> (&[Part], &[Part]) {
+        let short = self.remnant.iter().position(|part| (part.len as usize) < PART_BYTES);
+        self.remnant.split_at(short.map_or(self.remnant.len(), |last| last + 1))
     }
 
     pub fn names(number: u32) -> [Name; 2] {
@@ -290,7 +298,40 @@ impl Site {
     }
 
     pub async fn remnant(&self, manifest: &Manifest) -> Result<Remnant> {
-        wire::decode(&self.rows::<u8>(&manifest.remnant).try_concat().await?, "the mirror's list of hosts")
+        wire::decode(
+            &self.rows::<u8>(manifest.split_remnant().0).try_concat().await?,
+            "the mirror's list of hosts",
+        )
+    }
+
+    /// Only the hosts' usage rests on them, so their loss stops nothing.
+    pub(crate) async fn uploaders(&self, manifest: &Manifest) -> Result<Uploaders> {
+        match self.rows::<u8>(manifest.split_remnant().1).try_concat().await {
+            Ok(bytes) if bytes.is_empty() => Ok(Uploaders::new()),
+            Err(error) if is_damage(&error) => {
+                tracing::warn!(%error, "the mirror no longer knows who uploaded its older chunks");
+                Ok(Uploaders::new())
+            }
+            bytes => wire::decode(&bytes?, "the mirror's list of uploaders"),
+        }
+    }
+
+    /// An earlier release reads all the parts, and ignores what follows the remnant.
+    pub(crate) async fn write_remnant(
+        &self,
+        manifest: u32,
+        remnant: &Remnant,
+        uploaders: &Uploaders,
+    ) -> Result<Vec<Part>> {
+        let mut bytes = wire::encode(remnant);
+        while !(1..PART_BYTES - PART_OVERHEAD).contains(&(bytes.len() % PART_BYTES)) {
+            bytes.push(0);
+        }
+        let mut parts = self.write_rows(manifest, &bytes, |_| 1).await?;
+        if !uploaders.is_empty() {
+            parts.extend(self.write_rows(manifest, &wire::encode(uploaders), |_| 1).await?);
+        }
+        Ok(parts)
     }
 
     /// The positions of the notes of revocations, in order.

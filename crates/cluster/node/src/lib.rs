@@ -185,7 +185,9 @@ impl Node {
         .await?;
         if let Some(buckets) = config.buckets.clone() {
             let scratch = folder(env, disk, MARKS_FOLDER).await?;
-            Pusher::start(cluster.clone(), replica.clone(), buckets, scratch, &mut routes).await?;
+            let service = self.ledger_service.clone();
+            let make_way = Box::new(move |nodes: &[NodeId]| service.make_way_for(nodes));
+            Pusher::start(cluster.clone(), replica.clone(), buckets, make_way, scratch, &mut routes).await?;
         }
         let (objects, index_folder) = (&cluster.objects, folder(env, disk, INDEX_FOLDER).await?);
         let index =

@@ -1,5 +1,6 @@
 //! A mirror is whole at every moment, while nodes die and freeze, collection runs, and the bucket fails and lies.
 
+mod filling;
 mod outages;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};

@@ -191,3 +191,25 @@ fn a_mirror_with_no_room_for_a_catalogue_frees_itself() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_full_mirror_gives_up_what_a_failed_push_has_sent_once_that_is_needless() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, host) = (cluster.admin(), cluster.host("web")?);
+    // Only one of its two large packs fits.
+    let mistake = host.snapshot(&source(&cluster, 1, 34)?)?;
+    *s3.front.quirk.lock() = Some(Quirk::HasQuota(20 << 20));
+    s3.front.writes_in_turn.store(true, Relaxed);
+    assert_eq!(admin.run(&["mirror", "push", URL])?.code, Some(1));
+    let sent = s3.front.pack_bytes.load(Relaxed);
+    assert!(s3.front.bytes_stored() > 16 << 20);
+    assert_eq!(admin.run(&["mirror", "push", URL])?.code, Some(1));
+    assert!(s3.front.pack_bytes.load(Relaxed) < sent + (16 << 20), "what is needed isn't sent again");
+
+    admin.run(&["forget", &mistake])?.ok()?;
+    let wanted = host.snapshot(&source(&cluster, 2, 6)?)?;
+    push(admin, URL, &[])?;
+    assert_eq!(listed(&host, URL)?, [wanted]);
+    admin.run(&["check", "--read-data", "--mirror", URL])?.ok().map(drop)
+}

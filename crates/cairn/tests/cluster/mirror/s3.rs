@@ -49,6 +49,9 @@ pub struct Front {
     folder: PathBuf,
     /// One request in six then fails, is throttled, is slow, or succeeds and says that it failed.
     pub is_stormy: AtomicBool,
+    /// Without it, writes that overlap may pass a quota together.
+    pub writes_in_turn: AtomicBool,
+    turn: tokio::sync::Mutex<()>,
     pub lists_nothing: AtomicBool,
     pub forbids_removal: AtomicBool,
     /// As Amazon does, the refusal repeats the request.
@@ -147,6 +150,8 @@ impl Front {
             );
             return Ok(refusal(403, "SignatureDoesNotMatch", &echo));
         }
+        let takes_turn = method == Method::PUT && self.writes_in_turn.load(Relaxed);
+        let _turn = if takes_turn { Some(self.turn.lock().await) } else { None };
         let is_pack = request.uri().path().contains("/packs/");
         let len = headers.get("content-length").and_then(|len| len.to_str().ok()?.parse().ok()).unwrap_or(0);
         let (quirk, reply) = (*self.quirk.lock(), |body: &str| Ok(Response::new(body.to_owned().into())));

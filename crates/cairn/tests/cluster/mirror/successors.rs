@@ -115,11 +115,10 @@ fn what_a_fill_has_copied_is_charged_to_its_host_once_it_is_repacked() -> Result
 }
 
 #[test]
-fn a_quota_counts_what_a_fill_has_copied_though_its_first_snapshot_has_gone() -> Result<()> {
+fn what_a_fill_has_copied_is_charged_though_its_first_snapshot_has_gone() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, host, (_, url)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
     let files = source(&cluster, 1, 3)?;
-    admin.run(&["host", "set", "web", "--quota", "1GB"])?.ok()?;
     let first = host.snapshot(&files)?;
     push(admin, &url, &["--delay", "0s"])?;
     fs::remove_file(files.join("0"))?;
@@ -134,6 +133,25 @@ fn a_quota_counts_what_a_fill_has_copied_though_its_first_snapshot_has_gone() ->
     let hosts = new.admin().json(&["host", "usage"])?;
     let web = hosts.as_array().unwrap().iter().find(|host| host["name"] == "web").unwrap();
     assert!(web["stored_bytes"].as_u64() >= Some(3 << 20), "{hosts}");
+    Ok(())
+}
+
+#[test]
+fn a_fill_charges_what_was_repacked_before_its_first_push() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (_, url)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    let files = source(&cluster, 1, 3)?;
+    let first = host.snapshot(&files)?;
+    fs::remove_file(files.join("0"))?;
+    host.snapshot(&files)?;
+    admin.run(&["forget", &first])?.ok()?;
+    assert!(super::figure(&admin.json(&["gc", "--purge"])?, "bytes_copied") >= 2 << 20);
+    push(admin, &url, &[])?;
+    let new = made_for(&url, admin)?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    let hosts = new.admin().json(&["host", "usage"])?;
+    let web = hosts.as_array().unwrap().iter().find(|host| host["name"] == "web").unwrap();
+    assert!(web["stored_bytes"].as_u64() >= Some(2 << 20), "{hosts}");
     Ok(())
 }
 
@@ -245,4 +263,21 @@ fn a_recovered_cluster_tells_each_of_its_mirrors_of_a_revocation() -> Result<()>
         assert!(host.run(&["snapshots", "--mirror", url])?.stderr.contains("was revoked"), "{url}");
     }
     Ok(())
+}
+
+#[test]
+fn the_advice_for_a_removed_hosts_name_holds_after_a_fill() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url), out) = (cluster.admin(), in_folder(&cluster), cluster.path("newcomer.toml"));
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &[])?;
+    let (remove, add) = (["host", "remove", "web", "--yes"], ["host", "add", "web", "--out", text(&out)]);
+    admin.run(&remove)?.ok()?;
+    let new = made_for(&url, admin)?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    let refusal = new.admin().run(&add)?;
+    assert!(refusal.stderr.contains("`cairn host remove web` again"), "{refusal:?}");
+    new.admin().run(&remove)?.ok()?;
+    new.admin().run(&["gc", "--purge"])?.ok()?;
+    new.admin().run(&add)?.ok().map(drop)
 }

@@ -139,6 +139,13 @@ impl Ledger {
     pub(super) fn check_names_are_free(&self, names: &[String]) -> Result<()> {
         for host in names.iter().filter_map(|name| self.hosts.named(name)).filter(|host| host.is_removed) {
             ensure!(
+                self.snapshots.of_host(host.id).next().is_none(),
+                Invalid,
+                "host {0} was removed, but a fill or a recovery has listed its snapshots again, and no `cairn gc` frees \
+                 those; choose another name, or first run `cairn host remove {0}` again",
+                host.name
+            );
+            ensure!(
                 self.snapshots.kept().all(|kept| kept.host != host.id),
                 Invalid,
                 "host {} was removed, and its snapshots are still stored; choose another name, or wait until \

@@ -13,8 +13,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Actor, Adoption, Command, Fourth, Inventory, Ledger, MirrorSchedule, Pushed, Recovery, Remnant, Rules,
-    Snapshot,
+    Actor, Adoption, Command, Fourth, Host, Inventory, Ledger, Lock, MirrorSchedule, NamedHold, Operator,
+    Pushed, Recovery, Remnant, Retention, Rules, Scope, Snapshot,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -58,6 +58,48 @@ impl Remnant {
         *self.fourth.mirror_mut(url) = KnownMirror { manifest, delay: None };
     }
 
+    /// What this protects, and a ledger with these hosts, operators, lock and rules doesn't. `series` are those of its snapshots.
+    pub fn protections_beyond(
+        &self,
+        hosts: &[Host],
+        operators: &[(Operator, String)],
+        lock: &Lock,
+        retention: &Retention,
+        series: &BTreeSet<Scope>,
+    ) -> BTreeSet<String> {
+        let hosts = hosts
+            .iter()
+            .filter(|&&Host { id, credential, .. }| self.has_revoked(Principal::Host { id, credential }));
+        let mut missed =
+            BTreeSet::from_iter(hosts.map(|host| format!("the revocation of host {}", host.name)));
+        for (operator, _) in
+            operators.iter().filter(|(own, _)| !own.revoked && self.has_revoked(own.principal()))
+        {
+            missed.insert(format!("the revocation of operator {}", operator.spec.name));
+        }
+        missed.extend((self.lock.period > lock.period).then(|| "a longer lock".into()));
+        for (name, hold) in &self.keeping.holds.0 {
+            let covers = |own: &NamedHold| {
+                hold.hosts.is_subset(&own.hosts) && hold.snapshots.is_subset(&own.snapshots)
+            };
+            missed.extend(
+                (!retention.holds.0.get(name).is_some_and(covers)).then(|| format!("the hold {name}")),
+            );
+        }
+        let rules = &self.keeping.rules;
+        let fleet =
+            rules.get(&Scope::Fleet).cloned().unwrap_or_default().with_counts_of(&self.map.settings.policy);
+        let narrow =
+            rules.iter().filter(|(scope, _)| matches!(scope, Scope::Host(_)) || series.contains(scope));
+        for (&scope, theirs) in narrow.chain([(&Scope::Fleet, &fleet)]) {
+            let (own, host) = (retention.rules_for(scope), scope.host().map(|host| self.hosts.name_of(host)));
+            if own.can_expire() && own != theirs {
+                missed.insert(format!("other rules of retention for {}", host.unwrap_or("the fleet")));
+            }
+        }
+        missed
+    }
+
     /// Whether the credential was known to be revoked. One that was issued later isn't.
     pub fn has_revoked(&self, peer: Principal) -> bool {
         match peer {
@@ -78,7 +120,7 @@ pub struct Horizon {
     pub copies: WriterId,
 }
 
-/// The low bits of the writers of each host that has a quota, as a mirror knows a chunk's source.
+/// The low bits of the writers of each host, as a mirror knows a chunk's source.
 pub type Uploaders = BTreeMap<HostId, RoaringBitmap>;
 
 /// How far the mirror is behind.
@@ -217,10 +259,8 @@ impl Ledger {
 
     /// Adds the writers that have live packs. The earlier ones stay, since the mirror doesn't repack as the cluster does.
     pub fn add_uploaders(&self, uploaders: &mut Uploaders) {
-        let has_quota = |host: HostId| self.hosts.get(host).is_some_and(|host| host.quota.is_some());
-        uploaders.retain(|&host, _| has_quota(host));
         for (writer, packs) in self.packs.writers() {
-            if let Some(host) = packs.host.filter(|&host| has_quota(host)) {
+            if let Some(host) = packs.host.filter(|&host| self.hosts.knows(host)) {
                 uploaders.entry(host).or_default().insert(writer.0 as u32);
             }
         }

@@ -1,13 +1,19 @@
 //! One attempt at a push, on the leader. It changes nothing that a reader sees before its last write, and the next attempt
 //! takes up the packs that it has sent.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use cairn_client::Cluster;
 use cairn_core::{
     Context, ErrorKind, IdRange, Level, ObjectId, Result, SegmentRef, Timestamp, ensure, error,
 };
-use cairn_env::wire;
 use cairn_index::MAX_SEGMENT_ENTRIES;
 use cairn_ledger::{Command, Horizon, Lease, Ledger, Pushed, Replica, Role, View};
 use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay};
@@ -21,6 +27,7 @@ use super::{
     compare::{Absorb, Compare, NEW, OLD, ReportNeeds},
     job::{Connect, Load, Pushing, ReadHeaders, Terms, WriteLayer},
     listing::Listing,
+    reach::is_cut_off,
     reserve,
     revocations::remnant_of,
     rules::{self, Clock, DEFAULT_DELAY},
@@ -30,7 +37,7 @@ use super::{
 use crate::{
     Condition, Kind, Manifest, Name, PackRow, Part, Site, SnapshotRow,
     manifest::is_damage,
-    name::{LAST_MANIFEST, new_id},
+    name::{LAST_MANIFEST, new_id, written_for},
 };
 
 /// Keeps a node's report well inside one message.
@@ -58,6 +65,8 @@ pub struct Attempt<'a> {
     pub least_manifest: u32,
     /// An earlier attempt found no room, so there is none for the copies that a purge makes.
     pub was_full: bool,
+    /// The last attempt to send found nothing needless in the packs of interrupted pushes. To give them up then gains nothing.
+    pub needs_all_that_was_left: AtomicBool,
 }
 
 /// What the mirror holds, and so what the next manifest starts from.
@@ -81,11 +90,12 @@ impl Attempt<'_> {
         self.check_may_follow(&old, &replica.read())?;
         let (mut old_snapshots, _) = self.read_list::<SnapshotRow>(&old.snapshots).await?;
         let (mut old_packs, has_lost_packs) = self.read_list::<PackRow>(&old.packs).await?;
-        let (old_age, old_horizon, mut uploaders) = match site.remnant(&old).await {
-            Ok(remnant) => (Some(remnant.age), remnant.horizon, remnant.uploaders),
+        let (old_age, old_horizon) = match site.remnant(&old).await {
+            Ok(remnant) => (Some(remnant.age), remnant.horizon),
             Err(error) if is_damage(&error) || old.number == 0 => Default::default(),
             Err(error) => return Err(error),
         };
+        let mut uploaders = site.uploaders(&old).await?;
         let (url, number, survey) = (site.address.to_string(), old.number + 1, Survey::take(site).await?);
 
         let old_horizon = old_horizon.unwrap_or(Horizon { uploads: None, copies: old.last_writer });
@@ -98,6 +108,8 @@ impl Attempt<'_> {
         let (age, delay, clock, listing, is_recovering, copying_since) = {
             let ledger = replica.read();
             let (age, is_recovering) = (ledger.age(), ledger.recovery().is_some());
+            // Collection may retire a writer's packs while they are being sent.
+            ledger.add_uploaders(&mut uploaders);
             let passed = old_age.filter(|_| old.ledger == ledger.id()).map(|old| old.until(age));
             let redate = |date: &mut Timestamp| {
                 *date = rules::redate(*date, old.time, passed.unwrap_or_default(), now)
@@ -116,7 +128,7 @@ impl Attempt<'_> {
             (age, delay, clock, listing, is_recovering, ledger.collection().map(|round| round.collector))
         };
         let mut workers = enlistment.begin::<Pushing>(cluster, replica, lease.writer(), &view).await?;
-        let probe = self.connect(&mut workers, number).await?;
+        let probe = self.connect(&mut workers, enlistment, number).await?;
         let left = match aim {
             _ if has_lost_packs => survey.left_for(0, &old_packs),
             Aim::Send => survey.left_for(number, &old_packs),
@@ -146,6 +158,12 @@ impl Attempt<'_> {
         let join = workers.join(&view, workers.stretches(), ENDLESS).await?;
         let bytes_to_send = workers.perform(&Compare(join)).await?.into_iter().sum();
         let needs = gather_needs(&mut workers, holdings.packs.len()).await?;
+        if aim == Aim::Send {
+            let mut left =
+                holdings.packs.iter().zip(&needs).filter(|(pack, _)| written_for(pack.id) >= number);
+            self.needs_all_that_was_left
+                .store(left.all(|(pack, &bytes)| rules::is_all_needed(pack, bytes)), Relaxed);
+        }
         let is_irreplaceable =
             |(pack, &bytes): (&PackRow, &u32)| pack.condition != Condition::Sound && bytes > 0;
         let is_kept_by_lock = || {
@@ -173,7 +191,8 @@ impl Attempt<'_> {
         } else {
             None
         };
-        let mut lets_go = false;
+        let mut lets_go =
+            !self.needs_all_that_was_left.load(Relaxed) && !survey.left_for(number, &old_packs).is_empty();
         let judge = |(pack, needed_bytes): (PackRow, u32)| {
             let judged = clock.pack(pack, needed_bytes, is_certain, options.purge && !self.was_full);
             lets_go |= judged.is_none_or(|judged| judged.unneeded.is_some() && pack.unneeded.is_none());
@@ -222,7 +241,7 @@ impl Attempt<'_> {
             ledger.add_uploaders(&mut uploaders);
             (remnant_of(&ledger, &snapshots), ledger.last_writer())
         };
-        (remnant.horizon, remnant.uploaders) = (Some(horizon), uploaders);
+        remnant.horizon = Some(horizon);
         remnant.note_manifest(&url, number);
         let manifest = Manifest {
             number,
@@ -234,7 +253,7 @@ impl Attempt<'_> {
             index,
             snapshots: site.write_rows(number, &snapshots, |row| row.record.sealed.len() + 128).await?,
             packs: site.write_rows(number, &packs, |_| size_of::<PackRow>()).await?,
-            remnant: site.write_rows(number, &wire::encode(&remnant), |_| 1).await?,
+            remnant: site.write_remnant(number, &remnant, &uploaders).await?,
         };
         cluster.env.step("mirror.catalogued").await;
         // Whatever took the probe away may have taken packs too.
@@ -353,12 +372,32 @@ impl Attempt<'_> {
         ))
     }
 
-    async fn connect(&self, workers: &mut Coordinator<Pushing>, manifest: u32) -> Result<Name> {
+    /// The next attempt does without the workers that can't reach the mirror, if others can.
+    async fn connect(
+        &self,
+        workers: &mut Coordinator<Pushing>,
+        enlistment: &mut Enlistment,
+        manifest: u32,
+    ) -> Result<Name> {
         let Options { address, access, bytes_per_second, .. } = self.options.clone();
         let probe = new_id(manifest, self.cluster.env.random());
         self.site.create(Name::Object(Kind::Probe, probe), Vec::new()).await?;
         let bytes_per_second = bytes_per_second.map(|rate| rate / workers.roster().size() as u64);
-        workers.perform(&Connect { address, access, probe, bytes_per_second }).await?;
+        let outcomes = workers.try_on_each(&Connect { address, access, probe, bytes_per_second }).await?;
+        let failures =
+            Vec::from_iter(outcomes.into_iter().filter_map(|(node, outcome)| Some((node, outcome.err()?))));
+        if let Some((_, error)) = failures.iter().min_by_key(|(_, error)| is_cut_off(error)) {
+            if !is_cut_off(error) || failures.len() == workers.roster().size() {
+                return Err(error.clone());
+            }
+            let reasons =
+                failures.iter().map(|(node, error)| (*node, format!("it can't reach the mirror: {error}")));
+            enlistment.barred.extend(reasons);
+            return Err(error!(Stale, "{error}; the next attempt does without that node"));
+        }
+        let name = |(node, why)| format!("{}, since {why}", self.replica.name_of(node));
+        let nodes_left_out = enlistment.barred.clone().into_iter().map(name).collect();
+        self.progress.send_modify(|progress| progress.nodes_left_out = nodes_left_out);
         workers.perform(&GiveWay(true)).await?;
         Ok(Name::Object(Kind::Probe, probe))
     }

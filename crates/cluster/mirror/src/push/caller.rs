@@ -56,6 +56,9 @@ pub struct Progress {
     /// Why forgotten data stays for longer than the delay.
     #[serde(default)]
     pub held_back: Option<String>,
+    /// The nodes that can't reach the mirror, each with the reason.
+    #[serde(default)]
+    pub nodes_left_out: Vec<String>,
 }
 
 /// Starts a push, or asks after the one that has this ticket.

@@ -14,6 +14,7 @@ mod caller;
 mod compare;
 mod job;
 mod listing;
+mod reach;
 mod reserve;
 mod revocations;
 mod rules;
@@ -23,6 +24,7 @@ mod survey;
 
 pub use self::{
     caller::{Options, Phase, Progress, push},
+    reach::MakeWay,
     revocations::{Untold, tell_mirrors},
     rules::DEFAULT_DELAY,
     service::Pusher,

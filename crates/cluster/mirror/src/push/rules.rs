@@ -29,6 +29,11 @@ pub fn source_of(entry: &Entry) -> u32 {
     entry.place.pack.id.writer().0 as u32
 }
 
+/// Whether it holds nothing but what is needed.
+pub fn is_all_needed(pack: &PackRow, needed_bytes: u32) -> bool {
+    needed_bytes.saturating_add(HEADER_BYTES) >= pack.len
+}
+
 /// Whether to send this copy, given the mirror's.
 ///
 /// What a node has copied forward is the chunk that the mirror has, if it is as long and a push has seen its original. That is why

@@ -16,14 +16,18 @@ use cairn_mark::{FlatPlace, Job, Share, Step, Wave};
 use cairn_store::{Ranges, Scrutiny};
 use futures::{
     StreamExt, TryStreamExt,
-    future::try_join_all,
+    future::{join_all, try_join_all},
     stream::{self, FuturesUnordered},
 };
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{job::Pushing, rules::source_of};
-use crate::{Kind, Name, PackRow, index::entry_of, name::new_id};
+use crate::{
+    Kind, Name, PackRow,
+    index::{entry_of, source_for},
+    name::new_id,
+};
 
 /// S3 charges for each request, and the leader holds a row for each pack.
 const PACK_BYTES: usize = 16 << 20;
@@ -97,9 +101,9 @@ impl Step<Pushing> for SendChunks {
             };
             let mut reads = stream::iter(cut(errands)).map(read).buffered(READS_AT_ONCE);
             while let Some(batch) = reads.try_next().await? {
-                for (entry, stored) in batch {
+                for (chunk, source, stored) in batch {
                     let (pack, count) = &mut open[usize::from(is_tree(&stored))];
-                    pack.push(entry.chunk, &stored, HostId(source_of(&entry)));
+                    pack.push(chunk, &stored, HostId(source));
                     (*count, chunks) = (*count + 1, chunks + 1);
                     if pack.len() >= PACK_BYTES || *count == PACK_CHUNKS {
                         if writes.len() == WRITES_AT_ONCE {
@@ -138,7 +142,7 @@ async fn read_batch(
     share: &Share<Pushing>,
     reader: &ChunkReader,
     batch: Vec<Errand>,
-) -> Result<Vec<(Entry, Bytes)>> {
+) -> Result<Vec<(ChunkId, u32, Bytes)>> {
     let packs = batch.chunk_by(|a, b| a.pack() == b.pack());
     let reads: Vec<_> = packs.map(|errands| read_pack(share, reader, errands)).collect();
     let read = try_join_all(reads).await?.concat();
@@ -146,12 +150,35 @@ async fn read_batch(
     let (doubtful, mut lacking): (Vec<_>, Vec<_>) =
         read.into_iter().partition(|(entry, _)| doubtful.contains(entry));
     lacking.extend(those_that_differ(share, doubtful).await?);
-    Ok(lacking)
+    let packs = lacking.chunk_by(|(a, _), (b, _)| a.place.pack == b.place.pack);
+    let sourced: Vec<_> = packs.map(|chunks| add_sources(share, chunks)).collect();
+    Ok(join_all(sourced).await.concat())
+}
+
+/// The chunks are of one pack. If a node wrote that, its header says which host uploaded each.
+async fn add_sources(share: &Share<Pushing>, chunks: &[(Entry, Bytes)]) -> Vec<(ChunkId, u32, Bytes)> {
+    let pack = chunks[0].0.place.pack;
+    let is_copy =
+        share.replica.read().packs().of_writer(pack.id.writer()).is_some_and(|packs| packs.host.is_none());
+    let header = if is_copy {
+        share.cluster.objects.read_pack_header(pack).await.unwrap_or_default()
+    } else {
+        Vec::new()
+    };
+    let origin = |entry: &Entry| {
+        let at = header.binary_search_by_key(&entry.place.offset, |listed| listed.entry.place.offset).ok()?;
+        source_for(header[at].origin)
+    };
+    let add = |(entry, stored): &(Entry, Bytes)| {
+        (entry.chunk, origin(entry).unwrap_or(source_of(entry)), stored.clone())
+    };
+    chunks.iter().map(add).collect()
 }
 
 /// Reads the mirror's copies back. One that can't be read counts as different.
 async fn those_that_differ(share: &Share<Pushing>, ours: Vec<(Entry, Bytes)>) -> Result<Vec<(Entry, Bytes)>> {
-    if ours.is_empty() {
+    // Before the first commit nothing can be read.
+    if ours.is_empty() || share.job.connection().manifest == 1 {
         return Ok(ours);
     }
     let mirror = share.job.spare_reader().await;

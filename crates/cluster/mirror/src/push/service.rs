@@ -27,6 +27,7 @@ use super::{
     caller::Push,
     compare::{Absorb, Compare, ReportNeeds},
     job::{Connect, Load, Pushing, ReadHeaders, WriteLayer},
+    reach::{MakeWay, is_cut_off},
     reserve,
     revocations::{self, TellMirrors, Untold},
     send::SendChunks,
@@ -58,9 +59,10 @@ struct Job {
 }
 
 pub struct Pusher {
-    cluster: Cluster,
-    replica: Replica,
-    buckets: Arc<dyn Buckets>,
+    pub(super) cluster: Cluster,
+    pub(super) replica: Replica,
+    pub(super) buckets: Arc<dyn Buckets>,
+    pub(super) make_way: MakeWay,
     /// By their callers' tickets.
     jobs: Mutex<BTreeMap<u64, Job>>,
     /// By address. Overlapping pushes to one are safe, but only one of them could commit.
@@ -73,6 +75,7 @@ impl Pusher {
         cluster: Cluster,
         replica: Replica,
         buckets: Arc<dyn Buckets>,
+        make_way: MakeWay,
         scratch: Arc<dyn Disk>,
         router: &mut Router,
     ) -> Result<()> {
@@ -86,10 +89,17 @@ impl Pusher {
             .with::<SendChunks>()
             .with::<WriteLayer>();
         Worker::start(cluster.clone(), replica.clone(), scratch, steps, router).await?.equip(buckets.clone());
-        let pusher =
-            Arc::new(Self { cluster, replica, buckets, jobs: Mutex::default(), turns: Mutex::default() });
+        let pusher = Arc::new(Self {
+            cluster,
+            replica,
+            buckets,
+            make_way,
+            jobs: Mutex::default(),
+            turns: Mutex::default(),
+        });
         router.on(&pusher, Self::serve);
         router.on(&pusher, Self::tell_mirrors);
+        router.on(&pusher, Self::try_mirror);
         pusher.cluster.env.spawn(pusher.clone().lead_when_elected()).detach();
         Ok(())
     }
@@ -160,7 +170,7 @@ impl Pusher {
         Ok(Routed::Served(join_all(urls.into_iter().map(tell)).await.into_iter().flatten().collect()))
     }
 
-    fn access_to(&self, address: &Address, lent: Option<Access>) -> Result<Option<Access>> {
+    pub(super) fn access_to(&self, address: &Address, lent: Option<Access>) -> Result<Option<Access>> {
         if lent.is_some() || !matches!(address, Address::S3 { .. }) {
             return Ok(lent);
         }
@@ -224,7 +234,11 @@ impl Pusher {
         self.replica.reach(self.cluster.ledger.position()).await;
         let known = self.replica.read().known_mirror(&url);
         let least_manifest = if options.anew { 0 } else { known.manifest };
-        let outcome = self.persist(options, least_manifest, progress).await;
+        let outcome = self.persist(options.clone(), least_manifest, progress).await;
+        let has_begun = progress.borrow().phase != Phase::Waiting;
+        if let Some(error) = outcome.as_ref().err().filter(|error| is_cut_off(error) && !has_begun) {
+            self.make_way_if_cut_off(&options, error).await;
+        }
         match &outcome {
             Ok(()) => {
                 let Progress { manifest, snapshots, bytes_sent, .. } = *progress.borrow();
@@ -270,6 +284,7 @@ impl Pusher {
             progress,
             least_manifest,
             was_full: false,
+            needs_all_that_was_left: false.into(),
         };
         let (mut enlistment, mut failures, mut least_left) = (Enlistment::default(), 0, u64::MAX);
         loop {

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{ErrorKind, Result, error};
+use cairn_core::{ErrorKind, NodeId, Result, error};
 use cairn_format::chunk::ChunkRef;
 use cairn_mirror::{
     Access, Address, Bucket, Buckets, Kind, Mirror, Name, PackRow, Site,
@@ -29,6 +29,7 @@ enum Fate {
 }
 
 struct Request<'a> {
+    from: Option<NodeId>,
     method: &'static str,
     name: &'a str,
 }
@@ -38,6 +39,7 @@ type Fault = Box<dyn Fn(Request) -> Option<Fate> + Send>;
 #[derive(Clone, Default)]
 struct Server {
     memory: Memory,
+    caller: Option<NodeId>,
     fault: Arc<Mutex<Option<Fault>>>,
 }
 
@@ -61,7 +63,8 @@ impl Server {
 
     /// A request that hangs fails in the end, as a real one does.
     fn admit(&self, method: &'static str, name: &str) -> BoxFuture<'static, Result<()>> {
-        let fate = self.fault.lock().as_ref().and_then(|fault| fault(Request { method, name }));
+        let fate =
+            self.fault.lock().as_ref().and_then(|fault| fault(Request { from: self.caller, method, name }));
         Box::pin(async move {
             let Some(fate) = fate else { return Ok(()) };
             sleep(if matches!(fate, Fate::Hangs) { MINUTE } else { Duration::from_secs(1) }).await;
@@ -119,14 +122,19 @@ struct Scene {
 }
 
 impl Scene {
-    /// A mirror that has had a push.
-    async fn new(world: &World, nodes: usize) -> Self {
+    async fn empty(world: &World, nodes: usize) -> Self {
         let server = Server::default();
         let shared = server.clone();
-        let configure =
-            Arc::new(move |config: &mut cairn_node::Config| config.buckets = Some(Arc::new(shared.clone())));
+        let configure = Arc::new(move |config: &mut cairn_node::Config| {
+            config.buckets = Some(Arc::new(Server { caller: Some(config.ledger.node), ..shared.clone() }))
+        });
         let cluster = TestCluster::start(world, Blueprint { configure, ..Blueprint::new(nodes) }).await;
-        let scene = Self { host: cluster.enrol("web1").await, cluster, server };
+        Self { host: cluster.enrol("web1").await, cluster, server }
+    }
+
+    /// A mirror that has had a push.
+    async fn new(world: &World, nodes: usize) -> Self {
+        let scene = Self::empty(world, nodes).await;
         scene.host.back_up(&Tree::of(0..8)).await.unwrap();
         scene.push().await.unwrap();
         scene
@@ -256,5 +264,49 @@ fn a_reader_gives_up_after_five_minutes_in_all_and_works_again_once_the_server_d
             sleep(Duration::from_secs(10)).await;
             scene.read_root(&mirror, root).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn a_push_does_without_a_node_that_cannot_reach_the_mirror_even_if_that_leads() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 6).await;
+        for (files, leads, fate) in
+            [(8..16, false, Fate::Fails), (16..24, true, Fate::Fails), (24..32, true, Fate::Hangs)]
+        {
+            let leader = scene.cluster.leader().unwrap().id;
+            let victim = scene.cluster.machines().iter().map(|it| it.id).find(|&id| (id == leader) == leads);
+            scene.host.back_up(&Tree::of(files)).await.unwrap();
+            scene.server.set(move |it| (it.from == victim).then_some(fate));
+            let pushed = scene.push().await.unwrap();
+            assert_eq!((pushed.snapshots_added, pushed.nodes_left_out.len()), (1, 1));
+        }
+        let objects = scene.server.memory.0.lock().objects.clone();
+        assert_eq!(super::read_all(&scene.cluster, &scene.host.keys, objects).await.unwrap().len(), 4);
+
+        let leader = scene.cluster.leader().unwrap().id;
+        scene.server.set(|_| Some(Fate::Fails));
+        assert!(scene.push().await.is_err());
+        assert_eq!(scene.cluster.leader().unwrap().id, leader, "no other node would do better");
+    });
+}
+
+#[test]
+fn a_first_push_goes_on_though_what_it_had_sent_was_collected_and_uploaded_again() {
+    World::run(1, async |world| {
+        let scene = Scene::empty(&world, 1).await;
+        let first = scene.host.back_up(&Tree::of(0..8)).await.unwrap();
+        scene.server.set(|it| (it.method == "PUT" && it.name.starts_with("index")).then_some(Fate::Fails));
+        assert!(scene.push().await.is_err());
+        scene.server.set(|_| None);
+        scene.cluster.forget(vec![first]).await.unwrap();
+        let is_collected = async || {
+            scene.cluster.collect().await.is_ok() && scene.cluster.ledger().packs().writers().next().is_none()
+        };
+        scene.cluster.until("all is collected", is_collected).await;
+        let other = scene.cluster.enrol("web2").await;
+        let again = other.back_up(&Tree::of(0..8)).await.unwrap();
+        scene.cluster.forget(vec![again]).await.unwrap();
+        scene.push().await.unwrap();
     });
 }

@@ -1,0 +1,63 @@
+//! Filling a cluster that is held at an earlier level.
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::Level;
+use cairn_ledger::{Command, Recovery};
+use cairn_mirror::{Mirror, Site, push::Options};
+use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use parking_lot::Mutex;
+
+use super::{Memory, URL};
+
+#[test]
+fn a_fill_at_the_third_level_copies_all_and_names_the_protections_that_it_cannot_take_over() {
+    let (bucket, founding) = (Memory::default(), Mutex::new(None));
+    let blueprint = || {
+        let bucket = bucket.clone();
+        let configure = Arc::new(move |config: &mut cairn_node::Config| {
+            config.buckets = Some(Arc::new(bucket.clone()));
+            config.ledger.newest_level = Level::THIRD;
+        });
+        Blueprint { configure, ..Blueprint::new(1) }
+    };
+    let open = async |cluster: &TestCluster| {
+        let site =
+            Site::open(&cluster.admin.env, Arc::new(bucket.clone()), &URL.parse()?, None, false).await?;
+        Mirror::open(site).await
+    };
+    let later = || [Command::RevokeHost("web1".into()), Command::SetLock(Duration::from_secs(3600))];
+    World::run(1, async |world| {
+        let cluster = TestCluster::start_at(Level::THIRD, &world, blueprint()).await;
+        let (address, access, delay, bytes_per_second) = (URL.parse().unwrap(), None, None, None);
+        let options = Options { address, access, delay, bytes_per_second, purge: false, anew: false };
+        let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
+        cluster.enrol("web1").await.back_up(&Tree::of(0..8)).await.unwrap();
+        push().await.unwrap();
+        let mirror = open(&cluster).await.unwrap();
+        let remnant = mirror.site.remnant(&mirror.manifest()).await.unwrap();
+        *founding.lock() = Some((remnant, mirror.manifest().last_writer));
+        for command in later() {
+            cluster.admin.ledger.submit(command).await.unwrap();
+        }
+        push().await.unwrap();
+    });
+    World::run(2, async |world| {
+        let (remnant, last_writer) = founding.lock().take().unwrap();
+        let found = |new: cairn_ledger::Ledger| {
+            new.founded_at(Level::THIRD).awaiting_fill(remnant, last_writer).unwrap()
+        };
+        let cluster = TestCluster::start_from(found, &world, blueprint());
+        cluster.until("it leads", async || cluster.leader().is_some()).await;
+        let mirror = open(&cluster).await.unwrap();
+        assert_eq!(cairn_mirror::fill(&cluster.admin, &mirror, |_| {}).await.unwrap().snapshots, 1);
+        assert_eq!(cluster.ledger().recovery(), Some(Recovery::AwaitingCheck));
+        let missed =
+            async || Vec::from_iter(cairn_mirror::missed_protections(&cluster.admin, &mirror).await.unwrap());
+        assert_eq!(missed().await, ["a longer lock", "the revocation of host web1"]);
+        for command in later() {
+            cluster.admin.ledger.submit(command).await.unwrap();
+        }
+        assert!(missed().await.is_empty());
+    });
+}
