@@ -141,10 +141,11 @@ impl Folder {
 }
 
 impl Root {
+    /// To wait wouldn't help, since a new mount is another folder than the one that is held.
     fn check_is_in_place(&self) -> Result<()> {
         ensure!(
             stat(&self.path).is_ok_and(|found| Target::Opened(found.st_dev, found.st_ino) == self.identity),
-            Unavailable,
+            Io,
             "{} has been unmounted or moved; put it back, and run the command again",
             self.path
         );

@@ -45,6 +45,19 @@ struct State {
 }
 
 impl State {
+    fn new(limit: Duration) -> Self {
+        Self {
+            has_answered: false,
+            witnesses: Vec::new(),
+            outage: Outage::new(limit),
+            has_warned: false,
+            has_given_up: false,
+            unreadable: BTreeSet::new(),
+            last_verdict: None,
+            verdicts_in_a_row: 0,
+        }
+    }
+
     fn note_read(&mut self, name: Name, offset: u32) {
         self.witnesses.retain(|(other, ..)| *other != name);
         self.witnesses.truncate(1);
@@ -60,17 +73,12 @@ impl State {
 
 impl Patience {
     pub fn new(bucket: Arc<dyn Bucket>, limit: Duration) -> Self {
-        let state = State {
-            has_answered: false,
-            witnesses: Vec::new(),
-            outage: Outage::new(limit),
-            has_warned: false,
-            has_given_up: false,
-            unreadable: BTreeSet::new(),
-            last_verdict: None,
-            verdicts_in_a_row: 0,
-        };
-        Self { bucket, limit, state: state.into(), refused: None.into() }
+        Self { bucket, limit, state: State::new(limit).into(), refused: None.into() }
+    }
+
+    /// For a caller that has counted the last outage itself.
+    pub fn start_anew(&self) {
+        *self.state.lock() = State::new(self.limit);
     }
 
     pub async fn read(&self, name: Name, range: Range<u32>) -> Result<Bytes> {

@@ -31,7 +31,7 @@ pub struct Site {
     pub env: Env,
     pub address: Address,
     pub(crate) bucket: Arc<dyn Bucket>,
-    patience: Arc<Patience>,
+    pub(crate) patience: Arc<Patience>,
     pace: Option<Arc<Pace>>,
 }
 

@@ -289,6 +289,7 @@ impl Pusher {
         let (mut enlistment, mut failures, mut least_left) = (Enlistment::default(), 0, u64::MAX);
         loop {
             progress.send_replace(Progress::default());
+            site.patience.start_anew();
             let Err(error) = attempt.run(&mut enlistment, Aim::Send).await else { return Ok(()) };
             let Progress { phase, bytes_to_send, .. } = *progress.borrow();
             let is_full = error.is(ErrorKind::Full);
