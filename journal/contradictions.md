@@ -19,9 +19,9 @@ A review, by a model, listed 23 places where the documents contradicted the brie
 | X13 | Expiry "never" trades good for bad, but a host can push good ones out | The hold has no end, and `--keep-last` [spares what a burst displaces](bugs/host-pushes-out-own-snapshots.md). Against a host that lies at its usual pace there is only a rule by time, or the lock |
 | X14 | After `recover` none is revived, but one "may reappear" | One that left the trash [stays gone](bugs/stale-copy-revives-purged-snapshot.md) if any node that answers saw that. One that was forgotten after the newest copy can't be known to be |
 | X15 | An upgrade loses nothing, but an older `policy set` clears settings | An earlier release's `policy set` and `forget` are refused |
-| X16 | A restore stays under 256 MiB, but one from a mirror took 284 | It reads less ahead: 177-187 MiB where it took 227-239, on ten cores. The run that took 284 wasn't repeated, and [one core still takes too much](bugs/mirror-restore-passes-64-mib.md) |
+| X16 | A restore stays under 256 MiB, but one from a mirror took 284 | It reads less ahead: 177-187 MiB where it took 227-239, on ten cores. The run that took 284 wasn't repeated. [On one core](bugs/mirror-restore-passes-64-mib.md) it takes 50 |
 | X17 | A hung ledger disk shows after 10 s, or after 5 | A slip, mended |
-| X18 | Commands wait five minutes, but a restore one | A restore from the cluster waits five. [One from a mirror doesn't yet](bugs/mirror-restore-gives-up-early.md) |
+| X18 | Commands wait five minutes, but a restore one | A restore from the cluster waits five. [So does one from a mirror](bugs/mirror-restore-gives-up-early.md) |
 | X19 | Two pages gave operators different rights | A slip, mended |
 | X20 | No host uploads what another has, but private chunks are stored by each | Now "secrets apart". The stronger statement would let any host test guesses at another's passwords |
 | X21 | The mirror's delay is never below the lock, but `--delay 0s` erases | No `--delay` gets below the lock, and such a purge exits 3 |

@@ -1,13 +1,13 @@
-# The mirror's object lock isn't extended, and uncommitted uploads can pass a quota
+# The mirror's object lock wasn't extended
 
-A7 of the list of known bugs. Found by a review of the design, by a model.
+A7 of the list of known bugs. Found by a review of the design, by a model. Its other half is `spread-uploads-pass-quota`.
 
-**How it showed.** By reading alone. `docs/mirror.md` and `docs/quotas.md` state both limits.
+**How it showed.** By reading alone: a pack that had been needed for longer than the bucket's retention could be destroyed with a node's keys.
 
-**Cause.** An object's retention is the bucket's default from when it was written. And a node counts only the uploads of which it gets a shard.
+**Cause.** An object's retention was the bucket's default, from when it was written.
 
-**Fix.** None was built. To extend retention takes a request for each of millions of objects, which the S3 library doesn't offer. Denying the nodes
-`s3:DeleteObjectVersion` protects old objects from a stolen node's keys. A node can't take just its share of a quota, since an honest host may
-send everything to one group; the leader would have to add up the nodes' counts. The excess is bounded, and is never committed.
+**Fix.** Once under half of that is left, a push extends the retention of all that its manifest names, and leaves a note of the date. This had been ruled out because
+the S3 library has no such request. But it will sign and send any.
 
-Open.
+**Test.** `a_push_renews_the_object_lock_of_all_that_is_needed_once_half_of_it_has_run_out`. Against SeaweedFS in compliance mode, a pack's date moved on as the
+push said, and a longer lock stayed. It wasn't tried against Amazon.

@@ -116,10 +116,16 @@ async fn push(context: &Context, address: Address, terms: Terms, purge: bool, an
         "refused_removal": done.refused_removal,
         "held_back": done.held_back,
         "nodes_left_out": done.nodes_left_out,
+        "locked_until": done.locked_until.map(units::rfc3339),
+        "refused_lock": done.refused_lock,
     });
     context.print(&value, || summarise(&done))?;
     let has_not_erased = purge && (done.held_back.is_some() || done.refused_removal.is_some());
-    Ok(if done.snapshots_left_out > 0 || has_not_erased { Exit::Incomplete } else { Exit::Complete })
+    Ok(if done.snapshots_left_out > 0 || has_not_erased || done.refused_lock.is_some() {
+        Exit::Incomplete
+    } else {
+        Exit::Complete
+    })
 }
 
 fn summarise(done: &Progress) -> String {
@@ -151,6 +157,13 @@ fn summarise(done: &Progress) -> String {
     );
     lines.extend(
         done.nodes_left_out.iter().map(|node| format!("it did without node {}", output::escape(node))),
+    );
+    lines.extend(
+        done.locked_until
+            .map(|until| format!("the bucket's lock keeps it until {}", units::local_time(until))),
+    );
+    lines.extend(
+        done.refused_lock.iter().map(|why| format!("the bucket's lock may run out: {}", output::escape(why))),
     );
     lines.join("\n")
 }

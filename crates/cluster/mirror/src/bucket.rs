@@ -1,9 +1,9 @@
 //! The seam to S3 or a folder, and how one is named.
 
-use std::{fmt, ops::Range, str::FromStr, sync::Arc};
+use std::{fmt, ops::Range, str::FromStr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Error, Result, ensure, error};
+use cairn_core::{Error, Result, Timestamp, ensure, error};
 use futures::{future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,24 @@ pub trait Bucket: Send + Sync {
     fn tidy(&self, _committed: u32) -> BoxFuture<'_, Result<()>> {
         Box::pin(async { Ok(()) })
     }
+
+    /// The lock that each new object gets, if there is one and we may know it.
+    fn object_lock(&self) -> BoxFuture<'_, Result<Option<ObjectLock>>> {
+        Box::pin(async { Ok(None) })
+    }
+
+    /// Has an object locked until that time at least. One that is gone is no error.
+    fn lock_until(&self, _name: String, _lock: ObjectLock, _until: Timestamp) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { Err(error!(Invalid, "it has no object lock")) })
+    }
+}
+
+/// A bucket's default retention.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ObjectLock {
+    pub period: Duration,
+    /// If not, it is in governance mode.
+    pub is_compliance: bool,
 }
 
 pub trait Buckets: Send + Sync + fmt::Debug {

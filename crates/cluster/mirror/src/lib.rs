@@ -14,7 +14,7 @@ mod reader;
 mod site;
 
 pub use self::{
-    bucket::{Access, Address, Bucket, Buckets, Secret},
+    bucket::{Access, Address, Bucket, Buckets, ObjectLock, Secret},
     fill::{Filled, fill, missed_protections, top_up},
     manifest::{Condition, Manifest, PackRow, Part, SnapshotRow},
     name::{Kind, Name},

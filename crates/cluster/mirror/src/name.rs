@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use cairn_core::{ObjectId, Position};
+use cairn_core::{ObjectId, Position, Timestamp};
 
 /// The rest of an object's id is the number of the manifest that it was written for.
 const RANDOM_BITS: u32 = 44;
@@ -43,6 +43,8 @@ pub enum Name {
     Revocation(Position),
     /// It only takes up room, which a full mirror needs to free itself.
     Reserve(u32),
+    /// A push has had the bucket lock all that the mirror needed until this time.
+    Locked(Timestamp),
 }
 
 pub fn new_id(manifest: u32, random: u64) -> ObjectId {
@@ -58,13 +60,14 @@ impl Name {
     pub const SUSPECTS: &str = "suspects";
     pub const REVOCATIONS: &str = "revoked";
     pub const RESERVE: &str = "reserve";
+    pub const LOCKED: &str = "locked";
 
     /// The number of the manifest that it was written for, or else 0.
     pub fn manifest(self) -> u32 {
         match self {
             Self::Manifest { number, .. } => number,
             Self::Object(_, id) | Self::Suspect(_, id) => written_for(id),
-            Self::Revocation(_) | Self::Reserve(_) => 0,
+            Self::Revocation(_) | Self::Reserve(_) | Self::Locked(_) => 0,
         }
     }
 
@@ -83,6 +86,7 @@ impl Name {
             }
             Self::REVOCATIONS => Self::Revocation(Position(id(last)?.0)),
             Self::RESERVE => Self::Reserve(last.parse().ok()?),
+            Self::LOCKED => Self::Locked(Timestamp(last.parse().ok()?)),
             _ => Self::Object(kind(folder)?, id(last)?),
         };
         (name.to_string() == text).then_some(name)
@@ -103,6 +107,7 @@ impl fmt::Display for Name {
             Self::Suspect(kind, ObjectId(id)) => write!(f, "{}/{}-{id:016x}", Self::SUSPECTS, kind.folder()),
             Self::Revocation(Position(position)) => write!(f, "{}/{position:016x}", Self::REVOCATIONS),
             Self::Reserve(number) => write!(f, "{}/{number}", Self::RESERVE),
+            Self::Locked(Timestamp(until)) => write!(f, "{}/{until}", Self::LOCKED),
         }
     }
 }
@@ -113,7 +118,7 @@ proptest::proptest! {
     fn only_a_names_own_spelling_is_taken_for_it(number in 0..=LAST_MANIFEST, random: u64, kind in 0..4usize, is_copy: bool) {
         let (kind, id) = (Kind::ALL[kind], new_id(number, random));
         assert_eq!(written_for(id), number);
-        for name in [Name::Manifest { number, is_copy }, Name::Object(kind, id), Name::Suspect(kind, id), Name::Revocation(Position(random)), Name::Reserve(number)] {
+        for name in [Name::Manifest { number, is_copy }, Name::Object(kind, id), Name::Suspect(kind, id), Name::Revocation(Position(random)), Name::Reserve(number), Name::Locked(Timestamp(random))] {
             assert_eq!(Name::parse(&name.to_string()), Some(name));
             assert_eq!(Name::parse(&format!("{name}#1")), None);
             assert_eq!(Name::parse(&name.to_string().replacen('/', "/x/", 1)), None);

@@ -213,3 +213,34 @@ fn a_full_mirror_gives_up_what_a_failed_push_has_sent_once_that_is_needless() ->
     assert_eq!(listed(&host, URL)?, [wanted]);
     admin.run(&["check", "--read-data", "--mirror", URL])?.ok().map(drop)
 }
+
+#[test]
+fn a_push_renews_the_object_lock_of_all_that_is_needed_once_half_of_it_has_run_out() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, front) = (cluster.admin(), &s3.front);
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    assert!(push(admin, URL, &[])?["locked_until"].is_null());
+    let locked_for = |days: u32| {
+        *front.lock_days.lock() = Some(days);
+        anyhow::Ok(push(admin, URL, &[])?["locked_until"].as_str().unwrap_or_default().to_owned())
+    };
+    let lock_of = |file: &std::path::Path| {
+        let key = file.strip_prefix(s3.folder()).unwrap().display();
+        front.locks.lock().get(&format!("/offsite/fleet one/{key}")).cloned().unwrap_or_default()
+    };
+    let first = locked_for(10)?;
+    assert_eq!(locked_for(19)?, first, "over half is left");
+    let second = locked_for(21)?;
+    assert!(!first.is_empty() && second > first);
+    let needed = ["packs", "index"].map(|folder| files_in(&s3.folder().join(folder))).concat();
+    assert!(needed.len() > 1 && needed.iter().all(|file| lock_of(file) == second));
+    assert_eq!(lock_of(&s3.folder().join("manifests/0000004.copy")), second);
+
+    assert!(locked_for(5)? < second && lock_of(&needed[0]) == second, "a longer lock is no failure");
+    front.forbids_locking.store(true, Relaxed);
+    *front.lock_days.lock() = Some(100);
+    let refused = admin.run(&["mirror", "push", URL])?;
+    assert!(refused.code == Some(3) && refused.stdout.contains("s3:PutObjectRetention"), "{refused:?}");
+    Ok(())
+}

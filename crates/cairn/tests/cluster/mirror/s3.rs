@@ -52,6 +52,11 @@ pub struct Front {
     /// Without it, writes that overlap may pass a quota together.
     pub writes_in_turn: AtomicBool,
     turn: tokio::sync::Mutex<()>,
+    /// The bucket's default retention.
+    pub lock_days: Mutex<Option<u32>>,
+    /// Until when each object was locked by request, by its path.
+    pub locks: Mutex<BTreeMap<String, String>>,
+    pub forbids_locking: AtomicBool,
     pub lists_nothing: AtomicBool,
     pub forbids_removal: AtomicBool,
     /// As Amazon does, the refusal repeats the request.
@@ -136,6 +141,37 @@ impl Front {
         *self.counts.lock().entry(what.into()).or_default() += 1;
     }
 
+    /// The server checks the signature, and then finds that it has no such request.
+    async fn serve_lock(&self, service: S3Service, request: Request<Incoming>) -> Response<Body> {
+        let (head, body) = request.into_parts();
+        let body = Body::from(body).store_all_limited(usize::MAX).await.unwrap_or_default();
+        let (path, is_write) = (head.uri.path().replace("%20", " "), head.method == Method::PUT);
+        let is_checked = head.headers.contains_key("content-md5");
+        let verdict = service.call(Request::from_parts(head, body.clone().into())).await.unwrap();
+        let Some(days) = self.lock_days.lock().filter(|_| verdict.status() == 501) else { return verdict };
+        let (mut locks, reply) = (self.locks.lock(), |body: String| Response::new(body.into()));
+        if path == "/offsite" {
+            return reply(format!(
+                "<DefaultRetention><Mode>COMPLIANCE</Mode><Days>{days}</Days></DefaultRetention>"
+            ));
+        }
+        let present = locks.get(&path).cloned().unwrap_or_default();
+        if !is_write {
+            return reply(format!("<Retention><RetainUntilDate>{present}</RetainUntilDate></Retention>"));
+        }
+        let body = String::from_utf8_lossy(&body);
+        let until = body.split(['<', '>']).skip_while(|&part| part != "RetainUntilDate").nth(1).unwrap();
+        if self.forbids_locking.load(Relaxed)
+            || !is_checked
+            || !body.contains("COMPLIANCE")
+            || *until < *present
+        {
+            return refusal(403, "AccessDenied", "");
+        }
+        locks.insert(path, until.into());
+        reply(String::new())
+    }
+
     async fn serve(
         self: Arc<Self>,
         service: S3Service,
@@ -149,6 +185,9 @@ impl Front {
                 "<AWSAccessKeyId>{KEY_ID}</AWSAccessKeyId><CanonicalRequest>{headers:?}</CanonicalRequest>"
             );
             return Ok(refusal(403, "SignatureDoesNotMatch", &echo));
+        }
+        if matches!(request.uri().query(), Some("object-lock" | "retention")) {
+            return Ok(self.serve_lock(service, request).await);
         }
         let takes_turn = method == Method::PUT && self.writes_in_turn.load(Relaxed);
         let _turn = if takes_turn { Some(self.turn.lock().await) } else { None };

@@ -27,6 +27,7 @@ use super::{
     compare::{Absorb, Compare, NEW, OLD, ReportNeeds},
     job::{Connect, Load, Pushing, ReadHeaders, Terms, WriteLayer},
     listing::Listing,
+    locking,
     reach::is_cut_off,
     reserve,
     revocations::remnant_of,
@@ -286,8 +287,23 @@ impl Attempt<'_> {
         self.sweep(garbage, probe).await;
         if aim == Aim::Send {
             reserve::set_aside(site, &manifest).await;
+            self.renew_lock(&manifest, &packs).await;
         }
         self.check_is_readable(&packs).await.map(|()| true)
+    }
+
+    /// The mirror is whole without it, and the next push tries again.
+    async fn renew_lock(&self, manifest: &Manifest, packs: &[PackRow]) {
+        let renewing = async {
+            locking::renew(self.site, manifest, packs, agreed_time(&self.cluster.ledger).await?).await
+        };
+        match renewing.await {
+            Ok(until) => self.progress.send_modify(|progress| progress.locked_until = until),
+            Err(error) => {
+                tracing::warn!(%error, "can't renew the mirror's object lock");
+                self.progress.send_modify(|progress| progress.refused_lock = Some(error.message));
+            }
+        }
     }
 
     /// The rows of a list, and whether some are lost.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::Result;
+use cairn_core::{Result, Timestamp};
 use cairn_ledger::{LedgerClient, leader_rpc};
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,12 @@ pub struct Progress {
     /// The nodes that can't reach the mirror, each with the reason.
     #[serde(default)]
     pub nodes_left_out: Vec<String>,
+    /// The bucket's object lock keeps all that the mirror needs until then.
+    #[serde(default)]
+    pub locked_until: Option<Timestamp>,
+    /// Why that lock couldn't be renewed.
+    #[serde(default)]
+    pub refused_lock: Option<String>,
 }
 
 /// Starts a push, or asks after the one that has this ticket.

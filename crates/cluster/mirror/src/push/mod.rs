@@ -7,6 +7,7 @@
 //! send     the keeper of each of the cluster's packs copies its chunks into new packs of the mirror
 //! commit   a new layer of the index, the catalogue, and last the manifest
 //! sweep    remove what neither this manifest nor the one before names
+//! lock     now and then, extend the object lock of all that it names
 //! ```
 
 mod attempt;
@@ -14,6 +15,7 @@ mod caller;
 mod compare;
 mod job;
 mod listing;
+mod locking;
 mod reach;
 mod reserve;
 mod revocations;

@@ -3,11 +3,13 @@
 //! S3 is reached only with keys that were given in so many words. Without them the library would ask the machine's
 //! metadata service, so it is never built without them.
 
+mod locks;
+
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Error, ErrorKind, Result, ensure, error};
-use cairn_mirror::{Access, Bucket, Secret};
+use cairn_core::{Error, ErrorKind, Result, Timestamp, ensure, error};
+use cairn_mirror::{Access, Bucket, ObjectLock, Secret};
 use futures::{
     StreamExt, TryStreamExt,
     future::BoxFuture,
@@ -22,6 +24,7 @@ use object_store::{
 };
 use tokio::{sync::Semaphore, time::timeout};
 
+use self::locks::Locks;
 use super::limit_for;
 
 /// With the pauses between them, the retries of one request take about half a minute.
@@ -70,6 +73,7 @@ pub struct S3 {
     prefix: String,
     errors: Errors,
     reads: Semaphore,
+    locks: Locks,
 }
 
 impl S3 {
@@ -98,7 +102,7 @@ impl S3 {
         let client = ClientOptions::new().with_allow_http(endpoint.starts_with("http://"));
         let retry = RetryConfig { max_retries: RETRIES, backoff: BACKOFF, ..RetryConfig::default() };
         let mut builder = AmazonS3Builder::new()
-            .with_endpoint(endpoint)
+            .with_endpoint(&endpoint)
             .with_region(region)
             .with_bucket_name(bucket)
             .with_access_key_id(&key_id.0)
@@ -123,6 +127,7 @@ impl S3 {
         let until_silent = client.clone().with_timeout_disabled().with_read_timeout(SILENCE_LIMIT);
         let listing = build(until_silent.clone(), retry.clone())?;
         Ok(Self {
+            locks: Locks::new(&endpoint, bucket, region, access, &until_silent, errors.clone())?,
             store: PrefixStore::new(listing.clone(), prefix.clone()),
             reading: PrefixStore::new(build(until_silent, RETRYING_READS)?, prefix.clone()),
             writing: PrefixStore::new(build(client.with_timeout_disabled(), retry)?, prefix.clone()),
@@ -197,6 +202,11 @@ impl Pages {
     }
 }
 
+/// The text of the first element of that name in one of S3's short answers.
+fn element<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
+    xml.split_once(&format!("<{name}>"))?.1.split('<').next().map(str::trim)
+}
+
 fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
     std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source())
 }
@@ -248,8 +258,8 @@ impl Errors {
     fn without_secrets(&self, text: &str) -> String {
         let text =
             self.secrets.iter().fold(text.to_owned(), |text, secret| text.replace(&secret.0, "(secret)"));
-        let Some((head, body)) = text.split_once('<') else { return text };
-        let code = body.split_once("Code>").and_then(|(_, rest)| rest.split('<').next());
+        let Some((head, _)) = text.split_once('<') else { return text };
+        let code = element(&text, "Code");
         format!("{head}{}", code.filter(|code| code.chars().all(char::is_alphanumeric)).unwrap_or_default())
     }
 }
@@ -313,6 +323,14 @@ impl Bucket for S3 {
             std::future::ready(Ok(key.strip_prefix(&prefix).map(|name| (name.into(), len))))
         };
         stream::try_unfold(pages, turn).try_flatten().try_filter_map(within).boxed()
+    }
+
+    fn object_lock(&self) -> BoxFuture<'_, Result<Option<ObjectLock>>> {
+        Box::pin(self.locks.of_bucket())
+    }
+
+    fn lock_until(&self, name: String, lock: ObjectLock, until: Timestamp) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.locks.extend(&format!("{}{name}", self.prefix), lock, until).await })
     }
 
     fn remove(&self, names: Vec<String>) -> BoxFuture<'_, Result<()>> {

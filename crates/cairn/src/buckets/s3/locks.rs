@@ -1,0 +1,110 @@
+//! The requests of object lock. The library signs and sends them, but doesn't know them.
+
+use std::time::Duration;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use cairn_core::{Error, Result, Timestamp, error};
+use cairn_mirror::{Access, ObjectLock};
+use hyper::{Method, Request, StatusCode};
+use md5::{Digest, Md5};
+use object_store::{
+    ClientOptions,
+    aws::{AwsAuthorizer, AwsCredential},
+    client::{HttpClient, HttpConnector, ReqwestConnector},
+};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+
+use super::{Errors, element};
+use crate::units;
+
+/// What a signature expects to be encoded in a path.
+const RESERVED: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
+const DAY: Duration = Duration::from_secs(86_400);
+
+pub struct Locks {
+    client: HttpClient,
+    credential: AwsCredential,
+    region: String,
+    bucket_url: String,
+    errors: Errors,
+}
+
+impl Locks {
+    pub fn new(
+        endpoint: &str,
+        bucket: &str,
+        region: &str,
+        access: &Access,
+        options: &ClientOptions,
+        errors: Errors,
+    ) -> Result<Self> {
+        Ok(Self {
+            client: ReqwestConnector::default().connect(options).map_err(|cause| errors.convert(cause))?,
+            credential: AwsCredential {
+                key_id: access.key_id.0.clone(),
+                secret_key: access.key.0.clone(),
+                token: access.token.as_ref().map(|token| token.0.clone()),
+            },
+            region: region.into(),
+            bucket_url: format!("{}/{bucket}", endpoint.trim_end_matches('/')),
+            errors,
+        })
+    }
+
+    /// A refusal can't be told from a server that has no such locks.
+    pub async fn of_bucket(&self) -> Result<Option<ObjectLock>> {
+        let (status, body) = self.send(Method::GET, "?object-lock", String::new()).await?;
+        let count =
+            |unit| element(&body, unit).and_then(|count| count.parse::<u16>().ok()).map_or(0, u32::from);
+        let period = DAY * (count("Days") + 365 * count("Years"));
+        let mode = element(&body, "Mode").filter(|_| status.is_success() && !period.is_zero());
+        Ok(mode.map(|mode| ObjectLock { period, is_compliance: mode == "COMPLIANCE" }))
+    }
+
+    pub async fn extend(&self, key: &str, lock: ObjectLock, until: Timestamp) -> Result<()> {
+        let path = format!("/{}?retention", utf8_percent_encode(key, RESERVED));
+        let body = format!(
+            "<Retention xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"><Mode>{}</Mode><RetainUntilDate>{}</RetainUntilDate></Retention>",
+            if lock.is_compliance { "COMPLIANCE" } else { "GOVERNANCE" },
+            units::rfc3339(until)
+        );
+        let (status, refusal) = self.send(Method::PUT, &path, body).await?;
+        // An object that was removed is a delete marker, which allows no such method.
+        if status.is_success() || matches!(status, StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED) {
+            return Ok(());
+        }
+        // No lock may be shortened.
+        let (_, present) = self.send(Method::GET, &path, String::new()).await?;
+        let end = element(&present, "RetainUntilDate").and_then(|date| date.parse::<jiff::Timestamp>().ok());
+        if end.is_some_and(|end| end.as_millisecond() >= until.0 as i64) {
+            return Ok(());
+        }
+        Err(error!(
+            Denied,
+            "{status} {}; allow s3:PutObjectRetention and s3:GetObjectRetention",
+            self.errors.without_secrets(&refusal)
+        ))
+    }
+
+    /// Only what may pass is an error.
+    async fn send(&self, method: Method, path: &str, body: String) -> Result<(StatusCode, String)> {
+        let failed = |cause: &dyn std::fmt::Display| -> Error {
+            error!(Unavailable, "{}", self.errors.without_secrets(&cause.to_string()))
+        };
+        let mut request = Request::builder().method(method).uri(format!("{}{path}", self.bucket_url));
+        if !body.is_empty() {
+            request = request.header("content-md5", BASE64_STANDARD.encode(Md5::digest(&body)));
+        }
+        let mut request = request.body(body.into()).map_err(|cause| failed(&cause))?;
+        let authorizer = AwsAuthorizer::new(&self.credential, "s3", &self.region);
+        authorizer.try_authorize(&mut request, None).map_err(|cause| self.errors.convert(cause))?;
+        let (head, body) = self.client.execute(request).await.map_err(|cause| failed(&cause))?.into_parts();
+        let body = String::from_utf8_lossy(&body.bytes().await.map_err(|cause| failed(&cause))?).into_owned();
+        let may_pass = head.status.is_server_error() && head.status != StatusCode::NOT_IMPLEMENTED;
+        if may_pass || head.status == StatusCode::TOO_MANY_REQUESTS {
+            return Err(failed(&format!("{} {body}", head.status)));
+        }
+        Ok((head.status, body))
+    }
+}

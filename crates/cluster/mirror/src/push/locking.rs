@@ -1,0 +1,52 @@
+//! Renewing the bucket's object lock. That runs from when an object was written, and a pack may be needed for years.
+
+use std::time::Duration;
+
+use cairn_core::{Context, Result, Timestamp};
+use futures::{StreamExt, stream};
+
+use crate::{Manifest, Name, PackRow, Site};
+
+const REQUESTS_AT_ONCE: usize = 64;
+/// After so many, the others would fail too.
+const MAX_FAILURES: usize = 100;
+/// S3 refuses a node whose clock is further off.
+const CLOCK_SLACK: Duration = Duration::from_secs(15 * 60);
+
+/// Once less than half of the bucket's period is left, locks all that the manifest names for a whole one. What later pushes
+/// write is locked for longer by itself. Returns until when all is locked, if the bucket has a lock.
+pub async fn renew(
+    site: &Site,
+    manifest: &Manifest,
+    packs: &[PackRow],
+    now: Timestamp,
+) -> Result<Option<Timestamp>> {
+    let Some(lock) = site.patience.ask(None, || site.bucket.object_lock()).await? else { return Ok(None) };
+    let notes = site.list_all(Name::LOCKED).await?;
+    let is_recent =
+        |until: &Timestamp| (lock.period / 2..lock.period + CLOCK_SLACK).contains(&until.since(now));
+    let noted =
+        notes.iter().filter_map(|&note| if let Name::Locked(until) = note { Some(until) } else { None });
+    if let Some(until) = noted.filter(is_recent).max() {
+        return Ok(Some(until));
+    }
+    // S3 may keep only whole seconds.
+    let until = Timestamp((now.0 / 1000 + lock.period.as_secs()) * 1000);
+    let lists = manifest.objects().map(|(kind, id, _)| Name::Object(kind, id));
+    let names =
+        Vec::from_iter(lists.chain(Manifest::names(manifest.number)).chain(packs.iter().map(PackRow::name)));
+    let extend = |name: Name| async move {
+        let outcome = site.patience.ask(None, || site.bucket.lock_until(name.to_string(), lock, until)).await;
+        outcome.context(|| format!("can't extend the lock of {name}")).err()
+    };
+    // One object that is refused mustn't leave the others unlocked.
+    let failures =
+        stream::iter(names).map(extend).buffer_unordered(REQUESTS_AT_ONCE).filter_map(std::future::ready);
+    if let Some(failure) = failures.take(MAX_FAILURES).collect::<Vec<_>>().await.into_iter().next() {
+        return Err(failure);
+    }
+    site.create(Name::Locked(until), Vec::new()).await?;
+    // The bucket may forbid that.
+    let _ = site.bucket.remove(notes.iter().map(Name::to_string).collect()).await;
+    Ok(Some(until))
+}
