@@ -31,6 +31,8 @@ pub struct Surroundings {
     pub lists: Option<u64>,
     /// The inodes of files that the next backup must open although their stamps match, to check what went unread.
     pub unchecked: BTreeSet<u64>,
+    /// The [`Self::links`] of earlier snapshots that lead nowhere now, for as long as a loss lies where they led.
+    pub broken_links: Vec<Link>,
 }
 
 /// A part that had more not long ago. It shows a loss that comes a little each night.
@@ -99,8 +101,8 @@ impl Surroundings {
         let (version, body) = SURROUNDINGS.open_versioned(bytes).ok()?;
         // Earlier versions lack the last fields, and a zero is how each one's absence is written.
         let rest: &[u8] = match version {
-            1 => &[0; 6],
-            2 => &[0; 5],
+            1 => &[0; 7],
+            2 => &[0; 6],
             _ => &[],
         };
         envelope::decode(&[body, rest].concat(), SURROUNDINGS.name).ok()

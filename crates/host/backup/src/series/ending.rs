@@ -75,9 +75,10 @@ impl Job {
         };
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));
         let emptied = emptied.map(|loss| loss.path.clone()).collect();
+        let broken_links = survey.broken_links(&losses);
         let contents = Contents { parts: survey.parts(), losses, flaws };
         let mounts = survey.mounts.iter().map(|point| point.as_os_str().as_bytes().into()).collect();
-        let uptime = Surroundings { peaks, lists: self.lists(keys), ..surroundings }.encode();
+        let uptime = Surroundings { peaks, broken_links, lists: self.lists(keys), ..surroundings }.encode();
         let mut private = Private { mounts, emptied, contents, uptime, ..self.private(keys) };
         self.make_room(keys, details, &public, &mut private);
         (public, private)

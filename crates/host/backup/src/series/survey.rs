@@ -11,6 +11,7 @@ use cairn_core::{SnapshotId, Timestamp};
 use cairn_format::{
     chunk::ChunkRef,
     series::{Loss, Part, Totals},
+    surroundings::Link,
     tree::Kind,
 };
 
@@ -106,6 +107,12 @@ impl Survey {
                 Some((earlier.get(&*path)?.into(), elsewhere.get(&path).cloned().unwrap_or(path)))
             };
             survey.moved = typed().filter_map(places).filter(|(old, new)| old != new).collect();
+            let named = BTreeSet::from_iter(typed());
+            for link in surroundings.broken_links.iter().filter(|link| named.contains(as_path(&link.named))) {
+                let (named, old) = (as_path(&link.named), as_path(&link.real));
+                let new = elsewhere.get(named).map_or(named, PathBuf::as_path);
+                survey.moved.extend((old != new).then(|| (old.into(), new.into())));
+            }
         }
         for place in Vec::from_iter(survey.parts.keys().filter_map(|path| survey.new_place(path))) {
             survey.parts.entry(place).or_default();
@@ -118,6 +125,16 @@ impl Survey {
     pub(super) fn new_place(&self, path: &Path) -> Option<PathBuf> {
         let (old, new) = path.ancestors().find_map(|above| self.moved.get_key_value(above))?;
         Some(new.iter().chain(path.iter().skip(old.iter().count())).collect())
+    }
+
+    /// What the next backup needs to follow these `losses` to wherever their links lead by then.
+    pub(super) fn broken_links(&self, losses: &[Loss]) -> Vec<Link> {
+        let Some(Past { surroundings, .. }) = &self.before else { return Vec::new() };
+        let whole = BTreeSet::from_iter(self.layout.links.iter().map(|(named, _)| &**named));
+        let lost = BTreeSet::from_iter(losses.iter().flat_map(|loss| as_path(&loss.path).ancestors()));
+        let is_broken =
+            |link: &&Link| !whole.contains(as_path(&link.named)) && lost.contains(as_path(&link.real));
+        surroundings.links.iter().chain(&surroundings.broken_links).filter(is_broken).cloned().collect()
     }
 
     /// Has `path` judged by itself, and not only with the folder that it lies in.

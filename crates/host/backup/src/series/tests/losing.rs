@@ -73,6 +73,24 @@ fn what_a_named_link_leads_to_is_missed_unless_the_link_leads_elsewhere() {
 }
 
 #[test]
+fn a_loss_behind_a_link_that_led_nowhere_ends_when_the_link_leads_to_as_much_again() {
+    let job = job("/srv /srv/link");
+    let leading_to = |real: &str, bytes| Found {
+        links: if real == "/srv/link" { Vec::new() } else { pairs(&[("/srv/link", real)]) },
+        ..found(&[("/srv/a", 900), (&format!("{real}/a"), bytes)])
+    };
+    for (nights, place) in [(1, "/new"), (3, "/new"), (2, "/srv/link"), (2, "/old")] {
+        for (bytes, left) in [(100, Vec::new()), (1, lost(place, 1))] {
+            let mut host = Host::at(Level::THIRD);
+            host.night(&job, &leading_to("/old", 100));
+            (0..nights)
+                .for_each(|_| assert_eq!(host.night(&job, &found(&[("/srv/a", 900)])), lost("/old", 1)));
+            (0..2).for_each(|_| assert_eq!(host.night(&job, &leading_to(place, bytes)), left, "{place}"));
+        }
+    }
+}
+
+#[test]
 fn a_file_that_can_no_longer_be_read_holds_its_last_copy_until_it_is_back() {
     let (mut host, job) = (Host::at(Level::THIRD), job("/srv"));
     let flawed = |unreadable: &[&str], files| Found {
