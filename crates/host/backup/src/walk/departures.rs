@@ -443,7 +443,12 @@ fn only_a_folder_that_was_watched_all_through_a_look_and_lost_no_name_has_kept_t
         assert_eq!(departures.has_kept_all_names((1, 1)), has_kept_all, "{look}");
     }
     departures.begin_look(9, true);
-    assert!(!departures.has_kept_all_names((1, 1)), "a new folder may get its inode");
+    // A child that another test has forked may keep the inode in use until its exec.
+    let has_ended = (0..60_000).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+        !departures.has_kept_all_names((1, 1))
+    });
+    assert!(has_ended, "a new folder may get its inode");
 }
 
 #[test]
