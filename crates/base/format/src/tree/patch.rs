@@ -31,7 +31,7 @@ pub struct Region {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Patch {
     /// The id that the region's bytes would have as a whole chunk. The next backup recognises them by it, and
-    /// readers check them against it, since a patch is made without its bases and so can't be tried first.
+    /// readers check them against it, since a patch is made without its bases.
     pub content: ChunkId,
     /// One to [`MAX_BASES`] data chunks.
     pub bases: Vec<ChunkRef>,
@@ -40,7 +40,7 @@ pub struct Patch {
 
 impl Patch {
     /// The id doesn't say whether it is private, but it mostly is if the first base is.
-    fn names(&self, keys: &HostKeys, content: &[u8]) -> bool {
+    pub fn names(&self, keys: &HostKeys, content: &[u8]) -> bool {
         let mut ways = [Sharing::Fleet, Sharing::Private];
         ways.rotate_left(self.bases.first().is_some_and(ChunkRef::is_private).into());
         ways.iter().any(|way| way.name(keys, content).id == self.content)

@@ -230,7 +230,7 @@ impl Search<'_> {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use bytes::Bytes;
     use cairn_format::{
         keys::{HostKeys, Key},
@@ -240,9 +240,9 @@ mod tests {
 
     use super::*;
 
-    const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+    pub const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
 
-    fn base(signer: &Signer, content: &[u8], doublings: u8) -> Base {
+    pub fn base(signer: &Signer, content: &[u8], doublings: u8) -> Base {
         let reference = ChunkRef::of_data(&KEYS, content);
         let blocks = content.chunks(block_bytes(doublings));
         Base {

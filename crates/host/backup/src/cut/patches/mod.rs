@@ -2,11 +2,12 @@
 //!
 //! The [`Patcher`] of each section follows its place in the file's last version, with the help of [`landmarks`]. It
 //! takes the [`Signatures`] of the chunks there, looks for [`matching`] blocks, and asks the [`rules`] whether a patch is
-//! worthwhile. It also signs what is stored whole, for the next backup.
+//! worthwhile. One that is must pass a [`rehearsal`]. It also signs what is stored whole, for the next backup.
 
 mod landmarks;
 mod matching;
 mod patcher;
+mod rehearsal;
 mod rules;
 
 use std::{

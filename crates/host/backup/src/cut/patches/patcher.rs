@@ -9,7 +9,7 @@ use std::{
 };
 
 use cairn_client::{Life, Nature};
-use cairn_core::ChunkId;
+use cairn_core::{ChunkId, error};
 use cairn_format::{
     chunk::ChunkRef,
     keys::Key,
@@ -19,7 +19,7 @@ use cairn_format::{
 use super::{
     FilePatches, landmarks,
     matching::{self, Allowance, Base},
-    rules,
+    rehearsal, rules,
 };
 use crate::{
     cut::{
@@ -330,23 +330,47 @@ impl<'s, 'a> Patcher<'s, 'a> {
         }
         // Rule 18: the cluster may have lost it.
         self.window.reusable.get(&reference.id)?;
+        let base = Rc::new(self.read(reference, section)?);
+        if !self.file.privacy.allows_base(&reference, base.row.unpadded_bytes()) {
+            return None;
+        }
+        self.loaded.truncate(MOST_CANDIDATES - 1);
+        self.loaded.push_front(base.clone());
+        Some(base)
+    }
+
+    fn read(&mut self, reference: ChunkRef, section: ChunkId) -> Option<Base> {
         if !self.rows.iter().any(|rows| rows.section == section) {
             self.rows.truncate(KEPT_ROWS - 1);
             self.rows.push_front(self.signatures.rows(section));
         }
         let rows = self.rows.iter().find(|rows| rows.section == section)?;
         let (row, signatures) = self.signatures.get(rows, &reference.id)?;
-        if !self.file.privacy.allows_base(&reference, row.unpadded_bytes()) {
-            return None;
-        }
-        let base = Rc::new(Base { reference, row, signatures });
-        self.loaded.truncate(MOST_CANDIDATES - 1);
-        self.loaded.push_front(base.clone());
-        Some(base)
+        Some(Base { reference, row, signatures })
+    }
+
+    /// Whether `script` gives the bytes that `patch` names. If not, only the host's hardware can be at fault, and nothing that
+    /// it has made tonight deserves trust. `None` if the signatures have gone from the cache, or been made coarser.
+    fn rehearse(&mut self, new: New, script: &[u8], patch: &Patch, attempt: &Attempt) -> Option<bool> {
+        let read = patch
+            .bases
+            .iter()
+            .zip(&attempt.chosen)
+            .map(|(base, it)| self.read(*base, it.section).filter(|read| read.row == it.base.row));
+        let bases = read.collect::<Option<Vec<_>>>()?;
+        let bytes =
+            rehearsal::outcome(self.signatures.signer(), script, &bases, &attempt.matches, new.content);
+        Some(bytes.is_some_and(|bytes| patch.names(&self.cutter.keys, &bytes)))
     }
 
     /// Stores the patch, if it is worthwhile.
-    fn encode(&self, new: New, name: &ChunkRef, attempt: &Attempt, outbox: &mut Outbox) -> Option<Region> {
+    fn encode(
+        &mut self,
+        new: New,
+        name: &ChunkRef,
+        attempt: &Attempt,
+        outbox: &mut Outbox,
+    ) -> Option<Region> {
         let Attempt { chosen, matches, history, .. } = attempt;
         if chosen.is_empty() || self.is_renewal {
             return None;
@@ -361,6 +385,13 @@ impl<'s, 'a> Patcher<'s, 'a> {
             return None;
         }
         let reference = self.file.privacy.name_patch(&self.cutter.keys, &script);
+        if !self.rehearse(new, &script, &patch, attempt)? {
+            let id = reference.id;
+            self.cutter
+                .report
+                .fail(error!(Corrupt, "patch {id} changed while it was made; test this machine's memory"));
+            return None;
+        }
         outbox.push_data(reference, &script, None, Nature { life: Life::Short, is_change: true });
         Some(Region { len: new.content.len() as u64, chunk: Some(reference), patch: Some(Arc::new(patch)) })
     }
