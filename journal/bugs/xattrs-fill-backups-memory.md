@@ -15,6 +15,5 @@ they are built. The two nights take 102 and 65 MiB.
 
 Without room in the cache's folder they stay in memory.
 
-Open for a deep chain with such a file at every level, which the script in `dev/open-bugs` makes. With 300 levels the first backup took 629 MiB, an unchanged
-night 84, and one after every file was touched 1,213. Side by side, the same folders took 140. The guess that each open folder holds an old leaf can't
-explain a first backup. The cause wasn't found, and no fix was tried.
+**A deep chain** with such a file at every level still took 629 MiB for 300 levels, and 1,213 after every file was touched. The walk was the wrong suspect: `heaptrack` showed
+609 MB in the count of files that follows it (`series/totals.rs`), which keeps a decoded leaf for each open folder. It now drops the attributes. The two nights take 65 and 51 MiB.

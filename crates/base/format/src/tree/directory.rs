@@ -117,6 +117,10 @@ impl DirectoryBuilder {
             self.cut_afresh(keys, nodes);
         }
         self.add(keys, entry, nodes);
+        // The next entry may be long in coming, and many folders may be open.
+        if self.leaf_bytes >= 2 * LEAF_BYTES {
+            self.cut_afresh(keys, nodes);
+        }
     }
 
     /// Returns the directory's top node.

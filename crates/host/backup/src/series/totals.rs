@@ -30,7 +30,7 @@ impl Listing {
         while self.leaf.peek().is_none()
             && let Some(next) = self.ahead.pop()
         {
-            let entries = match DirectoryNode::decode(&nodes(next)?).ok()? {
+            let mut entries = match DirectoryNode::decode(&nodes(next)?).ok()? {
                 DirectoryNode::Entries(entries) => entries,
                 DirectoryNode::Amended(leaf) => leaf.apply(&nodes(leaf.base())?).ok()?,
                 DirectoryNode::Branches(branches) => {
@@ -38,6 +38,8 @@ impl Listing {
                     continue;
                 }
             };
+            // Each open folder keeps a leaf, and one entry's xattrs may take megabytes.
+            entries.iter_mut().for_each(|entry| entry.xattrs = Vec::new());
             self.leaf = entries.into_iter().peekable();
         }
         Some(self.leaf.peek().map(|entry| &entry.name[..]))

@@ -14,7 +14,7 @@ const LARGE_BYTES: u64 = 256 << 10;
 /// Enough for one night's dumps, if their names begin with the date.
 const NEIGHBOURS: usize = 32;
 
-/// The last folders and large files that the walk has passed in a stored directory.
+/// The last folders and large files that the walk has passed in a stored directory, without their xattrs.
 #[derive(Default)]
 pub struct Neighbours(VecDeque<Entry>);
 
@@ -22,14 +22,15 @@ impl Neighbours {
     pub fn note(&mut self, entry: &Entry) {
         if may_be_replaced(entry) {
             self.0.drain(..self.0.len().saturating_sub(NEIGHBOURS - 1));
-            self.0.push_back(entry.clone());
+            self.0.push_back(Entry { xattrs: Vec::new(), ..entry.clone() });
         }
     }
 
     /// `next` is the stored entry that follows `name`.
     pub fn like(&self, name: &[u8], next: Option<&Entry>) -> Option<Box<Entry>> {
         let mut entries = self.0.iter().rev().chain(next.filter(|next| may_be_replaced(next)));
-        entries.find(|entry| without_digits(&entry.name).eq(without_digits(name))).cloned().map(Box::new)
+        let found = entries.find(|entry| without_digits(&entry.name).eq(without_digits(name)))?;
+        Some(Box::new(Entry { xattrs: Vec::new(), ..found.clone() }))
     }
 }
 
