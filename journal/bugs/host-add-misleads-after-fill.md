@@ -1,6 +1,6 @@
 # After a fill, the refusal of a removed host's name gave wrong advice
 
-A lead from an independent test of the mirror, by a model.
+Scripts: `fill-strands-removed-host`. Found by an independent test of the mirror, by a model.
 
 **How it showed.** `host add` said to wait for `cairn gc`, or to undelete. But the fill had listed the host's snapshots again, so neither did anything.
 

@@ -15,7 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Context, Error, Result, ensure, error};
+use cairn_core::{Context, Error, ErrorKind, Result, ensure, error};
 use cairn_mirror::{Bucket, Kind, Name};
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
@@ -77,6 +77,16 @@ fn silent(path: &str) -> Error {
     error!(Unavailable, "{path} doesn't answer; see to its disk or its server")
 }
 
+/// A bad sector gives the same error as a share whose server is away. Only trying again tells them apart.
+fn failed_read(cause: io::Error) -> Error {
+    match Errno::from_io_error(&cause) {
+        Some(Errno::IO | Errno::TIMEDOUT | Errno::HOSTDOWN | Errno::BADMSG | Errno::UCLEAN) => {
+            error!(Unavailable, "{cause}")
+        }
+        _ => cause.into(),
+    }
+}
+
 #[derive(Clone)]
 pub struct Folder(Arc<Root>);
 
@@ -131,7 +141,10 @@ impl Folder {
             let Some((folder, dir)) = pending.pop() else { return Ok(None) };
             let read = move |root: &Root| {
                 let page = root.read_page(&folder, dir, &mut pending, is_wanted);
-                Ok((page.context(|| format!("can't list {}/{folder}", root.path))?, pending))
+                Ok((
+                    page.map_err(failed_read).context(|| format!("can't list {}/{folder}", root.path))?,
+                    pending,
+                ))
             };
             let (page, pending) = this.call(0, read).await?;
             Result::<_>::Ok(Some((stream::iter(page).map(Ok), (this, pending))))
@@ -143,8 +156,12 @@ impl Folder {
 impl Root {
     /// To wait wouldn't help, since a new mount is another folder than the one that is held.
     fn check_is_in_place(&self) -> Result<()> {
+        let found = stat(&self.path).map_err(|cause| failed_read(cause.into()));
+        if found.as_ref().is_err_and(|error| error.is(ErrorKind::Unavailable)) {
+            return Err(silent(&self.path));
+        }
         ensure!(
-            stat(&self.path).is_ok_and(|found| Target::Opened(found.st_dev, found.st_ino) == self.identity),
+            found.is_ok_and(|found| Target::Opened(found.st_dev, found.st_ino) == self.identity),
             Io,
             "{} has been unmounted or moved; put it back, and run the command again",
             self.path
@@ -196,10 +213,7 @@ impl Root {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 Err(error!(Corrupt, "it is cut short"))
             }
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
-                Err(error!(Corrupt, "its disk can't read it"))
-            }
-            read => Ok(read.map(|()| bytes.into())?),
+            read => read.map(|()| bytes.into()).map_err(failed_read),
         }
     }
 
@@ -259,7 +273,7 @@ impl Bucket for Folder {
     }
 
     fn len(&self, name: String) -> BoxFuture<'_, Result<Option<u64>>> {
-        self.call(0, move |root| Ok(root.len(&name)?)).boxed()
+        self.call(0, move |root| root.len(&name).map_err(failed_read)).boxed()
     }
 
     fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64)>> {
@@ -298,6 +312,15 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
+
+    #[tokio::test]
+    async fn one_error_of_the_disk_is_no_proof_of_damage() {
+        let place = tempfile::tempdir().unwrap();
+        // No process has memory at address 0, so reading that gives EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", place.path().join("a")).unwrap();
+        let folder = Folder::open(place.path().to_str().unwrap(), false).unwrap();
+        assert_eq!(folder.read("a".into(), 0..1).await.unwrap_err().kind, ErrorKind::Unavailable);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_call_that_hangs_fails_and_no_other_is_made_until_it_returns() {

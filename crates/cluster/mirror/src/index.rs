@@ -57,7 +57,7 @@ impl Index {
         Self { site, opened: Mutex::default() }
     }
 
-    async fn read_whole(&self, segment: SegmentRef) -> Result<Vec<Entry>> {
+    pub async fn read_whole(&self, segment: SegmentRef) -> Result<Vec<Entry>> {
         let body = self.site.read(Name::Object(Kind::Segment, segment.object.id), segment.object.len).await?;
         self.site.env.compute(move || portable::decode(&segment, &body)).await
     }

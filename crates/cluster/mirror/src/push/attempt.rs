@@ -97,7 +97,8 @@ impl Attempt<'_> {
             Err(error) => return Err(error),
         };
         let mut uploaders = site.uploaders(&old).await?;
-        let (url, number, survey) = (site.address.to_string(), old.number + 1, Survey::take(site).await?);
+        let (url, number, mut survey) = (site.address.to_string(), old.number + 1, Survey::take(site).await?);
+        survey.acquit(site, &old).await?;
 
         let old_horizon = old_horizon.unwrap_or(Horizon { uploads: None, copies: old.last_writer });
         let horizon = if aim == Aim::Send { replica.read().horizon() } else { old_horizon };

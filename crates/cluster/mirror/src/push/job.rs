@@ -27,7 +27,7 @@ use crate::{
 
 const HEADERS_AT_ONCE: usize = 32;
 /// Each may take 60 MB while it is decoded.
-const SEGMENTS_AT_ONCE: usize = 4;
+pub const SEGMENTS_AT_ONCE: usize = 4;
 
 pub struct Pushing {
     pub(super) connection: OnceLock<Connection>,

@@ -3,10 +3,13 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{ObjectId, Position, Result};
+use cairn_core::{ObjectId, Position, Result, SegmentRef};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{Condition, Kind, Manifest, Name, PackRow, Site, manifest::is_damage, name::written_for};
+use super::job::SEGMENTS_AT_ONCE;
+use crate::{
+    Condition, Kind, Manifest, Name, PackRow, Site, index::Index, manifest::is_damage, name::written_for,
+};
 
 const LOOKS_AT_ONCE: usize = 32;
 
@@ -14,6 +17,7 @@ pub struct Survey {
     /// For each kind, the ids and lengths in order.
     listed: [Vec<(ObjectId, u32)>; 4],
     suspects: BTreeSet<Name>,
+    acquitted: BTreeSet<Name>,
     revocations: Vec<Position>,
 }
 
@@ -30,12 +34,29 @@ impl Survey {
             listed[kind as usize].sort_unstable();
         }
         let suspects = site.list(Name::SUSPECTS).map_ok(|(name, _)| name).try_collect().await?;
-        Ok(Self { listed, suspects, revocations: site.revocations().await? })
+        Ok(Self { listed, suspects, acquitted: BTreeSet::new(), revocations: site.revocations().await? })
     }
 
     /// The notes that a manifest whose remnant has this position makes needless.
     pub fn revocations_up_to(&self, position: Position) -> impl Iterator<Item = Name> {
         self.revocations.iter().filter(move |&&noted| noted <= position).map(|&noted| Name::Revocation(noted))
+    }
+
+    /// Takes back the reports of segments that can be read after all. To rebuild one would lose the entries of any pack that can't.
+    pub async fn acquit(&mut self, site: &Site, manifest: &Manifest) -> Result<()> {
+        let index = &Index::new(site.clone());
+        let note = |segment: &SegmentRef| Name::Suspect(Kind::Segment, segment.object.id);
+        let reported =
+            manifest.index.iter().flatten().filter(|segment| self.suspects.contains(&note(segment)));
+        let examine = |&segment: &SegmentRef| async move {
+            match index.read_whole(segment).await {
+                Err(error) if is_damage(&error) => Ok(None),
+                read => read.map(|_| Some(note(&segment))),
+            }
+        };
+        let exams = stream::iter(Vec::from_iter(reported.map(examine))).buffer_unordered(SEGMENTS_AT_ONCE);
+        self.acquitted = exams.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        Ok(())
     }
 
     /// Those of the manifest's objects that are missing, have another length, or were reported.
@@ -48,7 +69,8 @@ impl Survey {
         let packs = packs.iter().filter(|pack| pack.condition != Condition::Damaged);
         let mut doubtful = Vec::new();
         for (kind, id, len) in manifest.objects().chain(packs.map(|pack| (Kind::Pack, pack.id, pack.len))) {
-            let is_suspect = self.suspects.contains(&Name::Suspect(kind, id));
+            let note = Name::Suspect(kind, id);
+            let is_suspect = self.suspects.contains(&note) && !self.acquitted.contains(&note);
             if is_suspect || self.listed[kind as usize].binary_search(&(id, len)).is_err() {
                 doubtful.push((Name::Object(kind, id), len, is_suspect));
             }

@@ -310,3 +310,20 @@ fn a_first_push_goes_on_though_what_it_had_sent_was_collected_and_uploaded_again
         scene.push().await.unwrap();
     });
 }
+
+#[test]
+fn a_push_keeps_a_reported_segment_that_can_be_read_again() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 1).await;
+        let mirror = scene.open().await.unwrap();
+        let root = scene.root(&mirror).await;
+        scene.cluster.forget(vec![mirror.snapshots(|_| true).await.unwrap()[0].record.id()]).await.unwrap();
+        for segment in mirror.manifest().index.iter().flatten() {
+            mirror.site.suspect(Kind::Segment, segment.object.id).await.unwrap();
+        }
+        scene.server.rot(packs_of(&mirror).await.iter().map(PackRow::name).collect());
+        assert_eq!(scene.push().await.unwrap().objects_mended, 0);
+        scene.server.set(|_| None);
+        scene.read_root(&scene.open().await.unwrap(), root).await.unwrap();
+    });
+}
