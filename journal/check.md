@@ -37,8 +37,8 @@ edges, and only the parts of snapshots above it are walked again to find names.
 
 ## Limits
 
-Wrong bytes that no snapshot refers to yet can't be found, since nobody has shown their key. The set of damaged
-chunks, and of the tree chunks above them, is held in memory.
+Wrong bytes that no snapshot refers to yet can't be found, since nobody has shown their key. The list of bad
+packs is held in memory, and so is each copy that has been read and doesn't open.
 
 ## A large store: on the nodes, in steps
 

@@ -1,9 +1,13 @@
 //! From doubtful chunks to the snapshots and files that lack them.
 
-use std::{collections::HashSet, future::ready, sync::Arc};
+use std::{
+    future::ready,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use cairn_core::{Error, ErrorKind, ObjectId, Result};
+use cairn_env::{Disk, sorter::Sorter};
 use cairn_format::{
     chunk::{ChunkKind, ChunkRef},
     tree::Kind,
@@ -13,6 +17,7 @@ use cairn_restore::read::{SnapshotPath, Step, Tree, Walk};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
+    chunk_set::{BUFFER_BYTES, ChunkSet, Settled},
     context::{Reading, Subject},
     records::{Need, Sets, fingerprint, pages},
     report::DamagedSnapshot,
@@ -23,17 +28,20 @@ const LISTED_PATHS: usize = 100;
 const SNAPSHOTS_AT_ONCE: usize = 16;
 
 /// The fingerprints of the chunks that couldn't be read.
-#[derive(Default)]
 pub struct Gaps {
     /// These have no good copy.
-    pub missing: Vec<u64>,
+    pub missing: ChunkSet,
     /// These may have one on nodes that don't answer.
-    pub silent: Vec<u64>,
+    pub silent: ChunkSet,
 }
 
 impl Gaps {
-    pub fn note(&mut self, chunk: u64, error: &Error) {
-        if error.is(ErrorKind::Unavailable) { &mut self.silent } else { &mut self.missing }.push(chunk);
+    pub fn new(disk: &Arc<dyn Disk>) -> Self {
+        Self { missing: ChunkSet::new(disk, "missing"), silent: ChunkSet::new(disk, "silent") }
+    }
+
+    pub fn note(&mut self, chunk: u64, error: &Error) -> Result<()> {
+        if error.is(ErrorKind::Unavailable) { &mut self.silent } else { &mut self.missing }.add(&[chunk])
     }
 }
 
@@ -47,7 +55,7 @@ pub async fn confirm(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Resul
             check.reader.read_with(&doubts.iter().map(Need::id).collect::<Vec<_>>(), verify).await?;
         for (need, outcome) in doubts.iter().zip(outcomes) {
             if let (Some(reference), Err(error)) = (need.reference(), outcome) {
-                gaps.note(fingerprint(&reference), &error);
+                gaps.note(fingerprint(&reference), &error)?;
             }
         }
     }
@@ -56,56 +64,83 @@ pub async fn confirm(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Resul
 
 /// The chunks that snapshots need, and whose every copy is in a pack that is lost or rejected. They may still be read,
 /// but the cluster no longer keeps them safe, and counts their snapshots as damaged.
-#[derive(Default)]
 pub struct Unkept {
     /// Each chunk, with each of its packs.
-    chunks: Vec<(u64, ObjectId)>,
-    /// Those of `chunks` that are trees. No walk stumbles over one that can be read.
-    trees: Vec<u64>,
+    data: Sorter<[u64; 2]>,
+    /// The same for trees. No walk stumbles over one that can be read.
+    trees: Sorter<[u64; 2]>,
+    /// These have been stored again since, and don't count.
+    pub saved: ChunkSet,
+}
+
+/// What is left of an [`Unkept`].
+pub struct AtRisk {
+    chunks: ChunkSet,
+    trees: ChunkSet,
 }
 
 impl Unkept {
-    pub fn note(&mut self, chunk: &ChunkRef, packs: impl Iterator<Item = ObjectId>) {
-        self.chunks.extend(packs.map(|pack| (fingerprint(chunk), pack)));
-        self.trees.extend((chunk.kind == ChunkKind::Tree).then(|| fingerprint(chunk)));
+    pub fn new(disk: &Arc<dyn Disk>) -> Self {
+        let [data, trees] =
+            ["unkept-data", "unkept-trees"].map(|name| Sorter::new(disk.clone(), name.into(), BUFFER_BYTES));
+        Self { data, trees, saved: ChunkSet::new(disk, "saved") }
     }
 
-    pub fn remove(&mut self, saved: &HashSet<u64>) {
-        self.chunks.retain(|(chunk, _)| !saved.contains(chunk));
-        self.trees.retain(|tree| !saved.contains(tree));
+    pub fn note(&mut self, chunk: &ChunkRef, mut packs: impl Iterator<Item = ObjectId>) -> Result<()> {
+        let set = if chunk.kind == ChunkKind::Tree { &mut self.trees } else { &mut self.data };
+        packs.try_for_each(|pack| set.add(&[[fingerprint(chunk), pack.0]]))
     }
 
-    pub fn packs(&self) -> PackSet {
-        self.chunks.iter().map(|&(_, pack)| pack).collect()
+    /// Also returns the packs of those chunks.
+    pub fn finish(mut self, disk: &Arc<dyn Disk>) -> Result<(AtRisk, PackSet)> {
+        let (mut left, mut packs) = (AtRisk::nothing(disk), PackSet::new());
+        for (set, are_trees) in [(&mut self.data, false), (&mut self.trees, true)] {
+            for page in pages(set) {
+                let mut page = page?;
+                let saved = self.saved.among(page.iter().map(|&[chunk, _]| chunk))?;
+                page.retain(|[chunk, _]| saved.binary_search(chunk).is_err());
+                packs.extend(page.iter().map(|&[_, pack]| ObjectId(pack)));
+                let chunks = Vec::from_iter(page.iter().map(|&[chunk, _]| chunk));
+                left.chunks.add(&chunks)?;
+                left.trees.add(if are_trees { &chunks } else { &[] })?;
+            }
+        }
+        Ok((left, packs))
     }
 }
 
-/// The snapshots whose files need one of the `lacking` or `unkept` chunks. The files that can be read are named only
+impl AtRisk {
+    fn nothing(disk: &Arc<dyn Disk>) -> Self {
+        Self { chunks: ChunkSet::new(disk, "at-risk"), trees: ChunkSet::new(disk, "trees-at-risk") }
+    }
+}
+
+/// The snapshots whose files need a chunk that is `lacking` or `at_risk`. The files that can be read are named only
 /// in a snapshot that lacks nothing.
 pub async fn trace(
     check: &Reading,
     sets: &mut Sets,
-    lacking: Vec<u64>,
-    unkept: &Unkept,
+    lacking: ChunkSet,
+    at_risk: Option<AtRisk>,
 ) -> Result<Vec<DamagedSnapshot>> {
-    let at_risk = unkept.chunks.iter().map(|&(chunk, _)| chunk).collect();
-    let (hit, at_risk) = (with_ancestors(sets, lacking)?, with_ancestors(sets, at_risk)?);
-    let (causes, trees) = ([hit, at_risk].map(Arc::new), with_ancestors(sets, unkept.trees.clone())?);
-    let reaches = |subject: &Subject, set: &HashSet<u64>| {
-        subject.root.is_some_and(|root| set.contains(&fingerprint(&root)))
-    };
-    let is_hit = |subject: &&Subject| causes.iter().any(|cause| reaches(subject, cause));
+    let AtRisk { chunks, trees } = at_risk.unwrap_or_else(|| AtRisk::nothing(&sets.disk));
+    let mut with_ancestors = |set: ChunkSet| set.with_ancestors(&mut sets.edges, &sets.disk);
+    let (causes, trees) =
+        ([with_ancestors(lacking)?, with_ancestors(chunks)?].map(Arc::new), with_ancestors(trees)?);
     let judge = async |subject: &Subject| {
-        for cause in causes.iter().filter(|cause| reaches(subject, cause)) {
-            let damaged = name_paths(check, subject, cause).await?;
-            if !damaged.paths.is_empty() {
-                return Ok(Some(damaged));
+        let Some(root) = subject.root.as_ref().map(fingerprint) else { return Ok(None) };
+        for cause in &causes {
+            if cause.contains(root)? {
+                let damaged = name_paths(check, subject, cause).await?;
+                if !damaged.paths.is_empty() {
+                    return Ok(Some(damaged));
+                }
             }
         }
         // An amended folder still names the chunks of the files that it has dropped, and no restore reads those.
-        Ok(reaches(subject, &trees).then(|| subject.lacking(vec![SnapshotPath::root()])))
+        Ok(trees.contains(root)?.then(|| subject.lacking(vec![SnapshotPath::root()])))
     };
-    let judged = stream::iter(check.subjects.iter().filter(is_hit)).map(judge).buffered(SNAPSHOTS_AT_ONCE);
+    let judged = stream::iter(&check.subjects).map(judge).buffered(SNAPSHOTS_AT_ONCE);
     judged.try_filter_map(|damaged| ready(Ok(damaged))).try_collect().await
 }
 
@@ -122,19 +157,7 @@ impl Subject {
     }
 }
 
-/// These chunks, and every tree chunk above one.
-fn with_ancestors(sets: &mut Sets, mut level: Vec<u64>) -> Result<HashSet<u64>> {
-    let mut all = HashSet::new();
-    while !level.is_empty() {
-        level.retain(|&chunk| all.insert(chunk));
-        level.sort_unstable();
-        sets.edges.sort();
-        level = sets.edges.find(&level)?.iter().map(|edge| edge.parent).collect();
-    }
-    Ok(all)
-}
-
-async fn name_paths(check: &Reading, subject: &Subject, hit: &Arc<HashSet<u64>>) -> Result<DamagedSnapshot> {
+async fn name_paths(check: &Reading, subject: &Subject, hit: &Arc<Settled>) -> Result<DamagedSnapshot> {
     let Subject { snapshot, root } = subject;
     let mut damaged = subject.lacking(Vec::new());
     let mut note = |path| {
@@ -145,19 +168,24 @@ async fn name_paths(check: &Reading, subject: &Subject, hit: &Arc<HashSet<u64>>)
     };
     let root = root.expect("only a snapshot with a root is hit");
     let (env, reader) = (check.reader.env().clone(), check.reader.clone());
-    let (tree, filter) = (Tree { env, reader, keys: check.keys[&snapshot.host], root }, hit.clone());
-    let mut walk = Walk::filtered(&tree, move |node| filter.contains(&fingerprint(node)));
+    let tree = Tree { env, reader, keys: check.keys[&snapshot.host], root };
+    let failure = Arc::new(OnceLock::new());
+    let (filter, failed) = (hit.clone(), failure.clone());
+    let is_hit = move |node: &ChunkRef| {
+        filter.contains(fingerprint(node)).map_err(|error| _ = failed.set(error)) == Ok(true)
+    };
+    let mut walk = Walk::filtered(&tree, is_hit);
     while let Some(step) = walk.next().await? {
         match step {
             Step::LostEntries(_) => note(walk.folder().clone()),
             Step::Entry(entry)
                 if matches!(entry.kind, Kind::File(_))
-                    && entry.chunk().is_some_and(|chunk| hit.contains(&fingerprint(&chunk))) =>
+                    && entry.chunk().map_or(Ok(false), |chunk| hit.contains(fingerprint(&chunk)))? =>
             {
                 note(walk.folder().join(&entry.name));
             }
             _ => {}
         }
     }
-    Ok(damaged)
+    failure.get().cloned().map_or(Ok(damaged), Err)
 }

@@ -13,6 +13,7 @@
 //! The sets that grow with the store spill to disk. Collection may retire any pack meanwhile, so a finding
 //! counts only if the ledger still lists its pack afterwards, and a chunk is missing only if a read fails.
 
+mod chunk_set;
 mod context;
 mod damage;
 mod mirror;
@@ -72,20 +73,21 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
     let check = Check::begin(cluster, options, scope, lease).await?;
     let mut sets = Sets::new(&options.scratch);
     let mut report = Report { snapshots: check.subjects.len() as u64, ..Report::default() };
-    let mut gaps = Gaps::default();
+    let mut gaps = Gaps::new(&options.scratch);
     trees::visit(&check, &mut sets, &mut gaps).await?;
-    let mut unkept = Unkept::default();
+    let mut unkept = Unkept::new(&options.scratch);
     let (mut faults, suspects) = packs::examine(&check, &mut sets, &mut unkept, &mut report).await?;
     damage::confirm(&check, &mut sets, &mut gaps).await?;
-    packs::convict(suspects, &gaps, &mut faults);
+    packs::convict(suspects, &mut gaps, &mut faults)?;
     if options.is_admin && options.read_share > 0.0 {
         let wrong = faults.iter().filter(|fault| fault.is_wrong).map(|fault| fault.pack).collect();
-        unkept.remove(&rescue::rescue(&check, &mut sets, &wrong).await?);
+        rescue::rescue(&check, &mut sets, &wrong, &mut unkept.saved).await?;
     }
     report.lost_packs = check.view.packs.lost().len() as u64;
-    report.damaged_snapshots = damage::trace(&check, &mut sets, gaps.missing, &unkept).await?;
+    let (at_risk, unkept_packs) = unkept.finish(&options.scratch)?;
+    report.damaged_snapshots = damage::trace(&check, &mut sets, gaps.missing, Some(at_risk)).await?;
     report.damaged_snapshots.extend(damage::without_roots(&check));
-    report.unchecked_snapshots = damage::trace(&check, &mut sets, gaps.silent, &Unkept::default()).await?;
+    report.unchecked_snapshots = damage::trace(&check, &mut sets, gaps.silent, None).await?;
     if faults.is_empty() && report.is_clean() {
         check.note_verified(&report).await?;
         return Ok(report);
@@ -132,7 +134,7 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
         tracing::warn!(%error, "can't mark the bad packs as lost; check again");
         report.bad_packs.iter_mut().for_each(|bad| bad.is_marked_lost = false);
     }
-    report.bad_packs.extend(unkept.packs().into_iter().map(|pack| {
+    report.bad_packs.extend(unkept_packs.into_iter().map(|pack| {
         let error = if check.view.packs.may_be_found(pack) {
             error!(NotFound, "it is lost unless its disks return, though some of its files may still restore")
         } else {

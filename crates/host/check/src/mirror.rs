@@ -1,6 +1,6 @@
 //! Checking a mirror. Trees, patches and damage are dealt with as in a cluster; the objects are examined here.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use cairn_core::{Entry, Error, ErrorKind, Result, error};
 use cairn_ledger::Snapshot;
@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Options, Reading, Report,
+    chunk_set::ChunkSet,
     damage::{self, Gaps},
     records::{Need, Sets, StoredCopy, fingerprint, pages},
     trees,
@@ -34,7 +35,7 @@ pub async fn check_mirror(
 ) -> Result<(Report, Vec<BadObject>)> {
     let (site, manifest) = (&mirror.site, mirror.manifest());
     let reading = Reading::of(snapshots, &options, mirror.reader())?;
-    let (mut sets, mut gaps) = (Sets::new(&options.scratch), Gaps::default());
+    let (mut sets, mut gaps) = (Sets::new(&options.scratch), Gaps::new(&options.scratch));
     let mut report = Report { snapshots: reading.subjects.len() as u64, ..Report::default() };
     let mut bad = examine_lists(site, &manifest, options.read_share > 0.0).await?;
     trees::visit(&reading, &mut sets, &mut gaps).await?;
@@ -84,10 +85,10 @@ pub async fn check_mirror(
     sets.doubts.add(&Vec::from_iter(sets.copies.between(first, u64::MAX)?.iter().map(|copy| copy.need)))?;
 
     damage::confirm(&reading, &mut sets, &mut gaps).await?;
-    bad.extend(examine_packs_of(site, &reading, &mut sets, &gaps.missing, &bad).await?);
-    report.damaged_snapshots = damage::trace(&reading, &mut sets, gaps.missing, &Default::default()).await?;
+    bad.extend(examine_packs_of(site, &reading, &mut sets, &mut gaps.missing, &bad).await?);
+    report.damaged_snapshots = damage::trace(&reading, &mut sets, gaps.missing, None).await?;
     report.damaged_snapshots.extend(damage::without_roots(&reading));
-    report.unchecked_snapshots = damage::trace(&reading, &mut sets, gaps.silent, &Default::default()).await?;
+    report.unchecked_snapshots = damage::trace(&reading, &mut sets, gaps.silent, None).await?;
     // Two pushes may have ended meanwhile, and the second removes what only our manifest names.
     let newest = site.newest().await?.map_or(0, |newest| newest.number);
     if newest > manifest.number + 1 && !(bad.is_empty() && report.is_clean()) {
@@ -101,14 +102,17 @@ async fn examine_packs_of(
     site: &Site,
     reading: &Reading,
     sets: &mut Sets,
-    missing: &[u64],
+    missing: &mut ChunkSet,
     known: &[BadObject],
 ) -> Result<Vec<BadObject>> {
-    let (missing, mut bad) = (HashSet::<_>::from_iter(missing), Vec::new());
-    let is_missing =
-        |copy: &StoredCopy| copy.need.reference().is_some_and(|chunk| missing.contains(&fingerprint(&chunk)));
-    for page in pages(&mut sets.copies).take_while(|_| !missing.is_empty()) {
-        for copies in page?.chunk_by(|a, b| a.pack() == b.pack()) {
+    let (has_any, mut bad) = (!missing.is_empty(), Vec::new());
+    let name_of = |copy: &StoredCopy| copy.need.reference().map(|chunk| fingerprint(&chunk));
+    for page in pages(&mut sets.copies).take_while(|_| has_any) {
+        let page = page?;
+        let missing = missing.among(page.iter().filter_map(name_of))?;
+        let is_missing =
+            |copy: &StoredCopy| name_of(copy).is_some_and(|it| missing.binary_search(&it).is_ok());
+        for copies in page.chunk_by(|a, b| a.pack() == b.pack()) {
             let (pack, name) = (copies[0].pack(), Name::Object(Kind::Pack, copies[0].pack().id));
             if copies.iter().any(is_missing) && !known.iter().any(|object| object.name == name) {
                 bad.extend(judge(site, name, read_pack(site, reading, name, pack.len, copies).await).await?);

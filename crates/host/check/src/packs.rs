@@ -43,8 +43,11 @@ pub struct Suspect {
 }
 
 /// Adds to `faults` the suspects whose chunks could be read: a good copy proves that the name is right.
-pub fn convict(suspects: Vec<Suspect>, gaps: &Gaps, faults: &mut Vec<Fault>) {
-    let missing: HashSet<_> = gaps.missing.iter().chain(&gaps.silent).collect();
+pub fn convict(suspects: Vec<Suspect>, gaps: &mut Gaps, faults: &mut Vec<Fault>) -> Result<()> {
+    let names =
+        || suspects.iter().filter_map(|suspect| suspect.need.reference()).map(|name| fingerprint(&name));
+    let missing: HashSet<_> =
+        gaps.missing.among(names())?.into_iter().chain(gaps.silent.among(names())?).collect();
     let has_good_copy =
         |need: Need| need.reference().is_some_and(|name| !missing.contains(&fingerprint(&name)));
     for Suspect { fault, .. } in suspects.into_iter().filter(|suspect| has_good_copy(suspect.need)) {
@@ -54,6 +57,7 @@ pub fn convict(suspects: Vec<Suspect>, gaps: &Gaps, faults: &mut Vec<Fault>) {
             None => faults.push(fault),
         }
     }
+    Ok(())
 }
 
 #[derive(Default)]
@@ -147,7 +151,7 @@ async fn locate_needs(check: &Check<'_>, sets: &mut Sets, unkept: &mut Unkept) -
             if places.is_empty() {
                 sets.doubts.add(&[need])?;
                 if let Some(reference) = need.reference().filter(|_| !lost.is_empty()) {
-                    unkept.note(&reference, lost.iter().map(|place| place.pack.id));
+                    unkept.note(&reference, lost.iter().map(|place| place.pack.id))?;
                 }
                 let rejected = lost.iter().find(|place| !packs.may_be_found(place.pack.id));
                 sets.rejected.add(rejected.map(|&place| StoredCopy::new(need, place)).as_slice())?;

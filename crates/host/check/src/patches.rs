@@ -89,7 +89,7 @@ impl Patches {
             })
             .buffered(BATCHES_AT_ONCE);
         while let Some(wrong) = verified.next().await {
-            gaps.missing.extend(wrong?.iter().map(fingerprint));
+            gaps.missing.add(&Vec::from_iter(wrong?.iter().map(fingerprint)))?;
         }
         Ok(())
     }

@@ -19,6 +19,7 @@ const BUFFER_BYTES: usize = 16 << 20;
 const PAGE_RECORDS: usize = 1 << 16;
 
 pub struct Sets {
+    pub disk: Arc<dyn Disk>,
     /// Every chunk that a snapshot names.
     pub needs: Sorter<Need>,
     pub edges: Sorter<Edge>,
@@ -32,6 +33,7 @@ pub struct Sets {
 impl Sets {
     pub fn new(disk: &Arc<dyn Disk>) -> Self {
         Self {
+            disk: disk.clone(),
             needs: Sorter::new(disk.clone(), "needs".into(), BUFFER_BYTES),
             edges: Sorter::new(disk.clone(), "edges".into(), BUFFER_BYTES),
             copies: Sorter::new(disk.clone(), "copies".into(), BUFFER_BYTES),

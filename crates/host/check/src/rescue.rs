@@ -12,12 +12,13 @@ use cairn_ledger::{Batch, Command, Lease, PackSet, Role};
 use cairn_store::ObjectWriter;
 
 use super::{
+    chunk_set::ChunkSet,
     context::Check,
     records::{Sets, StoredCopy, fingerprint, pages},
 };
 
-/// `wrong` has the packs that are about to be rejected. Returns the fingerprints of the chunks that are safe again.
-pub async fn rescue(check: &Check<'_>, sets: &mut Sets, wrong: &PackSet) -> Result<HashSet<u64>> {
+/// `wrong` has the packs that are about to be rejected. The chunks that are safe again go to `saved`.
+pub async fn rescue(check: &Check<'_>, sets: &mut Sets, wrong: &PackSet, saved: &mut ChunkSet) -> Result<()> {
     if !wrong.is_empty() {
         for page in pages(&mut sets.copies) {
             let mut copies = page?;
@@ -25,11 +26,11 @@ pub async fn rescue(check: &Check<'_>, sets: &mut Sets, wrong: &PackSet) -> Resu
             sets.rejected.add(&copies)?;
         }
     }
-    let (mut output, mut saved) = (None, HashSet::new());
+    let mut output = None;
     'packs: for page in pages(&mut sets.rejected) {
         for copies in page?.chunk_by(|a, b| a.pack() == b.pack()) {
             match save(check, &mut output, copies).await {
-                Ok(chunks) => saved.extend(chunks),
+                Ok(chunks) => saved.add(&chunks)?,
                 Err(error) => {
                     tracing::warn!(%error, "can't store the sound chunks of a bad pack again; check again");
                     break 'packs;
@@ -40,7 +41,7 @@ pub async fn rescue(check: &Check<'_>, sets: &mut Sets, wrong: &PackSet) -> Resu
     if let Some(output) = output {
         output.lease().close().await?;
     }
-    Ok(saved)
+    Ok(())
 }
 
 /// The copies are all in one pack. The writer is opened for the first chunk that is sound.

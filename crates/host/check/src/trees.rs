@@ -62,7 +62,7 @@ pub async fn visit(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Result<
             let (below, children, patched) = match expanded {
                 Ok(expanded) => expanded.expect("every node is wanted"),
                 Err(error) => {
-                    gaps.note(parent, &error);
+                    gaps.note(parent, &error)?;
                     continue;
                 }
             };
