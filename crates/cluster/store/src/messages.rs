@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{LedgerId, ObjectId, ObjectRef, Position, Result, WriterId};
+use cairn_core::{LedgerId, ObjectId, ObjectRef, Position, Principal, Result, WriterId};
 use cairn_env::rpc;
 use cairn_ledger::leader_rpc;
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,16 @@ pub struct Stage {
     pub abandoned_bytes: u64,
 }
 rpc!(Stage, "store.stage", Writers, ());
+
+/// Tells the node that counts for a host of an object that the host is sending. The answer is the quota's verdict.
+#[derive(Serialize, Deserialize)]
+pub struct CountUpload {
+    pub by: Principal,
+    pub header: ShardHeader,
+    /// As in [`Put`].
+    pub abandoned_bytes: u64,
+}
+rpc!(CountUpload, "store.count_upload", Nodes, Result<()>);
 
 /// Ranges of a shard's payload.
 #[derive(Clone, Serialize, Deserialize)]

@@ -97,6 +97,29 @@ fn a_quota_binds_a_host_that_commits_nothing_or_understates_its_packs() {
 }
 
 #[test]
+fn a_quota_binds_a_host_that_spreads_its_uploads_over_many_groups() {
+    World::run(1, async |world| {
+        let mut blueprint = Blueprint::new(9);
+        blueprint.settings.code = cairn_core::Code { data: 2, parity: 1 };
+        let cluster = TestCluster::start(&world, blueprint).await;
+        let (_process, host) = cluster.enrol("web").await.connect();
+        submit(&cluster, Command::SetQuota { host: "web".into(), bytes: Some(1_050_000) }).await.unwrap();
+        let (mut leases, mut stored) = (Vec::new(), 0);
+        for number in 0..40 {
+            let lease = Lease::open(&host.ledger, Role::Backup { source: SourceId(number) }).await.unwrap();
+            let mut pack = PackBuilder::default();
+            pack.push(ChunkId([number as u8; 32]), &[0; 100_000], Default::default());
+            match ObjectWriter::new(&host.objects, &lease, None).put_pack(pack).await {
+                Ok(_) => stored += 1,
+                Err(error) => assert_eq!(error.kind, ErrorKind::Denied),
+            }
+            leases.push(lease);
+        }
+        assert_eq!(stored, 10);
+    });
+}
+
+#[test]
 fn a_pack_that_is_sent_again_around_a_dead_node_counts_once_against_the_quota() {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(4)).await;

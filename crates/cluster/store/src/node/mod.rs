@@ -88,6 +88,7 @@ impl Store {
         router.on_bulk(&store, Self::read_for_repair);
         router.on_bulk(&store, Self::read_trees);
         router.on_bulk(&store, Self::rebuild_shard);
+        router.on(&store, Self::count_upload);
         router.on(&store, Self::digest);
         router.on(&store, Self::verify_parity);
         router.on(&store, Self::mend_parity);

@@ -11,7 +11,9 @@ use super::{REPLICA_PATIENCE, Store};
 use crate::{
     ShardHeader,
     disks::{Berth, Purpose, Turn},
-    messages::{AskProgress, ListWritten, MAX_BATCH, Progress, Put, Seal, Sealed, Stage, Stored},
+    messages::{
+        AskProgress, CountUpload, ListWritten, MAX_BATCH, Progress, Put, Seal, Sealed, Stage, Stored,
+    },
     shelf::LONGEST_LINGER,
 };
 
@@ -191,7 +193,7 @@ impl Store {
         };
         let _ = timeout(REPLICA_PATIENCE, self.replica.until(is_decided)).await;
         let role = ruling.unwrap_or_else(|| Err(self.lagging()))?;
-        self.uncommitted.admit(&self.replica.read(), peer, header, abandoned_bytes).map(|()| role)
+        self.check_quota(CountUpload { by: peer, header: *header, abandoned_bytes }).await.map(|()| role)
     }
 
     fn lagging(&self) -> Error {

@@ -1,14 +1,55 @@
 //! The ledger charges a host for what it commits. This keeps one from filling the disks with what it never commits.
+//!
+//! A node sees only its own groups' uploads, so all tell one node of a host's. If that one is silent, each still has its own count.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{HostId, ObjectId, ObjectKind, Principal, Result, WriterId};
-use cairn_ledger::Ledger;
+use cairn_env::Endpoint;
+use cairn_ledger::{Ledger, NodeState};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
-use crate::ShardHeader;
+use super::Store;
+use crate::messages::CountUpload;
 
-/// For each host that has a quota, the objects of which this node has been sent a shard lately.
+/// A node that hangs holds up no upload for longer.
+const COUNT_PATIENCE: Duration = Duration::from_millis(500);
+
+impl Store {
+    pub(super) async fn check_quota(&self, upload: CountUpload) -> Result<()> {
+        let counter = counter_of(&self.replica.read(), upload.by);
+        if let Some(counter) = counter.filter(|counter| counter.node != Some(self.replica.node()))
+            && let Ok(Ok(verdict)) = timeout(COUNT_PATIENCE, self.env.call(&counter, &upload)).await
+        {
+            verdict?;
+        }
+        self.uncommitted.admit(&self.replica.read(), &upload)
+    }
+
+    pub(super) async fn count_upload(
+        self: Arc<Self>,
+        peer: Principal,
+        upload: CountUpload,
+    ) -> Result<Result<()>> {
+        self.admit(peer)?;
+        Ok(self.uncommitted.admit(&self.replica.read(), &upload))
+    }
+}
+
+/// The node that counts for a host with a quota. Hosts are spread over the nodes, and the next sound one stands in.
+fn counter_of(ledger: &Ledger, host: Principal) -> Option<Endpoint> {
+    ledger.quota_of(host)?;
+    let nodes = Vec::from_iter(ledger.map().members());
+    let (before, from) = nodes.split_at((host.host().0 as usize).checked_rem(nodes.len())?);
+    let mut sound = from
+        .iter()
+        .chain(before)
+        .filter(|node| node.up && node.slow.is_none() && node.state != NodeState::Invited);
+    sound.next().map(|node| node.endpoint())
+}
+
+/// For each host that has a quota, the objects of which this node has been sent a shard, or been told, lately.
 #[derive(Default)]
 pub struct Uncommitted(Mutex<BTreeMap<HostId, Sent>>);
 
@@ -23,13 +64,8 @@ struct Sent {
 }
 
 impl Uncommitted {
-    pub fn admit(
-        &self,
-        ledger: &Ledger,
-        peer: Principal,
-        header: &ShardHeader,
-        abandoned_bytes: u64,
-    ) -> Result<()> {
+    fn admit(&self, ledger: &Ledger, upload: &CountUpload) -> Result<()> {
+        let &CountUpload { by: peer, ref header, abandoned_bytes } = upload;
         let (id, len) = (header.object.id, header.object.len);
         let Some(quota) = ledger.quota_of(peer).filter(|_| !ledger.is_kept(header.kind, id)) else {
             return Ok(());
