@@ -1,6 +1,6 @@
 //! `cairn recover`
 
-use cairn_core::{Code, Level, Result, error};
+use cairn_core::{Code, Level, Result, ensure, error};
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Command, LOST_LEDGER_HOLD, Settings, keeping::GetRetention, messages::GetStatus};
 use cairn_recovery::{Adopted, Plan, adopt, take_over};
@@ -23,7 +23,7 @@ pub struct Args {
     /// Replace even a ledger that works, to take in nodes that have returned since the last recovery
     #[arg(long)]
     anew: bool,
-    /// Also ask this node. Needed only for nodes that neither the credential nor any ledger names
+    /// Also ask this node. Needed for nodes that neither the credential nor any ledger names, and to take drained ones back
     #[arg(long = "node", value_name = "HOST:PORT")]
     nodes: Vec<Address>,
     /// Data and parity shards [default: as remembered, or the widest on the disks]
@@ -42,6 +42,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     credential.admin()?;
     let seeds = credential.seeds().into_iter().chain(args.nodes.iter().map(Address::endpoint));
     let approve = |plan: Option<&Plan>| {
+        plan.map_or(Ok(()), |plan| args.check_consent(plan))?;
         let text = plan.map_or(RESUMING.into(), describe);
         if !args.yes {
             let silent = plan.map(|plan| names(plan, false)).unwrap_or_default();
@@ -98,6 +99,20 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
 }
 
 impl Args {
+    /// A drain ended the trust in a node. That the credential or another node still has its address doesn't renew it.
+    fn check_consent(&self, plan: &Plan) -> Result<()> {
+        let is_named = |address: &str| self.nodes.iter().any(|node| *node.endpoint().address == *address);
+        let options = Vec::from_iter(plan.taken_back.iter().map(|node| format!("--node {}", node.address)));
+        ensure!(
+            plan.taken_back.iter().all(|node| is_named(&node.address)),
+            Invalid,
+            "drained nodes have gone on with an earlier ledger, and may have backups that no others have; to take them back, \
+             add --anew {}; to go on without what they hold, stop them",
+            options.join(" ")
+        );
+        Ok(())
+    }
+
     fn over(&self, known: &Settings) -> Settings {
         let chunk_bytes = self.chunk_size.map_or(known.chunk_bytes, |bytes| bytes.try_into().unwrap_or(0));
         Settings { code: self.code.unwrap_or(known.code), chunk_bytes, ..known.clone() }

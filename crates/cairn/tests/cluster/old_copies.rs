@@ -3,7 +3,7 @@
 use std::{fs, net::TcpListener, path::Path};
 
 use anyhow::Result;
-use cairn_lab::harness::{ClusterSpec, LocalCluster, Process};
+use cairn_lab::harness::{ClusterSpec, LocalCluster, Process, wait_for};
 
 use crate::{
     client_crashes::source,
@@ -116,4 +116,32 @@ fn no_error_about_a_credential_shows_its_keys() -> Result<()> {
     let said = admin.run(&["snapshots"])?.stderr;
     assert!(said.contains("line") && !said.contains(&key), "{said}");
     Ok(())
+}
+
+#[test]
+fn drained_nodes_that_went_on_are_taken_back_only_by_name() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec { code: Some("1+1".parse()?), ..ClusterSpec::nodes(5) })?;
+    let admin = cluster.admin().clone();
+    let status = admin.wait_settled()?;
+    let mut unaware = admin.clone();
+    unaware.cache = cluster.path("unaware");
+    (2..5).for_each(|node| cluster.freeze(node));
+    admin.run(&["recover", "--anew", "--yes"])?.ok()?;
+    for node in 2..5 {
+        admin.run(&["node", "drain", cluster.node_name(node)])?.ok()?;
+    }
+    admin.wait_for_status("them to be removed", |status| status["nodes"][2].is_null())?;
+    (0..2).try_for_each(|node| cluster.kill(node))?;
+    (2..5).for_each(|node| cluster.thaw(node));
+    wait_for("the old majority to commit", || {
+        Ok(unaware.run(&["policy", "set", "--keep-last=9"])?.ok().ok())
+    })?;
+    (0..2).try_for_each(|node| cluster.restart(node))?;
+    admin.wait_for_status("the successor to lead", |status| status["nodes"][2].is_null())?;
+
+    expect_refusal(&admin, &["recover", "--anew", "--yes"], "--node")?;
+    let named =
+        (2..5).flat_map(|node| ["--node", status["nodes"][node]["address"].as_str().unwrap_or_default()]);
+    admin.run(&Vec::from_iter(["recover", "--anew", "--yes"].into_iter().chain(named)))?.ok()?;
+    admin.wait_for_status("all to be members", |status| !status["nodes"][4].is_null()).map(drop)
 }

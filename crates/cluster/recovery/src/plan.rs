@@ -28,6 +28,8 @@ pub struct Plan {
     pub has_merged: bool,
     /// No copy has all that the old ledger committed, so every snapshot is put on hold.
     pub may_lack_protections: bool,
+    /// The drained nodes that become members again.
+    pub taken_back: Vec<NodeSpec>,
 }
 
 /// A node holds this many shards of one slot.
@@ -98,7 +100,7 @@ impl Plan {
 
         let mut claims: BTreeMap<GroupId, Vec<Claim>> = BTreeMap::new();
         let Remnant { map, predecessors, .. } = &mut remnant;
-        newest.map(|newest| take_back_removed(map, inquest, newest)).transpose()?;
+        let taken_back = newest.map_or(Ok(Vec::new()), |newest| take_back_removed(map, inquest, newest))?;
         enrol_nodes(map, inquest);
         for said in
             inquest.testimonies.values().filter(|said| map.node(said.node).is_some_and(|node| node.up))
@@ -146,12 +148,13 @@ impl Plan {
         }
         let has_merged =
             inquest.others.iter().any(|(other, _)| Some(other.map.ledger) != newest.map(|it| it.map.ledger));
-        Ok(Self { ledger, listed_snapshots, shards, has_merged, may_lack_protections })
+        Ok(Self { ledger, listed_snapshots, shards, has_merged, may_lack_protections, taken_back })
     }
 }
 
 /// A drain took these nodes for dead, and only they have the backups that they confirmed meanwhile.
-fn take_back_removed(map: &mut ClusterMap, inquest: &Inquest, newest: &Remnant) -> Result<()> {
+fn take_back_removed(map: &mut ClusterMap, inquest: &Inquest, newest: &Remnant) -> Result<Vec<NodeSpec>> {
+    let mut taken_back = Vec::new();
     let gone_on = gone_on_without(newest, inquest.testimonies.values());
     for said in inquest.testimonies.values().filter(|said| gone_on.contains(&said.node)) {
         let Some(at) =
@@ -167,8 +170,9 @@ fn take_back_removed(map: &mut ClusterMap, inquest: &Inquest, newest: &Remnant) 
              give it a new name in its node.toml and restart it, or stop it to go on without what it holds"
         );
         map.nodes[at].state = NodeState::Active;
+        taken_back.push(said.spec.clone());
     }
-    Ok(())
+    Ok(taken_back)
 }
 
 /// Leaves exactly the nodes that answered up. The others stay members, to be drained or brought back.
