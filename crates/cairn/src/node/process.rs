@@ -107,11 +107,13 @@ async fn take_over<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
     attempt().await
 }
 
-/// Ends at SIGTERM or SIGINT. From this call on, neither kills the process.
+/// Ends at SIGTERM, SIGINT or a hang-up that isn't ignored. From this call on, none kills the process.
 pub fn stop_signal() -> Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut hang_up = (!cairn_sys::ignores_hangups()).then(|| signal(SignalKind::hangup())).transpose()?;
     Ok(async move {
         tokio::select! {
+            Some(()) = async { hang_up.as_mut()?.recv().await } => tracing::warn!("stopping at a hang-up (SIGHUP)"),
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }

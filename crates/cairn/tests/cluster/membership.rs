@@ -231,3 +231,18 @@ fn without_a_quorum_status_names_the_nodes_that_are_down() -> Result<()> {
     assert_eq!([0, 1, 2].map(is_named), [false, true, true], "{said}");
     Ok(())
 }
+
+#[test]
+fn a_node_that_is_hung_up_on_says_so() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    cluster.kill(0)?;
+    let admin = cluster.admin();
+    let mut command = std::process::Command::new("env");
+    command.arg("--default-signal=HUP").arg(admin.command(&[]).get_program());
+    let node = Process::start(command.args(["node", "--dir"]).arg(cluster.node_dir(0)))?;
+    admin.wait_healthy()?;
+    Process::run(std::process::Command::new("sh").args(["-c", &format!("kill -HUP {}", node.pid())]))?.ok()?;
+    let log = node.wait()?.stderr;
+    assert!(log.contains("SIGHUP"), "{log}");
+    Ok(())
+}
