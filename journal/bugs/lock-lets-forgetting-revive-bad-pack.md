@@ -19,8 +19,12 @@ status, and in the simulation `lock::a_pack_that_the_admin_rejects_is_never_offe
 `lock::a_snapshot_whose_packs_the_admin_rejects_under_a_lock_survives_purges_and_drains`.
 
 The cost: the cluster counts a lost pack, and so isn't healthy, until the lock has passed, even if every snapshot has
-healed. A purge or a change of code waits for that pack too. Below level 4 there is nowhere to note the rejection, so a
-check still only marks the pack lost.
+healed. A purge or a change of code waits for that pack too.
+
+**At level 3** the state is frozen, and at first a check there only marked the pack lost. Now it also adds an empty hold that is named after the pack, which 0.3.0 can store.
+Repair and the leader leave such a pack lost, collection spares it under the lock, and the rise to level 4 turns the hold into a rejection. No command's effect depends on the hold, so
+replicas of both builds agree. While 0.3.0 leads, its repair still finds the pack again, which only its upgrade can mend, and a recovery at level 3 doesn't keep packs lost.
+Test: `lock::at_level_3_a_verdict_under_a_lock…` in the simulation.
 
 At first a purge counted such a pack as deferred. Beside a forged copy, which every round copies anew, it then ran round
 after round until the lock had passed. Now the pack counts as unreadable, like any lost pack that must stay.

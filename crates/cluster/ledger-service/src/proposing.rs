@@ -107,6 +107,9 @@ impl LedgerService {
             Command::RaiseLevel { level, .. } => level.max(ledger.level()),
             _ => ledger.level(),
         };
+        if let Command::MarkFound(packs) = &mut proposal.command {
+            packs.retain(|&pack| !ledger.awaits_rejection(pack));
+        }
         proposal.age = if level >= Level::THIRD { age } else { Age(0) };
         proposal.decision = policy::decide(&ledger, &usage, proposal.by, &proposal.command, opening)?;
         drop(ledger);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cairn_core::{ErrorKind, Result, SnapshotId};
-use cairn_ledger::{Command, LedgerClient, PackSet};
+use cairn_ledger::{Command, LedgerClient, PackSet, verdict_on};
 
 use crate::Report;
 
@@ -20,14 +20,23 @@ pub async fn record(ledger: &LedgerClient, report: &Report, wrong: &PackSet) -> 
     match ledger.submit(Command::Reject(wrong.clone())).await {
         // Below level 4 a lock can't keep a rejected pack, so under one only the nodes may reject.
         Err(error) if error.is(ErrorKind::Denied) => {
+            let verdicts = wrong.iter().map(|&pack| Command::AddHold {
+                name: verdict_on(pack),
+                host: None,
+                snapshots: Vec::new(),
+            });
+            let mut noted = Ok(());
+            for verdict in verdicts {
+                noted = noted.and(ledger.submit(verdict).await.map(drop));
+            }
             ledger.submit(Command::MarkLost(wrong)).await?;
-            distrust(ledger, report).await
+            distrust(ledger, report).await.and(noted)
         }
         outcome => outcome.map(drop),
     }
 }
 
-/// Repair will soon find packs whose shards are sound. A backup verifies a copy at its first reuse, so it is enough
+/// Nodes of 0.3.0 will soon find packs whose shards are sound. A backup verifies a copy at its first reuse, so it is enough
 /// that no parent vouches for them. That includes parents which this check hasn't read, and the ledger passes over
 /// those that can't have used these packs.
 async fn distrust(ledger: &LedgerClient, report: &Report) -> Result<()> {

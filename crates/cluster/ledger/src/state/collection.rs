@@ -108,7 +108,7 @@ impl Ledger {
         let mut retired = &self.packs.condemn(PackSet::new()) - &marked.spared;
         // A victim may have been rejected since it was chosen.
         for pack in self.fourth.rejections.clone().keys() {
-            if self.is_kept_by_lock(*pack) {
+            if self.is_rejected_under_lock(*pack) {
                 retired.remove(pack);
             } else if retired.contains(pack) || !self.packs.is_live(*pack) {
                 self.fourth.rejections.remove(pack);

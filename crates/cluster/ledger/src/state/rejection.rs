@@ -2,6 +2,9 @@
 //!
 //! The ledger can't check the admin's verdict. If it is false, the pack may have the only true copy of a chunk, and
 //! collection would let any other copy take its place. So a lock keeps such a pack as it would a forgotten snapshot.
+//!
+//! Level 3 has no place for such a rejection, and its commands can't change. There the verdict is an empty hold that is named after the
+//! pack. Nodes then leave the pack lost and keep it, and the rise to level 4 makes a rejection of it.
 
 use cairn_core::{Level, ObjectId, Principal};
 use serde::{Deserialize, Serialize};
@@ -15,7 +18,34 @@ pub(super) struct Rejection {
     locked_until: Age,
 }
 
+/// The name of the hold that stands for the rejection of a pack below level 4.
+pub fn verdict_on(pack: ObjectId) -> String {
+    format!("wrong-bytes-in-pack-{pack}")
+}
+
 impl Ledger {
+    /// Whether the pack must stay lost although it can be read. No command may go by this, since 0.3.0 doesn't.
+    pub fn awaits_rejection(&self, pack: ObjectId) -> bool {
+        self.level() < Level::FOURTH
+            && self.packs.may_be_found(pack)
+            && self.holds().0.contains_key(&verdict_on(pack))
+    }
+
+    pub(super) fn raise_level(&mut self, level: Level, client_level: Level) {
+        let wrong =
+            Vec::from_iter(self.packs.lost().iter().copied().filter(|&pack| self.awaits_rejection(pack)));
+        self.map.raise_level(level, client_level);
+        if self.level() >= Level::FOURTH {
+            for &pack in &wrong {
+                let hold = &self.holds().0[&verdict_on(pack)];
+                if hold.hosts.is_empty() && hold.snapshots.is_empty() {
+                    self.release_hold(&verdict_on(pack));
+                }
+            }
+            self.reject(Principal::Admin, wrong);
+        }
+    }
+
     pub(super) fn reject(&mut self, by: Principal, mut packs: Vec<ObjectId>) {
         self.mark_lost(&packs);
         if by == Principal::Admin && self.level() >= Level::FOURTH && self.is_locked() {
@@ -37,8 +67,13 @@ impl Ledger {
         *own = Rejection { since: since.max(own.since), locked_until: locked_until.max(own.locked_until) };
     }
 
-    /// Whether the pack is rejected, and a lock still keeps it. A longer lock also covers what was rejected before it.
+    /// Whether the pack is called wrong, and a lock still keeps it.
     pub fn is_kept_by_lock(&self, pack: ObjectId) -> bool {
+        self.is_rejected_under_lock(pack) || self.awaits_rejection(pack) && self.is_locked()
+    }
+
+    /// A longer lock also covers what was rejected before it.
+    pub(super) fn is_rejected_under_lock(&self, pack: ObjectId) -> bool {
         self.fourth.rejections.get(&pack).is_some_and(|rejection| {
             self.age < rejection.locked_until.max(rejection.since.after(self.lock.in_force(self.age)))
         })
@@ -46,6 +81,6 @@ impl Ledger {
 
     /// Whether the pack is lost, and its shards must stay wherever they are.
     pub fn spares_shards_of(&self, pack: ObjectId) -> bool {
-        self.packs.may_be_found(pack) || self.is_kept_by_lock(pack)
+        self.packs.may_be_found(pack) || self.is_rejected_under_lock(pack)
     }
 }

@@ -252,7 +252,8 @@ impl<'a> Rounds<'a> {
 }
 
 impl Store {
-    async fn tell_ledger(&self, lost: Vec<ObjectId>, found: Vec<ObjectId>) -> Result<()> {
+    async fn tell_ledger(&self, lost: Vec<ObjectId>, mut found: Vec<ObjectId>) -> Result<()> {
+        found.retain(|&pack| !self.replica.read().awaits_rejection(pack));
         if !lost.is_empty() {
             tracing::error!(packs = ?lost, "too few shards are left of these packs; run `cairn check`");
             self.ledger.submit(Command::MarkLost(lost)).await?;
