@@ -241,7 +241,8 @@ fn a_node_that_is_hung_up_on_says_so() -> Result<()> {
     command.arg("--default-signal=HUP").arg(admin.command(&[]).get_program());
     let node = Process::start(command.args(["node", "--dir"]).arg(cluster.node_dir(0)))?;
     admin.wait_healthy()?;
-    Process::run(std::process::Command::new("sh").args(["-c", &format!("kill -HUP {}", node.pid())]))?.ok()?;
+    Process::run(std::process::Command::new("sh").args(["-c", &format!("kill -HUP {}", node.pid())]))?
+        .ok()?;
     let log = node.wait()?.stderr;
     assert!(log.contains("SIGHUP"), "{log}");
     Ok(())

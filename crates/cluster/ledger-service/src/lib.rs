@@ -8,6 +8,7 @@ mod doubts;
 mod enrolment;
 mod guards;
 mod halting;
+mod large_packets;
 mod levels;
 mod liveness;
 mod long_replies;
@@ -180,6 +181,7 @@ impl LedgerService {
         router.on_bulk(&service, Self::try_link);
         service.env.spawn(service.clone().keep_supervising()).detach();
         service.env.spawn(service.clone().keep_checking_reach()).detach();
+        service.env.spawn(service.clone().keep_trying_large_packets()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();
         service.env.spawn(service.clone().keep_metering()).detach();
         service.env.spawn(service.clone().keep_comparing()).detach();

@@ -79,3 +79,18 @@ fn nodes_that_are_dead_cost_no_election() {
         assert!(world.net().calls().contains_key("ledger.try_calling"));
     });
 }
+
+#[test]
+fn a_leader_whose_large_packets_are_lost_makes_way() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(7)).await;
+        let leader = cluster.leader().unwrap();
+        for other in cluster.machines().iter().filter(|other| other.id != leader.id) {
+            world.net().cut_large(leader.process.name(), other.process.name());
+        }
+        cluster
+            .until("another node leads", async || cluster.leader().is_some_and(|it| it.id != leader.id))
+            .await;
+        cluster.enrol("web").await.back_up(&Tree::of(0..20)).await.unwrap();
+    });
+}
