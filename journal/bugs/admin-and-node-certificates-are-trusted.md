@@ -12,4 +12,8 @@ speaks Raft with one can. Raft assumes that voters don't lie, and the only defen
 To revoke the admin's certificate would end nothing: its holder has the key that signs a new one, and that opens every backup. That takes a new key,
 and so a new cluster. Hosts' certificates don't expire on purpose (`journal/certificates.md`), and can be revoked.
 
-Open, as limits of the threat model. Nothing was built for either.
+No check at Raft's door can close the first. A node's key lies on its machine, so whoever has the machine is that node to every other, and may win an election. The mark that it then claims can't be
+checked without keys, and nor can the ledger's age, on which the lock runs. So each node would have to keep a lock and a clock of its own, and its retired shards for that long. That is possible, and
+wasn't built: it doubles the time until space comes back, and a full cluster could no longer collect its way out.
+
+Open, as limits of the threat model. The script shows the second.

@@ -1,7 +1,6 @@
 # first-nodes-old-disk-halts-ledger
 
-Found by an independent test of the known bugs, by a model. Open. It is mended only for an image whose ledger has issued no writer,
-which is what the script has.
+Found by an independent test of the known bugs, by a model. Open in part.
 
 **How it showed.** The first node was put back from an image made before the others joined, and booted first. It led alone, and its
 log then halted the sound ledger of the other five.
@@ -12,10 +11,15 @@ log then halted the sound ledger of the other five.
 refuses the call, drops its log and starts again. Its milestone is passed over. A ledger that has issued writers still halts: it may
 have confirmed backups, or stored objects under numbers that the others have used, and only `cairn recover` can join the two.
 
-**What was weighed for the rest.** To keep such a node out of Raft would let the others serve, but their listing could lack a backup that
-it had confirmed. It can't tell its own writers from those that it had when the image was made, and the others don't record when each
-was issued. The halt stays. With an image made after one backup, the ledger halted, and `recover` then kept both snapshots.
+**Fix for an image with backups.** From level 4, a ledger with one voter keeps the position and time of its last 1,024 *deeds*: the commits of hosts and people, changes, and new writers.
+While the first node is silent, the others show it those. If its own last deed is among them, it has done nothing since the image that anyone may rely on, so it gives way too
+(`ledger-service/src/outgrown.rs`). Until they do, for 15 s at most, it refuses their other calls. It notes where its history ended, so that its milestone doesn't halt the others' ledger.
+To ask only whether it has issued a writer since it started was rejected: it may have been started twice.
 
-**Cost.** What the admin changed on the empty image meanwhile is lost.
+**Open.** An image that has confirmed a backup, or begun a job of its own, before the others call still halts the ledger. The script's was made seconds after a backup, so it consolidates its index.
+It has then stored objects under numbers that the others have used, and
+to keep it out could leave a confirmed backup unlisted. Only `cairn recover` can join the two. So it is for an image from below level 4, or from over 1,024 deeds before the third node joined.
 
-**Test.** `successors::an_image_of_the_first_node_from_before_the_others_joined_gives_way_to_them`.
+**Cost.** What the admin changed on an image without writers meanwhile is lost. The ledger's state grows by up to 10 KB.
+
+**Test.** `successors::an_image_of_the_first_node_from_before_the_others_joined_gives_way_to_them`, and `outgrown` in the simulation.

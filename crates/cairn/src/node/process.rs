@@ -39,7 +39,7 @@ pub async fn run(dir: &Path) -> Result<()> {
     let seeds = known.before(settings.nodes.iter().map(Address::endpoint).collect());
     let mut config = Config::new(id, settings.spec(), seeds);
     let milestones = MilestoneFile::of(dir);
-    config.ledger.seen = milestones.read().filter(|seen| !seen.may_be_given_up());
+    config.ledger.seen = milestones.read();
     let _following = disks::configure(&env, dir, &settings, &mut config);
     config.buckets = Some(Arc::new(crate::buckets::RealBuckets));
     config.store.capacity_bytes = settings.capacity.map(|capacity| capacity.0);

@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Build, Position, Principal, Result, error};
+use cairn_core::{Build, Position, Principal, Result};
 use cairn_ledger::{
     Command, Confirmed, Milestone, Seen,
     messages::{Routed, Submit, Submitted, ToLeader},
@@ -34,33 +34,6 @@ impl LedgerService {
         if is_short || self.status().is_contradicted {
             self.halt("it has not come as far as this node saw before it was started").await;
         }
-    }
-
-    /// Call it before anything else that `peer` asks. An image of the first node from before the others joined leads alone,
-    /// and the call of a node that it has never heard of proves it old. If it has stored nothing, it gives way to the others,
-    /// before its log or its term can contradict theirs.
-    pub fn give_way_if_outgrown(self: &Arc<Self>, peer: Principal) -> Result<()> {
-        let Principal::Node(caller) = peer else { return Ok(()) };
-        let is_outgrown = {
-            let ledger = self.replica.read();
-            ledger.is_blank() && ledger.map().node(caller).is_none() && ledger.map().members().count() < 3
-        };
-        if !is_outgrown || !*self.caught_up.borrow() || !self.status().voters.is_only(self.settings.node) {
-            return Ok(());
-        }
-        if self.raft.withdraw() {
-            tracing::warn!(
-                "this node's disk is from before node {caller} joined, so it fetches the ledger anew"
-            );
-            let service = self.clone();
-            let discard = move || match service.raft.discard_log() {
-                Ok(()) => drop(service.has_successor.send_replace(true)),
-                Err(error) => tracing::error!(%error, "stop this node, and remove its data/ledger/"),
-            };
-            let env = self.env.clone();
-            self.env.spawn(async move { env.blocking(discard).await }).detach();
-        }
-        Err(error!(Unavailable, "node {} has an old disk, and is starting again", self.settings.node))
     }
 
     pub(crate) async fn halt_once_contradicted(self: Arc<Self>) {

@@ -14,6 +14,7 @@ mod liveness;
 mod long_replies;
 mod machine;
 mod openings;
+mod outgrown;
 mod overdue;
 mod passing_on;
 mod proposing;
@@ -123,6 +124,8 @@ pub struct LedgerService {
     arriving: Mutex<succession::Arriving>,
     /// This node has been given a new ledger.
     has_successor: watch::Sender<bool>,
+    /// Until when an outgrown voter refuses the calls of nodes that it doesn't know.
+    awaits_deeds: Mutex<Option<Instant>>,
     is_any_gone: OnceLock<vouching::IsAnyGone>,
 }
 
@@ -130,11 +133,16 @@ impl LedgerService {
     /// Waits only for the disk. Serve the router next, and [`LedgerService::caught_up`] follows.
     pub async fn start(
         env: Env,
-        settings: Settings,
+        mut settings: Settings,
         disk: Arc<dyn Disk>,
         replica: Replica,
         router: &mut Router,
     ) -> Result<Arc<Self>> {
+        if let Some(seen) = settings.seen.take() {
+            let folder = disk.clone();
+            let given_up = env.blocking(move || outgrown::read_given_up(&*folder)).await?;
+            settings.seen = Some(seen).filter(|seen| !given_up.is_some_and(|end| seen.was_given_up(end)));
+        }
         let Settings { node, address, seeds, log_bytes, seen, newest_level, .. } = settings.clone();
         let least_to_lead_alone = seen.as_ref().and_then(Milestone::least_to_lead_alone);
         let seen =
@@ -172,6 +180,7 @@ impl LedgerService {
             successor,
             arriving: Mutex::default(),
             has_successor,
+            awaits_deeds: Mutex::default(),
             is_any_gone: OnceLock::new(),
         });
         if let Some(replacement) = replacement {
@@ -187,6 +196,7 @@ impl LedgerService {
         service.env.spawn(service.clone().keep_comparing()).detach();
         service.env.spawn(service.clone().halt_once_contradicted()).detach();
         service.env.spawn(service.clone().take_up_hold()).detach();
+        service.env.spawn(service.clone().keep_showing_deeds()).detach();
         Ok(service)
     }
 

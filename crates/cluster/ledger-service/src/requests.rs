@@ -42,6 +42,7 @@ impl LedgerService {
         router.on(self, Self::await_verdict);
         router.on(self, Self::succeed);
         router.on(self, Self::greet);
+        router.on(self, Self::compare_deeds);
         router.on(self, Self::try_calling);
         router.on(self, Self::which_predecessors);
         router.on(self, Self::is_asking);

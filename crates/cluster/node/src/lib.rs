@@ -287,7 +287,7 @@ impl Node {
     /// The gate. Revoked or expired credentials and removed nodes get no further, whatever they ask.
     fn routes_for(&self, peer: Principal, method: &str) -> Result<&Arc<Router>> {
         self.replica.read().admit_at(peer, self.env.wall_clock())?;
-        self.ledger_service.give_way_if_outgrown(peer)?;
+        self.ledger_service.give_way_if_outgrown(peer, method)?;
         if self.early_routes.method(method).is_some() {
             return Ok(&self.early_routes);
         }

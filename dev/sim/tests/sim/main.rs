@@ -11,6 +11,7 @@ mod levels;
 mod lock;
 mod losses;
 mod mirror;
+mod outgrown;
 mod parity;
 mod reach;
 mod reading;

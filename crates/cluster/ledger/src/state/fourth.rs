@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use cairn_core::{HostId, LedgerId, ObjectId, Position, SnapshotId, WriterId};
-use imbl::OrdMap;
+use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
-use super::{Age, doubts::Doubts, rejection::Rejection, reliance::Bound};
+use super::{Age, Deed, doubts::Doubts, rejection::Rejection, reliance::Bound};
 
 /// Below level 4 every field keeps its default, since there is nowhere to store it.
 ///
@@ -36,11 +36,14 @@ pub struct Fourth {
     /// What any snapshot of each host may rely on, lost packs included. Nothing is known of a host that has none.
     #[serde(with = "super::cautious")]
     pub(super) bounds_of_hosts: OrdMap<HostId, Arc<Bound>>,
+    /// The last from the time when it had one voter.
+    #[serde(with = "super::cautious")]
+    pub(super) lone_deeds: Vector<Deed>,
 }
 
 impl Fourth {
-    /// Drops what holds only for the packs and snapshots that one ledger has seen come.
+    /// Drops what holds only for the commits, packs and snapshots that one ledger has seen come.
     pub(super) fn drop_first_hand_knowledge(&mut self) {
-        (self.doubts, self.bounds_of_hosts) = Default::default();
+        (self.doubts, self.bounds_of_hosts, self.lone_deeds) = Default::default();
     }
 }

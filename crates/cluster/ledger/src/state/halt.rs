@@ -6,10 +6,17 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{LedgerId, Position, Principal, Result, WriterId, ensure};
+use cairn_core::{LedgerId, Level, Position, Principal, Result, Timestamp, WriterId, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{Command, Ledger, Recovery, Remnant, Role};
+
+/// An image that lacks more of the lone voter's deeds than this can't be shown to be harmless.
+const LONE_DEEDS_KEPT: usize = 1024;
+
+/// A commit that someone may rely on. Two histories that have the same one agree up to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deed(Position, Timestamp);
 
 /// How far a ledger had come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,9 +34,9 @@ pub struct Milestone {
 }
 
 impl Milestone {
-    /// A lone node with a [blank](Ledger::is_blank) ledger may be an old image, which then gives that ledger up.
-    pub fn may_be_given_up(&self) -> bool {
-        self.last_writer == WriterId(0) && !self.had_other_voters
+    /// Whether it is a lone voter's, of a history that was given up at this position.
+    pub fn was_given_up(&self, (ledger, position): (LedgerId, Position)) -> bool {
+        self.ledger == ledger && self.position <= position && !self.had_other_voters
     }
 
     pub fn ledger(&self) -> LedgerId {
@@ -56,7 +63,7 @@ impl Ledger {
             predecessors: self.lineage.predecessors.clone(),
             position: self.position,
             last_writer: self.last_writer,
-            had_other_voters: self.map.members().count() >= 3,
+            had_other_voters: self.has_several_voters(),
             entry: None,
         }
     }
@@ -65,6 +72,27 @@ impl Ledger {
     pub fn falls_short_of(&self, seen: &Milestone) -> bool {
         let is_behind = self.position < seen.position || self.last_writer < seen.last_writer;
         seen.ledger == self.id() && is_behind || seen.predecessors.contains(&self.id())
+    }
+
+    pub fn has_several_voters(&self) -> bool {
+        self.map.members().count() >= 3
+    }
+
+    /// Oldest first. What nodes note of themselves is no deed, since they do that at every start.
+    pub fn lone_deeds(&self) -> impl DoubleEndedIterator<Item = Deed> {
+        self.fourth.lone_deeds.iter().copied()
+    }
+
+    pub(super) fn note_lone_deed(&mut self, by: Principal, time: Timestamp, command: &Command) {
+        let is_deed = !matches!(by, Principal::Node(_))
+            || command.is_change()
+            || matches!(command, Command::Open { .. });
+        if is_deed && self.level() >= Level::FOURTH && !self.has_several_voters() {
+            self.fourth.lone_deeds.push_back(Deed(self.position, time));
+            if self.fourth.lone_deeds.len() > LONE_DEEDS_KEPT {
+                self.fourth.lone_deeds.pop_front();
+            }
+        }
     }
 
     /// Whether this is a first ledger that has yet to issue any writer. No stored object, and no cache, rests on it.

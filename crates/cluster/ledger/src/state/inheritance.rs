@@ -53,6 +53,7 @@ impl Ledger {
             last_repacked,
             doubts: _,
             bounds_of_hosts: _,
+            lone_deeds: _,
         } = &other.fourth;
         self.fourth.drop_first_hand_knowledge();
         self.fourth.last_repacked = self.fourth.last_repacked.max(*last_repacked);

@@ -70,7 +70,7 @@ pub use self::{
     fourth::Fourth,
     garbage::Garbage,
     growth::Growth,
-    halt::Milestone,
+    halt::{Deed, Milestone},
     history::{History, Link, gone_back},
     hosts::{Host, Hosts},
     imports::sort_by_age,
@@ -180,6 +180,7 @@ impl Ledger {
         if link.map_or(Ok(false), |link| self.is_repeat(by, link))? {
             return Ok(Outcome::Done);
         }
+        self.note_lone_deed(by, time, &command);
         let events = self.events_of(by, time, &command);
         let outcome = self.carry_out(by, time, command, decision.as_ref())?;
         for event in events {

@@ -1,0 +1,65 @@
+//! An image of the first node from before the cluster grew, with backups in it.
+
+use std::time::Duration;
+
+use cairn_core::{Code, NodeId};
+use cairn_ledger::Command;
+use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn stop(cluster: &TestCluster, nodes: &[u32]) {
+    nodes.iter().for_each(|&node| cluster.machine(NodeId(node)).process.lose_power());
+}
+
+async fn start(cluster: &TestCluster, nodes: &[u32]) {
+    nodes.iter().for_each(|&node| cluster.restart(NodeId(node)));
+    sleep(SECOND * 5).await;
+}
+
+async fn grow(cluster: &TestCluster, nodes: u32) {
+    for _ in 0..nodes {
+        let added = cluster.add_node().await.unwrap();
+        cluster.until("it has joined", async || cluster.ledger().map().is_active(added)).await;
+        cluster.until_healthy().await;
+    }
+}
+
+#[test]
+fn an_image_of_the_first_node_with_backups_gives_way_unless_it_has_confirmed_another() {
+    for seed in 0..12 {
+        World::run(seed, async |world| {
+            let (others, has_confirmed) = (Vec::from_iter(2..=[3, 6][seed as usize % 2]), seed % 3 == 0);
+            let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+            let (host, trees) = (cluster.enrol("web").await, [0..8, 8..16, 16..24].map(Tree::of));
+            let early = cluster.enrol("early").await;
+            let mut saved = vec![(early.back_up(&trees[0]).await.unwrap(), &early, &trees[0])];
+            sleep(SECOND * 5).await;
+            let image = cluster.machine(NodeId(1)).drive.image();
+            grow(&cluster, others.len() as u32).await;
+            cluster.admin.ledger.submit(Command::SetCode(Code { data: 1, parity: 2 })).await.unwrap();
+            saved.push((early.back_up(&trees[1]).await.unwrap(), &early, &trees[1]));
+            cluster.until_healthy().await;
+            stop(&cluster, &[1]);
+            stop(&cluster, &others);
+            cluster.machine(NodeId(1)).drive.roll_back(&image);
+            start(&cluster, &[1]).await;
+            if has_confirmed {
+                host.back_up(&trees[2]).await.unwrap();
+                stop(&cluster, &[1]);
+                start(&cluster, &[1]).await;
+            }
+            start(&cluster, &others).await;
+            if has_confirmed {
+                let first = || cluster.machine(NodeId(1)).replica().map(|replica| replica.read().is_halted());
+                return cluster.until("the image halts", async || first() == Some(true)).await;
+            }
+            cluster.reconnected().until_healthy().await;
+            for (snapshot, host, tree) in saved {
+                host.restore(snapshot, tree).await.unwrap();
+            }
+            host.back_up(&trees[2]).await.unwrap();
+        });
+    }
+}
