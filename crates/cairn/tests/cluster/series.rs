@@ -422,6 +422,21 @@ fn a_piped_job_that_failed_before_it_began_is_cleared_by_its_next_run() -> Resul
 }
 
 #[test]
+fn a_job_whose_fifo_was_missing_for_a_night_is_cleared_by_its_next_run() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let line =
+        r#"[ -e broken ] || { mkfifo fifo; echo dump >fifo & }; "$@" fifo; code=$?; rm -f fifo; exit $code"#;
+    as_cron(&cluster, &host, line)?.ok()?;
+    write(&cluster.path("broken"), b"")?;
+    assert_eq!(as_cron(&cluster, &host, line)?.code, Some(1));
+    assert_eq!(hosts(&cluster, "failed")?, json!(["web"]));
+    fs::remove_file(cluster.path("broken"))?;
+    as_cron(&cluster, &host, line)?.ok()?;
+    assert_eq!(hosts(&cluster, "failed")?, json!([]));
+    Ok(())
+}
+
+#[test]
 fn pipes_in_a_row_whose_callers_are_out_of_sight_are_kept_apart() -> Result<()> {
     let (cluster, host) = one_host()?;
     for line in [r#"exec "$@" <(echo shop)"#, r#"exec "$@" <(echo blog)"#] {

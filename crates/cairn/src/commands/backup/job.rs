@@ -217,8 +217,16 @@ fn as_given(args: &Args, env: &Env, keys: &HostKeys) -> Result<Job> {
 pub async fn note_failure(args: &Args, context: &Context, cause: &Error) {
     let (Ok(keys), Ok(ledger)) = (&super::keys(context), &context.ledger()) else { return };
     let note = async {
-        let job = as_given(args, ledger.env(), keys).ok()?;
+        let mut job = as_given(args, ledger.env(), keys).ok()?;
         let mut series = job.find_failed_series(ledger, keys).await.ok()?;
+        // A path that is missing tonight may be a FIFO on other nights.
+        if job.name.is_some() && !series.has_snapshots() && !goes_by_its_name(args, &job) {
+            let fed = Job { origin: [&job.origin[..], &callers()].concat(), ..job.clone() };
+            let of_fed = fed.find_failed_series(ledger, keys).await.ok()?;
+            if of_fed.has_snapshots() {
+                (job, series) = (fed, of_fed);
+            }
+        }
         if job.name.is_none() && !series.has_snapshots() {
             return Some(());
         }
