@@ -145,3 +145,14 @@ fn drained_nodes_that_went_on_are_taken_back_only_by_name() -> Result<()> {
     admin.run(&Vec::from_iter(["recover", "--anew", "--yes"].into_iter().chain(named)))?.ok()?;
     admin.wait_for_status("all to be members", |status| !status["nodes"][4].is_null()).map(drop)
 }
+
+#[test]
+fn a_drained_node_that_still_runs_calls_for_no_second_recovery() -> Result<()> {
+    let cluster = crate::start(ClusterSpec { code: Some("1+1".parse()?), ..ClusterSpec::nodes(4) })?;
+    let admin = cluster.admin();
+    admin.run(&["node", "drain", cluster.node_name(3), "--yes"])?.ok()?;
+    admin.wait_for_status("it to be removed", |status| status["nodes"][3].is_null())?;
+    admin.run(&["recover", "--anew", "--yes"])?.ok()?;
+    admin.wait_healthy()?;
+    expect_refusal(admin, &["recover", "--yes"], "nothing to recover")
+}

@@ -284,13 +284,26 @@ impl Inquest {
         self.testimonies.values().any(has_proof)
     }
 
-    /// The names of the nodes that don't belong to `ledger`.
+    /// The names of the nodes that don't belong to `ledger`, but for the drained ones that no recovery would take back.
     pub(super) fn strays(&self, ledger: LedgerId) -> Vec<&str> {
+        let newest =
+            self.testimonies.values().flat_map(|said| &said.remnant).max_by_key(|copy| copy.position);
+        let has_left = |said: &Testimony| {
+            newest.is_some_and(|newest| {
+                newest.map.node(said.node).is_some_and(|node| node.state == NodeState::Removed)
+                    && !gone_on_without(newest, self.testimonies.values()).contains(&said.node)
+            })
+        };
         let is_stray = |said: &&Testimony| match &said.remnant {
             Some(remnant) => remnant.map.ledger != ledger,
             None => said.holdings.keys().any(|holding| holding.ledger != ledger),
         };
-        self.testimonies.values().filter(is_stray).map(|said| said.spec.name.as_str()).collect()
+        self.testimonies
+            .values()
+            .filter(is_stray)
+            .filter(|said| !has_left(said))
+            .map(|said| said.spec.name.as_str())
+            .collect()
     }
 }
 
