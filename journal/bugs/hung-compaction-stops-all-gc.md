@@ -16,4 +16,4 @@ files. One that takes 20 s fails the disk, or 80 s while writes end. That holds 
 The first one's first form left a large shard in the volume, so holes freed the rest and nothing was read.
 
 The cost: a disk that takes that long over any one call is out of service until it answers. The files of the index and
-of the marks lie outside the store's folder, so a hang of one of them alone still goes unnoticed.
+of the marks lie outside the store's folder, and [were watched only later](hung-index-file-hangs-backups.md).

@@ -193,6 +193,30 @@ fn a_read_that_hangs_in_compaction_fails_its_disk_and_holds_up_no_collection() -
 }
 
 #[test]
+fn a_read_of_the_index_that_hangs_fails_the_node() -> Result<()> {
+    if !rustix::process::geteuid().is_root() {
+        eprintln!("skipped: only root may trace any process");
+        return Ok(());
+    }
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host) = (cluster.admin(), cluster.host("host")?);
+    let snapshot = host.snapshot(&source(&cluster, 0, 4)?)?;
+    admin.json(&["gc"])?;
+    admin.wait_settled()?;
+    let tables = wait_for("the index to be on the disk", || {
+        let files = fs::read_dir(cluster.node_dir(0).join("data/index"))?.flatten().map(|file| file.path());
+        Ok(Some(Vec::from_iter(files)).filter(|files| !files.is_empty()))
+    })?;
+    let hanging = hang_reads(&cluster, &tables)?;
+    let restore = Process::start(&mut host.command(&["restore", &snapshot, text(&cluster.path("out"))]))?;
+    admin.wait_for_status("the hang to be named", |status| {
+        status["nodes"][0].to_string().contains("hasn't answered")
+    })?;
+    drop(hanging);
+    restore.wait()?.ok().map(drop)
+}
+
+#[test]
 fn a_call_that_hangs_while_a_disk_is_loaded_fails_that_disk() -> Result<()> {
     if !rustix::process::geteuid().is_root() {
         eprintln!("skipped: only root may trace any process");

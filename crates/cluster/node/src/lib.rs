@@ -171,25 +171,22 @@ impl Node {
         )
         .await?;
 
+        let watched =
+            async |name| folder(env, disk, name).await.map(|it| store.disks().watch_beside_home(it));
+
         self.ledger_service.replayed().await;
-        let forgotten = ForgottenNote::load(env, folder(env, disk, FORGOTTEN_FOLDER).await?).await;
+        let forgotten = ForgottenNote::load(env, watched(FORGOTTEN_FOLDER).await?).await;
         self.witness.note_loaded(store.disks().clone(), forgotten.clone());
 
         self.caught_up().await;
-        Collector::start(
-            cluster.clone(),
-            replica.clone(),
-            folder(env, disk, MARKS_FOLDER).await?,
-            &mut routes,
-        )
-        .await?;
+        Collector::start(cluster.clone(), replica.clone(), watched(MARKS_FOLDER).await?, &mut routes).await?;
         if let Some(buckets) = config.buckets.clone() {
-            let scratch = folder(env, disk, MARKS_FOLDER).await?;
+            let scratch = watched(MARKS_FOLDER).await?;
             let service = self.ledger_service.clone();
             let make_way = Box::new(move |nodes: &[NodeId]| service.make_way_for(nodes));
             Pusher::start(cluster.clone(), replica.clone(), buckets, make_way, scratch, &mut routes).await?;
         }
-        let (objects, index_folder) = (&cluster.objects, folder(env, disk, INDEX_FOLDER).await?);
+        let (objects, index_folder) = (&cluster.objects, watched(INDEX_FOLDER).await?);
         let index =
             IndexServer::start(replica.clone(), ledger.clone(), objects.clone(), index_folder, &mut routes);
         let consolidator = Consolidator::start(replica.clone(), ledger.clone(), objects.clone(), &mut routes);

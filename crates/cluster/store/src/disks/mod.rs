@@ -158,6 +158,11 @@ impl Disks {
         Ok(disks)
     }
 
+    /// The same folder of the node's SSD, but a call to it that hangs fails the node, as one to the store's own does.
+    pub fn watch_beside_home(&self, folder: Arc<dyn Disk>) -> Arc<dyn Disk> {
+        self.home_calls.watch(folder)
+    }
+
     /// Fails if a later build has written to a disk. Leaving that disk out would pass its shards off as lost.
     async fn until_loaded(&self, paths: &[String]) -> Result<()> {
         let is_loading = |entry: &Entry| entry.condition == Condition::Loading && paths.contains(&entry.path);
