@@ -256,10 +256,10 @@ impl Source {
     /// Returns if a pass is stuck in a mount that has fallen silent.
     async fn stall(&self, env: &Env, counters: &Counters) -> Error {
         match &self.kind {
-            SourceKind::Files(files) if files.mounts.has_servers => {
+            SourceKind::Files(files) => {
                 let progress =
                     || [&counters.files, &counters.bytes_read].map(|counter| counter.load(Relaxed));
-                files.mounts.stall(env, progress).await
+                files.mounts.stall(env, &files.ways.paths(), progress).await
             }
             _ => std::future::pending().await,
         }
@@ -275,6 +275,7 @@ impl Source {
     ) -> Result<ChunkRef> {
         match &self.kind {
             SourceKind::Files(files) => {
+                files.mounts.look_again(&files.ways.paths());
                 let own_cache =
                     cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
                 let root = walk::walk(stages, &files.scope(own_cache), cores, survey)?;
@@ -471,6 +472,7 @@ impl passes::Source for Reading<'_> {
         let remote = Arc::new(Remote::new(attempt.clone(), self.observer.clone()));
         let parent = attempt.parent().filter(|_| !reread);
         let map = self.cluster.ledger.map().await?;
+        self.cluster.env.step("backup.pass_begins").await;
         let (chunk_bytes, level) = (map.settings.chunk_bytes, map.client_level);
         let (source, observer, destination) =
             (self.request.source.clone(), self.observer.clone(), remote.clone());

@@ -43,6 +43,11 @@ impl Ways {
         Self { saved, real, links }
     }
 
+    /// All that the walk reads lies at or below these. They are sorted.
+    pub fn paths(&self) -> Vec<PathBuf> {
+        Vec::from_iter(BTreeSet::from_iter(self.saved.iter().chain(&self.real).cloned()))
+    }
+
     /// What lies behind a symlink is saved under the name that was given, so its mounts are listed under that. A symlink
     /// that leads into another file system counts as its mount point.
     pub fn layout(&self, table: &Table, selection: &Selection, stand_ins: &StandIns) -> Layout {

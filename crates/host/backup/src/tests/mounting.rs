@@ -128,6 +128,19 @@ fn a_mount_that_falls_silent_after_it_was_entered_is_found_and_then_named() {
 }
 
 #[test]
+fn a_silent_mount_that_came_after_the_backup_began_is_found_and_named() {
+    let (mut host, mounts) = (Host::new(), Mounts::read(Duration::from_millis(500)));
+    let paths = [host.path("")];
+    let source = Source::files_among(mounts, StandIns::default(), &paths, Filter::default()).unwrap();
+    let SourceKind::Files(files) = &source.kind else { unreachable!() };
+    let Some(share) = Share::in_source_of(&host) else { return };
+    files.mounts.look_again(&paths);
+    assert_eq!(files.mounts.find_fallen_silent().as_ref(), Some(&share.0));
+    let flaws = host.try_back_up(&source).unwrap().flaws;
+    assert!(flaws.len() == 1 && flaws[0].contains("doesn't answer"), "{flaws:?}");
+}
+
+#[test]
 fn the_kernels_mounts_are_left_out_unless_named_and_what_they_hide_is_named_once() {
     let Some(mut rig) = Rig::with("mount") else { return };
     rig.run("mount -t tmpfs x $M; mkdir $M/proc $M/site; touch $M/site/page");

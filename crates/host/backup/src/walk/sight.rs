@@ -122,7 +122,7 @@ impl<'a> Scope<'a> {
             let location = standing.stand_in().map_or(name, |_| mount.path.as_os_str().as_encoded_bytes());
             mounts.ensure_answers(site.directory, location, &mount.path)?;
         } else if standing.follows_symlink
-            && mounts.has_servers
+            && mounts.has_servers()
             && Status::at(site.directory, name, false)?.file_type == FileType::Symlink
         {
             mounts.ensure_answers(site.directory, name, &site.folder.path_of(name))?;

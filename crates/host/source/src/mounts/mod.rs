@@ -26,7 +26,7 @@ use std::{
 };
 
 use cairn_sys::probe;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
 
@@ -43,18 +43,45 @@ const PATIENCE_FOR_A_FILE: u32 = 6;
 /// are left out too.
 const PASSES_FOR_FILES: u32 = 3;
 
-/// The mount table as it was when the backup began.
-pub struct Mounts {
+/// One reading of the mount table.
+struct Points {
     /// The last name of each mount point. It rules out nearly every name at no cost.
     names: FxHashSet<Vec<u8>>,
     table: Table,
     /// The mount points that have a server.
     served: FxHashSet<PathBuf>,
-    /// Whether any of them has a server.
-    pub has_servers: bool,
+}
+
+impl Points {
+    fn of(table: Table) -> Self {
+        let points = || table.rows().iter();
+        let names = points().filter_map(|row| Some(row.point.file_name()?.as_bytes().to_vec())).collect();
+        let served = points().filter(|row| row.has_server()).map(|row| row.point.clone()).collect();
+        Self { names, table, served }
+    }
+
+    fn at(&self, directory: BorrowedFd, name: &[u8]) -> Option<Mount> {
+        if !self.names.contains(name) {
+            return None;
+        }
+        let descriptor = directory.as_raw_fd();
+        let path =
+            fs::read_link(format!("/proc/thread-self/fd/{descriptor}")).ok()?.join(OsStr::from_bytes(name));
+        // The table also lists mounts that a later one, further up, has hidden.
+        let id = id_of(directory)?;
+        let is_left_out = matches!(self.table.on(id, &path)?.role(), Role::Kernel | Role::Cairn);
+        Some(Mount { has_server: self.served.contains(&path), is_left_out, path })
+    }
+}
+
+pub struct Mounts {
+    /// As they were when the backup began.
+    first: Points,
+    /// From [`Self::look_again`], which may be hours later.
+    latest: RwLock<Arc<Points>>,
     pub patience: Duration,
-    /// The paths that the walk was let into, and when each last answered.
-    entered: Mutex<FxHashMap<PathBuf, Instant>>,
+    /// The paths that the walk was let into, or may have walked into unasked, and when each last answered.
+    entered: Mutex<FxHashMap<PathBuf, Option<Instant>>>,
     /// The paths that have failed to answer, which aren't waited for again.
     silent: Mutex<FxHashSet<PathBuf>>,
     fallen: AtomicU32,
@@ -71,43 +98,45 @@ pub struct Mount {
 
 impl Mounts {
     pub fn read(patience: Duration) -> Self {
-        let table = Table::read();
-        let points = || table.rows().iter();
-        let names = points().filter_map(|row| Some(row.point.file_name()?.as_bytes().to_vec())).collect();
-        let served: FxHashSet<_> =
-            points().filter(|row| row.has_server()).map(|row| row.point.clone()).collect();
+        let (first, latest) = (Points::of(Table::read()), Arc::new(Points::of(Table::default())).into());
         let (entered, silent, fallen, calls) = Default::default();
-        Self {
-            names,
-            table,
-            has_servers: !served.is_empty(),
-            served,
-            patience,
-            entered,
-            silent,
-            fallen,
-            calls,
+        Self { first, latest, patience, entered, silent, fallen, calls }
+    }
+
+    /// Takes in the mounts that have come since. The walk may already be inside one that is at, above or below the `named` paths.
+    pub fn look_again(&self, named: &[PathBuf]) {
+        let now = Points::of(Table::read());
+        let is_new = |point: &PathBuf| !self.first.served.contains(point) && !self.latest.read().served.contains(point);
+        for (point, _) in now.table.roles(named) {
+            if now.served.contains(&point) && is_new(&point) {
+                self.entered.lock().entry(point).or_insert(None);
+            }
         }
+        *self.latest.write() = now.into();
+    }
+
+    pub fn has_servers(&self) -> bool {
+        !self.first.served.is_empty() || !self.latest.read().served.is_empty()
     }
 
     /// The mounts at, above and below the `named` paths, in order.
     pub fn roles(&self, named: &[PathBuf]) -> Vec<(PathBuf, Role)> {
-        self.table.roles(named)
+        self.first.table.roles(named)
     }
 
     pub fn table(&self) -> &Table {
-        &self.table
+        &self.first.table
     }
 
     pub fn is_on_a_server(&self, path: &Path) -> bool {
-        path.ancestors().any(|above| self.served.contains(above))
+        path.ancestors().any(|above| self.first.served.contains(above))
     }
 
     /// The device of the file system that holds `path`. A silent one is waited for only once in a backup.
     pub fn device_of(&self, path: &Path) -> io::Result<u64> {
         let path = std::path::absolute(path)?;
-        if self.has_servers {
-            let point = path.ancestors().find(|above| self.served.contains(*above)).unwrap_or(&path);
+        if self.has_servers() {
+            let point = path.ancestors().find(|above| self.first.served.contains(*above)).unwrap_or(&path);
             self.ensure_answers(CWD, path.as_os_str().as_bytes(), point)?;
         }
         Ok(fs::metadata(path)?.dev())
@@ -115,26 +144,19 @@ impl Mounts {
 
     /// What is mounted on `name`.
     pub fn at(&self, directory: BorrowedFd, name: &[u8]) -> Option<Mount> {
-        if !self.names.contains(name) {
-            return None;
-        }
-        let descriptor = directory.as_raw_fd();
-        let path =
-            fs::read_link(format!("/proc/thread-self/fd/{descriptor}")).ok()?.join(OsStr::from_bytes(name));
-        // The table also lists mounts that a later one, further up, has hidden.
-        let id = id_of(directory)?;
-        let is_left_out = matches!(self.table.on(id, &path)?.role(), Role::Kernel | Role::Cairn);
-        Some(Mount { has_server: self.served.contains(&path), is_left_out, path })
+        // A server may hold up the call, and mustn't hold the lock with it.
+        let latest = || Some(self.latest.read()).filter(|latest| latest.names.contains(name)).map(|latest| latest.clone());
+        latest().and_then(|latest| latest.at(directory, name)).or_else(|| self.first.at(directory, name))
     }
 
     /// Fails if the file system that `name` leads to doesn't answer. An answer that is an error will do.
     pub fn ensure_answers(&self, directory: BorrowedFd, name: &[u8], path: &Path) -> io::Result<()> {
         if !self.silent.lock().contains(path) {
-            if self.entered.lock().get(path).is_some_and(|answered| answered.elapsed() < self.patience) {
+            if self.entered.lock().get(path).copied().flatten().is_some_and(|answered| answered.elapsed() < self.patience) {
                 return Ok(());
             }
             if probe::answer(directory, &[CString::new(name)?], self.patience)? {
-                self.entered.lock().insert(path.into(), Instant::now());
+                self.entered.lock().insert(path.into(), Some(Instant::now()));
                 return Ok(());
             }
         }
@@ -144,7 +166,7 @@ impl Mounts {
 
     /// The same for paths that may lead anywhere.
     pub fn ensure_all_answer<'p>(&self, paths: impl Iterator<Item = &'p PathBuf>) -> io::Result<()> {
-        let paths: Vec<_> = paths.filter(|_| self.has_servers).filter_map(|path| c_string(path)).collect();
+        let paths: Vec<_> = paths.filter(|_| self.has_servers()).filter_map(|path| c_string(path)).collect();
         if paths.is_empty() || probe::answer(CWD, &paths, self.patience)? { Ok(()) } else { Err(silence()) }
     }
 

@@ -53,6 +53,7 @@ pub struct Row {
 }
 
 /// It is empty where `/proc` isn't mounted.
+#[derive(Default)]
 pub struct Table {
     /// The oldest mount comes first.
     rows: Vec<Row>,

@@ -1,6 +1,6 @@
 //! Notices a pass that is stuck in a mount which has fallen silent since it was entered, or in one file of it.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use cairn_core::{Error, error};
 use cairn_env::Env;
@@ -10,10 +10,11 @@ use super::{Mounts, PATIENCE_FOR_A_FILE};
 impl Mounts {
     /// Never returns otherwise. The error has the backup make a new pass, which names the mount or the file. The threads of
     /// the old one are left behind.
-    pub async fn stall<P: PartialEq>(self: &Arc<Self>, env: &Env, progress: impl Fn() -> P) -> Error {
+    pub async fn stall<P: PartialEq>(self: &Arc<Self>, env: &Env, named: &[PathBuf], progress: impl Fn() -> P) -> Error {
         loop {
             let (before, mounts) = (progress(), self.clone());
             tokio::time::sleep(self.patience).await;
+            self.look_again(named);
             let find = move || {
                 mounts
                     .find_fallen_silent()

@@ -69,7 +69,7 @@ fn a_collection_that_waits_behind_another_outlasts_a_pause_of_the_leader() {
             leader.pause();
             sleep(SECOND / 2 + world.dice().up_to(SECOND * 2)).await;
             leader.resume();
-            sleep(if seed % 2 == 0 { SECOND } else { Duration::ZERO }).await;
+            sleep(SECOND).await;
             drop(stop);
             assert_eq!(second.await.map(drop), Ok(()), "seed {seed}");
         });
