@@ -36,5 +36,6 @@ takes at least 2.59 times as long. Without it the least is 1.63, so the first li
 A test of direct writes without a loop device read the file twice, since others write to that disk, so it was dropped.
 
 **Still weak.** `a_collection_that_waits_behind_another_outlasts_a_pause_of_the_leader` passes if `Collector::serve` stops asking whether its
-node still leads. The ledger's size over sixty nights leaves out the audit record, which has a bound of its own.
+node still leads, and also with the old mistake put back, a job that empties the trash before its loop of retries. That step has moved to the caller, which alone mends the bug.
+The test would need the leader to learn that it is deposed within one 200 ms call, and after a simulated pause that call has always timed out first. The ledger's size over sixty nights leaves out the audit record, which has a bound of its own.
 The cold ext4 still takes the best of three nights, and the limits above for a paced round, dwindling data and dense patching are still looser than at first.

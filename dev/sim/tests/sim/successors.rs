@@ -87,6 +87,39 @@ fn returning_nodes_bring_back_their_lock_holds_rules_revocations_and_groups() {
 }
 
 #[test]
+fn returning_voters_bring_back_the_quota_and_revocation_of_a_host_that_was_recalled_without_them() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(7)).await;
+        for name in ["web", "stolen"] {
+            let host = cluster.enrol(name).await;
+            for file in 0..8 {
+                host.back_up(&Tree::of(file..file + 1)).await.unwrap();
+            }
+        }
+        let role = OperatorRole::Restore(cluster.ledger().hosts().id_of("web").unwrap());
+        let desk =
+            cairn_ledger::OperatorSpec { nonce: 1, name: "desk".into(), role, folder: None, valid_for: None };
+        let quota = Command::SetQuota { host: "web".into(), bytes: Some(1 << 30) };
+        for command in [quota, Command::AddOperator(desk), Command::RevokeHost("stolen".into())] {
+            submit(&cluster, command).await;
+        }
+        let voters = cluster.admin.ledger.ask(GetStatus).await.unwrap().voters;
+        let voters = Vec::from_iter(voters.iter().map(|voter| voter.0));
+        stop(&cluster, &voters);
+        // With so many nodes away it lists the records that it finds, and can't end.
+        let _ = cluster.recover(false).await;
+        assert!(cluster.ledger().hosts().named("stolen").is_some_and(|host| !host.revoked));
+
+        start(&cluster, &voters).await;
+        cluster.recover(true).await.unwrap();
+        let ledger = cluster.ledger();
+        let [web, stolen] = ["web", "stolen"].map(|name| ledger.hosts().named(name).unwrap());
+        assert_eq!((web.quota, web.revoked, stolen.revoked), (Some(1 << 30), false, true));
+        assert_eq!(Vec::from_iter(ledger.operators().iter().map(|it| it.revoked)), [true]);
+    });
+}
+
+#[test]
 fn two_halves_that_were_each_recovered_keep_both_their_backups() {
     for seed in 0..5 {
         World::run(seed, async |world| {

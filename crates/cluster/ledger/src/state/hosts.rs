@@ -192,7 +192,14 @@ impl Hosts {
                     }
                     id
                 }
-                _ if has_name && let Some(&namesake) = self.by_name.get(name) => namesake,
+                _ if has_name && let Some(&namesake) = self.by_name.get(name) => {
+                    let own = self.get_mut(namesake).expect("every name has its host");
+                    own.quota = own.quota.or(theirs.quota.filter(|_| !own.is_removed));
+                    if theirs.revoked {
+                        self.revoke(name).expect("it has that name");
+                    }
+                    namesake
+                }
                 // Two ledgers of an earlier release could give one id to different hosts.
                 Some(_) => self.enrol(name.clone()).0,
                 None => {

@@ -25,7 +25,7 @@ impl Ledger {
             self.hosts.jobs.include(jobs, &hosts, self.age);
         }
         self.inherit_rules(other, &hosts);
-        self.operators.include(self.age, &other.operators, other.age);
+        self.operators.include(self.age, &other.operators, other.age, &hosts);
         for (name, theirs) in &other.keeping.holds.0 {
             let blank = || NamedHold { since: theirs.since, ..NamedHold::default() };
             let own = self.keeping.holds.0.entry(name.clone()).or_insert_with(blank);

@@ -1,10 +1,10 @@
 //! The limited credentials that the admin has issued. A certificate carries its role, and the ledger says whether it
 //! still counts.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Level, OperatorRole, Principal, Result, Timestamp, check_name, ensure, error};
+use cairn_core::{HostId, Level, OperatorRole, Principal, Result, Timestamp, check_name, ensure, error};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -71,14 +71,24 @@ impl Operators {
         self.last = self.last.max(floor);
     }
 
-    /// Adds those that only `other` has, and its revocations. `age` and `other_age` are the two ledgers'.
-    pub(super) fn include(&mut self, age: Age, other: &Self, other_age: Age) {
+    /// Adds those that only `other` has, and its revocations. `age` and `other_age` are the two ledgers'. `hosts` has the
+    /// id here of each of its hosts.
+    pub(super) fn include(
+        &mut self,
+        age: Age,
+        other: &Self,
+        other_age: Age,
+        hosts: &BTreeMap<HostId, HostId>,
+    ) {
         for theirs in other.iter() {
             let since = Age(age.0.saturating_sub(other_age.0.saturating_sub(theirs.since.0)));
             let has_expired = theirs.has_expired(Timestamp(0), other_age);
+            // Its certificate names the host by the other id.
+            let lacks_host =
+                matches!(theirs.spec.role, OperatorRole::Restore(host) if hosts.get(&host) != Some(&host));
             let own = self.all.entry(theirs.id).or_insert_with(|| Operator {
                 since,
-                revoked: has_expired,
+                revoked: has_expired || lacks_host,
                 ..theirs.clone()
             });
             own.revoked |= theirs.revoked && own.spec == theirs.spec;
@@ -86,7 +96,7 @@ impl Operators {
         }
     }
 
-    pub(super) fn revoke_restorers_of(&mut self, host: cairn_core::HostId) {
+    pub(super) fn revoke_restorers_of(&mut self, host: HostId) {
         let own = self.iter().filter(|known| known.principal().host() == host).map(|known| known.id);
         Vec::from_iter(own).iter().for_each(|id| self.all[id].revoked = true);
     }

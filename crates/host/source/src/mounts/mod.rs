@@ -106,7 +106,9 @@ impl Mounts {
     /// Takes in the mounts that have come since. The walk may already be inside one that is at, above or below the `named` paths.
     pub fn look_again(&self, named: &[PathBuf]) {
         let now = Points::of(Table::read());
-        let is_new = |point: &PathBuf| !self.first.served.contains(point) && !self.latest.read().served.contains(point);
+        let is_new = |point: &PathBuf| {
+            !self.first.served.contains(point) && !self.latest.read().served.contains(point)
+        };
         for (point, _) in now.table.roles(named) {
             if now.served.contains(&point) && is_new(&point) {
                 self.entered.lock().entry(point).or_insert(None);
@@ -145,14 +147,23 @@ impl Mounts {
     /// What is mounted on `name`.
     pub fn at(&self, directory: BorrowedFd, name: &[u8]) -> Option<Mount> {
         // A server may hold up the call, and mustn't hold the lock with it.
-        let latest = || Some(self.latest.read()).filter(|latest| latest.names.contains(name)).map(|latest| latest.clone());
+        let latest = || {
+            Some(self.latest.read()).filter(|latest| latest.names.contains(name)).map(|latest| latest.clone())
+        };
         latest().and_then(|latest| latest.at(directory, name)).or_else(|| self.first.at(directory, name))
     }
 
     /// Fails if the file system that `name` leads to doesn't answer. An answer that is an error will do.
     pub fn ensure_answers(&self, directory: BorrowedFd, name: &[u8], path: &Path) -> io::Result<()> {
         if !self.silent.lock().contains(path) {
-            if self.entered.lock().get(path).copied().flatten().is_some_and(|answered| answered.elapsed() < self.patience) {
+            if self
+                .entered
+                .lock()
+                .get(path)
+                .copied()
+                .flatten()
+                .is_some_and(|answered| answered.elapsed() < self.patience)
+            {
                 return Ok(());
             }
             if probe::answer(directory, &[CString::new(name)?], self.patience)? {

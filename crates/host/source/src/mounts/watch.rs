@@ -10,7 +10,12 @@ use super::{Mounts, PATIENCE_FOR_A_FILE};
 impl Mounts {
     /// Never returns otherwise. The error has the backup make a new pass, which names the mount or the file. The threads of
     /// the old one are left behind.
-    pub async fn stall<P: PartialEq>(self: &Arc<Self>, env: &Env, named: &[PathBuf], progress: impl Fn() -> P) -> Error {
+    pub async fn stall<P: PartialEq>(
+        self: &Arc<Self>,
+        env: &Env,
+        named: &[PathBuf],
+        progress: impl Fn() -> P,
+    ) -> Error {
         loop {
             let (before, mounts) = (progress(), self.clone());
             tokio::time::sleep(self.patience).await;
