@@ -1,6 +1,6 @@
 //! Collects the [`Coverage`] of a snapshot while the walk goes on.
 
-use std::{collections::BTreeMap, os::unix::ffi::OsStringExt, path::PathBuf};
+use std::{collections::BTreeMap, ffi::OsString, os::unix::ffi::OsStringExt, path::PathBuf};
 
 use cairn_format::surroundings::Coverage;
 use parking_lot::Mutex;
@@ -46,6 +46,12 @@ impl Met {
 
     pub fn note_mount(&self, path: impl FnOnce() -> PathBuf, identity: Option<u64>) {
         self.mounts.lock().add(path, identity);
+    }
+
+    pub fn mount_points(&self) -> impl Iterator<Item = PathBuf> {
+        Vec::from_iter(self.mounts.lock().listed.keys().cloned())
+            .into_iter()
+            .map(|path| OsString::from_vec(path).into())
     }
 
     /// `None` if there are too many gaps to list. A mount that isn't listed is only spared by a restore.

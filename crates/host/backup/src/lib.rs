@@ -106,7 +106,24 @@ impl Files {
     fn layout(&self, table: &Table) -> Layout {
         Layout {
             exact: self.filter.exact.clone(),
+            one_file_system: self.filter.one_file_system,
+            met: self.met.mount_points().collect(),
             ..self.ways.layout(table, &self.selection, &self.stand_ins)
+        }
+    }
+
+    /// Takes in what has come and gone while the walk ran.
+    fn look_back(&self, survey: &mut Survey, report: &report::Report) {
+        let table = Table::read();
+        survey.look_again(&self.layout(&table), |point| table.is_automounted(point));
+        let flaws = report.observer.first_flaws();
+        for path in self.stand_ins.removed() {
+            if !flaws.iter().any(|flaw| flaw.path == path.as_os_str().as_bytes()) {
+                report.flaw(
+                    path,
+                    std::io::Error::other("the snapshot that it is read from was removed").into(),
+                );
+            }
         }
     }
 
@@ -249,7 +266,7 @@ impl Source {
         let SourceKind::Files(files) = &self.kind else { return None };
         let counters = Counters::default();
         let setup = Setup::new(HostKeys { fleet: Key([0; 32]), host: Key([0; 32]) }, 1 << 16, &counters);
-        setup.run(|stages| walk::walk(stages, &files.scope(None), 2, &mut Survey::default())).ok()?;
+        setup.run(|stages| walk::walk(stages, &files.scope(None), 2, &mut Survey::default(), |_| {})).ok()?;
         Some(counters.bytes.load(Relaxed))
     }
 
@@ -278,10 +295,8 @@ impl Source {
                 files.mounts.look_again(&files.ways.paths());
                 let own_cache =
                     cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
-                let root = walk::walk(stages, &files.scope(own_cache), cores, survey)?;
-                let table = Table::read();
-                survey.look_again(&files.layout(&table), |point| table.is_automounted(point));
-                Ok(root)
+                let look_back = |survey: &mut Survey| files.look_back(survey, stages.report);
+                walk::walk(stages, &files.scope(own_cache), cores, survey, look_back)
             }
             SourceKind::Stream(stream) => {
                 walk::save_streams(stages, &self.paths[0], &mut stream.lock(), survey)

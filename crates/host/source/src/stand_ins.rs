@@ -6,6 +6,7 @@ use std::{
     ffi::OsStr,
     fs::File,
     io,
+    mem::MaybeUninit,
     os::{
         fd::{AsRawFd, OwnedFd},
         unix::fs::MetadataExt,
@@ -17,11 +18,15 @@ use std::{
 use cairn_core::{Context, Result, ensure};
 
 use rustix::{
-    fs::{CWD, OFlags},
+    fs::{CWD, OFlags, RawDir},
     io::Errno,
 };
 
-use crate::{inspect, mounts::Mount, trust::Clock};
+use crate::{
+    inspect,
+    mounts::{Mount, calls::timed},
+    trust::Clock,
+};
 
 #[derive(Clone, Default)]
 pub struct StandIns {
@@ -37,6 +42,8 @@ pub struct StandIn {
     pub folder: PathBuf,
     /// Whether it shows what this machine has at the path, with a stand-in for each mount that is saved below.
     is_own: bool,
+    /// Whether it is this machine's own mount, and no snapshot of it.
+    is_live: bool,
     /// Whether other folders than those above the path decide who can reach its files.
     pub is_detour: bool,
     /// What is mounted at its path on this machine. A snapshot shows only the folder beneath.
@@ -48,17 +55,18 @@ pub struct StandIn {
 pub struct Held {
     open: Arc<OwnedFd>,
     rest: PathBuf,
+    is_live: bool,
 }
 
 impl Held {
     /// The walk doesn't follow `name` if it becomes a symlink.
     pub fn named(folder: OwnedFd, name: &OsStr) -> Self {
-        Self { open: folder.into(), rest: name.into() }
+        Self { open: folder.into(), rest: name.into(), is_live: true }
     }
 
     /// Nothing below `top` can change. It fails if the way leads through a symlink.
     pub fn beneath(top: Arc<OwnedFd>, rest: &Path) -> io::Result<Self> {
-        let start = Self { open: top, rest: PathBuf::new() };
+        let start = Self { open: top, rest: PathBuf::new(), is_live: false };
         for way in rest.ancestors().filter(|way| *way != "") {
             if start.path().join(way).symlink_metadata()?.is_symlink() {
                 return Err(Errno::LOOP.into());
@@ -83,7 +91,14 @@ pub(crate) struct Origin {
 
 impl StandIn {
     fn own(folder: Held, is_detour: bool) -> Self {
-        Self { folder: folder.path(), is_own: true, is_detour, mount: None, _open: Some(folder.open) }
+        Self {
+            folder: folder.path(),
+            is_own: true,
+            is_live: folder.is_live,
+            is_detour,
+            mount: None,
+            _open: Some(folder.open),
+        }
     }
 
     /// For a folder on the way here that is missing. Where this machine's own won't do, it looks like this one.
@@ -97,7 +112,10 @@ impl StandIns {
     pub fn add(&mut self, path: &Path, folder: &Path) -> Result<()> {
         // The final dot has a symlink followed, and anything but a folder refused.
         let folder = absolute(folder)?.join(".");
-        self.insert(path, StandIn { folder, is_own: false, is_detour: true, mount: None, _open: None })
+        self.insert(
+            path,
+            StandIn { folder, is_own: false, is_live: false, is_detour: true, mount: None, _open: None },
+        )
     }
 
     /// `folder` is a snapshot of what the named `path` leads to. It may be a regular file.
@@ -134,6 +152,20 @@ impl StandIns {
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (&PathBuf, &StandIn)> {
         self.by_path.iter()
+    }
+
+    /// The paths whose snapshots have been removed. Such a folder stays open, and seems to have lost its names one by one.
+    pub fn removed(&self) -> impl Iterator<Item = &Path> {
+        let is_removed = |StandIn { folder, is_live, .. }: &StandIn| {
+            let list = || {
+                let open = inspect::open(CWD, folder.as_os_str().as_encoded_bytes(), OFlags::DIRECTORY)?;
+                let mut buffer = [MaybeUninit::uninit(); 1024];
+                timed(|| RawDir::new(&open, &mut buffer).next().transpose().map(drop))
+            };
+            !is_live && list() == Err(Errno::NOENT)
+        };
+        let all = self.by_path.iter().chain(self.inner.iter().map(|(path, stand_in)| (path, stand_in)));
+        all.filter(move |(_, stand_in)| is_removed(stand_in)).map(|(path, _)| &**path)
     }
 
     /// The innermost that holds `path`, and the rest of the way from there.

@@ -105,10 +105,14 @@ fn returning_voters_bring_back_the_quota_and_revocation_of_a_host_that_was_recal
         }
         let voters = cluster.admin.ledger.ask(GetStatus).await.unwrap().voters;
         let voters = Vec::from_iter(voters.iter().map(|voter| voter.0));
-        stop(&cluster, &voters);
+        let followers = Vec::from_iter((1..=7).filter(|node| !voters.contains(node)));
+        stop(&cluster, &[1, 2, 3, 4, 5, 6, 7]);
+        start(&cluster, &followers).await;
         // With so many nodes away it lists the records that it finds, and can't end.
         let _ = cluster.recover(false).await;
-        assert!(cluster.ledger().hosts().named("stolen").is_some_and(|host| !host.revoked));
+        let recalled =
+            Vec::from_iter(cluster.ledger().hosts().iter().map(|host| (host.name.clone(), host.revoked)));
+        assert_eq!(recalled, [("web".into(), false), ("stolen".into(), false)]);
 
         start(&cluster, &voters).await;
         cluster.recover(true).await.unwrap();

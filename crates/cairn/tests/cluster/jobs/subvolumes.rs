@@ -106,6 +106,16 @@ fn a_subvolume_that_the_users_own_snapshot_lacks_is_named() -> Result<()> {
 }
 
 #[test]
+fn a_subvolume_whose_snapshot_is_removed_meanwhile_is_named() -> Result<()> {
+    let Some(host) = btrfs_host()? else { return Ok(()) };
+    host.sh("btrfs subvolume create disk/zoe; echo x >disk/zoe/letter")?;
+    let hook = "after_snapshot = 'btrfs subvolume delete $(dirname $W/disk/cairn-snapshot-*/*/letter)'";
+    host.write_jobs(&format!("[[job]]\nname = 'a'\npaths = ['$W/disk']\nsnapshot = true\n{hook}"))?;
+    assert!(host.run(&[], 3)?[0]["backup"]["flaws"][0]["path"].as_str().unwrap().ends_with("/zoe"));
+    Ok(())
+}
+
+#[test]
 fn a_snapshot_that_a_crash_left_stays_noted_until_it_is_gone() -> Result<()> {
     let Some(host) = btrfs_host()? else { return Ok(()) };
     let hook = "after_snapshot = 'touch $W/started; sleep 600'";

@@ -87,6 +87,44 @@ fn a_disk_that_goes_after_the_backup_has_begun_is_missed() -> Result<()> {
     Ok(())
 }
 
+/// Runs `change` once the backup has read the table of mounts, and before its walk has begun.
+fn during_the_wait(rig: &Rig, before: &str, change: &str, args: &[&str]) -> Result<Finished> {
+    const STEP: &str = "backup.pass_begins";
+    rig.cluster.hooks().arm(STEP)?;
+    let script = format!(
+        "{before}; (until [ -e ../go ]; do sleep 0.05; done; {change}; mv ../go ../gone) >/dev/null 2>&1 & {PLAIN}"
+    );
+    std::thread::scope(|scope| {
+        let run = scope.spawn(|| rig.run(&script, args));
+        rig.cluster.hooks().reached(STEP)?;
+        fs::write(rig.cluster.path("go"), "")?;
+        cairn_lab::harness::wait_for("the change", || Ok(fs::remove_file(rig.cluster.path("gone")).ok()))?;
+        rig.cluster.hooks().release(STEP)?;
+        run.join().unwrap()
+    })
+}
+
+#[test]
+fn a_disk_that_goes_during_its_first_backup_is_named_unless_it_was_not_wanted() -> Result<()> {
+    let Some(rig) = Rig::new()? else { return Ok(()) };
+    for (args, code) in [(&["."][..], 3), (&[".", "-x"], 0), (&[".", "--exclude", "mnt"], 0)] {
+        let run = during_the_wait(&rig, MOUNT_DISK, "umount mnt", args)?;
+        assert_eq!((run.code, run.stderr.contains("mnt: ")), (Some(code), code == 3), "{}", run.stderr);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_folder_that_a_mount_hides_during_the_backup_is_a_loss() -> Result<()> {
+    let Some(rig) = Rig::new()? else { return Ok(()) };
+    fs::write(rig.cluster.path("root/mnt/file"), "rows")?;
+    let good = rig.run(PLAIN, &["."])?.snapshot()?;
+    let run = during_the_wait(&rig, ":", "mount -t tmpfs none mnt", &["."])?;
+    assert!(run.stderr.contains("mnt has lost all its data"), "{}", run.stderr);
+    assert_eq!(keep_last(&rig.cluster, "1")?[0], good);
+    Ok(())
+}
+
 #[test]
 fn a_named_path_that_a_symlink_or_a_file_cuts_off_is_a_flaw() -> Result<()> {
     let (cluster, host) = one_host()?;
