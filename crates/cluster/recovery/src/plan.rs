@@ -69,13 +69,17 @@ impl Plan {
         }
         // The new generation must also follow one of which only a milestone is left.
         let milestones = inquest.testimonies.values().flat_map(|said| &said.milestone);
-        remnant.position = milestones.map(|seen| seen.position).fold(remnant.position, Position::max);
+        remnant.position = milestones.clone().map(|seen| seen.position).fold(remnant.position, Position::max);
         let tallies = || inquest.testimonies.values().flat_map(|said| &said.holdings);
         // Shards of any other ledger came with a disk from another cluster, and are left alone.
         let is_kin =
             |(_, tally): &(&Holding, &Tally)| newest.is_none_or(|newest| newest.predates(tally.last_writer));
         remnant.predecessors.extend(remnants().map(|remnant| remnant.map.ledger));
         remnant.predecessors.extend(tallies().filter(is_kin).map(|(holding, _)| holding.ledger));
+        // No shard names a ledger that the cluster was filled from, or one that stored nothing. But a mirror may.
+        let kin =
+            milestones.filter(|seen| seen.lineage().any(|ledger| remnant.predecessors.contains(&ledger)));
+        remnant.predecessors.extend(Vec::from_iter(kin.flat_map(|seen| seen.lineage())));
 
         // Each ledger's nodes hold one story, so the newest copy of each is enough.
         let mut by_age: Vec<_> = remnants().collect();

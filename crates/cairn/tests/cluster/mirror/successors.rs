@@ -281,3 +281,22 @@ fn the_advice_for_a_removed_hosts_name_holds_after_a_fill() -> Result<()> {
     new.admin().run(&["gc", "--purge"])?.ok()?;
     new.admin().run(&add)?.ok().map(drop)
 }
+
+#[test]
+fn a_filled_cluster_that_loses_its_ledger_may_still_push_to_the_mirror_that_it_came_from() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (_, url) = in_folder(&cluster);
+    let snapshot = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(cluster.admin(), &url, &[])?;
+    let mut new = made_for(&url, cluster.admin())?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    cairn_lab::harness::wait_for("a milestone", || {
+        Ok(new.node_dir(0).join("milestone").exists().then_some(()))
+    })?;
+    crate::recovery::lose_ledger(&mut new, 0..1)?;
+    crate::recovery::await_plan(new.admin(), 0)?;
+    new.admin().run(&["recover", "--yes"])?.ok()?;
+    push(new.admin(), &url, &[])?;
+    assert_eq!(listed(new.admin(), &url)?, [snapshot]);
+    Ok(())
+}

@@ -43,6 +43,11 @@ impl Milestone {
         self.ledger
     }
 
+    /// Its ledger, and those that this took over from.
+    pub fn lineage(&self) -> impl Iterator<Item = LedgerId> {
+        self.predecessors.iter().copied().chain([self.ledger])
+    }
+
     /// Whether a copy of the ledger lacks some of the commits that this has seen.
     pub fn is_beyond(&self, copy: &Remnant) -> bool {
         let is_behind =

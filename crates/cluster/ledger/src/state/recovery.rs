@@ -108,9 +108,6 @@ pub struct Remnant {
     /// Only in a mirror.
     #[serde(default)]
     pub horizon: Option<super::Horizon>,
-    /// Only in a mirror.
-    #[serde(default)]
-    pub uploaders: super::Uploaders,
 }
 
 /// The part of a lost ledger's state that is too large to fetch from every node.
@@ -255,7 +252,6 @@ impl Ledger {
                 .rfind(|node| node.state == NodeState::Removed)
                 .map_or(0, |node| node.id.0),
             horizon: None,
-            uploaders: Default::default(),
         }
     }
 
@@ -357,7 +353,6 @@ impl Ledger {
             last_writer: _,
             last_removed_node: _,
             horizon: _,
-            uploaders: _,
         } = remnant;
         map.settings.check()?;
         // Half a generation of slack, for the writers that left nothing on the disks.
