@@ -69,6 +69,5 @@ that is one more commit for a backup. The node furthest from the mean went from 
 
 ## Known limits
 
-- A cluster whose nodes are all full can't change to a wider code, though that would free space. It needs room on `k+m` nodes first.
 - The forecast doesn't know what backups will add meanwhile, and says nothing of the ledger's voters.
 - Groups that a running backup has been given don't move to even out the fill.

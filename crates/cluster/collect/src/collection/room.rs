@@ -28,9 +28,16 @@ pub fn spare_bytes(status: &Status) -> i64 {
     reports().map(spare).sum::<i128>().clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
-/// Of the code that can be written without any node's reserve.
+/// Of the code that can be written without any node's reserve. A change to a wider code frees space, so it may borrow
+/// while every node has half of its reserve left.
 pub fn data_shards(status: &Status) -> u8 {
-    groups::grant(&map_as_reported(status), 0, &[], false).map_or(0, |layouts| layouts[0].data_shards)
+    let has_half = |report: &NodeReport| {
+        let size = report.used_bytes.saturating_add(report.free_bytes);
+        report.usable_bytes.is_some_and(|usable| report.free_bytes >= size.saturating_sub(usable) / 2)
+    };
+    let may_borrow = status.map.is_recoding
+        && status.map.active().all(|node| status.reports.get(&node.id).is_some_and(has_half));
+    groups::grant(&map_as_reported(status), 0, &[], may_borrow).map_or(0, |layouts| layouts[0].data_shards)
 }
 
 /// Has a change of the code stop short of the nodes' reserves, without which nothing could be collected again.

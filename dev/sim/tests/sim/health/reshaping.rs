@@ -230,6 +230,26 @@ fn recoding_lasts_until_slow_moves_have_made_room_and_the_old_packs_are_gone() {
 }
 
 #[test]
+fn a_cluster_whose_nodes_are_all_full_gains_room_by_a_wider_code() {
+    for smallest in [2 * MIB, MIB] {
+        each_seed(2, async |world| {
+            let size = move |node| if node == 6 { smallest } else { 2 * MIB };
+            let cluster = start(&world, 6, "1+2", size, |_| {}).await;
+            let mut customer = Customer::enrol(&cluster).await;
+            customer.fill().await;
+            until_settled(&cluster, 6).await;
+            let used = |status: &Status| status.reports.values().map(|report| report.used_bytes).sum::<u64>();
+            let before = used(&status(&cluster).await);
+            set_code(&cluster, "4+2").await.unwrap();
+            first(&cluster, MINUTE * 30, |status| !status.map.is_recoding).await.expect("it ends");
+            assert!(used(&status(&cluster).await) < before * 3 / 4);
+            customer.back_up().await.unwrap();
+            customer.restore_all().await;
+        });
+    }
+}
+
+#[test]
 fn recoding_stops_short_of_the_reserves_if_the_room_that_it_counted_on_has_gone() {
     each_seed(4, async |world| {
         let node_bytes = Arc::new(AtomicU64::new(16 * MIB));
