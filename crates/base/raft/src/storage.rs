@@ -24,6 +24,8 @@ use crate::{
 const IDENTITY_FILE: &str = "identity";
 const SNAPSHOT_FILE: &str = "snapshot";
 const LOG_FILE: &str = "log";
+/// A node that lacks any of these fetches what it needs from the others.
+pub const FILES: [&str; 3] = [IDENTITY_FILE, SNAPSHOT_FILE, LOG_FILE];
 /// Its version is the highest level that the node has stored or applied. Every release reads this file first, and
 /// refuses to start on a version that it doesn't know. The body is the same in all versions.
 const IDENTITY: Envelope = Envelope { name: "ledger identity", magic: *b"CRRI", version: u8::MAX };

@@ -25,6 +25,7 @@ mod senders;
 mod slowness;
 mod succession;
 mod supervision;
+mod unreadable;
 mod voters;
 mod vouching;
 
@@ -157,8 +158,13 @@ impl LedgerService {
         let replacement = env.blocking(move || succession::read_replacement(&*folder)).await?;
         replica.report(|report| report.version = cairn_core::Build::VERSION.into());
         replica.report(|report| report.support = cairn_ledger::level::Support { newest: newest_level, held });
-        let raft =
-            Raft::start(env.clone(), raft_settings, disk.clone(), Applier(replica.clone()), router).await?;
+        let raft = loop {
+            let applier = Applier(replica.clone());
+            match Raft::start(env.clone(), raft_settings.clone(), disk.clone(), applier, router).await {
+                Err(_) if unreadable::set_aside(&env, &settings, &disk).await? => {}
+                started => break started?,
+            }
+        };
         let (liveness, voters_down_since, caught_up, successor, has_successor) = Default::default();
         let service = Arc::new(Self {
             env,

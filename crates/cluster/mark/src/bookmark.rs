@@ -68,12 +68,13 @@ pub struct Kept {
 pub struct Bookmarks(Arc<dyn Disk>);
 
 impl Bookmarks {
-    /// Removes all else from `scratch`.
+    /// Removes all else from `scratch`. A failure mustn't keep the node from serving its shards.
     pub fn open(scratch: Arc<dyn Disk>) -> Result<Self> {
-        for name in scratch.list()? {
-            if name != UNFINISHED && BookmarkId::of_file(&name).is_none() {
-                scratch.remove(&name)?;
-            }
+        let is_left_over = |name: &&String| *name != UNFINISHED && BookmarkId::of_file(name).is_none();
+        let clear =
+            |names: Vec<String>| names.iter().filter(is_left_over).try_for_each(|name| scratch.remove(name));
+        if let Err(error) = scratch.list().and_then(clear) {
+            tracing::warn!(%error, "can't clear the folder of marks");
         }
         Ok(Self(scratch))
     }

@@ -57,6 +57,7 @@ fn level_of<M: Machine>(snapshot: Option<&Snapshot>, entries: &[Entry]) -> Level
     commands.chain(snapshot.map(|snapshot| M::level_of_state(&snapshot.state))).max().unwrap_or_default()
 }
 
+#[derive(Clone)]
 pub struct Settings {
     pub node: NodeId,
     /// Where the others reach this node.

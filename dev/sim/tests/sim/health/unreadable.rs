@@ -248,3 +248,28 @@ fn a_backup_uploads_again_what_lay_on_disks_that_were_replaced() {
         host.restore(snapshot, &tree).await.unwrap();
     });
 }
+
+#[test]
+fn a_node_gives_up_a_file_of_the_ledger_that_it_cannot_read_only_if_the_others_can_do_without_it() {
+    for endings in [&["log"], &["snapshot"], &["identity"]] {
+        crate::collection::scenario(Blueprint::new(3), async |cluster, host| {
+            let (tree, machines) = (Tree::of(0..4), cluster.machines());
+            let snapshot = host.back_up(&tree).await?;
+            let set_aside = || {
+                let files = machines.iter().flat_map(|machine| machine.drive.files());
+                files.filter(|(path, _)| path.ends_with(".unreadable")).count()
+            };
+            machines.iter().for_each(|machine| machine.process.crash());
+            machines[..2].iter().for_each(|machine| machine.drive.set_unreadable(endings));
+            machines.iter().for_each(|machine| cluster.restart(machine.id));
+            sleep(MINUTE).await;
+            assert!(cluster.machine(machines[0].id).process.is_crashed() && set_aside() == 0);
+
+            machines[1].drive.mend();
+            machines[..2].iter().for_each(|machine| cluster.restart(machine.id));
+            cluster.until_healthy().await;
+            assert_eq!(set_aside(), 1);
+            host.restore(snapshot, &tree).await
+        });
+    }
+}
