@@ -8,4 +8,5 @@ commit then waits. A backup of files waits for ten leases at most, and then make
 interrupted starts over.
 
 **Why it stays.** Collection moves chunks without knowing whose they are, so any snapshot may need that pack. Committing
-sooner could confirm a backup that doesn't restore. No fix was built.
+sooner could confirm a backup that doesn't restore. The bound that each host has from level 4 doesn't help, since it covers those packs too.
+Nor does noting whose chunks a pack holds, as other hosts reuse them. Only a mark, or the host's own pass, can tell. No fix was built.

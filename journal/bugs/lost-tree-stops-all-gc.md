@@ -12,7 +12,7 @@ and which a loss doesn't drop. A round that meets such a tree starts again witho
 pack that their hosts may rely on. It also marks each chunk that has a copy in a lost pack, since another host's copy may
 be the last. `gc` still ends with the error that names the snapshots.
 
-**What is still kept.** The bound covers all that collection has written, and for a host with older snapshots all from
+**What is still kept** (open, and shown by `lost-tree-keeps-hosts-garbage`). The bound covers all that collection has written, and for a host with older snapshots all from
 before its first backup at level 4. Nothing is freed if the index has omitted a lost pack of that host, as nothing then
 says what it held. Such a round takes no bookmarks.
 
