@@ -17,3 +17,8 @@ Without room in the cache's folder they stay in memory.
 
 **A deep chain** with such a file at every level still took 629 MiB for 300 levels, and 1,213 after every file was touched. The walk was the wrong suspect: `heaptrack` showed
 609 MB in the count of files that follows it (`series/totals.rs`), which keeps a decoded leaf for each open folder. It now drops the attributes. The two nights take 65 and 51 MiB.
+
+The walk did hold such attributes at each level in other shapes: in the rest of an old leaf, in a folder that waits for its sibling, and among the neighbours that
+a new name may replace. Those now wait on the shelf too, or are dropped. A test with these shapes took 166 MiB on its second night, and now stays under 128.
+
+**Test.** `large_xattrs_at_every_level_of_a_deep_tree_do_not_pile_up_in_a_backup`.

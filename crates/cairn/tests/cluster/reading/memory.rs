@@ -25,3 +25,28 @@ fn one_core_stays_within_the_least_memory_that_the_manual_asks_for() -> Result<(
         wait $pid; [ $peak -gt 0 ]; [ $peak -lt 45000 ]"#,
     )
 }
+
+/// At each level a file, or a folder, waits for the one that leads down. With 64 names before them, that is in another run.
+#[test]
+fn large_xattrs_at_every_level_of_a_deep_tree_do_not_pile_up_in_a_backup() -> Result<()> {
+    script(
+        r#"mkdir home; mount -t tmpfs -o size=1g,nr_inodes=2m home home
+        python3 - <<-END
+		import os
+		os.chdir("home")
+		for level in range(150):
+		    os.mkdir("d")
+		    os.mkdir("e") if level % 2 else open("e", "w").close()
+		    for number in range(63 if level % 4 < 2 else 0):
+		        open(f"a{number}", "w").close()
+		    for number in range(31):
+		        os.setxattr("e", f"user.{number}", b"%64000d" % level)
+		    os.chdir("d")
+		END
+        cores=$(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0))[:2], sep=",")')
+        for night in 1 2; do
+            /usr/bin/time -o ../peak -f %M taskset -c $cores "$0" backup home; [ $(cat ../peak) -lt 131072 ]
+            find home -name e -exec touch {} +
+        done"#,
+    )
+}

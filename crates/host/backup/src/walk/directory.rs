@@ -1,6 +1,6 @@
 //! Jobs that list a directory, and compare its names with the parent snapshot or with the last look.
 
-use std::{io, os::fd::AsFd, path::Path, sync::Arc};
+use std::{io, mem, os::fd::AsFd, path::Path, sync::Arc};
 
 use cairn_format::{
     chunk::ChunkRef,
@@ -394,10 +394,12 @@ impl<'a> Worker<'_, 'a> {
         site: &Site<'_, 'a>,
         name: Vec<u8>,
         seen: Seen<'a>,
-        (old, similar): (Option<Entry>, Option<Box<Entry>>),
+        (mut old, similar): (Option<Entry>, Option<Box<Entry>>),
         run: &mut Run<'a>,
     ) -> Option<Job<'a>> {
         let (is_stream, Seen { standing, status }) = (seen.is_stream(), seen);
+        // Only a folder may keep them.
+        let old_xattrs = old.as_mut().map(|old| mem::take(&mut old.xattrs)).unwrap_or_default();
         let found = Found { folder: site.folder.clone(), name, status, old, similar, standing };
         if status.file_type == FileType::RegularFile {
             self.note_waits(site.folder);
@@ -414,6 +416,7 @@ impl<'a> Worker<'_, 'a> {
                 return Some(Job::Directory(
                     run.reserve(),
                     Box::new(found),
+                    self.shelf.keep(old_xattrs),
                     progress.unwrap_or_default(),
                     territory,
                 ));

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use parking_lot::Mutex;
 
-use super::{assembly, found::Found, listing::Listing, scout::Territory};
+use super::{assembly, found::Found, listing::Listing, scout::Territory, shelf::Kept};
 use crate::read::{OpenFile, Part};
 use cairn_source::patterns::Progress;
 
@@ -17,7 +17,8 @@ pub enum Job<'a> {
     Root,
     /// Takes the next run of a directory's names.
     Run(Box<Listing<'a>>),
-    Directory(Slot<'a>, Box<Found<'a>>, Progress, Option<Arc<Territory<'a>>>),
+    /// The old entry's xattrs wait apart.
+    Directory(Slot<'a>, Box<Found<'a>>, Kept, Progress, Option<Arc<Territory<'a>>>),
     BigFile(Slot<'a>, Box<Found<'a>>),
     Pipe(Slot<'a>, Box<Found<'a>>),
     /// Reads the section at this offset.

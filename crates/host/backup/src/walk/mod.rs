@@ -49,7 +49,7 @@ use std::{
 };
 
 use cairn_core::{Context, Result, error};
-use cairn_format::chunk::ChunkRef;
+use cairn_format::{chunk::ChunkRef, tree::Entry};
 
 use self::{
     assembly::Target,
@@ -62,7 +62,6 @@ use self::{
     read_ahead::ReadAhead,
     readings::Readings,
     scout::Scout,
-    shelf::Shelf,
     worker::{Step, Worker},
 };
 pub use self::{
@@ -73,7 +72,6 @@ use crate::{
     report::{Counters, Flaw},
     series::Survey,
     stages::Stages,
-    store::cache::FileCache,
 };
 
 /// Each walking thread holds about 2 MB of buffers.
@@ -157,7 +155,7 @@ impl Walk<'_> {
             ((*cores).clamp(2, MOST_THREADS), if *cores == 1 { 4 } else { DISK_QUEUE });
         let limits = Limits { busy: busy_threads as u32, waiting: waiting_threads.min(MOST_THREADS) as u32 };
         let scout = Scout { stages, scope, old_trees, read_ahead, readings, busy_threads, waiting_threads };
-        let (line, shelf) = (&Line::new(), &Shelf::new(stages.parent.cache.map(FileCache::folder)));
+        let (line, shelf) = (&Line::new(), &old_trees.shelf);
         let started = AtomicUsize::new(0);
         Pool::run(Job::Root, limits, |hand| {
             // Two cores have half the memory, but as many threads to wait for a cold disk.
@@ -189,7 +187,8 @@ impl Walk<'_> {
                         entered.context(|| "can't read /").unwrap_or_else(|error| stages.report.fail(error));
                     }
                     Job::Run(listing) => worker.take_run(listing),
-                    Job::Directory(slot, found, progress, territory) => {
+                    Job::Directory(slot, mut found, old_xattrs, progress, territory) => {
+                        found.old = found.old.map(|old| Entry { xattrs: old_xattrs.take(), ..old });
                         worker.territory = territory;
                         worker.enter(slot, *found, progress);
                     }

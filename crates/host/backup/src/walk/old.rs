@@ -4,7 +4,10 @@
 use std::{
     iter::Peekable,
     mem,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     vec,
 };
 
@@ -16,7 +19,12 @@ use cairn_format::{
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{assembly::LatelyRead, moment::Moment, neighbours::Neighbours};
+use super::{
+    assembly::LatelyRead,
+    moment::Moment,
+    neighbours::Neighbours,
+    shelf::{Shelf, Shelved},
+};
 use crate::{stages::Stages, store::cache::FileCache};
 
 /// How much of its new nodes a pass keeps in memory, with a file cache and without one. A megabyte lists some
@@ -37,6 +45,8 @@ pub struct OldTrees<'a> {
     reloaded: Option<FileCache>,
     is_first_look: bool,
     has_lost_node: AtomicBool,
+    /// For the entries that have been read and not yet taken.
+    pub shelf: Arc<Shelf>,
 }
 
 #[derive(Default)]
@@ -54,6 +64,7 @@ impl<'a> OldTrees<'a> {
             reloaded: None,
             is_first_look: true,
             has_lost_node: false.into(),
+            shelf: Shelf::new(stages.parent.cache.map(FileCache::folder)),
         }
     }
 
@@ -129,7 +140,7 @@ enum OldNode {
 pub struct OldListing {
     /// The nodes still to read, the next one last.
     nodes: Vec<ChunkRef>,
-    leaf: Peekable<vec::IntoIter<Entry>>,
+    leaf: Peekable<vec::IntoIter<Shelved>>,
     lately_read: LatelyRead,
     passed: Neighbours,
 }
@@ -149,7 +160,8 @@ impl OldListing {
             let reference = self.nodes.pop()?;
             let reusable = match trees.node(reference) {
                 Some(OldNode::Leaf(entries, leaf)) => {
-                    self.leaf = entries.into_iter().peekable();
+                    let entries = entries.into_iter().map(|entry| trees.shelf.keep_entry(entry));
+                    self.leaf = Vec::from_iter(entries).into_iter().peekable();
                     let leaves = &mut self.lately_read.leaves;
                     leaves.drain(..leaves.len().saturating_sub(MOST_LEAVES));
                     let bytes: usize = leaf.base.iter().chain([&leaf.node]).map(|it| it.content.len()).sum();
@@ -167,25 +179,28 @@ impl OldListing {
                 false => reusable.push(reference.id),
             }
         }
-        self.leaf.peek().map(|entry| &entry.name[..])
+        self.leaf.peek().map(|entry| &entry.bare.name[..])
     }
 
     pub fn pop(&mut self, trees: &OldTrees) -> Option<Entry> {
         self.peek(trees)?;
-        self.leaf.next()
+        self.leaf.next().map(Shelved::take)
     }
 
     /// Skips the entries before `name`, and takes its own.
     pub fn take(&mut self, trees: &OldTrees, name: &[u8]) -> Option<Entry> {
         while self.peek(trees)? < name {
-            self.passed.note(&self.leaf.next()?);
+            self.passed.note(&self.leaf.next()?.take());
         }
-        self.leaf.next_if(|entry| entry.name == name).inspect(|entry| self.passed.note(entry))
+        self.leaf
+            .next_if(|entry| entry.bare.name == name)
+            .map(Shelved::take)
+            .inspect(|entry| self.passed.note(entry))
     }
 
     /// For a name that [`Self::take`] has just missed: a folder or large file nearby whose name is like it.
     pub fn similar(&mut self, name: &[u8]) -> Option<Box<Entry>> {
-        self.passed.like(name, self.leaf.peek())
+        self.passed.like(name, self.leaf.peek().map(|entry| &entry.bare))
     }
 
     pub fn take_lately_read(&mut self) -> LatelyRead {

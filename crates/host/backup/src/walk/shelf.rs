@@ -3,6 +3,7 @@
 
 use std::{
     fs::File,
+    mem,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
@@ -12,7 +13,7 @@ use std::{
 };
 
 use cairn_core::{Result, ensure, envelope::Envelope};
-use cairn_format::tree::Xattr;
+use cairn_format::tree::{Entry, Xattr};
 use rustix::fs::{FallocateFlags, fallocate};
 
 const RECORD: Envelope = Envelope { name: "scratch xattrs", magic: *b"CRSX", version: 1 };
@@ -38,6 +39,18 @@ pub enum Kept {
     InFile(Arc<Shelf>, u64, usize),
 }
 
+/// An entry, and its xattrs apart.
+pub struct Shelved {
+    pub bare: Entry,
+    xattrs: Kept,
+}
+
+impl Shelved {
+    pub fn take(self) -> Entry {
+        Entry { xattrs: self.xattrs.take(), ..self.bare }
+    }
+}
+
 pub fn bytes_of(xattrs: &[Xattr]) -> u64 {
     xattrs.iter().map(|xattr| (size_of::<Xattr>() + xattr.name.len() + xattr.value.len()) as u64).sum()
 }
@@ -57,6 +70,11 @@ impl Shelf {
             self.memory_bytes.fetch_add(bytes, Relaxed);
             Kept::InMemory(self.clone(), xattrs)
         })
+    }
+
+    pub fn keep_entry(self: &Arc<Self>, mut entry: Entry) -> Shelved {
+        let xattrs = self.keep(mem::take(&mut entry.xattrs));
+        Shelved { bare: entry, xattrs }
     }
 
     fn file(&self) -> Option<&File> {
