@@ -133,8 +133,10 @@ fn drained_nodes_that_went_on_are_taken_back_only_by_name() -> Result<()> {
     admin.wait_for_status("them to be removed", |status| status["nodes"][2].is_null())?;
     (0..2).try_for_each(|node| cluster.kill(node))?;
     (2..5).for_each(|node| cluster.thaw(node));
+    // The recovery's request to halt may be what it commits.
     wait_for("the old majority to commit", || {
-        Ok(unaware.run(&["policy", "set", "--keep-last=9"])?.ok().ok())
+        let change = unaware.run(&["policy", "set", "--keep-last=9"])?;
+        Ok((change.code == Some(0) || change.stderr.contains("halted")).then_some(()))
     })?;
     (0..2).try_for_each(|node| cluster.restart(node))?;
     admin.wait_for_status("the successor to lead", |status| status["nodes"][2].is_null())?;

@@ -105,7 +105,7 @@ fn stand_alone(job: &mut Job, once: u64, advice: &str) {
 }
 
 /// Whether its name settles its series, whoever feeds it. Folders beside a pipe must stay in one, or their losses would go unseen.
-fn goes_by_its_name(args: &Args, job: &Job) -> bool {
+pub fn goes_by_its_name(args: &Args, job: &Job) -> bool {
     let has_other_paths = job.paths.len() > 1 && !job.paths.iter().all(|path| is_descriptor(path));
     args.is_of_jobs || job.name.is_some() && (job.is_import || has_other_paths)
 }

@@ -259,6 +259,7 @@ pub async fn save(
     if turn.as_ref().is_some_and(|turn| turn.number == 1)
         && !series.has_snapshots()
         && series.follows_namesake(&job)
+        && !job::goes_by_its_name(args, &job)
     {
         output::note(
             "warning: this pipe begins a new series, as other commands feed it than before. If theirs change each night, \
