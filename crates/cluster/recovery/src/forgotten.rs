@@ -3,9 +3,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Position, envelope::Envelope};
+use cairn_core::{LedgerId, Position, envelope::Envelope};
 use cairn_env::{Disk, Env};
-use cairn_ledger::{Replica, Tombstones};
+use cairn_ledger::{Remnant, Replica, Tombstones};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -21,6 +21,16 @@ pub(super) struct Forgotten {
     /// Of the ledger, when it had these.
     pub position: Position,
     pub tombstones: Tombstones,
+    ledger: LedgerId,
+}
+
+impl Forgotten {
+    /// Whether it may know of purges that `copy` doesn't. Nothing that one ledger has purged returns to it, and one that has
+    /// gone back passes the note's position with other commits. An earlier ledger's note may name a snapshot that a hold
+    /// or a fill has since brought back.
+    pub fn may_add_to(&self, copy: &Remnant) -> bool {
+        self.ledger == copy.map.ledger || copy.position < self.position
+    }
 }
 
 pub struct ForgottenNote {
@@ -43,14 +53,21 @@ impl ForgottenNote {
     /// Start it once the replica has caught up.
     pub async fn follow(self: Arc<Self>, env: Env, replica: Replica) {
         loop {
-            let now = {
+            let mut now = {
                 let ledger = replica.read();
-                Forgotten { position: ledger.position(), tombstones: ledger.tombstones() }
+                Forgotten {
+                    position: ledger.position(),
+                    tombstones: ledger.tombstones(),
+                    ledger: ledger.id(),
+                }
             };
             let position = now.position;
             // A ledger that has gone back knows less than the note.
             let is_news = {
                 let saved = self.saved.lock();
+                if saved.ledger == now.ledger {
+                    now.tombstones.include(&saved.tombstones);
+                }
                 saved.position < position && saved.tombstones != now.tombstones
             };
             if is_news {

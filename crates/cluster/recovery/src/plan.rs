@@ -86,13 +86,15 @@ impl Plan {
         by_age.sort_by_key(|remnant| Reverse(remnant.position));
         by_age.dedup_by_key(|remnant| remnant.map.ledger);
         by_age.iter().skip(1).for_each(|older| remnant.tombstones.include(&older.tombstones));
-        // An earlier note may name a snapshot that a hold or a fill has since brought back.
         let notes = inquest.testimonies.values().map(|said| &said.forgotten);
-        let later = notes.filter(|note| newest.is_none_or(|copy| copy.position < note.position));
+        let later = notes.filter(|note| newest.is_none_or(|copy| note.may_add_to(copy)));
         let mut inventory = inquest.inventory.clone();
         if let Some(note) = later.max_by_key(|note| note.position) {
             newest.into_iter().for_each(|copy| inventory.drop_purged(copy, note.position, &note.tombstones));
-            let older = std::mem::replace(&mut remnant.tombstones, note.tombstones.clone());
+            let mut older = note.tombstones.clone();
+            if newest.is_none_or(|copy| copy.position < note.position) {
+                std::mem::swap(&mut older, &mut remnant.tombstones);
+            }
             remnant.tombstones.include(&older);
         }
 

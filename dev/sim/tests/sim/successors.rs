@@ -408,6 +408,34 @@ fn a_copy_of_the_ledger_from_before_a_purge_does_not_bring_the_snapshot_back() {
 }
 
 #[test]
+fn a_ledger_that_went_back_and_has_passed_the_position_of_a_purge_does_not_bring_the_snapshot_back() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let host = cluster.enrol("web").await;
+        let purged = host.back_up(&Tree::of(0..8)).await.unwrap();
+        let kept = host.back_up(&Tree::of(8..16)).await.unwrap();
+        sleep(SECOND * 5).await;
+        let images = Vec::from_iter(cluster.machines().iter().map(|machine| machine.drive.image()));
+        cluster.forget(vec![purged]).await.unwrap();
+        sleep(SECOND * 5).await;
+        let passed = cluster.ledger().position();
+        stop(&cluster, &[1, 2, 3]);
+        for (machine, image) in cluster.machines().iter().zip(images) {
+            machine
+                .drive
+                .roll_back(&image.with_folder_of(&machine.drive.image(), cairn_node::FORGOTTEN_FOLDER));
+        }
+        for _ in 0..5 {
+            stop(&cluster, &[1, 2, 3]);
+            start(&cluster, &[1, 2, 3]).await;
+        }
+        assert!(cluster.ledger().position() > passed && cluster.ledger().snapshots().get(purged).is_some());
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+        assert_eq!(Vec::from_iter(cluster.ledger().snapshots().kept().map(|it| it.id)), [kept]);
+    });
+}
+
+#[test]
 fn a_node_that_is_cut_off_serves_no_reads_to_a_revoked_host() {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
