@@ -10,7 +10,7 @@ data.
 **Fix.** Nothing is written ahead any more. A copy is then whole or too short, which a start notices.
 
 **Cost.** Each sync of a small batch lengthens the file. [When the zeros came in](../append-stream.md#small-windows), a night of
-ten small hosts took 1.30 s without them and 0.80 s with them. That wasn't measured again.
+ten small hosts took 1.30 s without them and 0.80 s with them. [Five hosts' nights](../what-the-fixes-cost.md#small-fleets-and-the-nodes-disks) were timed later, with all other fixes.
 
 **Test.** `changing::a_volume_that_was_copied_while_it_was_written_has_no_gap_that_passes_for_a_shard`.
 
