@@ -117,11 +117,14 @@ impl Files {
         let table = Table::read();
         survey.look_again(&self.layout(&table), |point| table.is_automounted(point));
         let flaws = report.observer.first_flaws();
-        for path in self.stand_ins.removed() {
+        for path in std::collections::BTreeSet::from_iter(
+            self.stand_ins.removed().chain(self.ways.unmounted_stand_ins(&table)),
+        ) {
             if !flaws.iter().any(|flaw| flaw.path == path.as_os_str().as_bytes()) {
                 report.flaw(
                     path,
-                    std::io::Error::other("the snapshot that it is read from was removed").into(),
+                    std::io::Error::other("the snapshot that it is read from was removed or unmounted")
+                        .into(),
                 );
             }
         }
@@ -160,7 +163,7 @@ impl Source {
                 patterns.add_link(named, real);
             }
         }
-        let ways = Ways::of(&mounts, &selection, &paths);
+        let ways = Ways::of(&mounts, &selection, &paths, &stand_ins);
         Ok(Self {
             kind: SourceKind::Files(Box::new(Files {
                 selection,

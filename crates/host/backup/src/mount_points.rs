@@ -21,10 +21,12 @@ pub struct Ways {
     real: Vec<PathBuf>,
     /// The last symlink of each of those, by what it leads to.
     links: BTreeMap<PathBuf, BTreeSet<PathBuf>>,
+    /// The mounts at, above and below each folder that is read in place of a path, with that path.
+    stand_in_mounts: Vec<(PathBuf, PathBuf)>,
 }
 
 impl Ways {
-    pub fn of(mounts: &Mounts, selection: &Selection, named: &[PathBuf]) -> Self {
+    pub fn of(mounts: &Mounts, selection: &Selection, named: &[PathBuf], stand_ins: &StandIns) -> Self {
         let elsewhere = BTreeMap::from_iter(selection.links.iter().map(|(named, real)| (named, real)));
         let saved = Vec::from_iter(named.iter().map(|path| (*elsewhere.get(path).unwrap_or(&path)).clone()));
         // A symlink may lead to a server that has fallen silent. The walk will name that.
@@ -40,7 +42,26 @@ impl Ways {
             real.push(path);
             links.entry(target).or_default().insert(link);
         }
-        Self { saved, real, links }
+        let mut stand_in_mounts = Vec::new();
+        for (path, folder) in stand_ins.foreign() {
+            let answers =
+                !mounts.is_on_a_server(folder) && mounts.ensure_all_answer([folder].into_iter()).is_ok();
+            let real = answers
+                .then(|| folder.canonicalize().ok())
+                .flatten()
+                .unwrap_or_else(|| folder.components().collect());
+            let points = mounts.roles(&[real]).into_iter().filter(|(_, role)| *role == Role::Data);
+            stand_in_mounts.extend(points.map(|(point, _)| (point, path.clone())));
+        }
+        Self { saved, real, links, stand_in_mounts }
+    }
+
+    /// The paths that are read from a folder which has lost a mount since. What lies beneath that looks like any folder.
+    pub fn unmounted_stand_ins(&self, table: &Table) -> impl Iterator<Item = &Path> {
+        let has_gone = |point: &Path| {
+            table.holding(point).is_none_or(|row| row.point != point) && !table.is_automounted(point)
+        };
+        self.stand_in_mounts.iter().filter(move |(point, _)| has_gone(point)).map(|(_, path)| &**path)
     }
 
     /// All that the walk reads lies at or below these. They are sorted.

@@ -154,6 +154,11 @@ impl StandIns {
         self.by_path.iter()
     }
 
+    /// Each path that is read from a folder of the user's choice, with that folder.
+    pub fn foreign(&self) -> impl Iterator<Item = (&PathBuf, &PathBuf)> {
+        self.iter().filter(|(_, stand_in)| !stand_in.is_own).map(|(path, stand_in)| (path, &stand_in.folder))
+    }
+
     /// The paths whose snapshots have been removed. Such a folder stays open, and seems to have lost its names one by one.
     pub fn removed(&self) -> impl Iterator<Item = &Path> {
         let is_removed = |StandIn { folder, is_live, .. }: &StandIn| {

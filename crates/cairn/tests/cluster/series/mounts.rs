@@ -115,6 +115,16 @@ fn a_disk_that_goes_during_its_first_backup_is_named_unless_it_was_not_wanted() 
 }
 
 #[test]
+fn a_snapshot_that_is_read_in_place_of_a_path_and_is_unmounted_meanwhile_is_named() -> Result<()> {
+    let Some(rig) = Rig::new()? else { return Ok(()) };
+    for (change, code) in [("umount mnt", 3), (":", 0)] {
+        let run = during_the_wait(&rig, MOUNT_DISK, change, &["srv", "home", "--read-from", "home=mnt"])?;
+        assert_eq!((run.code, run.stderr.contains("home: ")), (Some(code), code == 3), "{}", run.stderr);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_folder_that_a_mount_hides_during_the_backup_is_a_loss() -> Result<()> {
     let Some(rig) = Rig::new()? else { return Ok(()) };
     fs::write(rig.cluster.path("root/mnt/file"), "rows")?;

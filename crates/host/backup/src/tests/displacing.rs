@@ -208,6 +208,24 @@ fn two_trees_with_the_same_times_that_swap_names_on_a_share_are_both_saved() {
 }
 
 #[test]
+fn a_file_that_is_replaced_on_a_share_as_it_is_opened_is_not_cut_to_the_new_ones_size() {
+    let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+    // The server shows the pipe as a file, and its answer to the opening waits for the pipe's end.
+    let [file, new] = ["file", "new"].map(|name| served.path().join(name));
+    shell(served.path(), "mkdir top; mkfifo file; ln file top/file; echo one >new").unwrap();
+    let top = served.path().join("top");
+    let Some(_share) = Server::of(&top, Duration::ZERO).mount(host.source.path()) else { return };
+    let replacing = thread::spawn(move || {
+        let mut old = fs::File::options().write(true).open(file).unwrap();
+        fs::rename(new, top.join("file")).unwrap();
+        std::io::Write::write_all(&mut old, b"three\n").unwrap();
+    });
+    assert_eq!(host.back_up().flaws, [""; 0]);
+    replacing.join().unwrap();
+    host.assert_saved();
+}
+
+#[test]
 fn a_file_that_dodges_every_listing_is_named() {
     let mut host = Host::new();
     ["a/bait", "z/mail"].iter().for_each(|name| host.write(name, name));

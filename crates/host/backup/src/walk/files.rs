@@ -21,6 +21,8 @@ use crate::{
 };
 use cairn_source::inspect::{self, Status};
 
+const MOST_OPENINGS: u32 = 3;
+
 /// Rough costs with a warm page cache, by which the pool grows.
 const FILE_NANOSECONDS: u64 = 5000;
 const BYTES_PER_NANOSECOND: u64 = 2;
@@ -94,13 +96,33 @@ impl<'a> Worker<'_, 'a> {
         }
         let Found { folder, name, status, standing, .. } = found;
         let _subject = self.attend(folder, name);
-        let file = OpenFile::open(self.stages.reader, wanted(found, self.forerunners().old_extent(found)));
-        let file = file.map_err(|cause| self.unreadable(folder, name, *standing, status, cause)).ok()?;
+        let file = self
+            .open_as_it_is(found)
+            .map_err(|cause| self.unreadable(folder, name, *standing, status, cause))
+            .ok()?;
         self.stages.report.observer.counters().gauges.note_opened(status, found.old.as_ref());
         if file.status().stamp.inode != status.stamp.inode {
             self.moves.note_escape(folder, name, status.stamp.inode);
         }
         Some(file)
+    }
+
+    /// A server may answer for the path and not for the open file. So a status counts only if the path had it before too.
+    fn open_as_it_is(&self, found: &Found) -> io::Result<OpenFile<'a>> {
+        let mut before = found.status;
+        for attempt in 1..=MOST_OPENINGS {
+            let file =
+                OpenFile::open(self.stages.reader, wanted(found, self.forerunners().old_extent(found)))?;
+            let now = *file.status();
+            let is_same = (now.stamp, now.mtime(), now.size) == (before.stamp, before.mtime(), before.size);
+            // A log never rests. If it was a shorter file that was opened, the read will find that out.
+            let is_growing = attempt == MOST_OPENINGS && now.size >= before.size;
+            if is_same || is_growing || !found.folder.ground().has_foreign_clock() {
+                return Ok(file);
+            }
+            before = now;
+        }
+        Err(io::Error::other("it was replaced each time that it was opened"))
     }
 
     fn read_part(&mut self, found: &Found, file: &OpenFile<'a>, range: Range<u64>) -> io::Result<Part> {
