@@ -130,7 +130,7 @@ impl Attempt<'_> {
             (age, delay, clock, listing, is_recovering, ledger.collection().map(|round| round.collector))
         };
         let mut workers = enlistment.begin::<Pushing>(cluster, replica, lease.writer(), &view).await?;
-        let probe = self.connect(&mut workers, enlistment, number).await?;
+        let probes = self.connect(&mut workers, enlistment, number).await?;
         let left = match aim {
             _ if has_lost_packs => survey.left_for(0, &old_packs),
             Aim::Send => survey.left_for(number, &old_packs),
@@ -205,7 +205,7 @@ impl Attempt<'_> {
         };
         holdings.packs = holdings.packs.into_iter().zip(needs).filter_map(judge).collect();
         if aim == Aim::MakeRoom && !lets_go && !survey.has_dropped_packs(&old, &old_packs) {
-            site.bucket.remove(vec![probe.to_string()]).await?;
+            site.bucket.remove(probes.iter().map(Name::to_string).collect()).await?;
             return lease.close().await.map(|()| false);
         }
 
@@ -260,7 +260,7 @@ impl Attempt<'_> {
         cluster.env.step("mirror.catalogued").await;
         // Whatever took the probe away may have taken packs too.
         ensure!(
-            site.len(probe).await?.is_some(),
+            site.len(probes[0]).await?.is_some(),
             Stale,
             "objects of this push have vanished from the mirror"
         );
@@ -285,7 +285,7 @@ impl Attempt<'_> {
         });
         let mut garbage = survey.garbage([(&old, &old_packs), (&manifest, &packs)]);
         garbage.extend(survey.revocations_up_to(remnant.position));
-        self.sweep(garbage, probe).await;
+        self.sweep(garbage, &probes, number).await;
         if aim == Aim::Send {
             reserve::set_aside(site, &manifest).await;
             self.renew_lock(&manifest, &packs).await;
@@ -389,20 +389,21 @@ impl Attempt<'_> {
         ))
     }
 
-    /// The next attempt does without the workers that can't reach the mirror, if others can.
+    /// The next attempt does without the workers that can't reach the mirror, if others can. Returns the probes, the leader's first.
     async fn connect(
         &self,
         workers: &mut Coordinator<Pushing>,
         enlistment: &mut Enlistment,
         manifest: u32,
-    ) -> Result<Name> {
+    ) -> Result<Vec<Name>> {
         let Options { address, access, bytes_per_second, .. } = self.options.clone();
         let probe = new_id(manifest, self.cluster.env.random());
         self.site.create(Name::Object(Kind::Probe, probe), Vec::new()).await?;
         let bytes_per_second = bytes_per_second.map(|rate| rate / workers.roster().size() as u64);
         let outcomes = workers.try_on_each(&Connect { address, access, probe, bytes_per_second }).await?;
-        let failures =
-            Vec::from_iter(outcomes.into_iter().filter_map(|(node, outcome)| Some((node, outcome.err()?))));
+        let failures = Vec::from_iter(
+            outcomes.iter().cloned().filter_map(|(node, outcome)| Some((node, outcome.err()?))),
+        );
         if let Some((_, error)) = failures.iter().min_by_key(|(_, error)| is_cut_off(error)) {
             if !is_cut_off(error) || failures.len() == workers.roster().size() {
                 return Err(error.clone());
@@ -416,7 +417,8 @@ impl Attempt<'_> {
         let nodes_left_out = enlistment.barred.clone().into_iter().map(name).collect();
         self.progress.send_modify(|progress| progress.nodes_left_out = nodes_left_out);
         workers.perform(&GiveWay(true)).await?;
-        Ok(Name::Object(Kind::Probe, probe))
+        let probes = [probe].into_iter().chain(outcomes.into_iter().filter_map(|(_, outcome)| outcome.ok()));
+        Ok(probes.map(|id| Name::Object(Kind::Probe, id)).collect())
     }
 
     /// Takes damaged objects out, and the packs of interrupted pushes in. The catalogue is written anew anyway.
@@ -458,10 +460,9 @@ impl Attempt<'_> {
     }
 
     /// A bucket may forbid removal, and the mirror is whole all the same. The next push tries again.
-    async fn sweep(&self, garbage: Vec<Name>, probe: Name) {
-        let names = garbage.iter().chain([&probe]).map(Name::to_string).collect();
-        let (removed, tidied) =
-            (self.site.bucket.remove(names).await, self.site.bucket.tidy(probe.manifest()).await);
+    async fn sweep(&self, garbage: Vec<Name>, probes: &[Name], manifest: u32) {
+        let names = garbage.iter().chain(probes).map(Name::to_string).collect();
+        let (removed, tidied) = (self.site.bucket.remove(names).await, self.site.bucket.tidy(manifest).await);
         match removed.and(tidied) {
             Ok(()) => self.progress.send_modify(|progress| progress.objects_removed = garbage.len() as u64),
             Err(error) => {

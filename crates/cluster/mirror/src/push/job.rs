@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
-use super::send::Errand;
+use super::{reach::try_writing, send::Errand};
 use crate::{
     Access, Address, Buckets, Condition, Kind, Mirror, Name, PackRow, Site,
     index::{Index, entry_of},
@@ -161,9 +161,10 @@ pub struct Connect {
 
 impl Step<Pushing> for Connect {
     const NAME: &'static str = "reach the mirror";
-    type Report = ();
+    /// The worker's own probe.
+    type Report = ObjectId;
 
-    async fn run(self, share: Arc<Share<Pushing>>) -> Result<()> {
+    async fn run(self, share: Arc<Share<Pushing>>) -> Result<ObjectId> {
         let buckets: Arc<dyn Buckets> = share.equipment::<Arc<dyn Buckets>>().clone();
         let not_shared = || {
             error!(
@@ -177,10 +178,11 @@ impl Step<Pushing> for Connect {
         site.len(probe).await?.ok_or_else(not_shared)?;
         // It is then the first witness.
         site.touch(probe).await?;
+        let own_probe = try_writing(&site, probe.manifest()).await?;
         let (site, manifest) = (site.limited(self.bytes_per_second), written_for(self.probe));
         let (index, reader) = (Index::new(site.clone()), OnceCell::new());
         share.job.connection.get_or_init(|| Connection { site, index, manifest, reader });
-        Ok(())
+        Ok(own_probe)
     }
 }
 

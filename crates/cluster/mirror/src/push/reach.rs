@@ -2,14 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Error, ErrorKind, NodeId, Principal, Result};
+use cairn_core::{Error, ErrorKind, NodeId, ObjectId, Principal, Result};
 use cairn_env::rpc;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::{Options, Pusher};
-use crate::{Access, Address, Site};
+use crate::{Access, Address, Kind, Name, Site, name::new_id};
 
 /// A node that reaches the mirror takes a few round trips to say so.
 const TRYING_PATIENCE: Duration = Duration::from_secs(30);
@@ -32,12 +32,22 @@ pub(super) fn is_cut_off(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Denied | ErrorKind::Io)
 }
 
+/// A node may be able to read the mirror and not to write it. A lack of room is no fault of the node's. A sweep removes the probe.
+pub(super) async fn try_writing(site: &Site, manifest: u32) -> Result<ObjectId> {
+    let probe = new_id(manifest, site.env.random());
+    match site.create(Name::Object(Kind::Probe, probe), Vec::new()).await {
+        Err(error) if !error.is(ErrorKind::Full) => Err(error),
+        _ => Ok(probe),
+    }
+}
+
 impl Pusher {
     pub(super) async fn try_mirror(self: Arc<Self>, _: Principal, request: TryMirror) -> Result<()> {
         let access = self.access_to(&request.address, request.access)?;
         let site =
             Site::open(&self.cluster.env, self.buckets.clone(), &request.address, access, false).await?;
-        site.newest().await.map(drop)
+        // Nothing may be written where a mirror should have been mounted.
+        if site.newest().await?.is_some() { try_writing(&site, 0).await.map(drop) } else { Ok(()) }
     }
 
     /// It returns only if this node goes on leading. The next leader's caller, or its schedule, begins the push again.

@@ -235,8 +235,7 @@ impl Pusher {
         let known = self.replica.read().known_mirror(&url);
         let least_manifest = if options.anew { 0 } else { known.manifest };
         let outcome = self.persist(options.clone(), least_manifest, progress).await;
-        let has_begun = progress.borrow().phase != Phase::Waiting;
-        if let Some(error) = outcome.as_ref().err().filter(|error| is_cut_off(error) && !has_begun) {
+        if let Some(error) = outcome.as_ref().err().filter(|error| is_cut_off(error)) {
             self.make_way_if_cut_off(&options, error).await;
         }
         match &outcome {

@@ -327,3 +327,18 @@ fn a_push_keeps_a_reported_segment_that_can_be_read_again() {
         scene.read_root(&scene.open().await.unwrap(), root).await.unwrap();
     });
 }
+
+#[test]
+fn a_push_does_without_a_node_that_can_only_read_the_mirror() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 3).await;
+        for (files, leads) in [(8..16, false), (16..24, true)] {
+            let leader = scene.cluster.leader().unwrap().id;
+            let victim = scene.cluster.machines().iter().map(|it| it.id).find(|&id| (id == leader) == leads);
+            scene.host.back_up(&Tree::of(files)).await.unwrap();
+            scene.server.set(move |it| (it.from == victim && it.method == "PUT").then_some(Fate::Fails));
+            let pushed = scene.push().await.unwrap();
+            assert_eq!((pushed.snapshots_added, pushed.nodes_left_out.len()), (1, 1));
+        }
+    });
+}
