@@ -49,6 +49,18 @@ The time limits were too short. They also ended the other windows on ext4, after
 The suspect is the [search of `/proc`](bugs/direct-write-missed-if-cached.md) that a backup of a recent file makes, which here meets the open files of 300 other backups.
 The last row was meant to show that, and doesn't. It was the wrong test: files on a tmpfs never cause that search.
 
+On ext4 the time does follow other processes' open files. This is `window --hosts 100 --at-once 8 --files 150 --history 1 --nights 1 --verify-every 50`, alone and beside 300 sleeping
+processes that each have one file open for appending 30 times:
+
+| Seconds | 0.3.0 | `a9156370` |
+|---|---|---|
+| Alone: the window | 0.40 (0.39-0.41) | 0.58 (0.57-0.59) |
+| The clients' processors | 2.1 (2.0-2.1) | 3.1 (3.1-3.2) |
+| Beside 9,000 open files: the window | 0.42 (0.39-0.44) | **3.1** (3.0-3.3) |
+| The clients' processors | 2.0 (1.9-2.2) | **22** (22-24) |
+
+So each backup takes the processor 11 ms more on the idle machine, and 0.2 s more beside those files. No profile was taken, and no build without the search was timed.
+
 ## Small fleets and the nodes' disks
 
 These and the memory below ran side by side, on four to eight cores each. A fleet's figure is the median of nights 3 to 5.
