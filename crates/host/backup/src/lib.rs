@@ -112,13 +112,30 @@ impl Files {
         }
     }
 
+    /// Whether the paths and the options let the walk into this mount.
+    fn leads_into(&self, point: &Path) -> bool {
+        let is_excluded = |folder: &Path| {
+            self.filter.patterns.as_ref().zip(folder.parent().zip(folder.file_name())).is_some_and(
+                |(patterns, (above, name))| {
+                    let above = patterns.reach(above.iter().skip(1).map(OsStrExt::as_bytes));
+                    patterns.rules(&above, name.as_bytes()).exclude(true)
+                },
+            )
+        };
+        self.ways.paths().any(|path| {
+            let mut way = point.ancestors().take_while(|above| *above != path);
+            path.starts_with(point)
+                || point.starts_with(path) && !self.filter.one_file_system && !way.any(is_excluded)
+        })
+    }
+
     /// Takes in what has come and gone while the walk ran.
     fn look_back(&self, survey: &mut Survey, report: &report::Report) {
         let table = Table::read();
         survey.look_again(&self.layout(&table), |point| table.is_automounted(point));
         let flaws = report.observer.first_flaws();
         for path in std::collections::BTreeSet::from_iter(
-            self.stand_ins.removed().chain(self.ways.unmounted_stand_ins(&table)),
+            self.stand_ins.removed(&self.mounts).chain(self.ways.unmounted_stand_ins(&table)),
         ) {
             if !flaws.iter().any(|flaw| flaw.path == path.as_os_str().as_bytes()) {
                 report.flaw(
@@ -279,7 +296,7 @@ impl Source {
             SourceKind::Files(files) => {
                 let progress =
                     || [&counters.files, &counters.bytes_read].map(|counter| counter.load(Relaxed));
-                files.mounts.stall(env, &files.ways.paths(), progress).await
+                files.mounts.stall(env, |point| files.leads_into(point), progress).await
             }
             _ => std::future::pending().await,
         }
@@ -295,7 +312,7 @@ impl Source {
     ) -> Result<ChunkRef> {
         match &self.kind {
             SourceKind::Files(files) => {
-                files.mounts.look_again(&files.ways.paths());
+                files.mounts.look_again(|_| false);
                 let own_cache =
                     cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
                 let look_back = |survey: &mut Survey| files.look_back(survey, stages.report);

@@ -64,9 +64,9 @@ impl Ways {
         self.stand_in_mounts.iter().filter(move |(point, _)| has_gone(point)).map(|(_, path)| &**path)
     }
 
-    /// All that the walk reads lies at or below these. They are sorted.
-    pub fn paths(&self) -> Vec<PathBuf> {
-        Vec::from_iter(BTreeSet::from_iter(self.saved.iter().chain(&self.real).cloned()))
+    /// All that the walk reads lies at or below these.
+    pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
+        self.saved.iter().chain(&self.real)
     }
 
     /// What lies behind a symlink is saved under the name that was given, so its mounts are listed under that. A symlink

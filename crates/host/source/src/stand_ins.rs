@@ -24,7 +24,7 @@ use rustix::{
 
 use crate::{
     inspect,
-    mounts::{Mount, calls::timed},
+    mounts::{Mount, Mounts},
     trust::Clock,
 };
 
@@ -160,14 +160,17 @@ impl StandIns {
     }
 
     /// The paths whose snapshots have been removed. Such a folder stays open, and seems to have lost its names one by one.
-    pub fn removed(&self) -> impl Iterator<Item = &Path> {
-        let is_removed = |StandIn { folder, is_live, .. }: &StandIn| {
+    /// No server is asked: one that has lost a snapshot fails the reads, and a silent one would hang this.
+    pub fn removed<'a>(&'a self, mounts: &'a Mounts) -> impl Iterator<Item = &'a Path> {
+        let is_removed = |StandIn { folder, is_live, is_own, .. }: &StandIn| {
+            let answers =
+                || !mounts.is_on_a_server(folder) && mounts.ensure_all_answer([folder].into_iter()).is_ok();
             let list = || {
                 let open = inspect::open(CWD, folder.as_os_str().as_encoded_bytes(), OFlags::DIRECTORY)?;
                 let mut buffer = [MaybeUninit::uninit(); 1024];
-                timed(|| RawDir::new(&open, &mut buffer).next().transpose().map(drop))
+                RawDir::new(&open, &mut buffer).next().transpose().map(drop)
             };
-            !is_live && list() == Err(Errno::NOENT)
+            !is_live && (*is_own || answers()) && list() == Err(Errno::NOENT)
         };
         let all = self.by_path.iter().chain(self.inner.iter().map(|(path, stand_in)| (path, stand_in)));
         all.filter(move |(_, stand_in)| is_removed(stand_in)).map(|(path, _)| &**path)

@@ -13,14 +13,20 @@ impl Script {
     pub fn new(text: &str) -> Self {
         // Where the outermost command began, and where the last check would have stood.
         let (mut script, mut start, mut checked) = (String::new(), 0, 0);
+        // Whether `set -e` holds outside all groups, and here.
+        let (mut is_strict_outside, mut is_strict) = (true, true);
         for piece in text.split_inclusive(['\n', ';']) {
-            // Bash stops by itself at any other command that fails.
-            let may_pass = ["&&", "!"].iter().any(|sign| script[checked..].contains(sign));
-            let is_whole = !script.is_empty() && is_between_commands(&script[start..], "");
-            if is_whole || may_pass && is_between_commands_of_a_group(&script[start..]) {
-                checked = script.len();
-                start = if is_whole { checked } else { start };
+            let (may_pass, turns) = (is_strict && may_pass(&script[checked..]), strictness_set_by(piece));
+            let is_whole = script.is_empty() || is_between_commands(&script[start..], "");
+            if is_whole || (may_pass || turns.is_some()) && is_between_commands_of_a_group(&script[start..]) {
                 script += if may_pass { CHECK } else { "" };
+                checked = script.len();
+                if is_whole {
+                    is_strict_outside =
+                        turns.filter(|_| piece.trim_start().starts_with("set")).unwrap_or(is_strict_outside);
+                    (start, is_strict) = (checked, is_strict_outside);
+                }
+                is_strict = turns.unwrap_or(is_strict);
             }
             script += piece;
         }
@@ -36,32 +42,55 @@ impl Script {
     }
 }
 
+/// Without the groups that it opens.
+fn words(command: &str) -> impl DoubleEndedIterator<Item = &str> {
+    command.split([' ', '\t', '\n', ';', '(', '{']).filter(|word| !word.is_empty())
+}
+
+/// Bash stops by itself at any other command that fails. The status of a loop is that of its body's last test.
+fn may_pass(command: &str) -> bool {
+    let is_compound = matches!(words(command).next(), Some("for" | "while" | "until" | "if" | "case"))
+        && matches!(words(command).next_back(), Some("done" | "fi" | "esac"));
+    !is_compound && ["&&", "!"].iter().any(|sign| command.contains(sign))
+}
+
+/// After `set +e` a check would do nothing but overwrite `PIPESTATUS`.
+fn strictness_set_by(command: &str) -> Option<bool> {
+    let words = Vec::from_iter(words(command));
+    let is_errexit = |pair: &&[&str]| pair[1].starts_with(['-', '+']) && pair[1].contains('e');
+    let named = words.windows(2).find(|pair| pair[1] == "errexit").map(|pair| pair[0]);
+    let option = named.or(words.windows(2).find(is_errexit).map(|pair| pair[1]));
+    option.filter(|_| words[0] == "set" && !words.contains(&"--")).map(|option| option.starts_with('-'))
+}
+
 /// Whether a command has ended with `head`, and another may begin, if `tail` closes what is open. A lone `;` is an error
 /// there, and none in a quotation, in a comment or after a backslash.
 fn is_between_commands(head: &str, tail: &str) -> bool {
-    let parses_with = |probe: &str| parses(&format!("{head}{probe}\n{tail}"));
+    let parses_with = |probe: &str| complaint_about(&format!("{head}{probe}\n{tail}")).is_none();
     parses_with("") && parses_with(CHECK) && !parses_with(" ;")
 }
 
-/// The same inside up to three of `( )` and `{ }`, unless they are a function's.
+/// The same inside up to three of `( )` and `{ }`, unless the outermost command defines a function.
 fn is_between_commands_of_a_group(head: &str) -> bool {
     let tail = |depth, kinds: u32| {
         String::from_iter((0..depth).map(|at| [")\n", "}\n"][(kinds >> at & 1) as usize]))
     };
     let mut tails = (1..=3).flat_map(|depth| (0..1 << depth).map(move |kinds| tail(depth, kinds)));
-    let command = head.strip_prefix(CHECK).unwrap_or(head).trim_start();
-    let is_name = |name: &str| !name.is_empty() && !name.trim_end().contains([' ', '\n', '=', '$']);
-    let is_function = command.starts_with("function ")
-        || command
-            .split_once('(')
-            .is_some_and(|(name, rest)| is_name(name) && rest.trim_start().starts_with(')'));
-    !is_function && tails.any(|tail| is_between_commands(head, &tail))
+    let is_head_of_function =
+        |(at, _)| head[at + 1..].trim_start().starts_with(')') && !head[..at].ends_with('=');
+    let has_function =
+        words(head).any(|word| word == "function") || head.match_indices('(').any(is_head_of_function);
+    // That spares a long here-document the search at each of its lines.
+    let is_in_document = || complaint_about(head).is_some_and(|said| said.contains("here-document"));
+    !has_function && !is_in_document() && tails.any(|tail| is_between_commands(head, &tail))
 }
 
 /// Bash judges that, and runs nothing. It only warns of a here-document that hasn't ended.
-fn parses(script: &str) -> bool {
+fn complaint_about(script: &str) -> Option<String> {
     let parsed = Command::new("bash").args(["-n", "-O", "extglob", "-c", script]).env("LC_ALL", "C").output();
-    parsed.is_ok_and(|parsed| parsed.status.success() && parsed.stderr.is_empty())
+    let Ok(parsed) = parsed else { return Some(String::new()) };
+    (!parsed.status.success() || !parsed.stderr.is_empty())
+        .then(|| String::from_utf8_lossy(&parsed.stderr).into())
 }
 
 #[test]
@@ -72,6 +101,10 @@ fn a_line_that_fails_ends_the_script_and_nothing_else_changes() {
     };
     for failing in [
         "false && true\necho on",
+        "set +e; :; set -eu; false && true; echo on",
+        "(set +e; :); false && true; echo on",
+        "cat <<END\nset +e\nEND\nfalse && true; echo on",
+        "false && for x in a; do :; done; echo on",
         "false && true\n\n# note\necho on",
         "x=$(false; true)\n",
         "false | cat",
@@ -88,6 +121,8 @@ fn a_line_that_fails_ends_the_script_and_nothing_else_changes() {
     for (sound, expected) in [
         ("true && echo 'a;b' c\\; d # e; it's\necho f", "a;b c; d\nf\n"),
         ("(true &&\ncat <<END; echo d\na && b; c\nEND\n)", "a && b; c\nd\n"),
+        ("{ f() { false && true; echo a; }; f; }", "a\n"),
+        ("for x in a; do false && true; done; { if true; then false && true; fi; echo a; }", "a\n"),
         ("x=('&&'\nb); echo ${x[1]} ${y:-a&&b;c} $((1 &&\n2))", "b a&&b;c 1\n"),
         ("for ((i = 0; i < 2 && 1; i++)); do false && true; echo $i; done", "0\n1\n"),
         ("case a in a) true && echo a;; b) ;; esac; (false && true; echo b) || true", "a\nb\n"),
@@ -106,6 +141,8 @@ fn the_next_line_sees_the_status_of_each_part_of_a_pipeline() {
         ("set +o pipefail\n(exit 3) | cat", "0 3 0"),
         ("set +o pipefail\ntrue && (exit 3) | cat\n# note", "0 3 0"),
         ("set +e\ntrue | (exit 3) | cat", "3 0 3 0"),
+        ("set +e; true && true | (exit 3) | cat", "3 0 3 0"),
+        ("set -u +o errexit\ntrue && true | (exit 3) | cat", "3 0 3 0"),
     ] {
         let script = Script::new(&format!("{start}\necho -n $? ${{PIPESTATUS[@]}}"));
         assert_eq!(script.command("job").output().unwrap().stdout, expected.as_bytes(), "{start}");

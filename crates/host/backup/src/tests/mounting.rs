@@ -134,10 +134,36 @@ fn a_silent_mount_that_came_after_the_backup_began_is_found_and_named() {
     let source = Source::files_among(mounts, StandIns::default(), &paths, Filter::default()).unwrap();
     let SourceKind::Files(files) = &source.kind else { unreachable!() };
     let Some(share) = Share::in_source_of(&host) else { return };
-    files.mounts.look_again(&paths);
+    files.mounts.look_again(|point| files.leads_into(point));
     assert_eq!(files.mounts.find_fallen_silent().as_ref(), Some(&share.0));
     let flaws = host.try_back_up(&source).unwrap().flaws;
     assert!(flaws.len() == 1 && flaws[0].contains("doesn't answer"), "{flaws:?}");
+}
+
+#[test]
+fn a_silent_mount_that_came_after_the_backup_began_is_not_asked_if_it_is_left_out() {
+    let patterns = Patterns::new(&["share".into()], &[""; 0]).unwrap();
+    for filter in [Filter { patterns, ..Filter::default() }, one_file_system()] {
+        let (host, mounts) = (Host::new(), Mounts::read(Duration::from_millis(500)));
+        let source = Source::files_among(mounts, StandIns::default(), &[host.path("")], filter).unwrap();
+        let SourceKind::Files(files) = &source.kind else { unreachable!() };
+        let Some(_share) = Share::in_source_of(&host) else { return };
+        files.mounts.look_again(|point| files.leads_into(point));
+        assert_eq!(files.mounts.find_fallen_silent(), None);
+    }
+}
+
+#[test]
+fn a_silent_share_that_is_read_in_place_of_a_path_costs_only_that_path() {
+    let mut host = Host::new();
+    let Some(share) = Share::in_source_of(&host) else { return };
+    let (mut stand_ins, paths) = (StandIns::default(), ["file", "home"].map(|name| host.path(name)));
+    stand_ins.add(&paths[1], &share.0.join("snapshot")).unwrap();
+    let source =
+        Source::files_among(Mounts::read(Duration::from_millis(500)), stand_ins, &paths, Filter::default());
+    let flaws = host.try_back_up(&source.unwrap()).unwrap().flaws;
+    assert!(flaws.len() == 1 && flaws[0].starts_with("home"), "{flaws:?}");
+    assert!(host.saved_names().contains(&"file".into()));
 }
 
 #[test]

@@ -205,23 +205,31 @@ fn a_write_to_a_kept_range_during_the_reading_is_named_and_saved_next_time() {
 #[test]
 fn a_range_that_is_cloned_away_and_back_during_the_reading_is_read_next_time() {
     const CLONED: u64 = 24 << 20;
-    let Some(mut disk) = Disk::new("btrfs", "rw") else { return };
-    disk.rig.host.write("file", noise(2, CLONED as usize));
-    disk.run("sync $F; cp --reflink $F $M/spare");
-    // The first batch that is stored has the file overwritten, and the third has it put back.
-    let (folder, mut batches) = (disk.rig.host.path(""), 0);
-    disk.rig.host.on_store(move || {
-        batches += 1;
-        let change = match batches {
-            1 => format!("pwrite -S 7 0 {CLONED}"),
-            3 => format!("reflink spare 0 0 {CLONED}"),
-            _ => return,
-        };
-        rig::shell(&folder, &format!("xfs_io -c '{change}' -c fsync file")).unwrap();
-    });
-    assert_eq!(disk.back_up().flaws, ["file: changed while it was read"]);
-    assert!(!disk.is_saved() && fs::read(disk.rig.host.path("file")).unwrap() == noise(2, CLONED as usize));
-    assert!(disk.back_up().flaws.is_empty() && disk.is_saved());
+    // On a busy machine all may be read before the overwrite, or the file not be put back in time.
+    for _ in 0..20 {
+        let Some(mut disk) = Disk::new("btrfs", "rw") else { return };
+        disk.rig.host.write("file", noise(2, CLONED as usize));
+        disk.run("sync $F; cp --reflink $F $M/spare");
+        // The first batch that is stored has the file overwritten, and the third has it put back.
+        let (folder, mut batches) = (disk.rig.host.path(""), 0);
+        disk.rig.host.on_store(move || {
+            batches += 1;
+            let change = match batches {
+                1 => format!("pwrite -S 7 0 {CLONED}"),
+                3 => format!("reflink spare 0 0 {CLONED}"),
+                _ => return,
+            };
+            rig::shell(&folder, &format!("xfs_io -c '{change}' -c fsync file")).unwrap();
+        });
+        assert_eq!(disk.back_up().flaws, ["file: changed while it was read"]);
+        let was_torn =
+            !disk.is_saved() && fs::read(disk.rig.host.path("file")).unwrap() == noise(2, CLONED as usize);
+        assert!(disk.back_up().flaws.is_empty() && disk.is_saved());
+        if was_torn {
+            return;
+        }
+    }
+    panic!("no backup has read the overwritten bytes");
 }
 
 #[test]

@@ -103,16 +103,14 @@ impl Mounts {
         Self { first, latest, patience, entered, silent, fallen, calls }
     }
 
-    /// Takes in the mounts that have come since. The walk may already be inside one that is at, above or below the `named` paths.
-    pub fn look_again(&self, named: &[PathBuf]) {
+    /// Takes in the mounts that have come since, of which the walk `may_be_inside` some already.
+    pub fn look_again(&self, may_be_inside: impl Fn(&Path) -> bool) {
         let now = Points::of(Table::read());
-        let is_new = |point: &PathBuf| {
-            !self.first.served.contains(point) && !self.latest.read().served.contains(point)
+        let is_new = |point: &&PathBuf| {
+            !self.first.served.contains(*point) && !self.latest.read().served.contains(*point)
         };
-        for (point, _) in now.table.roles(named) {
-            if now.served.contains(&point) && is_new(&point) {
-                self.entered.lock().entry(point).or_insert(None);
-            }
+        for point in now.served.iter().filter(is_new).filter(|point| may_be_inside(point)) {
+            self.entered.lock().entry(point.clone()).or_insert(None);
         }
         *self.latest.write() = now.into();
     }

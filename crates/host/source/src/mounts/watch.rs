@@ -1,6 +1,6 @@
 //! Notices a pass that is stuck in a mount which has fallen silent since it was entered, or in one file of it.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use cairn_core::{Error, error};
 use cairn_env::Env;
@@ -13,13 +13,13 @@ impl Mounts {
     pub async fn stall<P: PartialEq>(
         self: &Arc<Self>,
         env: &Env,
-        named: &[PathBuf],
+        may_be_inside: impl Fn(&Path) -> bool,
         progress: impl Fn() -> P,
     ) -> Error {
         loop {
             let (before, mounts) = (progress(), self.clone());
             tokio::time::sleep(self.patience).await;
-            self.look_again(named);
+            self.look_again(&may_be_inside);
             let find = move || {
                 mounts
                     .find_fallen_silent()
