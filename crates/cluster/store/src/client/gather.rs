@@ -4,7 +4,11 @@ use std::{collections::BTreeSet, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{Error, ErrorKind, ObjectRef, Result, error};
-use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, join_all},
+    stream::FuturesUnordered,
+};
 use tokio::time::{Instant, sleep};
 
 use super::{Located, Objects, Stripe, objects::Errand};
@@ -76,6 +80,11 @@ impl Objects {
                 fetches.push(async move { (slot, self.fetch(at, piece).await) });
             }
             let can_hedge = !untried.is_empty();
+            // The shard that only confirms the others isn't asked of a node that is down, nor awaited from one.
+            let are_others_down = async {
+                let awaited = counted.union(&overdue).filter(|slot| !arrived.contains(slot));
+                join_all(awaited.map(|&slot| self.until_slot_is_down(at, slot))).await
+            };
             tokio::select! {
                 biased;
                 fetched = fetches.next() => match fetched {
@@ -98,6 +107,7 @@ impl Objects {
                         return Err(verdict(at.object, lacking, &failures));
                     }
                 },
+                _ = are_others_down, if !can_hedge && arrived.len() >= least => break,
                 slow = &mut found_slow, if can_hedge && !is_judged => {
                     is_judged = true;
                     counted.retain(|slot| node_of(*slot) != slow || arrived.contains(slot));
@@ -155,6 +165,11 @@ impl Objects {
             (holders.all(|node| self.health.is_suspect(at.map, node)), !is_direct)
         });
         slots
+    }
+
+    /// Waits until no node of the slot is worth waiting for. One whose disk hangs keeps its connections alive.
+    pub(super) async fn until_slot_is_down(&self, at: Located<'_>, slot: u8) {
+        join_all(at.group.slots[usize::from(slot)].holders().map(|node| self.ledger.until_down(node))).await;
     }
 
     /// Asks each node that may hold the slot. The error is the one that leaves the most hope.

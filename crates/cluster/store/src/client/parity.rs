@@ -43,7 +43,14 @@ impl Objects {
         let slots = self.preference(at, &[]).into_iter();
         let holders = slots.flat_map(|slot| at.group.slots[usize::from(slot)].holders());
         let mut untried = holders.filter(|&node| map.is_up(node)).collect::<Vec<_>>().into_iter();
-        let ask = async |node| self.env.call(&endpoint(&map, node)?, &VerifyParity { pack, afresh }).await;
+        let ask = async |node| {
+            let (to, request) = (endpoint(&map, node)?, VerifyParity { pack, afresh });
+            tokio::select! {
+                biased;
+                answer = self.env.call(&to, &request) => answer,
+                () = self.ledger.until_down(node) => Err(error!(Unavailable, "node {node} is down")),
+            }
+        };
         let (mut asked, mut patience) =
             (FuturesUnordered::new(), if afresh { CHECK_PATIENCE } else { NODE_PATIENCE });
         let mut failure = error!(Unavailable, "none of its nodes is up");
@@ -122,7 +129,11 @@ impl Objects {
     ) -> Stripe {
         let (code, began, mut silent) = (at.group.code(), Instant::now(), slots);
         let fetch = async |slot| {
-            (slot, self.fetch(at, Piece { object: at.object, slot, ranges: ranges.clone() }).await)
+            tokio::select! {
+                biased;
+                piece = self.fetch(at, Piece { object: at.object, slot, ranges: ranges.clone() }) => (slot, piece),
+                () = self.until_slot_is_down(at, slot) => (slot, Err(error!(Unavailable, "its node is down"))),
+            }
         };
         let mut fetches: FuturesUnordered<_> =
             silent.iter().copied().filter(|&slot| at.is_up(slot)).map(fetch).collect();
