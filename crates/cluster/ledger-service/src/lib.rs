@@ -128,6 +128,8 @@ pub struct LedgerService {
     /// Until when an outgrown voter refuses the calls of nodes that it doesn't know.
     awaits_deeds: Mutex<Option<Instant>>,
     is_any_gone: OnceLock<vouching::IsAnyGone>,
+    /// Where a history of its own ended that this node has given up.
+    pub given_up: Option<(LedgerId, cairn_core::Position)>,
 }
 
 impl LedgerService {
@@ -153,7 +155,9 @@ impl LedgerService {
         let folder = disk.clone();
         env.blocking(move || succession::take_up_successor(folder, node)).await?;
         let folder = disk.clone();
-        let held = env.blocking(move || levels::read_hold(&*folder)).await?;
+        let read =
+            move || Result::<_>::Ok((levels::read_hold(&*folder)?, outgrown::read_given_up(&*folder)?));
+        let (held, given_up) = env.blocking(read).await?;
         let folder = disk.clone();
         let replacement = env.blocking(move || succession::read_replacement(&*folder)).await?;
         replica.report(|report| report.version = cairn_core::Build::VERSION.into());
@@ -188,6 +192,7 @@ impl LedgerService {
             has_successor,
             awaits_deeds: Mutex::default(),
             is_any_gone: OnceLock::new(),
+            given_up,
         });
         if let Some(replacement) = replacement {
             service.withdraw(replacement);

@@ -166,7 +166,7 @@ impl Node {
             replica.clone(),
             ledger.clone(),
             store_folder,
-            config.store.clone(),
+            cairn_store::Options { given_up: self.ledger_service.given_up, ..config.store.clone() },
             &mut routes,
         )
         .await?;

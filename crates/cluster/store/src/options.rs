@@ -22,6 +22,8 @@ pub struct Options {
     pub scrub_period: Duration,
     /// How long a node may be down before others take its slots. A reboot shouldn't move terabytes.
     pub evacuate_after: Duration,
+    /// Where a lone voter's history ended that this node has given up for the others'.
+    pub given_up: Option<(cairn_core::LedgerId, cairn_core::Position)>,
 }
 
 impl Default for Options {
@@ -35,6 +37,7 @@ impl Default for Options {
             repair_bytes_per_second: u64::MAX,
             scrub_period: Duration::from_secs(14 * 24 * 3600),
             evacuate_after: Duration::from_secs(30 * 60),
+            given_up: None,
         }
     }
 }

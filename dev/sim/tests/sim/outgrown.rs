@@ -63,3 +63,29 @@ fn an_image_of_the_first_node_with_backups_gives_way_unless_it_has_confirmed_ano
         });
     }
 }
+
+#[test]
+fn a_first_node_whose_data_disk_showed_its_image_old_removes_shards_again_once_it_has_given_way() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint { disks: 1, ..Blueprint::new(1) }).await;
+        let (host, first) = (cluster.enrol("web").await, NodeId(1));
+        let mut saved = vec![host.back_up(&Tree::of(0..8)).await.unwrap()];
+        sleep(SECOND * 5).await;
+        let image = cluster.machine(first).drive.image();
+        grow(&cluster, 2).await;
+        cluster.admin.ledger.submit(Command::SetCode(Code { data: 1, parity: 2 })).await.unwrap();
+        saved.push(host.back_up(&Tree::of(8..16)).await.unwrap());
+        cluster.until_healthy().await;
+        stop(&cluster, &[1, 2, 3]);
+        cluster.machine(first).drive.roll_back(&image);
+        start(&cluster, &[1]).await;
+        start(&cluster, &[2, 3]).await;
+        let cluster = cluster.reconnected();
+        cluster.until_healthy().await;
+        let packs = Vec::from_iter(cluster.ledger().packs().iter());
+        cluster.forget(saved).await.unwrap();
+        cluster.collect().await.unwrap();
+        let left = cluster.admin.objects.survey(&packs, false).await.unwrap();
+        assert!(!left.is_empty() && left.iter().all(|pack| pack.sound == 0), "{left:?}");
+    });
+}

@@ -14,7 +14,7 @@ use cairn_core::{
     Error, GroupId, LedgerId, NodeId, ObjectId, ObjectKind, Position, Principal, Result, WriterId,
     envelope::Envelope, error,
 };
-use cairn_ledger::{Command, Ledger, LedgerClient, LivePacks};
+use cairn_ledger::{Command, Ledger, LedgerClient, LivePacks, Milestone};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -33,8 +33,8 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// table of every volume that it touches, and may compact shards that the next would have removed.
 const REMOVED_AT_ONCE: usize = 1 << 16;
 const ALL: RangeInclusive<ObjectId> = ObjectId(0)..=ObjectId(u64::MAX);
-/// Names a ledger that this node has seen go back in time.
-const DISTRUSTED: Envelope = Envelope { name: "note of a distrusted ledger", magic: *b"CRND", version: 1 };
+/// Names a ledger that this node has seen go back in time. Version 2 is for a lone voter's, and has its [`Milestone`].
+const DISTRUSTED: Envelope = Envelope { name: "note of a distrusted ledger", magic: *b"CRND", version: 2 };
 const DISTRUSTED_FILE: &str = "distrusted-ledger";
 
 #[derive(Default)]
@@ -297,9 +297,13 @@ impl Store {
     /// A shard from a writer that the ledger has yet to issue shows that the ledger has gone back in time.
     /// It may issue that number again before it has halted, so the finding is kept on disk.
     async fn trusts_ledger(&self) -> Result<bool> {
-        let (ledger, last_writer) = {
+        let (ledger, last_writer, note) = {
             let ledger = self.replica.read();
-            (ledger.id(), ledger.last_writer())
+            let note = match ledger.has_several_voters() {
+                true => DISTRUSTED.at(1).encode(&ledger.id()),
+                false => DISTRUSTED.encode(&ledger.milestone()),
+            };
+            (ledger.id(), ledger.last_writer(), note)
         };
         let unissued =
             (Bound::Excluded(ObjectId::new(last_writer, ObjectId::MAX_SEQUENCE)), Bound::Unbounded);
@@ -310,14 +314,22 @@ impl Store {
         if has_gone_back {
             self.env.spawn(halt(self.ledger.clone())).detach();
         }
-        let disk = self.disks.home.clone();
+        let (disk, given_up) = (self.disks.home.clone(), self.options.given_up);
         let consult = move || -> Result<bool> {
             if has_gone_back {
-                disk.replace(DISTRUSTED_FILE, &DISTRUSTED.encode(&ledger))?;
+                disk.replace(DISTRUSTED_FILE, &note)?;
+                return Ok(false);
             }
-            let noted =
-                disk.read(DISTRUSTED_FILE)?.map(|note| DISTRUSTED.decode::<LedgerId>(&note)).transpose()?;
-            Ok(noted != Some(ledger))
+            let Some(note) = disk.read(DISTRUSTED_FILE)? else { return Ok(true) };
+            if DISTRUSTED.open_versioned(&note)?.0 == 1 {
+                return Ok(DISTRUSTED.at(1).decode::<LedgerId>(&note)? != ledger);
+            }
+            let noted: Milestone = DISTRUSTED.decode(&note)?;
+            // The ledger that this node has now is the others', which has the same id and never went back.
+            if given_up.is_some_and(|end| noted.was_given_up(end)) {
+                return Ok(disk.remove(DISTRUSTED_FILE).map(|()| true)?);
+            }
+            Ok(noted.ledger() != ledger)
         };
         self.env.blocking(consult).await
     }
