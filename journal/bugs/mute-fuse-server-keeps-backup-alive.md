@@ -8,15 +8,16 @@ the process doesn't end, even on SIGKILL.
 **Cause.** Once a FUSE server has taken a request, the kernel waits for the answer whatever signal comes, and a process
 can't exit while one of its threads waits.
 
-**Fix.** None yet. `umount -f` or the server's end frees the process.
+**Fix.** A thread hands its lookups, opens, listings, reads and closes on a FUSE mount to a *deputy* (`sys/src/apart.rs`): a process that shares its memory and
+descriptors, and can be left behind. Before it exits, the backup lets go of its locks and its output, which a deputy would keep open.
 
-**Test.** Only the script.
+**What failed.** A new task of `clone(CLONE_VM | CLONE_FILES | CLONE_VFORK)` for each call mended the bug too, but 5,000 small files then took 10-48 s on a busy machine, against
+1-3 s. A helper with its own memory would copy every byte. A supervising parent would change which process gets signals, and who the backup's caller is.
 
-Open.
+**Test.** `a_process_whose_read_the_server_never_answers_can_still_exit`, and the two in `apart.rs`.
 
-Two ways were weighed, and neither was built. Reading shares through a helper process would copy every byte, and would have to cover each
-call on a file. A supervising parent that exits in the child's place would change which process gets signals, locks and limits on every host
-that has any FUSE mount.
+**Cost.** On a local FUSE server, those 5,000 files take 1.1-1.6 s of processor time, against 0.7-1.3, and 1.5-2.7 s against 1.0-2.0 (three runs each, development builds, a busy machine).
+A file of 400 MiB takes the same. Each thread that reads such a mount takes one more task.
 
-A third way copies nothing, and wasn't built either: `timed` could make each call in a task of `clone(CLONE_VM | CLONE_FILES | CLONE_VFORK)`, which is
-no thread and can be left behind. The backup would have to close its output and what it inherited before it exits, since that task shares them.
+**Limits.** The stuck deputy keeps the backup's memory until the server answers or ends. A few rarer calls are still made by the thread: those for extended attributes' values, flags,
+holes, times of birth and markers. So are all calls on a mount that is younger than the backup.

@@ -55,6 +55,7 @@ fn main() -> ExitCode {
         logging::report_failure(&error);
         Exit::Failed
     });
+    cairn_sys::leave_calls_behind();
     ExitCode::from(exit as u8)
 }
 

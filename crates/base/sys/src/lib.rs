@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+mod apart;
 mod beneath;
 pub mod btrfs;
 mod descriptors;
@@ -16,6 +17,7 @@ pub mod xfs;
 use std::time::Duration;
 
 pub use self::{
+    apart::{call_apart, leave_calls_behind},
     beneath::{Mounts, open_beneath},
     descriptors::inherited,
     extents::{SYNC_FIRST, extents},

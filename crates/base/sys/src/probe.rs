@@ -48,9 +48,8 @@ pub fn answer(directory: BorrowedFd, paths: &[CString], patience: Duration) -> i
     Ok(ready? > 0)
 }
 
-fn ask(directory: BorrowedFd, paths: &[CString], done: BorrowedFd, locks: &[RawFd]) -> ! {
-    // Whoever reads our output, or waits for a lock that we inherited, must not wait for this process too. Our
-    // own descriptors stay, since closing a file waits for its server.
+/// For a process that is about to end.
+pub(crate) fn close_inherited() {
     for descriptor in 0..INHERITED_BELOW {
         // SAFETY: nothing in this process uses an inherited descriptor again.
         unsafe {
@@ -59,6 +58,12 @@ fn ask(directory: BorrowedFd, paths: &[CString], done: BorrowedFd, locks: &[RawF
             }
         }
     }
+}
+
+fn ask(directory: BorrowedFd, paths: &[CString], done: BorrowedFd, locks: &[RawFd]) -> ! {
+    // Whoever reads our output, or waits for a lock that we inherited, must not wait for this process too. Our
+    // own descriptors stay, since closing a file waits for its server.
+    close_inherited();
     // Nor must the next run of a backup that is killed.
     for &lock in locks {
         // SAFETY: this process never uses or drops their owners.

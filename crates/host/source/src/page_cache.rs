@@ -18,7 +18,7 @@ use rustix::{
 
 use crate::{
     inspect::{self, Status},
-    mounts::calls::timed,
+    mounts::calls::{Served, timed},
 };
 
 /// The most of a file that is looked at in one go. It takes a byte of memory for each page.
@@ -32,10 +32,10 @@ const LEAST_ALIGNMENT: usize = 4096;
 
 /// A regular file or a block device, open for reading.
 pub struct Medium {
-    file: File,
+    file: Served,
     way: Way,
     /// The same file, opened for direct reads when the first is due.
-    direct: OnceLock<Option<File>>,
+    direct: OnceLock<Option<Served>>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,7 +59,7 @@ impl Medium {
         } else {
             Way::Uncached
         };
-        Ok(Self { file, way, direct: OnceLock::new() })
+        Ok(Self { file: file.into(), way, direct: OnceLock::new() })
     }
 
     /// What the offset, the length and the memory of [`Self::read_direct`] must be multiples of.
@@ -84,9 +84,11 @@ impl Medium {
     pub fn read_direct(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let direct = match self.way {
             Way::Direct { .. } => Some(&self.file),
-            Way::Cached | Way::Uncached => self.direct.get_or_init(|| self.reopen_direct()).as_ref(),
+            Way::Cached | Way::Uncached => {
+                self.direct.get_or_init(|| self.reopen_direct().map(Served::from)).as_ref()
+            }
         };
-        match direct.map(|direct| direct.read_at(buffer, offset)) {
+        match direct.map(|direct| timed(|| direct.read_at(buffer, offset))) {
             Some(Err(cause)) if cause.kind() == io::ErrorKind::InvalidInput => self.read_at(buffer, offset),
             Some(read) => read,
             None => self.read_at(buffer, offset),
@@ -96,7 +98,7 @@ impl Medium {
     /// The same file, with every read going to the disk. `None` if its file system has no direct reads or writes.
     pub fn past_cache(&self) -> Option<Self> {
         let way = Way::Direct { alignment: self.alignment() as usize };
-        Some(Self { file: self.reopen_direct()?, way, direct: OnceLock::new() })
+        Some(Self { file: self.reopen_direct()?.into(), way, direct: OnceLock::new() })
     }
 
     fn reopen_direct(&self) -> Option<File> {
@@ -110,7 +112,7 @@ impl Medium {
     /// Has the kernel read only what is asked for. Pages that it read ahead would pass for the host's own, and stay.
     pub fn forgo_read_ahead(&self) {
         // It is only advice.
-        let _ = fadvise(&self.file, 0, None, Advice::Random);
+        let _ = fadvise(&*self.file, 0, None, Advice::Random);
     }
 
     /// Has the disk begin to read these pages into the cache, and doesn't wait for it.
@@ -126,7 +128,7 @@ impl Medium {
     /// Drops a range from the cache, whoever brought it in. That takes no ownership of the file.
     pub fn forget(&self, range: &Range<u64>) {
         // It is only advice.
-        let _ = fadvise(&self.file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed);
+        let _ = fadvise(&*self.file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed);
     }
 
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
@@ -136,7 +138,7 @@ impl Medium {
     fn read_its_way(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         match self.way {
             Way::Cached => self.file.read_at(buffer, offset),
-            Way::Uncached => match preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, DONT_CACHE) {
+            Way::Uncached => match preadv2(&*self.file, &mut [IoSliceMut::new(buffer)], offset, DONT_CACHE) {
                 Err(Errno::OPNOTSUPP | Errno::NOSYS) => self.file.read_at(buffer, offset),
                 read => Ok(read?),
             },

@@ -111,7 +111,12 @@ impl Filesystem for Server {
 
     fn open(&self, _: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         match fs::read(self.path(inode)) {
-            Ok(bytes) => reply.opened(handle_for(&self.files, bytes), FopenFlags::empty()),
+            Ok(bytes) => {
+                // No signal ends the wait for a direct read.
+                let is_direct = self.path(inode).ends_with("hung-direct");
+                let flags = if is_direct { FopenFlags::FOPEN_DIRECT_IO } else { FopenFlags::empty() };
+                reply.opened(handle_for(&self.files, bytes), flags)
+            }
             Err(_) => reply.error(Errno::ENOENT),
         }
     }
@@ -150,4 +155,45 @@ impl Filesystem for Server {
         }
         reply.ok();
     }
+}
+
+#[test]
+fn a_process_whose_read_the_server_never_answers_can_still_exit() {
+    use std::{
+        io::Read,
+        process::{Command, Stdio},
+        thread,
+    };
+
+    use super::{Filter, Host, Source};
+
+    const SHARE: &str = "CAIRN_TEST_MUTE_SHARE";
+    if let Some(share) = std::env::var_os(SHARE) {
+        let source = Source::files(&[share.into()], Filter::default()).unwrap();
+        thread::spawn(move || drop(Host::new().try_back_up(&source)));
+        std::io::stdin().read_to_end(&mut Vec::new()).unwrap();
+        cairn_sys::leave_calls_behind();
+        std::process::exit(3);
+    }
+    let [served, share, scratch] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    std::fs::write(served.path().join("hung-direct"), "content").unwrap();
+    let server = Server::of(served.path(), Duration::ZERO);
+    let unanswered = server.unanswered.clone();
+    let Some(_mounted) = server.mount(share.path()) else { return };
+    let mut backup = Command::new(std::env::current_exe().unwrap())
+        .args(["--exact", "tests::share::a_process_whose_read_the_server_never_answers_can_still_exit"])
+        .envs([(SHARE, share.path()), ("TMPDIR", scratch.path())])
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    while unanswered.lock().is_empty() {
+        assert_eq!(backup.try_wait().unwrap(), None);
+        thread::sleep(Duration::from_millis(5));
+    }
+    let (send, ended) = std::sync::mpsc::channel();
+    thread::spawn(move || send.send(backup.wait_with_output().unwrap().status.code()));
+    let code = ended.recv_timeout(Duration::from_secs(120));
+    unanswered.lock().clear();
+    assert_eq!(code, Ok(Some(3)));
 }

@@ -106,7 +106,8 @@ impl Page {
         let mut page = Self { most_bytes: page_bytes, ..Self::default() };
         let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
         let mut reader = RawDir::new(directory, &mut buffer);
-        while let Some(entry) = timed(|| reader.next()) {
+        while let Some(entry) = if reader.is_buffer_empty() { timed(|| reader.next()) } else { reader.next() }
+        {
             let entry = match entry {
                 // The directory was removed, so it was empty.
                 Err(Errno::NOENT) => break,

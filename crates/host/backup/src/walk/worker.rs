@@ -100,7 +100,8 @@ impl<'a> Worker<'_, 'a> {
     pub fn attend(&self, folder: &Arc<Folder>, name: &[u8]) -> Option<Subject> {
         folder.ground().has_foreign_clock().then(|| {
             let (folder, name) = (folder.clone(), name.to_vec());
-            self.scope.mounts.calls.attend(move || folder.path_of(&name))
+            let mounts = self.scope.mounts;
+            mounts.calls.attend(mounts.table().is_fuse(folder.status.device), move || folder.path_of(&name))
         })
     }
 

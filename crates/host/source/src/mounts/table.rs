@@ -61,6 +61,7 @@ pub struct Table {
     places: FxHashMap<(u64, PathBuf), usize>,
     /// The id of the mount that `/` lies on, or in. In a chroot it has no row.
     bottom: u64,
+    fuse_devices: FxHashSet<u64>,
 }
 
 impl Row {
@@ -126,7 +127,17 @@ impl Table {
         let places = rows.iter().enumerate().map(|(number, row)| ((row.parent, row.point.clone()), number));
         let ids: FxHashSet<_> = rows.iter().map(|row| row.id).collect();
         let bottom = rows.iter().map(|row| row.parent).find(|parent| !ids.contains(parent)).unwrap_or(0);
-        Self { places: places.collect(), bottom, rows }
+        let device = |row: &Row| {
+            let (major, minor) = str::from_utf8(&row.device).ok()?.split_once(':')?;
+            Some(rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?))
+        };
+        let fuse_devices =
+            rows.iter().filter(|row| row.kind.starts_with("fuse")).filter_map(device).collect();
+        Self { places: places.collect(), bottom, fuse_devices, rows }
+    }
+
+    pub fn is_fuse(&self, device: u64) -> bool {
+        self.fuse_devices.contains(&device)
     }
 
     pub fn rows(&self) -> &[Row] {
