@@ -299,3 +299,35 @@ fn what_is_excluded_is_safe_under_every_path_that_the_target_has_for_it() -> Res
         in_place --delete --exclude $W/srv/jail --exclude $W/site; [ ! -e srv/www/new ]",
     )
 }
+
+#[test]
+fn what_is_excluded_is_safe_however_the_backup_came_by_its_second_path() -> Result<()> {
+    script(
+        r#"put srv/www/index srv/www/uploads/edited; mkdir -p srv/jail/www; mount --bind srv/www srv/jail/www
+        ln -s srv/jail/www to-view; ln -s srv/www to-www; ln -s srv/www/uploads to-uploads
+        while IFS=: read -r how prefix excluded; do
+            echo old >srv/www/uploads/edited; rm -f srv/www/uploads/only-copy
+            id=$(cairn --json backup $how | jq -r .snapshot)
+            put srv/www/new srv/www/uploads/only-copy; echo today >srv/www/uploads/edited
+            cairn restore $id $W/$prefix --strip-prefix $W/$prefix --delete --exclude $W/$excluded
+            [ -e srv/www/uploads/only-copy ]; grep today srv/www/uploads/edited; [ ! -e srv/www/new ]
+        done <<-END
+		srv/www srv/jail/www::srv/www/uploads
+		-x srv srv/jail/www::srv/www/uploads
+		srv:srv/jail:srv/www/uploads
+		srv to-view::to-view/uploads
+		to-www to-uploads::to-www/uploads
+		to-www srv/jail::to-www/uploads
+		END"#,
+    )
+}
+
+#[test]
+fn excluding_all_that_is_in_a_view_leaves_its_origin_to_be_restored() -> Result<()> {
+    script(
+        r#"put top/usr/bin/tool; mkdir -p top/jail/usr; mount --bind top/usr top/jail/usr; cairn backup top
+        for all in '' '/*' '/**'; do
+            rm top/usr/bin/tool; in_place --exclude "$W/top/jail/usr$all"; [ -e top/usr/bin/tool ]
+        done"#,
+    )
+}

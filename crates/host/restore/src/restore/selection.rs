@@ -101,7 +101,9 @@ impl Selection {
 
     pub fn through(mut self, links: Vec<(SnapshotPath, SnapshotPath)>) -> Self {
         if let Some(patterns) = &mut self.excluded {
-            links.iter().for_each(|(named, real)| patterns.add_link(named.components(), real.components()));
+            links
+                .iter()
+                .for_each(|(named, real)| _ = patterns.add_link(named.components(), real.components()));
         }
         Self { links, ..self }
     }

@@ -2,52 +2,102 @@
 //! excludes under one must be safe under the other.
 
 use std::{
-    os::fd::{AsFd, BorrowedFd},
-    path::Path,
+    collections::BTreeSet,
+    ffi::OsStr,
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::ffi::OsStrExt,
+    },
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
+use cairn_source::mounts::{Role, Table};
 use rustix::fs::{self, AtFlags, Mode, OFlags};
 
 use super::{
-    detour::{resolve, route},
+    detour::{is_in_place, real_path, resolve, route},
     selection::{Position, Selection},
 };
 use crate::read::{SnapshotPath, View};
 
-/// Those of the snapshot's `views` that are still mounted, and the named paths that lead through a symlink.
+/// No pattern is meant for this name, unless it is meant for all.
+const ANY_NAME: &[u8] = b"\0\0\0\0\0\0\0";
+
+/// The named paths that lead through a symlink, the bind mounts that this machine has on them, and those of the snapshot's
+/// `views` that are still mounted. In place, an origin may lie outside the prefix.
 pub fn find(target: &Path, prefix: &SnapshotPath, named: &[SnapshotPath], views: Vec<View>) -> Vec<View> {
-    let Ok(target) = fs::open(target, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
+    let Ok(folder) = fs::open(target, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
         return Vec::new();
     };
-    let identity = |path| {
-        let real = real_place(target.as_fd(), prefix, path)?;
-        let found = fs::statat(&target, route(prefix, &real), AtFlags::SYMLINK_NOFOLLOW).ok()?;
-        Some((found.st_dev, found.st_ino))
-    };
-    let mut twins = Vec::new();
-    for View { path, origin } in &views {
-        let is_same = identity(path).is_some_and(|found| identity(origin) == Some(found));
-        twins.extend(is_same.then(|| View { path: path.clone(), origin: origin.clone() }));
-    }
+    let (real, is_in_place) = (real_path(folder.as_fd()), is_in_place(folder.as_fd(), prefix));
+    let target = Target { folder, real, prefix, is_in_place };
+    let mut twins = BTreeSet::new();
     for path in named {
-        let origin = real_place(target.as_fd(), prefix, path).filter(|real| real != path);
-        twins.extend(origin.map(|origin| View { path: path.clone(), origin }));
+        twins.extend(target.real_place(path).filter(|real| real != path).map(|real| (path.clone(), real)));
     }
-    twins
+    let saved = BTreeSet::from_iter(named.iter().chain(twins.iter().map(|(_, real)| real)).cloned());
+    let matters = |point: &SnapshotPath| {
+        is_within(point, &saved) || saved.range(point..).next().is_some_and(|next| point.contains(next))
+    };
+    for (point, role) in Table::read().roles(&["/".into()]) {
+        if let Role::View(origin) = role {
+            twins.extend(target.place_of(&point).filter(matters).zip(target.place_of(&origin)));
+        }
+    }
+    for View { path, origin } in views {
+        let is_same = target.identity(&path).is_some_and(|found| target.identity(&origin) == Some(found));
+        twins.extend(is_same.then_some((path, origin)));
+    }
+    twins.into_iter().map(|(path, origin)| View { path, origin }).collect()
 }
 
-/// The path without symlinks at which a restore would put `path`.
-fn real_place(target: BorrowedFd, prefix: &SnapshotPath, path: &SnapshotPath) -> Option<SnapshotPath> {
-    let folder = |path: &SnapshotPath| {
-        let real = resolve(target, &route(prefix, path)).ok().filter(|_| prefix.contains(path))?;
-        SnapshotPath::parse(&[b"/", prefix.relative(), b"/", &real].concat()).ok()
-    };
-    folder(path).or_else(|| Some(folder(&path.parent())?.join(path.components().last()?)))
+fn is_within(path: &SnapshotPath, folders: &BTreeSet<SnapshotPath>) -> bool {
+    let above = |path: &SnapshotPath| (*path != SnapshotPath::root()).then(|| path.parent());
+    std::iter::successors(Some(path.clone()), above).any(|folder| folders.contains(&folder))
+}
+
+struct Target<'a> {
+    folder: OwnedFd,
+    real: Option<PathBuf>,
+    prefix: &'a SnapshotPath,
+    is_in_place: bool,
+}
+
+impl Target<'_> {
+    /// What the snapshot would call a path of this machine that has no symlinks.
+    fn place_of(&self, real: &Path) -> Option<SnapshotPath> {
+        match real.strip_prefix(self.real.as_ref()?) {
+            Ok(rest) => self.below(rest.as_os_str().as_bytes()),
+            Err(_) => SnapshotPath::parse(real.as_os_str().as_bytes()).ok().filter(|_| self.is_in_place),
+        }
+    }
+
+    fn below(&self, route: &[u8]) -> Option<SnapshotPath> {
+        SnapshotPath::parse(&[b"/", self.prefix.relative(), b"/", route].concat()).ok()
+    }
+
+    /// The path without symlinks at which a restore would put `path`.
+    fn real_place(&self, path: &SnapshotPath) -> Option<SnapshotPath> {
+        let folder = |path: &SnapshotPath| match self.prefix.contains(path) {
+            true => self.below(&resolve(self.folder.as_fd(), &route(self.prefix, path)).ok()?),
+            false if self.is_in_place => {
+                self.place_of(&Path::new("/").join(OsStr::from_bytes(path.relative())).canonicalize().ok()?)
+            }
+            false => None,
+        };
+        folder(path).or_else(|| Some(folder(&path.parent())?.join(path.components().last()?)))
+    }
+
+    fn identity(&self, path: &SnapshotPath) -> Option<(u64, u64)> {
+        let real = self.real_place(path).filter(|real| self.prefix.contains(real))?;
+        let found = fs::statat(&self.folder, route(self.prefix, &real), AtFlags::SYMLINK_NOFOLLOW).ok()?;
+        Some((found.st_dev, found.st_ino))
+    }
 }
 
 /// Has the patterns match under both paths of each twin. Returns those that are excluded only because their origin is.
-/// The reverse doesn't hold: whoever excludes a whole view wants its files once.
+/// The reverse doesn't hold: whoever excludes a whole view, or all that is in it, wants its files once.
 pub fn share_patterns(
     selection: &mut Arc<Selection>,
     twins: Vec<View>,
@@ -59,22 +109,31 @@ pub fn share_patterns(
     let is_excluded =
         |selection: &Arc<Selection>, path| Position::at(selection.clone(), path).is_in_excluded();
     let share = |selection: &mut Arc<Selection>, from: &SnapshotPath, to: &SnapshotPath| {
-        own(selection).excluded.iter_mut().for_each(|it| it.add_link(from.components(), to.components()));
+        let patterns = own(selection).excluded.as_mut();
+        patterns.is_some_and(|patterns| patterns.add_link(from.components(), to.components()))
     };
-    for View { path, origin } in &twins {
-        if !is_excluded(selection, path) {
-            share(selection, path, origin);
-        }
-    }
-    let mut left_out = Vec::new();
-    for View { path, origin } in &twins {
-        if !is_excluded(selection, origin) {
-            share(selection, origin, path);
-        } else if backed_up.iter().any(|named| named.contains(origin)) && !is_excluded(selection, path) {
-            own(selection).twins_of_excluded.insert(path.clone());
-            left_out.extend(
-                is_excluded(selection, path).then(|| View { path: path.clone(), origin: origin.clone() }),
-            );
+    // A pattern that matches a place which the snapshot has under no other name says nothing about that place's views.
+    let (named, origins) =
+        (backed_up.iter().cloned().collect(), twins.iter().map(|twin| twin.origin.clone()).collect());
+    let is_saved = |origin: &SnapshotPath| is_within(origin, &named) || is_within(&origin.parent(), &origins);
+    let (mut left_out, mut has_changed) = (Vec::new(), true);
+    // One twin may lead to another.
+    while std::mem::take(&mut has_changed) {
+        for View { path, origin } in &twins {
+            let is_emptied = [true, false]
+                .iter()
+                .all(|&is_folder| Position::at(selection.clone(), path).excludes(ANY_NAME, is_folder));
+            has_changed |= !is_emptied && share(selection, path, origin);
+            if !is_excluded(selection, origin) {
+                has_changed |= share(selection, origin, path);
+            } else if is_saved(origin)
+                && !is_excluded(selection, path)
+                && own(selection).twins_of_excluded.insert(path.clone())
+            {
+                has_changed = true;
+                let twin = || View { path: path.clone(), origin: origin.clone() };
+                left_out.extend(is_excluded(selection, path).then(twin));
+            }
         }
     }
     left_out

@@ -12,7 +12,7 @@ use std::path::Path;
 
 use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use cairn_core::{Context, Result, ensure, error};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::glob::without_case;
 use self::{glob::Glob, syntax::Pattern};
@@ -36,6 +36,8 @@ pub struct Patterns {
     globs: FxHashMap<Step, Globs>,
     /// For the end of a folder's real path, the steps that the symlinks to it have reached.
     linked: FxHashMap<Step, Vec<Step>>,
+    /// The steps that only end such a path. Thousands of links to one folder needn't reach each other's.
+    dead_ends: FxHashSet<Step>,
     /// As they were given, unless they are too many for a snapshot to record.
     pub(crate) texts: Option<Vec<String>>,
 }
@@ -110,14 +112,23 @@ impl Patterns {
     }
 
     /// Has what lies in the folder `real` match also as it is spelt through the symlink `named`. Both are counted from `/`.
+    /// Returns whether that changed anything. If so, a link that was added earlier may gain by being added again.
     pub fn add_link<'a>(
         &mut self,
         named: impl Iterator<Item = &'a [u8]>,
         real: impl Iterator<Item = &'a [u8]>,
-    ) {
-        let Progress(reached) = self.reach(named);
-        let end = real.fold(0, |from, name| self.literal_step(from, name));
-        self.linked.entry(end).or_default().extend(reached);
+    ) -> bool {
+        let (Progress(mut reached), count) = (self.reach(named), self.steps.len());
+        let end = real.fold(0, |from, name| {
+            let to = self.literal_step(from, name);
+            self.dead_ends.remove(&from);
+            self.dead_ends.extend((to as usize >= count).then_some(to));
+            to
+        });
+        let linked = self.linked.entry(end).or_default();
+        reached.retain(|step| *step != end && !self.dead_ends.contains(step) && !linked.contains(step));
+        linked.extend(&reached);
+        !reached.is_empty() || self.steps.len() > count
     }
 
     /// The same patterns, for names that are given [`without_case`].
@@ -219,13 +230,14 @@ struct Builder {
 
 impl Builder {
     fn new() -> Self {
-        let (literals, literal_steps, globs, linked, glob_steps) = Default::default();
+        let (literals, literal_steps, globs, linked, dead_ends, glob_steps) = Default::default();
         let patterns = Patterns {
             steps: vec![Ending::default()],
             literals,
             literal_steps,
             globs,
             linked,
+            dead_ends,
             texts: Some(Vec::new()),
         };
         Self { patterns, glob_steps, count: 0, text_bytes: 0 }
