@@ -106,7 +106,6 @@ impl Files {
     fn layout(&self, table: &Table) -> Layout {
         Layout {
             exact: self.filter.exact.clone(),
-            one_file_system: self.filter.one_file_system,
             met: self.met.mount_points().collect(),
             ..self.ways.layout(table, &self.selection, &self.stand_ins)
         }
@@ -132,7 +131,11 @@ impl Files {
     /// Takes in what has come and gone while the walk ran.
     fn look_back(&self, survey: &mut Survey, report: &report::Report) {
         let table = Table::read();
-        survey.look_again(&self.layout(&table), |point| table.is_automounted(point));
+        survey.look_again(
+            &self.layout(&table),
+            |point| table.is_automounted(point),
+            |point| self.leads_into(point),
+        );
         let flaws = report.observer.first_flaws();
         for path in std::collections::BTreeSet::from_iter(
             self.stand_ins.removed(&self.mounts).chain(self.ways.unmounted_stand_ins(&table)),

@@ -111,6 +111,8 @@ fn a_disk_that_goes_during_its_first_backup_is_named_unless_it_was_not_wanted() 
         let run = during_the_wait(&rig, MOUNT_DISK, "umount mnt", args)?;
         assert_eq!((run.code, run.stderr.contains("mnt: ")), (Some(code), code == 3), "{}", run.stderr);
     }
+    let run = during_the_wait(&rig, MOUNT_DISK, "umount mnt; rmdir mnt", &[".", "--job", "new"])?;
+    assert!(run.code == Some(3) && run.stderr.contains("mnt: "), "{}", run.stderr);
     Ok(())
 }
 

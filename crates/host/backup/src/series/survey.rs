@@ -35,8 +35,6 @@ pub struct Layout {
     pub links: Vec<(PathBuf, PathBuf)>,
     /// The named paths that are meant to be saved as symlinks if they are such.
     pub exact: BTreeSet<PathBuf>,
-    /// Whether the walk enters only the mounts that lead to named paths.
-    pub one_file_system: bool,
     /// The mounts that the walk has entered so far.
     pub met: BTreeSet<PathBuf>,
 }
@@ -49,6 +47,8 @@ pub struct Survey {
     pub(super) mounts: BTreeSet<PathBuf>,
     /// Those of them that were unmounted while the backup ran.
     pub(super) unmounted: BTreeSet<PathBuf>,
+    /// Those of these that the walk was to enter.
+    wanted: Vec<PathBuf>,
     pub(super) before: Option<Past>,
     pub(super) layout: Layout,
     pub(super) is_stream: bool,
@@ -157,11 +157,17 @@ impl Survey {
 
     /// Takes in how the mounts lie once the walk has ended, which may be hours after the backup began. What an
     /// automounter has mounted meanwhile will go again by itself.
-    pub fn look_again(&mut self, now: &Layout, is_automounted: impl Fn(&Path) -> bool) {
+    pub fn look_again(
+        &mut self,
+        now: &Layout,
+        is_automounted: impl Fn(&Path) -> bool,
+        is_wanted: impl Fn(&Path) -> bool,
+    ) {
         self.layout.met.clone_from(&now.met);
         let points = BTreeSet::from_iter(now.mounts.iter().map(|(point, _)| point));
         let has_gone = |point: &&PathBuf| !points.contains(point) && !is_automounted(point);
         self.unmounted = self.mounts.iter().filter(has_gone).cloned().collect();
+        self.wanted = self.unmounted.iter().filter(|point| is_wanted(point)).cloned().collect();
         for point in self.lasting(now).into_iter().filter(|point| !is_automounted(point)) {
             // It may have hidden a folder from the walk.
             if is_within(&point, &self.named) {
@@ -171,19 +177,16 @@ impl Survey {
         }
     }
 
-    /// The mounts that went while the backup ran, and of which no snapshot has anything, so that they are no loss. Each
-    /// comes with whether tonight's has a file there.
-    fn gone_unsaved(&self, nodes: Nodes, root: ChunkRef) -> Vec<(&Path, bool)> {
+    /// The mounts that went before their turn, and of which no snapshot has anything, so that they are no loss.
+    fn gone_unsaved(&self) -> impl Iterator<Item = &PathBuf> {
         let has_files = |point: &Path, night: usize| {
             let mut below =
                 self.parts.range(point.to_owned()..).take_while(|(path, _)| path.starts_with(point));
             below.any(|(_, part)| part.totals[night].is_some_and(|totals| totals.files > 0))
         };
-        let mut tree = Finder::new(root);
-        let is_unsaved = |point: &&PathBuf| {
-            !has_files(point, 0) && matches!(tree.find(nodes, point), Some(Some(Kind::Directory(_))))
-        };
-        self.unmounted.iter().filter(is_unsaved).map(|point| (&**point, has_files(point, 1))).collect()
+        let was_saved =
+            move |point: &Path| has_files(point, 0) || has_files(point, 1) && self.layout.met.contains(point);
+        self.wanted.iter().filter(move |point| !was_saved(point))
     }
 
     /// Counts the tree that was saved, and reports the named paths that it lacks.
@@ -191,16 +194,8 @@ impl Survey {
         let flaws = report.observer.first_flaws();
         let flawed = BTreeSet::from_iter(flaws.iter().map(|flaw| as_path(&flaw.path)));
         self.count(nodes, root, &flawed);
-        let stays_out = |point: &Path| {
-            self.layout.one_file_system && !self.named.iter().any(|path| path.starts_with(point))
-        };
-        for (point, has_files) in self.gone_unsaved(nodes, root) {
-            if !(has_files && self.layout.met.contains(point)
-                || stays_out(point)
-                || is_within(point, &flawed))
-            {
-                report.flaw(point, io::Error::other("it was unmounted while the backup ran").into());
-            }
+        for point in self.gone_unsaved().filter(|point| !is_within(point, &flawed)) {
+            report.flaw(point, io::Error::other("it was unmounted while the backup ran").into());
         }
         // Past the flaws that are listed, it can't be told which paths have been reported.
         if report.observer.counters().flawed_files.load(std::sync::atomic::Ordering::Relaxed)
