@@ -53,6 +53,21 @@ struct Mover {
     dodged: Sweeps,
 }
 
+impl Mover {
+    fn new(since: u32) -> Self {
+        Self { since, was_looked_up: false, is_double: false, dodged: 0 }
+    }
+}
+
+/// It may be the first half of a swap.
+struct Arrival {
+    name: Vec<u8>,
+    /// What had the name, unless that is saved.
+    met: Option<Mover>,
+    /// It was read before the folder's lock was last taken, so a second half would have been queued by then.
+    is_old: bool,
+}
+
 #[derive(Clone, Copy)]
 struct Watch {
     /// The look in which it was set.
@@ -87,8 +102,8 @@ pub struct Departures {
     /// The movers that are being looked up, unless their names change meanwhile.
     asked_for: FxHashMap<Name, u64>,
     whereabouts: Whereabouts,
-    /// The watches whose last event was a move to a name: that name, and whether what it replaced may be unsaved.
-    just_arrived: FxHashMap<i32, (Vec<u8>, bool)>,
+    /// By the watches whose last event was a move to a name.
+    just_arrived: FxHashMap<i32, Arrival>,
     /// The names that old folders have left, and in which sweeps. A folder may take a mover along.
     left_by_folders: FxHashMap<Name, Sweeps>,
     /// Without it, no file is known to be new.
@@ -172,8 +187,19 @@ impl Departures {
         self.sought.drain().for_each(|(_, mover)| _ = self.movers.remove(&mover));
         self.names.retain(|_, mover| self.movers.contains_key(mover));
         self.settle_lost();
+        self.rule_out_swaps();
         (0..ROUNDS_OF_LOOKUPS).for_each(|_| self.look_up_movers());
         self.settle_lost();
+    }
+
+    fn rule_out_swaps(&mut self) {
+        let Some(pass_start) = self.pass_start else { return };
+        for (&watch, arrival) in &mut self.just_arrived {
+            arrival.is_old =
+                !matches!(self.whereabouts.look_up(watch, &arrival.name, pass_start), Found::Unknown);
+        }
+        self.read_events();
+        self.just_arrived.retain(|_, arrival| !arrival.is_old);
     }
 
     /// A mover that has no name here has dodged its sweeps, unless it has none anywhere.
@@ -208,12 +234,6 @@ impl Departures {
             let found = self.whereabouts.look_up(name.0, &name.1, pass_start);
             self.read_events();
             let Some(number) = self.asked_for.remove(&name) else { continue };
-            if !matches!(found, Found::Unknown)
-                && self.just_arrived.get(&name.0).is_some_and(|(it, _)| *it == name.1)
-            {
-                // The rest of a swap would have shown by now.
-                self.just_arrived.remove(&name.0);
-            }
             let Some(mover) = self.movers.get_mut(&number) else { continue };
             mover.was_looked_up = true;
             let is_harmless = match found {
@@ -318,7 +338,7 @@ impl Departures {
     fn follow(&mut self, event: &inotify::Event) {
         let (kind, cookie) = (event.events(), event.cookie());
         let name = (event.wd(), event.file_name().map_or(Vec::new(), |it| it.to_bytes().into()));
-        let just_arrived = self.just_arrived.remove(&name.0).filter(|(arrival, _)| *arrival == name.1);
+        let just_arrived = self.just_arrived.remove(&name.0).filter(|arrival| arrival.name == name.1);
         self.asked_for.remove(&name);
         if kind.contains(ReadFlags::IGNORED) {
             self.watches.remove(&event.wd());
@@ -336,14 +356,16 @@ impl Departures {
             // It may take the place of another.
             self.fired.insert(event.wd());
             let former = self.names.remove(&name).inspect(|&former| self.note_dodge(former));
-            self.just_arrived.insert(name.0, (name.1.clone(), former.is_some() || !self.was_listed(name.0)));
+            let unknown = (!self.was_listed(name.0)).then(|| Mover::new(0));
+            let met = unknown.or(former.and_then(|former| self.movers.get(&former).copied()));
+            self.just_arrived.insert(name.0, Arrival { name: name.1.clone(), met, is_old: false });
             let since = if self.overdue.contains(&cookie) { 0 } else { self.look };
             let mover = self.under_way.remove(&cookie).unwrap_or_else(|| Some(self.add_mover(since)));
             self.arrive(name, mover);
         } else if kind.intersects(ReadFlags::MOVED_FROM | ReadFlags::DELETE) {
             let (mut mover, is_moved) = (self.leave(&name), kind.contains(ReadFlags::MOVED_FROM));
-            if let Some((_, has_met_unsaved)) = just_arrived.filter(|_| is_moved) {
-                mover = self.allow_for_swap(&name, mover, has_met_unsaved);
+            if let Some(Arrival { met, .. }) = just_arrived.filter(|_| is_moved) {
+                mover = self.allow_for_swap(&name, mover, met);
             }
             self.under_way.extend(is_moved.then_some((cookie, mover)));
             // A folder may take a mover along, or have let one go unwatched.
@@ -360,28 +382,26 @@ impl Departures {
 
     /// `RENAME_EXCHANGE` shows as a move to a name, and then one from it. So the `arrival` may have stayed, and what it
     /// met there may be what leaves. Returns the mover that stands for whatever does.
-    fn allow_for_swap(&mut self, name: &Name, arrival: Option<u64>, has_met_unsaved: bool) -> Option<u64> {
-        let mut dodged = 0;
-        if let Some((number, &mover)) = arrival.and_then(|it| Some((it, self.movers.get(&it)?))) {
+    fn allow_for_swap(&mut self, name: &Name, arrival: Option<u64>, met: Option<Mover>) -> Option<u64> {
+        let known = arrival.and_then(|it| Some((it, *self.movers.get(&it)?)));
+        if let Some((number, mover)) = known {
             let double = self.add_mover(mover.since);
             self.movers.insert(double, Mover { was_looked_up: false, is_double: true, ..mover });
             self.handles.extend(self.handles.get(&number).map(|file| (double, file.clone())));
             self.names.insert(name.clone(), double);
-            dodged = mover.dodged;
         }
-        if !has_met_unsaved {
-            return arrival;
-        }
-        arrival.and_then(|it| self.movers.remove(&it));
-        let either = self.add_mover(0);
-        self.movers.entry(either).and_modify(|mover| mover.dodged = dodged | self.this_sweep);
+        let Some(met) = met else { return arrival };
+        // It is as old as the older of the two.
+        let other = arrival.and_then(|it| self.movers.remove(&it)).unwrap_or(met);
+        let either = self.add_mover(met.since.min(other.since));
+        self.movers.entry(either).and_modify(|mover| mover.dodged = met.dodged | other.dodged);
+        self.note_dodge(either);
         Some(either)
     }
 
     fn add_mover(&mut self, since: u32) -> u64 {
         self.last_mover += 1;
-        self.movers
-            .insert(self.last_mover, Mover { since, was_looked_up: false, is_double: false, dodged: 0 });
+        self.movers.insert(self.last_mover, Mover::new(since));
         self.last_mover
     }
 
@@ -475,6 +495,8 @@ fn a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new() {
         ("mv ../outside a", "swap a saved", "a", false),
         ("mv ../outside a", "swap saved a", "a", false),
         ("mv ../outside a", "mv a b; mv b a", "a", true),
+        (":", "for i in 1 2 3; do echo >t; mv t job; mv job run; rm run; done", "", true),
+        ("echo >t; mv t job; echo >t; mv t job", "mv job run; rm run", "", true),
         (":", "mv folder b", "b", false),
     ];
     for (before, during, saved, is_sound) in cases {
