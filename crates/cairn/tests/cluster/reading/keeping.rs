@@ -101,6 +101,15 @@ fn what_was_left_out_or_is_excluded_is_spared_in_any_spelling_only_where_case_is
 }
 
 #[test]
+fn an_exception_that_may_have_missed_a_names_true_spelling_does_not_have_it_deleted() -> Result<()> {
+    let body = r#"put site/logs/A.TXT site/logs/b.txt site/www/page; chmod -R 777 site; cp -r site usb; put usb/site/www/new
+        cairn backup site --exclude "$W/site/*" --exclude "!$W/site/{logs,www}" --exclude 'logs/*' --exclude '!*.txt'
+        cairn restore latest usb/site --strip-prefix $W/site --delete --overwrite never
+        [ -e usb/site/logs/A.TXT ]; [ ! -e usb/site/www/new ]"#;
+    script(&[USB, body].concat())
+}
+
+#[test]
 fn a_file_that_is_spared_is_not_replaced_under_another_spelling() -> Result<()> {
     let body =
         "put src/Makefile src/makefile; touch -d 2020-01-01 src/Makefile; chmod 777 src/*; cairn backup src

@@ -8,7 +8,7 @@ use std::{
 };
 
 use cairn_core::Result;
-use cairn_source::patterns::{Patterns, without_case};
+use cairn_source::patterns::without_case;
 use rustix::{
     fs::{AtFlags, statat},
     io::Errno,
@@ -24,17 +24,23 @@ use crate::read::SnapshotPath;
 pub struct Caseless {
     in_restore: Position,
     in_backup: Position,
+    /// The same two without the patterns that begin with `!`, for names whose true spelling isn't known.
+    strict: [Position; 2],
     unsaved: HashSet<SnapshotPath>,
 }
 
 impl Caseless {
     pub fn new(restored: &Selection, backed_up: &Selection, unsaved: &Unsaved) -> Result<Self> {
-        let position = |selection: &Selection| -> Result<_> {
+        let position = |selection: &Selection, heeds_exceptions| -> Result<_> {
             let links = selection.links.iter().map(|(named, real)| (folded(named), folded(real)));
             let selection = Selection {
                 prefix: folded(&selection.prefix),
                 chosen: selection.chosen.iter().map(folded).collect(),
-                excluded: selection.excluded.as_ref().map(Patterns::without_case).transpose()?,
+                excluded: selection
+                    .excluded
+                    .as_ref()
+                    .map(|it| it.without_case(heeds_exceptions))
+                    .transpose()?,
                 links: links.collect(),
                 twins_of_excluded: selection.twins_of_excluded.iter().map(folded).collect(),
                 owners: Default::default(),
@@ -42,18 +48,26 @@ impl Caseless {
             Ok(Position::at(Arc::new(selection), &folded(&restored.prefix)))
         };
         let unsaved = unsaved.gaps.iter().chain(&unsaved.paths).map(folded).collect();
-        Ok(Self { in_restore: position(restored)?, in_backup: position(backed_up)?, unsaved })
+        let strict = [position(restored, false)?, position(backed_up, false)?];
+        Ok(Self {
+            in_restore: position(restored, true)?,
+            in_backup: position(backed_up, true)?,
+            strict,
+            unsaved,
+        })
     }
 
     pub fn enter(&mut self, name: &[u8]) {
         let name = without_case(name);
-        self.in_restore.enter(name.as_bytes());
-        self.in_backup.enter(name.as_bytes());
+        self.positions().for_each(|position| position.enter(name.as_bytes()));
     }
 
     pub fn leave(&mut self) {
-        self.in_restore.leave();
-        self.in_backup.leave();
+        self.positions().for_each(Position::leave);
+    }
+
+    fn positions(&mut self) -> impl Iterator<Item = &mut Position> {
+        [&mut self.in_restore, &mut self.in_backup].into_iter().chain(&mut self.strict)
     }
 
     /// Whether the restore does, in any spelling.
@@ -66,6 +80,7 @@ impl Caseless {
         let name = without_case(name).into_bytes();
         self.in_restore.excludes(&name, is_folder)
             || self.in_backup.excludes(&name, is_folder)
+            || self.strict.iter().any(|position| position.has_pattern_for(&name, is_folder))
             || self.unsaved.contains(&self.in_restore.folder.join(&name))
     }
 }

@@ -56,6 +56,12 @@ impl Position {
         self.reached.last().is_some_and(|(_, is_excluded)| *is_excluded)
     }
 
+    /// Whether a pattern matches this very name, whatever the folders above it.
+    pub fn has_pattern_for(&self, name: &[u8], is_folder: bool) -> bool {
+        self.patterns()
+            .is_some_and(|(patterns, (reached, _))| patterns.rules(reached, name).exclude(is_folder))
+    }
+
     /// No pattern keeps out a path that was chosen, or a folder that leads there.
     pub fn excludes(&self, name: &[u8], is_folder: bool) -> bool {
         let leads_on = |path: SnapshotPath| {

@@ -131,8 +131,8 @@ impl Patterns {
         !reached.is_empty() || self.steps.len() > count
     }
 
-    /// The same patterns, for names that are given [`without_case`].
-    pub fn without_case(&self) -> Result<Self> {
+    /// The same patterns, for names that are given [`without_case`]. A pattern with `!` may have missed a name's true spelling.
+    pub fn without_case(&self, heeds_exceptions: bool) -> Result<Self> {
         // A step has a higher number than the one that leads to it.
         let mut ways = vec![None; self.steps.len()];
         let names = FxHashMap::from_iter(self.literals.iter().map(|(name, number)| (number, name)));
@@ -150,7 +150,9 @@ impl Patterns {
                 ways[to as usize] = Some((step as Step, Glob::any_depth()));
             }
             let twin = ways[step].take().map_or(0, |(from, name)| builder.step(twins[from as usize], name));
-            builder.patterns.steps[twin as usize].rules.include(*rules);
+            let rules =
+                rules.0.map(|rule| if heeds_exceptions || rule.1 { rule } else { Default::default() });
+            builder.patterns.steps[twin as usize].rules.include(Rules(rules));
             twins.push(twin);
         }
         for (&end, reached) in &self.linked {

@@ -100,7 +100,7 @@ fn patterns_without_case_match_the_small_letters_of_what_they_matched() {
     let texts = ["/Srv/**/Cache/", "/srv/[!a-z]x", "*.LOG", "!Keep.log", "/Link/Ölfass"].map(String::from);
     let mut exact = patterns(&Vec::from_iter(many.chain(texts))).unwrap();
     exact.add_link([&b"Link"[..]].into_iter(), [&b"Real"[..]].into_iter());
-    let caseless = exact.without_case().unwrap();
+    let caseless = exact.without_case(true).unwrap();
     for path in ["/Srv/a/B/Cache", "/srv/Ax", "/a/X.LOG", "/X.Bak17", "/Real/Ölfass"] {
         let small = without_case(path.as_bytes());
         assert!(excludes(&exact, path, true) && !excludes(&exact, &small, true), "{path}");
