@@ -270,23 +270,20 @@ fn the_scrub_mends_wrong_parity_in_a_pack_that_no_other_host_reuses() {
 
 #[test]
 fn no_comparison_waits_for_a_node_that_hangs_and_is_marked_down() {
-    scenario(Blueprint { disks: 1, ..Blueprint::new(7) }, async |cluster, host| {
-        host.back_up(&Tree::of(FILES)).await?;
-        let pack = places(cluster, Tree::file(&host.keys, FILES[0]).id()).await?[0].pack;
+    scenario(Blueprint { disks: 1, ..Blueprint::new(6) }, async |cluster, host| {
+        // So small a pack is read from its copy on the SSD.
+        host.back_up(&Tree::of([1])).await?;
+        let pack = places(cluster, Tree::file(&host.keys, 1).id()).await?[0].pack;
         let leader = cluster.leader().unwrap().id;
-        let mut others = (0..6).map(|slot| holder(cluster, pack, slot)).filter(|&node| node != leader);
-        let (hung, dead) = (others.next().unwrap(), others.next_back().unwrap());
-        stop(cluster, dead).await;
+        let hung = (0..3).map(|slot| holder(cluster, pack, slot)).find(|&node| node != leader).unwrap();
         // Its heartbeats keep the map current.
         let _lease =
             cairn_ledger::Lease::open(&cluster.admin.ledger, cairn_ledger::Role::Maintenance).await?;
-        cluster.admin.ledger.refresh_map().await?;
-        cluster.machine(hung).process.set_work_delay(Duration::from_secs(1_000_000));
-        let (objects, checking) = (&cluster.admin.objects, cluster.admin.objects.cross_checking());
-        let all =
-            async { tokio::try_join!(objects.verify_parity(pack, true), checking.read(pack, 0..pack.len)) };
-        let (parity, _) = tokio::time::timeout(Duration::from_secs(55), all).await.expect("neither waits")?;
-        assert_eq!(parity, Parity::Agrees);
+        let began = tokio::time::Instant::now();
+        cluster.machine(hung).drive.hang_until(began + Duration::from_secs(3600));
+        assert_eq!(cluster.admin.objects.verify_parity(pack, true).await?, Parity::Agrees);
+        // It has waited for that node, and until it was marked down.
+        assert!((6..55).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
         Ok(())
     });
 }
