@@ -15,3 +15,6 @@ charge a host, so the copies count toward no quota until collection moves them.
 
 **Test.** `reading::checking::a_snapshot_that_needs_only_the_sound_chunks_of_a_rejected_pack_is_whole_without_that_pack`.
 Three other tests expected the forger's own snapshot to stay damaged, for a sound tree that lay beside the forgery.
+
+An independent test of this fix, by a model, found that later checks saved nothing at level 3 under a lock, where the verdict is only a
+hold (`level-3-verdict-stops-rescue`). The check now reads those holds. Only that script shows it.

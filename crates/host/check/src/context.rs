@@ -6,7 +6,7 @@ use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{HostId, Result};
 use cairn_env::Disk;
 use cairn_format::{chunk::ChunkRef, keys::HostKeys};
-use cairn_ledger::{Snapshot, View};
+use cairn_ledger::{PackSet, Snapshot, View};
 
 use crate::scope::Scope;
 
@@ -34,6 +34,8 @@ pub struct Check<'a> {
     pub options: &'a Options<'a>,
     pub scope: &'a Scope,
     pub view: View,
+    /// Of the view's lost packs.
+    pub rejected: PackSet,
     pub reading: Reading,
 }
 

@@ -135,7 +135,7 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
         report.bad_packs.iter_mut().for_each(|bad| bad.is_marked_lost = false);
     }
     report.bad_packs.extend(unkept_packs.into_iter().map(|pack| {
-        let error = if check.view.packs.may_be_found(pack) {
+        let error = if !check.rejected.contains(&pack) {
             error!(NotFound, "it is lost unless its disks return, though some of its files may still restore")
         } else {
             error!(
@@ -178,6 +178,7 @@ impl<'a> Check<'a> {
         let is_due = |snapshot: &Snapshot| snapshot.committed <= view.position && scope.has(snapshot);
         let due = listed.into_iter().map(|(snapshot, _)| snapshot).filter(is_due).collect();
         let reader = ChunkReader::with_patience(cluster, view.position, PATIENCE);
-        Ok(Self { cluster, options, scope, view, reading: Reading::of(due, options, reader)? })
+        let rejected = verdicts::rejected(&cluster.ledger, &view.packs, options.is_admin).await?;
+        Ok(Self { cluster, options, scope, view, rejected, reading: Reading::of(due, options, reader)? })
     }
 }

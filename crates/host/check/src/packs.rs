@@ -153,7 +153,7 @@ async fn locate_needs(check: &Check<'_>, sets: &mut Sets, unkept: &mut Unkept) -
                 if let Some(reference) = need.reference().filter(|_| !lost.is_empty()) {
                     unkept.note(&reference, lost.iter().map(|place| place.pack.id))?;
                 }
-                let rejected = lost.iter().find(|place| !packs.may_be_found(place.pack.id));
+                let rejected = lost.iter().find(|place| check.rejected.contains(&place.pack.id));
                 sets.rejected.add(rejected.map(|&place| StoredCopy::new(need, place)).as_slice())?;
             }
             let Check { scope, options, .. } = check;

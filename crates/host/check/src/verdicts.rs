@@ -2,10 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::{ErrorKind, Result, SnapshotId};
-use cairn_ledger::{Command, LedgerClient, PackSet, verdict_on};
+use cairn_core::{ErrorKind, Level, Result, SnapshotId};
+use cairn_ledger::{Command, LedgerClient, PackSet, Packs, keeping::GetRetention, verdict_on};
 
 use crate::Report;
+
+/// The lost packs that have wrong bytes. At level 3 a hold may say so, which only the admin's check asks for.
+pub async fn rejected(ledger: &LedgerClient, packs: &Packs, is_admin: bool) -> Result<PackSet> {
+    let mut lost = packs.lost().clone();
+    let holds = match is_admin && !lost.is_empty() && ledger.map().await?.level == Level::THIRD {
+        true => ledger.ask(GetRetention).await?.holds,
+        false => Default::default(),
+    };
+    lost.retain(|&pack| !packs.may_be_found(pack) || holds.0.contains_key(&verdict_on(pack)));
+    Ok(lost)
+}
 
 /// Those in `wrong` have wrong bytes, and are rejected for ever. The others are found again if they can be read.
 pub async fn record(ledger: &LedgerClient, report: &Report, wrong: &PackSet) -> Result<()> {

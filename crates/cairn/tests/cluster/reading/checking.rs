@@ -180,17 +180,30 @@ fn a_snapshot_that_needs_only_the_sound_chunks_of_a_rejected_pack_is_whole_witho
     let forged = Chunk::data(&rogue.keys, noise(2, 10_000).into());
     rogue.chunks.push(Chunk { content: noise(3, 10_000).into(), ..forged });
     rogue.chunks.push(Chunk::data(&rogue.keys, content.clone().into()));
+    rogue.chunks.push(Chunk::data(&rogue.keys, noise(4, 10_000).into()));
     let root = rogue.folder([]);
     rogue.commit(root)?;
+    scene.write("spare", &noise(4, 10_000))?;
+    let unlisted = scene.back_up()?;
+    std::fs::remove_file(scene.source.join("spare"))?;
     scene.write("sound", &content)?;
     let relying = scene.back_up()?;
     scene.write("forged", &noise(2, 10_000))?;
     let poisoned = scene.host.start_backup(&scene.source, &["--no-verify-reuse"])?.wait()?.snapshot()?;
+    admin.run(&["forget", &unlisted])?.ok()?;
     failed_check(admin, &["--read-data"])?;
     admin.run(&["forget", &poisoned])?.ok()?;
     scene.restore("target", &[])?.1.ok()?;
-
     assert_eq!(admin.json(&["check"])?["damaged_snapshots"], json!([]));
+
+    // That check saved only what listed snapshots need. Until the next has read data, a check and the status agree on the rest.
+    admin.run(&["undelete", &unlisted])?.ok()?;
+    let report = failed_check(admin, &[])?;
+    let damaged = report["damaged_snapshots"].as_array().cloned().unwrap_or_default();
+    let hit = damaged.iter().find(|snapshot| snapshot["id"] == unlisted.as_str());
+    assert_eq!(hit.map(|hit| &hit["paths"]), Some(&json!([scene.name("spare")])), "{report}");
+    admin.wait_for_status("the same damage", |status| status["damaged_snapshots"] == damaged.len())?;
+    assert_eq!(admin.json(&["check", "--read-data"])?["damaged_snapshots"], json!([]));
     admin.json(&["gc", "--grace", "0s"])?;
     admin.wait_for_status("no damage", |status| status["damaged_snapshots"] == 0)?;
     admin.json(&["gc"])?;
