@@ -270,20 +270,22 @@ fn the_scrub_mends_wrong_parity_in_a_pack_that_no_other_host_reuses() {
 
 #[test]
 fn no_comparison_waits_for_a_node_that_hangs_and_is_marked_down() {
-    scenario(Blueprint { disks: 1, ..Blueprint::new(6) }, async |cluster, host| {
-        // So small a pack is read from its copy on the SSD.
-        host.back_up(&Tree::of([1])).await?;
-        let pack = places(cluster, Tree::file(&host.keys, 1).id()).await?[0].pack;
-        let leader = cluster.leader().unwrap().id;
-        let hung = (0..3).map(|slot| holder(cluster, pack, slot)).find(|&node| node != leader).unwrap();
-        // Its heartbeats keep the map current.
-        let _lease =
-            cairn_ledger::Lease::open(&cluster.admin.ledger, cairn_ledger::Role::Maintenance).await?;
-        let began = tokio::time::Instant::now();
-        cluster.machine(hung).drive.hang_until(began + Duration::from_secs(3600));
-        assert_eq!(cluster.admin.objects.verify_parity(pack, true).await?, Parity::Agrees);
-        // It has waited for that node, and until it was marked down.
-        assert!((6..55).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
-        Ok(())
-    });
+    // It is the node that is asked to compare, or one whose copy that node reads.
+    for slot in 0..3 {
+        scenario(Blueprint { disks: 1, ..Blueprint::new(6) }, async |cluster, host| {
+            // So small a pack is read from its copy on the SSD.
+            host.back_up(&Tree::of([1])).await?;
+            let pack = places(cluster, Tree::file(&host.keys, 1).id()).await?[0].pack;
+            let hung = holder(cluster, pack, slot);
+            // Its heartbeats keep the map current.
+            let _lease =
+                cairn_ledger::Lease::open(&cluster.admin.ledger, cairn_ledger::Role::Maintenance).await?;
+            let began = tokio::time::Instant::now();
+            cluster.machine(hung).drive.hang_until(began + Duration::from_secs(3600));
+            assert_eq!(cluster.admin.objects.verify_parity(pack, true).await?, Parity::Agrees);
+            // It has waited for that node, and until it was marked down.
+            assert!((6..55).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+            Ok(())
+        });
+    }
 }
