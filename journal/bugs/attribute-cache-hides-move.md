@@ -17,3 +17,6 @@ look built, which has no limit. That costs a request for each folder.
 folders.
 
 A cache inside a FUSE server, such as that of `sshfs`, is out of the kernel's reach and can still hide a move.
+
+**What is left.** The script `attribute-cache-hides-move` now shows this: two files of equal size and times swap paths during a backup, on a FUSE share that has no time
+of change. The backup exits 0 with one of them twice. Real inode numbers alone didn't help there. A cache inside the server has no script.

@@ -8,3 +8,6 @@ Open. Found while a fix to restores was timed, by a model.
 **Cause.** For each mount, `Pruner::is_below_store` opens every folder above every path to it, and asks whether it is a store.
 
 **Fix.** None was tried yet. The answers could be kept by path.
+
+**Script.** `delete-takes-square-of-views` counts opens: 12,500 with 40 views, and 44,100 with 80. It names each view in the backup. Views that the backup
+only came across are left empty, and their opens grew in proportion.

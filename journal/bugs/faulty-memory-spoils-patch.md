@@ -19,3 +19,6 @@ real bases. No flip was produced in a running process.
 
 **What no program can close.** A patch is now as safe as a whole chunk. A bit that flips before the content is hashed looks like the file's own, and a second read would get it from
 the same page of the kernel's cache. One that flips between a chunk's naming and its encryption is still found only by reading it back. Memory with ECC closes both.
+
+**Why it has no script.** What is left needs a bit to flip in the backup's own memory, between two steps with no system call at which a script could stop it. A script
+could change what a read returns, but no program could tell that from the file's own bytes, so no fix could make it pass.

@@ -10,3 +10,6 @@ interrupted starts over.
 **Why it stays.** Collection moves chunks without knowing whose they are, so any snapshot may need that pack. Committing
 sooner could confirm a backup that doesn't restore. The bound that each host has from level 4 doesn't help, since it covers those packs too.
 Nor does noting whose chunks a pack holds, as other hosts reuse them. Only a mark, or the host's own pass, can tell. No fix was built.
+
+**Why it has no script.** The wait ends with the assessment, whose length grows with the snapshots to be marked. On a cluster that a script can fill in minutes, we expect
+only a stopwatch to tell it from an ordinary commit, and no script asserts a speed. None was tried. The two tests above show the wait.

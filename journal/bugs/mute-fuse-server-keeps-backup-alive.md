@@ -21,3 +21,5 @@ A file of 400 MiB takes the same. Each thread that reads such a mount takes one 
 
 **Limits.** The stuck deputy keeps the backup's memory until the server answers or ends. A few rarer calls are still made by the thread: those for extended attributes' values, flags,
 holes, times of birth and markers. So are all calls on a mount that is younger than the backup.
+
+The script `mute-fuse-server-keeps-backup-alive` now shows one of these: the server freezes on a request for an attribute's value.

@@ -13,3 +13,5 @@ still change in between, and the backup exits 3.
 **Test.** `what_leaves_a_folder_that_was_listed_only_once_is_saved_if_the_folder_held_still_until_its_watch` in `walk/departures.rs`.
 
 The tester's guess, that only a closed write clears a new name, wasn't the cause that we mended.
+
+**What is left.** The script `scratch-folders-fail-every-backup` now pauses for only 1 ms between folders, and so shows the rest.

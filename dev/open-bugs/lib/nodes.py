@@ -159,3 +159,13 @@ def rss(p, key="VmRSS"):
 def verdict(bad, line):
     print(line)
     sys.exit(1 if bad else 0)
+
+
+def exit_2_on_error():
+    "An exception is then a failure of the set-up."
+
+    def failed(kind, error, trace):
+        sys.__excepthook__(kind, error, trace)
+        sys.exit(2)
+
+    sys.excepthook = failed
