@@ -1,6 +1,6 @@
 # A command went on after a line that had failed
 
-Scripts: `failing-line-passes`, `and-before-semicolon-passes`, `check-spoils-pipestatus`, `checks-fail-sound-commands`. **Found by** an independent test of the file of jobs, by a model.
+Scripts: `failing-line-passes`, `and-before-semicolon-passes`, `check-spoils-pipestatus`, `checks-fail-sound-commands`, `brackets-in-sql-turn-checks-off`. **Found by** an independent test of the file of jobs, by a model.
 
 **How it showed.** `cd missing && cat dump` before another line gave a dump without that part, and exit 0.
 
@@ -14,7 +14,7 @@ Loops and functions are left alone, since `[ -f $x ] && ...` is an idiom there.
 
 A test of that second fix found four faults in it. Under `set +e` the check overwrote `PIPESTATUS`, so a script that looked at it took a broken dump for sound. No command keeps both that
 and `$?`, so none is put in after a `set +e` that stands at a command's place. Checks reached into functions that were defined in a group, and followed a loop whose last test had failed. And a
-here-document of 300 lines took half a minute to judge.
+here-document of 300 lines took half a minute to judge. The mend for functions then took `now()` in quoted SQL for one, and dropped the checks, so bash now judges that too.
 
 **Test.** `commands::run::shell`.
 

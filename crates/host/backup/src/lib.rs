@@ -138,7 +138,9 @@ impl Files {
         );
         let flaws = report.observer.first_flaws();
         for path in std::collections::BTreeSet::from_iter(
-            self.stand_ins.removed(&self.mounts).chain(self.ways.unmounted_stand_ins(&table)),
+            self.stand_ins
+                .removed(&self.mounts)
+                .chain(self.ways.unmounted_stand_ins(&table).filter(|path| self.leads_into(path))),
         ) {
             if !flaws.iter().any(|flaw| flaw.path == path.as_os_str().as_bytes()) {
                 report.flaw(

@@ -21,7 +21,7 @@ pub struct Ways {
     real: Vec<PathBuf>,
     /// The last symlink of each of those, by what it leads to.
     links: BTreeMap<PathBuf, BTreeSet<PathBuf>>,
-    /// The mounts at, above and below each folder that is read in place of a path, with that path.
+    /// The mounts at, above and below each folder that is read in place of a path, with the path that each is saved under.
     stand_in_mounts: Vec<(PathBuf, PathBuf)>,
 }
 
@@ -50,8 +50,12 @@ impl Ways {
                 .then(|| folder.canonicalize().ok())
                 .flatten()
                 .unwrap_or_else(|| folder.components().collect());
-            let points = mounts.roles(&[real]).into_iter().filter(|(_, role)| *role == Role::Data);
-            stand_in_mounts.extend(points.map(|(point, _)| (point, path.clone())));
+            let points =
+                mounts.roles(std::slice::from_ref(&real)).into_iter().filter(|(_, role)| *role == Role::Data);
+            stand_in_mounts.extend(points.map(|(point, _)| {
+                let saved = path.iter().chain(point.strip_prefix(&real).into_iter().flatten()).collect();
+                (point, saved)
+            }));
         }
         Self { saved, real, links, stand_in_mounts }
     }

@@ -18,7 +18,10 @@ impl Script {
         for piece in text.split_inclusive(['\n', ';']) {
             let (may_pass, turns) = (is_strict && may_pass(&script[checked..]), strictness_set_by(piece));
             let is_whole = script.is_empty() || is_between_commands(&script[start..], "");
-            if is_whole || (may_pass || turns.is_some()) && is_between_commands_of_a_group(&script[start..]) {
+            // A loop or the like is judged by itself, so its beginning and its end are looked for too.
+            let matters =
+                may_pass || turns.is_some() || opens_compound(piece) || ends_compound(&script[checked..]);
+            if is_whole || matters && is_between_commands_of_a_group(&script[start..]) {
                 script += if may_pass { CHECK } else { "" };
                 checked = script.len();
                 if is_whole {
@@ -49,9 +52,16 @@ fn words(command: &str) -> impl DoubleEndedIterator<Item = &str> {
 
 /// Bash stops by itself at any other command that fails. The status of a loop is that of its body's last test.
 fn may_pass(command: &str) -> bool {
-    let is_compound = matches!(words(command).next(), Some("for" | "while" | "until" | "if" | "case"))
-        && matches!(words(command).next_back(), Some("done" | "fi" | "esac"));
-    !is_compound && ["&&", "!"].iter().any(|sign| command.contains(sign))
+    !(opens_compound(command) && ends_compound(command))
+        && ["&&", "!"].iter().any(|sign| command.contains(sign))
+}
+
+fn opens_compound(command: &str) -> bool {
+    matches!(words(command).next(), Some("for" | "while" | "until" | "if" | "case"))
+}
+
+fn ends_compound(command: &str) -> bool {
+    matches!(words(command).next_back(), Some("done" | "fi" | "esac"))
 }
 
 /// After `set +e` a check would do nothing but overwrite `PIPESTATUS`.
@@ -70,19 +80,40 @@ fn is_between_commands(head: &str, tail: &str) -> bool {
     parses_with("") && parses_with(CHECK) && !parses_with(" ;")
 }
 
-/// The same inside up to three of `( )` and `{ }`, unless the outermost command defines a function.
+/// The same inside up to three of `( )` and `{ }`, unless they are a function's.
 fn is_between_commands_of_a_group(head: &str) -> bool {
     let tail = |depth, kinds: u32| {
         String::from_iter((0..depth).map(|at| [")\n", "}\n"][(kinds >> at & 1) as usize]))
     };
     let mut tails = (1..=3).flat_map(|depth| (0..1 << depth).map(move |kinds| tail(depth, kinds)));
-    let is_head_of_function =
-        |(at, _)| head[at + 1..].trim_start().starts_with(')') && !head[..at].ends_with('=');
-    let has_function =
-        words(head).any(|word| word == "function") || head.match_indices('(').any(is_head_of_function);
     // That spares a long here-document the search at each of its lines.
     let is_in_document = || complaint_about(head).is_some_and(|said| said.contains("here-document"));
-    !has_function && !is_in_document() && tails.any(|tail| is_between_commands(head, &tail))
+    head.contains(['(', '{'])
+        && !is_in_document()
+        && tails.find(|tail| is_between_commands(head, tail)).is_some_and(|tail| !is_in_function(head, &tail))
+}
+
+/// Whether `head` has begun to define a function, and hasn't ended that. What only looks so, in a quotation or a comment, can be
+/// spoilt without harm.
+fn is_in_function(head: &str, tail: &str) -> bool {
+    let name_before = |(at, _)| {
+        let before = head[..at].trim_end();
+        let is_head = head[at + 1..].trim_start().starts_with(')') && !before.ends_with('=');
+        is_head.then(|| before.rfind([' ', '\t', '\n', ';', '(', '&']).map_or(0, |blank| blank + 1))
+    };
+    let is_first_word = |&at: &usize| {
+        head[..at]
+            .trim_end_matches([' ', '\t'])
+            .chars()
+            .next_back()
+            .is_none_or(|last| "\n;({&".contains(last))
+    };
+    let keywords = head.match_indices("function ").map(|(at, _)| at).filter(is_first_word);
+    head.match_indices('(').filter_map(name_before).chain(keywords).any(|at| {
+        let (before, definition) = head.split_at(at);
+        complaint_about(&format!("{before};;;{definition}\n{tail}")).is_some()
+            && complaint_about(definition).is_some()
+    })
 }
 
 /// Bash judges that, and runs nothing. It only warns of a here-document that hasn't ended.
@@ -101,6 +132,9 @@ fn a_line_that_fails_ends_the_script_and_nothing_else_changes() {
     };
     for failing in [
         "false && true\necho on",
+        "{ echo 'select now();'; false && true; echo on; } | cat",
+        "{ # a function \nf() { :; }; false && true; echo on; } | cat",
+        "{ for x in a; do :; done; false && for x in a; do :; done; echo on; } | cat",
         "set +e; :; set -eu; false && true; echo on",
         "(set +e; :); false && true; echo on",
         "cat <<END\nset +e\nEND\nfalse && true; echo on",
@@ -123,6 +157,7 @@ fn a_line_that_fails_ends_the_script_and_nothing_else_changes() {
         ("(true &&\ncat <<END; echo d\na && b; c\nEND\n)", "a && b; c\nd\n"),
         ("{ f() { false && true; echo a; }; f; }", "a\n"),
         ("for x in a; do false && true; done; { if true; then false && true; fi; echo a; }", "a\n"),
+        ("{ :; for x in a; do false && true; done; echo a; }", "a\n"),
         ("x=('&&'\nb); echo ${x[1]} ${y:-a&&b;c} $((1 &&\n2))", "b a&&b;c 1\n"),
         ("for ((i = 0; i < 2 && 1; i++)); do false && true; echo $i; done", "0\n1\n"),
         ("case a in a) true && echo a;; b) ;; esac; (false && true; echo b) || true", "a\nb\n"),

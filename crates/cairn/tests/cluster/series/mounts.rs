@@ -123,6 +123,11 @@ fn a_snapshot_that_is_read_in_place_of_a_path_and_is_unmounted_meanwhile_is_name
         let run = during_the_wait(&rig, MOUNT_DISK, change, &["srv", "home", "--read-from", "home=mnt"])?;
         assert_eq!((run.code, run.stderr.contains("home: ")), (Some(code), code == 3), "{}", run.stderr);
     }
+    for (option, code) in [("--exclude=other", 3), ("--exclude=www", 0), ("-x", 0)] {
+        let args = ["home", "--read-from", "home=srv", option];
+        let run = during_the_wait(&rig, "mount -t tmpfs none srv/www", "umount srv/www", &args)?;
+        assert_eq!((run.code, run.stderr.contains("home/www: ")), (Some(code), code == 3), "{}", run.stderr);
+    }
     Ok(())
 }
 
