@@ -216,8 +216,8 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
         ));
     }
     let verdict = if report.is_clean() && !missed.is_empty() {
-        "Backups, restores and pushes work, but nothing is deleted yet. Below format level 4 a fill can't take over what \
-         is named above. Set that by hand, or let the level rise, and run `cairn mirror fill` again."
+        "Backups and restores work, but nothing is deleted yet. Below format level 4 a fill can't take over what \
+         is named above. Set that by hand, or let the level rise, and run `cairn mirror fill` again before any push."
     } else if report.is_clean() {
         cluster.ledger.submit(Command::EndRecovery).await?;
         "Filled. Put the new nodes' addresses in the hosts' credentials, and set the policy and the mirror's schedule \

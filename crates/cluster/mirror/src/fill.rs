@@ -141,11 +141,20 @@ pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fil
 /// have risen meanwhile.
 pub async fn missed_protections(cluster: &Cluster, mirror: &Mirror) -> Result<BTreeSet<String>> {
     let (ledger, manifest) = (&cluster.ledger, mirror.manifest());
-    let remnant = mirror.site.latest_remnant(&manifest).await?;
     if ledger.refresh_map().await?.level >= Level::FOURTH {
+        let remnant = mirror.site.latest_remnant(&manifest).await?;
         return ledger.submit(Command::Inherit(remnant.into())).await.map(|_| BTreeSet::new());
     }
-    let (mut parts, mut series) = (mirror.site.rows::<SnapshotRow>(&manifest.snapshots), BTreeSet::new());
+    protections_lacked(cluster, &mirror.site, &manifest).await
+}
+
+pub(crate) async fn protections_lacked(
+    cluster: &Cluster,
+    site: &crate::Site,
+    manifest: &crate::Manifest,
+) -> Result<BTreeSet<String>> {
+    let (ledger, remnant) = (&cluster.ledger, site.latest_remnant(manifest).await?);
+    let (mut parts, mut series) = (site.rows::<SnapshotRow>(&manifest.snapshots), BTreeSet::new());
     while let Some(rows) = parts.try_next().await? {
         series.extend(rows.iter().map(|row| Scope::Job(row.host, row.record.source)));
     }

@@ -89,6 +89,7 @@ impl Attempt<'_> {
         let old = site.newest().await?.unwrap_or(Manifest { delay: DEFAULT_DELAY, ..Manifest::default() });
         self.enter(Phase::Surveying);
         self.check_may_follow(&old, &replica.read())?;
+        self.check_erases_no_protection(&old).await?;
         let (mut old_snapshots, _) = self.read_list::<SnapshotRow>(&old.snapshots).await?;
         let (mut old_packs, has_lost_packs) = self.read_list::<PackRow>(&old.packs).await?;
         let (old_age, old_horizon) = match site.remnant(&old).await {
@@ -366,6 +367,30 @@ impl Attempt<'_> {
             old.number < LAST_MANIFEST,
             Invalid,
             "{address} has had a million pushes; begin a new mirror"
+        );
+        Ok(())
+    }
+
+    /// Below level 4 a fill can't take over what the mirror protects, and a push would replace the only record of that.
+    async fn check_erases_no_protection(&self, old: &Manifest) -> Result<()> {
+        let may_lack = {
+            let ledger = self.replica.read();
+            old.number > 0
+                && old.ledger != ledger.id()
+                && ledger.recovery().is_some()
+                && ledger.level() < Level::FOURTH
+        };
+        if !may_lack {
+            return Ok(());
+        }
+        let lacked = match crate::fill::protections_lacked(self.cluster, self.site, old).await {
+            Err(error) if is_damage(&error) => return Ok(()),
+            lacked => Vec::from_iter(lacked?).join(", "),
+        };
+        ensure!(
+            lacked.is_empty(),
+            Invalid,
+            "the mirror has {lacked}, and this cluster doesn't; set that first, or end the fill or the recovery"
         );
         Ok(())
     }

@@ -55,9 +55,14 @@ fn a_fill_at_the_third_level_copies_all_and_names_the_protections_that_it_cannot
         let missed =
             async || Vec::from_iter(cairn_mirror::missed_protections(&cluster.admin, &mirror).await.unwrap());
         assert_eq!(missed().await, ["a longer lock", "the revocation of host web1"]);
+        let (address, access, delay, bytes_per_second) = (URL.parse().unwrap(), None, None, None);
+        let options = Options { address, access, delay, bytes_per_second, purge: false, anew: false };
+        let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
+        assert!(push().await.is_err_and(|error| error.message.contains("a longer lock")));
         for command in later() {
             cluster.admin.ledger.submit(command).await.unwrap();
         }
         assert!(missed().await.is_empty());
+        push().await.unwrap();
     });
 }
