@@ -12,6 +12,7 @@ use std::{
 use cairn_core::{Level, Result, SnapshotId, SourceId, Timestamp};
 use cairn_format::keys::HostKeys;
 use cairn_ledger::{LedgerClient, fleet::GetSeries};
+use cairn_source::mounts::{self, Mounts};
 use futures::future::try_join_all;
 
 use super::{Job, Past, Series, as_path, dates::undated, hash, survey::is_within, without_digits};
@@ -52,7 +53,8 @@ impl Job {
                 return Ok(self.choose(keys, level, &past, &|_| false));
             }
         }
-        self.among_all(ledger, keys, move |job, keys, past| job.choose(keys, level, past, &is_gone)).await
+        self.among_all(ledger, keys, move |job, keys, past| job.choose(keys, level, past, &is_gone_here()))
+            .await
     }
 
     /// The series of a run that couldn't begin, and whose paths may be unknown.
@@ -62,7 +64,8 @@ impl Job {
         }
         let level = ledger.level_to_write().await?;
         self.among_all(ledger, keys, move |job, keys, past| {
-            job.choose_failed(keys, level, past, &|path| !path.exists())
+            let mounts = Mounts::read(mounts::PATIENCE);
+            job.choose_failed(keys, level, past, &|path| mounts.find(path).is_err())
         })
         .await
     }
@@ -254,8 +257,9 @@ fn wildcards(path: &Path) -> impl Iterator<Item = (&Path, &Path)> {
     path.ancestors().filter_map(move |name| Some((name.parent()?, path.strip_prefix(name).ok()?)))
 }
 
-pub(super) fn is_gone(path: &Path) -> bool {
-    path.try_exists().is_ok_and(|exists| !exists)
+pub(super) fn is_gone_here() -> impl Fn(&Path) -> bool {
+    let mounts = std::cell::LazyCell::new(|| Mounts::read(mounts::PATIENCE));
+    move |path| mounts.find(path).is_err_and(|cause| cause.kind() == std::io::ErrorKind::NotFound)
 }
 
 /// Goes by what each name of the pattern has before and after its wildcards.

@@ -14,7 +14,7 @@ use cairn_format::keys::HostKeys;
 use cairn_sys::Lockable;
 use serde::{Deserialize, Serialize};
 
-use super::{Job, Series, choice::is_gone, hash};
+use super::{Job, Series, choice::is_gone_here, hash};
 use crate::store::cache;
 
 const NOTE: Envelope = Envelope { name: "note of a first backup", magic: *b"CRN1", version: 1 };
@@ -54,7 +54,7 @@ impl Series {
             let lacked_its_list = job.lists(keys).is_some()
                 && BTreeSet::from_iter(&last.paths).is_subset(&BTreeSet::from_iter(&job.paths));
             !self.taken.contains(&last.source)
-                && (lacked_its_list || job.has_drifted_from((&last.paths, last.time), &is_gone))
+                && (lacked_its_list || job.has_drifted_from((&last.paths, last.time), &is_gone_here()))
         };
         self.source = NOTE.decode(&bytes).ok().filter(is_own).map_or(self.source, |last| last.source);
         file.rewind().and(file.set_len(0))?;

@@ -186,6 +186,11 @@ fn asking_for_the_device_of_a_silent_or_dead_mount_fails_in_time() {
     let Some(mut share) = Share::in_source_of(&host) else { return };
     for _ in ["silent", "dead"] {
         let mounts = Mounts::read(Duration::from_millis(500));
+        assert!(
+            mounts
+                .find(&host.path("share/inner"))
+                .is_err_and(|cause| cause.kind() != std::io::ErrorKind::NotFound)
+        );
         assert!(mounts.device_of(&host.path("share/inner")).is_err());
         share.kill();
     }

@@ -142,6 +142,11 @@ impl Mounts {
         Ok(fs::metadata(path)?.dev())
     }
 
+    /// Fails unless something is at `path`, and in time if its server is silent.
+    pub fn find(&self, path: &Path) -> io::Result<()> {
+        if self.is_on_a_server(path) { self.device_of(path).map(drop) } else { fs::metadata(path).map(drop) }
+    }
+
     /// What is mounted on `name`.
     pub fn at(&self, directory: BorrowedFd, name: &[u8]) -> Option<Mount> {
         // A server may hold up the call, and mustn't hold the lock with it.
