@@ -12,4 +12,4 @@ To lose entries now takes three minutes in which both fail while other objects a
 **Test.** `one_error_of_the_disk_is_no_proof_of_damage` and `a_push_keeps_a_reported_segment_that_can_be_read_again`.
 
 **What is left.** The script `passing-eio-unindexes-mirror` now cuts the index's segments short, and fails one sound pack's reads during the push that rebuilds them.
-That push exits 0 after one or two minutes, and a forgotten snapshot doesn't restore. With EIO on the segments too, the push hadn't ended after 225 s.
+That push exits 0 after one or two minutes, and a forgotten snapshot doesn't restore. EIO on sound segments, in place of the cut, did the same once in 185 s; five other such pushes hadn't ended after 225 s.
