@@ -6,7 +6,7 @@ Scripts: `failing-line-passes`, `and-before-semicolon-passes`, `check-spoils-pip
 
 **Cause.** `bash -e` passes over a failure before `&&`, and inside `$(...)`.
 
-**Fix.** Each whole command, as `bash -n` finds them, is followed by a check of its status, and `inherit_errexit` is set. Bodies of `if`, `for` and functions keep bash's rules, and the manual says so.
+**Fix.** Each whole command, as `bash -n` finds them, is followed by a check of its status, and `inherit_errexit` is set. At first the bodies of `if`, `for` and functions kept bash's rules.
 
 That first fix checked only after a whole line, so a later test found the same before `;`, and inside `( )` and `{ }`. Now each `;` and line end is
 a candidate. It counts if the text up to it parses once the open groups are closed, still parses with the check, and doesn't with a second `;`.
@@ -15,6 +15,11 @@ Loops and functions are left alone, since `[ -f $x ] && ...` is an idiom there.
 A test of that second fix found four faults in it. Under `set +e` the check overwrote `PIPESTATUS`, so a script that looked at it took a broken dump for sound. No command keeps both that
 and `$?`, so none is put in after a `set +e` that stands at a command's place. Checks reached into functions that were defined in a group, and followed a loop whose last test had failed. And a
 here-document of 300 lines took half a minute to judge. The mend for functions then took `now()` in quoted SQL for one, and dropped the checks, so bash now judges that too.
+
+By then the manual's exception had grown to all loops, `case`, quotes and deep groups, and `for db in a b; do dump $db > tmp && mv tmp $db; done` still saved a stale dump with exit 0.
+The mistake was to judge the text before a place, which meant guessing how to close what is open. Now the search starts from each `&&` and `!`, and tries a word in the whole script, at any depth.
+Only the idioms that ask a question are left alone, and only in a body. The cost: `grep -q x f && b` in a loop or function now fails the job, as it does outside.
+The tests' sound scripts used `false && true` for such a question, and now use tests; the old forms are among those that must fail.
 
 **Test.** `commands::run::shell`.
 
