@@ -81,6 +81,11 @@ impl Patience {
         *self.state.lock() = State::new(self.limit);
     }
 
+    /// Whether the object was taken for damaged only because its reads kept failing. It may be sound all the same.
+    pub fn has_only_failed(&self, name: Name) -> bool {
+        self.state.lock().unreadable.contains(&name)
+    }
+
     pub async fn read(&self, name: Name, range: Range<u32>) -> Result<Bytes> {
         let bytes = self.ask(Some(name), || self.bucket.read(name.to_string(), range.clone())).await?;
         let mut state = self.state.lock();

@@ -25,7 +25,7 @@ use tokio::{sync::watch, time::timeout};
 use super::{
     Options, Phase, Progress,
     compare::{Absorb, Compare, NEW, OLD, ReportNeeds},
-    job::{Connect, Load, Pushing, ReadHeaders, Terms, WriteLayer},
+    job::{Connect, Headers, Load, Pushing, ReadHeaders, Terms, WriteLayer},
     listing::Listing,
     locking,
     reach::is_cut_off,
@@ -76,6 +76,8 @@ struct Holdings {
     index: Vec<Vec<SegmentRef>>,
     /// The entries that no segment has yet.
     fresh_entries: u64,
+    /// The packs whose entries the index may lack, since they couldn't be read when it was rebuilt, nor ever since.
+    unindexed: BTreeSet<ObjectId>,
 }
 
 impl Attempt<'_> {
@@ -225,8 +227,9 @@ impl Attempt<'_> {
         cluster.env.step("mirror.sent").await;
 
         self.enter(Phase::Committing);
-        let Holdings { mut packs, mut index, fresh_entries } = holdings;
+        let Holdings { mut packs, mut index, fresh_entries, mut unindexed } = holdings;
         packs.sort_unstable_by_key(|pack| pack.id);
+        unindexed.retain(|id| packs.binary_search_by_key(id, |pack| pack.id).is_ok());
         let merged = match aim {
             Aim::Send => index.split_off(rules::layers_to_keep(&index, fresh_entries, entries_in_use)),
             Aim::MakeRoom => Vec::new(),
@@ -285,11 +288,13 @@ impl Attempt<'_> {
             progress.held_back = held_back.map(Into::into);
         });
         let mut garbage = survey.garbage([(&old, &old_packs), (&manifest, &packs)]);
+        garbage.retain(|name| !matches!(name, Name::Suspect(Kind::Pack, id) if unindexed.contains(id)));
         garbage.extend(survey.revocations_up_to(remnant.position));
         self.sweep(garbage, &probes, number).await;
         if aim == Aim::Send {
             reserve::set_aside(site, &manifest).await;
             self.renew_lock(&manifest, &packs).await;
+            check_is_indexed(&unindexed)?;
         }
         self.check_is_readable(&packs).await.map(|()| true)
     }
@@ -455,9 +460,16 @@ impl Attempt<'_> {
         old_packs: &[PackRow],
         left: Vec<PackRow>,
     ) -> Result<Holdings> {
-        let (unreadable, mut fresh_entries) = read_headers(workers, left.clone(), vec![IdRange::ALL]).await?;
-        let mut packs = old_packs.to_vec();
-        packs.extend(left.into_iter().filter(|pack| !unreadable.contains(&pack.id)));
+        let found = read_headers(workers, left.clone(), vec![IdRange::ALL]).await?;
+        let (mut packs, mut fresh_entries) = (old_packs.to_vec(), found.entries);
+        for pack in left.into_iter().filter(|pack| !found.damaged.contains(&pack.id)) {
+            if !found.failing.contains(&pack.id) {
+                packs.push(pack);
+            } else if written_for(pack.id) <= old.number {
+                // A lost catalogue may have listed it, so a snapshot may need it.
+                packs.push(PackRow { condition: Condition::Damaged, ..pack });
+            }
+        }
         packs.sort_unstable_by_key(|pack| pack.id);
         let mut damaged = survey.damaged(self.site, old, &packs).await?;
         let (mut index, mut gaps) = (old.index.clone(), Vec::new());
@@ -468,11 +480,22 @@ impl Attempt<'_> {
         }
         // A pack may have come back, after the index was rebuilt without it.
         let (doubted, others) = packs.iter().partition(|pack| pack.condition == Condition::Damaged);
-        fresh_entries += read_headers(workers, doubted, vec![IdRange::ALL]).await?.1;
-        if !gaps.is_empty() {
-            let (unreadable, entries) = read_headers(workers, others, gaps).await?;
-            damaged.extend(unreadable.into_iter().map(|id| Name::Object(Kind::Pack, id)));
-            fresh_entries += entries;
+        let found = read_headers(workers, doubted, vec![IdRange::ALL]).await?;
+        fresh_entries += found.entries;
+        // A note stays beside each such pack, so that every push says so until it is read, or gone.
+        let mut unindexed = BTreeSet::new();
+        if gaps.is_empty() {
+            for id in found.failing {
+                unindexed.extend(self.site.len(Name::Suspect(Kind::Pack, id)).await?.map(|_| id));
+            }
+        } else {
+            let rebuilt = read_headers(workers, others, gaps).await?;
+            damaged.extend(rebuilt.damaged.union(&rebuilt.failing).map(|&id| Name::Object(Kind::Pack, id)));
+            fresh_entries += rebuilt.entries;
+            unindexed = &found.failing | &rebuilt.failing;
+            for &id in &unindexed {
+                self.site.suspect(Kind::Pack, id).await?;
+            }
         }
         for pack in packs.iter_mut().filter(|pack| damaged.contains(&pack.name())) {
             pack.condition = Condition::Damaged;
@@ -481,7 +504,7 @@ impl Attempt<'_> {
             .iter()
             .for_each(|name| tracing::warn!(%name, "an object of the mirror is missing or damaged"));
         self.progress.send_modify(|progress| progress.objects_mended = damaged.len() as u64);
-        Ok(Holdings { packs, index, fresh_entries })
+        Ok(Holdings { packs, index, fresh_entries, unindexed })
     }
 
     /// A bucket may forbid removal, and the mirror is whole all the same. The next push tries again.
@@ -526,10 +549,27 @@ async fn read_headers(
     workers: &mut Coordinator<Pushing>,
     packs: Vec<PackRow>,
     ranges: Vec<IdRange>,
-) -> Result<(BTreeSet<ObjectId>, u64)> {
-    let reports = workers.perform(&ReadHeaders(packs, ranges)).await?;
-    let entries = reports.iter().map(|(_, entries)| entries).sum();
-    Ok((reports.into_iter().flat_map(|(unreadable, _)| unreadable).collect(), entries))
+) -> Result<Headers> {
+    let mut all = Headers::default();
+    for Headers { damaged, failing, entries } in workers.perform(&ReadHeaders(packs, ranges)).await? {
+        all.damaged.extend(damaged);
+        all.failing.extend(failing);
+        all.entries += entries;
+    }
+    Ok(all)
+}
+
+/// It comes after the commit, since packs that have rotted for good mustn't keep new snapshots out of the mirror.
+fn check_is_indexed(unindexed: &BTreeSet<ObjectId>) -> Result<()> {
+    let Some(&example) = unindexed.first() else { return Ok(()) };
+    Err(error!(
+        Corrupt,
+        "all was sent, but the mirror keeps failing to give {} packs, such as {}, so its index may lack their chunks, and \
+         snapshots that the cluster has forgotten or lost may not restore from it; push again once they can be read, or \
+         remove them if they are lost for good",
+        unindexed.len(),
+        Name::Object(Kind::Pack, example)
+    ))
 }
 
 async fn gather_needs(workers: &mut Coordinator<Pushing>, packs: usize) -> Result<Vec<u32>> {

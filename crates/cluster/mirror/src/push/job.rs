@@ -1,8 +1,11 @@
 //! A node's share of a push, and the steps that read and write the mirror's index.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, AtomicU32},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU32},
+    },
 };
 
 use cairn_client::ChunkReader;
@@ -190,30 +193,42 @@ impl Step<Pushing> for Connect {
 #[derive(Serialize, Deserialize)]
 pub struct ReadHeaders(pub Vec<PackRow>, pub Vec<IdRange>);
 
+#[derive(Default, Serialize, Deserialize)]
+pub struct Headers {
+    /// The packs that are missing, or whose headers are wrong.
+    pub damaged: BTreeSet<ObjectId>,
+    /// Those whose reads kept failing, which proves nothing about them.
+    pub failing: BTreeSet<ObjectId>,
+    /// How many entries the others gave.
+    pub entries: u64,
+}
+
 impl Step<Pushing> for ReadHeaders {
     const NAME: &'static str = "read the headers of the mirror's packs";
-    /// The packs whose headers are damaged, and how many entries the others gave.
-    type Report = (Vec<ObjectId>, u64);
+    type Report = Headers;
 
     async fn run(self, share: Arc<Share<Pushing>>) -> Result<Self::Report> {
         let (Self(mut packs, ranges), site) = (self, &share.job.connection().site);
         packs.retain(|pack| share.is_worker(share.roster().keeper(pack.id)));
         let read = |pack: PackRow| async move {
-            (pack.id, site.read_pack_header(pack.object(), SHORT_TAIL_BYTES).await)
+            (pack, site.read_pack_header(pack.object(), SHORT_TAIL_BYTES).await)
         };
         let mut headers =
             stream::iter(packs).map(read).buffer_unordered(HEADERS_AT_ONCE).ready_chunks(HEADERS_AT_ONCE);
-        let (mut damaged, mut count) = (Vec::new(), 0);
+        let mut report = Headers::default();
         while let Some(lot) = headers.next().await {
             let mut found = Vec::new();
             for (pack, header) in lot {
                 match header {
-                    Err(error) if is_damage(&error) => damaged.push(pack),
+                    Err(error) if is_damage(&error) && site.patience.has_only_failed(pack.name()) => {
+                        report.failing.insert(pack.id);
+                    }
+                    Err(error) if is_damage(&error) => _ = report.damaged.insert(pack.id),
                     header => found.extend(header?.into_iter().map(entry_of)),
                 }
             }
             found.retain(|entry| ranges.iter().any(|range| range.contains(&entry.chunk)));
-            count += found.len() as u64;
+            report.entries += found.len() as u64;
             let routing = share.route(move |share, parcels| {
                 found.iter().for_each(|entry| {
                     parcels[share.roster().owner(entry.chunk.prefix())].job.found.push(*entry)
@@ -222,7 +237,7 @@ impl Step<Pushing> for ReadHeaders {
             });
             routing.await?;
         }
-        Ok((damaged, count))
+        Ok(report)
     }
 }
 

@@ -141,9 +141,7 @@ impl Scene {
     }
 
     async fn push(&self) -> Result<Progress> {
-        let (address, access, delay, bytes_per_second) = (URL.parse()?, None, None, None);
-        let options = Options { address, access, delay, bytes_per_second, purge: false, anew: false };
-        cairn_mirror::push::push(&self.cluster.admin.ledger, options, |_| {}).await
+        cairn_mirror::push::push(&self.cluster.admin.ledger, options(), |_| {}).await
     }
 
     async fn open(&self) -> Result<Arc<Mirror>> {
@@ -161,6 +159,11 @@ impl Scene {
     async fn root(&self, mirror: &Mirror) -> ChunkRef {
         mirror.snapshots(|_| true).await.unwrap()[0].record.open(&self.host.keys).unwrap().root
     }
+}
+
+fn options() -> Options {
+    let (address, access, delay, bytes_per_second) = (URL.parse().unwrap(), None, None, None);
+    Options { address, access, delay, bytes_per_second, purge: false, anew: false }
 }
 
 async fn packs_of(mirror: &Mirror) -> Vec<PackRow> {
@@ -340,5 +343,82 @@ fn a_push_does_without_a_node_that_can_only_read_the_mirror() {
             let pushed = scene.push().await.unwrap();
             assert_eq!((pushed.snapshots_added, pushed.nodes_left_out.len()), (1, 1));
         }
+    });
+}
+
+/// The only snapshot is forgotten, and the cluster has nothing of it.
+async fn forget_and_collect(scene: &Scene, mirror: &Mirror) {
+    scene.cluster.forget(vec![mirror.snapshots(|_| true).await.unwrap()[0].record.id()]).await.unwrap();
+    let is_collected = async || {
+        scene.cluster.collect().await.is_ok() && scene.cluster.ledger().packs().writers().next().is_none()
+    };
+    scene.cluster.until("all is collected", is_collected).await;
+}
+
+#[test]
+fn every_push_fails_while_the_index_lacks_a_pack_that_only_failed_to_be_read() {
+    for (is_index_gone, is_lost_for_good) in [(true, false), (false, false), (false, true)] {
+        World::run(1, async |world| {
+            let scene = Scene::new(&world, 3).await;
+            let mirror = scene.open().await.unwrap();
+            let root = scene.root(&mirror).await;
+            forget_and_collect(&scene, &mirror).await;
+            let remove = async |names: &[Name]| {
+                scene.server.remove(names.iter().map(Name::to_string).collect()).await.unwrap()
+            };
+            let packs = Vec::from_iter(packs_of(&mirror).await.iter().map(PackRow::name));
+            let segments = mirror.manifest().index.concat();
+            let segments =
+                Vec::from_iter(segments.iter().map(|it| Name::Object(Kind::Segment, it.object.id)));
+            if is_index_gone {
+                remove(&segments).await;
+            }
+            scene.server.rot([&packs[..], if is_index_gone { &[] } else { &segments }].concat());
+            for count in [2, 3] {
+                scene.host.back_up(&Tree::of(count * 8..count * 8 + 8)).await.unwrap();
+                let error = scene.push().await.unwrap_err();
+                assert!(error.message.contains("may not restore"), "{error}");
+                let listed = scene.open().await.unwrap().snapshots(|_| true).await.unwrap();
+                assert_eq!(listed.len(), count as usize, "new snapshots get there all the same");
+            }
+            scene.server.set(|_| None);
+            if is_lost_for_good {
+                remove(&packs).await;
+            }
+            scene.push().await.unwrap();
+            assert_eq!(scene.read_root(&scene.open().await.unwrap(), root).await.is_err(), is_lost_for_good);
+            assert!(!scene.server.memory.0.lock().objects.keys().any(|name| name.starts_with("suspects")));
+        });
+    }
+}
+
+#[test]
+fn a_rotten_pack_that_the_index_knows_fails_no_push() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 1).await;
+        let mirror = scene.open().await.unwrap();
+        let pack = packs_of(&mirror).await[0];
+        scene.server.rot(vec![pack.name()]);
+        mirror.site.suspect(Kind::Pack, pack.id).await.unwrap();
+        for mended in [1, 0] {
+            assert_eq!(scene.push().await.unwrap().objects_mended, mended);
+        }
+    });
+}
+
+#[test]
+fn a_push_that_makes_the_list_of_packs_anew_keeps_those_that_fail_to_be_read() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 1).await;
+        let mirror = scene.open().await.unwrap();
+        let root = scene.root(&mirror).await;
+        forget_and_collect(&scene, &mirror).await;
+        scene.server.rot(packs_of(&mirror).await.iter().map(PackRow::name).collect());
+        let list = mirror.manifest().packs[0].copies.map(|id| Name::Object(Kind::Catalogue, id).to_string());
+        scene.server.remove(list.into()).await.unwrap();
+        let options = Options { anew: true, ..options() };
+        cairn_mirror::push::push(&scene.cluster.admin.ledger, options, |_| {}).await.unwrap();
+        scene.server.set(|_| None);
+        scene.read_root(&scene.open().await.unwrap(), root).await.unwrap();
     });
 }
