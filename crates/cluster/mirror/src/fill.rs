@@ -16,7 +16,7 @@ use cairn_format::{
     snapshot::SnapshotRecord,
 };
 use cairn_ledger::{
-    Adoption, Batch, Command, Lease, Recovery, Role, Scope, WriterPacks,
+    Adoption, Batch, Command, Lease, Recovery, Remnant, Role, Scope, WriterPacks,
     keeping::GetRetention,
     queries::{GetMirroring, GetRecovery, ListHosts},
     team::{GetLock, ListOperators},
@@ -25,7 +25,7 @@ use cairn_store::ObjectWriter;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    Condition, Mirror, PackRow, Site, SnapshotRow, index::host_in, manifest::is_damage,
+    Condition, Manifest, Mirror, PackRow, Site, SnapshotRow, index::host_in, manifest::is_damage,
     site::SHORT_TAIL_BYTES,
 };
 
@@ -67,7 +67,7 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
     };
     // The old cluster may have revoked, locked and pushed since `cairn init --mirror` read its hosts and settings.
     if ledger.refresh_map().await?.level >= Level::FOURTH {
-        ledger.submit(Command::Inherit(site.latest_remnant(&manifest).await?.into())).await?;
+        inherit(cluster, site, &manifest).await?;
     }
     let (copier, mut parts) =
         (Copier::new(cluster, mirror, Pass::First).await?, site.rows::<PackRow>(&manifest.packs));
@@ -105,7 +105,7 @@ pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fil
         tracing::warn!("below format level 4 a fill can't take what it has left out; see `cairn level`");
         return Ok(Filled::default());
     }
-    ledger.submit(Command::Inherit(site.latest_remnant(&manifest).await?.into())).await?;
+    inherit(cluster, site, &manifest).await?;
     let copier = Copier::new(cluster, mirror, Pass::TopUp).await?;
     let (mut parts, mut filled) = (site.rows::<PackRow>(&manifest.packs), Filled::default());
     while let Some(packs) = parts.try_next().await? {
@@ -140,20 +140,29 @@ pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fil
 /// What the mirror protects, and a fill couldn't take over because the cluster was below level 4. Ask it last, since the level may
 /// have risen meanwhile.
 pub async fn missed_protections(cluster: &Cluster, mirror: &Mirror) -> Result<BTreeSet<String>> {
-    let (ledger, manifest) = (&cluster.ledger, mirror.manifest());
-    if ledger.refresh_map().await?.level >= Level::FOURTH {
-        let remnant = mirror.site.latest_remnant(&manifest).await?;
-        return ledger.submit(Command::Inherit(remnant.into())).await.map(|_| BTreeSet::new());
+    let (site, manifest) = (&mirror.site, mirror.manifest());
+    if cluster.ledger.refresh_map().await?.level >= Level::FOURTH {
+        return inherit(cluster, site, &manifest).await.map(|()| BTreeSet::new());
     }
-    protections_lacked(cluster, &mirror.site, &manifest).await
+    protections_lacked(cluster, site, &manifest, &legacy(cluster, site, &manifest).await?).await
+}
+
+/// The last that the mirror has heard from the cluster's predecessors.
+pub(crate) async fn legacy(cluster: &Cluster, site: &Site, manifest: &Manifest) -> Result<Remnant> {
+    site.latest_remnant_for(Some(cluster.ledger.map().await?.ledger), manifest).await
+}
+
+async fn inherit(cluster: &Cluster, site: &Site, manifest: &Manifest) -> Result<()> {
+    cluster.ledger.submit(Command::Inherit(legacy(cluster, site, manifest).await?.into())).await.map(drop)
 }
 
 pub(crate) async fn protections_lacked(
     cluster: &Cluster,
-    site: &crate::Site,
-    manifest: &crate::Manifest,
+    site: &Site,
+    manifest: &Manifest,
+    remnant: &Remnant,
 ) -> Result<BTreeSet<String>> {
-    let (ledger, remnant) = (&cluster.ledger, site.latest_remnant(manifest).await?);
+    let ledger = &cluster.ledger;
     let (mut parts, mut series) = (site.rows::<SnapshotRow>(&manifest.snapshots), BTreeSet::new());
     while let Some(rows) = parts.try_next().await? {
         series.extend(rows.iter().map(|row| Scope::Job(row.host, row.record.source)));

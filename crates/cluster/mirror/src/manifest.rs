@@ -345,6 +345,15 @@ impl Site {
 
     /// The manifest's remnant, or a later one that a revocation has left.
     pub async fn latest_remnant(&self, manifest: &Manifest) -> Result<Remnant> {
+        self.latest_remnant_for(None, manifest).await
+    }
+
+    /// The same without the notes of an heir, which would hide what it has yet to take over.
+    pub(crate) async fn latest_remnant_for(
+        &self,
+        heir: Option<LedgerId>,
+        manifest: &Manifest,
+    ) -> Result<Remnant> {
         let (pushed, noted) = try_join(self.remnant(manifest), self.revocations()).await?;
         for position in noted.into_iter().rev().take_while(|&position| position > pushed.position) {
             let name = Name::Revocation(position);
@@ -352,7 +361,9 @@ impl Site {
             let read = self.read(name, len).await;
             let advice = || format!("{name} says who was revoked last; to go on without it, move it away");
             let note: Remnant = wire::decode(&read.context(advice)?, "the mirror's list of hosts")?;
-            if note.map.ledger == manifest.ledger || note.predecessors.contains(&manifest.ledger) {
+            let is_in_line =
+                note.map.ledger == manifest.ledger || note.predecessors.contains(&manifest.ledger);
+            if is_in_line && Some(note.map.ledger) != heir {
                 return Ok(note);
             }
         }

@@ -86,6 +86,10 @@ impl Patience {
         self.state.lock().unreadable.contains(&name)
     }
 
+    pub fn has_any_only_failed(&self) -> bool {
+        !self.state.lock().unreadable.is_empty()
+    }
+
     pub async fn read(&self, name: Name, range: Range<u32>) -> Result<Bytes> {
         let bytes = self.ask(Some(name), || self.bucket.read(name.to_string(), range.clone())).await?;
         let mut state = self.state.lock();

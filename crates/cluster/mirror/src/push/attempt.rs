@@ -36,7 +36,7 @@ use super::{
     survey::Survey,
 };
 use crate::{
-    Condition, Kind, Manifest, Name, PackRow, Part, Site, SnapshotRow,
+    Condition, Kind, Manifest, Name, PackRow, Part, Site, SnapshotRow, fill,
     manifest::is_damage,
     name::{LAST_MANIFEST, new_id, written_for},
 };
@@ -376,26 +376,34 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Below level 4 a fill can't take over what the mirror protects, and a push would replace the only record of that.
+    /// A push replaces the only record of what a predecessor protected. A fill takes that over only from level 4, and only
+    /// as it stood then.
     async fn check_erases_no_protection(&self, old: &Manifest) -> Result<()> {
-        let may_lack = {
-            let ledger = self.replica.read();
-            old.number > 0
-                && old.ledger != ledger.id()
-                && ledger.recovery().is_some()
-                && ledger.level() < Level::FOURTH
+        let Self { cluster, replica, site, .. } = *self;
+        let is_taking_over = {
+            let ledger = replica.read();
+            old.number > 0 && old.ledger != ledger.id() && ledger.recovery().is_some()
         };
-        if !may_lack {
+        if !is_taking_over {
             return Ok(());
         }
-        let lacked = match crate::fill::protections_lacked(self.cluster, self.site, old).await {
-            Err(error) if is_damage(&error) => return Ok(()),
+        let comparing = async {
+            let theirs = fill::legacy(cluster, site, old).await?;
+            // What the admin has released since it was taken over isn't missed.
+            if !replica.read().remnant().may_learn_from(&theirs) {
+                return Ok(BTreeSet::new());
+            }
+            fill::protections_lacked(cluster, site, old, &theirs).await
+        };
+        let lacked = match comparing.await {
+            Err(error) if is_damage(&error) && !site.patience.has_any_only_failed() => return Ok(()),
             lacked => Vec::from_iter(lacked?).join(", "),
         };
         ensure!(
             lacked.is_empty(),
             Invalid,
-            "the mirror has {lacked}, and this cluster doesn't; set that first, or end the fill or the recovery"
+            "the mirror has {lacked}, and this cluster doesn't; set that first, or end the recovery, or run `cairn mirror \
+             fill` again at format level 4"
         );
         Ok(())
     }

@@ -1,9 +1,15 @@
 //! Filling a cluster that is held at an earlier level.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use cairn_core::Level;
-use cairn_ledger::{Command, Recovery};
+use cairn_ledger::{Command, MirrorSchedule, Recovery};
 use cairn_mirror::{Mirror, Site, push::Options};
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use parking_lot::Mutex;
@@ -12,12 +18,21 @@ use super::{Memory, URL};
 
 #[test]
 fn a_fill_at_the_third_level_copies_all_and_names_the_protections_that_it_cannot_take_over() {
-    let (bucket, founding) = (Memory::default(), Mutex::new(None));
+    fill_at_the_third_level(false);
+}
+
+#[test]
+fn a_push_at_the_fourth_level_waits_until_the_fill_has_taken_over_what_it_had_missed() {
+    fill_at_the_third_level(true);
+}
+
+fn fill_at_the_third_level(rises: bool) {
+    let (bucket, founding, build) = (Memory::default(), Mutex::new(None), Arc::new(AtomicU8::new(3)));
     let blueprint = || {
-        let bucket = bucket.clone();
+        let (bucket, build) = (bucket.clone(), build.clone());
         let configure = Arc::new(move |config: &mut cairn_node::Config| {
             config.buckets = Some(Arc::new(bucket.clone()));
-            config.ledger.newest_level = Level::THIRD;
+            config.ledger.newest_level = Level(build.load(Relaxed));
         });
         Blueprint { configure, ..Blueprint::new(1) }
     };
@@ -59,10 +74,29 @@ fn a_fill_at_the_third_level_copies_all_and_names_the_protections_that_it_cannot
         let options = Options { address, access, delay, bytes_per_second, purge: false, anew: false };
         let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
         assert!(push().await.is_err_and(|error| error.message.contains("a longer lock")));
-        for command in later() {
-            cluster.admin.ledger.submit(command).await.unwrap();
+        if rises {
+            build.store(4, Relaxed);
+            cluster.restart(cluster.machines()[0].id);
+            let has_risen = async || cluster.leader().is_some() && cluster.ledger().level() == Level::FOURTH;
+            cluster.until("the level has risen", has_risen).await;
+            assert!(push().await.is_err_and(|error| error.message.contains("a longer lock")));
+            // The cluster's own note of a revocation hides nothing.
+            let (every, url) = (Duration::from_secs(86_400), URL.into());
+            let schedule = MirrorSchedule { url, every, delay: None, bytes_per_second: None };
+            cluster.admin.ledger.submit(Command::ScheduleMirror(Some(schedule))).await.unwrap();
+            assert!(cairn_mirror::push::tell_mirrors(&cluster.admin.ledger, None).await.unwrap().is_empty());
+            assert!(push().await.is_err_and(|error| error.message.contains("a longer lock")));
+
+            assert!(missed().await.is_empty());
+            assert_eq!(cluster.ledger().lock().period, Duration::from_secs(3600));
+            // What the admin lets go of now isn't missed.
+            cluster.admin.ledger.submit(Command::SetLock(Duration::ZERO)).await.unwrap();
+        } else {
+            for command in later() {
+                cluster.admin.ledger.submit(command).await.unwrap();
+            }
+            assert!(missed().await.is_empty());
         }
-        assert!(missed().await.is_empty());
         push().await.unwrap();
     });
 }
