@@ -1,9 +1,12 @@
 # Over 64 rotten packs in a row stop a fill
 
-Open. Found by an independent test of the fixes to the mirror, by a model. Its script takes 500 s, so CI has none.
+Found by an independent test of the fixes to the mirror, by a model.
 
-**How it shows.** S3 fails the reads of 70 of 76 packs. Each fill exits 1 with no snapshot. With 60 it takes all, and its check names the damage.
+**How it showed.** S3 failed the reads of 70 of 76 packs. Each fill exited 1 with no snapshot. With 60 it took all, and its check named the damage.
 
-**Cause.** `Patience::judge` takes so many verdicts in a row for an outage behind a cache. A fill reads in the order of pushes, so a lost volume's packs are neighbours.
+**Cause.** `Patience::judge` took so many verdicts in a row for an outage behind a cache. A fill reads in the order of pushes, so a lost volume's packs are neighbours.
 
-**Fix.** None was tried yet. At the limit it could try a pack from elsewhere in the list.
+**Fix.** At that limit it lists the packs, and reads a byte of about a thousand from all over. One that can be read shows rot. If fewer are left, each gets its own verdict.
+So an outage behind a cache now takes longer to end a command on a small mirror, which names those packs as damaged.
+
+**Test.** `any_number_of_packs_in_a_row_may_rot_unless_a_cache_gives_all_that_can_be_read`.

@@ -9,7 +9,7 @@ Scripts: `rot-at-s3-stops-fill`. Found by an independent test of the mirror in S
 
 **Fix.** `mirror/src/patience.rs` keeps an object that was read before as a witness. An object is damaged once it has failed for five minutes, counting only
 failures before and after which the witness was read. A quicker verdict was ruled out: a server with one of its disks away for a while looks just the
-same, and a restore must wait that out. The witness may come from a cache, so 64 verdicts with no pack read between them count as an outage.
+same, and a restore must wait that out. The witness may come from a cache, so after 64 verdicts with no pack read between them [a sample decides](lost-volume-stops-fill.md).
 The spare of a manifest or a catalogue is read after any error, or ten seconds.
 
 **Test.** `mirror::outages` in the simulation, from `an_object_is_damaged_if_it_alone_keeps_failing` on.

@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use cairn_core::{Error, ErrorKind, Result, error};
 use cairn_env::Outage;
+use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,8 +21,12 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// A server that has lost a disk has lost many objects. After the first, each gets this long.
 const PATIENCE_AMID_DAMAGE: Duration = Duration::from_secs(10);
 const LEAST_FAILURES: u32 = 3;
-/// If so many fail and no pack is read, the witness most likely comes from a cache.
+/// If so many fail and no pack is read, the witness may come from a cache. A sample of the other packs then decides.
 const MAX_VERDICTS_IN_A_ROW: u32 = 64;
+const SAMPLE_PACKS: usize = 1024;
+/// A listing goes by the random end of an id first, so its beginning has packs of every age.
+const SAMPLED_FROM: usize = 1 << 17;
+const SAMPLES_AT_ONCE: usize = 16;
 
 pub(crate) struct Patience {
     bucket: Arc<dyn Bucket>,
@@ -29,6 +34,8 @@ pub(crate) struct Patience {
     state: Mutex<State>,
     /// When the witness last failed. It is held while that is asked for.
     refused: tokio::sync::Mutex<Option<Instant>>,
+    /// When a whole sample last failed. It is held while one is taken.
+    sample_failed: tokio::sync::Mutex<Option<Instant>>,
 }
 
 struct State {
@@ -73,7 +80,13 @@ impl State {
 
 impl Patience {
     pub fn new(bucket: Arc<dyn Bucket>, limit: Duration) -> Self {
-        Self { bucket, limit, state: State::new(limit).into(), refused: None.into() }
+        Self {
+            bucket,
+            limit,
+            state: State::new(limit).into(),
+            refused: None.into(),
+            sample_failed: None.into(),
+        }
     }
 
     /// For a caller that has counted the last outage itself.
@@ -156,7 +169,7 @@ impl Patience {
                     tracing::warn!(%error, "the mirror fails one request and serves others; trying again");
                 }
                 if failures >= LEAST_FAILURES && failed_for >= self.patience_for(about) {
-                    return Err(self.judge(about, error));
+                    return Err(self.judge(about, error).await);
                 }
             }
             in_service_at = is_in_service.then(Instant::now);
@@ -171,15 +184,40 @@ impl Patience {
         if about.is_some() && is_amid_damage { PATIENCE_AMID_DAMAGE } else { self.limit }
     }
 
-    fn judge(&self, about: Option<Name>, error: Error) -> Error {
-        let mut state = self.state.lock();
+    async fn judge(&self, about: Option<Name>, error: Error) -> Error {
         let Some(name) = about else { return error };
-        state.last_verdict = Some(Instant::now());
-        if state.verdicts_in_a_row == MAX_VERDICTS_IN_A_ROW {
-            return error;
+        self.state.lock().last_verdict = Some(Instant::now());
+        let mut sample_failed = self.sample_failed.lock().await;
+        if self.state.lock().verdicts_in_a_row >= MAX_VERDICTS_IN_A_ROW {
+            if sample_failed.is_some_and(|failed| failed.elapsed() < self.limit) {
+                return error;
+            }
+            if !self.may_be_rot().await {
+                *sample_failed = Some(Instant::now());
+                return error;
+            }
+            self.state.lock().verdicts_in_a_row = 0;
         }
+        let mut state = self.state.lock();
         state.verdicts_in_a_row += u32::from(state.unreadable.insert(name));
         unreadable(&error)
+    }
+
+    /// Whether some other pack can be read, or so few are left that each can have its own verdict. A lost volume's packs
+    /// may be all that were sent in some weeks, and so be read one after another.
+    async fn may_be_rot(&self) -> bool {
+        let unjudged = |(name, _): (String, u64)| {
+            ready(Ok(Name::parse(&name).filter(|&name| !self.has_only_failed(name))))
+        };
+        let listing = self.bucket.list(Kind::Pack.folder()).try_filter_map(unjudged).take(SAMPLED_FROM);
+        let Ok(others) = listing.try_collect::<Vec<_>>().await else { return false };
+        if others.len() < SAMPLE_PACKS {
+            return true;
+        }
+        let stride = others.len() / SAMPLE_PACKS;
+        let read = |name: Name| timeout(WITNESS_LIMIT, self.bucket.read(name.to_string(), 0..1));
+        let reads = stream::iter(others.into_iter().step_by(stride)).map(read);
+        reads.buffer_unordered(SAMPLES_AT_ONCE).any(|read| ready(matches!(read, Ok(Ok(_))))).await
     }
 
     /// Whether another object has been read after `since`, or can be now.

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{ErrorKind, NodeId, Result, error};
+use cairn_core::{ErrorKind, NodeId, ObjectId, Result, error};
 use cairn_format::chunk::ChunkRef;
 use cairn_mirror::{
     Access, Address, Bucket, Buckets, Kind, Mirror, Name, PackRow, Site,
@@ -421,4 +421,28 @@ fn a_push_that_makes_the_list_of_packs_anew_keeps_those_that_fail_to_be_read() {
         scene.server.set(|_| None);
         scene.read_root(&scene.open().await.unwrap(), root).await.unwrap();
     });
+}
+
+#[test]
+fn any_number_of_packs_in_a_row_may_rot_unless_a_cache_gives_all_that_can_be_read() {
+    for (count, rotten, is_outage) in
+        [(76, 70, false), (70, 70, false), (3000, 2990, false), (3000, 3000, true)]
+    {
+        World::run(1, async |world| {
+            let scene = Scene::new(&world, 1).await;
+            let mirror = scene.open().await.unwrap();
+            let real = packs_of(&mirror).await;
+            scene.server.remove(real.iter().map(|pack| pack.name().to_string()).collect()).await.unwrap();
+            let packs = Vec::from_iter((0..count).map(|id| Name::Object(Kind::Pack, ObjectId(id))));
+            for pack in &packs {
+                scene.server.create(pack.to_string(), vec!["x".into()]).await.unwrap();
+            }
+            scene.server.rot(packs[..rotten].into());
+            for (number, &pack) in packs.iter().take(rotten.min(200)).enumerate() {
+                let kind =
+                    if is_outage && number >= 64 { ErrorKind::Unavailable } else { ErrorKind::Corrupt };
+                assert_eq!(mirror.site.touch(pack).await.unwrap_err().kind, kind, "{number} of {count}");
+            }
+        });
+    }
 }
