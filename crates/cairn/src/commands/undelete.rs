@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{Result, ensure};
+use cairn_core::{Level, Result, SnapshotId, ensure};
 use cairn_env::Access;
 use cairn_ledger::{
-    Command, Forgotten,
+    Command, Forgotten, LedgerClient,
+    queries::ListHosts,
     team::{GetLock, ListForgotten},
 };
 use serde_json::json;
@@ -68,8 +69,11 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         ids.extend(found);
     }
     if args.ids.is_empty() {
-        ensure!(!trash.is_empty(), NotFound, "that host has no forgotten snapshot that can be brought back");
         ids.extend(trash.iter().map(|old| old.snapshot.id));
+        if let Some(host) = args.host.filter(|_| ids.is_empty()) {
+            ids.extend(listed_though_removed(&ledger, host).await?);
+        }
+        ensure!(!ids.is_empty(), NotFound, "that host has no forgotten snapshot that can be brought back");
     }
     ledger.submit(Command::Undelete(ids.iter().copied().collect())).await?;
     context.print(
@@ -82,4 +86,20 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         },
     )?;
     Ok(Exit::Complete)
+}
+
+/// What a fill or a recovery has listed again of a removed host. To undelete that takes the removal back.
+async fn listed_though_removed(ledger: &LedgerClient, name: String) -> Result<Vec<SnapshotId>> {
+    let hosts = ledger.ask(ListHosts).await?;
+    let Some(host) = hosts.iter().find(|host| host.name == name && host.is_removed) else {
+        return Ok(Vec::new());
+    };
+    let listed = ledger.snapshots(Some(name.clone()), SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+    let own = Vec::from_iter(listed.iter().filter(|(it, _)| it.host == host.id).map(|(it, _)| it.id));
+    ensure!(
+        own.is_empty() || ledger.refresh_map().await?.level >= Level::FOURTH,
+        Invalid,
+        "below format level 4, first run `cairn host remove {name}` again, and then this command"
+    );
+    Ok(own)
 }

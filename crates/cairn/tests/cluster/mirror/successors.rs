@@ -283,6 +283,21 @@ fn the_advice_for_a_removed_hosts_name_holds_after_a_fill() -> Result<()> {
 }
 
 #[test]
+fn a_removal_can_be_taken_back_after_a_fill() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url), out) = (cluster.admin(), in_folder(&cluster), cluster.path("again.toml"));
+    let snapshot = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &[])?;
+    admin.run(&["host", "remove", "web", "--yes"])?.ok()?;
+    let new = made_for(&url, admin)?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    let undelete = ["undelete", "--host", "web"];
+    assert_eq!(new.admin().json(&undelete)?["undeleted"], serde_json::json!([snapshot]));
+    assert!(new.admin().run(&undelete)?.stderr.contains("no forgotten snapshot"));
+    new.admin().run(&["host", "add", "web", "--out", text(&out)])?.ok().map(drop)
+}
+
+#[test]
 fn a_filled_cluster_that_loses_its_ledger_may_still_push_to_the_mirror_that_it_came_from() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (_, url) = in_folder(&cluster);

@@ -142,7 +142,8 @@ impl Ledger {
                 self.snapshots.of_host(host.id).next().is_none(),
                 Invalid,
                 "host {0} was removed, but a fill or a recovery has listed its snapshots again, and no `cairn gc` frees \
-                 those; choose another name, or first run `cairn host remove {0}` again",
+                 those; choose another name, or first run `cairn host remove {0}` again. If it is the same host, run \
+                 `cairn undelete --host {0}` instead",
                 host.name
             );
             ensure!(

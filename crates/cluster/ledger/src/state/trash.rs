@@ -140,6 +140,12 @@ impl Ledger {
                 self.note_undeleted(*id);
                 self.take_back_removal(forgotten.snapshot.host);
                 self.snapshots.list(forgotten.snapshot);
+            } else if let Some(host) = self.snapshots.get(*id).map(|listed| listed.host)
+                && self.level() >= Level::FOURTH
+                && self.hosts.named(self.hosts.name_of(host)).is_some_and(|holder| holder.id == host)
+            {
+                // A fill or a recovery lists a removed host's snapshots again.
+                self.take_back_removal(host);
             }
         }
         Ok(())
