@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use cairn_core::{ChunkId, Entry, ObjectId, Result, ensure};
+use cairn_core::{ChunkId, Entry, ObjectId, Place, Result, ensure};
 use cairn_mark::{Join, PAGE_RECORDS, Parcel, Share, Slice, Step};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ use super::{
     rules::{self, LISTING_BYTES, Offer},
     send::Errand,
 };
-use crate::Condition;
+use crate::{Condition, name::written_for};
 
 /// The layer of the marks of snapshots that the mirror doesn't have yet, and of those that it has.
 pub const NEW: usize = 0;
@@ -105,7 +105,9 @@ fn compare(share: &Share<Pushing>, slice: &Slice) -> Result<Vec<Errand>> {
                 if is_lacking(true) && (is_lacking(is_from_host(entry.place.pack.id)) || may_differ()) {
                     errands.push(Errand::new(&entry, is_marked));
                 } else if rules::may_be_other(&entry, held) && is_in_doubt(entry.place.pack.id) {
-                    errands.push(Errand::new(&entry, is_marked).unless_same());
+                    let is_left = |place: &Place| written_for(place.pack.id) >= job.connection().manifest;
+                    let left = rules::alike(entry.place.len, held).find(is_left);
+                    errands.push(Errand::new(&entry, is_marked).unless_same(left));
                 }
             }
             if !is_marked {

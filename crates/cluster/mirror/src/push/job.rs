@@ -50,8 +50,16 @@ pub(super) struct Connection {
     pub site: Site,
     pub index: Index,
     pub manifest: u32,
-    /// Opened for the first tree that the cluster can't read.
-    reader: OnceCell<ChunkReader>,
+    committed: OnceCell<(Arc<Mirror>, ChunkReader)>,
+}
+
+impl Connection {
+    /// The mirror as the last push left it. Most pushes never open that.
+    pub async fn committed(&self) -> Result<&(Arc<Mirror>, ChunkReader)> {
+        let open =
+            async || Mirror::open(self.site.clone()).await.map(|mirror| (mirror.clone(), mirror.reader()));
+        self.committed.get_or_try_init(open).await
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -114,9 +122,7 @@ impl Job for Pushing {
     }
 
     fn spare_reader(&self) -> BoxFuture<'_, Option<ChunkReader>> {
-        let Connection { site, reader, .. } = self.connection();
-        let open = async || Mirror::open(site.clone()).await.map(|mirror| mirror.reader());
-        Box::pin(async move { reader.get_or_try_init(open).await.ok().cloned() })
+        Box::pin(async move { self.connection().committed().await.ok().map(|(_, reader)| reader.clone()) })
     }
 }
 
@@ -183,8 +189,8 @@ impl Step<Pushing> for Connect {
         site.touch(probe).await?;
         let own_probe = try_writing(&site, probe.manifest()).await?;
         let (site, manifest) = (site.limited(self.bytes_per_second), written_for(self.probe));
-        let (index, reader) = (Index::new(site.clone()), OnceCell::new());
-        share.job.connection.get_or_init(|| Connection { site, index, manifest, reader });
+        let (index, committed) = (Index::new(site.clone()), OnceCell::new());
+        share.job.connection.get_or_init(|| Connection { site, index, manifest, committed });
         Ok(own_probe)
     }
 }

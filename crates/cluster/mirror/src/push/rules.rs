@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cairn_core::{Entry, SegmentRef, SnapshotId, Timestamp};
+use cairn_core::{Entry, Place, SegmentRef, SnapshotId, Timestamp};
 
 use crate::{Condition, PackRow, SnapshotRow};
 
@@ -52,11 +52,14 @@ pub fn is_lacking(offer: &Offer, held: &[(Entry, Condition)], is_marked: bool) -
 
 /// Whether the mirror has a copy that is as long as this one, and none that was taken from this one's writer.
 pub fn may_be_other(offered: &Entry, held: &[(Entry, Condition)]) -> bool {
-    let is_like = |(entry, condition): &&(Entry, Condition)| {
-        *condition == Condition::Sound && entry.place.len == offered.place.len
-    };
-    let sources = || held.iter().filter(is_like).map(|(entry, _)| entry.place.pack.group.0);
+    let sources = || alike(offered.place.len, held).map(|place| place.pack.group.0);
     sources().next().is_some() && sources().all(|source| source != source_of(offered))
+}
+
+/// The mirror's sound copies of this length.
+pub fn alike(len: u32, held: &[(Entry, Condition)]) -> impl Iterator<Item = Place> {
+    let sound = held.iter().filter(|(_, condition)| *condition == Condition::Sound);
+    sound.map(|(entry, _)| entry.place).filter(move |place| place.len == len)
 }
 
 /// Whether a marked chunk keeps its copy in a pack of this condition needed.
@@ -67,9 +70,7 @@ pub fn relies_on(condition: Condition, held: &[(Entry, Condition)], is_offered: 
 /// Whether the mirror must lack one of the cluster's copies of this length. Collection keeps two only if they differ, so
 /// one may be forged, and once they are repacked nothing tells which the mirror has.
 pub fn has_fewer(len: u32, offered: impl Iterator<Item = u32>, held: &[(Entry, Condition)]) -> bool {
-    let is_like =
-        |(entry, condition): &&(Entry, Condition)| *condition == Condition::Sound && entry.place.len == len;
-    held.iter().filter(is_like).count() < offered.filter(|&other| other == len).count()
+    alike(len, held).count() < offered.filter(|&other| other == len).count()
 }
 
 /// Carries a date from a manifest of the time `then` to one of `now`. Only the time that has `passed` by the ledger's age
@@ -154,7 +155,7 @@ pub fn layers_to_keep(layers: &[Vec<SegmentRef>], mut fresh: u64, entries_in_use
 mod tests {
     use std::collections::BTreeSet;
 
-    use cairn_core::{ChunkId, GroupId, HostId, ObjectId, ObjectRef, Place, SourceId, WriterId};
+    use cairn_core::{ChunkId, GroupId, HostId, ObjectId, ObjectRef, SourceId, WriterId};
     use cairn_format::snapshot::SnapshotRecord;
     use proptest::{collection::vec, prelude::*};
 

@@ -1,18 +1,23 @@
 //! Copying chunks from the cluster's packs into new packs of the mirror, in their old order.
 
-use std::{collections::BTreeSet, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use cairn_client::ChunkReader;
+use cairn_client::{ChunkReader, ChunkSource};
 use cairn_core::{
-    ChunkId, Context, Entry, ErrorKind, GroupId, HostId, ObjectRef, Place, Position, Result, ensure, error,
+    ChunkId, Context, Entry, ErrorKind, GroupId, HostId, ObjectId, ObjectRef, Place, Position, Result,
+    ensure, error,
 };
 use cairn_env::sorter::Record;
 use cairn_format::{
     chunk::is_tree,
     pack::{PackBuilder, TARGET_BYTES, decode_header},
 };
-use cairn_mark::{FlatPlace, Job, Share, Step, Wave};
+use cairn_mark::{FlatPlace, Share, Step, Wave};
 use cairn_store::{Ranges, Scrutiny};
 use futures::{
     StreamExt, TryStreamExt,
@@ -24,8 +29,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{job::Pushing, rules::source_of};
 use crate::{
-    Kind, Name, PackRow,
+    Kind, Mirror, Name, PackRow,
     index::{entry_of, source_for},
+    manifest::is_damage,
     name::new_id,
 };
 
@@ -46,19 +52,29 @@ const WRITES_AT_ONCE: usize = 4;
 pub struct Errand {
     place: FlatPlace,
     chunk: [u8; 32],
+    /// Where an interrupted push has left a copy that may be the same. No pack has the id 0.
+    left_pack: u64,
+    left_offset: u32,
     /// Nothing keeps an unmarked chunk from being collected meanwhile.
-    is_marked: u32,
-    is_in_doubt: u32,
+    is_marked: u16,
+    is_in_doubt: u16,
 }
 
 impl Errand {
     pub fn new(entry: &Entry, is_marked: bool) -> Self {
-        Self { place: entry.place.into(), chunk: entry.chunk.0, is_marked: is_marked.into(), is_in_doubt: 0 }
+        let (place, chunk, is_marked) = (entry.place.into(), entry.chunk.0, is_marked.into());
+        Self { place, chunk, left_pack: 0, left_offset: 0, is_marked, is_in_doubt: 0 }
     }
 
     /// It is then sent only if the mirror turns out not to have these very bytes.
-    pub fn unless_same(self) -> Self {
-        Self { is_in_doubt: 1, ..self }
+    pub fn unless_same(self, left: Option<Place>) -> Self {
+        let (left_pack, left_offset) = left.map_or((0, 0), |place| (place.pack.id.0, place.offset));
+        Self { is_in_doubt: 1, left_pack, left_offset, ..self }
+    }
+
+    fn left(&self) -> Option<Place> {
+        let pack = ObjectRef { id: ObjectId(self.left_pack), group: GroupId(0), len: 0 };
+        (self.left_pack != 0).then(|| Place { pack, offset: self.left_offset, len: self.entry().place.len })
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -149,7 +165,7 @@ async fn read_batch(
     let doubtful = BTreeSet::from_iter(batch.iter().filter(|errand| errand.is_in_doubt()).map(Errand::entry));
     let (doubtful, mut lacking): (Vec<_>, Vec<_>) =
         read.into_iter().partition(|(entry, _)| doubtful.contains(entry));
-    lacking.extend(those_that_differ(share, doubtful).await?);
+    lacking.extend(those_that_differ(share, &batch, doubtful).await?);
     let packs = lacking.chunk_by(|(a, _), (b, _)| a.place.pack == b.place.pack);
     let sourced: Vec<_> = packs.map(|chunks| add_sources(share, chunks)).collect();
     Ok(join_all(sourced).await.concat())
@@ -176,22 +192,44 @@ async fn add_sources(share: &Share<Pushing>, chunks: &[(Entry, Bytes)]) -> Vec<(
 }
 
 /// Reads the mirror's copies back. One that can't be read counts as different.
-async fn those_that_differ(share: &Share<Pushing>, ours: Vec<(Entry, Bytes)>) -> Result<Vec<(Entry, Bytes)>> {
+async fn those_that_differ(
+    share: &Share<Pushing>,
+    batch: &[Errand],
+    mut ours: Vec<(Entry, Bytes)>,
+) -> Result<Vec<(Entry, Bytes)>> {
     // Before the first commit nothing can be read.
     if ours.is_empty() || share.job.connection().manifest == 1 {
         return Ok(ours);
     }
-    let mirror = share.job.spare_reader().await;
-    let mirror =
-        mirror.ok_or_else(|| error!(Unavailable, "can't open the mirror to compare chunks with it"))?;
+    let opened = share.job.connection().committed().await;
+    let (mirror, reader) = opened
+        .map_err(|cause| error!(Unavailable, "can't open the mirror to compare chunks with it: {cause}"))?;
+    let left = read_left(mirror, batch).await?;
+    ours.retain(|(entry, stored)| left.get(entry) != Some(stored));
     let (ids, bytes): (Vec<_>, Vec<_>) =
         ours.iter().map(|(entry, stored)| (entry.chunk, stored.clone())).unzip();
     let is_same = move |number: usize, theirs: Bytes| {
         ensure!(theirs == bytes[number], NotFound, "the mirror has another copy of a chunk");
         Ok(())
     };
-    let found = mirror.read_with(&ids, is_same).await?;
+    let found = reader.read_with(&ids, is_same).await?;
     Ok(ours.into_iter().zip(found).filter(|(_, found)| found.is_err()).map(|(chunk, _)| chunk).collect())
+}
+
+/// The copies that an interrupted push has left, which no manifest leads to.
+async fn read_left(mirror: &Mirror, batch: &[Errand]) -> Result<BTreeMap<Entry, Bytes>> {
+    let mut wanted = Vec::from_iter(batch.iter().filter_map(|errand| Some((errand.left()?, errand.entry()))));
+    wanted.sort_unstable_by_key(|(place, _)| place.pack.id);
+    let mut found = BTreeMap::new();
+    for copies in wanted.chunk_by(|(a, _), (b, _)| a.pack == b.pack) {
+        let ranges: Ranges = copies.iter().map(|(place, _)| place.range()).collect();
+        let bytes = match mirror.read(copies[0].0.pack, &ranges).await {
+            Err(error) if is_damage(&error) => continue,
+            read => read?,
+        };
+        found.extend(copies.iter().map(|(place, entry)| (*entry, bytes.get(place.range()))));
+    }
+    Ok(found)
 }
 
 async fn read_pack(

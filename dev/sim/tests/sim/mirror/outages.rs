@@ -446,3 +446,30 @@ fn any_number_of_packs_in_a_row_may_rot_unless_a_cache_gives_all_that_can_be_rea
         });
     }
 }
+
+#[test]
+fn a_push_that_goes_on_sends_no_repacked_chunk_again() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 1).await;
+        let first = scene.host.back_up(&Tree::of((1..=32).map(|file| file * 8))).await.unwrap();
+        scene.host.back_up(&Tree::of((1..=8).map(|file| file * 32))).await.unwrap();
+        scene.cluster.forget(vec![first]).await.unwrap();
+        let is_repacked = async || {
+            scene.cluster.collect().await.is_ok()
+                && scene.cluster.ledger().packs().writers().any(|(_, packs)| packs.host.is_none())
+        };
+        scene.cluster.until("it is repacked", is_repacked).await;
+        let packs = || {
+            let objects = scene.server.memory.0.lock().objects.clone();
+            Vec::from_iter(objects.into_keys().filter(|name| name.starts_with("packs")))
+        };
+        let before = packs().len();
+        scene.server.set(|it| (it.method == "PUT" && it.name.starts_with("index")).then_some(Fate::Fails));
+        assert!(scene.push().await.is_err());
+        scene.server.set(|_| None);
+        assert_eq!(scene.push().await.unwrap().snapshots_added, 1);
+        assert_eq!(packs().len(), before + 1);
+        let objects = scene.server.memory.0.lock().objects.clone();
+        assert_eq!(super::read_all(&scene.cluster, &scene.host.keys, objects).await.unwrap().len(), 2);
+    });
+}
