@@ -12,7 +12,7 @@ A fill, and a check's reads of whole objects, didn't wait at all.
 line isn't taken for a silent one. Once it has run out, reads fail at once until that byte can be read again.
 
 A write that got no answer waited for half an hour however small it was, and a push tried it 30 times. A small one now gets two minutes, as in a folder.
-A pack still gets 30, since the library shows no progress of an upload. The script `unanswered-pack-stalls-push` shows the first 150 s of that.
+A pack [is begun again](unanswered-pack-stalls-push.md).
 
 **Test.** `a_reader_outlasts_an_outage_of_under_five_minutes`, `a_reader_gives_up_after_five_minutes_in_all_and_works_again_once_the_server_does`
 and `a_small_write_that_gets_no_answer_fails_within_minutes`.

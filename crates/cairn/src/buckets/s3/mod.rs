@@ -22,10 +22,14 @@ use object_store::{
     path::{self, Path},
     prefix::PrefixStore,
 };
-use tokio::{sync::Semaphore, time::timeout};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use self::locks::Locks;
-use super::limit_for;
+use super::{SHORT_LIMIT, limit_for};
 
 /// With the pauses between them, the retries of one request take about half a minute.
 const RETRIES: usize = 12;
@@ -43,6 +47,8 @@ const RETRYING_READS: RetryConfig = RetryConfig {
 };
 /// Any request but a write may take as long as it likes, but not fall silent.
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
+/// A write is begun again once it has taken so many times as long as the slowest before it, or as its own last try.
+const WRITE_SLACK: u32 = 4;
 /// What S3 puts on a page unless it is told otherwise.
 const PAGE_KEYS: usize = 1000;
 /// Delete markers can fill a page, so a sound listing may have many in a row that show nothing.
@@ -73,6 +79,7 @@ pub struct S3 {
     prefix: String,
     errors: Errors,
     reads: Semaphore,
+    slowest_write: Mutex<Duration>,
     locks: Locks,
 }
 
@@ -135,6 +142,7 @@ impl S3 {
             prefix: if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") },
             errors,
             reads: Semaphore::new(reads_at_once(cores)),
+            slowest_write: Mutex::default(),
         })
     }
 }
@@ -268,10 +276,23 @@ impl Bucket for S3 {
     fn create(&self, name: String, parts: Vec<Bytes>) -> BoxFuture<'_, Result<bool>> {
         Box::pin(async move {
             let (path, payload) = (name.into(), PutPayload::from_iter(parts));
-            let limit = limit_for(payload.content_length());
-            let written = timeout(limit, self.writing.put_opts(&path, payload, PutMode::Create.into())).await;
-            match written.map_err(|_| error!(Unavailable, "S3 hasn't answered in {} s", limit.as_secs()))? {
-                Ok(_) => Ok(true),
+            // The library shows no progress of an upload, so only the earlier ones tell a thin line from a lost answer.
+            let longest = limit_for(payload.content_length());
+            let mut limit = (*self.slowest_write.lock() * WRITE_SLACK).clamp(SHORT_LIMIT, longest);
+            let (written, began) = loop {
+                let (began, put) = (Instant::now(), PutMode::Create.into());
+                match timeout(limit, self.writing.put_opts(&path, payload.clone(), put)).await {
+                    Ok(written) => break (written, began),
+                    Err(_) if limit < longest => limit = longest.min(limit * WRITE_SLACK),
+                    Err(_) => return Err(error!(Unavailable, "S3 hasn't answered in {} s", limit.as_secs())),
+                }
+            };
+            match written {
+                Ok(_) => {
+                    let mut slowest = self.slowest_write.lock();
+                    *slowest = began.elapsed().max(*slowest);
+                    Ok(true)
+                }
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
                 Err(cause) => Err(self.errors.convert(cause)),
             }
@@ -398,6 +419,25 @@ mod tests {
                 method = count => assert_eq!(&method, b"HEAD"),
                 _ = reads => panic!("nothing answers"),
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_large_write_that_gets_no_answer_is_begun_again_and_given_longer_each_time() {
+        let (server, bucket) = silent_server(1).await;
+        let waiting = async {
+            let mut open = Vec::new();
+            for minutes in [2, 8] {
+                open.push(timeout(Duration::from_secs(100), next_request(&server)).await.unwrap());
+                tokio::time::pause();
+                tokio::time::sleep(Duration::from_secs(minutes * 60)).await;
+                tokio::time::resume();
+            }
+            timeout(Duration::from_secs(100), next_request(&server)).await.unwrap().1
+        };
+        tokio::select! {
+            written = bucket.create("pack".into(), vec![vec![0; 1 << 17].into()]) => panic!("{written:?}"),
+            method = waiting => assert_eq!(&method, b"PUT "),
         }
     }
 
