@@ -39,6 +39,8 @@ pub enum Name {
     Object(Kind, ObjectId),
     /// Asks the next push to replace that object.
     Suspect(Kind, ObjectId),
+    /// The index was rebuilt while this pack's reads failed, so it may lack its entries.
+    Unindexed(ObjectId),
     /// The ledger's remnant at this position, which has a revocation that the last push lacks.
     Revocation(Position),
     /// It only takes up room, which a full mirror needs to free itself.
@@ -66,7 +68,7 @@ impl Name {
     pub fn manifest(self) -> u32 {
         match self {
             Self::Manifest { number, .. } => number,
-            Self::Object(_, id) | Self::Suspect(_, id) => written_for(id),
+            Self::Object(_, id) | Self::Suspect(_, id) | Self::Unindexed(id) => written_for(id),
             Self::Revocation(_) | Self::Reserve(_) | Self::Locked(_) => 0,
         }
     }
@@ -81,9 +83,10 @@ impl Name {
                 let number = last.trim_end_matches(".copy").parse().ok().filter(|&n| n <= LAST_MANIFEST)?;
                 Self::Manifest { number, is_copy: last.ends_with(".copy") }
             }
-            Self::SUSPECTS => {
-                last.split_once('-').and_then(|(of, n)| Some(Self::Suspect(kind(of)?, id(n)?)))?
-            }
+            Self::SUSPECTS => match last.split_once('-')? {
+                ("unindexed", digits) => Self::Unindexed(id(digits)?),
+                (of, digits) => Self::Suspect(kind(of)?, id(digits)?),
+            },
             Self::REVOCATIONS => Self::Revocation(Position(id(last)?.0)),
             Self::RESERVE => Self::Reserve(last.parse().ok()?),
             Self::LOCKED => Self::Locked(Timestamp(last.parse().ok()?)),
@@ -105,6 +108,7 @@ impl fmt::Display for Name {
             }
             Self::Object(kind, ObjectId(id)) => write!(f, "{}/{id:016x}", kind.folder()),
             Self::Suspect(kind, ObjectId(id)) => write!(f, "{}/{}-{id:016x}", Self::SUSPECTS, kind.folder()),
+            Self::Unindexed(ObjectId(id)) => write!(f, "{}/unindexed-{id:016x}", Self::SUSPECTS),
             Self::Revocation(Position(position)) => write!(f, "{}/{position:016x}", Self::REVOCATIONS),
             Self::Reserve(number) => write!(f, "{}/{number}", Self::RESERVE),
             Self::Locked(Timestamp(until)) => write!(f, "{}/{until}", Self::LOCKED),
@@ -118,7 +122,7 @@ proptest::proptest! {
     fn only_a_names_own_spelling_is_taken_for_it(number in 0..=LAST_MANIFEST, random: u64, kind in 0..4usize, is_copy: bool) {
         let (kind, id) = (Kind::ALL[kind], new_id(number, random));
         assert_eq!(written_for(id), number);
-        for name in [Name::Manifest { number, is_copy }, Name::Object(kind, id), Name::Suspect(kind, id), Name::Revocation(Position(random)), Name::Reserve(number), Name::Locked(Timestamp(random))] {
+        for name in [Name::Manifest { number, is_copy }, Name::Object(kind, id), Name::Suspect(kind, id), Name::Unindexed(id), Name::Revocation(Position(random)), Name::Reserve(number), Name::Locked(Timestamp(random))] {
             assert_eq!(Name::parse(&name.to_string()), Some(name));
             assert_eq!(Name::parse(&format!("{name}#1")), None);
             assert_eq!(Name::parse(&name.to_string().replacen('/', "/x/", 1)), None);

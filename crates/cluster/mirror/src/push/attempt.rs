@@ -288,7 +288,7 @@ impl Attempt<'_> {
             progress.held_back = held_back.map(Into::into);
         });
         let mut garbage = survey.garbage([(&old, &old_packs), (&manifest, &packs)]);
-        garbage.retain(|name| !matches!(name, Name::Suspect(Kind::Pack, id) if unindexed.contains(id)));
+        garbage.retain(|name| !matches!(name, Name::Unindexed(id) if unindexed.contains(id)));
         garbage.extend(survey.revocations_up_to(remnant.position));
         self.sweep(garbage, &probes, number).await;
         if aim == Aim::Send {
@@ -494,7 +494,7 @@ impl Attempt<'_> {
         let mut unindexed = BTreeSet::new();
         if gaps.is_empty() {
             for id in found.failing {
-                unindexed.extend(self.site.len(Name::Suspect(Kind::Pack, id)).await?.map(|_| id));
+                unindexed.extend(self.site.len(Name::Unindexed(id)).await?.map(|_| id));
             }
         } else {
             let rebuilt = read_headers(workers, others, gaps).await?;
@@ -502,7 +502,7 @@ impl Attempt<'_> {
             fresh_entries += rebuilt.entries;
             unindexed = &found.failing | &rebuilt.failing;
             for &id in &unindexed {
-                self.site.suspect(Kind::Pack, id).await?;
+                self.site.create(Name::Unindexed(id), Vec::new()).await?;
             }
         }
         for pack in packs.iter_mut().filter(|pack| damaged.contains(&pack.name())) {

@@ -399,8 +399,8 @@ fn a_rotten_pack_that_the_index_knows_fails_no_push() {
         let mirror = scene.open().await.unwrap();
         let pack = packs_of(&mirror).await[0];
         scene.server.rot(vec![pack.name()]);
-        mirror.site.suspect(Kind::Pack, pack.id).await.unwrap();
         for mended in [1, 0] {
+            mirror.site.suspect(Kind::Pack, pack.id).await.unwrap();
             assert_eq!(scene.push().await.unwrap().objects_mended, mended);
         }
     });
@@ -433,7 +433,8 @@ fn any_number_of_packs_in_a_row_may_rot_unless_a_cache_gives_all_that_can_be_rea
             let mirror = scene.open().await.unwrap();
             let real = packs_of(&mirror).await;
             scene.server.remove(real.iter().map(|pack| pack.name().to_string()).collect()).await.unwrap();
-            let packs = Vec::from_iter((0..count).map(|id| Name::Object(Kind::Pack, ObjectId(id))));
+            let packs =
+                Vec::from_iter((0..count).map(|_| Name::Object(Kind::Pack, ObjectId(world.dice().roll()))));
             for pack in &packs {
                 scene.server.create(pack.to_string(), vec!["x".into()]).await.unwrap();
             }
