@@ -215,6 +215,23 @@ fn a_full_mirror_gives_up_what_a_failed_push_has_sent_once_that_is_needless() ->
 }
 
 #[test]
+fn what_was_sent_while_the_buckets_retention_was_off_is_locked_once_that_is_back() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, front) = (cluster.admin(), &s3.front);
+    *front.lock_days.lock() = Some(10);
+    push(admin, URL, &[])?;
+    *front.lock_days.lock() = None;
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    assert!(push(admin, URL, &[])?["locked_until"].is_null());
+    *front.lock_days.lock() = Some(10);
+    assert!(!push(admin, URL, &[])?["locked_until"].is_null());
+    let locked = front.locks.lock().keys().filter(|key| key.contains("/packs/")).count();
+    assert!(locked > 0 && locked == files_in(&s3.folder().join("packs")).len());
+    Ok(())
+}
+
+#[test]
 fn a_push_renews_the_object_lock_of_all_that_is_needed_once_half_of_it_has_run_out() -> Result<()> {
     let s3 = S3::start()?;
     let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;

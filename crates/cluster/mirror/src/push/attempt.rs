@@ -108,6 +108,8 @@ impl Attempt<'_> {
         let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
         let view = Arc::new(lease.pin(true).await?);
         let now = agreed_time(&cluster.ledger).await?;
+        // This attempt may leave packs and never end. If it does end, it reports such a failure.
+        let _ = locking::forget_if_off(site, now).await;
         replica.reach(view.position).await;
         self.check_has_had_all(&old, &old_snapshots, &replica.read())?;
         let (age, delay, clock, listing, is_recovering, copying_since) = {

@@ -21,7 +21,9 @@ pub async fn renew(
     packs: &[PackRow],
     now: Timestamp,
 ) -> Result<Option<Timestamp>> {
-    let Some(lock) = site.patience.ask(None, || site.bucket.object_lock()).await? else { return Ok(None) };
+    let Some(lock) = site.patience.ask(None, || site.bucket.object_lock()).await? else {
+        return forget_if_off(site, now).await.map(|()| None);
+    };
     let notes = site.list_all(Name::LOCKED).await?;
     let is_recent =
         |until: &Timestamp| (lock.period / 2..lock.period + CLOCK_SLACK).contains(&until.since(now));
@@ -49,4 +51,16 @@ pub async fn renew(
     // The bucket may forbid that.
     let _ = site.bucket.remove(notes.iter().map(Name::to_string).collect()).await;
     Ok(Some(until))
+}
+
+/// What is written while the bucket has no default retention isn't locked. So the notes go, and the next push that finds
+/// one locks everything.
+pub async fn forget_if_off(site: &Site, now: Timestamp) -> Result<()> {
+    let mut notes = site.list_all(Name::LOCKED).await?;
+    notes.retain(|note| matches!(note, &Name::Locked(until) if until > now));
+    if notes.is_empty() || site.patience.ask(None, || site.bucket.object_lock()).await?.is_some() {
+        return Ok(());
+    }
+    let removal = site.bucket.remove(notes.iter().map(Name::to_string).collect()).await;
+    removal.context(|| "it has no default retention now, and the note that all is locked can't be removed")
 }
