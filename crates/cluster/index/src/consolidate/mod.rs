@@ -7,6 +7,7 @@ mod merge;
 mod plan;
 mod planner;
 mod rebuild;
+mod rejected;
 mod worker;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -55,6 +56,7 @@ impl Consolidator {
                 biased;
                 () = self.replica.until_leader_is(false) => {}
                 () = Planner::run(&self) => {}
+                () = self.watch_rejected() => {}
             }
         }
     }

@@ -116,16 +116,18 @@ impl Worker<'_> {
         };
         let (is_live, is_lost) = {
             let ledger = self.replica.read();
-            // A rejected pack never gets its entries back, and may have the last copy of a sound chunk. So it is
-            // waited for like a sound one.
+            // A rejected pack may have the last copy of a sound chunk, so it is waited for like a sound one.
             (ledger.packs().is_live(id), ledger.packs().may_be_found(id) || ledger.packs().is_omitted(id))
         };
         if is_live {
             if !(is_lost || shards.is_gone() || is_damage(&error)) {
                 return Err(error);
             }
-            let note = if is_malformed { Command::Reject } else { Command::Omit };
-            self.segments.ledger.submit(note(vec![id])).await?;
+            if is_malformed {
+                self.segments.ledger.submit(Command::Reject(vec![id])).await?;
+            }
+            // Even then: it may have been read by way of wrong parity, while a node was down.
+            self.segments.ledger.submit(Command::Omit(vec![id])).await?;
         }
         tracing::warn!(%error, pack = %id, "leaving a pack out of a rebuilt segment");
         Ok(Vec::new())

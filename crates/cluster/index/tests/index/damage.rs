@@ -1,7 +1,9 @@
-use cairn_core::{Entry, IdRange, ObjectId, ObjectRef, SegmentRef};
+use std::sync::Arc;
+
+use cairn_core::{Entry, IdRange, Level, ObjectId, ObjectRef, SegmentRef};
 use cairn_index::{Answer, messages::Suspect, write_delta, write_segments};
-use cairn_ledger::Command;
-use cairn_sim::TestCluster;
+use cairn_ledger::{Command, verdict_on};
+use cairn_sim::{Blueprint, TestCluster, World};
 use tokio::time::{Instant, sleep};
 
 use crate::support::*;
@@ -108,8 +110,8 @@ fn a_rebuild_passes_over_a_pack_that_is_gone() {
 
 #[test]
 fn a_rebuild_waits_for_the_nodes_of_a_rejected_pack() {
-    cairn_sim::World::run(1, async |world| {
-        let mut blueprint = cairn_sim::Blueprint::new(9);
+    World::run(1, async |world| {
+        let mut blueprint = Blueprint::new(9);
         blueprint.settings.code = "1+0".parse().unwrap();
         let cluster = &TestCluster::start(&world, blueprint).await;
         let voters = cluster.admin.ledger.ask(cairn_ledger::messages::GetStatus).await.unwrap().voters;
@@ -131,6 +133,71 @@ fn a_rebuild_waits_for_the_nodes_of_a_rejected_pack() {
         cluster.restart(holder);
         until_consolidated(cluster).await;
         assert_eq!(union(cluster).await.unwrap(), set(&entries));
+    });
+}
+
+#[test]
+fn a_rejected_pack_that_a_rebuild_could_not_read_gets_its_entries_back() {
+    for level in [Level::THIRD, Level::FOURTH] {
+        World::run(1, async |world| {
+            let mut blueprint = Blueprint::new(6);
+            blueprint.configure = Arc::new(move |config| config.ledger.newest_level = level);
+            let cluster = &TestCluster::start_at(level, &world, blueprint).await;
+            let job = Writer::job(cluster).await;
+            let entries = job.pack(0..100).await;
+            let (pack, mut delta) =
+                (entries[0].place.pack.id, write_delta(&job.objects, entries.clone()).await.unwrap());
+            SPOILERS[0](&mut delta);
+            cluster.machines().iter().for_each(|machine| machine.drive.set_unreadable(&[".volume"]));
+            job.commit(&entries, delta).await;
+            if level == Level::THIRD {
+                job.submit(Command::AddHold { name: verdict_on(pack), host: None, snapshots: Vec::new() })
+                    .await;
+            }
+            job.submit(if level == Level::THIRD { Command::MarkLost } else { Command::Reject }(vec![pack]))
+                .await;
+            job.lease.close().await.unwrap();
+            cluster.until("it is left out", async || cluster.ledger().packs().is_omitted(pack)).await;
+            until_consolidated(cluster).await;
+            assert_no_job_begins(cluster).await;
+
+            cluster.machines().iter().for_each(|machine| machine.drive.mend());
+            let is_back = async || union(cluster).await.is_ok_and(|found| found == set(&entries));
+            cluster.until("its entries are back", is_back).await;
+            until_consolidated(cluster).await;
+            assert_no_job_begins(cluster).await;
+            assert!(cluster.ledger().stays_lost(pack) && cluster.ledger().level() == level);
+        });
+    }
+}
+
+async fn assert_no_job_begins(cluster: &TestCluster) {
+    let before = cluster.ledger().last_writer();
+    sleep(SECOND * 60).await;
+    assert_eq!(cluster.ledger().last_writer(), before);
+}
+
+#[test]
+fn a_pack_whose_header_was_read_through_wrong_parity_gets_its_entries_back() {
+    World::run(1, async |world| {
+        let mut blueprint = Blueprint::new(6);
+        blueprint.settings.code = "4+2".parse().unwrap();
+        let cluster = &TestCluster::start(&world, blueprint).await;
+        let host = Writer::backup(cluster, "host").await;
+        let entries = cluster.with_wrong_shards(4, host.pack(0..10_000)).await;
+        let (pack, mut delta) =
+            (entries[0].place.pack, write_delta(&host.objects, entries.clone()).await.unwrap());
+        SPOILERS[0](&mut delta);
+        let slots = cluster.ledger().map().group(pack.group).unwrap().slots.clone();
+        let away = [slots[3].node, slots[5].node];
+        away.iter().for_each(|&node| cluster.machine(node).process.crash());
+        host.commit(&entries, delta).await;
+        cluster.until("it is rejected", async || cluster.ledger().stays_lost(pack.id)).await;
+        let is_rebuilt = async || cluster.ledger().segments().get(delta.object.id).is_none();
+        cluster.until("the delta is rebuilt", is_rebuilt).await;
+        away.iter().for_each(|&node| cluster.restart(node));
+        let is_back = async || union(cluster).await.is_ok_and(|found| found == set(&entries));
+        cluster.until("its entries are back", is_back).await;
     });
 }
 

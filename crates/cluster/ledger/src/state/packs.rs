@@ -207,6 +207,11 @@ impl Packs {
         self.omitted.keys().copied()
     }
 
+    /// Each omitted pack, and when it was last omitted.
+    pub fn omissions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
+        self.omitted.iter().map(|(&pack, &at)| (pack, at))
+    }
+
     /// The packs that have been found again, and whose entries are yet to be put back in the index.
     pub fn unindexed(&self) -> impl Iterator<Item = ObjectId> {
         self.omitted.keys().filter(|pack| !self.lost.contains(pack)).copied()

@@ -31,6 +31,11 @@ impl Ledger {
             && self.holds().0.contains_key(&verdict_on(pack))
     }
 
+    /// Whether the pack is lost, and won't be found even if it can be read.
+    pub fn stays_lost(&self, pack: ObjectId) -> bool {
+        self.packs.lost().contains(&pack) && !self.packs.may_be_found(pack) || self.awaits_rejection(pack)
+    }
+
     pub(super) fn raise_level(&mut self, level: Level, client_level: Level) {
         let wrong =
             Vec::from_iter(self.packs.lost().iter().copied().filter(|&pack| self.awaits_rejection(pack)));
