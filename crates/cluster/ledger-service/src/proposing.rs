@@ -107,8 +107,10 @@ impl LedgerService {
             Command::RaiseLevel { level, .. } => level.max(ledger.level()),
             _ => ledger.level(),
         };
-        if let Command::MarkFound(packs) = &mut proposal.command {
-            packs.retain(|&pack| !ledger.awaits_rejection(pack));
+        match &mut proposal.command {
+            Command::MarkFound(packs) => packs.retain(|&pack| !ledger.awaits_rejection(pack)),
+            Command::AddHold { name, .. } => ledger.check_room_for_hold(name)?,
+            _ => {}
         }
         proposal.age = if level >= Level::THIRD { age } else { Age(0) };
         proposal.decision = policy::decide(&ledger, &usage, proposal.by, &proposal.command, opening)?;

@@ -227,6 +227,21 @@ fn at_level_3_a_verdict_under_a_lock_keeps_a_pack_lost_and_stored_until_it_can_b
 }
 
 #[test]
+fn at_level_3_verdicts_leave_room_for_the_holds_of_people() {
+    World::run(1, async |world| {
+        let configure = Arc::new(|config: &mut Config| config.ledger.newest_level = Level::THIRD);
+        let cluster =
+            &TestCluster::start_at(Level::THIRD, &world, Blueprint { configure, ..Blueprint::new(1) }).await;
+        let add =
+            |name| cluster.admin.ledger.submit(Command::AddHold { name, host: None, snapshots: Vec::new() });
+        for pack in (0..300).chain([0]) {
+            assert_eq!(add(verdict_on(cairn_core::ObjectId(pack))).await.is_ok(), pack < 240, "{pack}");
+        }
+        add("lawsuit".into()).await.unwrap();
+    });
+}
+
+#[test]
 fn a_snapshot_whose_packs_the_admin_rejects_under_a_lock_survives_purges_and_drains() {
     scenario(Blueprint::new(8), async |cluster, host| {
         let tree = Tree::of(0..20);

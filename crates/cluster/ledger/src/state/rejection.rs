@@ -6,10 +6,14 @@
 //! Level 3 has no place for such a rejection, and its commands can't change. There the verdict is an empty hold that is named after the
 //! pack. Nodes then leave the pack lost and keep it, and the rise to level 4 makes a rejection of it.
 
-use cairn_core::{Level, ObjectId, Principal};
+use cairn_core::{Level, ObjectId, Principal, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{Age, Ledger};
+use super::{Age, Ledger, retention::MAX_HOLDS};
+
+const VERDICT: &str = "wrong-bytes-in-pack-";
+/// One host can write any number of wrong packs, and their verdicts must not keep people from placing a hold.
+const HOLDS_LEFT_TO_PEOPLE: usize = 16;
 
 /// The admin's rejection of a pack under a lock.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,7 +24,7 @@ pub(super) struct Rejection {
 
 /// The name of the hold that stands for the rejection of a pack below level 4.
 pub fn verdict_on(pack: ObjectId) -> String {
-    format!("wrong-bytes-in-pack-{pack}")
+    format!("{VERDICT}{pack}")
 }
 
 impl Ledger {
@@ -29,6 +33,19 @@ impl Ledger {
         self.level() < Level::FOURTH
             && self.packs.may_be_found(pack)
             && self.holds().0.contains_key(&verdict_on(pack))
+    }
+
+    /// The leader asks before it proposes a hold. No command may go by this either.
+    pub fn check_room_for_hold(&self, name: &str) -> Result<()> {
+        let holds = &self.holds().0;
+        ensure!(
+            !name.starts_with(VERDICT)
+                || holds.contains_key(name)
+                || holds.len() < MAX_HOLDS - HOLDS_LEFT_TO_PEOPLE,
+            Invalid,
+            "at format level 3 each pack with wrong bytes takes a hold, and too few are left; let the level rise"
+        );
+        Ok(())
     }
 
     /// Whether the pack is lost, and won't be found even if it can be read.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Job, Ledger, Policy, Remnant, Snapshot};
 
 /// Every check of a snapshot looks at each hold.
-const MAX_HOLDS: usize = 256;
+pub(super) const MAX_HOLDS: usize = 256;
 const MAX_ZONE_BYTES: usize = 64;
 
 /// A snapshot stays if any rule keeps it. Zero turns a rule off, and with none, every snapshot stays.
