@@ -51,6 +51,7 @@ impl Plan {
             inventory: halted.inventory(),
             others: Vec::new(),
             highest_level: halted.level(),
+            time: env.wall_clock(),
         };
         let Self { ledger, .. } =
             Self::draw_with_gap(&inquest, LedgerId(env.random().max(1)), Clone::clone, 0)?;

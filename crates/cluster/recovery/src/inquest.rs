@@ -9,7 +9,7 @@ use std::{
 
 use cairn_core::{
     Code, ErrorKind, GroupId, LedgerId, Level, NodeId, ObjectId, ObjectKind, Principal, Result, SnapshotId,
-    WriterId, ensure, error,
+    Timestamp, WriterId, ensure, error,
 };
 use cairn_env::{Endpoint, Env, Router, Rpc, rpc};
 use cairn_ledger::{
@@ -205,6 +205,7 @@ pub struct Inquest {
     pub(super) others: Vec<(Remnant, Inventory)>,
     /// The highest format level that all the nodes support, and that their holds allow.
     pub(super) highest_level: Level,
+    pub(super) time: Timestamp,
 }
 
 impl Inquest {
@@ -225,7 +226,8 @@ impl Inquest {
                     fetched => {
                         let (inventory, others) = fetched?;
                         let highest_level = highest_level(env, &testimonies).await;
-                        return Ok(Self { testimonies, inventory, others, highest_level });
+                        let time = env.wall_clock();
+                        return Ok(Self { testimonies, inventory, others, highest_level, time });
                     }
                 }
             }

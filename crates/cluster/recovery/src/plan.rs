@@ -150,7 +150,7 @@ impl Plan {
         inquest.others.iter().for_each(|(other, inventory)| ledger.inherit(other, inventory));
         let may_lack_protections = inquest.lacks_commits();
         if may_lack_protections {
-            ledger.hold_everything();
+            ledger.hold_everything(inquest.time);
         }
         let has_merged =
             inquest.others.iter().any(|(other, _)| Some(other.map.ledger) != newest.map(|it| it.map.ledger));

@@ -179,11 +179,13 @@ fn with_no_copy_or_an_old_one_everything_is_held_until_the_admin_releases_it() {
             }
             let snapshot = host.back_up(&Tree::of(0..8)).await.unwrap();
             let status = cluster.reconnected().admin.ledger.ask(GetStatus).await.unwrap();
+            let lost = cluster.admin.env.wall_clock();
             lose_ledger(&cluster, &Vec::from_iter(status.voters.iter().map(|voter| voter.0)));
             start(&cluster, &[1, 2, 3, 4, 5, 6]).await;
             assert_eq!(cluster.recover(false).await, Ok(vec![]));
 
             let cluster = cluster.reconnected();
+            assert!(cluster.ledger().holds().0[LOST_LEDGER_HOLD].since >= lost);
             assert!(cluster.forget(vec![snapshot]).await.unwrap_err().message.contains(LOST_LEDGER_HOLD));
             submit(&cluster, Command::ReleaseHold(LOST_LEDGER_HOLD.into())).await;
             cluster.forget(vec![snapshot]).await.unwrap();

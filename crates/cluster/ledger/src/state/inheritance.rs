@@ -149,8 +149,9 @@ impl Ledger {
     }
 
     /// For a successor that can't know what its predecessor protected.
-    pub fn hold_everything(&mut self) {
+    pub fn hold_everything(&mut self, time: Timestamp) {
         let mut hold = self.holds().0.get(LOST_LEDGER_HOLD).cloned().unwrap_or_default();
+        hold.since = time;
         hold.snapshots.extend(self.snapshots.kept().map(|snapshot| snapshot.id));
         match self.level() {
             Level::FIRST | Level::SECOND => return self.map.settings.policy.collect_every = None,
