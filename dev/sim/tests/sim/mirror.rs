@@ -6,7 +6,7 @@ mod outages;
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Result, SnapshotId, error};
+use cairn_core::{Error, Result, SnapshotId, error};
 use cairn_format::keys::HostKeys;
 use cairn_ledger::{Command, MirrorSchedule};
 use cairn_mirror::{Access, Address, Bucket, Buckets, Mirror, Site};
@@ -31,6 +31,8 @@ struct State {
     moments: Vec<Objects>,
     /// Without them nothing fails.
     dice: Option<Dice>,
+    /// What the next listing of packs fails with.
+    next_listing: Option<Error>,
 }
 
 #[derive(Clone, Default)]
@@ -92,7 +94,8 @@ impl Bucket for Memory {
     /// A listing may be of any earlier moment, and lack anything.
     fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64)>> {
         let folder = folder.to_owned();
-        let listing = self.request(0.002, move |State { objects, moments, dice }| {
+        let listing = self.request(0.002, move |State { objects, moments, dice, next_listing }| {
+            next_listing.take_if(|_| folder == "packs").map_or(Ok(()), Err)?;
             let lying = dice.as_ref().filter(|dice| dice.chance(0.2));
             let objects = lying.and_then(|dice| dice.pick(moments.iter())).unwrap_or(objects);
             let is_shown =
@@ -184,6 +187,36 @@ fn a_wrong_clock_neither_hastens_an_expiry_nor_sticks() {
         sleep(Duration::from_secs(310)).await;
         assert_eq!(push().await, []);
         assert!(began().since(first) < Duration::from_secs(3600));
+    });
+}
+
+#[test]
+fn a_full_disk_of_a_node_is_not_taken_for_a_full_mirror() {
+    World::run(1, async |world| {
+        let bucket = Memory::default();
+        let buckets = bucket.clone();
+        let configure =
+            Arc::new(move |config: &mut cairn_node::Config| config.buckets = Some(Arc::new(buckets.clone())));
+        let cluster = TestCluster::start(&world, Blueprint { configure, ..Blueprint::new(1) }).await;
+        let (address, access, delay, bytes_per_second) = (URL.parse().unwrap(), None, None, None);
+        let options = cairn_mirror::push::Options {
+            address,
+            access,
+            delay,
+            bytes_per_second,
+            purge: true,
+            anew: false,
+        };
+        let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
+        cluster.enrol("web1").await.back_up(&Tree::of(0..8)).await.unwrap();
+        push().await.unwrap();
+        // A node writes to its own disk only once a set has half a million chunks, so a listing brings that error instead.
+        bucket.0.lock().next_listing = Some(std::io::Error::from(std::io::ErrorKind::StorageFull).into());
+        bucket.0.lock().moments.clear();
+        assert_eq!(push().await.unwrap().held_back, None);
+        assert_eq!(bucket.0.lock().next_listing, None);
+        let has_reserve = |objects: &Objects| objects.keys().any(|name| name.starts_with("reserve/"));
+        assert!(bucket.0.lock().moments.iter().all(has_reserve));
     });
 }
 

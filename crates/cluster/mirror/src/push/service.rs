@@ -40,7 +40,6 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const CALLER_PATIENCE: Duration = Duration::from_secs(30);
 /// A push fails after this many attempts in a row that got nowhere. With their pauses, they take about a minute.
 const MAX_ATTEMPTS: u32 = 10;
-/// It may be a node's own disk that is full, and the next attempt leaves that node out.
 const MAX_ATTEMPTS_WHEN_FULL: u32 = 3;
 const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 /// How long the schedule waits after a failure, and the longest that it trusts the wall clock not to have been corrected.
@@ -291,7 +290,7 @@ impl Pusher {
             site.patience.start_anew();
             let Err(error) = attempt.run(&mut enlistment, Aim::Send).await else { return Ok(()) };
             let Progress { phase, bytes_to_send, .. } = *progress.borrow();
-            let is_full = error.is(ErrorKind::Full);
+            let is_full = Site::was_full(&error);
             if is_full && !std::mem::replace(&mut attempt.was_full, true) {
                 make_room(&attempt, &mut enlistment).await;
                 continue;
