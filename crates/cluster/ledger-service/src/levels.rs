@@ -16,9 +16,12 @@ use crate::{LedgerService, supervision::SUSPICIOUS_SILENCE};
 const HOLD_FILE: &str = "held-level";
 const HOLD: Envelope = Envelope { name: "note of a held level", magic: *b"CRLH", version: 1 };
 
-/// A damaged note holds every level, because a rise can't be undone.
+/// A damaged or unreadable note holds every level, because a rise can't be undone.
 pub(crate) fn read_hold(disk: &dyn Disk) -> Result<Option<Level>> {
-    match disk.read(HOLD_FILE)?.map(|note| HOLD.decode(&note)).transpose() {
+    if disk.read(HOLD_FILE).is_err_and(|error| crate::unreadable::is_of_the_medium(&error)) {
+        return Ok(Some(Level(u8::MAX)));
+    }
+    match crate::unreadable::read_note(disk, HOLD_FILE)?.map(|note| HOLD.decode(&note)).transpose() {
         Err(error) if error.is(ErrorKind::Corrupt) => Ok(Some(Level(u8::MAX))),
         read => read,
     }

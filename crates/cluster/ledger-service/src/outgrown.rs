@@ -29,7 +29,7 @@ rpc!(ShowDeeds, "ledger.show_deeds", Nodes, ());
 
 /// A damaged note is passed over, which at worst halts the ledger.
 pub(crate) fn read_given_up(disk: &dyn Disk) -> Result<Option<(LedgerId, Position)>> {
-    Ok(disk.read(GIVEN_UP_FILE)?.and_then(|note| GIVEN_UP.decode(&note).ok()))
+    Ok(crate::unreadable::read_note(disk, GIVEN_UP_FILE)?.and_then(|note| GIVEN_UP.decode(&note).ok()))
 }
 
 impl LedgerService {

@@ -50,7 +50,7 @@ impl Arriving {
 
 /// Call it before Raft opens the folder. A crash at any point leaves it to be done again.
 pub(crate) fn take_up_successor(disk: Arc<dyn Disk>, node: NodeId) -> Result<()> {
-    if let Some(state) = disk.read(SUCCESSOR_FILE)? {
+    if let Some(state) = crate::unreadable::read_note(&*disk, SUCCESSOR_FILE)? {
         crate::found(disk.clone(), &Ledger::decode(&state)?, node)?;
         disk.remove(SUCCESSOR_FILE)?;
         disk.sync_dir()?;
@@ -60,7 +60,7 @@ pub(crate) fn take_up_successor(disk: Arc<dyn Disk>, node: NodeId) -> Result<()>
 
 /// A damaged note is passed over, since the new leader's greetings go on.
 pub(crate) fn read_replacement(disk: &dyn Disk) -> Result<Option<(LedgerId, LedgerId)>> {
-    Ok(disk.read(REPLACED_FILE)?.and_then(|note| REPLACED.decode(&note).ok()))
+    Ok(crate::unreadable::read_note(disk, REPLACED_FILE)?.and_then(|note| REPLACED.decode(&note).ok()))
 }
 
 impl LedgerService {

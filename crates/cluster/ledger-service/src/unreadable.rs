@@ -3,24 +3,25 @@
 //! The error may pass, and the file may have commits that no other node has. So it is given up only once a leader has shown
 //! that it has a quorum without this node, which serves nothing yet, or all other nodes run and two have the ledger. Even then its bytes stay.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use cairn_core::{Context, Result};
 use cairn_env::{Disk, Endpoint, Env};
 use cairn_ledger::{LedgerClient, level::GetLevels, queries::GetPosition};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::Settings;
 
 /// Enough for an election.
 const PATIENCE: Duration = Duration::from_secs(15);
+const ANSWER: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Says whether there was such a file, and it has gone.
 pub async fn set_aside(env: &Env, settings: &Settings, disk: &Arc<dyn Disk>) -> Result<bool> {
-    let is_other = |seed: &&Endpoint| seed.address != settings.address;
-    let others = Vec::from_iter(settings.seeds.iter().filter(is_other).cloned());
+    let is_other = |seed: &Endpoint| seed.address != settings.address;
+    let others = Vec::from_iter(settings.seeds.iter().filter(|seed| is_other(seed)).cloned());
     let folder = disk.clone();
     let find = move || {
         let is_bad = |name: &&str| folder.read(name).is_err_and(|error| is_of_the_medium(&error));
@@ -34,7 +35,7 @@ pub async fn set_aside(env: &Env, settings: &Settings, disk: &Arc<dyn Disk>) -> 
     let is_needless = async {
         tokio::select! {
             biased;
-            () = until_all_have_loaded(env, &others) => true,
+            () = until_all_have_loaded(env, &others, is_other) => true,
             position = ledger.ask(GetPosition) => position.is_ok(),
         }
     };
@@ -55,17 +56,29 @@ pub async fn set_aside(env: &Env, settings: &Settings, disk: &Arc<dyn Disk>) -> 
 }
 
 /// After a power cut, two voters of three elect no leader until the third answers them.
-async fn until_all_have_loaded(env: &Env, others: &[Endpoint]) {
+/// The seeds may name nodes that have left, so those that answer say who the members are.
+async fn until_all_have_loaded(env: &Env, seeds: &[Endpoint], is_other: impl Fn(&Endpoint) -> bool) {
+    let ask = async |node: &Endpoint| timeout(ANSWER, env.call(node, &GetLevels)).await.ok()?.ok();
     loop {
-        let answers = try_join_all(others.iter().map(|node| env.call(node, &GetLevels))).await;
-        if answers.is_ok_and(|all| all.iter().filter(|levels| !levels.members.is_empty()).count() >= 2) {
+        let answers = join_all(seeds.iter().map(&ask)).await.into_iter().flatten();
+        let members =
+            answers.flat_map(|levels| levels.members).map(|(_, member)| (member.address.clone(), member));
+        let members = BTreeMap::from_iter(members.filter(|(_, member)| is_other(member)));
+        let answers = Option::<Vec<_>>::from_iter(join_all(members.values().map(&ask)).await);
+        if answers.is_some_and(|all| all.iter().filter(|levels| !levels.members.is_empty()).count() >= 2) {
             return;
         }
         sleep(PAUSE).await;
     }
 }
 
-fn is_of_the_medium(error: &io::Error) -> bool {
+/// Reads a note from the ledger's folder.
+pub fn read_note(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
+    disk.read(name)
+        .context(|| format!("reading `{name}` in the ledger's folder; if the error lasts, replace the disk"))
+}
+
+pub fn is_of_the_medium(error: &io::Error) -> bool {
     error.raw_os_error().is_some()
         && error.kind() != io::ErrorKind::PermissionDenied
         && !cairn_env::is_shortage(error)

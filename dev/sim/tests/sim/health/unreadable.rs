@@ -273,3 +273,41 @@ fn a_node_gives_up_a_file_of_the_ledger_that_it_cannot_read_only_if_the_others_c
         });
     }
 }
+
+#[test]
+fn a_node_that_cannot_read_its_log_does_not_wait_for_one_that_has_left() {
+    crate::collection::scenario(Blueprint::new(3), async |cluster, host| {
+        let tree = Tree::of(0..4);
+        let snapshot = host.back_up(&tree).await?;
+        let (left, new) = (NodeId(1), cluster.add_node().await?);
+        cluster.until_healthy().await;
+        cluster.admin.ledger.submit(cairn_ledger::Command::Drain(left)).await?;
+        cluster.until("it is drained", async || cluster.ledger().map().members().count() == 3).await;
+        // Until the others have written down that it has left, they must wait for it.
+        host.back_up(&Tree::of(0..5)).await?;
+        sleep(MINUTE).await;
+        cluster.machines().iter().for_each(|machine| machine.process.crash());
+        cluster.machine(NodeId(2)).drive.set_unreadable(&["log"]);
+        [NodeId(2), NodeId(3), new].into_iter().for_each(|node| cluster.restart(node));
+        cluster.until_healthy().await;
+        host.restore(snapshot, &tree).await
+    });
+}
+
+#[test]
+fn a_node_that_cannot_read_its_note_of_a_held_level_serves_and_holds_every_level() {
+    crate::collection::scenario(Blueprint::new(3), async |cluster, _| {
+        use cairn_core::Level;
+        use cairn_ledger::level::{GetLevels, Hold};
+
+        let (machine, env) = (cluster.machine(NodeId(2)), &cluster.admin.env);
+        env.call(&machine.process.endpoint(), &Hold(Some(Level::NEWEST))).await?;
+        machine.process.crash();
+        machine.drive.set_unreadable(&["held-level"]);
+        cluster.restart(machine.id);
+        cluster.until_healthy().await;
+        let levels = env.call(&cluster.machine(machine.id).process.endpoint(), &GetLevels).await?;
+        assert_eq!(levels.support.held, Some(Level(u8::MAX)));
+        Ok(())
+    });
+}

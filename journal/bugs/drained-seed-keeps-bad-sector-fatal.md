@@ -1,0 +1,16 @@
+# A bad sector kept a node down for the sake of one that had left, or of a note
+
+Scripts: `drained-seed-keeps-bad-sector-fatal`, `bad-sector-in-note-keeps-node-down`. Found by an independent test of the nodes under faults, by a model.
+
+**How it showed.** Of three nodes, one had been replaced. After a power cut a voter's `log` gave `EIO`, and it exited every 15 s, while the other two couldn't elect without it.
+`EIO` in `held-level` ended a node too, with a message that named no file.
+
+**Cause.** Before it [sets a file aside](bad-sector-keeps-node-from-starting.md) a node waits for all the others, and it took its seeds for those. The notes were read before that.
+
+**Fix.** It waits for the members that its seeds name. A `held-level` that can't be read holds every level, as a damaged one does. The other notes guard against an old ledger,
+and the error may pass, so there the node still exits, and names the file.
+
+**Tests.** `health::unreadable::a_node_that_cannot_read_its_log_does_not_wait_for_one_that_has_left`, and `a_node_that_cannot_read_its_note_of_a_held_level_serves_and_holds_every_level`.
+The first failed at first with the fix in place: its power cut came half a second after the drain, which the others didn't yet know to be committed. They are right to wait then.
+
+**Left.** With a second fault at the same time, such as a dead member or a bad sector on another voter, the node still waits. Move the file away by hand then.
