@@ -19,6 +19,7 @@ mod restoring;
 pub mod rogue;
 mod stepping;
 mod targets;
+mod views;
 
 use std::path::{Path, PathBuf};
 

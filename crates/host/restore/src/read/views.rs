@@ -22,24 +22,33 @@ impl Pinned {
 
     /// The views that a restore of the `chosen` paths, or of everything, can leave empty.
     pub async fn spare_views(&self, chosen: &[SnapshotPath], excluded: Option<&Patterns>) -> Vec<View> {
-        let views = self.views();
-        let is_restored = |path| chosen.is_empty() || chosen.iter().any(|chosen| chosen.contains(path));
-        let mut spare = Vec::new();
-        for View { path, origin } in &views {
-            if is_restored(path)
-                && is_restored(origin)
-                && excluded.is_none_or(|patterns| {
-                    reach(patterns, origin).is_some_and(|there| Some(there) == reach(patterns, path))
-                })
-                && !chosen.iter().any(|chosen| path.contains(chosen))
-                && !views.iter().any(|other| other.path.contains(origin))
-                && adds_nothing(&self.tree, path, origin).await == Some(true)
-            {
-                spare.push(View { path: path.clone(), origin: origin.clone() });
-            }
-        }
-        spare
+        spare_among(&self.tree, &self.views(), chosen, excluded).await
     }
+}
+
+/// Those of the `views` whose files all come back through their origins.
+pub async fn spare_among(
+    tree: &Tree,
+    views: &[View],
+    chosen: &[SnapshotPath],
+    excluded: Option<&Patterns>,
+) -> Vec<View> {
+    let is_restored = |path| chosen.is_empty() || chosen.iter().any(|chosen| chosen.contains(path));
+    let mut spare = Vec::new();
+    for View { path, origin } in views {
+        if is_restored(path)
+            && is_restored(origin)
+            && excluded.is_none_or(|patterns| {
+                reach(patterns, origin).is_some_and(|there| Some(there) == reach(patterns, path))
+            })
+            && !chosen.iter().any(|chosen| path.contains(chosen))
+            && !views.iter().any(|other| other.path.contains(origin))
+            && adds_nothing(tree, path, origin).await == Some(true)
+        {
+            spare.push(View { path: path.clone(), origin: origin.clone() });
+        }
+    }
+    spare
 }
 
 /// How far the patterns have matched inside the folder. `None` if they exclude it.

@@ -72,10 +72,12 @@ impl Position {
 
     fn matches(&self, name: &[u8], is_folder: bool) -> bool {
         let twins = &self.selection.twins_of_excluded;
+        if !twins.is_empty() && twins.contains(&self.folder.join(name)) {
+            return true;
+        }
         self.patterns().is_some_and(|(patterns, (reached, is_excluded))| {
             *is_excluded
                 || patterns.rules(reached, name).exclude(is_folder)
-                || !twins.is_empty() && twins.contains(&self.folder.join(name))
                 || self.links_to(name).any(|named| {
                     let above = patterns.reach(named.parent().components());
                     named

@@ -19,7 +19,7 @@ use super::{
     detour::{is_in_place, real_path, resolve, route},
     selection::{Position, Selection},
 };
-use crate::read::{SnapshotPath, View};
+use crate::read::{SnapshotPath, Tree, View, spare_among};
 
 /// No pattern is meant for this name, unless it is meant for all.
 const ANY_NAME: &[u8] = b"\0\0\0\0\0\0\0";
@@ -27,11 +27,7 @@ const ANY_NAME: &[u8] = b"\0\0\0\0\0\0\0";
 /// The named paths that lead through a symlink, the bind mounts that this machine has on them, and those of the snapshot's
 /// `views` that are still mounted. In place, an origin may lie outside the prefix.
 pub fn find(target: &Path, prefix: &SnapshotPath, named: &[SnapshotPath], views: Vec<View>) -> Vec<View> {
-    let Ok(folder) = fs::open(target, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
-        return Vec::new();
-    };
-    let (real, is_in_place) = (real_path(folder.as_fd()), is_in_place(folder.as_fd(), prefix));
-    let target = Target { folder, real, prefix, is_in_place };
+    let Some(target) = Target::open(target, prefix) else { return Vec::new() };
     let mut twins = BTreeSet::new();
     for path in named {
         twins.extend(target.real_place(path).filter(|real| real != path).map(|real| (path.clone(), real)));
@@ -40,16 +36,32 @@ pub fn find(target: &Path, prefix: &SnapshotPath, named: &[SnapshotPath], views:
     let matters = |point: &SnapshotPath| {
         is_within(point, &saved) || saved.range(point..).next().is_some_and(|next| point.contains(next))
     };
-    for (point, role) in Table::read().roles(&["/".into()]) {
-        if let Role::View(origin) = role {
-            twins.extend(target.place_of(&point).filter(matters).zip(target.place_of(&origin)));
-        }
-    }
+    twins.extend(target.mounted_views().filter(|(point, _)| matters(point)));
     for View { path, origin } in views {
         let is_same = target.identity(&path).is_some_and(|found| target.identity(&origin) == Some(found));
         twins.extend(is_same.then_some((path, origin)));
     }
     twins.into_iter().map(|(path, origin)| View { path, origin }).collect()
+}
+
+/// Leaves alone each view that the target has mounted read-only, if all its files come back through its origin.
+pub async fn pass_over_read_only(target: &Path, tree: &Tree, selection: &mut Arc<Selection>) {
+    let (prefix, chosen) = (selection.prefix.clone(), Vec::from_iter(selection.chosen.iter().cloned()));
+    let Some(target) = Target::open(target, &prefix) else { return };
+    let is_restored = |path: &SnapshotPath| {
+        prefix.contains(path) && !Position::at(selection.clone(), path).is_in_excluded()
+    };
+    let views = target.mounted_views().filter(|(path, origin)| is_restored(path) && is_restored(origin));
+    let views = Vec::from_iter(views.map(|(path, origin)| View { path, origin }));
+    for View { path, .. } in spare_among(tree, &views, &chosen, None).await {
+        if target.is_read_only(&path) {
+            own(selection).twins_of_excluded.insert(path);
+        }
+    }
+}
+
+fn own(selection: &mut Arc<Selection>) -> &mut Selection {
+    Arc::get_mut(selection).expect("no walk has begun")
 }
 
 fn is_within(path: &SnapshotPath, folders: &BTreeSet<SnapshotPath>) -> bool {
@@ -64,7 +76,35 @@ struct Target<'a> {
     is_in_place: bool,
 }
 
-impl Target<'_> {
+impl<'a> Target<'a> {
+    fn open(target: &Path, prefix: &'a SnapshotPath) -> Option<Self> {
+        let folder = fs::open(target, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let (real, is_in_place) = (real_path(folder.as_fd()), is_in_place(folder.as_fd(), prefix));
+        Some(Self { folder, real, prefix, is_in_place })
+    }
+
+    /// This machine's, each with its origin. `/` is never a view, so a mount of more than it, such as a pool's top, has one.
+    fn mounted_views(&self) -> impl Iterator<Item = (SnapshotPath, SnapshotPath)> {
+        let (table, root) = (Table::read(), PathBuf::from("/"));
+        let mut views = BTreeSet::new();
+        for (point, role) in table.roles(std::slice::from_ref(&root)) {
+            if let Role::View(origin) = role {
+                views.insert((point, origin));
+            }
+        }
+        views.extend(
+            table.paths_to(&root).into_iter().filter(|path| *path != root).map(|path| (path, root.clone())),
+        );
+        views.into_iter().filter_map(|(point, origin)| self.place_of(&point).zip(self.place_of(&origin)))
+    }
+
+    fn is_read_only(&self, path: &SnapshotPath) -> bool {
+        let flags = OFlags::PATH | OFlags::CLOEXEC | OFlags::NOFOLLOW;
+        let found =
+            fs::openat(&self.folder, route(self.prefix, path), flags, Mode::empty()).and_then(fs::fstatvfs);
+        found.is_ok_and(|found| found.f_flag.contains(fs::StatVfsMountFlags::RDONLY))
+    }
+
     /// What the snapshot would call a path of this machine that has no symlinks.
     fn place_of(&self, real: &Path) -> Option<SnapshotPath> {
         match real.strip_prefix(self.real.as_ref()?) {
@@ -103,9 +143,6 @@ pub fn share_patterns(
     twins: Vec<View>,
     backed_up: &[SnapshotPath],
 ) -> Vec<View> {
-    fn own(selection: &mut Arc<Selection>) -> &mut Selection {
-        Arc::get_mut(selection).expect("no walk has begun")
-    }
     let is_excluded =
         |selection: &Arc<Selection>, path| Position::at(selection.clone(), path).is_in_excluded();
     let share = |selection: &mut Arc<Selection>, from: &SnapshotPath, to: &SnapshotPath| {

@@ -1,0 +1,36 @@
+//! Restores into a target that shows one folder in two places.
+
+use anyhow::Result;
+
+use super::script;
+
+#[test]
+fn a_view_that_is_mounted_read_only_is_restored_through_its_origin() -> Result<()> {
+    script(
+        r#"put srv/www/a srv/www/uploads/old; ln srv/www/a srv/www/b; mkdir -p srv/jail/www
+        mount --bind -o ro srv/www srv/jail/www
+        for named in '' srv/jail/www; do
+            cairn backup srv $named
+            for options in '' "--exclude $W/srv/www/uploads"; do
+                rm srv/www/b; put srv/www/new; in_place --delete $options
+                [ srv/www/a -ef srv/www/b ]; [ ! -e srv/www/new ]
+            done
+        done
+        rm srv/www/b; fails in_place --path $W/srv/jail; [ ! -e srv/www/b ]"#,
+    )
+}
+
+/// As on Btrfs, where `/` is the subvolume `@`.
+#[test]
+fn what_is_excluded_is_safe_where_the_root_shows_inside_a_mount_of_its_pool() -> Result<()> {
+    script(
+        r#"mkdir top root; mount -t tmpfs pool top; put top/@/srv/uploads/edited top/@/cairn; mount --bind top/@ root
+        for folder in /usr /proc /lib*; do mkdir root$folder; mount --rbind $folder root$folder; done
+        mkdir root/pool; mount --bind top root/pool; mount --bind "$0" root/cairn; cp "$CAIRN_CONFIG" root/host.toml
+        inside() { chroot root /cairn --config /host.toml --cache-dir /cache "$@"; }
+        inside backup /srv /pool/@/srv
+        echo new >root/srv/uploads/edited; put root/srv/uploads/added root/srv/new
+        inside restore latest / --delete --exclude /srv/uploads
+        [ $(cat root/srv/uploads/edited) = new ]; [ -e root/srv/uploads/added ]; [ ! -e root/srv/new ]"#,
+    )
+}
