@@ -6,12 +6,14 @@
 
 use std::{
     cell::RefCell,
+    collections::BTreeMap,
     ffi::{c_int, c_void},
+    mem::ManuallyDrop,
     panic::{self, AssertUnwindSafe},
     ptr,
     sync::{
-        Arc,
-        atomic::{AtomicPtr, AtomicU32, AtomicUsize, Ordering::SeqCst},
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicPtr, AtomicU32, Ordering::SeqCst},
     },
 };
 
@@ -30,7 +32,14 @@ const IDLE: u32 = 1;
 const BUSY: u32 = 2;
 const DISMISSED: u32 = 3;
 
-static DEPUTIES: AtomicUsize = AtomicUsize::new(0);
+/// Those that haven't been reaped, by their ids.
+type Deputies = BTreeMap<libc::pid_t, Arc<Desk>>;
+
+/// No deputy takes this lock. Once the process is about to exit, it is never given back.
+fn deputies() -> MutexGuard<'static, Deputies> {
+    static DEPUTIES: Mutex<Deputies> = Mutex::new(BTreeMap::new());
+    DEPUTIES.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 thread_local!(static DEPUTY: RefCell<Option<Deputy>> = const { RefCell::new(None) });
 
@@ -58,6 +67,10 @@ pub fn call_apart<T>(call: impl FnOnce() -> T) -> T {
             *deputy = deputy.take().or_else(Deputy::start);
             deputy.iter().for_each(|deputy| deputy.run(&mut work));
         });
+        if call.is_some() {
+            // If the deputy was dismissed for the exit, this thread must not hold that up by making the call.
+            drop(deputies());
+        }
     });
     match (outcome, call) {
         (Some(outcome), _) => outcome.unwrap_or_else(|cause| panic::resume_unwind(cause)),
@@ -89,10 +102,11 @@ impl Deputy {
         let top = stack.spare_capacity_mut().as_mut_ptr_range().end.map_addr(|address| address & !15);
         let flags = libc::CLONE_VM | libc::CLONE_FILES | libc::CLONE_CHILD_CLEARTID;
         let (argument, none) = (Arc::as_ptr(&desk).cast_mut().cast(), ptr::null_mut::<c_void>());
+        let mut deputies = deputies();
         // SAFETY: its stack and its desk are freed only after it has ended.
         let pid = unsafe { libc::clone(serve, top.cast(), flags, argument, none, none, desk.state.as_ptr()) };
         (pid > 0).then(|| {
-            DEPUTIES.fetch_add(1, SeqCst);
+            deputies.insert(pid, desk.clone());
             Self { pid, desk, _stack: stack }
         })
     }
@@ -107,11 +121,20 @@ impl Deputy {
 
 impl Drop for Deputy {
     fn drop(&mut self) {
-        self.desk.pass(IDLE, DISMISSED);
-        self.desk.wait_while(DISMISSED);
-        // SAFETY: it is given no pointer.
-        without_signals(|| _ = unsafe { libc::waitpid(self.pid, ptr::null_mut(), libc::__WCLONE) });
-        DEPUTIES.fetch_sub(1, SeqCst);
+        let mut deputies = deputies();
+        dismiss(self.pid, &self.desk);
+        deputies.remove(&self.pid);
+    }
+}
+
+/// Ends and reaps a deputy, unless it is at work. Hold [`deputies`] meanwhile, so that its id is reaped only once.
+fn dismiss(pid: libc::pid_t, desk: &Desk) {
+    if desk.state.compare_exchange(IDLE, DISMISSED, SeqCst, SeqCst) != Err(BUSY) {
+        // SAFETY: they are given no pointer, and the id is that of our child. The signal also ends one that is stopped.
+        without_signals(|| unsafe {
+            libc::kill(pid, libc::SIGKILL);
+            libc::waitpid(pid, ptr::null_mut(), libc::__WCLONE);
+        });
     }
 }
 
@@ -148,10 +171,14 @@ extern "C" fn serve(desk: *mut c_void) -> c_int {
     0
 }
 
-/// The process must exit straight afterwards. A deputy that outlives it keeps all its descriptors open, so this lets go of
-/// those that others may be waiting for: its locks, its output, and whatever else it inherited.
+/// The process must exit straight afterwards. This reaps the idle deputies. One that outlives the process keeps all its descriptors
+/// open, so it lets go of those that others may be waiting for: its locks, its output, and whatever else it inherited.
 pub fn leave_calls_behind() {
-    if DEPUTIES.load(SeqCst) > 0 {
+    // The exit would drop this one, and wait for the lock.
+    drop(DEPUTY.take());
+    let deputies = ManuallyDrop::new(deputies());
+    deputies.iter().for_each(|(&pid, desk)| dismiss(pid, desk));
+    if !deputies.is_empty() {
         for &descriptor in lock::descriptors().iter() {
             // SAFETY: it is open for as long as it is listed.
             unsafe { libc::flock(descriptor, libc::LOCK_UN) };
@@ -183,4 +210,25 @@ fn a_deputy_ends_with_its_thread_and_one_that_is_killed_while_idle_is_done_witho
     kill_process(deputy, Signal::KILL).unwrap();
     DEPUTY.with_borrow(|deputy| deputy.as_ref().unwrap().desk.wait_while(IDLE));
     assert_eq!(call_apart(getpid), getpid());
+}
+
+#[test]
+fn a_process_that_exits_leaves_no_idle_deputy() {
+    const NAME: &str = "apart::a_process_that_exits_leaves_no_idle_deputy";
+    const IS_CHILD: &str = "CAIRN_TEST_EXITS";
+    if std::env::var_os(IS_CHILD).is_some() {
+        let (send, deputy) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            send.send(call_apart(getpid)).unwrap();
+            loop {
+                std::thread::park();
+            }
+        });
+        let deputies = [deputy.recv().unwrap(), call_apart(getpid)];
+        leave_calls_behind();
+        let left = deputies.iter().filter(|&&pid| rustix::process::test_kill_process(pid).is_ok());
+        std::process::exit(10 + left.count() as i32);
+    }
+    let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+    assert_eq!(child.args(["--exact", NAME]).env(IS_CHILD, "").output().unwrap().status.code(), Some(10));
 }
