@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
-    Timestamp,
+    SnapshotId, Timestamp,
     envelope::{self, Envelope},
 };
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,14 @@ pub struct Surroundings {
     pub unchecked: BTreeSet<u64>,
     /// The [`Self::links`] of earlier snapshots that lead nowhere now, for as long as a loss lies where they led.
     pub broken_links: Vec<Link>,
+    pub covers: Vec<Cover>,
+}
+
+/// A mount at or above a lost path, which the snapshot that is held for the loss didn't have. Its going takes nothing away.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cover {
+    pub point: Vec<u8>,
+    pub held: SnapshotId,
 }
 
 /// A part that had more not long ago. It shows a loss that comes a little each night.
@@ -101,8 +109,8 @@ impl Surroundings {
         let (version, body) = SURROUNDINGS.open_versioned(bytes).ok()?;
         // Earlier versions lack the last fields, and a zero is how each one's absence is written.
         let rest: &[u8] = match version {
-            1 => &[0; 7],
-            2 => &[0; 6],
+            1 => &[0; 8],
+            2 => &[0; 7],
             _ => &[],
         };
         envelope::decode(&[body, rest].concat(), SURROUNDINGS.name).ok()

@@ -19,6 +19,7 @@ use super::{
 const LOSSES_BYTES: usize = 128 << 10;
 const FLAWS_BYTES: usize = 32 << 10;
 const PEAKS_BYTES: usize = 16 << 10;
+const COVERS_BYTES: usize = 8 << 10;
 /// For what the session adds to a record.
 const SPARE_BYTES: usize = 1 << 10;
 
@@ -34,7 +35,7 @@ impl Job {
         mut flaws: Vec<FlawedFile>,
     ) -> (Public, Private) {
         let saved = Totals { files: details.files, bytes: details.bytes };
-        let Judgement { mut losses, mut peaks, .. } = survey.judge(saved, time);
+        let Judgement { mut losses, mut peaks, covers, .. } = survey.judge(saved, time);
         // A path may be accepted by the symlink that was named.
         let behind = survey.layout.links.iter().filter(|(named, _)| self.accepted.contains(named));
         let accepted = Vec::from_iter(behind.map(|(_, real)| real).chain(&self.accepted));
@@ -44,6 +45,8 @@ impl Job {
         losses.retain(|loss| !is_accepted(&loss.path));
         peaks.retain(|peak| !is_accepted(&peak.path) && !given_up.contains(&peak.path));
         peaks.truncate(fitting(peaks.iter().map(|peak| peak.path.len()), PEAKS_BYTES));
+        let mut covers = Vec::from_iter(covers);
+        covers.truncate(fitting(covers.iter().map(|cover| cover.point.len()), COVERS_BYTES));
         let (emptied_paths, mut holds) =
             (losses.len() as u32, Vec::from_iter(losses.iter().map(|loss| loss.hold)));
         holds.dedup();
@@ -78,7 +81,8 @@ impl Job {
         let broken_links = survey.broken_links(&losses);
         let contents = Contents { parts: survey.parts(), losses, flaws };
         let mounts = survey.mounts.iter().map(|point| point.as_os_str().as_bytes().into()).collect();
-        let uptime = Surroundings { peaks, broken_links, lists: self.lists(keys), ..surroundings }.encode();
+        let uptime =
+            Surroundings { peaks, broken_links, covers, lists: self.lists(keys), ..surroundings }.encode();
         let mut private = Private { mounts, emptied, contents, uptime, ..self.private(keys) };
         self.make_room(keys, details, &public, &mut private);
         (public, private)

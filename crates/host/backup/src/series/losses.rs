@@ -7,10 +7,10 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::Timestamp;
+use cairn_core::{SnapshotId, Timestamp};
 use cairn_format::{
     series::{Hold, Loss, Totals},
-    surroundings::Peak,
+    surroundings::{Cover, Peak},
 };
 
 use super::{
@@ -76,6 +76,7 @@ pub(super) struct Judgement {
     pub losses: Vec<Loss>,
     /// Each part's highest come before any part's lower ones, and among those the deepest fall comes first.
     pub peaks: Vec<Peak>,
+    pub covers: BTreeSet<Cover>,
     has_declined: bool,
 }
 
@@ -89,6 +90,8 @@ struct Judge<'a> {
     /// The named paths that lead through a symlink tonight.
     links: BTreeSet<&'a Path>,
     were_mounted: BTreeSet<&'a Path>,
+    /// Those that the last snapshot recorded.
+    covers: BTreeSet<(&'a Path, SnapshotId)>,
     mounted: BTreeSet<&'a Path>,
     /// The last of the mounts that are new tonight, by their names without dates.
     newly_mounted: BTreeMap<Vec<u8>, &'a Path>,
@@ -127,6 +130,7 @@ impl Survey {
             share(peak.left.bytes, peak.most.bytes).min(share(peak.left.files, peak.most.files))
         };
         ranked.sort_by_key(|(rank, peak)| (*rank, depth(peak)));
+        judgement.covers = judge.covers(before, &judgement.losses);
         judgement.peaks = ranked.into_iter().map(|(_, peak)| peak).collect();
         judgement
     }
@@ -184,7 +188,9 @@ impl<'a> Judge<'a> {
             .difference(&were_mounted)
             .filter(|point| has_recent_date(point.as_os_str().as_bytes(), now));
         let newly_mounted = new.map(|&point| (name(point), point)).collect();
-        Self { survey, now, own, dated, links, were_mounted, mounted, newly_mounted }
+        let covers =
+            before.surroundings.covers.iter().map(|cover| (as_path(&cover.point), cover.held)).collect();
+        Self { survey, now, own, dated, links, were_mounted, covers, mounted, newly_mounted }
     }
 
     /// What there is tonight of `path`, and under which name. A path that is no longer named may have made way for one with
@@ -224,8 +230,10 @@ impl<'a> Judge<'a> {
             (loss.path, loss.has, loss.unmounted) = (bytes(place), has, None);
             return self.survey.has_fallen(has, loss.had);
         }
-        let is_mount =
-            |point: &&Path| self.were_mounted.contains(point) || self.survey.unmounted.contains(*point);
+        let is_mount = |point: &&Path| {
+            (self.were_mounted.contains(point) || self.survey.unmounted.contains(*point))
+                && !self.covers.contains(&(*point, loss.hold.snapshot))
+        };
         let point = loss.unmounted.take().or_else(|| path.ancestors().find(is_mount).map(bytes));
         loss.unmounted = point.filter(|point| !self.is_mounted(as_path(point)));
         let (shown, has) = match loss.unmounted {
@@ -234,6 +242,26 @@ impl<'a> Judge<'a> {
         };
         (loss.path, loss.has) = (bytes(shown), has);
         loss.unmounted.is_some() || self.survey.has_fallen(has, loss.had)
+    }
+
+    /// The mounts over tonight's `losses` that came after their held snapshots. One that comes back is no such mount.
+    fn covers(&self, before: &Past, losses: &[Loss]) -> BTreeSet<Cover> {
+        let earlier = &before.private.contents;
+        let missed = earlier.losses.iter().filter_map(|loss| loss.unmounted.as_deref());
+        let missed = BTreeSet::from_iter(missed.flat_map(|point| as_path(point).ancestors()));
+        // Records below level 3 have no parts, and may not list their mounts.
+        let is_new = |point: &Path| {
+            !earlier.parts.is_empty() && !self.were_mounted.contains(point) && !missed.contains(point)
+        };
+        let above = losses
+            .iter()
+            .flat_map(|loss| as_path(&loss.path).ancestors().map(|point| (point, loss.hold.snapshot)));
+        above
+            .filter(|&(point, held)| {
+                self.survey.mounts.contains(point) && (is_new(point) || self.covers.contains(&(point, held)))
+            })
+            .map(|(point, held)| Cover { point: bytes(point), held })
+            .collect()
     }
 
     /// Compares a part with its peaks, also if it has a loss already: the snapshot that is held for that may be a remnant.

@@ -168,6 +168,38 @@ fn what_a_lasting_part_had_is_missed_whatever_is_mounted_there_now() {
 }
 
 #[test]
+fn a_folder_that_a_mount_had_covered_is_no_loss_once_it_is_back() {
+    let (all, bare) = ([("/etc/a", 900), ("/www/a", 100)], [("/etc/a", 900)]);
+    let covered = Found { mounts: vec![("/www".into(), false)], ..found(&bare) };
+    for (emptied_nights, covered_nights, bare_nights) in [(0, 1, 0), (0, 3, 0), (2, 2, 0), (0, 1, 2)] {
+        // Only a named folder is missed if it is merely emptied.
+        let (mut host, job) =
+            (Host::at(Level::THIRD), job(if emptied_nights > 0 { "/etc /www" } else { "/" }));
+        host.night(&job, &found(&all));
+        for (nights, found) in
+            [(emptied_nights, &found(&bare)), (covered_nights, &covered), (bare_nights, &found(&bare))]
+        {
+            (0..nights).for_each(|_| assert_eq!(host.night(&job, found), lost("/www", 1)));
+        }
+        (0..2).for_each(|_| assert_eq!(host.night(&job, &found(&all)), []));
+    }
+}
+
+#[test]
+fn an_old_copy_beneath_a_disk_does_not_make_up_for_what_the_disk_has_lost() {
+    let (all, bare) = ([("/etc/a", 900), ("/www/a", 100)], [("/etc/a", 900)]);
+    let mounted = |files| Found { mounts: vec![("/www".into(), false)], ..found(files) };
+    for nights in [vec![mounted(&bare)], vec![found(&bare), mounted(&bare), mounted(&bare)]] {
+        let mut host = Host::at(Level::THIRD);
+        host.night(&job("/"), &mounted(&all));
+        for found in nights.iter().chain([&found(&all), &found(&all)]) {
+            assert_eq!(host.night(&job("/"), found), lost("/www", 1));
+        }
+        assert_eq!(host.night(&job("/"), &mounted(&all)), []);
+    }
+}
+
+#[test]
 fn a_loss_in_two_steps_holds_the_whole_as_well_as_the_remnant() {
     let (mut host, job) = (Host::at(Level::THIRD), job("/www"));
     let mut night = |bytes| host.night(&job, &found(&[("/www/a", bytes)]));
