@@ -448,7 +448,8 @@ fn only_a_folder_that_was_watched_all_through_a_look_and_lost_no_name_has_kept_t
 
     let (folder, mut departures) = (tempfile::tempdir().unwrap(), Departures::default());
     let path = |name| folder.path().join(name);
-    departures.watch((1, 1), fs::File::open(folder.path()).unwrap().as_fd(), true, &Progress::default());
+    let open = fs::File::open(folder.path()).unwrap();
+    departures.watch((1, 1), open.as_fd(), true, &Progress::default());
     assert!(!departures.has_kept_all_names((1, 1)) && !departures.has_kept_all_names((1, 2)));
     let changes: [(&dyn Fn() -> _, _); 5] = [
         (&|| fs::write(path("a"), ""), true),
@@ -463,12 +464,10 @@ fn only_a_folder_that_was_watched_all_through_a_look_and_lost_no_name_has_kept_t
         assert_eq!(departures.has_kept_all_names((1, 1)), has_kept_all, "{look}");
     }
     departures.begin_look(9, true);
-    // A child that another test has forked may keep the inode in use until its exec.
-    let has_ended = (0..60_000).any(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(1));
-        !departures.has_kept_all_names((1, 1))
-    });
-    assert!(has_ended, "a new folder may get its inode");
+    // The kernel ends the watch only once no process has the folder open, which a child of another test may have.
+    assert!(departures.has_kept_all_names((1, 1)));
+    inotify::remove_watch(&departures.queue.as_ref().unwrap().0, departures.numbers[&(1, 1)]).unwrap();
+    assert!(!departures.has_kept_all_names((1, 1)), "a new folder may get its inode");
 }
 
 #[test]
