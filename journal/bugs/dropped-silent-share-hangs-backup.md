@@ -6,6 +6,6 @@ Scripts: `dropped-silent-share-hangs-backup`. Found by an independent test of ba
 
 **Cause.** To choose its series, a backup asks whether the paths of earlier snapshots are gone, and did so with no probe.
 
-**Fix.** A path on a share is probed first, and a silent one isn't gone. That costs such a backup 15 s. A path that reaches the share through a symlink is still asked directly.
+**Fix.** A path on a share is probed first, and a silent one isn't gone. That costs such a backup 15 s. So is a path with a symlink on its way, which may lead to one.
 
 **Test.** `mounting::asking_for_the_device_of_a_silent_or_dead_mount_fails_in_time`, for the probe. Only the script shows the choice of the series.

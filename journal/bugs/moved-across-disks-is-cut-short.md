@@ -12,3 +12,7 @@ whole, and such a file is read again. A log's mtime only rises, so logs cost one
 and another that was removed.
 
 **Test.** `a_file_that_is_copied_to_another_disk_and_then_removed_is_saved_whole`.
+
+**A date that isn't in the past.** A later test, by a model, found that an original dated in the future was still cut short, since its copy's mtime rises like a log's. The sign is now that the mtime was *set*:
+a write makes it equal to the ctime. On a share, whose ctimes may be anything, it must have passed the ctime, or have leapt over a day ahead. So a share without ctimes still hides a date that is less far ahead.
+A local log that also had its mode or an attribute changed is read once more in each sweep. The test is `a_copy_that_gets_a_later_date_once_it_is_whole_is_saved_whole`.

@@ -19,7 +19,8 @@ descriptors, and can be left behind. Before it exits, the backup lets go of its 
 **Cost.** On a local FUSE server, those 5,000 files take 1.1-1.6 s of processor time, against 0.7-1.3, and 1.5-2.7 s against 1.0-2.0 (three runs each, development builds, a busy machine).
 A file of 400 MiB takes the same. Each thread that reads such a mount takes one more task.
 
-**Limits.** The stuck deputy keeps the backup's memory until the server answers or ends. A few rarer calls are still made by the thread: those for extended attributes' values, flags,
-holes, times of birth and markers. So are all calls on a mount that is younger than the backup.
+**Limits.** The stuck deputy keeps the backup's memory until the server answers or ends. A few rarer calls are still made by the thread: those for
+a file system's kind, times of birth and the content of markers. So are all calls on a mount that is younger than the backup, which the script `mute-fuse-server-keeps-backup-alive` now shows.
 
-The script `mute-fuse-server-keeps-backup-alive` now shows one of these: the server freezes on a request for an attribute's value.
+Symlinks' targets, attributes' values and flags were at first left to the thread too, and nothing timed them, so a server that hung on one of those alone hung the backup. The test above and
+`files_whose_reads_hang_are_named_and_after_three_passes_their_mount_is` now have a symlink.

@@ -1,9 +1,15 @@
 # Under a tight limit on tasks, whole shares are left out
 
-Open. Scripts: `task-limit-drops-shares`. Found by an independent test of backups from FUSE, by a model.
+Scripts: `task-limit-drops-shares`. Found by an independent test of backups from FUSE, by a model.
 
 **How it shows.** With a limit of five or seven tasks, shares are named as unreadable, with exit 3. With eight or more none was.
 
 **Cause,** by reading. Optional threads take every spare task, the probe's `fork` fails, and that is passed on as the mount's error.
 
-**Fix.** None was tried yet. A task could be kept in reserve for the probe.
+**Fix.** With fewer than 128 tasks to spare, each pass probes the shares that it is to enter before its threads start. If no task is left at a share's turn, its last answer counts.
+
+**Not chosen.** A task in reserve: any thread that starts between its release and the `fork` takes it. Entering unasked: a silent share would hang the backup.
+
+**Limits.** Under such a limit, a silent share below a marker costs 15 s. One that falls silent after its probe may be entered, like one that falls silent later. An automounted share isn't asked ahead.
+
+**Test.** `client_limits::a_backup_whose_threads_take_every_task_still_saves_each_share`.

@@ -1,6 +1,6 @@
 # Two edges of a disk that goes during its first backup
 
-Open in part. Scripts: `unmount-is-misjudged`. Found by an independent test of [that fix](disk-unmounted-during-backup-exits-0.md), by a model.
+Scripts: `unmount-is-misjudged`. Found by an independent test of [that fix](disk-unmounted-during-backup-exits-0.md), by a model.
 
 **How it showed.** If the mount point was removed too, as udisks does, the disk was missing with exit 0. And a disk whose every name is excluded gave exit 3 when it went.
 
@@ -8,4 +8,7 @@ Open in part. Scripts: `unmount-is-misjudged`. Found by an independent test of [
 
 **Fix.** The paths, the patterns and `-x` now decide that. `series::mounts::a_disk_that_goes_during_its_first_backup_is_named_unless_it_was_not_wanted` has the case.
 
-**What is open.** The false exit 3, also for an empty disk or one below a marker. Once the disk has gone, nothing shows that it had no name to save. Excluding its mount point avoids it.
+Once the disk has gone, nothing shows that it had no name to save. So a backup begins by noting each local mount that is empty, has only excluded names, or lies at or below a marker.
+`a_disk_that_goes_during_its_first_backup_is_not_named_if_it_had_nothing_to_save` has those.
+
+**Cost.** One more listing of the top of each local mount. A share isn't asked, so an empty one that goes is still named.

@@ -44,3 +44,29 @@ fn a_backup_and_a_restore_make_do_with_few_threads_or_little_address_space() -> 
     assert!(refused.code == Some(1) && refused.stderr.contains("ulimit -u"), "{}", refused.stderr);
     Ok(())
 }
+
+#[test]
+fn a_backup_whose_threads_take_every_task_still_saves_each_share() -> Result<()> {
+    let can_mount =
+        Command::new("unshare").args(["--mount", "sh", "-c", "which bindfs && : <>/dev/fuse"]).output();
+    if !rustix::process::geteuid().is_root() || !can_mount.is_ok_and(|it| it.status.success()) {
+        eprintln!("skipped: it takes root, FUSE and bindfs");
+        return Ok(());
+    }
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (host, home, uid) = (cluster.host("a")?, tempfile::tempdir()?, 10_000_000 + std::process::id());
+    (0..200).try_for_each(|file| write(&home.path().join(format!("served/{file}")), &noise(file, 20_000)))?;
+    let script = r#"cp "$1" cairn; cp "$2" a.toml; chown -R $3 .
+        trap 'umount -l top/*' EXIT
+        for share in a b c d; do mkdir -p top/$share; bindfs served top/$share; done
+        setpriv --reuid $3 --regid $3 --clear-groups prlimit --nproc=5 \
+            ./cairn --config a.toml --cache-dir cache --json backup top"#;
+    let mut command = Command::new("unshare");
+    command
+        .args(["--mount", "sh", "-ec", script, "sh"])
+        .args([&host.binary, &host.config])
+        .arg(uid.to_string());
+    let backup = Process::run(command.current_dir(home.path()))?.ok()?;
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&backup.stdout)?["files"], 800);
+    Ok(())
+}

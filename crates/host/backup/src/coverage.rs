@@ -1,6 +1,11 @@
 //! Collects the [`Coverage`] of a snapshot while the walk goes on.
 
-use std::{collections::BTreeMap, ffi::OsString, os::unix::ffi::OsStringExt, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ffi::OsString,
+    os::unix::ffi::OsStringExt,
+    path::PathBuf,
+};
 
 use cairn_format::surroundings::Coverage;
 use parking_lot::Mutex;
@@ -13,6 +18,8 @@ const MOST_BYTES: usize = 256 << 10;
 pub struct Met {
     gaps: Mutex<Paths<()>>,
     mounts: Mutex<Paths<Option<u64>>>,
+    /// The mount points at which the walk found only the folder beneath.
+    away: Mutex<BTreeSet<PathBuf>>,
 }
 
 #[derive(Default)]
@@ -46,6 +53,15 @@ impl Met {
 
     pub fn note_mount(&self, path: impl FnOnce() -> PathBuf, identity: Option<u64>) {
         self.mounts.lock().add(path, identity);
+    }
+
+    pub fn note_away(&self, point: PathBuf) {
+        self.away.lock().insert(point);
+    }
+
+    /// Those since the last call.
+    pub fn take_away(&self) -> BTreeSet<PathBuf> {
+        std::mem::take(&mut self.away.lock())
     }
 
     pub fn mount_points(&self) -> impl Iterator<Item = PathBuf> {

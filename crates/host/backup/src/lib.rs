@@ -21,6 +21,7 @@ mod tests;
 mod walk;
 
 use std::{
+    collections::BTreeSet,
     fs::Metadata,
     io::Read,
     os::unix::{
@@ -38,7 +39,7 @@ use cairn_client::{
     passes::{self, Attempt},
 };
 use cairn_core::{Error, Result, SourceId, WriterId, ensure};
-use cairn_env::{Env, OsDisk};
+use cairn_env::{Env, OsDisk, limits};
 use cairn_format::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
@@ -81,6 +82,8 @@ use crate::series::{Job, Layout, Series, Survey};
 
 /// Every node keeps a snapshot's record in memory. Any further views are restored as copies.
 const MOST_VIEWS_BYTES: usize = 512 << 10;
+/// More than a walk's threads, their deputies and their helpers take.
+const MOST_TASKS: u64 = 128;
 
 /// What to back up.
 pub struct Source {
@@ -100,6 +103,8 @@ struct Files {
     mounts: Arc<Mounts>,
     ways: Ways,
     met: Met,
+    /// The local mounts that had nothing to save when the backup began. Once one has gone, that can't be told.
+    bare_mounts: BTreeSet<PathBuf>,
 }
 
 impl Files {
@@ -128,16 +133,35 @@ impl Files {
         })
     }
 
+    fn find_bare_mounts(&self) -> BTreeSet<PathBuf> {
+        let named = BTreeSet::from_iter(self.ways.paths().map(PathBuf::as_path));
+        let is_bare = |point: &Path| {
+            let holds_named = named.range(point..).next().is_some_and(|path| path.starts_with(point));
+            let nearest = point.ancestors().find(|above| named.contains(above));
+            !holds_named
+                && !self.mounts.is_on_a_server(point)
+                && !self.stand_ins.is_foreign(point)
+                && nearest.is_some_and(|named| {
+                    !self.filter.one_file_system
+                        && !self.filter.excludes_folder(named, point)
+                        && self.filter.finds_nothing_in(named, point)
+                })
+        };
+        let rows = self.mounts.table().visible().filter(|row| row.role() == Role::Data);
+        rows.map(|row| &row.point).filter(|point| is_bare(point)).cloned().collect()
+    }
+
     /// Takes in what has come and gone while the walk ran.
     fn look_back(&self, survey: &mut Survey, report: &report::Report) {
         let table = Table::read();
         survey.look_again(
             &self.layout(&table),
             |point| table.is_automounted(point),
-            |point| self.leads_into(point),
+            |point| self.leads_into(point) && !self.bare_mounts.contains(point),
+            &self.met.take_away(),
         );
         let flaws = report.observer.first_flaws();
-        for path in std::collections::BTreeSet::from_iter(
+        for path in BTreeSet::from_iter(
             self.stand_ins
                 .removed(&self.mounts)
                 .chain(self.ways.unmounted_stand_ins(&table).filter(|path| self.leads_into(path))),
@@ -186,17 +210,10 @@ impl Source {
             }
         }
         let ways = Ways::of(&mounts, &selection, &paths, &stand_ins);
-        Ok(Self {
-            kind: SourceKind::Files(Box::new(Files {
-                selection,
-                filter,
-                stand_ins,
-                mounts: mounts.into(),
-                ways,
-                met: Met::default(),
-            })),
-            paths,
-        })
+        let (met, bare_mounts) = Default::default();
+        let mut files = Files { selection, filter, stand_ins, mounts: mounts.into(), ways, met, bare_mounts };
+        files.bare_mounts = files.find_bare_mounts();
+        Ok(Self { kind: SourceKind::Files(files.into()), paths })
     }
 
     /// A file at `path`, counted from `/`, with what `stream` gives. If that fails, no snapshot is saved.
@@ -318,6 +335,11 @@ impl Source {
         match &self.kind {
             SourceKind::Files(files) => {
                 files.mounts.look_again(|_| false);
+                // What an earlier pass has missed, this one may find.
+                files.met.take_away();
+                if files.mounts.has_servers() && limits::Limits::read(MOST_TASKS).spare_threads < MOST_TASKS {
+                    files.mounts.ask_ahead(|point| files.leads_into(point));
+                }
                 let own_cache =
                     cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
                 let look_back = |survey: &mut Survey| files.look_back(survey, stages.report);

@@ -2,13 +2,13 @@
 
 use std::{
     collections::BTreeSet,
-    os::fd::BorrowedFd,
+    os::fd::{AsFd, BorrowedFd},
     path::{Path, PathBuf},
 };
 
 use cairn_core::Result;
 use cairn_format::surroundings::Omissions;
-use rustix::fs::FileType;
+use rustix::fs::{CWD, Dir, DirEntry, FileType, OFlags};
 
 use super::{
     inspect::{self, Status},
@@ -80,6 +80,40 @@ impl Filter {
             progress = patterns.enter(&progress, name);
             is_excluded
         })
+    }
+
+    /// Whether a backup of `named` has nothing to save in a `folder` below it, markers apart. Both are absolute, and wait for
+    /// no server. In doubt, it has.
+    pub fn finds_nothing_in(&self, named: &Path, folder: &Path) -> bool {
+        let open = |path: &Path, flags| {
+            inspect::open(
+                CWD,
+                path.as_os_str().as_encoded_bytes(),
+                flags | OFlags::DIRECTORY | OFlags::NOFOLLOW,
+            )
+        };
+        let is_marked =
+            |path| open(path, OFlags::PATH).is_ok_and(|open| self.marker_in(open.as_fd()).is_some());
+        let has_markers = self.skip_caches || !self.markers.is_empty();
+        if has_markers && folder.ancestors().take_while(|above| *above != named).any(is_marked) {
+            return true;
+        }
+        let names = folder.iter().skip(1).map(|name| name.as_encoded_bytes());
+        let reached = self.patterns.as_ref().map(|patterns| (patterns, patterns.reach(names)));
+        let is_left_out = |entry: DirEntry| {
+            let (name, kind) = (entry.file_name().to_bytes(), entry.file_type());
+            let rules = reached
+                .as_ref()
+                .map(|(patterns, progress)| patterns.rules(progress, name))
+                .unwrap_or_default();
+            matches!(name, b"." | b"..")
+                || match kind {
+                    FileType::Unknown => rules.exclude(true) && rules.exclude(false),
+                    kind => rules.exclude(kind == FileType::Directory),
+                }
+        };
+        let listing = open(folder, OFlags::RDONLY).and_then(Dir::new);
+        listing.is_ok_and(|mut listing| listing.all(|entry| entry.is_ok_and(is_left_out)))
     }
 
     pub fn is_marker(&self, name: &[u8]) -> bool {

@@ -43,6 +43,15 @@ impl Status {
         timed(|| fs::fstat(file)).map(Self::from)
     }
 
+    /// Like [`Self::of`], but a file server is asked, whatever the mount has cached. One that answers for the path has no
+    /// answer for a file that was removed.
+    pub fn fresh_of(file: BorrowedFd) -> Result<Self> {
+        match extended(file, b"", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC) {
+            Err(Errno::NOENT | Errno::STALE) => Self::of(file),
+            found => found.map(|(status, _)| status),
+        }
+    }
+
     /// A symlink that leads nowhere is never followed.
     pub fn at(directory: BorrowedFd, name: &[u8], follow: bool) -> Result<Self> {
         let flags = if follow { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
@@ -232,7 +241,7 @@ pub fn open_file(directory: BorrowedFd, name: &[u8], follow: bool) -> Result<Own
 }
 
 pub fn link_target(directory: BorrowedFd, name: &[u8]) -> Result<Vec<u8>> {
-    let target = fs::readlinkat(directory, name, Vec::new())?.into_bytes();
+    let target = ask(|| fs::readlinkat(directory, name, Vec::new()))?.into_bytes();
     // Only a damaged file system has an empty one, and it could not be restored.
     if target.is_empty() { Err(Errno::UCLEAN) } else { Ok(target) }
 }
@@ -257,7 +266,7 @@ pub fn xattrs_and_flags_of(file: BorrowedFd, level: Level) -> Result<Vec<Xattr>>
 
 /// Many file systems have no flags, and they say so in many ways.
 pub fn flags_of(file: BorrowedFd) -> u32 {
-    fs::ioctl_getflags(file).map_or(0, |found| found.bits())
+    timed(|| fs::ioctl_getflags(file)).map_or(0, |found| found.bits())
 }
 
 /// For what can't be opened, such as a symlink. `full_path` serves where `/proc` isn't mounted.
@@ -289,11 +298,11 @@ fn xattrs(
         other => other?,
     };
     let (mut names, mut value) = (Vec::with_capacity(XATTR_BYTES), Vec::with_capacity(XATTR_BYTES));
-    let mut total_bytes = list(&mut names)?;
+    let mut total_bytes = timed(|| list(&mut names))?;
     let mut found = Vec::new();
     for name in names.split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
         value.clear();
-        total_bytes += match get(name, &mut value) {
+        total_bytes += match timed(|| get(name, &mut value)) {
             Err(Errno::NODATA) => continue,
             len => len?,
         };

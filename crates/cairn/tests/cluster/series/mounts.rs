@@ -117,6 +117,46 @@ fn a_disk_that_goes_during_its_first_backup_is_named_unless_it_was_not_wanted() 
 }
 
 #[test]
+fn a_disk_that_goes_during_its_first_backup_is_not_named_if_it_had_nothing_to_save() -> Result<()> {
+    let Some(rig) = Rig::new()? else { return Ok(()) };
+    let marked = "--exclude-if-present=.skip";
+    let cases = [
+        (":", &["srv"][..], 0),
+        ("touch srv/www/a.log", &["srv", "--exclude=*.log"], 0),
+        ("touch srv/www/a.log srv/www/b", &["srv", "--exclude=*.log"], 3),
+        ("touch srv/www/a.log", &["srv", "--exclude=*.log/"], 3),
+        ("touch srv/www/a srv/www/.skip", &["srv", marked], 0),
+        ("touch srv/www/a srv/.skip", &[".", marked], 0),
+        // A marker counts neither in a named folder nor above one.
+        ("touch srv/www/a srv/.skip", &["srv", marked], 3),
+        ("touch srv/www/a srv/.skip", &[".", "srv/www", marked], 3),
+    ];
+    for (job, (fill, args, code)) in cases.into_iter().enumerate() {
+        let (before, job) = (format!("mount -t tmpfs none srv/www; {fill}"), format!("--job=case{job}"));
+        let run = during_the_wait(&rig, &before, "umount srv/www", &[args, &[&job]].concat())?;
+        assert_eq!(
+            (run.code, run.stderr.contains("www: ")),
+            (Some(code), code == 3),
+            "{job}: {}",
+            run.stderr
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_is_away_at_its_turn_is_named_though_it_comes_back() -> Result<()> {
+    let Some(rig) = Rig::new()? else { return Ok(()) };
+    // The backup opens the pipe beneath the mount point after that folder, and can't end before the pipe does.
+    let before = format!("mkfifo mnt/pipe; {MOUNT_DISK}; mkfifo mnt/pipe");
+    let change = "umount mnt; ( (exec >mnt/pipe; mount -t tmpfs none mnt; echo rows) & )";
+    let run = during_the_wait(&rig, &before, change, &["--job=all", ".", "mnt/pipe"])?;
+    let is_named = run.stderr.contains("mnt: can't be read: it was unmounted");
+    assert!(run.code == Some(3) && is_named, "{}", run.stderr);
+    Ok(())
+}
+
+#[test]
 fn a_snapshot_that_is_read_in_place_of_a_path_and_is_unmounted_meanwhile_is_named() -> Result<()> {
     let Some(rig) = Rig::new()? else { return Ok(()) };
     for (change, code) in [("umount mnt", 3), (":", 0)] {

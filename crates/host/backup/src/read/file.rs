@@ -4,7 +4,10 @@ use std::{
     io::{self, Read},
     mem,
     ops::Range,
-    os::{fd::AsFd, unix::ffi::OsStrExt},
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::ffi::OsStrExt,
+    },
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -91,7 +94,7 @@ impl<'a> OpenFile<'a> {
         let Wanted { folder, name, stand_in, file_type, follows_symlink, old } = wanted;
         let location = stand_in.as_ref().map_or(&name[..], |path| path.as_os_str().as_bytes());
         let file = inspect::open_file(folder.descriptor()?.as_fd(), location, follows_symlink)?;
-        let status = Status::of(file.as_fd())?;
+        let status = status_of(&folder, file.as_fd())?;
         if status.file_type != file_type {
             return Err(io::Error::other("it was replaced by another kind of file"));
         }
@@ -358,7 +361,7 @@ impl<'a> OpenFile<'a> {
         let has_more = self.assurance.is_generated
             || (!self.assurance.size
                 && self.content.file.read_at(&mut [0], self.size).is_ok_and(|read| read > 0));
-        let after = Status::of(self.content.file.as_fd())?;
+        let after = status_of(&self.folder, self.content.file.as_fd())?;
         if has_more && after.size == self.status.size {
             // Its size is made up, or else is one that a share has cached.
             let (file, mut sums) = (&self.content.file, [0, 1].map(|_| Digest::new(CrcAlgorithm::Crc64Nvme)));
@@ -451,6 +454,11 @@ impl<'a> OpenFile<'a> {
         }?;
         Ok(sum.finalize() == part.checksum)
     }
+}
+
+/// A share's cache may have the size of a file that this one has replaced, and ends each read there.
+fn status_of(folder: &Folder, file: BorrowedFd) -> rustix::io::Result<Status> {
+    if folder.ground().has_foreign_clock() { Status::fresh_of(file) } else { Status::of(file) }
 }
 
 /// What is read of `range`.

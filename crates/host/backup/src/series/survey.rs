@@ -49,6 +49,8 @@ pub struct Survey {
     pub(super) unmounted: BTreeSet<PathBuf>,
     /// Those of these that the walk was to enter.
     wanted: Vec<PathBuf>,
+    /// The lasting mounts that the walk was to enter, and that were away at their turn. They may be back by now.
+    missed: Vec<PathBuf>,
     pub(super) before: Option<Past>,
     pub(super) layout: Layout,
     pub(super) is_stream: bool,
@@ -156,18 +158,21 @@ impl Survey {
     }
 
     /// Takes in how the mounts lie once the walk has ended, which may be hours after the backup began. What an
-    /// automounter has mounted meanwhile will go again by itself.
+    /// automounter has mounted meanwhile will go again by itself. The walk has found nothing mounted at those that were `away`.
     pub fn look_again(
         &mut self,
         now: &Layout,
         is_automounted: impl Fn(&Path) -> bool,
         is_wanted: impl Fn(&Path) -> bool,
+        away: &BTreeSet<PathBuf>,
     ) {
         self.layout.met.clone_from(&now.met);
         let points = BTreeSet::from_iter(now.mounts.iter().map(|(point, _)| point));
         let has_gone = |point: &&PathBuf| !points.contains(point) && !is_automounted(point);
         self.unmounted = self.mounts.iter().filter(has_gone).cloned().collect();
         self.wanted = self.unmounted.iter().filter(|point| is_wanted(point)).cloned().collect();
+        let is_missed = |point: &&PathBuf| is_wanted(point) && !is_automounted(point);
+        self.missed = self.mounts.intersection(away).filter(is_missed).cloned().collect();
         for point in self.lasting(now).into_iter().filter(|point| !is_automounted(point)) {
             // It may have hidden a folder from the walk.
             if is_within(&point, &self.named) {
@@ -177,7 +182,7 @@ impl Survey {
         }
     }
 
-    /// The mounts that went before their turn, and of which no snapshot has anything, so that they are no loss.
+    /// The mounts that were away at their turn, and those that have gone and are no loss, since no snapshot has anything of them.
     fn gone_unsaved(&self) -> impl Iterator<Item = &PathBuf> {
         let has_files = |point: &Path, night: usize| {
             let mut below =
@@ -186,7 +191,8 @@ impl Survey {
         };
         let was_saved =
             move |point: &Path| has_files(point, 0) || has_files(point, 1) && self.layout.met.contains(point);
-        self.wanted.iter().filter(move |point| !was_saved(point))
+        BTreeSet::from_iter(self.wanted.iter().filter(|point| !was_saved(point)).chain(&self.missed))
+            .into_iter()
     }
 
     /// Counts the tree that was saved, and reports the named paths that it lacks.

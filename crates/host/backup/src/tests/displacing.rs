@@ -226,6 +226,21 @@ fn a_file_that_is_replaced_on_a_share_as_it_is_opened_is_not_cut_to_the_new_ones
 }
 
 #[test]
+fn a_file_that_is_replaced_on_a_share_is_not_cut_to_the_size_that_the_mount_has_cached() {
+    for (old, new) in [(100, 200), (3000, 5000), (5000, 3000), (300_000, 500_000)] {
+        let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+        let [file, next] = ["file", "next"].map(|name| served.path().join(name));
+        fs::write(&file, vec![1; old]).unwrap();
+        let server = Server::of(served.path(), Duration::from_secs(600));
+        let Some(_share) = server.mount(host.source.path()) else { return };
+        host.path("file").metadata().unwrap();
+        fs::write(&next, vec![2; new]).and_then(|()| fs::rename(next, file)).unwrap();
+        assert_eq!(host.back_up().flaws, [""; 0]);
+        assert!(host.content(&host.saved()[Path::new("file")]) == vec![2; new], "{old} and {new} bytes");
+    }
+}
+
+#[test]
 fn a_file_that_dodges_every_listing_is_named() {
     let mut host = Host::new();
     ["a/bait", "z/mail"].iter().for_each(|name| host.write(name, name));
@@ -308,6 +323,29 @@ fn a_file_that_is_copied_to_another_disk_and_then_removed_is_saved_whole() {
     at_step(&mut host, 1, &top, "tail -c +4 z/video >>a/video; touch -r z/video a/video; rm z/video");
     assert_eq!(host.back_up().flaws, [""; 0]);
     host.assert_saved();
+}
+
+#[test]
+fn a_copy_that_gets_a_later_date_once_it_is_whole_is_saved_whole() {
+    let finish = "tail -c +4 z/video >>a/video; touch -r z/video a/video; rm z/video";
+    let future = [None, Some(true), Some(false)].map(|has_ctimes| (has_ctimes, "now", "2090-01-01"));
+    // The last original's date has passed by the time that the copy gets it.
+    for (has_ctimes, copy, original) in future.into_iter().chain([(None, "-2 minutes", "-1 minute")]) {
+        let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+        let server =
+            has_ctimes.map(|has_ctimes| Server { has_ctimes, ..Server::of(served.path(), Duration::ZERO) });
+        let share = server.and_then(|server| server.mount(host.source.path()));
+        let top = if share.is_some() { served.path().into() } else { host.path("") };
+        let plant = format!(
+            "mkdir a m z; echo the whole video | tee m/file >z/video; head -c 3 z/video >a/video
+            touch -d '{copy}' a/video; touch -d '{original}' z/video"
+        );
+        shell(&top, &plant).unwrap();
+        at_step(&mut host, 1, &top, finish);
+        assert_eq!(host.back_up().flaws, [""; 0]);
+        let saved = host.content(&host.saved()[Path::new("a/video")]);
+        assert_eq!(saved, b"the whole video\n", "{has_ctimes:?}, {original}");
+    }
 }
 
 #[test]

@@ -25,6 +25,24 @@ fn one_file_system_takes_in_subvolumes_and_keeps_out_of_every_mount() {
 }
 
 #[test]
+fn a_subvolume_that_a_snapshot_lacks_is_named_unless_a_live_backup_would_leave_it_out() {
+    let Some(mut rig) = Rig::with("mkfs.btrfs btrfs") else { return };
+    rig.run(
+        "truncate -s 200M image; mkfs.btrfs image; mount image $M; cd $M
+        for name in home home/marked home/mounted home/wanted; do btrfs subvolume create $name; done
+        touch home/marked/.skip; btrfs subvolume snapshot home old; mount --bind home/mounted home/mounted",
+    );
+    let (mut stand_ins, paths) = (StandIns::default(), [rig.host.path("home")]);
+    stand_ins.add(&paths[0], &rig.host.path("old")).unwrap();
+    let choosy = Filter { markers: vec![b".skip".into()], ..one_file_system() };
+    for (filter, flawed) in [(Filter::default(), 3), (choosy, 1)] {
+        let source = Source::files_from(stand_ins.clone(), &paths, filter).unwrap();
+        let flaws = rig.host.try_back_up(&source).unwrap().flaws;
+        assert!(flaws.len() == flawed && flaws.iter().any(|it| it.starts_with("wanted")), "{flaws:?}");
+    }
+}
+
+#[test]
 fn a_mount_that_another_hides_keeps_nothing_out() {
     let Some(mut rig) = Rig::with("mount") else { return };
     rig.run(
@@ -184,13 +202,15 @@ fn the_kernels_mounts_are_left_out_unless_named_and_what_they_hide_is_named_once
 fn asking_for_the_device_of_a_silent_or_dead_mount_fails_in_time() {
     let host = Host::new();
     let Some(mut share) = Share::in_source_of(&host) else { return };
+    for (link, target) in [("link", "share"), ("top", ".")] {
+        std::os::unix::fs::symlink(target, host.path(link)).unwrap();
+    }
     for _ in ["silent", "dead"] {
         let mounts = Mounts::read(Duration::from_millis(500));
-        assert!(
-            mounts
-                .find(&host.path("share/inner"))
-                .is_err_and(|cause| cause.kind() != std::io::ErrorKind::NotFound)
-        );
+        for name in ["share/inner", "link", "link/inner", "top/share/inner"] {
+            let found = mounts.find(&host.path(name));
+            assert!(found.is_err_and(|cause| cause.kind() != std::io::ErrorKind::NotFound));
+        }
         assert!(mounts.device_of(&host.path("share/inner")).is_err());
         share.kill();
     }
@@ -210,7 +230,10 @@ fn files_whose_reads_hang_are_named_and_after_three_passes_their_mount_is() {
     let mut stuck = Vec::new();
     for number in 0..4 {
         let (name, stuck_source) = (format!("hung-{number}"), source.clone());
-        fs::write(served.path().join(&name), "content").unwrap();
+        match number {
+            1 => std::os::unix::fs::symlink("fine", served.path().join(&name)).unwrap(),
+            _ => fs::write(served.path().join(&name), "content").unwrap(),
+        }
         stuck.push(std::thread::spawn(move || drop(Host::new().try_back_up(&stuck_source))));
         while unanswered.lock().len() == number {
             std::thread::sleep(Duration::from_millis(5));

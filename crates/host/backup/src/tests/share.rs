@@ -17,7 +17,7 @@ pub struct Server {
     pub valid_for: Duration,
     /// If not, the mtime stands in, as over SFTP.
     pub has_ctimes: bool,
-    /// Reads of files called `hung…` wait here, until they are dropped.
+    /// Reads of files and symlinks called `hung…` wait here, until they are dropped.
     pub unanswered: Arc<Mutex<Vec<ReplyData>>>,
     /// By their inode numbers, from 1.
     pub paths: Mutex<Vec<(PathBuf, FileType)>>,
@@ -103,6 +103,9 @@ impl Filesystem for Server {
     }
 
     fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
+        if file_name(&self.path(inode)).starts_with("hung") {
+            return self.unanswered.lock().push(reply);
+        }
         match self.path(inode).read_link() {
             Ok(target) => reply.data(target.as_os_str().as_bytes()),
             Err(_) => reply.error(Errno::ENOENT),
@@ -175,25 +178,27 @@ fn a_process_whose_read_the_server_never_answers_can_still_exit() {
         cairn_sys::leave_calls_behind();
         std::process::exit(3);
     }
-    let [served, share, scratch] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-    std::fs::write(served.path().join("hung-direct"), "content").unwrap();
-    let server = Server::of(served.path(), Duration::ZERO);
-    let unanswered = server.unanswered.clone();
-    let Some(_mounted) = server.mount(share.path()) else { return };
-    let mut backup = Command::new(std::env::current_exe().unwrap())
-        .args(["--exact", "tests::share::a_process_whose_read_the_server_never_answers_can_still_exit"])
-        .envs([(SHARE, share.path()), ("TMPDIR", scratch.path())])
-        .stdin(Stdio::piped())
-        .stdout(Stdio::piped())
-        .spawn()
-        .unwrap();
-    while unanswered.lock().is_empty() {
-        assert_eq!(backup.try_wait().unwrap(), None);
-        thread::sleep(Duration::from_millis(5));
+    for plant in ["echo content >hung-direct", "ln -s target hung-link"] {
+        let [served, share, scratch] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        rig::shell(served.path(), plant).unwrap();
+        let server = Server::of(served.path(), Duration::ZERO);
+        let unanswered = server.unanswered.clone();
+        let Some(_mounted) = server.mount(share.path()) else { return };
+        let mut backup = Command::new(std::env::current_exe().unwrap())
+            .args(["--exact", "tests::share::a_process_whose_read_the_server_never_answers_can_still_exit"])
+            .envs([(SHARE, share.path()), ("TMPDIR", scratch.path())])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        while unanswered.lock().is_empty() {
+            assert_eq!(backup.try_wait().unwrap(), None);
+            thread::sleep(Duration::from_millis(5));
+        }
+        let (send, ended) = std::sync::mpsc::channel();
+        thread::spawn(move || send.send(backup.wait_with_output().unwrap().status.code()));
+        let code = ended.recv_timeout(Duration::from_secs(120));
+        unanswered.lock().clear();
+        assert_eq!(code, Ok(Some(3)));
     }
-    let (send, ended) = std::sync::mpsc::channel();
-    thread::spawn(move || send.send(backup.wait_with_output().unwrap().status.code()));
-    let code = ended.recv_timeout(Duration::from_secs(120));
-    unanswered.lock().clear();
-    assert_eq!(code, Ok(Some(3)));
 }

@@ -7,7 +7,7 @@ use cairn_format::tree::{Entry, Kind};
 use rustix::fs::FileType;
 
 use super::{
-    identity::{Identity, Saved},
+    identity::{CLOCK_ERROR_SECONDS, Identity, Saved},
     job::SMALL_FILE_BYTES,
     looks::Look,
     moment::Birth,
@@ -28,7 +28,7 @@ const LOOKS_FOR_NEW_FILES: u32 = 4;
 const SWEEPS_FOR_NEW_VERSIONS: u32 = 3;
 /// A file whose mtime was this near to the start of the pass may have been an unfinished copy. Each costs a `stat`, so only the
 /// first sweep allows for a long pause, or for a server's wrong clock.
-const FIRST_COPY_PAUSE_SECONDS: i64 = 24 * 60 * 60;
+const FIRST_COPY_PAUSE_SECONDS: i64 = CLOCK_ERROR_SECONDS;
 const COPY_PAUSE_SECONDS: i64 = 60;
 
 pub enum Verdict<'a> {
@@ -63,7 +63,7 @@ impl<'a> Worker<'_, 'a> {
         };
         let old = self.moves.saved(folder, old);
         let way = old.is_folder().then(|| self.moves.way_into(folder, name)).flatten();
-        let is_finished_copy = self.is_finished_copy(site, hint, &old.entry);
+        let is_finished_copy = self.is_finished_copy(site, hint, &old);
         // A named device or pipe is saved as a file, and must not be read twice.
         if !is_finished_copy
             && (way.is_none() && !is_listed || !old.is_folder() && site.standing.child(name).is_named())
@@ -81,7 +81,10 @@ impl<'a> Worker<'_, 'a> {
             Sight::Gone => return self.keep_for_now(site, old),
             Sight::LeftOut | Sight::Own | Sight::MountPoint => return Verdict::Settled(Some(old.entry)),
         };
-        if old.is(folder, site.directory, &seen.status, self.moves.pass_start) {
+        let subject = self.attend(folder, name);
+        let is_the_same = old.is(folder, site.directory, &seen.status, self.moves.pass_start);
+        drop(subject);
+        if is_the_same {
             if is_finished_copy {
                 self.give_up(folder, old.entry, true);
                 return Verdict::Read(seen, None);
@@ -100,16 +103,17 @@ impl<'a> Worker<'_, 'a> {
         if is_listed { self.judge_replacement(site, old, seen) } else { self.keep_for_now(site, old) }
     }
 
-    /// `mv` takes a file to another disk by copying it, setting the copy's mtime back, and removing the original. The copy
+    /// `mv` takes a file to another disk by copying it, giving the copy the original's mtime, and removing the original. The copy
     /// may have been read before it was whole, and the original have gone before its turn.
-    fn is_finished_copy(&self, site: &Site<'_, 'a>, hint: Hint, old: &Entry) -> bool {
+    fn is_finished_copy(&self, site: &Site<'_, 'a>, hint: Hint, old: &Saved) -> bool {
         let pause = if self.moves.sweeps == 1 { FIRST_COPY_PAUSE_SECONDS } else { COPY_PAUSE_SECONDS };
-        let is_older =
-            |status: Status| status.file_type == FileType::RegularFile && status.mtime() < old.mtime;
+        let is_dated = |status: Status| {
+            status.file_type == FileType::RegularFile && old.has_been_dated(site.folder, &status)
+        };
         self.moves.look == Look::Sweep
-            && matches!(old.kind, Kind::File(_))
-            && old.mtime.seconds >= self.moves.pass_start.time().seconds - pause
-            && matches!(self.see(site, &old.name, hint), Sight::Seen(seen) if is_older(seen.status))
+            && matches!(old.entry.kind, Kind::File(_))
+            && old.entry.mtime.seconds >= self.moves.pass_start.time().seconds - pause
+            && matches!(self.see(site, &old.entry.name, hint), Sight::Seen(seen) if is_dated(seen.status))
     }
 
     fn see_again(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {

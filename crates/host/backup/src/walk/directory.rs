@@ -26,7 +26,10 @@ use super::{
     worker::Worker,
 };
 use crate::{access, folder::Folder, report::LeftOut};
-use cairn_source::{filter::is_part_of_mirror, inspect::Status, patterns::Progress, spindle::Spindle};
+use cairn_source::{
+    filter::is_part_of_mirror, inspect::Status, mounts::lie_in_one_mount, patterns::Progress,
+    spindle::Spindle,
+};
 
 /// The rough cost of a name with a warm page cache, by which the pool grows.
 const NAME_NANOSECONDS: u64 = 1200;
@@ -132,6 +135,10 @@ impl<'a> Worker<'_, 'a> {
     fn note_border(&self, above: &Arc<Folder>, folder: &Arc<Folder>, standing: Standing) -> io::Result<()> {
         let (directory, name) = (above.descriptor()?, folder.name());
         let is_mount = folder.is_mount_root || self.scope.mounts.at(directory.as_fd(), name).is_some();
+        let may_be_away = is_mount && !folder.is_mount_root && standing.stand_in().is_none();
+        if may_be_away && lie_in_one_mount(directory.as_fd(), folder.descriptor()?.as_fd()) {
+            self.scope.met.note_away(folder.path());
+        }
         let is_link = standing.follows_symlink
             && Status::at(directory.as_fd(), name, false).is_ok_and(|it| it.file_type == FileType::Symlink);
         let is_new_view = is_mount || is_link || standing.stand_in().is_some();

@@ -37,6 +37,7 @@ impl<'a> Worker<'_, 'a> {
     /// A symlink or a special file.
     pub fn read_other(&self, found: Found, directory: BorrowedFd) -> Option<Entry> {
         let Found { folder, name, status, standing, .. } = found;
+        let _subject = self.attend(&folder, &name);
         let full_path = || folder.location_of(&name).into_os_string().into_vec();
         let (xattrs, stamped) = self
             .read_xattrs(&folder, &name, &status, true, || inspect::xattrs_at(directory, &name, full_path));

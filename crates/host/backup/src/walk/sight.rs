@@ -168,9 +168,12 @@ impl<'a> Scope<'a> {
             standing = standing.excluded();
         }
         if standing.is_wanted && hides_subvolume(site, name, standing, &status) {
-            return Err(io::Error::other(
-                "it is a subvolume that got no snapshot of its own, as when it has just been made or renamed",
-            ));
+            if !is_optional || !self.keeps_out_of_live(&path()) {
+                return Err(io::Error::other(
+                    "it is a subvolume that got no snapshot of its own, as when it has just been made or renamed",
+                ));
+            }
+            standing = standing.excluded();
         }
         if site.standing.is_wanted && !standing.is_wanted {
             self.met.note_gap(path);
@@ -192,6 +195,15 @@ impl<'a> Scope<'a> {
             self.met.note_mount(path, top.ok().and_then(|top| mounts.table().identity_of(top.as_fd())));
         }
         Ok(Sight::Seen(Seen { standing, status }))
+    }
+
+    /// Whether a marker or `-x` leaves out what this machine has in the folder at `path`.
+    fn keeps_out_of_live(&self, path: &Path) -> bool {
+        let (path, flags) =
+            (path.as_os_str().as_encoded_bytes(), OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW);
+        self.filter.one_file_system && inspect::is_mount_point(rustix::fs::CWD, path)
+            || inspect::open(rustix::fs::CWD, path, flags)
+                .is_ok_and(|live| self.filter.marker_in(live.as_fd()).is_some())
     }
 }
 

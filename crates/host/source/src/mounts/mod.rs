@@ -144,7 +144,16 @@ impl Mounts {
 
     /// Fails unless something is at `path`, and in time if its server is silent.
     pub fn find(&self, path: &Path) -> io::Result<()> {
-        if self.is_on_a_server(path) { self.device_of(path).map(drop) } else { fs::metadata(path).map(drop) }
+        if self.is_on_a_server(path) {
+            return self.device_of(path).map(drop);
+        }
+        // From the top, so that no symlink is followed unasked. Paths that share a silent one wait for it only once.
+        let way = Vec::from_iter(path.ancestors().filter(|_| self.has_servers()));
+        if let Some(link) = way.into_iter().rev().find(|above| above.is_symlink()) {
+            self.ensure_answers(CWD, link.as_os_str().as_bytes(), link)?;
+            return self.device_of(path).map(drop);
+        }
+        fs::metadata(path).map(drop)
     }
 
     /// What is mounted on `name`.
@@ -169,7 +178,14 @@ impl Mounts {
             {
                 return Ok(());
             }
-            if probe::answer(directory, &[CString::new(name)?], self.patience)? {
+            let answer = probe::answer(directory, &[CString::new(name)?], self.patience);
+            // With no task to spare for a probe, its last answer must do.
+            if answer.as_ref().is_err_and(lacks_task)
+                && self.entered.lock().get(path).is_some_and(Option::is_some)
+            {
+                return Ok(());
+            }
+            if answer? {
                 self.entered.lock().insert(path.into(), Some(Instant::now()));
                 return Ok(());
             }
@@ -178,7 +194,28 @@ impl Mounts {
         Err(silence())
     }
 
-    /// The same for paths that may lead anywhere.
+    /// Asks the `wanted` mounts while there is a task to spare for that, before the walk's threads take them all.
+    pub fn ask_ahead(&self, is_wanted: impl Fn(&Path) -> bool) {
+        let latest = self.latest.read().clone();
+        // Asking an automounter would start it.
+        let is_share = |row: &&Row| row.has_server() && row.kind != "autofs" && row.role() != Role::Cairn;
+        for Row { point, .. } in latest.table.visible().filter(is_share).filter(|row| is_wanted(&row.point)) {
+            if point.ancestors().any(|above| self.silent.lock().contains(above)) {
+                continue;
+            }
+            // The last probe counts as a task until it is reaped.
+            let (ask, began) =
+                (|| self.ensure_answers(CWD, point.as_os_str().as_bytes(), point), Instant::now());
+            while ask().is_err_and(|cause| lacks_task(&cause)) {
+                if began.elapsed() >= self.patience {
+                    return;
+                }
+                thread::sleep(Duration::from_millis(1));
+            }
+        }
+    }
+
+    /// Like [`Self::ensure_answers`], for paths that may lead anywhere.
     pub fn ensure_all_answer<'p>(&self, paths: impl Iterator<Item = &'p PathBuf>) -> io::Result<()> {
         let paths: Vec<_> = paths.filter(|_| self.has_servers()).filter_map(|path| c_string(path)).collect();
         if paths.is_empty() || probe::answer(CWD, &paths, self.patience)? { Ok(()) } else { Err(silence()) }
@@ -235,10 +272,19 @@ impl Mounts {
     }
 }
 
+/// In doubt, they don't.
+pub fn lie_in_one_mount(one: BorrowedFd, other: BorrowedFd) -> bool {
+    id_of(one).is_some_and(|id| id_of(other) == Some(id))
+}
+
 /// Of the mount that `file` lies in.
 fn id_of(file: BorrowedFd) -> Option<u64> {
     let about = fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", file.as_raw_fd())).ok()?;
     about.lines().find_map(|line| table::number(line.strip_prefix("mnt_id:")?.trim().as_bytes()))
+}
+
+fn lacks_task(cause: &io::Error) -> bool {
+    cause.kind() == io::ErrorKind::WouldBlock
 }
 
 fn silence() -> io::Error {
