@@ -208,6 +208,19 @@ fn a_mirror_is_spared_behind_a_link_and_at_either_end_of_a_mount() -> Result<()>
 }
 
 #[test]
+fn what_lies_above_the_views_of_a_folder_is_judged_once_and_spares_them_all() -> Result<()> {
+    script(
+        r#"put home/usr/saved home/other/saved
+        for n in $(seq 20); do mkdir -p home/jail$n/usr; mount --bind home/usr home/jail$n/usr; done
+        cairn backup home home/jail*/usr; put home/usr/new
+        strace -f -o ../trace -e trace=/^open "$0" restore latest $W --strip-prefix $W --delete
+        [ ! -e home/usr/new ]; looks=$(grep -c "\"$W/home/jail7\"" ../trace); [ $looks -le 3 ]
+        admin mirror push file://$W/mirror; mkdir mirror/view; mount --bind home/usr mirror/view
+        put home/usr/new home/other/new; fails in_place --delete; [ -e home/usr/new ]; [ ! -e home/other/new ]"#,
+    )
+}
+
+#[test]
 fn another_disk_where_the_backup_saw_one_is_spared() -> Result<()> {
     script(
         r#"for kind in ext4 xfs btrfs; do

@@ -1,6 +1,7 @@
 //! Removes from the restored folders what the snapshot lacks. See `journal/second-restores.md`.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeSet, HashSet},
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
@@ -54,6 +55,8 @@ pub struct Pruner {
     mount_points: HashSet<PathBuf>,
     /// The folders that a mount shows, under each of their paths.
     mounted: HashSet<PathBuf>,
+    /// The folders that lie below no store under any of their paths. As in the walk, each is judged once.
+    outside_stores: RefCell<HashSet<PathBuf>>,
     /// Whether the files go to the paths that they were saved from.
     is_in_place: bool,
     open: Vec<Open>,
@@ -132,6 +135,7 @@ impl Pruner {
             mounts,
             mount_points,
             mounted,
+            outside_stores: RefCell::default(),
             is_in_place,
             open,
         })
@@ -349,15 +353,22 @@ impl Pruner {
         if !has_other_way && !self.mounted.contains(&real) {
             return Ok(false);
         }
+        let mut outside = self.outside_stores.borrow_mut();
         // Any folder on the way may be shown elsewhere too.
+        let unjudged = real.ancestors().filter(|&way| !outside.contains(way));
         let paths = BTreeSet::from_iter(
-            real.ancestors().flat_map(|way| self.mounts.paths_to(way).into_iter().chain([way.to_owned()])),
+            unjudged.flat_map(|way| self.mounts.paths_to(way).into_iter().chain([way.to_owned()])),
         );
-        let ways = BTreeSet::from_iter(paths.iter().flat_map(|path| path.ancestors().skip(1)));
-        for above in ways.into_iter().filter_map(|above| open_way(above).ok()) {
-            if is_store(above.as_fd())? {
-                return Ok(true);
+        let mut has_seen_all = true;
+        for above in BTreeSet::from_iter(paths.iter().flat_map(|path| path.ancestors().skip(1))) {
+            match open_way(above) {
+                Ok(above) if is_store(above.as_fd())? => return Ok(true),
+                Ok(_) => {}
+                Err(cause) => has_seen_all &= cause.kind() == io::ErrorKind::PermissionDenied,
             }
+        }
+        if has_seen_all {
+            outside.extend(paths);
         }
         Ok(false)
     }
