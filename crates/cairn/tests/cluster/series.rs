@@ -252,54 +252,46 @@ fn a_command_in_two_folders_and_unnamed_pipes_expire_nothing_of_each_other() -> 
     Ok(())
 }
 
-#[test]
-fn pipes_that_one_script_feeds_to_one_job_expire_only_their_own_earlier_nights() -> Result<()> {
-    let (cluster, host) = one_host()?;
-    let backup = host.command(&["backup", "--job", "dumps", "/dev/stdin"]);
-    for night in ["monday", "tuesday"] {
-        // Cron too starts each night's script in a session of its own.
-        let mut script = std::process::Command::new("setsid");
-        let lines = r#"for database in shop blog; do echo $database $INVOCATION_ID | "$@" --tag $(date +%FT%T); sleep 1; done"#;
-        script
-            .args(["--wait", "sh", "-ec", lines, "sh"])
-            .env("INVOCATION_ID", night)
-            .arg(backup.get_program())
-            .args(backup.get_args());
-        script.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
-        Process::run(&mut script)?.ok()?;
+/// Runs each line on each night, in a session of its own as cron does, with a backup of the job `dumps` as `"$@"`.
+/// The lines dump `shop` and `blog`, and find the night in `$NIGHT`.
+fn expire_nightly_dumps(lines: &[&str], path: &str, nights: &[&str]) -> Result<()> {
+    // systemd's variable is known to change with each run. Any other may name the database, so it keeps the day before.
+    for (variable, nights_kept) in [("INVOCATION_ID", &nights[nights.len() - 1..]), ("NIGHT", nights)] {
+        let (cluster, host) = one_host()?;
+        let backup = host.command(&["backup", "--job", "dumps"]);
+        for (night, line) in nights.iter().flat_map(|night| lines.iter().map(move |line| (night, line))) {
+            let (mut cron, line) = (Command::new("setsid"), line.replace("NIGHT", variable));
+            cron.args(["--wait", "sh", "-ec", &line, "sh"]).arg(backup.get_program()).args(backup.get_args());
+            cron.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
+            Process::run(cron.env(variable, night))?.ok()?;
+        }
+        let runs =
+            field(&host.json(&["job", "list"])?, "runs").into_iter().map(|runs| field(&runs, "result").len());
+        assert_eq!(Vec::from_iter(runs), [nights.len(); 2], "{variable}: {lines:?}");
+        let dump = |id: &Value| Ok(host.run(&["dump", id.as_str().unwrap_or_default(), path])?.ok()?.stdout);
+        let kept: Vec<_> = keep_last(&cluster, "1")?.iter().map(dump).collect::<Result<_>>()?;
+        let dumps =
+            nights_kept.iter().flat_map(|night| ["shop", "blog"].map(|name| format!("{name} {night}\n")));
+        assert_eq!(kept, Vec::from_iter(dumps), "{variable}: {lines:?}");
     }
-    let dump =
-        |id: &Value| Ok(host.run(&["dump", id.as_str().unwrap_or_default(), "/dev/stdin"])?.ok()?.stdout);
-    let kept: Vec<_> = keep_last(&cluster, "1")?.iter().map(dump).collect::<Result<_>>()?;
-    assert_eq!(kept, ["shop tuesday\n", "blog tuesday\n"]);
     Ok(())
 }
 
 #[test]
+fn pipes_that_one_script_feeds_to_one_job_expire_only_their_own_earlier_nights() -> Result<()> {
+    let line =
+        r#"for db in shop blog; do echo $db $NIGHT | "$@" /dev/stdin --tag $(date +%FT%T); sleep 1; done"#;
+    expire_nightly_dumps(&[line], "/dev/stdin", &["monday", "tuesday"])
+}
+
+#[test]
 fn pipes_of_two_cron_lines_through_a_filter_or_over_ssh_expire_only_their_own_earlier_nights() -> Result<()> {
-    let filter = r#"for db in shop blog; do echo $db $INVOCATION_ID | timeout 1h "$@" --label $INVOCATION_ID --stdin-from-command -- cat; done"#;
-    let lines =
-        [r#"echo shop $INVOCATION_ID | "$@" /dev/stdin"#, r#"echo blog $INVOCATION_ID | "$@" /dev/stdin"#];
-    let remote = r#"for db in shop blog; do echo $db $INVOCATION_ID | setsid --wait "$@" /dev/stdin; done"#;
-    let nights = ["monday", "tuesday"];
-    for (lines, path, nights) in [
-        (&[filter][..], "/stdin", &nights[..]),
-        (&lines, "/dev/stdin", &nights),
-        (&[remote], "/dev/stdin", &nights[1..]),
-    ] {
-        let (cluster, host) = one_host()?;
-        let backup = host.command(&["backup", "--job", "dumps"]);
-        for (night, line) in nights.iter().flat_map(|night| lines.iter().map(move |line| (night, line))) {
-            let mut cron = Command::new("setsid");
-            cron.args(["--wait", "sh", "-ec", line, "sh"]).arg(backup.get_program()).args(backup.get_args());
-            cron.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
-            Process::run(cron.env("INVOCATION_ID", night))?.ok()?;
-        }
-        let dump = |id: &Value| Ok(host.run(&["dump", id.as_str().unwrap_or_default(), path])?.ok()?.stdout);
-        let kept: Vec<_> = keep_last(&cluster, "1")?.iter().map(dump).collect::<Result<_>>()?;
-        assert_eq!(kept, ["shop tuesday\n", "blog tuesday\n"], "{lines:?}");
-    }
-    Ok(())
+    let filter = r#"for db in shop blog; do echo $db $NIGHT | timeout 1h "$@" --label $NIGHT --stdin-from-command -- cat; done"#;
+    let lines = [r#"echo shop $NIGHT | "$@" /dev/stdin"#, r#"echo blog $NIGHT | "$@" /dev/stdin"#];
+    let remote = r#"for db in shop blog; do echo $db $NIGHT | setsid --wait "$@" /dev/stdin; done"#;
+    expire_nightly_dumps(&[filter], "/stdin", &["monday", "tuesday"])?;
+    expire_nightly_dumps(&lines, "/dev/stdin", &["monday", "tuesday"])?;
+    expire_nightly_dumps(&[remote], "/dev/stdin", &["tuesday"])
 }
 
 #[test]
