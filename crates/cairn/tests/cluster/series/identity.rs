@@ -140,3 +140,26 @@ fn a_named_job_waits_for_a_slow_cluster_to_tell_of_its_failure() -> Result<()> {
     assert_eq!(hosts(&cluster, "failed")?, json!(["web"]));
     Ok(())
 }
+
+#[test]
+fn a_silent_share_that_is_no_longer_named_holds_up_no_backup() -> Result<()> {
+    // Nobody reads its requests.
+    const MUTE: &str =
+        "exec 9<>/dev/fuse; mount -i -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 none share";
+    let (cluster, host) = one_host()?;
+    let [local, shared] = ["local", "share/data"].map(|name| cluster.path(name));
+    let (local, shared) = (fill(&local)?, fill(&shared)?);
+    if !in_namespace(MUTE).current_dir(cluster.path("")).status().is_ok_and(|status| status.success()) {
+        eprintln!("skipped: this user may not mount a FUSE file system");
+        return Ok(());
+    }
+    back_up(&host, 0, &["--job", "all", local, shared])?;
+    let backup = host.command(&["backup", "--job", "all", local]);
+    let mut beside_it = in_namespace(&format!(r#"{MUTE}; timeout --signal KILL 180 "$@" 9>&-"#));
+    beside_it.arg(backup.get_program()).args(backup.get_args()).current_dir(cluster.path(""));
+    beside_it.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    Process::run(&mut beside_it)?.ok()?;
+    // What is only silent isn't gone, so its last copy stays.
+    assert_eq!(keep_last(&cluster, "1")?.len(), 2);
+    Ok(())
+}
