@@ -36,11 +36,8 @@ fn shards_that_arrive_in_a_stream_keep_a_spinning_disk_busy_with_bytes() {
         drive.take_cost();
         put(&shelf, 600).await.unwrap();
         let cost = drive.take_cost();
-        assert!(
-            cost.seeks <= 3,
-            "a small shard costs one seek, and two for one commit of the journal: {cost:?}"
-        );
-        assert!(cost.bytes < 1000, "nothing but its record is written: {cost:?}");
+        assert_eq!(cost.seeks, 3, "a small shard costs one seek, and two for one commit of the journal");
+        assert_eq!(cost.bytes, 8 + header(600).stored_bytes(), "nothing is written but it and its mark");
     });
 }
 
