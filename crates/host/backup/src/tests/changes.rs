@@ -208,7 +208,7 @@ fn a_cold_ext4_is_read_in_far_fewer_requests_than_it_has_folders() {
         rig.run("awk '{ print $1 }' /sys/block/$(basename $(findmnt -no SOURCE $M))/stat").parse().unwrap()
     };
     for always_scouts in [false, true] {
-        // On a busy machine the walk can overtake what reads ahead for it, so one of three nights must do.
+        // On a busy machine the walk can overtake what reads ahead for it, so one of three nights may be spoilt.
         let night = |night: u8| {
             rig.host.write("7/7/file", format!("{always_scouts} {night}"));
             rig.run("unmount; mount image $M");
@@ -222,6 +222,6 @@ fn a_cold_ext4_is_read_in_far_fewer_requests_than_it_has_folders() {
             made
         };
         let made = Vec::from_iter((0..3).map(night));
-        assert!(made.iter().any(|&made| made < 700), "{made:?}");
+        assert!(made.iter().filter(|&&made| made < 700).count() >= 2, "{made:?}");
     }
 }
