@@ -19,6 +19,8 @@ pub mod signatures;
 mod stream;
 mod zeros;
 
+#[cfg(test)]
+pub use self::patches::{FilePatches, New, Patcher};
 pub use self::{
     chunker::Chunker,
     cutter::Cutter,

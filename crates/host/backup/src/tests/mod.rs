@@ -43,6 +43,7 @@ const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
 const CHUNK_BYTES: u32 = 1024;
 
 type Hook = Box<dyn FnMut() + Send>;
+type Prelude = Box<dyn FnOnce(&stages::Stages) + Send>;
 
 #[derive(Default)]
 struct Store {
@@ -153,6 +154,8 @@ struct Host {
     store: Store,
     parent: Option<Parent>,
     on_open: Option<Hook>,
+    /// Runs when the next pass is set up, before it reads anything.
+    on_start: Option<Prelude>,
     /// For the next pass, in place of what the last one recorded.
     trust: Option<Trust>,
     uptime: Vec<u8>,
@@ -178,6 +181,7 @@ impl Host {
             store: Store::default(),
             parent: None,
             on_open: None,
+            on_start: None,
             trust: None,
             uptime: Vec::new(),
             socket: PathBuf::new(),
@@ -236,6 +240,7 @@ impl Host {
         (setup.level, setup.progress) = (self.level, self.store.progress.as_deref());
         setup.lists = Some(Lists::new(self.cache.path(), self.socket.clone(), SourceId(1), false));
         let (root, made_inventory) = setup.run(|stages| {
+            self.on_start.take().into_iter().for_each(|hook| hook(stages));
             let root = source.read(stages, Some(self.cache.path()), 8, &mut Default::default());
             root.map(|root| (root, stages.inventory.is_made()))
         })?;

@@ -92,7 +92,9 @@ fn weeks_of_changes_to_nearly_every_chunk_are_saved_exactly() {
         table.save("table")
     };
     let costs: Vec<_> = (0..40).map(night).collect();
-    assert!(costs[0] < FILE_BYTES / 4 && costs.iter().sum::<usize>() < 40 * WHOLE_BYTES, "{costs:?}");
+    // An edit costs a block, which comes to 23% of the file. Patches then grow, until the file is stored afresh each week.
+    assert!(costs.iter().step_by(7).all(|&cost| cost < FILE_BYTES / 4), "{costs:?}");
+    assert!(costs.iter().sum::<usize>() < 40 * FILE_BYTES * 45 / 100, "{costs:?}");
     assert!(table.host.log_bytes() < 5 * first_bytes);
 }
 
@@ -427,5 +429,30 @@ fn the_log_of_a_job_that_another_has_followed_goes_within_days_unless_it_runs_ag
         (table.host.series, table.host.parent_series) = (SourceId(2), None);
         table.host.back_up();
         assert_eq!(first_log.exists(), runs_again);
+    }
+}
+
+#[test]
+fn a_bit_that_flips_while_a_patch_is_made_fails_the_backup() {
+    use crate::cut::{FilePatches, New, Patcher, sharing::Privacy};
+
+    for flip in [0, 1] {
+        let mut table = Table::saved();
+        let old = table.host.entry(&table.host.path("table")).kind.extent();
+        let mut content = table.bytes[..table.regions()[0].len as usize].to_vec();
+        content[0] ^= 0xff;
+        table.host.on_start = Some(Box::new(move |stages| {
+            let (cutter, privacy, range) = (stages.cutter, Privacy::Nothing, 0..FILE_BYTES as u64);
+            let name = privacy.name_chunk(&KEYS, &content);
+            content[0] ^= flip;
+            let (file, old) =
+                (FilePatches::new(cutter, old, privacy), cutter.old_content(old, &range, privacy));
+            let mut patcher = Patcher::new(cutter, &file, &old.into(), &range).unwrap();
+            let new = New { offset: 0, id: name.id, content: &content };
+            assert_eq!(patcher.patch(new, &name, &mut stages.outboxes.open()).is_some(), flip == 0);
+        }));
+        let source = Source::files(&[table.host.path("")], Filter::default()).unwrap();
+        let failure = table.host.try_back_up(&source).err();
+        assert_eq!(failure.map(|error| error.message.contains("memory")), (flip != 0).then_some(true));
     }
 }
