@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use cairn_collect::{Options, Update, collect};
 use cairn_core::SourceId;
 use cairn_ledger::{Command, Lease, Policy, Role};
 use cairn_sim::{Blueprint, Tree, World};
-use tokio::time::sleep;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use super::{leave_garbage, scenario, start_collection};
 use crate::health::unreadable::{backed_up, one_too_many, switch_off};
@@ -53,7 +57,10 @@ fn a_ledger_that_is_recovering_keeps_its_trash() {
 
 #[test]
 fn a_collection_that_waits_behind_another_outlasts_a_pause_of_the_leader() {
-    for seed in 0..24 {
+    /// Longer than a reply takes to arrive, and far shorter than the leader keeps a caller waiting.
+    const ON_ITS_WAY: Duration = Duration::from_millis(20);
+    // A leader that is paused learns that it is deposed between two calls, and one that is cut off during a call.
+    for (is_cut_off, seed) in [false, true].into_iter().flat_map(|it| (0..24).map(move |seed| (it, seed))) {
         World::run(seed, async |world| {
             let cluster = cairn_sim::TestCluster::start(&world, Blueprint::new(3)).await;
             let host = cluster.enrol("web").await;
@@ -63,13 +70,33 @@ fn a_collection_that_waits_behind_another_outlasts_a_pause_of_the_leader() {
             let leader = stop.reached().await;
             // As for a scheduled round, nobody asks after this one.
             drop(first);
-            let second = start_collection(&cluster);
+            let (ledger, (tell, last_report)) =
+                (cluster.admin.ledger.clone(), watch::channel(Instant::now()));
+            let options = Options { grace: Some(Duration::ZERO), ..Default::default() };
+            let note = move |_: &Update| _ = tell.send(Instant::now());
+            let second = cluster.admin.env.spawn(async move { collect(&ledger, options, note).await });
             sleep(SECOND).await;
             cluster.admin.ledger.submit(Command::Forget(vec![snapshot])).await.unwrap();
-            leader.pause();
-            sleep(SECOND / 2 + world.dice().up_to(SECOND * 2)).await;
-            leader.resume();
-            sleep(SECOND).await;
+            if is_cut_off {
+                // No node reaches another, so none takes over, and the caller still reaches all.
+                let (old, machines) = (cluster.leader().unwrap(), cluster.machines());
+                let names = Vec::from_iter(machines.iter().map(|machine| machine.process.name()));
+                (1..names.len()).for_each(|at| world.net().partition(&names[..at], &names[at..]));
+                old.replica().unwrap().until_leader_is(false).await;
+                let deposed = Instant::now();
+                sleep(SECOND).await;
+                let (last, due) = (*last_report.borrow(), deposed - SECOND / 2..deposed + ON_ITS_WAY);
+                assert!(
+                    due.contains(&last),
+                    "seed {seed}: it led until {deposed:?}, and last answered at {last:?}"
+                );
+                world.net().heal();
+            } else {
+                leader.pause();
+                sleep(SECOND / 2 + world.dice().up_to(SECOND * 2)).await;
+                leader.resume();
+                sleep(SECOND).await;
+            }
             drop(stop);
             assert_eq!(second.await.map(drop), Ok(()), "seed {seed}");
         });
