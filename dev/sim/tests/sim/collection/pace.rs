@@ -1,11 +1,12 @@
 //! What a round costs, and how it gives way to backups. Time is simulated, so it is the same in every run.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use cairn_collect::{Options, Progress};
 use cairn_core::{Result, SourceId};
 use cairn_ledger::{Lease, Role};
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::scenario;
@@ -36,14 +37,23 @@ fn a_round_slows_down_only_beside_more_backups_than_nodes_and_still_ends() {
             // The first round reads every tree, and later ones remember the lists. Only the pace may differ here.
             time_a_dry_run(&cluster).await.unwrap();
             sleep(Duration::from_secs(10)).await;
+            let steps = Arc::new(Mutex::new(Vec::new()));
+            let noted = steps.clone();
+            world.on_step(move |_, step| {
+                noted.lock().extend(step.starts_with("collect.mark").then(Instant::now))
+            });
             let ((_process, connection), mut backups, mut times) = (host.connect(), Vec::new(), Vec::new());
             for source in (0..4).map(SourceId) {
                 backups.push(Lease::open(&connection.ledger, Role::Backup { source }).await.unwrap());
                 times.push(time_a_dry_run(&cluster).await.unwrap().0);
             }
-            let (busy, least) = (times.pop().unwrap(), if work_millis == 0 { 1.5 } else { 2.0 });
-            let is_paced = |&quiet: &Duration| quiet.mul_f64(least) < busy && busy < quiet * 12;
-            assert!(times.iter().all(is_paced), "{times:?}, then {busy:?}");
+            // From the end of the first wave of marking to the end of the last, a round does little but work.
+            let marking = Vec::from_iter(steps.lock().chunks(2).map(|round| round[1] - round[0]));
+            for (times, least) in [(marking, 2.0), (times, if work_millis == 0 { 1.5 } else { 2.0 })] {
+                let [quiet @ .., busy] = <[_; 4]>::try_from(times).unwrap();
+                let is_paced = |&quiet: &Duration| quiet.mul_f64(least) < busy && busy < quiet * 12;
+                assert!(quiet.iter().all(is_paced), "{quiet:?}, then {busy:?}");
+            }
         });
     }
 }
