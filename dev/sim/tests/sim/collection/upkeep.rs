@@ -115,10 +115,11 @@ fn play_nights(nights: usize, nodes: usize, most_percent: u64, kind: Nights) {
                 sizes[sizes.len() - 1],
                 stored as f64 / 1.5 / live as f64
             );
-            // Some of the excess doesn't shrink with the data, and below 4 MB the percentage doesn't cover it.
-            let fixed_bytes = if kind == Nights::Dwindling { 320_000 } else { 0 };
+            // A chunk has a row in its pack's header and in each copy of the index. No percentage of a tiny one covers those.
+            let row_bytes =
+                if kind == Nights::Dwindling { 180 * Summary::of(&ledger).index_entries } else { 0 };
             assert!(
-                stored * 4 / 6 * 100 <= live * most_percent + fixed_bytes * 100,
+                stored * 4 / 6 * 100 <= live * most_percent + row_bytes * 100,
                 "{stored} bytes at 4+2 for {live} live ones"
             );
             skip_a_day(cluster);
