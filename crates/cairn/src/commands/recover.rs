@@ -1,8 +1,11 @@
 //! `cairn recover`
 
-use cairn_core::{Code, Level, Result, ensure, error};
+use cairn_core::{Code, Level, Result, SnapshotId, ensure, error};
 use cairn_format::snapshot::SnapshotRecord;
-use cairn_ledger::{Command, LOST_LEDGER_HOLD, Settings, keeping::GetRetention, messages::GetStatus};
+use cairn_ledger::{
+    Command, LOST_LEDGER_HOLD, LedgerClient, Settings, keeping::GetRetention, messages::GetStatus,
+    queries::GetRecovery,
+};
 use cairn_recovery::{Adopted, Plan, adopt, take_over};
 use serde_json::json;
 
@@ -66,6 +69,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             .map_or(0, |details| details.bytes)
     };
     adopt(&cluster, size_of, show).await?;
+    check_is_no_fill(&cluster.ledger).await?;
     let map = cluster.ledger.map().await?;
 
     // Only from level 3 can a ledger mark the snapshots that it can't vouch for.
@@ -96,6 +100,21 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let value = json!({ "ok": report.is_clean(), "on_hold": is_on_hold, "ledger": map.ledger.to_string(), "unverified_snapshots": unverified, "check": check::value(&report) });
     context.print(&value, || format!("{}\n{verdict}", check::text(&report)))?;
     check::exit(&report)
+}
+
+/// Only the fill knows what its mirror protects. No level records which of the two a ledger was made for, but a fill stores
+/// each snapshot's record again, and a recovery adopts them where they lie.
+async fn check_is_no_fill(ledger: &LedgerClient) -> Result<()> {
+    let Some((lineage, _)) = ledger.ask(GetRecovery).await? else { return Ok(()) };
+    let mut inherited = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+    inherited.retain(|(snapshot, _)| lineage.has_inherited(snapshot.record.writer));
+    ensure!(
+        inherited.is_empty() || inherited.iter().any(|(it, _)| lineage.has_inherited(it.object.id.writer())),
+        Invalid,
+        "this cluster was filled from a mirror, so run `cairn mirror fill` again; if that mirror is gone, set the lock and the \
+         holds that it had, and add --anew"
+    );
+    Ok(())
 }
 
 impl Args {

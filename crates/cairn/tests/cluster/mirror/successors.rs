@@ -283,6 +283,26 @@ fn the_advice_for_a_removed_hosts_name_holds_after_a_fill() -> Result<()> {
 }
 
 #[test]
+fn recover_ends_no_fill_unless_it_is_told_to_begin_anew() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (folder, url)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    let damaged = host.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &[])?;
+    let packs = files_in(&folder.join("packs"));
+    host.snapshot(&source(&cluster, 2, 1)?)?;
+    push(admin, &url, &[])?;
+    packs.iter().try_for_each(fs::remove_file)?;
+    let new = made_for(&url, admin)?;
+    assert_eq!(new.admin().run(&["mirror", "fill", &url])?.code, Some(1));
+    new.admin().run(&["forget", &damaged])?.ok()?;
+    let refusal = new.admin().run(&["recover", "--yes"])?;
+    assert!(refusal.code == Some(1) && refusal.stderr.contains("`cairn mirror fill` again"), "{refusal:?}");
+    new.admin()
+        .run(&["recover", "--anew", "--yes"])
+        .map(|ended| assert!(!ended.stderr.contains("mirror fill"), "{ended:?}"))
+}
+
+#[test]
 fn a_removal_can_be_taken_back_after_a_fill() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, (_, url), out) = (cluster.admin(), in_folder(&cluster), cluster.path("again.toml"));
