@@ -43,10 +43,31 @@ pub struct Filled {
     pub damaged_packs: u64,
 }
 
+/// Does the work again from a later manifest, if pushes have removed the catalogue that it was reading.
+async fn beside_pushes<T>(mirror: &Mirror, mut work: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+    loop {
+        let number = mirror.manifest().number;
+        match work().await {
+            Err(error) if mirror.was_overtaken(number, &error).await? => {}
+            outcome => return outcome,
+        }
+    }
+}
+
 /// Finishes the fill, if one is under way.
 pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Filled)) -> Result<Filled> {
-    let (ledger, site, manifest, mut filled) =
-        (&cluster.ledger, &mirror.site, mirror.manifest(), Filled::default());
+    let mut filled = Filled::default();
+    beside_pushes(mirror, async || go_on(cluster, mirror, &mut filled, &mut show).await).await?;
+    Ok(filled)
+}
+
+async fn go_on(
+    cluster: &Cluster,
+    mirror: &Mirror,
+    filled: &mut Filled,
+    mut show: impl FnMut(Filled),
+) -> Result<()> {
+    let (ledger, site, manifest) = (&cluster.ledger, &mirror.site, mirror.manifest());
     let (recovery, (mirroring, _)) = (ledger.ask(GetRecovery).await?, ledger.ask(GetMirroring).await?);
     // It may have pushed there while it waited for its check to pass.
     let is_own = manifest.ledger == ledger.map().await?.ledger;
@@ -63,7 +84,7 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
         "a later release wrote this mirror; upgrade Cairn"
     );
     let Some((_, Recovery::Adopting { next: mut first })) = recovery.filter(|_| mirroring.awaits_fill) else {
-        return Ok(filled);
+        return Ok(());
     };
     // The old cluster may have revoked, locked and pushed since `cairn init --mirror` read its hosts and settings.
     if ledger.refresh_map().await?.level >= Level::FOURTH {
@@ -75,11 +96,11 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
         packs.retain(|pack| pack.id >= first);
         for packs in packs.chunks(PACKS_A_STEP) {
             let output = open_writer(cluster).await?;
-            let batch = copy_packs(&copier, &output, packs, &mut filled).await?;
+            let batch = copy_packs(&copier, &output, packs, filled).await?;
             let next = ObjectId(packs[packs.len() - 1].id.0.saturating_add(1));
             commit(&output, Adoption { batch, snapshots: Vec::new(), first, next: Some(next) }).await?;
             first = next;
-            show(filled);
+            show(*filled);
         }
     }
     let mut parts = site.rows::<SnapshotRow>(&manifest.snapshots);
@@ -88,11 +109,10 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
         let snapshots = copy_records(&output, rows).await?;
         filled.snapshots += snapshots.len() as u64;
         commit(&output, Adoption { batch: Batch::default(), snapshots, first, next: Some(first) }).await?;
-        show(filled);
+        show(*filled);
     }
     let last = Adoption { batch: Batch::default(), snapshots: Vec::new(), first, next: None };
-    commit(&open_writer(cluster).await?, last).await?;
-    Ok(filled)
+    commit(&open_writer(cluster).await?, last).await
 }
 
 /// Takes in what the mirror has and the cluster lacks, once [`fill`] has ended and until a check has passed.
@@ -100,23 +120,35 @@ pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fille
 /// It asks the cluster's index, so it doesn't matter why chunks were left out: a pack was away, or known as damaged, or the
 /// fill began in another mirror or at an earlier push.
 pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Filled)) -> Result<Filled> {
+    let mut filled = Filled::default();
+    beside_pushes(mirror, async || take_the_rest(cluster, mirror, &mut filled, &mut show).await).await?;
+    Ok(filled)
+}
+
+async fn take_the_rest(
+    cluster: &Cluster,
+    mirror: &Mirror,
+    filled: &mut Filled,
+    mut show: impl FnMut(Filled),
+) -> Result<()> {
     let (ledger, site, manifest) = (&cluster.ledger, &mirror.site, mirror.manifest());
     if ledger.refresh_map().await?.level < Level::FOURTH {
         tracing::warn!("below format level 4 a fill can't take what it has left out; see `cairn level`");
-        return Ok(Filled::default());
+        return Ok(());
     }
     inherit(cluster, site, &manifest).await?;
     let copier = Copier::new(cluster, mirror, Pass::TopUp).await?;
-    let (mut parts, mut filled) = (site.rows::<PackRow>(&manifest.packs), Filled::default());
+    let mut parts = site.rows::<PackRow>(&manifest.packs);
+    filled.damaged_packs = 0;
     while let Some(packs) = parts.try_next().await? {
         for packs in packs.chunks(PACKS_A_STEP) {
             let output = open_writer(cluster).await?;
-            let batch = copy_packs(&copier, &output, packs, &mut filled).await?;
+            let batch = copy_packs(&copier, &output, packs, filled).await?;
             let is_news = !batch.packs.is_empty();
             commit(&output, Adoption { batch, snapshots: Vec::new(), first: ObjectId(0), next: None })
                 .await?;
             if is_news {
-                show(filled);
+                show(*filled);
             }
         }
     }
@@ -134,17 +166,20 @@ pub async fn top_up(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Fil
             .await?;
     }
     filled.snapshots = listed().await?.difference(&before).count() as u64;
-    Ok(filled)
+    Ok(())
 }
 
 /// What the mirror protects, and a fill couldn't take over because the cluster was below level 4. Ask it last, since the level may
 /// have risen meanwhile.
 pub async fn missed_protections(cluster: &Cluster, mirror: &Mirror) -> Result<BTreeSet<String>> {
-    let (site, manifest) = (&mirror.site, mirror.manifest());
-    if cluster.ledger.refresh_map().await?.level >= Level::FOURTH {
-        return inherit(cluster, site, &manifest).await.map(|()| BTreeSet::new());
-    }
-    protections_lacked(cluster, site, &manifest, &legacy(cluster, site, &manifest).await?).await
+    let compare = async || {
+        let (site, manifest) = (&mirror.site, mirror.manifest());
+        if cluster.ledger.refresh_map().await?.level >= Level::FOURTH {
+            return inherit(cluster, site, &manifest).await.map(|()| BTreeSet::new());
+        }
+        protections_lacked(cluster, site, &manifest, &legacy(cluster, site, &manifest).await?).await
+    };
+    beside_pushes(mirror, compare).await
 }
 
 /// The last that the mirror has heard from the cluster's predecessors.

@@ -6,10 +6,10 @@
 use std::{mem, ops::Range, sync::Arc, time::Duration};
 
 use cairn_client::{ChunkReader, ChunkSource};
-use cairn_core::{ChunkId, GroupId, Level, ObjectRef, Place, Result, error};
+use cairn_core::{ChunkId, Error, ErrorKind, GroupId, Level, ObjectId, ObjectRef, Place, Result, error};
 use cairn_ledger::Remnant;
 use cairn_store::{Ranges, Scattered};
-use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{
@@ -17,7 +17,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Kind, Manifest, Name, Site, SnapshotRow, index::Index, site::SHORT_TAIL_BYTES};
+use crate::{Kind, Manifest, Name, PackRow, Site, SnapshotRow, index::Index, site::SHORT_TAIL_BYTES};
 
 /// Twice this many places are remembered: 7 MB, or half of that on one core.
 const PLACES_KEPT: usize = 50_000;
@@ -166,6 +166,39 @@ impl Mirror {
         }
         latest.packs.insert(pack);
         latest.places.extend(listed.iter().map(|listed| (listed.entry.chunk, listed.entry.place)));
+    }
+
+    /// The list of packs, part by part and in the order of their ids. If pushes remove it meanwhile, it goes on in theirs.
+    pub fn packs(&self) -> impl Stream<Item = Result<Vec<PackRow>>> + Send + Unpin {
+        let open = || {
+            let manifest = self.manifest();
+            (manifest.number, self.site.rows::<PackRow>(&manifest.packs))
+        };
+        let step = move |(mut number, mut parts, last): (u32, _, Option<ObjectId>)| async move {
+            loop {
+                match TryStreamExt::try_next(&mut parts).await {
+                    Err(error) if self.was_overtaken(number, &error).await? => (number, parts) = open(),
+                    read => {
+                        let Some(mut packs): Option<Vec<PackRow>> = read? else { return Ok(None) };
+                        packs.retain(|pack| Some(pack.id) > last);
+                        let last = packs.last().map(|pack| pack.id).or(last);
+                        return Ok(Some((packs, (number, parts, last))));
+                    }
+                }
+            }
+        };
+        let (number, parts) = open();
+        Box::pin(stream::try_unfold((number, parts, None), step))
+    }
+
+    /// Whether pushes may have removed what failed to be read of manifest `number`. It has then moved on to the newest.
+    pub(crate) async fn was_overtaken(&self, number: u32, failure: &Error) -> Result<bool> {
+        if !failure.is(ErrorKind::NotFound) {
+            return Ok(false);
+        }
+        *self.refreshed.lock().await = None;
+        self.refresh().await?;
+        Ok(self.manifest().number > number)
     }
 
     /// Later pushes may have removed objects that our manifest names.

@@ -53,7 +53,7 @@ pub async fn check_mirror(
     }
     sets.copies.sort();
 
-    let (mut parts, mut first) = (site.rows::<PackRow>(&manifest.packs), 0);
+    let (mut parts, mut first) = (mirror.packs(), 0);
     while let Some(packs) = parts.try_next().await? {
         for lot in packs.chunks(LOOKS_AT_ONCE) {
             let last = lot[lot.len() - 1].id.0;

@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use cairn_lab::{
-    harness::{Client, ClusterSpec, LocalCluster},
+    harness::{Client, ClusterSpec, LocalCluster, Process},
     manifest::Manifest,
 };
 
@@ -300,6 +300,26 @@ fn recover_ends_no_fill_unless_it_is_told_to_begin_anew() -> Result<()> {
     new.admin()
         .run(&["recover", "--anew", "--yes"])
         .map(|ended| assert!(!ended.stderr.contains("mirror fill"), "{ended:?}"))
+}
+
+#[test]
+fn a_fill_goes_on_beside_pushes() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (_, url)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    host.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &[])?;
+    let new = made_for(&url, admin)?;
+    new.hooks().arm("mirror.filled")?;
+    let fill = Process::start(&mut new.admin().command(&["mirror", "fill", &url]))?;
+    let stop = new.hooks().reached("mirror.filled")?;
+    let files = source(&cluster, 2, 1)?;
+    let later = host.snapshot(&files)?;
+    for _ in 0..2 {
+        push(admin, &url, &[])?;
+    }
+    stop.resume()?;
+    fill.wait()?.ok()?;
+    Manifest::of(&files)?.expect_same(&new.admin().restored(&later, &files)?)
 }
 
 #[test]

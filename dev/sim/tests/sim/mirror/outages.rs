@@ -474,3 +474,19 @@ fn a_push_that_goes_on_sends_no_repacked_chunk_again() {
         assert_eq!(super::read_all(&scene.cluster, &scene.host.keys, objects).await.unwrap().len(), 2);
     });
 }
+
+#[test]
+fn the_list_of_packs_can_be_read_though_pushes_have_replaced_it() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 1).await;
+        let mirror = scene.open().await.unwrap();
+        for _ in 0..2 {
+            scene.push().await.unwrap();
+        }
+        let newest = scene.open().await.unwrap();
+        assert_eq!(mirror.packs().try_concat().await.unwrap(), packs_of(&newest).await);
+        let list = newest.manifest().packs[0].copies.map(|id| Name::Object(Kind::Catalogue, id).to_string());
+        scene.server.remove(list.into()).await.unwrap();
+        assert!(mirror.packs().try_concat().await.is_err());
+    });
+}
