@@ -3,7 +3,7 @@
 use std::{io::IsTerminal, time::Duration};
 
 use cairn_core::{Result, ensure};
-use cairn_ledger::{Command, MirrorSchedule, queries::GetMirroring};
+use cairn_ledger::{Command, MirrorSchedule, keeping::GetUsage, queries::GetMirroring};
 use cairn_mirror::{
     Address, Buckets, Filled,
     push::{self, Phase, Progress},
@@ -215,6 +215,15 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
             output::escape(protection)
         ));
     }
+    let mut over_quota = cluster.ledger.ask(GetUsage).await?;
+    over_quota.retain(|host| host.quota_bytes.is_some_and(|quota| host.stored_bytes >= quota));
+    let over_quota = Vec::from_iter(over_quota.into_iter().map(|host| host.name));
+    for host in over_quota.iter().map(output::escape) {
+        output::note(&format!(
+            "warning: host {host} can't back up, since it is over its quota with the forgotten snapshots that the mirror had \
+             kept; raise that with `cairn host set {host} --quota`, until you have forgotten and collected those again"
+        ));
+    }
     let verdict = if report.is_clean() && !missed.is_empty() {
         "Backups and restores work, but nothing is deleted yet. Below format level 4 a fill can't take over what \
          is named above. Set that by hand, or let the level rise, and run `cairn mirror fill` again before any push."
@@ -225,7 +234,7 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
     } else {
         "Backups, restores and pushes work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
     };
-    let value = json!({ "ok": report.is_clean() && missed.is_empty(), "missed": missed, "bytes_copied": bytes, "damaged_packs": damaged_packs, "check": check::value(&report) });
+    let value = json!({ "ok": report.is_clean() && missed.is_empty(), "missed": missed, "over_quota": over_quota, "bytes_copied": bytes, "damaged_packs": damaged_packs, "check": check::value(&report) });
     context.print(&value, || format!("{}\n{verdict}", check::text(&report)))?;
     check::exit(&report)
         .map(|exit| if report.is_clean() && !missed.is_empty() { Exit::Incomplete } else { exit })

@@ -311,15 +311,33 @@ fn a_fill_goes_on_beside_pushes() -> Result<()> {
     let new = made_for(&url, admin)?;
     new.hooks().arm("mirror.filled")?;
     let fill = Process::start(&mut new.admin().command(&["mirror", "fill", &url]))?;
-    let stop = new.hooks().reached("mirror.filled")?;
+    new.hooks().reached("mirror.filled")?;
     let files = source(&cluster, 2, 1)?;
     let later = host.snapshot(&files)?;
     for _ in 0..2 {
         push(admin, &url, &[])?;
     }
-    stop.resume()?;
+    new.hooks().release("mirror.filled")?;
     fill.wait()?.ok()?;
     Manifest::of(&files)?.expect_same(&new.admin().restored(&later, &files)?)
+}
+
+#[test]
+fn a_fill_names_the_hosts_that_forgotten_snapshots_put_over_their_quota() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (cluster.admin(), in_folder(&cluster));
+    let snapshot = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    cluster.host("db")?;
+    push(admin, &url, &[])?;
+    admin.run(&["forget", &snapshot])?.ok()?;
+    admin.run(&["gc", "--purge"])?.ok()?;
+    for host in ["web", "db"] {
+        admin.run(&["host", "set", host, "--quota", "100KB"])?.ok()?;
+    }
+    push(admin, &url, &[])?;
+    let new = made_for(&url, admin)?;
+    assert_eq!(new.admin().json(&["mirror", "fill", &url])?["over_quota"], serde_json::json!(["web"]));
+    Ok(())
 }
 
 #[test]
