@@ -23,9 +23,11 @@ case "${0##*/} $*" in
     "lvs --noheadings --options=lv_name vg") printf '  %s\n' data * ;;
     "lvs --noheadings --options=lv_path vg/"*) echo "  $PWD/${3#vg/}" ;;
     "lvcreate --snapshot --extents=10%ORIGIN --name "*" vg/data")
-        fsfreeze -f $W/disk; cp --sparse=always $W/image $4 || true; fsfreeze -u $W/disk
+        fsfreeze -f $W/disk; cp --sparse=always $W/image $W/replayed || true; fsfreeze -u $W/disk
         # A snapshot is writable, and a mount replays its log. A read-only loop device would refuse that.
-        mount -o $(findmnt -no FSTYPE $W/disk | sed 's/xfs/nouuid/; s/ext4/rw/') $4 $W/spare; umount $W/spare ;;
+        mount -o $(findmnt -no FSTYPE $W/disk | sed 's/xfs/nouuid/; s/ext4/rw/') $W/replayed $W/spare; umount $W/spare
+        # Any process may keep that loop device for a moment, and `mount` would refuse the file a read-only one meanwhile.
+        cp --sparse=always $W/replayed $4; rm $W/replayed ;;
     "lvremove --yes vg/"*) ! findmnt -rno TARGET | grep "/${2#vg/}$" && rm ${2#vg/} ;;
     *) echo "Failed to find logical volume" >&2; exit 5 ;;
 esac

@@ -195,6 +195,19 @@ fn a_move_on_a_server_is_seen_through_the_mounts_cache() {
 }
 
 #[test]
+fn a_move_within_the_second_of_a_folders_last_change_is_seen_however_wrong_the_servers_clock_is() {
+    for second in [1_000_000_000, 4_000_000_000] {
+        let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+        shell(served.path(), "mkdir z; echo seen >seen; echo mail >z/mail").unwrap();
+        let server = Server { folders_second: Some(second), ..Server::of(served.path(), Duration::ZERO) };
+        let Some(_share) = server.mount(host.source.path()) else { return };
+        at_step(&mut host, 0, served.path(), "mv z/mail mail");
+        assert_eq!(host.back_up().flaws, [""; 0]);
+        assert!(saved_marks(&host).contains(&"mail".into()));
+    }
+}
+
+#[test]
 fn two_trees_with_the_same_times_that_swap_names_on_a_share_are_both_saved() {
     let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
     let plant =

@@ -75,6 +75,16 @@ impl<'a> Worker<'_, 'a> {
         let changes_show = must_list
             && standing.is_wanted
             && (self.stages.trust.clock.has_left(ctime) || Moment::now().is_far_before(ctime));
+        // A server's clock may be wrong. The first look would wait for each newer folder, so it leaves those to the next.
+        let rest = if changes_show {
+            self.stages.trust.rest_of_servers_tick(&before)
+        } else {
+            std::time::Duration::ZERO
+        };
+        let is_tick_over = rest.is_zero() || self.moves.look != Look::First;
+        if is_tick_over {
+            std::thread::sleep(rest);
+        }
         let (folder, (names, is_listed)) =
             Folder::open(above, name, standing.stand_in(), standing.folder_flags(), |directory| {
                 Ok(match must_list.then(|| self.scope.chosen_names(directory, standing)) {
@@ -89,6 +99,7 @@ impl<'a> Worker<'_, 'a> {
         let below = above.map(|above| above.ground()).unwrap_or_default();
         let ground = self.stages.trust.folder(&below, name, folder.descriptor()?.as_fd(), &folder.status);
         folder.ground.get_or_init(|| ground);
+        let changes_show = changes_show && (is_tick_over || !ground.has_foreign_clock());
         if let Some(above) = above {
             self.note_border(above, &folder, standing)?;
         }

@@ -13,6 +13,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     os::fd::{AsFd, BorrowedFd},
+    time::Duration,
 };
 
 use cairn_core::Level;
@@ -110,6 +111,8 @@ pub struct Trust {
     unchecked: Mutex<BTreeSet<u64>>,
     direct_writers: DirectWriters,
     server_clocks: ServerClocks,
+    /// As the folders show them. Anyone can set those times on some shares, so no file's stamp rests on them.
+    folder_clocks: ServerClocks,
 }
 
 impl Trust {
@@ -220,6 +223,17 @@ impl Trust {
         self.origins
             .get(&status.device)
             .map_or_else(|| self.clock.has_left(ctime), |origin| origin.clock.had_left(ctime))
+    }
+
+    /// How long a change to this folder may still leave its ctime as it is, if it is on a share that counts in coarse steps.
+    pub fn rest_of_servers_tick(&self, folder: &Status) -> Duration {
+        let is_local =
+            || self.devices.read().get(&folder.device).is_some_and(|it| it.kind != FileSystem::Unknown);
+        if clock::resolution(folder.stamp.ctime) < 10 * clock::MILLISECOND || is_local() {
+            return Duration::ZERO;
+        }
+        self.folder_clocks.note(folder);
+        self.folder_clocks.rest_of_tick(folder)
     }
 
     pub fn is_vouched_for(&self, device: u64) -> bool {

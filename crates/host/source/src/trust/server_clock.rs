@@ -58,7 +58,7 @@ impl ServerClocks {
     }
 
     /// How much of the ctime's tick may be left.
-    fn rest_of_tick(&self, status: &Status) -> Duration {
+    pub fn rest_of_tick(&self, status: &Status) -> Duration {
         let (ctime, least) = (status.stamp.ctime, self.least.lock().get(&status.device).copied());
         let passed = least.map_or(0, |least| (least + self.elapsed() - nanoseconds(ctime)).max(0));
         Duration::from_nanos((resolution(ctime) + LONGEST_STEP - passed).max(0) as u64)
