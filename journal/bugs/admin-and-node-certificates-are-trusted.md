@@ -16,4 +16,8 @@ No check at Raft's door can close the first. A node's key lies on its machine, s
 checked without keys, and nor can the ledger's age, on which the lock runs. So each node would have to keep a lock and a clock of its own, and its retired shards for that long. That is possible, and
 wasn't built: it doubles the time until space comes back, and a full cluster could no longer collect its way out.
 
+**What was built.** `cairn operator revoke admin`, as a flag in the ledger of level 4. On the real programs the leaked copy could then neither restore from the cluster nor run `recover`. But it still restored
+from the mirror, which asks for no certificate. And the true admin, whose file is the same, was locked out for good: no `host add`, no `recover`. A successor's certificate would come from an authority that the thief can derive
+(`Authority::from_seed`), as can any node's. So a fix needs a new authority on every machine, and new keys for every backup. It was left out.
+
 Open, as limits of the threat model. The script shows the second.

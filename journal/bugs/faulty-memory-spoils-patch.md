@@ -22,3 +22,4 @@ the same page of the kernel's cache. One that flips between a chunk's naming and
 
 **Why it has no script.** What is left needs a bit to flip in the backup's own memory, between two steps with no system call at which a script could stop it. A script
 could change what a read returns, but no program could tell that from the file's own bytes, so no fix could make it pass.
+Nor can a Rust test show it: it would need a hook in the product that flips the bit, and a second check could only move that hook to after itself.

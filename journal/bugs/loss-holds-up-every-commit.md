@@ -9,7 +9,10 @@ interrupted starts over.
 
 **Why it stays.** Collection moves chunks without knowing whose they are, so any snapshot may need that pack. Committing
 sooner could confirm a backup that doesn't restore. The bound that each host has from level 4 doesn't help, since it covers those packs too.
-Nor does noting whose chunks a pack holds, as other hosts reuse them. Only a mark, or the host's own pass, can tell. No fix was built.
+Nor does noting whose chunks a pack holds, as other hosts reuse them. Only a mark, or the host's own pass, can tell.
 
-**Why it has no script.** The wait ends with the assessment, whose length grows with the snapshots to be marked. On a cluster that a script can fill in minutes, we expect
-only a stopwatch to tell it from an ordinary commit, and no script asserts a speed. None was tried. The two tests above show the wait.
+**What was built.** A backup of files that doesn't wait, and makes its second pass at once. In the simulation it commits while the assessment is held up. But then every host looks up all of
+its parent after any such loss, hit or not, which is what [the bounds](../bounding-a-loss.md) were made to end. A stream can't make a second pass, and would still wait. It was left out.
+
+**Test.** `losses::a_bystander_does_not_wait_after_the_loss_of_a_pack_that_collection_wrote` is expected to fail. It has no script: the wait ends with the assessment, and only
+a build for tests can hold that up.

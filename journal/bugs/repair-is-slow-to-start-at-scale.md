@@ -19,3 +19,6 @@ node over half an hour. Each lot also rewrote tables, and could compact shards t
 65,536, and `sweeping::thousands_of_retired_packs_wait_for_one_digest_of_a_busy_ledger_and_not_for_many` counts the digests.
 
 That this slowed the six nodes isn't shown. Compaction of small shards may have, and a round still waits for it.
+
+**Why it has no test that is expected to fail.** A round waits for the sweep on purpose, so that the space is free when `gc` says so. The wait ends, and its result is right. Only its length is at
+fault, and no test asserts a speed.

@@ -56,6 +56,27 @@ fn a_bystander_neither_waits_for_the_assessment_nor_looks_anything_up() {
     });
 }
 
+/// An expected failure. The verdict never comes, so a commit that waits for it ends in another pass.
+#[test]
+#[should_panic = "open bug loss-holds-up-every-commit"]
+fn a_bystander_does_not_wait_after_the_loss_of_a_pack_that_collection_wrote() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        plant(cluster, &host, &Vec::from_iter((8..17).map(|file| sealed(&host, file)))).await?;
+        host.back_up(&Tree::of([8])).await?;
+        cluster.collect().await?;
+        let copy = pack_of(cluster, &host, 8).await?;
+        assert_eq!(cluster.ledger().packs().of_writer(copy.writer()).unwrap().host, None);
+        let (bystander, tree) = (cluster.enrol("bystander").await, Tree::of(20..28));
+        bystander.back_up(&tree).await?;
+        let _assessing = cluster.world.stop_at("collect.marking");
+        cluster.admin.ledger.submit(Command::Reject(vec![copy])).await?;
+        let snapshot = bystander.back_up(&tree).await?;
+        bystander.restore(snapshot, &tree).await?;
+        assert!(bystander.passes() == 2, "open bug loss-holds-up-every-commit");
+        Ok(())
+    });
+}
+
 /// Both rely on the same writer, but only one on the pack that it loses.
 #[test]
 fn a_host_that_may_be_hit_waits_for_the_verdict_and_starts_over_only_if_it_is() {
