@@ -15,3 +15,4 @@ No command changes, so it works at any level. The ledger goes on calling the pac
 
 **Tests.** In the index's `damage`: `a_rebuild_waits_for_the_nodes_of_a_rejected_pack`, `a_rejected_pack_that_a_rebuild_could_not_read_gets_its_entries_back`
 and `a_pack_whose_header_was_read_through_wrong_parity_gets_its_entries_back`.
+On the real programs, a rejected pack's header and the segments were spoilt, and the header was put right after the rebuild. A snapshot that needed only sound chunks then restored, and with 0.3.0 it didn't.
