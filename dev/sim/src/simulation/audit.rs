@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use cairn_core::{ChunkId, GroupId, NodeId, ObjectId, Result};
-use cairn_ledger::{Command, Policy};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, Policy, keeping::GetRetention};
 use cairn_store::{Redundancy, ShardHeader};
 use futures::future::join_all;
 
 use super::{
-    Finale, Run,
+    Run,
     census::{Store, content},
     disaster,
     watch::read_index,
@@ -33,10 +33,12 @@ pub async fn end_storm(run: &Run) {
 pub async fn audit(run: &Run) {
     let cluster = &run.cluster;
     tracing::info!("the audit begins");
-    if run.scenario.finale == Some(Finale::Recovery) {
-        let release = Command::ReleaseHold(cairn_ledger::LOST_LEDGER_HOLD.into());
-        cluster.admin.ledger.submit(release).await.expect("P6: the ledger is back");
-    }
+    let holds = cluster.admin.ledger.ask(GetRetention).await.expect("P6: the ledger is back").holds;
+    // The storm's recoveries always find the last leader's copy.
+    assert!(
+        !holds.0.contains_key(LOST_LEDGER_HOLD),
+        "a recovery holds everything, though no commit was lost"
+    );
     super::guarding::audit(run).await;
     until_settled(cluster).await;
     if run.is_ruined() {
