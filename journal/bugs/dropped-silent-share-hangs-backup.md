@@ -8,4 +8,4 @@ Scripts: `dropped-silent-share-hangs-backup`. Found by an independent test of ba
 
 **Fix.** A path on a share is probed first, and a silent one isn't gone. That costs such a backup 15 s. So is a path with a symlink on its way, which may lead to one.
 
-**Test.** `mounting::asking_for_the_device_of_a_silent_or_dead_mount_fails_in_time`, for the probe. Only the script shows the choice of the series.
+**Test.** `mounting::asking_for_the_device_of_a_silent_or_dead_mount_fails_in_time`, for the probe. `series::identity::a_silent_share_that_is_no_longer_named_holds_up_no_backup` shows the choice of the series.

@@ -13,7 +13,8 @@ that the base has them, and noise elsewhere. It reads the bases' signatures agai
 patch to the stand-ins, and the result must have the region's name. Otherwise the backup fails, and says to test the memory.
 
 **Test.** `whichever_bit_flips_a_patch_passes_only_if_it_gives_the_content` flips each bit of a patch, and of its matches' places, and compares the verdict with the
-real bases. No flip was produced in a running process.
+real bases. `a_bit_that_flips_while_a_patch_is_made_fails_the_backup` changes a chunk after it was named, since the first test passes if no backup calls the rehearsal.
+No flip was produced in a running process.
 
 **Cost.** A night on which every chunk of a 128 MiB file became a patch took 0.48-0.51 s of processor time, against 0.38-0.39 (three runs each, development builds). Other nights don't pay.
 

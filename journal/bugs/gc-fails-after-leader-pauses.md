@@ -12,3 +12,5 @@ check's requests do the same.
 **Test.** `collection::grace::a_collection_that_waits_behind_another_outlasts_a_pause_of_the_leader`.
 
 The test's first form passed without the fix. The round ahead must be one that no caller awaits, as a scheduled one is.
+Its second form did too, once the caller emptied the trash: after a simulated pause the leader's call has always ended before it learns that it is deposed.
+So the test now also cuts the nodes off from each other, and demands that the caller gets no report from the moment that the leader steps down.

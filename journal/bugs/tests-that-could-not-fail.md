@@ -35,7 +35,19 @@ takes at least 2.59 times as long. Without it the least is 1.63, so the first li
 **Wrong guesses.** We took the excess over dwindling data for a night's lag, but measured against the night before it still broke the limit.
 A test of direct writes without a loop device read the file twice, since others write to that disk, so it was dropped.
 
-**Still weak.** `a_collection_that_waits_behind_another_outlasts_a_pause_of_the_leader` passes if `Collector::serve` stops asking whether its
-node still leads, and also with the old mistake put back, a job that empties the trash before its loop of retries. That step has moved to the caller, which alone mends the bug.
-The test would need the leader to learn that it is deposed within one 200 ms call, and after a simulated pause that call has always timed out first. The ledger's size over sixty nights leaves out the audit record, which has a bound of its own.
-The cold ext4 still takes the best of three nights, and the limits above for a paced round, dwindling data and dense patching are still looser than at first.
+A last pass went through the tests that were still looser than at first.
+
+| Test | Was | Now |
+|---|---|---|
+| Two of nightly pipes | They varied `INVOCATION_ID`, which Cairn ignores, in place of `NIGHT` | They vary each. With `NIGHT` the series stay the same, as the first form demanded, but the night before is kept too. That is the cost of the rule of feeders: nothing tells `NIGHT` from `DATABASE` |
+| A paced round | 1.5 times as long on idle machines | Its marking must take twice as long, in all 40 runs. The least is 2.17. The whole round keeps its limits, since most of an idle one is messages and polls |
+| Dwindling data | 115% and 0.32 MB | 115% and 180 bytes for each entry of the index, which is 0.12 to 0.25 MB. The most is 166. The disks' listings showed three copies of the index, and packs that outweigh their tiny chunks. Removed shards were a small part |
+| Dense patching | Under 50% | Under 45%, where it costs 44.7%, and under 25% on the first night of each week. The first limit of 25% was for a cache of whole bases, which went for speed and not for a fix |
+| A small shard's seeks | Up to three, and under 1,000 bytes | Exactly three, and exactly its record. Two of them are the cost of writing no zeros ahead |
+| The cold ext4 | One night of three | Two of three. No night of over 200 on a busy machine came above 577 requests, where the limit is 700. But the scout comes in by the clock, so a busy machine can spoil a night |
+| The storm | It released `lost-ledger` after every recovery | That hold fails the seed. None of 377 recoveries in 2,500 seeds set it. `successors.rs` has the cases in which it is due |
+| A collection behind another | It passed without its fix | It fails if a deposed leader still reports |
+
+Two fixes had tests of their helpers alone, and would have passed with the call left out: the rehearsal of patches, and the probe of a share that is no longer named. Each now has a test of the whole.
+
+**Still weak.** The ledger's size over sixty nights leaves out the audit record, which has a bound of its own. The test of a check's memory covers its sets, and not a whole check.
