@@ -7,7 +7,6 @@ Found by an independent test of mounts, by a model.
 **Cause.** Only the mount points of the first and the last table were compared. Mounts' ids wouldn't help, since they are used again.
 
 **Fix.** The walk notes each mount point at which it opens a folder of the mount above. A lasting one that it was to enter is named.
-
-**Limits.** This doesn't see a mount that a named symlink crosses, or one of a `--read-from` folder. Those are named only if they are still away at the end.
+Where a named symlink or `--read-from` leads elsewhere, it asks whether the folder that it has opened was hidden by a mount at the start.
 
 **Test.** `series::mounts::a_disk_that_is_away_at_its_turn_is_named_though_it_comes_back`.

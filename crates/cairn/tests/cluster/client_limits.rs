@@ -57,8 +57,8 @@ fn a_backup_whose_threads_take_every_task_still_saves_each_share() -> Result<()>
     let (host, home, uid) = (cluster.host("a")?, tempfile::tempdir()?, 10_000_000 + std::process::id());
     (0..200).try_for_each(|file| write(&home.path().join(format!("served/{file}")), &noise(file, 20_000)))?;
     let script = r#"cp "$1" cairn; cp "$2" a.toml; chown -R $3 .
-        trap 'umount -l top/*' EXIT
-        for share in a b c d; do mkdir -p top/$share; bindfs served top/$share; done
+        trap 'umount -l top/*/share' EXIT
+        for folder in a b c d e f g h; do mkdir -p top/$folder/share; bindfs served top/$folder/share; done
         setpriv --reuid $3 --regid $3 --clear-groups prlimit --nproc=5 \
             ./cairn --config a.toml --cache-dir cache --json backup top"#;
     let mut command = Command::new("unshare");
@@ -67,6 +67,6 @@ fn a_backup_whose_threads_take_every_task_still_saves_each_share() -> Result<()>
         .args([&host.binary, &host.config])
         .arg(uid.to_string());
     let backup = Process::run(command.current_dir(home.path()))?.ok()?;
-    assert_eq!(serde_json::from_str::<serde_json::Value>(&backup.stdout)?["files"], 800);
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&backup.stdout)?["files"], 1600);
     Ok(())
 }

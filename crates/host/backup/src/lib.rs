@@ -153,18 +153,18 @@ impl Files {
 
     /// Takes in what has come and gone while the walk ran.
     fn look_back(&self, survey: &mut Survey, report: &report::Report) {
-        let table = Table::read();
+        let (table, away) = (Table::read(), self.met.take_away());
         survey.look_again(
             &self.layout(&table),
             |point| table.is_automounted(point),
             |point| self.leads_into(point) && !self.bare_mounts.contains(point),
-            &self.met.take_away(),
+            &away,
         );
         let flaws = report.observer.first_flaws();
         for path in BTreeSet::from_iter(
             self.stand_ins
                 .removed(&self.mounts)
-                .chain(self.ways.unmounted_stand_ins(&table).filter(|path| self.leads_into(path))),
+                .chain(self.ways.unmounted_stand_ins(&table, &away).filter(|path| self.leads_into(path))),
         ) {
             if !flaws.iter().any(|flaw| flaw.path == path.as_os_str().as_bytes()) {
                 report.flaw(

@@ -60,12 +60,22 @@ impl Ways {
         Self { saved, real, links, stand_in_mounts }
     }
 
-    /// The paths that are read from a folder which has lost a mount since. What lies beneath that looks like any folder.
-    pub fn unmounted_stand_ins(&self, table: &Table) -> impl Iterator<Item = &Path> {
+    /// The paths that are read from a folder which has lost a mount since, or whose mount the walk found `away`. What lies beneath
+    /// that looks like any folder.
+    pub fn unmounted_stand_ins(
+        &self,
+        table: &Table,
+        away: &BTreeSet<PathBuf>,
+    ) -> impl Iterator<Item = &Path> {
         let has_gone = |point: &Path| {
             table.holding(point).is_none_or(|row| row.point != point) && !table.is_automounted(point)
         };
-        self.stand_in_mounts.iter().filter(move |(point, _)| has_gone(point)).map(|(_, path)| &**path)
+        let gone = self.stand_in_mounts.iter().filter(move |(point, _)| has_gone(point));
+        let missed = self
+            .stand_in_mounts
+            .iter()
+            .filter(|(point, path)| away.contains(path) && !table.is_automounted(point));
+        gone.chain(missed).map(|(_, path)| &**path)
     }
 
     /// All that the walk reads lies at or below these.

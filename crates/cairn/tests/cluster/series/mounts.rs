@@ -146,13 +146,20 @@ fn a_disk_that_goes_during_its_first_backup_is_not_named_if_it_had_nothing_to_sa
 
 #[test]
 fn a_disk_that_is_away_at_its_turn_is_named_though_it_comes_back() -> Result<()> {
-    let Some(rig) = Rig::new()? else { return Ok(()) };
-    // The backup opens the pipe beneath the mount point after that folder, and can't end before the pipe does.
-    let before = format!("mkfifo mnt/pipe; {MOUNT_DISK}; mkfifo mnt/pipe");
-    let change = "umount mnt; ( (exec >mnt/pipe; mount -t tmpfs none mnt; echo rows) & )";
-    let run = during_the_wait(&rig, &before, change, &["--job=all", ".", "mnt/pipe"])?;
-    let is_named = run.stderr.contains("mnt: can't be read: it was unmounted");
-    assert!(run.code == Some(3) && is_named, "{}", run.stderr);
+    let cases = [
+        (&[".", "mnt/pipe"][..], "mnt: "),
+        (&["link", "link/pipe"], "link: "),
+        (&["srv", "home", "home/pipe", "--read-from", "home=mnt"], "home: "),
+    ];
+    for (args, named) in cases {
+        let Some(rig) = Rig::new()? else { return Ok(()) };
+        // The backup opens the pipe beneath the mount point after that folder, and can't end before the pipe does.
+        let before = format!("ln -s mnt link; mkfifo mnt/pipe; {MOUNT_DISK}; mkfifo mnt/pipe");
+        let change = "umount mnt; ( (exec >mnt/pipe; mount -t tmpfs none mnt; echo rows) & )";
+        let run = during_the_wait(&rig, &before, change, &[&["--job=all"], args].concat())?;
+        let is_named = run.stderr.lines().any(|line| line.contains(named) && line.contains("unmounted"));
+        assert!(run.code == Some(3) && is_named, "{named}{}", run.stderr);
+    }
     Ok(())
 }
 

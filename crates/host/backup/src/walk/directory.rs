@@ -103,6 +103,10 @@ impl<'a> Worker<'_, 'a> {
         if let Some(above) = above {
             self.note_border(above, &folder, standing)?;
         }
+        let is_detour = standing.follows_symlink || standing.stand_in().is_some();
+        if is_detour && self.scope.mounts.was_hidden(folder.descriptor()?.as_fd()) {
+            self.scope.met.note_away(folder.path());
+        }
         if was_saved && ground.has_foreign_clock() {
             let may_hide_swap = has_changed && !numbers_by_file(folder.descriptor()?.as_fd());
             folder

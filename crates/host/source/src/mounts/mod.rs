@@ -165,6 +165,12 @@ impl Mounts {
         latest().and_then(|latest| latest.at(directory, name)).or_else(|| self.first.at(directory, name))
     }
 
+    /// Whether `folder` was hidden by a mount when the backup began, so that this mount is away now.
+    pub fn was_hidden(&self, folder: BorrowedFd) -> bool {
+        let path = fs::read_link(format!("/proc/thread-self/fd/{}", folder.as_raw_fd()));
+        path.ok().zip(id_of(folder)).is_some_and(|(path, id)| self.first.table.lies_beneath(&path, id))
+    }
+
     /// Fails if the file system that `name` leads to doesn't answer. An answer that is an error will do.
     pub fn ensure_answers(&self, directory: BorrowedFd, name: &[u8], path: &Path) -> io::Result<()> {
         if !self.silent.lock().contains(path) {

@@ -163,6 +163,12 @@ impl Table {
         })
     }
 
+    /// Whether the mount `id` is one of those that a path without symlinks passes, but not the one that it leads into.
+    pub fn lies_beneath(&self, path: &Path, id: u64) -> bool {
+        let passed = std::iter::successors(self.holding(path), |row| self.row(row.parent));
+        passed.take(self.rows.len()).any(|row| row.parent == id)
+    }
+
     /// Each path that leads to the same folder as this one, which has no symlinks, through any mount of its file system.
     pub fn paths_to(&self, path: &Path) -> Vec<PathBuf> {
         let Some(own) = self.holding(path) else { return vec![path.into()] };
