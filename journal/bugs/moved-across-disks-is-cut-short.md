@@ -14,5 +14,8 @@ and another that was removed.
 **Test.** `a_file_that_is_copied_to_another_disk_and_then_removed_is_saved_whole`.
 
 **A date that isn't in the past.** A later test, by a model, found that an original dated in the future was still cut short, since its copy's mtime rises like a log's. The sign is now that the mtime was *set*:
-a write makes it equal to the ctime. On a share, whose ctimes may be anything, it must have passed the ctime, or have leapt over a day ahead. So a share without ctimes still hides a date that is less far ahead.
+a write makes it equal to the ctime. On a share, whose ctimes may be anything, it must have passed the ctime, have leapt over a day ahead, or be ahead of our clock in the first sweep.
 A local log that also had its mode or an attribute changed is read once more in each sweep. The test is `a_copy_that_gets_a_later_date_once_it_is_whole_is_saved_whole`.
+
+**Open.** On a share without ctimes, a copy that gets a date within the backup's own time has just the status of a log that was written then, so no look at it can tell. The script shows that.
+Reading every file that has grown on a share again would close it, and wasn't built: each would be a setback for the looks, and busy shares already exit 3 too easily.

@@ -343,7 +343,9 @@ fn a_copy_that_gets_a_later_date_once_it_is_whole_is_saved_whole() {
     let finish = "tail -c +4 z/video >>a/video; touch -r z/video a/video; rm z/video";
     let future = [None, Some(true), Some(false)].map(|has_ctimes| (has_ctimes, "now", "2090-01-01"));
     // The last original's date has passed by the time that the copy gets it.
-    for (has_ctimes, copy, original) in future.into_iter().chain([(None, "-2 minutes", "-1 minute")]) {
+    for (has_ctimes, copy, original) in
+        future.into_iter().chain([(Some(false), "now", "+1 hour"), (None, "-2 minutes", "-1 minute")])
+    {
         let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
         let server =
             has_ctimes.map(|has_ctimes| Server { has_ctimes, ..Server::of(served.path(), Duration::ZERO) });

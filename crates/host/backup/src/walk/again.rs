@@ -10,7 +10,7 @@ use super::{
     identity::{CLOCK_ERROR_SECONDS, Identity, Saved},
     job::SMALL_FILE_BYTES,
     looks::Look,
-    moment::Birth,
+    moment::{Birth, Moment},
     names::Hint,
     old::OldListing,
     sight::{Seen, Sight, Site},
@@ -107,8 +107,12 @@ impl<'a> Worker<'_, 'a> {
     /// may have been read before it was whole, and the original have gone before its turn.
     fn is_finished_copy(&self, site: &Site<'_, 'a>, hint: Hint, old: &Saved) -> bool {
         let pause = if self.moves.sweeps == 1 { FIRST_COPY_PAUSE_SECONDS } else { COPY_PAUSE_SECONDS };
+        // A log's mtime is ahead too if its server's clock is, so that counts only once.
+        let is_ahead =
+            |mtime| self.moves.sweeps == 1 && mtime != old.entry.mtime && Moment::now().is_far_before(mtime);
         let is_dated = |status: Status| {
-            status.file_type == FileType::RegularFile && old.has_been_dated(site.folder, &status)
+            status.file_type == FileType::RegularFile
+                && (old.has_been_dated(site.folder, &status) || is_ahead(status.mtime()))
         };
         self.moves.look == Look::Sweep
             && matches!(old.entry.kind, Kind::File(_))
