@@ -7,7 +7,7 @@ Scripts: `drained-seed-keeps-bad-sector-fatal`, `bad-sector-in-note-keeps-node-d
 
 **Cause.** Before it [sets a file aside](bad-sector-keeps-node-from-starting.md) a node waits for all the others, and it took its seeds for those. The notes were read before that.
 
-**Fix.** It waits for the members that its seeds name. A `held-level` that can't be read holds every level, as a damaged one does. The other notes guard against an old ledger,
+**Fix.** It waits for the members that its seeds name. A `held-level` that can't be read holds every level, as a damaged one does, and `level release` removes it (`unreadable-hold-cant-be-released`). The other notes guard against an old ledger,
 and the error may pass, so there the node still exits, and names the file.
 
 **Tests.** `health::unreadable::a_node_that_cannot_read_its_log_does_not_wait_for_one_that_has_left`, and `a_node_that_cannot_read_its_note_of_a_held_level_serves_and_holds_every_level`.

@@ -48,7 +48,7 @@ impl LedgerService {
             let disk = service.disk.lock();
             match held {
                 Some(level) => disk.replace(HOLD_FILE, &HOLD.encode(&level))?,
-                None if disk.read(HOLD_FILE)?.is_none() => {}
+                None if disk.read(HOLD_FILE).is_ok_and(|note| note.is_none()) => {}
                 None => disk.remove(HOLD_FILE).and_then(|()| disk.sync_dir())?,
             }
             service.replica.report(|report| report.support.held = held);

@@ -43,22 +43,46 @@ impl Text<'_> {
             return None;
         }
         // A list that a bracket ends gives the bracket its status.
-        let (last, Grammar::Sound) = self.end_of(at)? else { return None };
-        // A comment or a here-document may come between.
-        let end = self.ends(last).find(|&end| is_command(|word| with_command(self.0, end, word)))?;
+        let End::At(end) = self.end_of(at)? else { return None };
+        if self.0[at..].starts_with('!') && !self.0[..at].ends_with("&&") && self.goes_on_with_and(at, end) {
+            return None;
+        }
         let next = self.0[end + 1..].lines().find(|line| !is_blank_or_comment(line))?;
+        let next = next.split([';', '&', '|']).next().unwrap_or(next);
         let is_condition = matches!(words(next).next(), Some("then" | "do"));
         let is_question = ends_with_test(&self.0[..at])
-            || ends_with_jump(&self.0[at..last])
+            || self.ends_with_jump(at, end)
             || ["$?", "PIPESTATUS"].iter().any(|status| next.contains(status));
         (!is_condition && self.is_strict(at) && !(is_question && self.is_in_body(at))).then_some(end)
+    }
+
+    /// The `&&` in `! a && b` decides about that list.
+    fn goes_on_with_and(self, start: usize, end: usize) -> bool {
+        let mut behind = self.0[start..end].match_indices("&&").map(|(at, _)| start + at + 2);
+        behind.any(|at| self.begins_command(at) && self.end_of(at) == Some(End::At(end)))
+    }
+
+    /// Whether the last command of a list leaves the loop, the function or the script.
+    fn ends_with_jump(self, start: usize, end: usize) -> bool {
+        let list = &self.0[start..end];
+        let mut jumps =
+            ["break", "continue", "return", "exit"].into_iter().flat_map(|jump| list.match_indices(jump));
+        jumps.any(|(at, jump)| {
+            let (before, command) = list.split_at(at);
+            let after = command.split_once([';', '\n']).map_or("", |(_, after)| after.trim_start());
+            words(command).next() == Some(jump)
+                && (after.is_empty() || after.starts_with('}'))
+                && !before.trim_end().ends_with("||")
+                && (before.is_empty() || before.ends_with(BLANKS))
+                && self.begins_command(start + at)
+        })
     }
 
     /// Whether `set -e` holds. Without it a check would do nothing but overwrite `PIPESTATUS`.
     fn is_strict(self, at: usize) -> bool {
         let mut turns = self.0[..at].rmatch_indices("set").filter_map(|(start, _)| {
             let is_on = strictness_set_by(self.0[start..].split([';', '\n']).next()?)?;
-            let has_left_its_group = grammar_of(&self.0[start..at]) == Grammar::Wrong;
+            let has_left_its_group = matches!(grammar_of(&self.0[start..at]), Grammar::Wrong(_));
             (self.begins_command(start) && (is_on || !has_left_its_group)).then_some(is_on)
         });
         turns.next().unwrap_or(true)
@@ -77,7 +101,7 @@ impl Text<'_> {
         starts.chain([0]).any(|start| {
             opens_body(&self.0[start..])
                 && self.begins_command(start)
-                && self.end_of(start).is_none_or(|(end, _)| end > at)
+                && self.end_of(start).is_none_or(|(End::At(end) | End::Bracket(end))| end > at)
         })
     }
 
@@ -86,18 +110,31 @@ impl Text<'_> {
         is_command(|word| format!("{head} {word}; {tail}"))
     }
 
-    /// The first `;` or line's end by which the list that begins at `start` is over.
-    fn end_of(self, start: usize) -> Option<(usize, Grammar)> {
-        let is_code = |end: usize| !self.0[start..end].lines().all(is_blank_or_comment);
-        let mut judged =
-            self.ends(start).filter(|&end| is_code(end)).map(|end| (end, grammar_of(&self.0[start..end])));
-        judged.find(|(_, grammar)| *grammar != Grammar::Unfinished)
+    /// Where the list that begins at `start` is over, which is the first place up to which it could be put in braces.
+    fn end_of(self, start: usize) -> Option<End> {
+        let ends = self.0[start..].match_indices([';', '\n']).map(|(at, _)| start + at);
+        ends.filter(|&end| is_command(|word| with_command(self.0, end, word))).find_map(|end| {
+            let between = |opening: &str, closing: &str| {
+                let mut script = with_command(self.0, end, closing);
+                script.insert_str(start, opening);
+                grammar_of(&script)
+            };
+            match between(" { ", "}") {
+                // Our braces may have paired with the list's own.
+                Grammar::Sound if between(" if ", "then :; fi") == Grammar::Sound => Some(End::At(end)),
+                Grammar::Wrong(token) if token.starts_with(')') => Some(End::Bracket(end)),
+                _ => None,
+            }
+        })
     }
+}
 
-    fn ends(self, from: usize) -> impl Iterator<Item = usize> {
-        let ends = self.0[from..].match_indices([';', '\n']).map(move |(at, _)| from + at);
-        ends.filter(move |&end| self.0.get(end.saturating_sub(1)..=end) != Some(";;"))
-    }
+/// A `;` or a line's end.
+#[derive(PartialEq)]
+enum End {
+    At(usize),
+    /// The first after the `)` that ends the list.
+    Bracket(usize),
 }
 
 /// What may stand between words.
@@ -122,17 +159,20 @@ fn with_command(script: &str, end: usize, command: &str) -> String {
 /// Whether `head` ends with `[ ... ] &&` or the like.
 fn ends_with_test(head: &str) -> bool {
     let Some(head) = head.strip_suffix("&&") else { return false };
-    let command = head.rsplit([';', '\n', '&', '|']).next().unwrap_or(head).trim_end();
+    let head = head.replace("\\\n", " ");
+    let head = head.trim_end().trim_end_matches(['}', ' ', ';']).trim_end();
+    let is_sum = head.ends_with("))")
+        && head
+            .rsplit_once("((")
+            .is_some_and(|(before, sum)| !before.ends_with('$') && !sum.contains(['\n', ';']));
+    let command = head.rsplit([';', '\n', '&', '|']).next().unwrap_or(head);
+    // A pattern of `case` may come first.
+    let command =
+        command.split_once(')').filter(|(before, _)| !before.contains('(')).map_or(command, |(_, rest)| rest);
     let mut words = words(command).skip_while(|word| ["do", "then", "else", "!"].contains(word)).peekable();
-    words.peek() == Some(&"test")
-        || matches!(words.last(), Some("]" | "]]"))
-        || command.ends_with("))") && command.contains("((") && !command.contains("$((")
-}
-
-/// Whether the last command of `list` leaves the loop, the function or the script.
-fn ends_with_jump(list: &str) -> bool {
-    let mut firsts = list.rsplit([';', '\n', '&']).filter_map(|command| words(command).next());
-    matches!(firsts.find(|word| *word != "}"), Some("break" | "continue" | "return" | "exit"))
+    is_sum
+        || words.peek() == Some(&"test")
+        || matches!(words.filter(|word| !word.contains('>')).last(), Some("]" | "]]"))
 }
 
 fn strictness_set_by(command: &str) -> Option<bool> {
@@ -153,18 +193,20 @@ fn is_command(script_with: impl Fn(&str) -> String) -> bool {
 enum Grammar {
     Sound,
     Unfinished,
-    Wrong,
+    /// What bash says, from the token that it didn't expect.
+    Wrong(String),
 }
 
 /// Bash runs nothing for that.
 fn grammar_of(script: &str) -> Grammar {
     let arguments = ["-n", "-O", "extglob", "-c", "--", script];
-    match Command::new("bash").args(arguments).env("LC_ALL", "C").output() {
-        Ok(parsed) if parsed.status.success() => Grammar::Sound,
-        Ok(parsed) if !String::from_utf8_lossy(&parsed.stderr).contains("near unexpected token") => {
-            Grammar::Unfinished
-        }
-        _ => Grammar::Wrong,
+    let Ok(parsed) = Command::new("bash").args(arguments).env("LC_ALL", "C").output() else {
+        return Grammar::Unfinished;
+    };
+    match String::from_utf8_lossy(&parsed.stderr).split_once("near unexpected token `") {
+        _ if parsed.status.success() => Grammar::Sound,
+        Some((_, token)) => Grammar::Wrong(token.into()),
+        None => Grammar::Unfinished,
     }
 }
 
@@ -203,6 +245,14 @@ fn a_line_that_fails_ends_the_script_and_nothing_else_changes() {
         "for x in a; do false <<END && true\nit's (\nEND\necho on; done",
         "false && cat <<END; echo on\na\nEND",
         "[ -f /missing ] && true; echo on",
+        "false && { :; :; }; echo on",
+        "false && if :; then :; fi; echo on",
+        "false <<END &&\nselect 1;\nEND\ntrue\necho on",
+        "false <<END &&\nselect count(*);\nEND\ntrue\necho on",
+        "f() {\nfalse && true\ntrue || return $?\n}\nf",
+        "for x in a; do false && echo 'a; exit'; echo on; done",
+        "for x in a; do false && { true || exit 1; }; echo on; done",
+        "x=$(cd / && pwd); (true && true); ! true; echo on",
         "f() { :; }; for x in a; do :; done; { [ -f /missing ] && true; echo on; }",
     ] {
         assert_eq!(run(failing), None, "{failing}");
@@ -220,6 +270,13 @@ fn a_line_that_fails_ends_the_script_and_nothing_else_changes() {
         ("for ((i = 0; i < 2 && 1; i++)); do [ ! a ] && true; echo $i; done", "0\n1\n"),
         ("for x in a b; do (echo $x; false) && break; done; echo c", "a\nb\nc\n"),
         ("for x in a; do false && { echo; continue; }; echo $x; done", "a\n"),
+        ("cat <<END &&\na;\nEND\necho b\nfalse <<END &&\nc\nEND\necho d || echo e\necho f", "a;\nb\ne\nf\n"),
+        (
+            "for x in a; do\n[ ] \\\n&& true\n[ ] 2>/dev/null && true; ! [ a ] && true; ((0 || 0)) && true; echo a; done",
+            "a\n",
+        ),
+        ("case a in a) test '' && true; { [ ] || [ ]; } && true;; esac; echo a", "a\n"),
+        ("for x in a; do false \\\n&& true \\\n&& continue; false && { exit 1; } >&2; echo a; done", "a\n"),
         ("f() { false && true; echo $?; }; f", "1\n"),
         ("f() { false && true; }; if f; then echo a; elif ! f && f; then echo b; else echo c; fi", "c\n"),
         ("case a in a) true && echo a;; b) ;; esac; (false && true; echo b) || true", "a\nb\n"),

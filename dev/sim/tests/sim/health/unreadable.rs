@@ -308,6 +308,6 @@ fn a_node_that_cannot_read_its_note_of_a_held_level_serves_and_holds_every_level
         cluster.until_healthy().await;
         let levels = env.call(&cluster.machine(machine.id).process.endpoint(), &GetLevels).await?;
         assert_eq!(levels.support.held, Some(Level(u8::MAX)));
-        Ok(())
+        env.call(&cluster.machine(machine.id).process.endpoint(), &Hold(None)).await
     });
 }
