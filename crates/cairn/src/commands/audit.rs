@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use cairn_core::Result;
-use cairn_ledger::{Actor, ClusterMap, Command, Event, Role, team::GetAudit};
+use cairn_core::{HostId, OperatorRole, Result};
+use cairn_ledger::{Actor, ClusterMap, Command, Event, Role, queries::ListHosts, team::GetAudit};
 use serde_json::json;
 
 use crate::{context::Context, exit::Exit, output, units};
@@ -27,6 +27,8 @@ pub struct Args {
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let ledger = context.ledger_of_third_level().await?;
     let (audit, map, now) = (ledger.ask(GetAudit).await?, ledger.map().await?, ledger.env().wall_clock());
+    let hosts = if args.host.is_some() { ledger.ask(ListHosts).await? } else { Vec::new() };
+    let host_id = hosts.iter().find(|host| Some(&host.name) == args.host.as_ref()).map(|host| host.id);
     let mut events = Vec::new();
     for (actor, trail) in &audit.trails {
         let (kind, name) = match actor {
@@ -47,7 +49,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
         let is_wanted = |event: &&Event| {
             args.since.is_none_or(|since| now.since(event.time) <= since)
-                && args.host.as_ref().is_none_or(|wanted| concerns(event, wanted))
+                && args.host.as_ref().is_none_or(|wanted| concerns(event, wanted, host_id))
         };
         events.extend(trail.events.iter().filter(is_wanted).map(|event| (kind, name, event)));
     }
@@ -88,9 +90,13 @@ fn host_of(event: &Event) -> Option<&String> {
     }
 }
 
-fn concerns(event: &Event, host: &String) -> bool {
-    // The admin's search or check names no host, and may have read any.
-    host_of(event).map_or(matches!(event.command, Command::Open { .. }), |named| named == host)
+fn concerns(event: &Event, host: &String, id: Option<HostId>) -> bool {
+    match &event.command {
+        Command::AddHosts(names) => names.contains(host),
+        Command::AddOperator(spec) => id.is_some_and(|id| spec.role == OperatorRole::Restore(id)),
+        // The admin's search or check names no host, and may have read any.
+        command => host_of(event).map_or(matches!(command, Command::Open { .. }), |named| named == host),
+    }
 }
 
 /// The action is named after the command line's.

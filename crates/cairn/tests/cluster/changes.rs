@@ -129,6 +129,8 @@ fn a_search_and_a_check_are_in_the_audit_record_with_all_else_that_concerns_the_
     let deed = |event: &Value| json!([event["by"], event["action"]]);
     let deeds = Vec::from_iter(events.as_array().into_iter().flatten().map(deed));
     let expected = json!([
+        ["admin", "host add"],
+        ["admin", "operator add"],
         ["helpdesk", "read"],
         ["helpdesk", "read"],
         ["admin", "read"],

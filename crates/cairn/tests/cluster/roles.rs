@@ -148,7 +148,18 @@ fn operators_without_keys_do_their_work_until_they_expire() -> Result<()> {
     let record = monitor.json(&["audit", "--host", "web"])?;
     let line = |event: &serde_json::Value| format!("{} {}", event["by"], event["action"]).replace('"', "");
     let lines: Vec<_> = record.as_array().into_iter().flatten().map(line).collect();
-    assert_eq!(lines, ["ann forget", "ann undelete", "helpdesk read", "ann forget", "admin destroy"]);
+    assert_eq!(
+        lines,
+        [
+            "admin host add",
+            "ann forget",
+            "ann undelete",
+            "admin operator add",
+            "helpdesk read",
+            "ann forget",
+            "admin destroy"
+        ]
+    );
 
     let brief = add(&cluster, "temp", &["--role=monitor", "--valid-for=1s"])?;
     wait_for("the expiry", || Ok(brief.run(&["status"])?.stderr.contains("has expired").then_some(())))
