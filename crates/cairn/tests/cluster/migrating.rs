@@ -28,6 +28,7 @@ const DATES: [&str; 5] = [
     "2024-03-30T02:00:00Z",
     "2024-03-31T02:00:00Z",
 ];
+const RESTIC_SAVE: &str = "TZ=UTC restic backup /home --time \"$(echo DATE | tr T ' ')\"";
 const LARGE_BYTES: usize = 2 << 20;
 
 fn field(list: &Value, name: &str) -> Vec<Value> {
@@ -78,8 +79,9 @@ fn block_with(words: &str) -> &'static str {
     blocks.find(|block| block.contains(words)).expect("the guide has it")
 }
 
-/// `save` has the old program save a snapshot dated `DATE`.
-fn move_in(program: &str, init: &str, save: &str) -> Result<()> {
+/// `save` has the old program save a snapshot dated `DATE`. `reading` is the command by which the guide's script reads it.
+fn move_in(reading: &str, init: &str, save: &str) -> Result<()> {
+    let (program, how) = reading.split_once(' ').expect("it has two words");
     let is_missing = |program| Command::new(program).arg("--help").output().is_err();
     let has_fuse = fs::File::options().read(true).write(true).open("/dev/fuse").is_ok();
     if !has_fuse || [program, "jq", "fusermount3"].into_iter().any(is_missing) {
@@ -94,6 +96,10 @@ fn move_in(program: &str, init: &str, save: &str) -> Result<()> {
     write(&home.join("large"), &noise(1000, LARGE_BYTES))?;
     fs::set_permissions(home.join("large"), fs::Permissions::from_mode(0o640))?;
     symlink("ann", home.join("link"))?;
+    if how == "restore" {
+        fs::set_permissions(home.join("ann/0"), fs::Permissions::from_mode(0o1777))?;
+        fs::hard_link(home.join("ann/0/0"), home.join("second name"))?;
+    }
     scene.shell(host, &format!("{init} >&2"))?;
     let mut expected = Vec::new();
     for (night, date) in DATES.into_iter().enumerate() {
@@ -113,25 +119,27 @@ fn move_in(program: &str, init: &str, save: &str) -> Result<()> {
     let health = || anyhow::Ok((admin.json(&["host", "list"])?, host.json(&["job", "list"])?));
     let before = health()?;
 
-    assert!(scene.follow(host, &format!("{program} mount")).is_err(), "the host may not import yet");
+    assert!(scene.follow(host, reading).is_err(), "the host may not import yet");
     scene.follow(admin, "--imports allow")?;
-    let imports = scene.follow(host, &format!("{program} mount"))?;
-    assert!(scene.follow(host, &format!("{program} mount"))?.is_empty(), "a second run has nothing to do");
+    let imports = scene.follow(host, reading)?;
+    assert!(scene.follow(host, reading)?.is_empty(), "a second run has nothing to do");
     scene.follow(admin, "--imports deny")?;
     assert_eq!(health()?, before);
     scene.follow(admin, "--imports allow")?;
-    let of_other_job = block_with(&format!("{program} mount")).replace("--job home", "--job other");
+    let of_other_job = block_with(reading).replace("--job home", "--job other");
     let others = scene.shell(host, &of_other_job)?;
     assert_eq!(others.len(), DATES.len());
     others
         .iter()
         .try_for_each(|other| admin.json(&["forget", other["snapshot"].as_str().unwrap()]).map(drop))?;
     scene.follow(admin, "--imports deny")?;
+    // Unpacked files have new stamps each time, and so new listings.
+    let most_new_bytes = if how == "restore" { 60_000 } else { 5000 };
     for (night, import) in imports.iter().enumerate().skip(1) {
         eprintln!("{program}: read {}, uploaded {}", import["bytes_read"], import["uploaded"]);
         assert!(
             import["bytes_read"].as_u64() > Some(40_000 + if night < 4 { LARGE_BYTES as u64 } else { 0 })
-                && import["bytes_new"].as_u64() < Some(5000),
+                && import["bytes_new"].as_u64() < Some(most_new_bytes),
             "{import}"
         );
     }
@@ -152,12 +160,40 @@ fn move_in(program: &str, init: &str, save: &str) -> Result<()> {
 
 #[test]
 fn a_restic_repository_moves_in() -> Result<()> {
-    move_in("restic", "restic init", "TZ=UTC restic backup /home --time \"$(echo DATE | tr T ' ')\"")
+    move_in("restic restore", "restic init", RESTIC_SAVE)
+}
+
+#[test]
+fn a_restic_repository_moves_in_without_room_for_a_snapshot() -> Result<()> {
+    move_in("restic mount", "restic init", RESTIC_SAVE)
 }
 
 #[test]
 fn a_borg_repository_moves_in() -> Result<()> {
-    move_in("borg", "borg init -e none", "borg create --timestamp DATE '::night DATE' /home")
+    move_in("borg mount", "borg init -e none", "borg create --timestamp DATE '::night DATE' /home")
+}
+
+#[test]
+fn an_import_shares_nothing_below_a_folder_that_the_archive_lacks() -> Result<()> {
+    let scene @ Scene { cluster, host, .. } = &Scene::new()?;
+    let (other, old) = (cluster.host("web2")?, cluster.path("old"));
+    scene.follow(cluster.admin(), "--imports allow")?;
+    // The archive has `ann/site`, and all of `bob`. `ann` was made up when it was unpacked.
+    let files = [("ann", noise(1, 20_000)), ("bob", noise(2, 20_000))];
+    for (user, bytes) in &files {
+        write(&old.join(user).join("site/config"), bytes)?;
+    }
+    scene.shell(host, "chmod -R a+rX old; touch -d 2020-01-01 old/*/site old/bob")?;
+    let read_from = format!("/={}", text(&old));
+    host.json(&["backup", "/ann/site", "/bob", "--time", DATES[0], "--read-from", &read_from])?;
+    let is_known = files.map(|(user, bytes)| {
+        write(&old.join("guess").join(user), &bytes).unwrap();
+        scene.shell(host, "chmod -R a+rX old").unwrap();
+        let report = other.json(&["backup", &format!("/guess/{user}"), "--read-from", &read_from]).unwrap();
+        report["bytes_new"].as_u64().unwrap() < 20_000
+    });
+    assert_eq!(is_known, [false, true]);
+    Ok(())
 }
 
 #[test]

@@ -88,6 +88,7 @@ pub fn is_public_folder(
     trust.shares_closed_folders
         || above.is_public()
             && allows_all(SEARCH, folder.status.permissions(), acl_in(xattrs))
+            && !(trust.may_be_made_up(&folder.status) && folder.lies_in_stand_in())
             && (!follows_symlink || climb() == Ok(true))
 }
 

@@ -15,7 +15,7 @@ use std::{
     sync::Arc,
 };
 
-use cairn_core::{Context, Result, ensure};
+use cairn_core::{Context, Result, Timestamp, ensure};
 
 use rustix::{
     fs::{CWD, OFlags, RawDir},
@@ -35,6 +35,8 @@ pub struct StandIns {
     pub(crate) inner: Vec<(PathBuf, StandIn)>,
     /// The snapshots that Cairn made, by their devices.
     pub(crate) origins: BTreeMap<u64, Origin>,
+    /// For an import: the date of the old backup that they show.
+    pub date: Option<Timestamp>,
 }
 
 #[derive(Clone)]

@@ -400,6 +400,7 @@ impl Args {
         self.take_listed(listed, &filter)?;
         let mut stand_ins = std::mem::take(&mut self.stand_ins);
         self.read_from.iter().try_for_each(|(path, folder)| stand_ins.add(path, folder))?;
+        stand_ins.date = self.time;
         Source::files_from(stand_ins, &Vec::from_iter(self.paths.iter().map(PathBuf::from)), filter)
     }
 }

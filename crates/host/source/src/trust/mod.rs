@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::Level;
+use cairn_core::{Level, Timestamp};
 use cairn_format::{
     surroundings::{Surroundings, Volume},
     tree::Entry,
@@ -106,6 +106,7 @@ pub struct Trust {
     parent: Option<Surroundings>,
     vouched_for: Vec<u64>,
     origins: BTreeMap<u64, Origin>,
+    import_date: Option<Timestamp>,
     devices: RwLock<FxHashMap<u64, Known>>,
     volumes: Mutex<BTreeMap<u64, Volume>>,
     unchecked: Mutex<BTreeSet<u64>>,
@@ -141,7 +142,13 @@ impl Trust {
 
     /// A volume's snapshot that Cairn made counts as its origin, whose inodes and ctimes it has.
     pub fn reading(self, stand_ins: &StandIns) -> Self {
-        Self { origins: stand_ins.origins.clone(), ..self }
+        Self { origins: stand_ins.origins.clone(), import_date: stand_ins.date, ..self }
+    }
+
+    /// An archive may lack the folders above its paths. Whatever mounts or unpacks it makes them up, open to all and
+    /// with the present time. So the mode of a folder that is no older than the archive says nothing.
+    pub fn may_be_made_up(&self, folder: &Status) -> bool {
+        self.import_date.is_some_and(|date| folder.mtime().seconds >= (date.0 / 1000) as i64)
     }
 
     /// What the snapshot must keep, so that the next backup can tell whether its stamps still hold.
