@@ -45,9 +45,14 @@ A last pass went through the tests that were still looser than at first.
 | Dense patching | Under 50% | Under 45%, where it costs 44.7%, and under 25% on the first night of each week. The first limit of 25% was for a cache of whole bases, which went for speed and not for a fix |
 | A small shard's seeks | Up to three, and under 1,000 bytes | Exactly three, and exactly its record. Two of them are the cost of writing no zeros ahead |
 | The cold ext4 | One night of three | Two of three. No night of over 200 on a busy machine came above 577 requests, where the limit is 700. But the scout comes in by the clock, so a busy machine can spoil a night |
-| The storm | It released `lost-ledger` after every recovery | That hold fails the seed. None of 377 recoveries in 2,500 seeds set it. `successors.rs` has the cases in which it is due |
+| The storm | It released `lost-ledger` after every recovery | That hold fails the seed. It was set in none of the 939 seeds with a recovery, out of 6,000. `successors.rs` has the cases in which it is due |
 | A collection behind another | It passed without its fix | It fails if a deposed leader still reports |
 
 Two fixes had tests of their helpers alone, and would have passed with the call left out: the rehearsal of patches, and the probe of a share that is no longer named. Each now has a test of the whole.
+
+The whole of `scripts/planted-bugs` was then run, and caught all 116. The simulation's slowest were the missing seal, at seed 2,222 of 3,000, which now has a test's plant too,
+and a recovery that drops snapshots, at 429. The 73 that name a test of the workspace were also run with nothing planted, and none failed.
+A second run of the 28 whose files had changed meanwhile missed `read-from-unmounted-exits-0`: a later fix also names a folder that is unmounted before
+its turn, which was all that the test did. It now unmounts one after its turn too.
 
 **Still weak.** The ledger's size over sixty nights leaves out the audit record, which has a bound of its own. The test of a check's memory covers its sets, and not a whole check.

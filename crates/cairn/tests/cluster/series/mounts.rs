@@ -170,6 +170,11 @@ fn a_snapshot_that_is_read_in_place_of_a_path_and_is_unmounted_meanwhile_is_name
         let run = during_the_wait(&rig, MOUNT_DISK, change, &["srv", "home", "--read-from", "home=mnt"])?;
         assert_eq!((run.code, run.stderr.contains("home: ")), (Some(code), code == 3), "{}", run.stderr);
     }
+    // By the pipe's turn the walk has found the mount in its place, so only the table shows that it has gone.
+    let later = "mkfifo pipe; (exec > pipe; sleep 1; umount -l mnt; echo rows) >/dev/null 2>&1 &";
+    let args = ["--job", "piped", "home", "pipe", "--read-from", "home=mnt"];
+    let run = rig.run(&format!("{MOUNT_DISK}; {later} {PLAIN}"), &args)?;
+    assert!(run.code == Some(3) && run.stderr.contains("home: "), "{}", run.stderr);
     for (option, code) in [("--exclude=other", 3), ("--exclude=www", 0), ("-x", 0)] {
         let args = ["home", "--read-from", "home=srv", option];
         let run = during_the_wait(&rig, "mount -t tmpfs none srv/www", "umount srv/www", &args)?;
