@@ -1,6 +1,6 @@
 # Two edges of a disk that goes during its first backup
 
-Scripts: `unmount-is-misjudged`. Found by an independent test of [that fix](disk-unmounted-during-backup-exits-0.md), by a model.
+Open in part. Scripts: `unmount-is-misjudged`. Found by an independent test of [that fix](disk-unmounted-during-backup-exits-0.md), by a model.
 
 **How it showed.** If the mount point was removed too, as udisks does, the disk was missing with exit 0. And a disk whose every name is excluded gave exit 3 when it went.
 
@@ -12,3 +12,5 @@ Once the disk has gone, nothing shows that it had no name to save. So a backup b
 `a_disk_that_goes_during_its_first_backup_is_not_named_if_it_had_nothing_to_save` has those.
 
 **Cost.** One more listing of the top of each local mount. A share isn't asked, so an empty one that goes is still named.
+
+**What is open.** That excuse [lost a file](file-moved-to-empty-disk-is-missing.md), so it counts only if the tree held still. In a busy tree the false exit 3 remains, which the script shows.

@@ -151,13 +151,13 @@ impl Files {
         rows.map(|row| &row.point).filter(|point| is_bare(point)).cloned().collect()
     }
 
-    /// Takes in what has come and gone while the walk ran.
-    fn look_back(&self, survey: &mut Survey, report: &report::Report) {
+    /// Takes in what has come and gone while the walk ran. Unless the tree `held_still`, a file may have moved to a bare mount.
+    fn look_back(&self, survey: &mut Survey, held_still: bool, report: &report::Report) {
         let (table, away) = (Table::read(), self.met.take_away());
         survey.look_again(
             &self.layout(&table),
             |point| table.is_automounted(point),
-            |point| self.leads_into(point) && !self.bare_mounts.contains(point),
+            |point| self.leads_into(point) && !(held_still && self.bare_mounts.contains(point)),
             &away,
         );
         let flaws = report.observer.first_flaws();
@@ -308,7 +308,9 @@ impl Source {
         let SourceKind::Files(files) = &self.kind else { return None };
         let counters = Counters::default();
         let setup = Setup::new(HostKeys { fleet: Key([0; 32]), host: Key([0; 32]) }, 1 << 16, &counters);
-        setup.run(|stages| walk::walk(stages, &files.scope(None), 2, &mut Survey::default(), |_| {})).ok()?;
+        setup
+            .run(|stages| walk::walk(stages, &files.scope(None), 2, &mut Survey::default(), |_, _| {}))
+            .ok()?;
         Some(counters.bytes.load(Relaxed))
     }
 
@@ -342,7 +344,8 @@ impl Source {
                 }
                 let own_cache =
                     cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
-                let look_back = |survey: &mut Survey| files.look_back(survey, stages.report);
+                let look_back =
+                    |survey: &mut Survey, held_still| files.look_back(survey, held_still, stages.report);
                 walk::walk(stages, &files.scope(own_cache), cores, survey, look_back)
             }
             SourceKind::Stream(stream) => {

@@ -254,6 +254,19 @@ fn a_file_that_is_replaced_on_a_share_is_not_cut_to_the_size_that_the_mount_has_
 }
 
 #[test]
+fn a_disk_that_began_empty_is_named_if_a_file_may_have_left_with_it() {
+    let Some(mut rig) = rig::Rig::with("mount") else { return };
+    rig.run(
+        "mount -t tmpfs x $M; mkdir $M/disk $M/z; echo rows | tee $M/a >$M/z/file; mount -t tmpfs x $M/disk",
+    );
+    let top = rig.host.path("");
+    rig.host.surveys = true;
+    at_step(&mut rig.host, 0, &top, "mv z/file disk; umount -l disk");
+    let flaws = rig.host.back_up().flaws;
+    assert!(flaws.len() == 1 && flaws[0].starts_with("disk: "), "{flaws:?}");
+}
+
+#[test]
 fn a_file_that_dodges_every_listing_is_named() {
     let mut host = Host::new();
     ["a/bait", "z/mail"].iter().for_each(|name| host.write(name, name));

@@ -163,6 +163,8 @@ struct Host {
     socket: PathBuf,
     level: Level,
     always_scouts: bool,
+    /// Whether mounts that go are judged, as in a first backup.
+    surveys: bool,
     chunk_bytes: u32,
     read_bytes_per_second: Option<u64>,
     base_cache_bytes: u64,
@@ -187,6 +189,7 @@ impl Host {
             socket: PathBuf::new(),
             level: Level::NEWEST,
             always_scouts: false,
+            surveys: false,
             chunk_bytes: CHUNK_BYTES,
             read_bytes_per_second: None,
             base_cache_bytes: 1 << 30,
@@ -241,7 +244,8 @@ impl Host {
         setup.lists = Some(Lists::new(self.cache.path(), self.socket.clone(), SourceId(1), false));
         let (root, made_inventory) = setup.run(|stages| {
             self.on_start.take().into_iter().for_each(|hook| hook(stages));
-            let root = source.read(stages, Some(self.cache.path()), 8, &mut Default::default());
+            let survey = self.surveys.then(|| Survey::new(&source.paths(), source.layout(), None));
+            let root = source.read(stages, Some(self.cache.path()), 8, &mut survey.unwrap_or_default());
             root.map(|root| (root, stages.inventory.is_made()))
         })?;
         self.uptime = setup.trust.record().encode();

@@ -80,13 +80,13 @@ const MOST_THREADS: usize = 16;
 const DISK_QUEUE: usize = 32;
 
 /// Returns the listing of `/`. Every chunk that it needs has been given to the pass's destination, and
-/// `survey` has its totals. `look_back` runs after the last look, before they are counted.
+/// `survey` has its totals. `look_back` runs after the last look, before they are counted, and is told whether the tree held still.
 pub fn walk<'a>(
     stages: &'a Stages<'a>,
     scope: &'a Scope<'a>,
     cores: usize,
     survey: &mut Survey,
-    look_back: impl FnOnce(&mut Survey),
+    look_back: impl FnOnce(&mut Survey, bool),
 ) -> Result<ChunkRef> {
     let moves = Moves::new();
     let mut walk = Walk {
@@ -124,7 +124,7 @@ pub fn walk<'a>(
     unsettled.sort();
     unsettled.dedup();
     unsettled.iter().for_each(|path| stages.report.flaw(path, Flaw::KeptMoving));
-    look_back(survey);
+    look_back(survey, look == Look::First);
     walk.old_trees.begin_later_look();
     survey.conclude(&|node| walk.old_trees.chunk(node), root, stages.report);
     stages.report.verdict()?;
