@@ -31,6 +31,8 @@ const SAMPLES_AT_ONCE: usize = 16;
 pub(crate) struct Patience {
     bucket: Arc<dyn Bucket>,
     limit: Duration,
+    /// A reader's verdict changes nothing, and a push's has the pack sent again, or left out of the index.
+    only_reads: bool,
     state: Mutex<State>,
     /// When the witness last failed. It is held while that is asked for.
     refused: tokio::sync::Mutex<Option<Instant>>,
@@ -79,10 +81,11 @@ impl State {
 }
 
 impl Patience {
-    pub fn new(bucket: Arc<dyn Bucket>, limit: Duration) -> Self {
+    pub fn new(bucket: Arc<dyn Bucket>, limit: Duration, only_reads: bool) -> Self {
         Self {
             bucket,
             limit,
+            only_reads,
             state: State::new(limit).into(),
             refused: None.into(),
             sample_failed: None.into(),
@@ -203,18 +206,18 @@ impl Patience {
         unreadable(&error)
     }
 
-    /// Whether some other pack can be read, or so few are left that each can have its own verdict. A lost volume's packs
-    /// may be all that were sent in some weeks, and so be read one after another.
+    /// Whether some other pack can be read, or so few are left that a reader can give each its own verdict. A lost volume's
+    /// packs may be all that were sent in some weeks, and so be read one after another.
     async fn may_be_rot(&self) -> bool {
         let unjudged = |(name, _): (String, u64)| {
             ready(Ok(Name::parse(&name).filter(|&name| !self.has_only_failed(name))))
         };
         let listing = self.bucket.list(Kind::Pack.folder()).try_filter_map(unjudged).take(SAMPLED_FROM);
         let Ok(others) = listing.try_collect::<Vec<_>>().await else { return false };
-        if others.len() < SAMPLE_PACKS {
+        if self.only_reads && others.len() < SAMPLE_PACKS {
             return true;
         }
-        let stride = others.len() / SAMPLE_PACKS;
+        let stride = (others.len() / SAMPLE_PACKS).max(1);
         let read = |name: Name| timeout(WITNESS_LIMIT, self.bucket.read(name.to_string(), 0..1));
         let reads = stream::iter(others.into_iter().step_by(stride)).map(read);
         reads.buffer_unordered(SAMPLES_AT_ONCE).any(|read| ready(matches!(read, Ok(Ok(_))))).await

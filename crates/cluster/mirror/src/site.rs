@@ -60,14 +60,14 @@ impl Site {
         let opening =
             timeout(OPEN_LIMIT, env.blocking(move || buckets.open(&named, access.as_ref(), may_create)));
         let bucket = opening.await.map_err(|_| error!(Unavailable, "{address} doesn't answer"))??;
-        let patience = Patience::new(bucket.clone(), PATIENCE).into();
+        let patience = Patience::new(bucket.clone(), PATIENCE, false).into();
         Ok(Self { env: env.clone(), address: address.clone(), bucket, patience, pace: None })
     }
 
     /// For a restore, or whatever else a user has asked to read. It waits as long as for a cluster.
     #[must_use]
     pub fn for_a_command(self) -> Self {
-        Self { patience: Patience::new(self.bucket.clone(), PATIENCE_OF_A_COMMAND).into(), ..self }
+        Self { patience: Patience::new(self.bucket.clone(), PATIENCE_OF_A_COMMAND, true).into(), ..self }
     }
 
     #[must_use]

@@ -490,3 +490,23 @@ fn the_list_of_packs_can_be_read_though_pushes_have_replaced_it() {
         assert!(mirror.packs().try_concat().await.is_err());
     });
 }
+
+#[test]
+fn a_push_changes_nothing_while_the_index_and_all_of_many_packs_fail() {
+    World::run(1, async |world| {
+        let scene = Scene::empty(&world, 1).await;
+        for file in 0..70 {
+            scene.host.back_up(&Tree::of([file])).await.unwrap();
+            scene.push().await.unwrap();
+        }
+        let before = scene.open().await.unwrap().manifest();
+        scene.server.set(|it| {
+            let is_hit = it.name.starts_with("packs/") || it.name.starts_with("index/");
+            (it.method == "GET" && is_hit).then_some(Fate::Fails)
+        });
+        assert!(scene.push().await.is_err());
+        scene.server.set(|_| None);
+        assert_eq!(scene.open().await.unwrap().manifest(), before);
+        assert_eq!(scene.push().await.unwrap().objects_mended, 0);
+    });
+}
