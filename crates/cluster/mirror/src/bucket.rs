@@ -28,7 +28,7 @@ pub trait Bucket: Send + Sync {
         Box::pin(async { Ok(()) })
     }
 
-    /// The lock that each new object gets, if there is one and we may know it.
+    /// The lock that each new object gets, if there is one. It is `Denied` if we may not know.
     fn object_lock(&self) -> BoxFuture<'_, Result<Option<ObjectLock>>> {
         Box::pin(async { Ok(None) })
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use cairn_core::{Error, Result, Timestamp, error};
+use cairn_core::{Error, Result, Timestamp, ensure, error};
 use cairn_mirror::{Access, ObjectLock};
 use hyper::{Method, Request, StatusCode};
 use md5::{Digest, Md5};
@@ -52,9 +52,9 @@ impl Locks {
         })
     }
 
-    /// A refusal can't be told from a server that has no such locks.
     pub async fn of_bucket(&self) -> Result<Option<ObjectLock>> {
         let (status, body) = self.send(Method::GET, "?object-lock", String::new()).await?;
+        ensure!(status != StatusCode::FORBIDDEN, Denied, "these keys may not see the bucket's object lock");
         let count =
             |unit| element(&body, unit).and_then(|count| count.parse::<u16>().ok()).map_or(0, u32::from);
         let period = DAY * (count("Days") + 365 * count("Years"));

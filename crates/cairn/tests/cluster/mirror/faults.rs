@@ -232,6 +232,22 @@ fn what_was_sent_while_the_buckets_retention_was_off_is_locked_once_that_is_back
 }
 
 #[test]
+fn keys_that_may_not_see_the_buckets_retention_do_not_take_it_for_off() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, front) = (cluster.admin(), &s3.front);
+    *front.lock_days.lock() = Some(10);
+    let first = push(admin, URL, &[])?;
+    front.locks.lock().clear();
+    front.hides_lock.store(true, Relaxed);
+    assert!(push(admin, URL, &[])?["locked_until"].is_null());
+    front.hides_lock.store(false, Relaxed);
+    assert_eq!(push(admin, URL, &[])?["locked_until"], first["locked_until"]);
+    assert!(front.locks.lock().is_empty());
+    Ok(())
+}
+
+#[test]
 fn a_push_renews_the_object_lock_of_all_that_is_needed_once_half_of_it_has_run_out() -> Result<()> {
     let s3 = S3::start()?;
     let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;

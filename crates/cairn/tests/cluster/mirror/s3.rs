@@ -57,6 +57,7 @@ pub struct Front {
     /// Until when each object was locked by request, by its path.
     pub locks: Mutex<BTreeMap<String, String>>,
     pub forbids_locking: AtomicBool,
+    pub hides_lock: AtomicBool,
     pub lists_nothing: AtomicBool,
     pub forbids_removal: AtomicBool,
     /// As Amazon does, the refusal repeats the request.
@@ -150,6 +151,9 @@ impl Front {
         let verdict = service.call(Request::from_parts(head, body.clone().into())).await.unwrap();
         let Some(days) = self.lock_days.lock().filter(|_| verdict.status() == 501) else { return verdict };
         let (mut locks, reply) = (self.locks.lock(), |body: String| Response::new(body.into()));
+        if path == "/offsite" && self.hides_lock.load(Relaxed) {
+            return refusal(403, "AccessDenied", "");
+        }
         if path == "/offsite" {
             return reply(format!(
                 "<DefaultRetention><Mode>COMPLIANCE</Mode><Days>{days}</Days></DefaultRetention>"

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{Context, Result, Timestamp};
+use cairn_core::{Context, ErrorKind, Result, Timestamp};
 use futures::{StreamExt, stream};
 
 use crate::{Manifest, Name, PackRow, Site};
@@ -21,9 +21,11 @@ pub async fn renew(
     packs: &[PackRow],
     now: Timestamp,
 ) -> Result<Option<Timestamp>> {
-    let Some(lock) = site.patience.ask(None, || site.bucket.object_lock()).await? else {
-        return forget_if_off(site, now).await.map(|()| None);
+    let lock = match site.patience.ask(None, || site.bucket.object_lock()).await {
+        Err(error) if error.is(ErrorKind::Denied) => return Ok(None),
+        lock => lock?,
     };
+    let Some(lock) = lock else { return forget_if_off(site, now).await.map(|()| None) };
     let notes = site.list_all(Name::LOCKED).await?;
     let is_recent =
         |until: &Timestamp| (lock.period / 2..lock.period + CLOCK_SLACK).contains(&until.since(now));
