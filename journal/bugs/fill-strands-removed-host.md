@@ -8,5 +8,6 @@ Found by an independent test of recovery and the mirror, by a model.
 
 **Fix.** From level 4, `undelete --host` also takes back the removal of a host whose snapshots are listed. At level 3 it says to remove the host again first.
 We ruled out taking it back in the fill: a newcomer of that name would then get the old host's files without a word.
+At first that left no event in the audit record, as a test of this fix by a model found.
 
 **Test.** `a_removal_can_be_taken_back_after_a_fill`.

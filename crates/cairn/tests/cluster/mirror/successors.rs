@@ -351,6 +351,7 @@ fn a_removal_can_be_taken_back_after_a_fill() -> Result<()> {
     new.admin().run(&["mirror", "fill", &url])?.ok()?;
     let undelete = ["undelete", "--host", "web"];
     assert_eq!(new.admin().json(&undelete)?["undeleted"], serde_json::json!([snapshot]));
+    assert!(new.admin().run(&["audit"])?.stdout.contains("undelete"));
     assert!(new.admin().run(&undelete)?.stderr.contains("no forgotten snapshot"));
     new.admin().run(&["host", "add", "web", "--out", text(&out)])?.ok().map(drop)
 }

@@ -146,7 +146,11 @@ impl Ledger {
             Command::SetRules { scope, .. } if let Some(host) = scope.host() => {
                 return vec![event(command.clone(), Some((self.hosts.name_of(host).into(), Vec::new())))];
             }
-            Command::Undelete(ids) => (Command::Undelete(Vec::new()), self.hosts_of(ids, true)),
+            Command::Undelete(ids) => {
+                let mut touched = self.hosts_of(ids, true);
+                touched.extend(ids.iter().filter_map(|&id| Some((self.removed_host_of_listed(id)?, id))));
+                (Command::Undelete(Vec::new()), touched)
+            }
             Command::Discard { grace } => {
                 (command.clone(), self.hosts_of(&Vec::from_iter(self.discardable(*grace)), true))
             }

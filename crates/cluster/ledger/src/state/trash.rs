@@ -140,15 +140,18 @@ impl Ledger {
                 self.note_undeleted(*id);
                 self.take_back_removal(forgotten.snapshot.host);
                 self.snapshots.list(forgotten.snapshot);
-            } else if let Some(host) = self.snapshots.get(*id).map(|listed| listed.host)
-                && self.level() >= Level::FOURTH
-                && self.hosts.named(self.hosts.name_of(host)).is_some_and(|holder| holder.id == host)
-            {
-                // A fill or a recovery lists a removed host's snapshots again.
+            } else if let Some(host) = self.removed_host_of_listed(*id) {
                 self.take_back_removal(host);
             }
         }
         Ok(())
+    }
+
+    /// A fill or a recovery lists a removed host's snapshots again. To undelete one takes the removal back.
+    pub(super) fn removed_host_of_listed(&self, id: SnapshotId) -> Option<HostId> {
+        let host = self.snapshots.get(id)?.host;
+        let holder = self.hosts.named(self.hosts.name_of(host))?;
+        (self.level() >= Level::FOURTH && holder.id == host && holder.is_removed).then_some(host)
     }
 
     pub(super) fn keep_lock_of_listed(&mut self, id: SnapshotId, locked_until: Age) {
