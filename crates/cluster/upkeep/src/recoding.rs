@@ -62,7 +62,8 @@ pub async fn keep_recoding<F: Future>(
                 // Should this fail, the next look tries again.
                 Left::Nothing => drop(ledger.submit(Command::Recoded(code)).await),
                 Left::Packs
-                    if next_round <= began && (has_room_for(&state, code) || may_make_room(&state, code)) =>
+                    if next_round <= began
+                        && (has_room_for(&state, code) || groups::may_make_room(state.map())) =>
                 {
                     drop(state);
                     collect().await;
@@ -90,15 +91,6 @@ async fn move_records(ledger: &LedgerClient, objects: &Objects, snapshots: &[Sna
 /// Whether packs can be written under the whole code without any node's reserve.
 pub fn has_room_for(ledger: &Ledger, code: Code) -> bool {
     groups::grant(ledger.map(), 0, &[], false).is_ok_and(|layouts| layouts[0].nodes.len() == code.width())
-}
-
-/// Whether only rewriting can give full nodes room. A round then borrows from their reserves.
-fn may_make_room(ledger: &Ledger, code: Code) -> bool {
-    let map = ledger.map();
-    map.members().all(|node| node.up)
-        && map.active().count() >= code.width()
-        && !map.has_moves()
-        && !map.standing_groups().any(|group| group.is_too_wide(code))
 }
 
 /// The writers up to `last_old_writer` may have been given groups of the earlier code.

@@ -4,7 +4,7 @@ use cairn_core::Code;
 use cairn_ledger::{
     ClusterMap,
     messages::{NodeReport, Status},
-    policy::groups,
+    policy::groups::{self, Placer},
 };
 use cairn_mark::is_nearly_full;
 
@@ -28,24 +28,22 @@ pub fn spare_bytes(status: &Status) -> i64 {
     reports().map(spare).sum::<i128>().clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
-/// Of the code that can be written without any node's reserve. A change to a wider code frees space, so it may borrow
-/// while every node has half of its reserve left.
+/// Of the code that can be written without any node's reserve, or with what the nodes lend to a change of the code.
 pub fn data_shards(status: &Status) -> u8 {
-    let has_half = |report: &NodeReport| {
-        let size = report.used_bytes.saturating_add(report.free_bytes);
-        report.usable_bytes.is_some_and(|usable| report.free_bytes >= size.saturating_sub(usable) / 2)
-    };
-    let may_borrow = status.map.is_recoding
-        && status.map.active().all(|node| status.reports.get(&node.id).is_some_and(has_half));
-    groups::grant(&map_as_reported(status), 0, &[], may_borrow).map_or(0, |layouts| layouts[0].data_shards)
+    let (map, usage) = (&map_as_reported(status), &status.usage());
+    let placer = Placer { map, usage, avoid: &[], use_reserve: usage.lends_reserves(map) };
+    placer.grant(0).map_or(0, |layouts| layouts[0].data_shards)
 }
 
 /// Has a change of the code stop short of the nodes' reserves, without which nothing could be collected again.
 pub fn spare_what_would_grow(victims: &mut Vec<Candidate>, status: &Status, target: Code) {
-    let map = map_as_reported(status);
-    if map.nodes.iter().filter(|node| node.takes_writes()).count() < target.width() {
+    if !has_room_for(&map_as_reported(status), target) {
         victims.retain(|victim| !would_grow(victim, target));
     }
+}
+
+fn has_room_for(map: &ClusterMap, target: Code) -> bool {
+    map.nodes.iter().filter(|node| node.takes_writes()).count() >= target.width()
 }
 
 fn would_grow(victim: &Candidate, target: Code) -> bool {
@@ -59,7 +57,9 @@ pub fn bytes(status: &Status, target: Code, victims: &[Candidate]) -> u64 {
     let map = map_as_reported(status);
     let is_full = |node| map.node(node).is_some_and(|node| node.full);
     let layouts = groups::grant(&map, 0, &[], true).unwrap_or_default();
-    let uses_reserve = layouts.iter().flat_map(|layout| &layout.nodes).any(|&node| is_full(node));
+    let may_have_borrowed = map.is_recoding && !has_room_for(&map, target);
+    let uses_reserve =
+        may_have_borrowed || layouts.iter().flat_map(|layout| &layout.nodes).any(|&node| is_full(node));
     let takers = status
         .reports
         .iter()

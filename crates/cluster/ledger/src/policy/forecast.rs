@@ -2,7 +2,7 @@
 //!
 //! The leader refuses a change for which this fails, and the command line shows it to the admin.
 
-use cairn_core::{Code, NodeId, Position, Result, ensure};
+use cairn_core::{Code, NodeId, Position, Result, ensure, error};
 
 use super::{
     balance::Plan,
@@ -11,7 +11,7 @@ use super::{
     groups, slots,
     usage::{Loads, Usage},
 };
-use crate::{ClusterMap, Margin, NodeState, Slot, SlotMove};
+use crate::{ClusterMap, Margin, Node, NodeState, Slot, SlotMove};
 
 /// All sizes include parity.
 #[derive(Debug)]
@@ -113,6 +113,16 @@ impl Forecast {
              snapshots and run `cairn gc --grace 0s`",
             lacking.div_ceil(1 << 20)
         );
+        let must_borrow = code.data > old.data && map.active().filter(|node| !node.full).count() < width;
+        let is_spent = |node: &&Node| usage.node(node.id).is_some_and(|node| !node.has_half_its_reserve);
+        if let Some(spent) = map.active().find(is_spent).filter(|_| must_borrow && !is_retreat) {
+            return Err(error!(
+                Full,
+                "{} has used over half of its reserve, so nothing could be rewritten under code {code}; add nodes or \
+                 disks first, or forget snapshots and run `cairn gc --grace 0s`",
+                spent.spec.name
+            ));
+        }
         Ok(Self {
             moves: Vec::new(),
             written_bytes,

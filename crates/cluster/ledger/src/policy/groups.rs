@@ -20,6 +20,15 @@ pub fn grant(map: &ClusterMap, turn: u64, avoid: &[NodeId], use_reserve: bool) -
     Placer { map, usage: &Usage::default(), avoid, use_reserve }.grant(turn)
 }
 
+/// Whether only rewriting under the code can give full nodes room. A round then borrows from their reserves.
+pub fn may_make_room(map: &ClusterMap) -> bool {
+    let code = map.settings.code;
+    map.members().all(|node| node.up)
+        && map.active().count() >= code.width()
+        && !map.has_moves()
+        && !map.standing_groups().any(|group| group.is_too_wide(code))
+}
+
 /// Chooses the groups of one writer. A `turn` spreads writers over the nodes.
 pub struct Placer<'a> {
     pub map: &'a ClusterMap,
@@ -68,13 +77,16 @@ impl Placer<'_> {
     }
 
     /// A small node is full long before the others. Jobs would use up its reserve for nothing, so they too do without it.
+    /// But a change to a wider code gains nothing without the whole width.
     fn wide(&self, turn: u64) -> Result<Vec<NodeId>> {
         let roomy = self.wide_among(turn, false);
         if !self.use_reserve {
             return roomy;
         }
         let (widest, parity) = (self.wide_among(turn, true)?, self.parity());
-        let is_enough = |roomy: &Vec<_>| roomy.len() > parity && roomy.len() + parity >= widest.len();
+        let is_widening = self.usage.lends_reserves(self.map) && may_make_room(self.map);
+        let spared = if is_widening { 0 } else { parity };
+        let is_enough = |roomy: &Vec<_>| roomy.len() > parity && roomy.len() + spared >= widest.len();
         Ok(roomy.ok().filter(is_enough).unwrap_or(widest))
     }
 

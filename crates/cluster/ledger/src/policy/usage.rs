@@ -38,6 +38,7 @@ pub struct NodeUsage {
     pub is_whole: bool,
     /// What backups may still write to it.
     pub room_bytes: u64,
+    pub has_half_its_reserve: bool,
 }
 
 impl Usage {
@@ -55,7 +56,12 @@ impl Usage {
             if let Some(usable_bytes) = report.usable_bytes.filter(|_| report.failure().is_none()) {
                 let (free_bytes, is_whole) = (report.free_bytes, report.is_whole());
                 let room_bytes = usable_bytes.saturating_sub(report.used_bytes);
-                usage.nodes.insert(node, NodeUsage { usable_bytes, free_bytes, is_whole, room_bytes });
+                let reserve_bytes = report.used_bytes.saturating_add(free_bytes).saturating_sub(usable_bytes);
+                let has_half_its_reserve = free_bytes >= reserve_bytes / 2;
+                usage.nodes.insert(
+                    node,
+                    NodeUsage { usable_bytes, free_bytes, is_whole, room_bytes, has_half_its_reserve },
+                );
             }
         }
         usage.weights = usage.weigh(map);
@@ -65,6 +71,12 @@ impl Usage {
     /// `None` if the node hasn't said, or doesn't know yet.
     pub fn node(&self, id: NodeId) -> Option<NodeUsage> {
         self.nodes.get(&id).copied()
+    }
+
+    /// A change to a wider code frees space, so it may borrow while every node has half of its reserve left.
+    pub fn lends_reserves(&self, map: &ClusterMap) -> bool {
+        map.is_recoding
+            && map.active().all(|node| self.node(node.id).is_some_and(|node| node.has_half_its_reserve))
     }
 
     pub fn slot_bytes(&self, group: GroupId) -> u64 {

@@ -249,6 +249,50 @@ fn a_cluster_whose_nodes_are_all_full_gains_room_by_a_wider_code() {
     }
 }
 
+/// Six nodes at 2+2, each of which holds so many percent of what it may hold outside its reserve.
+async fn nearly_full(world: &World, percents: [u64; 6]) -> (TestCluster, Customer) {
+    let sizes = Arc::new([(); 6].map(|()| AtomicU64::new(16 * MIB)));
+    let size = sizes.clone();
+    let cluster = start(world, 6, "2+2", move |node| size[node as usize - 1].load(Relaxed), |_| {}).await;
+    let customer = store(&cluster, 50).await;
+    until_settled(&cluster, 6).await;
+    for ((report, size), percent) in status(&cluster).await.reports.values().zip(&*sizes).zip(percents) {
+        // A quarter of such a small node is its reserve.
+        size.store(report.used_bytes * 100 / percent * 4 / 3, Relaxed);
+    }
+    cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
+    sleep(MINUTE).await;
+    until_settled(&cluster, 6).await;
+    let full = status(&cluster).await.map.members().filter(|node| node.full).count();
+    assert_eq!(full, percents.iter().filter(|&&percent| percent > 100).count());
+    (cluster, customer)
+}
+
+#[test]
+fn a_few_full_nodes_do_not_stop_a_change_to_a_wider_code() {
+    for second in [99, 101] {
+        each_seed(2, async |world| {
+            let (cluster, mut customer) = nearly_full(&world, [101, second, 99, 99, 99, 99]).await;
+            set_code(&cluster, "4+2").await.unwrap();
+            let done = first(&cluster, MINUTE * 30, |status| !status.map.is_recoding).await;
+            assert!(done.is_some(), "it ends");
+            until_settled(&cluster, 6).await;
+            assert!(status(&cluster).await.map.members().all(|node| !node.full));
+            customer.back_up().await.unwrap();
+            customer.restore_all().await;
+        });
+    }
+}
+
+#[test]
+fn a_wider_code_is_refused_if_it_needs_a_reserve_that_is_spent() {
+    each_seed(1, async |world| {
+        let (cluster, _) = nearly_full(&world, [119, 101, 101, 101, 101, 101]).await;
+        let refusal = set_code(&cluster, "4+2").await.unwrap_err();
+        assert!(refusal.to_string().contains("over half of its reserve"), "{refusal}");
+    });
+}
+
 #[test]
 fn recoding_stops_short_of_the_reserves_if_the_room_that_it_counted_on_has_gone() {
     each_seed(4, async |world| {
