@@ -53,7 +53,7 @@ impl Text<'_> {
         let is_question = ends_with_test(&self.0[..at])
             || self.ends_with_jump(at, end)
             || ["$?", "PIPESTATUS"].iter().any(|status| next.contains(status));
-        (!is_condition && self.is_strict(at) && !(is_question && self.is_in_body(at))).then_some(end)
+        (!is_condition && self.is_strict(at) && !(is_question && self.is_in_body(at, end))).then_some(end)
     }
 
     /// The `&&` in `! a && b` decides about that list.
@@ -88,8 +88,11 @@ impl Text<'_> {
         turns.next().unwrap_or(true)
     }
 
-    /// Whether `at` is inside a loop, an `if`, a `case` or a function.
-    fn is_in_body(self, at: usize) -> bool {
+    /// Whether `at` is inside a loop, an `if`, a `case` or a function. Its list goes on to `end`.
+    fn is_in_body(self, at: usize, end: usize) -> bool {
+        if grammar_of(&self.0[..end]) == Grammar::Sound {
+            return false;
+        }
         let opens_body = |command: &str| {
             let (name, rest) = command.split_at(command.find(BLANKS).unwrap_or(0));
             let has_brackets =
@@ -97,7 +100,7 @@ impl Text<'_> {
             ["for", "while", "until", "select", "if", "case", "function"].contains(&name)
                 || has_brackets && !name.is_empty() && !name.ends_with('=')
         };
-        let starts = self.0[..at].match_indices(BLANKS).map(|(blank, _)| blank + 1);
+        let starts = self.0[..at].rmatch_indices(BLANKS).map(|(blank, _)| blank + 1);
         starts.chain([0]).any(|start| {
             opens_body(&self.0[start..])
                 && self.begins_command(start)
@@ -246,6 +249,7 @@ fn a_line_that_fails_ends_the_script_and_nothing_else_changes() {
         "false && cat <<END; echo on\na\nEND",
         "[ -f /missing ] && true; echo on",
         "false && { :; :; }; echo on",
+        "true && \\\nfalse && \\\nexit 0\necho on",
         "false && if :; then :; fi; echo on",
         "false <<END &&\nselect 1;\nEND\ntrue\necho on",
         "false <<END &&\nselect count(*);\nEND\ntrue\necho on",
@@ -277,6 +281,7 @@ fn a_line_that_fails_ends_the_script_and_nothing_else_changes() {
         ),
         ("case a in a) test '' && true; { [ ] || [ ]; } && true;; esac; echo a", "a\n"),
         ("for x in a; do false \\\n&& true \\\n&& continue; false && { exit 1; } >&2; echo a; done", "a\n"),
+        ("true && echo a | \\\ntr a b\ntrue && true || \\\nexit 1\necho c", "b\nc\n"),
         ("f() { false && true; echo $?; }; f", "1\n"),
         ("f() { false && true; }; if f; then echo a; elif ! f && f; then echo b; else echo c; fi", "c\n"),
         ("case a in a) true && echo a;; b) ;; esac; (false && true; echo b) || true", "a\nb\n"),
