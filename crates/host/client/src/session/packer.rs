@@ -18,8 +18,6 @@ use super::{Life, Nature, Shared, loans::Loans};
 
 /// Below this, a pack's requests and syncs cost more than its bytes.
 const MIN_TARGET_BYTES: usize = 256 << 10;
-/// Four packs and three sets of shards can be in memory at once, and two cores have 128 MiB in all.
-const TWO_CORES_TARGET_BYTES: usize = 5 << 20;
 /// Which of the open packs holds trees.
 const TREES: usize = Life::Short as usize + 1;
 /// The shards in flight. A node's disk needs several syncs at once to reach its speed.
@@ -65,7 +63,6 @@ impl Packer {
             Some(_) => (TARGET_BYTES, 2),
             None => (TARGET_BYTES, cores.min(most_uploads).max(2)),
         };
-        let target_bytes = if cores <= 2 { target_bytes.min(TWO_CORES_TARGET_BYTES) } else { target_bytes };
         let permits = Arc::new(Semaphore::new(uploads));
         Self {
             loans: Loans::new(permits.clone(), target_bytes * shards / usize::from(code.data)),
