@@ -60,12 +60,13 @@ modelled spinning disk. The scout didn't come in where we looked, so its smaller
 | And glibc's thresholds fixed at 1 MiB | | | 158 |
 | **Or at 128 KiB** | **110** | **118** | **127, 127, 141** |
 
-Nothing light enough for CI showed the excess. With six nodes, and only the files' content dropped from the cache, one run each peaked at
+The excess has no script in `dev/open-bugs`, since nothing light enough for CI showed it. With six nodes, and only the files' content dropped from the cache, one run each peaked at
 91 MiB for 20,000 files of up to 30 KB, 108 for 60,000 of up to 20 KB, and 102 for 130,000 of up to 12 KB.
 
 The thresholds were set through glibc's environment variables for these runs. They make up to twice the page faults, but two runs each showed no more processor time: 1.20-1.28 s against 1.23-1.52
 for 400 MB of new data, 0.43-0.49 against 0.46-0.49 for its reread, and the same for an unchanged tree.
 
-The limit was still missed at 4+2, where four pack buffers and three sets of shards were in memory. A release build on the table's last case, with six nodes and a load of about 100,
-peaked at 122-124 MiB in seven runs and at 142 in one. **With packs of 5 MiB on two cores it peaks at 104-114,** in twelve runs. Such hosts store 60% more shards for their data. The nodes tell a full pack
-by its size, so they no longer hurry these to the disk with the shortest queue.
+**The limit is still missed at 4+2,** where four pack buffers and three sets of shards were in memory. A release build on the table's last case, with six nodes and a load of about 100, peaked at 122-124 MiB in seven runs and at 142 in one.
+
+Packs of 5 MiB on two cores were built ("Make smaller packs on two cores"), and peaked at 104-114 in twelve runs. But the simulation's slow link was then no longer found, in
+`uploads_that_are_under_way_leave_a_node_as_soon_as_it_is_found_slow`. Why wasn't traced, and the change was undone. Trying sizes until that test passed would have shown nothing.

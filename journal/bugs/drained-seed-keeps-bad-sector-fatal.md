@@ -13,4 +13,5 @@ and the error may pass, so there the node still exits, and names the file.
 **Tests.** `health::unreadable::a_node_that_cannot_read_its_log_does_not_wait_for_one_that_has_left`, and `a_node_that_cannot_read_its_note_of_a_held_level_serves_and_holds_every_level`.
 The first failed at first with the fix in place: its power cut came half a second after the drain, which the others didn't yet know to be committed. They are right to wait then.
 
-**Left.** With a second fault at the same time, such as a dead member or a bad sector on another voter, the node still waits. Move the file away by hand then.
+**Left.** With a second fault at the same time, such as a dead member or a bad sector on another voter, the node still waits. Move the file away by hand then. The dead member may have the only other copy of a commit, and
+`a_node_gives_up_a_file_of_the_ledger_that_it_cannot_read_only_if_the_others_can_do_without_it` demands that wait, so no test is expected to fail.

@@ -21,8 +21,8 @@ The mistake was to judge the text before a place, which meant guessing how to cl
 Only the idioms that ask a question are left alone, and only in a body. The cost: `grep -q x f && b` in a loop or function now fails the job, as it does outside.
 The tests' sound scripts used `false && true` for such a question, and now use tests; the old forms are among those that must fail.
 
-A test of that found three faults (`and-before-here-document-is-cut`, `failed-dump-taken-for-question`, `question-in-loop-fails-job`). The worst put the check between an `&&` and the command after
-its here-document, which then ran though the dump had failed. A list now ends where it could be put in braces, which bash judges on the whole script. A `$?` counts only in the next
+A test of that found five faults (`continued-line-is-cut-in-two`, `and-before-here-document-is-cut`, `failed-dump-taken-for-question`, `question-in-loop-fails-job`, `long-command-takes-square-to-read`).
+The worst put the check between an `&&` or `|` and the command after a backslash or a here-document, which then ran though the dump had failed. A list now ends where it could be put in braces, which bash judges on the whole script. A `$?` counts only in the next
 command, an `exit` only as one, and more forms of a test are known. `[ -f x ] && a && b` still fails the job when the test does, since nothing tells that from a failure of `a`.
 Braces alone weren't enough: they paired with those of `a && { b; c; }`, so the list must also fit between `if` and `then`. Random nested scripts, each beside a copy that its generator had
 given the checks, then ran alike.
