@@ -1,6 +1,6 @@
 # A command went on after a line that had failed
 
-Scripts: `failing-line-passes`, `and-before-semicolon-passes`, `check-spoils-pipestatus`, `checks-fail-sound-commands`, `brackets-in-sql-turn-checks-off`. **Found by** an independent test of the file of jobs, by a model.
+Scripts: `failing-line-in-loop-passes` and `check-cuts-list-short`, which are open, and `failing-line-passes`, `and-before-semicolon-passes`, `check-spoils-pipestatus`, `checks-fail-sound-commands`, `brackets-in-sql-turn-checks-off`. **Found by** an independent test of the file of jobs, by a model.
 
 **How it showed.** `cd missing && cat dump` before another line gave a dump without that part, and exit 0.
 
@@ -17,7 +17,7 @@ and `$?`, so none is put in after a `set +e` that stands at a command's place. C
 here-document of 300 lines took half a minute to judge. The mend for functions then took `now()` in quoted SQL for one, and dropped the checks, so bash now judges that too.
 
 By then the manual's exception had grown to all loops, `case`, quotes and deep groups, and `for db in a b; do dump $db > tmp && mv tmp $db; done` still saved a stale dump with exit 0.
-The mistake was to judge the text before a place, which meant guessing how to close what is open. Now the search starts from each `&&` and `!`, and tries a word in the whole script, at any depth.
+The mistake was to judge the text before a place, which meant guessing how to close what is open. A rewrite, since undone, went as follows. The search starts from each `&&` and `!`, and tries a word in the whole script, at any depth.
 Only the idioms that ask a question are left alone, and only in a body. The cost: `grep -q x f && b` in a loop or function now fails the job, as it does outside.
 The tests' sound scripts used `false && true` for such a question, and now use tests; the old forms are among those that must fail.
 
@@ -26,6 +26,11 @@ The worst put the check between an `&&` or `|` and the command after a backslash
 command, an `exit` only as one, and more forms of a test are known. `[ -f x ] && a && b` still fails the job when the test does, since nothing tells that from a failure of `a`.
 Braces alone weren't enough: they paired with those of `a && { b; c; }`, so the list must also fit between `if` and `then`. Random nested scripts, each beside a copy that its generator had
 given the checks, then ran alike.
+
+**That rewrite was undone.** The next test found that a check ends only the subshell that it is in. So `for db in $(for d in a b; do grep -q $d f && echo $d; done)` lost databases with exit 0 and no fault
+at all, which is worse than the bug. Its last form is in the commit "Judge a job's outermost lists without a search for bodies". Our random scripts had no substitution whose status is dropped.
+
+**Open.** Bodies keep bash's rules. And the checks that stay cut a plain `$([ -f x ] && a; b)` short in the same way, where 0.3.0 didn't. Untried: a check that leaves a mark for Cairn to read, so that it fails the whole job.
 
 **Test.** `commands::run::shell`.
 
