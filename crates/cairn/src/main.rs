@@ -2,16 +2,11 @@
 //! [`context::Context`].
 
 mod allocator;
-mod buckets;
 mod commands;
 mod context;
-mod credential;
-mod current_seeds;
 mod exit;
 mod fleet;
 mod forecast;
-mod kept_map;
-mod known_nodes;
 mod logging;
 mod mirrors;
 mod node;
@@ -22,14 +17,14 @@ mod redundancy;
 mod rules;
 mod running;
 mod runtime;
-mod seen_ledger;
-mod settings_file;
 mod snapshot_choice;
-mod units;
 
 use std::process::ExitCode;
 
+use cairn_buckets as buckets;
 use cairn_core::Result;
+use cairn_credentials::{credential, known_nodes, settings_file};
+use cairn_units as units;
 use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 

@@ -2,13 +2,12 @@
 
 use std::{
     io::{self, Write},
-    os::{fd::AsFd, unix::ffi::OsStrExt},
-    path::Path,
+    os::fd::AsFd,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-pub use cairn_core::escape;
 use cairn_core::{Context, Result};
+pub use cairn_core::{escape, escape_path as path};
 use cairn_restore::read::close_copy_of;
 use rustix::fs::{FileType, fstat};
 use serde::Serialize;
@@ -70,10 +69,6 @@ pub fn note_as(level: &str, text: &str) {
     } else {
         writeln!(io::stderr(), "{text}")
     };
-}
-
-pub fn path(path: &Path) -> String {
-    escape(path.as_os_str().as_bytes())
 }
 
 /// Lines up cells, which must be escaped already, under their headings.

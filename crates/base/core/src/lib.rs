@@ -19,5 +19,5 @@ pub use level::{Build, Level};
 pub use placement::{Code, Entry, ObjectKind, ObjectRef, Place, SegmentRef};
 pub use principal::{OperatorRole, Principal, check_domain, check_name};
 pub use spares::Spares;
-pub use text::{escape, exact_text};
+pub use text::{escape, escape_path, exact_text};
 pub use time::Timestamp;

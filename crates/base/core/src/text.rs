@@ -1,6 +1,6 @@
 //! Other people's text.
 
-use std::fmt::Write;
+use std::{fmt::Write, os::unix::ffi::OsStrExt, path::Path};
 
 /// Shows any bytes on one line, with nothing that a terminal would act on.
 pub fn escape(bytes: impl AsRef<[u8]>) -> String {
@@ -13,6 +13,11 @@ pub fn escape(bytes: impl AsRef<[u8]>) -> String {
         let _ = write!(text, "{}", part.invalid().escape_ascii());
     }
     text
+}
+
+/// [`escape`], for a path.
+pub fn escape_path(path: &Path) -> String {
+    escape(path.as_os_str().as_bytes())
 }
 
 /// Any bytes as text that tells them from all others, for JSON. A byte that isn't UTF-8 becomes U+FFFD and two hex

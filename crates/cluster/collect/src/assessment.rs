@@ -4,10 +4,10 @@ mod blame;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cairn_client::Cluster;
 use cairn_core::{Level, Result, SnapshotId};
 use cairn_ledger::{Command, Lease, Ledger, PackSet, Packs, Replica, Role, View};
 use cairn_mark::{Coordinator, Enlistment};
+use cairn_reader::Cluster;
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep},

@@ -2,7 +2,6 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use cairn_client::Cluster;
 use cairn_core::{ErrorKind, NodeId, Principal, Result, error};
 use cairn_env::{Disk, Router, Task};
 use cairn_ledger::{
@@ -11,6 +10,7 @@ use cairn_ledger::{
     waits::Purpose,
 };
 use cairn_mark::Worker;
+use cairn_reader::Cluster;
 use cairn_upkeep::{clock::ReadClock, recoding};
 use futures::{FutureExt, future::Shared};
 use parking_lot::Mutex;

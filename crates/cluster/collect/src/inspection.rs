@@ -5,7 +5,6 @@
 
 use std::{ops::Range, sync::Arc};
 
-use cairn_client::Cluster;
 use cairn_core::{ChunkId, Entry, ObjectId, Place, Result, WriterId, error};
 use cairn_env::sorter::Sorter;
 use cairn_ledger::{Lease, Replica, Role, leader_rpc};
@@ -13,6 +12,7 @@ use cairn_mark::{
     ENDLESS, Enlistment, GiveWay, Job, Join, Located, Methods, Saved, Scratch, Share, Step, Steps, Wave,
     methods,
 };
+use cairn_reader::Cluster;
 use cairn_store::{Objects, Redundancy, messages::MAX_BATCH};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;

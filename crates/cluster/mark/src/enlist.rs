@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use cairn_client::Cluster;
 use cairn_core::{NodeId, Result, Timestamp, WriterId};
 use cairn_env::Rpc;
 use cairn_ledger::{Node, NodeState, Replica, View, waits::Purpose};
+use cairn_reader::Cluster;
 use futures::future::join_all;
 use tokio::time::sleep;
 

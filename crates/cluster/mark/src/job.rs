@@ -1,8 +1,8 @@
 //! What a job adds to marking: its own state on each worker, and its own records in each parcel.
 
-use cairn_client::ChunkReader;
 use cairn_core::Result;
 use cairn_ledger::waits::Purpose;
+use cairn_reader::ChunkReader;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 

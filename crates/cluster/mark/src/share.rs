@@ -10,10 +10,10 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use cairn_client::Cluster;
 use cairn_core::{ErrorKind, IdRange, Result, WriterId};
 use cairn_env::sorter::{Record, Sorter};
 use cairn_ledger::Replica;
+use cairn_reader::Cluster;
 use parking_lot::{Mutex, RwLock};
 use serde::{Serialize, de::DeserializeOwned};
 

@@ -5,11 +5,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{ChunkId, Error, ErrorKind, Place, Position, Result, SnapshotId};
 use cairn_env::sorter::Record;
 use cairn_format::chunk::{ChunkKind, children_of};
 use cairn_ledger::View;
+use cairn_reader::{ChunkReader, Cluster};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use cairn_client::Cluster;
 use cairn_core::{ErrorKind, NodeId, Principal, Result, WriterId, ensure, envelope, error};
 use cairn_env::{Disk, Endpoint, Router, Task, sorter::Sorter, wire};
 use cairn_ledger::{Replica, messages::TryLink};
+use cairn_reader::Cluster;
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared, join_all},

@@ -7,7 +7,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_client::Cluster;
 use cairn_core::{
     Entry, HostId, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result, SnapshotId, ensure,
 };
@@ -21,6 +20,7 @@ use cairn_ledger::{
     queries::{GetMirroring, GetRecovery, ListHosts},
     team::{GetLock, ListOperators},
 };
+use cairn_reader::Cluster;
 use cairn_store::ObjectWriter;
 use futures::{StreamExt, TryStreamExt, stream};
 

@@ -13,7 +13,6 @@ use std::{
     time::Duration,
 };
 
-use cairn_client::Cluster;
 use cairn_collect::Collector;
 use cairn_core::{Context, Error, ErrorKind, NodeId, Principal, Result, ensure, error};
 use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router, Rpc};
@@ -22,6 +21,7 @@ pub use cairn_ledger::genesis;
 use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, Milestone, NodeSpec, NodeState, Replica};
 use cairn_ledger_service::{self as service, LedgerService};
 use cairn_mirror::{Buckets, push::Pusher};
+use cairn_reader::Cluster;
 use cairn_recovery::{ForgottenNote, Witness};
 pub use cairn_store::DiskFolder;
 use cairn_store::{Objects, Redundancy, Store, messages::Read};

@@ -6,10 +6,10 @@ use std::{
     time::Duration,
 };
 
-use cairn_client::Cluster;
 use cairn_core::{Context, Entry, ErrorKind, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result};
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Adoption, Batch, Command, Lease, Lineage, Recovery, Role, queries::GetRecovery};
+use cairn_reader::Cluster;
 use cairn_store::{ObjectWriter, SMALL_OBJECT_BYTES, ShardHeader};
 use futures::{StreamExt, future::try_join_all, stream};
 use tokio::time::sleep;

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cairn_client::Cluster;
 use cairn_core::{LedgerId, Result, ensure, error};
 use cairn_env::{Endpoint, Env};
 use cairn_ledger::{
     ClusterMap, Command, LedgerClient, Remnant, Settings, messages::GetStatus, queries::GetRecovery,
 };
+use cairn_reader::Cluster;
 use futures::future::try_join_all;
 use tokio::time::timeout;
 

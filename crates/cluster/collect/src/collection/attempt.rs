@@ -7,9 +7,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_client::Cluster;
 use cairn_core::{ErrorKind, Level, Result};
 use cairn_ledger::{Lease, Ledger, Replica, Role, Settings};
+use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
 use tokio::{
     sync::watch,

@@ -7,7 +7,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_client::ChunkReader;
 use cairn_core::{Entry, ErrorKind, HostId, ObjectId, ObjectRef, Place, Position, Result};
 use cairn_env::Task;
 use cairn_format::{
@@ -16,6 +15,7 @@ use cairn_format::{
 };
 use cairn_ledger::{Batch, Command, Lease, PackSet, Role};
 use cairn_mark::{Budget, LAYERS, Share, Step, Wave};
+use cairn_reader::ChunkReader;
 use cairn_store::{ObjectWriter, Ranges, Scattered, Scrutiny};
 use futures::{StreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};

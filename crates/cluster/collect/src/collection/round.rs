@@ -7,10 +7,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_client::Cluster;
 use cairn_core::{Error, NodeId, Result, error};
 use cairn_ledger::{Lease, Replica, View, messages::GetStatus};
 use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay, is_nearly_full};
+use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};

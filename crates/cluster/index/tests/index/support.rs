@@ -1,12 +1,12 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use cairn_client::Cluster;
 use cairn_core::{
     ChunkId, Entry, HostId, IdRange, NodeId, ObjectId, ObjectKind, Result, SegmentRef, SourceId,
 };
 use cairn_format::pack::PackBuilder;
 use cairn_index::{Answer, Lookups, Union, write_delta};
 use cairn_ledger::{Batch, Command, Lease, Outcome, Role};
+use cairn_reader::Cluster;
 use cairn_sim::{Blueprint, TestCluster, World};
 use cairn_store::ObjectWriter;
 use cairn_world::Process;

@@ -10,13 +10,13 @@ use std::{
     time::Duration,
 };
 
-use cairn_client::Cluster;
 use cairn_core::{
     Context, ErrorKind, IdRange, Level, ObjectId, Result, SegmentRef, Timestamp, ensure, error,
 };
 use cairn_index::MAX_SEGMENT_ENTRIES;
 use cairn_ledger::{Command, Horizon, Lease, Ledger, Pushed, Replica, Role, View};
 use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay};
+use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;

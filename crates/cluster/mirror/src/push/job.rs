@@ -8,12 +8,12 @@ use std::{
     },
 };
 
-use cairn_client::ChunkReader;
 use cairn_core::{Entry, IdRange, ObjectId, Result, SegmentRef, WriterId, ensure, error};
 use cairn_env::sorter::Sorter;
 use cairn_index::portable;
 use cairn_ledger::waits::Purpose;
 use cairn_mark::{FlatEntry, Job, Methods, Saved, Scratch, Share, Step, methods};
+use cairn_reader::ChunkReader;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};

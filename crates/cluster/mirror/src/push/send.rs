@@ -7,7 +7,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_client::{ChunkReader, ChunkSource};
 use cairn_core::{
     ChunkId, Context, Entry, ErrorKind, GroupId, HostId, ObjectId, ObjectRef, Place, Position, Result,
     ensure, error,
@@ -18,6 +17,7 @@ use cairn_format::{
     pack::{PackBuilder, TARGET_BYTES, decode_header},
 };
 use cairn_mark::{FlatPlace, Share, Step, Wave};
+use cairn_reader::{ChunkReader, ChunkSource};
 use cairn_store::{Ranges, Scrutiny};
 use futures::{
     StreamExt, TryStreamExt,

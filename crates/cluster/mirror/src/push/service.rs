@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_client::Cluster;
 use cairn_core::{ErrorKind, Principal, Result, error};
 use cairn_env::{Disk, Router, Task};
 use cairn_ledger::{
@@ -10,6 +9,7 @@ use cairn_ledger::{
     messages::{Routed, ToLeader},
 };
 use cairn_mark::{Enlistment, Steps, Worker};
+use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
 use futures::{
     FutureExt,

@@ -42,7 +42,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
-pub use self::opening::KeptPlace;
 use self::{
     activity::Gauges, cache::CachedIndex, checkpoint::Checkpoints, claims::Claims, opening::open_lease,
     packer::Packer, reach::Reach, reuse::Reuse, work::Work,

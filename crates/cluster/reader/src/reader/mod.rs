@@ -271,7 +271,7 @@ impl ChunkReader {
     }
 
     /// Pauses, unless this outage has used up our patience.
-    pub(crate) async fn wait(&self) -> bool {
+    pub async fn wait(&self) -> bool {
         let Some(pause) = self.shared.outage.lock().pause(Instant::now()) else { return false };
         sleep(pause).await;
         true

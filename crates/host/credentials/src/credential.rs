@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use cairn_core::envelope::Envelope;
-use cairn_core::{Context, Principal, Result, ensure, error};
+use cairn_core::{Context, Principal, Result, ensure, error, escape_path};
 use cairn_env::{Access, Endpoint, Env, OsRuntime};
 use cairn_format::{
     excerpt::Excerpts,
@@ -13,10 +13,7 @@ use cairn_ledger::Hosts;
 use cairn_net::{Authority, Identity, TcpNetwork};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    output,
-    settings_file::{self, Address, Version},
-};
+use crate::settings_file::{self, Address, Version};
 
 const ADMIN_NOTICE: &str = "Cairn admin credential. It opens every backup, and nothing can replace it:\n\
                             keep a copy outside the cluster, and let nobody else read it.";
@@ -97,7 +94,7 @@ impl Credential {
 
     pub fn load(path: &Path) -> Result<Self> {
         let credential: Self = settings_file::read(path)?;
-        credential.check().context(|| output::path(path))?;
+        credential.check().context(|| escape_path(path))?;
         Ok(credential)
     }
 
@@ -248,7 +245,7 @@ impl Admin {
 /// Call it before writing a credential to `file`. Nothing could replace the admin's.
 pub fn check_is_not_admins(file: &Path) -> Result<()> {
     let is_admins = file.is_file() && Credential::load(file).is_ok_and(|known| known.admin().is_ok());
-    ensure!(!is_admins, Invalid, "{} is an admin's credential; choose another file", output::path(file));
+    ensure!(!is_admins, Invalid, "{} is an admin's credential; choose another file", escape_path(file));
     Ok(())
 }
 

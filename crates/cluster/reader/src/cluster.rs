@@ -7,7 +7,7 @@ use cairn_store::Objects;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::session::KeptPlace;
+use crate::turn::KeptPlace;
 
 /// A handle on each of a cluster's three services. Cheap to clone.
 #[derive(Clone)]

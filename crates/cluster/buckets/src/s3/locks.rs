@@ -15,7 +15,6 @@ use object_store::{
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::{Errors, element};
-use crate::units;
 
 /// What a signature expects to be encoded in a path.
 const RESERVED: &AsciiSet =
@@ -67,7 +66,7 @@ impl Locks {
         let body = format!(
             "<Retention xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"><Mode>{}</Mode><RetainUntilDate>{}</RetainUntilDate></Retention>",
             if lock.is_compliance { "COMPLIANCE" } else { "GOVERNANCE" },
-            units::rfc3339(until)
+            cairn_units::rfc3339(until)
         );
         let (status, refusal) = self.send(Method::PUT, &path, body).await?;
         // An object that was removed is a delete marker, which allows no such method.

@@ -9,12 +9,10 @@ use std::{
     sync::Arc,
 };
 
-use cairn_core::{Context, Error, Result, ensure, error};
+use cairn_core::{Context, Error, Result, ensure, error, escape_path};
 use cairn_env::Endpoint;
 use cairn_ledger::{ClusterMap, NodeState};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-
-use crate::output;
 
 /// Enough for one folder's keys in 10,000 snapshots. It keeps a mistaken path from filling memory.
 const MAX_FILE_BYTES: u64 = 32 << 20;
@@ -23,7 +21,7 @@ const SHORTEST_KEY_TEXT: usize = 32;
 
 /// Errors name the line and never quote the file, which holds secrets.
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let name = output::path(path);
+    let name = escape_path(path);
     let open = || -> io::Result<_> {
         let file = fs::File::open(path)?;
         Ok((file.metadata()?, io::read_to_string(file.take(MAX_FILE_BYTES))?))
@@ -62,12 +60,12 @@ pub fn write_private(path: &Path, text: &str) -> Result<()> {
         draft.persist(path)?;
         fs::File::open(folder)?.sync_all()
     };
-    write().context(|| format!("can't write {}", output::path(path)))
+    write().context(|| format!("can't write {}", escape_path(path)))
 }
 
 /// Fails where [`write_private`] would, unless the disk fills, and changes nothing.
 pub fn check_writable(path: &Path) -> Result<()> {
-    draft_for(path).map(drop).context(|| format!("can't write {}", output::path(path)))
+    draft_for(path).map(drop).context(|| format!("can't write {}", escape_path(path)))
 }
 
 /// With the folder that it lies in.

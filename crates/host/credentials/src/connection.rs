@@ -1,0 +1,127 @@
+//! A credential, its cache, and the way to its cluster.
+
+use std::{env, path::PathBuf, sync::OnceLock};
+
+use cairn_core::{Level, Result, ensure, error};
+use cairn_env::Access;
+use cairn_ledger::LedgerClient;
+use cairn_reader::Cluster;
+
+use crate::{
+    credential::Credential,
+    current_seeds,
+    kept_map::KeptMap,
+    known_nodes::KnownNodes,
+    seen_ledger::{LastSnapshots, SeenLedger},
+};
+
+/// Where the credential is looked for when none is named.
+const SYSTEM_CREDENTIAL: &str = "/etc/cairn/credential.toml";
+const SYSTEM_CACHE: &str = "/var/cache/cairn";
+
+/// Each part is opened when it is first needed. Many tasks may use one connection at once.
+pub struct Connection {
+    config: Option<PathBuf>,
+    wanted_cache_dir: Option<PathBuf>,
+    warn: fn(&str),
+    cache_dir: OnceLock<PathBuf>,
+    credential: OnceLock<Result<Credential>>,
+    connected: OnceLock<(LedgerClient, KnownNodes, SeenLedger, LastSnapshots, KeptMap)>,
+}
+
+impl Connection {
+    /// `None` stands for the default place. `warn` is told if the cache has to be kept elsewhere.
+    pub fn new(config: Option<PathBuf>, cache_dir: Option<PathBuf>, warn: fn(&str)) -> Self {
+        Self {
+            config,
+            wanted_cache_dir: cache_dir,
+            warn,
+            cache_dir: OnceLock::new(),
+            credential: OnceLock::new(),
+            connected: OnceLock::new(),
+        }
+    }
+
+    pub fn credential(&self) -> Result<&Credential> {
+        let load = || match &self.config {
+            Some(path) => Credential::load(path),
+            None if std::fs::exists(SYSTEM_CREDENTIAL).is_ok_and(|exists| !exists) => Err(error!(
+                Invalid,
+                "no credential: set CAIRN_CONFIG, pass --config, or put one at {SYSTEM_CREDENTIAL}"
+            )),
+            None => Credential::load(SYSTEM_CREDENTIAL.as_ref()),
+        };
+        self.credential.get_or_init(load).as_ref().map_err(Clone::clone)
+    }
+
+    /// The folder may not exist yet.
+    pub fn cache_dir(&self) -> PathBuf {
+        let folder = |name| env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
+        let choose = || {
+            let own = || {
+                Some(folder("XDG_CACHE_HOME").or_else(|| Some(folder("HOME")?.join(".cache")))?.join("cairn"))
+            };
+            let wanted = self.wanted_cache_dir.clone().or_else(own)?;
+            let warn = |cause: &_| {
+                (self.warn)(&format!("root's cache holds keys, so it is kept in {SYSTEM_CACHE}: {cause}"))
+            };
+            cairn_source::guarded::check_folder(&wanted).inspect_err(warn).ok().map(|()| wanted)
+        };
+        self.cache_dir.get_or_init(|| choose().unwrap_or_else(|| SYSTEM_CACHE.into())).clone()
+    }
+
+    pub fn cluster(&self) -> Result<Cluster> {
+        Ok(Cluster::over(self.ledger()?))
+    }
+
+    /// For commands that need only the ledger.
+    pub fn ledger(&self) -> Result<LedgerClient> {
+        if let Some((ledger, ..)) = self.connected.get() {
+            return Ok(ledger.clone());
+        }
+        let credential = self.credential()?;
+        let known = KnownNodes(self.cache_dir().join(format!("nodes-{}", credential.fingerprint())));
+        let ledger = LedgerClient::new(credential.env()?, known.before(credential.seeds()))
+            .limited_to(credential.excerpts()?);
+        let seen = SeenLedger(self.cache_dir().join(format!("ledger-{}", credential.fingerprint())));
+        ledger.recall(seen.read());
+        let last = LastSnapshots::read(
+            self.cache_dir().join(format!("ledger-{}", credential.lasting_fingerprint())),
+        );
+        ledger.recall_confirmed(last.at_start.clone());
+        let kept = KeptMap(self.cache_dir().join(format!("map-{}", credential.fingerprint())));
+        ledger.keep_pieces(kept.read());
+        Ok(self.connected.get_or_init(|| (ledger, known, seen, last, kept)).0.clone())
+    }
+
+    /// For questions that a leader of an earlier release doesn't know.
+    pub async fn ledger_of_third_level(&self) -> Result<LedgerClient> {
+        let ledger = self.ledger()?;
+        let level = ledger.map().await?.level;
+        ensure!(
+            level >= Level::THIRD,
+            Invalid,
+            "this needs format level 3, and the cluster is at {level}; see `cairn level`"
+        );
+        Ok(ledger)
+    }
+
+    /// Keeps what the command has learnt of the cluster, for the next one.
+    pub fn finish(&self) {
+        if let Some((ledger, known, seen, last, kept)) = self.connected.get()
+            && let Some(map) = ledger.known_map()
+        {
+            known.save(&map, ledger.known_leader());
+            seen.save(ledger.seen());
+            last.save(&ledger.confirmed());
+            // A host's file is left to whatever deployed it.
+            if self.credential().is_ok_and(|credential| credential.may(Access::Monitors)) {
+                let path = self.config.clone().unwrap_or(SYSTEM_CREDENTIAL.into());
+                if let Err(error) = current_seeds::update(&path, &map) {
+                    tracing::debug!(%error, "can't update the credential's list of nodes");
+                }
+            }
+            kept.save(&ledger.map_pieces());
+        }
+    }
+}

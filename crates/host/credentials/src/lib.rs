@@ -1,0 +1,12 @@
+//! Credential files, and the [`Connection`] to the cluster that one opens.
+
+mod connection;
+pub mod credential;
+mod current_seeds;
+mod kept_map;
+pub mod known_nodes;
+mod seen_ledger;
+pub mod settings_file;
+
+pub use connection::Connection;
+pub use credential::Credential;
