@@ -5,20 +5,31 @@ use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, ensure, error};
+use crate::{
+    Result, ensure, error,
+    numbered::{Form, in_form},
+};
+
+const ORIGINAL: Form = Form::Original { is_lossy: false };
 
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
-/// Encodes a value with postcard.
+/// Encodes a value with postcard. That goes by position, and leaves out the added fields of a [`crate::numbered`] struct.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types always serialise")
+    in_form(ORIGINAL, || postcard::to_stdvec(value)).0.expect("our types always serialise")
+}
+
+/// As [`encode`], or `None` if an added field is set.
+pub fn encode_exactly<T: Serialize + ?Sized>(value: &T) -> Option<Vec<u8>> {
+    let (bytes, form) = in_form(ORIGINAL, || postcard::to_stdvec(value));
+    (form == ORIGINAL).then(|| bytes.expect("our types always serialise"))
 }
 
 /// Decodes a postcard value that fills `bytes` exactly. `what` names it in errors.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8], what: &str) -> Result<T> {
-    match postcard::take_from_bytes(bytes) {
+    match in_form(ORIGINAL, || postcard::take_from_bytes(bytes)).0 {
         Ok((value, [])) => Ok(value),
         Ok(_) => Err(error!(Corrupt, "{what} has stray bytes at its end")),
         Err(cause) => Err(error!(Corrupt, "{what} is malformed ({cause})")),

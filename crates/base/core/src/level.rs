@@ -15,9 +15,12 @@ impl Level {
     pub const SECOND: Self = Self(2);
     /// What 0.3.0 wrote.
     pub const THIRD: Self = Self(3);
+    /// What 0.4.0 wrote.
     pub const FOURTH: Self = Self(4);
+    /// The first with [numbered fields](crate::numbered).
+    pub const FIFTH: Self = Self(5);
     /// The highest level that this build supports.
-    pub const NEWEST: Self = Self::FOURTH;
+    pub const NEWEST: Self = Self::FIFTH;
 }
 
 /// Data that names no level is from the first release.
@@ -34,7 +37,7 @@ impl fmt::Display for Level {
 }
 
 /// What a program tells the cluster of itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, crate::Numbered)]
 pub struct Build {
     pub version: String,
     /// The highest level that it supports.

@@ -1,15 +1,20 @@
 //! Cairn's vocabulary. Everything here is a plain value: no I/O, no keys, no policy.
 
+// The derive names this crate, also from within it.
+extern crate self as cairn_core;
+
 pub mod envelope;
 mod error;
 mod ids;
 mod level;
+pub mod numbered;
 mod placement;
 mod principal;
 mod spares;
 mod text;
 mod time;
 
+pub use cairn_derive::Numbered;
 pub use error::{Context, Error, ErrorKind, Result};
 pub use ids::{
     ChunkId, Epoch, GroupId, HostId, IdRange, LedgerId, NodeId, ObjectId, Position, SnapshotId, SourceId,

@@ -4,7 +4,7 @@ use std::{fmt, ops::Range, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, Error, GroupId, IdRange, ObjectId, Result, error};
+use crate::{ChunkId, Error, GroupId, IdRange, Numbered, ObjectId, Result, error};
 
 /// An erasure code: any `data` of the `data + parity` shards rebuild the object. With one data shard, every
 /// shard is a copy.
@@ -67,7 +67,7 @@ pub enum ObjectKind {
 }
 
 /// All that is needed to read an object, given the list of groups.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Numbered)]
 pub struct ObjectRef {
     pub id: ObjectId,
     pub group: GroupId,
@@ -96,7 +96,7 @@ pub struct Entry {
 }
 
 /// A segment, as the ledger lists it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Numbered)]
 pub struct SegmentRef {
     pub object: ObjectRef,
     /// The segment's name. A reader checks what it fetched against this.

@@ -1,7 +1,6 @@
 //! How users name a series of snapshots, and what a snapshot of level 3 records so that expiry can't lose data unseen.
 
-use cairn_core::{SnapshotId, SourceId, Timestamp, WriterId};
-use serde::{Deserialize, Serialize};
+use cairn_core::{Numbered, SnapshotId, SourceId, Timestamp, WriterId};
 
 /// The id tells apart the series of one name, such as those of cloned machines.
 pub fn is_called(wanted: &str, name: Option<&str>, source: SourceId) -> bool {
@@ -13,7 +12,7 @@ pub fn short_id(source: SourceId) -> String {
 }
 
 /// Regular files, and their sizes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Totals {
     pub files: u64,
     pub bytes: u64,
@@ -34,7 +33,7 @@ impl Totals {
 }
 
 /// What nodes may read of how a snapshot compares with the one before it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Comparison {
     /// The writer of the snapshot that it was compared with, or 0 for the first of a series.
     pub with: WriterId,
@@ -44,29 +43,29 @@ pub struct Comparison {
     pub is_import: bool,
     /// A keyed hash of all that the host could see of what fed it, if it holds a pipe or a command's output. Snapshots that differ in
     /// this may hold different things.
-    #[serde(skip)]
+    #[n(4)]
     pub feeder: Option<u64>,
 }
 
-/// The feeder is stored as a last hold with this time. That names no snapshot, so 0.3.0 passes over it.
+/// Level 3 stores the feeder as a last hold with this time. That names no snapshot, so 0.3.0 passes over it.
 const OF_A_FEEDER: Timestamp = Timestamp(u64::MAX);
 
 impl Comparison {
-    pub(crate) fn to_stored(&self) -> Self {
+    pub(crate) fn to_level3(&self) -> Self {
         let mut stored = self.clone();
         let as_hold = |feeder| Hold { snapshot: SnapshotId(feeder), since: OF_A_FEEDER };
         stored.holds.extend(stored.feeder.take().map(as_hold));
         stored
     }
 
-    pub(crate) fn from_stored(mut stored: Self) -> Self {
+    pub(crate) fn from_level3(mut stored: Self) -> Self {
         stored.feeder = stored.holds.pop_if(|hold| hold.since == OF_A_FEEDER).map(|hold| hold.snapshot.0);
         stored
     }
 }
 
 /// Asks expiry to spare an earlier snapshot of the series.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
 pub struct Hold {
     pub snapshot: SnapshotId,
     /// When the loss was first seen.
@@ -74,7 +73,7 @@ pub struct Hold {
 }
 
 /// What only the host and the admin may know of what a snapshot has and lacks.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Contents {
     /// Each named path, each mount below one, and each of several dumps. Named paths are left out if the record has no room.
     pub parts: Vec<Part>,
@@ -84,7 +83,7 @@ pub struct Contents {
     pub flaws: Vec<FlawedFile>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Part {
     pub path: Vec<u8>,
     /// Of everything below it, other parts included. `None` if the tree couldn't be read back.
@@ -94,7 +93,7 @@ pub struct Part {
 }
 
 /// A part that is missing, or has fallen steeply.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Loss {
     pub path: Vec<u8>,
     /// These two leave out the parts below it.
@@ -106,7 +105,7 @@ pub struct Loss {
     pub hold: Hold,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct FlawedFile {
     pub path: Vec<u8>,
     /// In words.

@@ -7,27 +7,28 @@
 //! version 1:                                            nonce[12] encrypt(details)               tag
 //! version 2:  MARK[12] version:u8 len:u32 public[len]   nonce[12] encrypt(zstd(details private)) tag
 //! version 3:  the same, with a comparison after `public`, and contents after `private`
+//! version 5:  as version 2, with numbered fields in both parts. A version is its level, so there is no version 4
 //! ```
 
 use aws_lc_rs::aead::{Aad, MAX_TAG_LEN, NONCE_LEN, Nonce};
 use bytes::Bytes;
 use cairn_core::{
-    ChunkId, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure,
+    ChunkId, Numbered, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure,
     envelope::{self, Envelope},
-    error,
+    error, numbered,
 };
-use serde::{Deserialize, Serialize};
 
 use crate::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
     series::{Comparison, Contents},
+    surroundings::Surroundings,
 };
 
 const RECORD: Envelope = Envelope { name: "snapshot record", magic: *b"CRNS", version: 1 };
 /// Stands where version 1 has its nonce, which is a hash and so is never this.
 const MARK: &[u8; NONCE_LEN] = b"cairn record";
-const SEALED_VERSION: u8 = 3;
+const SEALED_VERSION: u8 = 5;
 /// Every node keeps all records in memory. Paths are compressed from version 2, so about 100,000 fit.
 const MAX_SEALED_BYTES: [u64; 2] = [256 << 10, 2 << 20];
 /// A job's label, or a run's reason, once encrypted.
@@ -36,7 +37,7 @@ pub const MAX_NOTE_BYTES: usize = 512;
 const MAX_EXPANDED_BYTES: u64 = 64 << 20;
 
 /// What only the host and the admin may know of a snapshot. This is a stored type: add to [`Private`] instead.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Details {
     pub root: ChunkRef,
     /// Absolute paths, as bytes.
@@ -49,7 +50,7 @@ pub struct Details {
 }
 
 /// What level 2 adds in the clear, for nodes to read.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Public {
     /// Some files were unreadable, or changed while they were read.
     pub is_flawed: bool,
@@ -58,13 +59,16 @@ pub struct Public {
     /// What it lacks, in words, from [`seal_note`]. The ledger keeps this after the snapshot has expired.
     pub reason: Bytes,
     pub uploaded: Uploaded,
-    /// Makes this a record of level 3.
-    #[serde(skip)]
+    /// Makes this a record of level 3 at least, which stores it after the original fields.
+    #[n(5)]
     pub comparison: Option<Comparison>,
+    /// Makes this a record of level 5. Any other lacks the fields that level 5 added, here and in [`Private`].
+    #[serde(skip)]
+    pub is_numbered: bool,
 }
 
 /// The chunks that a backup stored, in bytes after compression and before parity.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Uploaded {
     /// Of files that the parent had in another version, patches included.
     pub changed_files: u64,
@@ -99,7 +103,7 @@ impl Public {
 }
 
 /// What level 2 adds to the [`Details`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Private {
     /// The name that the user gave the job, if any.
     pub job: Option<String>,
@@ -113,11 +117,12 @@ pub struct Private {
     pub mounts: Vec<Vec<u8>>,
     /// The first of those paths in [`Public::emptied_paths`] that have no data left, or whose file system is gone.
     pub emptied: Vec<Vec<u8>>,
-    /// The boot and the mounts that its stamps were taken under. The next backup reads this.
-    pub uptime: Vec<u8>,
-    /// Stored only beside a [`Public::comparison`].
-    #[serde(skip)]
+    /// At level 3 it is stored only beside a [`Public::comparison`].
+    #[n(7)]
     pub contents: Contents,
+    /// `None` if the backup didn't record them.
+    #[n(8)]
+    pub surroundings: Option<Surroundings>,
 }
 
 /// Encrypts as much of `text` as fits in a note, which nodes keep for the host and the admin. Equal contexts and texts
@@ -150,7 +155,7 @@ fn decrypt(key: Key, clear: &[u8], encrypted: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// A snapshot as nodes see it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Numbered)]
 pub struct SnapshotRecord {
     pub writer: WriterId,
     pub host: String,
@@ -182,7 +187,7 @@ impl SnapshotRecord {
         record.sealing(keys, &[], envelope::encode(details))
     }
 
-    /// Makes this a record of level 2 or 3, in place of what it had sealed. Set its other fields first.
+    /// Makes this a record of level 2, 3 or 5, in place of what it had sealed. Set its other fields first.
     pub fn with_additions(
         self,
         keys: &HostKeys,
@@ -190,12 +195,14 @@ impl SnapshotRecord {
         public: &Public,
         private: &Private,
     ) -> Self {
+        let surroundings = || private.surroundings.as_ref().map(Surroundings::encode).unwrap_or_default();
         let (version, public, secret) = match &public.comparison {
-            None => (2, envelope::encode(public), envelope::encode(&(details, private))),
+            _ if public.is_numbered => (5, numbered::encode(public), numbered::encode(&(details, private))),
+            None => (2, envelope::encode(public), envelope::encode(&(details, private, surroundings()))),
             Some(comparison) => (
                 3,
-                envelope::encode(&(public, comparison.to_stored())),
-                envelope::encode(&(details, private, &private.contents)),
+                envelope::encode(&(public, comparison.to_level3())),
+                envelope::encode(&(details, private, surroundings(), &private.contents)),
             ),
         };
         let preamble = [&MARK[..], &[version], &(public.len() as u32).to_le_bytes(), &public].concat();
@@ -229,11 +236,14 @@ impl SnapshotRecord {
     /// `None` for a record of level 1. Only [`SnapshotRecord::open`] shows that the host wrote this.
     pub fn public(&self) -> Result<Option<Public>> {
         let Some(public) = self.split()?.0 else { return Ok(None) };
-        if self.version() < 3 {
-            return envelope::decode(public, RECORD.name).map(Some);
-        }
-        let (public, comparison) = envelope::decode(public, RECORD.name)?;
-        Ok(Some(Public { comparison: Some(Comparison::from_stored(comparison)), ..public }))
+        Ok(Some(match self.version() {
+            ..3 => envelope::decode(public, RECORD.name)?,
+            3 => {
+                let (public, comparison) = envelope::decode(public, RECORD.name)?;
+                Public { comparison: Some(Comparison::from_level3(comparison)), ..public }
+            }
+            _ => Public { is_numbered: true, ..numbered::decode(public, RECORD.name)? },
+        }))
     }
 
     pub fn is_import(&self) -> bool {
@@ -265,12 +275,15 @@ impl SnapshotRecord {
             .filter(|&len| len <= MAX_EXPANDED_BYTES)
             .and_then(|len| zstd::bulk::decompress(&plain, len as usize).ok())
             .ok_or_else(|| error!(Corrupt, "the record of snapshot {} doesn't decompress", self.id()))?;
-        if self.version() < 3 {
-            return envelope::decode(&expanded, RECORD.name)
-                .map(|(details, private)| (details, Some(private)));
-        }
-        let (details, private, contents) = envelope::decode(&expanded, RECORD.name)?;
-        Ok((details, Some(Private { contents, ..private })))
+        let (details, private, surroundings, contents): (_, _, &[u8], _) = match self.version() {
+            ..3 => {
+                let (details, private, surroundings) = envelope::decode(&expanded, RECORD.name)?;
+                (details, private, surroundings, Contents::default())
+            }
+            3 => envelope::decode(&expanded, RECORD.name)?,
+            _ => return numbered::decode(&expanded, RECORD.name).map(|(details, all)| (details, Some(all))),
+        };
+        Ok((details, Some(Private { contents, surroundings: Surroundings::decode(surroundings), ..private })))
     }
 
     pub fn id(&self) -> SnapshotId {
@@ -291,6 +304,12 @@ impl SnapshotRecord {
             return Ok((None, &self.sealed));
         };
         envelope::check_version("a snapshot's record", *version, SEALED_VERSION)?;
+        ensure!(
+            *version != 4,
+            Corrupt,
+            "the record of snapshot {} has a version that no release wrote",
+            self.id()
+        );
         rest.split_first_chunk()
             .and_then(|(&len, rest)| rest.split_at_checked(u32::from_le_bytes(len) as usize))
             .map(|(public, encrypted)| (Some(public), encrypted))
@@ -363,6 +382,23 @@ mod tests {
         let record = record.with_additions(&keys("a"), &details, &public, &private);
         assert_eq!((record.version(), record.public()), (3, Ok(Some(public))));
         assert_eq!(record.open_all(&keys("a")), Ok((details, Some(private))));
+    }
+
+    #[test]
+    fn levels_3_and_5_keep_the_feeder_and_the_surroundings() {
+        let (record, details) = sample();
+        let surroundings = Some(Surroundings { privileges: 9, ..Surroundings::default() });
+        let private = Private { surroundings, ..Private::default() };
+        for (is_numbered, version) in [(false, 3), (true, 5)] {
+            let comparison = Some(Comparison { feeder: Some(7), ..Comparison::default() });
+            let public = Public { comparison, is_numbered, ..Public::default() };
+            let record = record.clone().with_additions(&keys("a"), &details, &public, &private);
+            assert_eq!((record.version(), record.public()), (version, Ok(Some(public))));
+            assert_eq!(record.open_all(&keys("a")), Ok((details.clone(), Some(private.clone()))));
+            for (at, byte) in record.sealed.iter().enumerate() {
+                assert!(with_byte(&record, at, byte ^ 1).open(&keys("a")).is_err(), "byte {at}");
+            }
+        }
     }
 
     #[test]

@@ -1,20 +1,19 @@
 //! What a backup found on its machine, for the next backup and for a restore. It is kept in
-//! [`Private::uptime`](crate::snapshot::Private::uptime), and is only advice: without it a backup reads more, and a
+//! [`Private::surroundings`](crate::snapshot::Private::surroundings), and is only advice: without it a backup reads more, and a
 //! restore writes more and deletes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
-    SnapshotId, Timestamp,
+    Numbered, SnapshotId, Timestamp,
     envelope::{self, Envelope},
 };
-use serde::{Deserialize, Serialize};
 
 use crate::series::Totals;
 
 const SURROUNDINGS: Envelope = Envelope { name: "backup's surroundings", magic: *b"CRNU", version: 3 };
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Surroundings {
     /// A hash of the user and capabilities that the backup ran with.
     pub privileges: u64,
@@ -37,14 +36,14 @@ pub struct Surroundings {
 }
 
 /// A mount at or above a lost path, which the snapshot that is held for the loss didn't have. Its going takes nothing away.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Numbered)]
 pub struct Cover {
     pub point: Vec<u8>,
     pub held: SnapshotId,
 }
 
 /// A part that had more not long ago. It shows a loss that comes a little each night.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Peak {
     pub path: Vec<u8>,
     /// Both totals leave out the parts below it.
@@ -56,7 +55,7 @@ pub struct Peak {
 }
 
 /// What the walk met within the named paths. The paths are absolute.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Coverage {
     /// What it left out, or entered only on the way to a named path. A name that a pattern left out isn't listed,
     /// unless it is a marker.
@@ -68,14 +67,14 @@ pub struct Coverage {
 
 /// A named path inside another, that leads through a symlink. The snapshot has the symlink, and has the files under
 /// their real path. Both are absolute.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Link {
     pub named: Vec<u8>,
     pub real: Vec<u8>,
 }
 
 /// What the backup was told to leave out.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Omissions {
     pub patterns: Vec<String>,
     pub skips_caches: bool,
@@ -84,7 +83,7 @@ pub struct Omissions {
 }
 
 /// Where stamps were taken. The default stands for a volume that can't be told from others.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Numbered)]
 pub struct Volume {
     /// Changes whenever the volume is mounted anew.
     pub mount: u64,
@@ -93,13 +92,14 @@ pub struct Volume {
 }
 
 /// A mount point that showed a folder which the backup also saved under its own name. Both paths are absolute.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct View {
     pub path: Vec<u8>,
     pub origin: Vec<u8>,
 }
 
 impl Surroundings {
+    /// The form in records of levels 2 and 3.
     pub fn encode(&self) -> Vec<u8> {
         SURROUNDINGS.encode(self)
     }

@@ -15,7 +15,7 @@ rpc!(IsAsking, "ledger.is_asking", Nodes, bool);
 
 impl IsAsking {
     pub fn of(command: &Command) -> Self {
-        Self(blake3::hash(&cairn_core::envelope::encode(command)).into())
+        Self(blake3::hash(&cairn_core::numbered::canonical(command)).into())
     }
 }
 

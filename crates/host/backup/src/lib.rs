@@ -549,7 +549,7 @@ impl passes::Source for Reading<'_> {
         let taken = attempt.session.parent().map_or(0, |parent| parent.snapshot.record.time.0);
         let earlier =
             attempt.session.parent().and_then(|parent| parent.snapshot.record.open_all(&keys).ok()?.1);
-        let uptime = earlier.unwrap_or_default().uptime;
+        let uptime = earlier.and_then(|it| it.surroundings).map(|it| it.encode()).unwrap_or_default();
         let mut trust = Trust::new(self.request.trusted_devices.clone(), &uptime)
             .at_level(level)
             .sharing_closed_folders(self.request.shares_closed_folders);

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::{HostId, Level, Position, Principal, SnapshotId, Timestamp, envelope};
+use cairn_core::{HostId, Level, Numbered, Position, Principal, SnapshotId, Timestamp, numbered};
 use cairn_env::Access;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ pub enum Actor {
     Operator(String),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Event {
     /// Orders events whatever the clocks said.
     pub position: Position,
@@ -32,7 +32,7 @@ pub struct Event {
     pub snapshots: Option<(String, Vec<SnapshotId>)>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Trail {
     /// Oldest first.
     #[serde(with = "super::cautious")]
@@ -43,7 +43,7 @@ pub struct Trail {
 }
 
 /// Whoever has the most makes room, so that nobody can push another's events out with a flood of their own.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Audit {
     #[serde(with = "super::cautious")]
     pub trails: OrdMap<Actor, Trail>,
@@ -74,7 +74,7 @@ impl Audit {
     }
 
     pub(super) fn add(&mut self, actor: &Actor, event: Event, level: Level) {
-        let size = |event: &Event| envelope::encode(event).len() as u64;
+        let size = |event: &Event| numbered::canonical(event).len() as u64;
         let (trail, bytes) = (self.trails.entry(actor.clone()).or_default(), size(&event));
         trail.events.push_back(event);
         trail.bytes += bytes;
@@ -200,7 +200,7 @@ fn a_flood_pushes_out_only_its_own_events() {
     let (mut audit, flooder) = (Audit::default(), Actor::Host("web".into()));
     audit.add(&Actor::Admin, event("db".into()), Level::NEWEST);
     (0..6000).for_each(|_| audit.add(&flooder, event("x".repeat(1000)), Level::NEWEST));
-    assert!(envelope::encode(&audit).len() as u64 <= MAX_BYTES + 100);
+    assert!(cairn_core::envelope::encode(&audit).len() as u64 <= MAX_BYTES + 100);
     assert_eq!(audit.trails[&Actor::Admin].events.len(), 1);
     assert_eq!(audit.trails[&flooder].dropped + audit.trails[&flooder].events.len() as u64, 6000);
 

@@ -1,12 +1,11 @@
 //! The fence of collection: condemn, drain, mark, retire (rules 12-15), and loss (rule 18).
 
-use cairn_core::{Epoch, Level, ObjectId, Principal, Result, Timestamp, WriterId, ensure, error};
-use serde::{Deserialize, Serialize};
+use cairn_core::{Epoch, Level, Numbered, ObjectId, Principal, Result, Timestamp, WriterId, ensure, error};
 
 use super::{Garbage, Ledger, PackSet, View, Writer};
 
 /// The round under way. Its victims are the condemned packs. It ends when its collector's writer does.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Collection {
     pub collector: WriterId,
     /// The epoch that condemning began.
@@ -15,7 +14,7 @@ pub struct Collection {
 }
 
 /// What held at the position of the second mark.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 struct Marked {
     spared: PackSet,
     last_loss: Epoch,

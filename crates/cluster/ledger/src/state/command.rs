@@ -1,13 +1,13 @@
 //! What can be asked of the ledger. Every command is safe to repeat.
 //!
-//! Commands are stored in the log by their order here, so new ones go at the end.
+//! The wire and levels 3 and 4 go by a command's position here, so new ones go at the end. Level 5 goes by its name.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_core::{
-    Build, Code, Epoch, GroupId, HostId, LedgerId, Level, NodeId, ObjectId, ObjectRef, Position, Principal,
-    SegmentRef, SnapshotId, SourceId, Timestamp, WriterId,
+    Build, Code, Epoch, GroupId, HostId, LedgerId, Level, NodeId, Numbered, ObjectId, ObjectRef, Position,
+    Principal, SegmentRef, SnapshotId, SourceId, Timestamp, WriterId,
 };
 use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ use super::{
 use crate::PackList;
 
 /// One entry of the log.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Proposal {
     pub by: Principal,
     /// The leader's wall clock.

@@ -5,12 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{Code, GroupId, Level, NodeId, Position, Result, ensure};
-use serde::{Deserialize, Serialize};
+use cairn_core::{Code, GroupId, Level, NodeId, Numbered, Position, Result, ensure};
 
 use super::{ClusterMap, Group, Ledger, NodeSpec, NodeState, Slot};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Decision {
     /// For `Open` and `Grant`, the wide group and then the group of copies. For `Spread`, the wide groups.
     pub groups: Vec<Layout>,
@@ -21,7 +20,7 @@ pub struct Decision {
 }
 
 /// A group without its id. The ledger reuses a group that has these nodes in this order, or else makes one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Layout {
     pub data_shards: u8,
     pub nodes: Vec<NodeId>,
@@ -30,7 +29,7 @@ pub struct Layout {
 }
 
 /// Gives a slot to `to`. The node that had it keeps serving its shards until `to` is filled.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
 pub struct SlotMove {
     pub group: GroupId,
     pub slot: u8,

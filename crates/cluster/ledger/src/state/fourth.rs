@@ -2,17 +2,16 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cairn_core::{HostId, LedgerId, ObjectId, Position, SnapshotId, WriterId};
+use cairn_core::{HostId, LedgerId, Numbered, ObjectId, Position, SnapshotId, WriterId};
 use imbl::{OrdMap, Vector};
-use serde::{Deserialize, Serialize};
 
 use super::{Age, Deed, doubts::Doubts, rejection::Rejection, reliance::Bound};
 
 /// Below level 4 every field keeps its default, since there is nowhere to store it.
 ///
 /// A [`Remnant`](super::Remnant) has all of it, so it outlives a recovery and goes into a mirror. Keep it small.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
+#[serde(default = "Fourth::default")]
 pub struct Fourth {
     /// Until when each undeleted snapshot was locked. Forgetting it again mustn't cut that short.
     #[serde(with = "super::cautious")]

@@ -3,7 +3,7 @@
 //! A virtual machine can go back to an image of its memory while its backup is open. It then uses names again, and
 //! relies on packs that it has since told the collector it doesn't need. It can't know that, so the ledger must.
 
-use cairn_core::{Error, ObjectRef, Principal, Result, WriterId, ensure, envelope, error};
+use cairn_core::{Error, Numbered, ObjectRef, Principal, Result, WriterId, ensure, error, numbered};
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, Command, Ledger, PackSet};
@@ -16,7 +16,7 @@ use super::{Batch, Command, Ledger, PackSet};
 pub struct History([u8; 16]);
 
 /// Places a command in its writer's history.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Numbered)]
 pub struct Link {
     pub writer: WriterId,
     pub before: History,
@@ -25,7 +25,7 @@ pub struct Link {
 
 impl Link {
     pub fn new(writer: WriterId, before: History, command: &Command) -> Self {
-        let hash = blake3::hash(&envelope::encode(&(before, command)));
+        let hash = blake3::hash(&numbered::canonical(&(before, command)));
         Self { writer, before, after: History(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")) }
     }
 }

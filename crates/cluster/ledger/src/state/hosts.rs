@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
-use cairn_core::{Build, HostId, Result, Timestamp, check_name, ensure, error};
+use cairn_core::{Build, HostId, Numbered, Result, Timestamp, check_name, ensure, error};
 use cairn_format::snapshot::SnapshotRecord;
-use serde::{Deserialize, Serialize};
 
 use super::Jobs;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Host {
     pub id: HostId,
     pub name: String,
@@ -32,7 +31,7 @@ pub struct Host {
     pub may_import: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Hosts {
     hosts: BTreeMap<HostId, Host>,
     /// A lost ledger may have issued any id or credential number up to this one.

@@ -6,7 +6,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{HostId, Level, Principal, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure};
+use cairn_core::{
+    HostId, Level, Numbered, Principal, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure,
+};
 use cairn_format::snapshot::{MAX_NOTE_BYTES, Public};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +21,7 @@ const MAX_JOBS_PER_HOST: usize = 4096;
 /// Fewer successes than this show no rhythm.
 const RUNS_FOR_RHYTHM: usize = 3;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Job {
     /// What to call it, encrypted. It is empty until a backup has given one.
     pub label: Bytes,
@@ -38,7 +40,7 @@ pub struct Job {
     pub test: Option<TestRestore>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Run {
     /// `None` if it failed before it had a writer.
     pub writer: Option<WriterId>,
@@ -59,7 +61,7 @@ pub enum Ending {
 }
 
 /// What a backup says of itself as it begins.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Intent {
     /// The snapshot to pin as its parent. If that isn't listed any more, the newest of its series is pinned.
     pub parent: Option<SnapshotId>,
@@ -223,8 +225,8 @@ impl Ledger {
     }
 
     pub(super) fn note_snapshot(&mut self, snapshot: &Snapshot, time: Timestamp) {
-        // A node of level 2 can't read a later record, and every node must come to the same state.
-        let is_readable = snapshot.record.version() < 3 || self.level() >= Level::THIRD;
+        // A node can't read a record of a later level than its own, and every node must come to the same state.
+        let is_readable = snapshot.record.version() <= self.level().0.max(2);
         let public =
             if is_readable { snapshot.public() } else { Public { is_flawed: true, ..Public::default() } };
         let (bytes, bytes_uploaded) = (snapshot.bytes, public.uploaded.sum());

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Code, GroupId, LedgerId, Level, NodeId, Position, Result, check_domain, check_name, error};
+use cairn_core::{
+    Code, GroupId, LedgerId, Level, NodeId, Numbered, Position, Result, check_domain, check_name, error,
+};
 use cairn_env::Endpoint;
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
 use crate::slowness::Part;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct ClusterMap {
     pub ledger: LedgerId,
     /// Rises with every change.
@@ -34,7 +36,7 @@ pub struct ClusterMap {
     pub is_recoding: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct NodeSpec {
     pub name: String,
     pub address: Arc<str>,
@@ -63,7 +65,7 @@ pub enum NodeState {
     Gone,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Node {
     pub id: NodeId,
     pub spec: NodeSpec,
@@ -86,7 +88,7 @@ impl Node {
 }
 
 /// Shard `i` of each of the group's objects lies in slot `i`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Numbered)]
 pub struct Group {
     pub id: GroupId,
     pub data_shards: u8,
@@ -94,7 +96,7 @@ pub struct Group {
     pub slots: Vec<Slot>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Numbered)]
 pub struct Slot {
     pub node: NodeId,
     /// Set while `node` may lack shards: it counts once it is filled as of this position.

@@ -7,17 +7,16 @@ use std::{
 };
 
 use cairn_core::{
-    HostId, LedgerId, Level, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure,
+    HostId, LedgerId, Level, Numbered, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure,
 };
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 use super::{
     Actor, Adoption, Command, Fourth, Host, Inventory, Ledger, Lock, MirrorSchedule, NamedHold, Operator,
     Pushed, Recovery, Remnant, Retention, Rules, Scope, Snapshot,
 };
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Mirroring {
     pub schedule: Option<MirrorSchedule>,
     /// Of the scheduled mirror, or else of the one that was pushed to last.
@@ -33,7 +32,7 @@ pub struct Mirroring {
 const MAX_KNOWN_MIRRORS: usize = 64;
 
 /// What is remembered of a mirror, also while it isn't the scheduled one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Numbered)]
 pub struct KnownMirror {
     /// What the last push reached.
     pub manifest: u32,
@@ -113,7 +112,7 @@ impl Remnant {
 }
 
 /// The first writers that could still add packs when a push began.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Numbered)]
 pub struct Horizon {
     /// `None` below level 4, which doesn't record whose packs are retired.
     pub uploads: Option<WriterId>,
@@ -124,7 +123,7 @@ pub struct Horizon {
 pub type Uploaders = BTreeMap<HostId, RoaringBitmap>;
 
 /// How far the mirror is behind.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Numbered)]
 pub struct MirrorLag {
     pub snapshots: u64,
     /// When the first of them began.

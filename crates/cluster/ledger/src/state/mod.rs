@@ -56,9 +56,9 @@ mod writers;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
-    Epoch, LedgerId, Level, ObjectId, ObjectKind, Position, Principal, Result, Timestamp, WriterId, ensure,
+    Epoch, LedgerId, Level, Numbered, ObjectId, ObjectKind, Position, Principal, Result, Timestamp, WriterId,
+    ensure,
 };
-use serde::{Deserialize, Serialize};
 
 pub use self::{
     admission::stopped,
@@ -99,7 +99,7 @@ pub use self::{
     writers::Writer,
 };
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Ledger {
     position: Position,
     epoch: Epoch,
@@ -144,8 +144,8 @@ pub struct Ledger {
     keeping: Keeping,
     #[serde(default)]
     charges: Charges,
-    /// The fields above are level 3's format, and never change.
-    #[serde(skip)]
+    /// Level 4 stores this after the rest.
+    #[n(28)]
     fourth: Fourth,
 }
 

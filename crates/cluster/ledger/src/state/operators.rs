@@ -4,16 +4,17 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{HostId, Level, OperatorRole, Principal, Result, Timestamp, check_name, ensure, error};
+use cairn_core::{
+    HostId, Level, Numbered, OperatorRole, Principal, Result, Timestamp, check_name, ensure, error,
+};
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 
 use super::{Age, Ledger};
 
 /// Past this, the oldest that no longer counts makes room.
 const MAX_OPERATORS: usize = 16_384;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct OperatorSpec {
     /// Random. It tells a repeat from a second request for the name.
     pub nonce: u64,
@@ -24,7 +25,7 @@ pub struct OperatorSpec {
     pub valid_for: Option<Duration>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Operator {
     pub id: u32,
     pub spec: OperatorSpec,
@@ -49,7 +50,7 @@ impl Operator {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Operators {
     #[serde(with = "super::cautious")]
     all: OrdMap<u32, Operator>,

@@ -5,15 +5,14 @@ use std::{
     sync::Arc,
 };
 
-use cairn_core::{GroupId, HostId, ObjectId, ObjectRef, Position, SourceId, Timestamp, WriterId};
+use cairn_core::{GroupId, HostId, Numbered, ObjectId, ObjectRef, Position, SourceId, Timestamp, WriterId};
 use imbl::{OrdMap, ordmap::DiffItem};
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 pub type PackSet = BTreeSet<ObjectId>;
 
 /// The live packs of one writer.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct WriterPacks {
     /// `None` if a node wrote them: their headers then say which host each chunk came from.
     pub host: Option<HostId>,
@@ -25,7 +24,7 @@ pub struct WriterPacks {
     pub attempted: Option<(HostId, SourceId)>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Packs {
     #[serde(with = "super::cautious")]
     live: OrdMap<WriterId, WriterPacks>,

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use cairn_core::{Position, Timestamp};
-use serde::{Deserialize, Serialize};
+use cairn_core::{Numbered, Position, Timestamp};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct MirrorSchedule {
     pub url: String,
     pub every: Duration,
@@ -14,7 +13,7 @@ pub struct MirrorSchedule {
     pub bytes_per_second: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Pushed {
     pub manifest: u32,
     pub began: Timestamp,

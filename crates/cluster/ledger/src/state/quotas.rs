@@ -3,16 +3,15 @@
 //! A host is charged for the chunks that it uploaded, after compression and before parity, until collection frees them.
 //! The charge follows them when collection copies them. Reusing another host's chunk costs nothing.
 
-use cairn_core::{HostId, Level, ObjectId, ObjectRef, Principal, Result, WriterId, ensure};
+use cairn_core::{HostId, Level, Numbered, ObjectId, ObjectRef, Principal, Result, WriterId, ensure};
 use imbl::OrdMap;
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 use super::{Ledger, Packs};
 
 /// A length for each pack would be most of the ledger. So packs of one writer in which a host has about equally many
 /// bytes share a sum, and each counts for their mean. Once all have gone, so has exactly that sum.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 struct Share {
     host: HostId,
     /// The logarithm of those bytes, to base 4.
@@ -21,7 +20,7 @@ struct Share {
     packs: RoaringBitmap,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Charges {
     /// Sorted by host.
     #[serde(with = "super::cautious")]

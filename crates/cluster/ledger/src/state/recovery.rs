@@ -10,8 +10,8 @@
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use cairn_core::{
-    Epoch, HostId, LedgerId, Level, NodeId, ObjectId, ObjectRef, Position, Principal, Result, SnapshotId,
-    Timestamp, WriterId, ensure, error,
+    Epoch, HostId, LedgerId, Level, NodeId, Numbered, ObjectId, ObjectRef, Position, Principal, Result,
+    SnapshotId, Timestamp, WriterId, ensure, error,
 };
 use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,7 @@ pub enum Recovery {
 }
 
 /// Where a ledger came from. The default is that of a cluster's first.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Lineage {
     generation: u8,
     /// The ledgers that this one took over from.
@@ -79,7 +79,7 @@ impl Lineage {
 }
 
 /// What is worth keeping of a lost ledger's last known state.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Remnant {
     pub position: Position,
     pub map: ClusterMap,
@@ -111,7 +111,7 @@ pub struct Remnant {
 }
 
 /// The part of a lost ledger's state that is too large to fetch from every node.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Numbered)]
 pub struct Inventory {
     /// Its successor lists these from the start, whether or not their records are found. One that lacks chunks is
     /// then named by every check, and holds up deletion, until it is mended or forgotten.

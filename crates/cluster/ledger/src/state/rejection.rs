@@ -6,8 +6,7 @@
 //! Level 3 has no place for such a rejection, and its commands can't change. There the verdict is an empty hold that is named after the
 //! pack. Nodes then leave the pack lost and keep it, and the rise to level 4 makes a rejection of it.
 
-use cairn_core::{Level, ObjectId, Principal, Result, ensure};
-use serde::{Deserialize, Serialize};
+use cairn_core::{Level, Numbered, ObjectId, Principal, Result, ensure};
 
 use super::{Age, Ledger, retention::MAX_HOLDS};
 
@@ -16,7 +15,7 @@ const VERDICT: &str = "wrong-bytes-in-pack-";
 const HOLDS_LEFT_TO_PEOPLE: usize = 16;
 
 /// The admin's rejection of a pack under a lock.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Numbered)]
 pub(super) struct Rejection {
     since: Age,
     locked_until: Age,

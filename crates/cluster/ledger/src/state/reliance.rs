@@ -7,17 +7,16 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use cairn_core::{GroupId, HostId, Level, ObjectId, Result, SnapshotId, WriterId, ensure};
+use cairn_core::{GroupId, HostId, Level, Numbered, ObjectId, Result, SnapshotId, WriterId, ensure};
 use imbl::OrdMap;
 use roaring::RoaringTreemap;
-use serde::{Deserialize, Serialize};
 
 use super::{Ledger, PackSet, Packs, Reliance, Snapshot, Wholeness, Writer};
 
 /// Over ten years of nights, in some tens of kilobytes. Past this, a bound covers all the older writers.
 const MOST_WRITERS: u64 = 4096;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub(super) struct Bound {
     /// It covers this writer and all before it.
     up_to: WriterId,
@@ -43,7 +42,7 @@ impl Bound {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub(super) struct Bounds {
     /// Only parents need one, so each series has one or two.
     #[serde(with = "super::cautious")]

@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{HostId, Level, Result, SnapshotId, SourceId, Timestamp, check_name, ensure, error};
+use cairn_core::{
+    HostId, Level, Numbered, Result, SnapshotId, SourceId, Timestamp, check_name, ensure, error,
+};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +19,7 @@ pub(super) const MAX_HOLDS: usize = 256;
 const MAX_ZONE_BYTES: usize = 64;
 
 /// A snapshot stays if any rule keeps it. Zero turns a rule off, and with none, every snapshot stays.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Rules {
     pub keep_last: u32,
     pub keep_hourly: u32,
@@ -68,7 +70,7 @@ impl Scope {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct NamedHold {
     pub since: Timestamp,
     /// All their snapshots, also those in the trash and those to come.
@@ -99,7 +101,7 @@ impl Holds {
 }
 
 /// All that expiry goes by, besides the snapshots and the date.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Numbered)]
 pub struct Retention {
     pub fleet: Rules,
     /// The hosts and series that have rules of their own.
@@ -130,7 +132,7 @@ impl Retention {
 }
 
 /// What the ledger stores of [`Retention`].
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Keeping {
     /// A job that has a name is listed under the hash of that, so that its later series get its rules too.
     #[serde(with = "super::cautious")]

@@ -3,14 +3,14 @@
 //! Monitors and metrics have no keys, so everything here but a test's reason is in the clear. It holds no name or path.
 
 use bytes::Bytes;
-use cairn_core::{Level, Principal, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure};
+use cairn_core::{Level, Numbered, Principal, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure};
 use cairn_format::series::Totals;
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 
 /// The ledger knows some of these by itself, and the host adds the rest if it lives to do so.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Figures {
     pub millis: u64,
     /// The size of its files.
@@ -34,7 +34,7 @@ pub enum Cause {
     Cluster,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Profile {
     pub spent: Spent,
     pub bytes_read: u64,
@@ -42,7 +42,7 @@ pub struct Profile {
 }
 
 /// Where a run's time went, in milliseconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Numbered)]
 pub struct Spent {
     /// Or the command that makes a dump.
     pub disk: u64,
@@ -55,7 +55,7 @@ pub struct Spent {
 }
 
 /// The files that were opened, and their sizes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Numbered)]
 pub struct WhyRead {
     pub new: Totals,
     pub changed: Totals,
@@ -64,7 +64,7 @@ pub struct WhyRead {
     pub forced: Totals,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct TestRestore {
     /// The ledger sets this.
     pub time: Timestamp,

@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::{ObjectId, ObjectRef, Position, Principal, Result, SegmentRef, WriterId, ensure};
+use cairn_core::{Numbered, ObjectId, ObjectRef, Position, Principal, Result, SegmentRef, WriterId, ensure};
 use imbl::{OrdMap, OrdSet};
-use serde::{Deserialize, Serialize};
 
 use super::{Batch, Ledger};
 
 /// A listed segment.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Numbered)]
 pub struct Listing {
     pub segment: SegmentRef,
     pub committed: Position,
@@ -20,7 +19,7 @@ pub struct Listing {
     pub first_writer: WriterId,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Segments {
     #[serde(with = "super::cautious")]
     listed: OrdMap<ObjectId, Listing>,

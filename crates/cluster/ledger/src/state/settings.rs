@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use cairn_core::{Code, Principal, Result, ensure};
-use serde::{Deserialize, Serialize};
+use cairn_core::{Code, Numbered, Principal, Result, ensure};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Settings {
     pub code: Code,
     /// How long a writer may be silent before it is evicted.
@@ -46,7 +45,7 @@ impl Settings {
 }
 
 /// What the cluster expires and collects by itself, and how many backups it admits. The default does none of that.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Policy {
     pub keep_last: u32,
     pub keep_daily: u32,
@@ -85,7 +84,7 @@ impl Policy {
 }
 
 /// A part of each day, in minutes after midnight. It may run past midnight.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
 pub struct Hours {
     pub from: u16,
     pub until: u16,

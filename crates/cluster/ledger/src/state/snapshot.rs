@@ -2,11 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use cairn_core::{Epoch, HostId, ObjectRef, Position, Principal, Result, SnapshotId, ensure};
+use cairn_core::{Epoch, HostId, Numbered, ObjectRef, Position, Principal, Result, SnapshotId, ensure};
 use cairn_format::snapshot::{Public, SnapshotRecord};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Snapshot {
     pub id: SnapshotId,
     pub host: HostId,

@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
-    Epoch, HostId, Level, ObjectId, ObjectRef, Position, Principal, Result, SnapshotId, SourceId, Timestamp,
-    ensure,
+    Epoch, HostId, Level, Numbered, ObjectId, ObjectRef, Position, Principal, Result, SnapshotId, SourceId,
+    Timestamp, ensure,
 };
 use cairn_format::snapshot::SnapshotRecord;
 use imbl::{OrdMap, OrdSet};
-use serde::{Deserialize, Serialize};
 
 use super::{Batch, Forgotten, Ledger, Reliance, Role, Snapshot, Wholeness, reliance::Bounds, trash::Trash};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Snapshots {
     #[serde(with = "super::cautious")]
     listed: OrdMap<SnapshotId, Snapshot>,
@@ -267,7 +266,7 @@ impl Ledger {
         let (record, id) = (&snapshot.record, snapshot.record.writer);
         let writer = self.check_commit(by, id, &batch)?;
         writer.check_object(&snapshot.object)?;
-        let is_import = self.level() >= Level::THIRD && record.is_import();
+        let is_import = self.level().0 >= record.version() && record.is_import();
         // The admin may have taken the permission back meanwhile. The date was checked when the writer opened.
         writer.date.map_or(Ok(()), |date| self.check_import(by, date, date))?;
         ensure!(

@@ -2,13 +2,14 @@
 //!
 //! Entries of level 1 are only read. Its state is still encoded, for a node that replays or follows such a log.
 //!
-//! At level 2 both are written in that level's frozen types, so that the release that wrote them can still read them. Level 3's types are those in
-//! memory. Level 4 adds commands at the end, and its state is level 3's followed by a [`Fourth`].
+//! At level 2 both are written in that level's frozen types, so that the release that wrote them can still read them. Level 3 has the
+//! original fields of the types in memory. Level 4 adds commands at the end, and its state is level 3's followed by a [`Fourth`].
+//! Level 5 has every field, under its number.
 
 use cairn_core::{
     Level, Result, ensure,
     envelope::{self, Envelope},
-    error,
+    error, numbered,
 };
 use cairn_format::ledger::{convert, level1, level2};
 use serde::{Serialize, de::DeserializeOwned};
@@ -44,7 +45,8 @@ impl Ledger {
             Level::FIRST => format.encode(&convert::<_, level1::Ledger>(self).expect(FITS)),
             Level::SECOND => format.encode(&convert::<_, level2::Ledger>(self).expect(FITS)),
             Level::THIRD => format.encode(self),
-            _ => format.encode(&(self, &self.fourth)),
+            Level::FOURTH => format.encode(&(self, &self.fourth)),
+            _ => format.wrap(&numbered::encode(self)),
         }
     }
 
@@ -53,9 +55,13 @@ impl Ledger {
             Level::FIRST => convert(&state_format(Level::FIRST).decode::<level1::Ledger>(bytes)?),
             Level::SECOND => convert(&state_format(Level::SECOND).decode::<level2::Ledger>(bytes)?),
             Level::THIRD => state_format(Level::THIRD).decode(bytes),
-            _ => {
+            Level::FOURTH => {
                 let (ledger, fourth): (Self, Fourth) = state_format(Level::FOURTH).decode(bytes)?;
                 Ok(Self { fourth, ..ledger })
+            }
+            _ => {
+                let format = state_format(Level::NEWEST);
+                numbered::decode(format.open_versioned(bytes)?.1, format.name)
             }
         }
     }
@@ -69,10 +75,10 @@ impl Proposal {
 
     /// The lowest level at which this can be written.
     pub fn level(&self) -> Level {
-        [Level::SECOND, Level::THIRD]
+        [Level::SECOND, Level::THIRD, Level::FOURTH]
             .into_iter()
             .find(|&level| self.try_encode(level).is_some())
-            .unwrap_or(Level::FOURTH)
+            .unwrap_or(Level::FIFTH)
     }
 
     /// The entry for the log of a cluster at `level`.
@@ -87,24 +93,14 @@ impl Proposal {
     }
 
     fn try_encode(&self, level: Level) -> Option<Vec<u8>> {
-        Some(match level {
+        match level {
             Level::FIRST | Level::SECOND => {
-                envelope::encode(&(LEVEL_MARK, Level::SECOND, self.frozen::<level2::Proposal>()?))
+                Some(envelope::encode(&(LEVEL_MARK, Level::SECOND, self.frozen::<level2::Proposal>()?)))
             }
-            Level::THIRD
-                if matches!(
-                    self.command,
-                    Command::Inherit(_)
-                        | Command::ReadOn { .. }
-                        | Command::NoteLevelHold(_)
-                        | Command::HandOnGrace { .. }
-                        | Command::MoveRecord { .. }
-                ) =>
-            {
-                return None;
-            }
-            _ => envelope::encode(&(LEVEL_MARK, level, self)),
-        })
+            _ if level < self.command.first_level() => None,
+            Level::THIRD | Level::FOURTH => envelope::encode_exactly(&(LEVEL_MARK, level, self)),
+            _ => Some([&[LEVEL_MARK, level.0], &numbered::encode(self)[..]].concat()),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
@@ -119,7 +115,8 @@ impl Proposal {
         );
         match Level(*level) {
             Level::SECOND => convert(&envelope::decode::<level2::Proposal>(body, ENTRY)?),
-            _ => envelope::decode(body, ENTRY),
+            level if level < Level::FIFTH => envelope::decode(body, ENTRY),
+            _ => numbered::decode(body, ENTRY),
         }
     }
 
@@ -127,5 +124,19 @@ impl Proposal {
     fn frozen<Frozen: Serialize + DeserializeOwned>(&self) -> Option<Frozen> {
         let frozen = convert(self).ok()?;
         convert(&frozen).is_ok_and(|back: Self| back == *self).then_some(frozen)
+    }
+}
+
+impl Command {
+    /// The first level that has this command. Level 2's frozen types tell which of level 3's are older still.
+    fn first_level(&self) -> Level {
+        match self {
+            Self::Inherit(_)
+            | Self::ReadOn { .. }
+            | Self::NoteLevelHold(_)
+            | Self::HandOnGrace { .. }
+            | Self::MoveRecord { .. } => Level::FOURTH,
+            _ => Level::THIRD,
+        }
     }
 }

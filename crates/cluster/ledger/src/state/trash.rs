@@ -5,16 +5,15 @@
 
 use std::time::Duration;
 
-use cairn_core::{HostId, Level, Position, Result, SnapshotId, Timestamp, ensure};
+use cairn_core::{HostId, Level, Numbered, Position, Result, SnapshotId, Timestamp, ensure};
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 
 use super::{Age, Ledger, Snapshot};
 
 /// A mistyped lock can't be taken back.
 const LONGEST_LOCK: Duration = Duration::from_secs(10 * 366 * 86_400);
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Forgotten {
     pub snapshot: Snapshot,
     /// Only for people to read.
@@ -35,7 +34,7 @@ impl Forgotten {
 
 pub(super) type Trash = OrdMap<SnapshotId, Forgotten>;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Lock {
     /// What was last asked for.
     pub period: Duration,

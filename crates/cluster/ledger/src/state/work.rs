@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{Epoch, ObjectId, ObjectRef, SegmentRef, SnapshotId, SourceId, WriterId};
+use cairn_core::{Epoch, Numbered, ObjectId, ObjectRef, SegmentRef, SnapshotId, SourceId, WriterId};
 use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
@@ -19,14 +19,14 @@ pub enum Role {
 }
 
 /// Durable packs, and the durable segments that list all their chunks.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Batch {
     pub packs: Vec<ObjectRef>,
     pub segments: Vec<SegmentRef>,
 }
 
 /// Rule 10: from now on the writer reuses only packs offered as of `epoch`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Acknowledgement {
     pub epoch: Epoch,
     /// The packs that it has reused, and not pinned before.
@@ -34,7 +34,7 @@ pub struct Acknowledgement {
 }
 
 /// What a backup says of its snapshot as it commits.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Reliance {
     /// It took chunks from its parent without looking them up.
     pub trusts_parent: bool,
@@ -43,7 +43,7 @@ pub struct Reliance {
 }
 
 /// Objects of earlier ledgers, in a range of ids.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Adoption {
     /// The packs are the earlier ledgers'. The segments that list them are the adopting writer's.
     pub batch: Batch,

@@ -1,11 +1,10 @@
 //! A writer's life: open, then closed, then settled.
 
 use cairn_core::{
-    Epoch, HostId, Level, NodeId, ObjectRef, Position, Principal, Result, SegmentRef, SnapshotId, SourceId,
-    Timestamp, WriterId, ensure, error,
+    Epoch, HostId, Level, NodeId, Numbered, ObjectRef, Position, Principal, Result, SegmentRef, SnapshotId,
+    SourceId, Timestamp, WriterId, ensure, error,
 };
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 use super::{
     Acknowledgement, Batch, Decision, Grant, Group, History, Ledger, Opened, Outcome, PackSet, Parent,
@@ -21,7 +20,7 @@ const MAX_GROUPS_PER_WRITER: usize = 4096;
 const MAX_VIEWS_PER_WRITER: usize = 64;
 
 /// A writer that isn't settled.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Writer {
     pub id: WriterId,
     pub owner: Principal,

@@ -1,7 +1,7 @@
 //! Logs that pin the state that each command gives. If one fails, replicas of two builds would disagree.
 //!
 //! A line is `state HEX`, or `COMMAND VERDICT DIGEST HEX` for an entry and the state after it. The releases wrote
-//! `level1.log` to `level3.log`, which must never change. The newest level's may change until it is released:
+//! `level1.log` to `level4.log`, which must never change. The newest level's may change until it is released:
 //! `CAIRN_REWRITE_GOLDEN=1 cargo test -p cairn-ledger --test golden` writes it, from [`script`].
 
 mod script;
@@ -55,6 +55,11 @@ fn the_second_releases_log_gives_the_states_that_it_gave_then() {
 #[test]
 fn the_third_releases_log_gives_the_states_that_it_gave_then() {
     assert_eq!(replay(include_str!("level3.log"), Level::THIRD).len(), 71, "level 3 has 71 commands");
+}
+
+#[test]
+fn the_fourth_releases_log_gives_the_states_that_it_gave_then() {
+    assert_eq!(replay(include_str!("level4.log"), Level::FOURTH).len(), 76, "level 4 has 76 commands");
 }
 
 #[test]

@@ -75,15 +75,16 @@ impl Job {
                 is_import: self.is_import,
                 feeder: self.feeder,
             }),
+            is_numbered: series.level >= Level::FIFTH,
         };
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));
         let emptied = emptied.map(|loss| loss.path.clone()).collect();
         let broken_links = survey.broken_links(&losses);
         let contents = Contents { parts: survey.parts(), losses, flaws };
         let mounts = survey.mounts.iter().map(|point| point.as_os_str().as_bytes().into()).collect();
-        let uptime =
-            Surroundings { peaks, broken_links, covers, lists: self.lists(keys), ..surroundings }.encode();
-        let mut private = Private { mounts, emptied, contents, uptime, ..self.private(keys) };
+        let surroundings =
+            Some(Surroundings { peaks, broken_links, covers, lists: self.lists(keys), ..surroundings });
+        let mut private = Private { mounts, emptied, contents, surroundings, ..self.private(keys) };
         self.make_room(keys, details, &public, &mut private);
         (public, private)
     }

@@ -210,7 +210,7 @@ impl Past {
             precedence: snapshot.record.precedence(),
             is_of_level_1,
             hides_losses,
-            surroundings: Surroundings::decode(&private.uptime).unwrap_or_default(),
+            surroundings: private.surroundings.clone().unwrap_or_default(),
             details,
             private,
         })

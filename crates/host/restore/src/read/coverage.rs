@@ -17,7 +17,7 @@ impl Pinned {
     }
 
     pub fn surroundings(&self) -> Surroundings {
-        Surroundings::decode(&self.private().uptime).unwrap_or_default()
+        self.private().surroundings.unwrap_or_default()
     }
 
     /// Each named path that the snapshot has as a symlink, or behind one, with the path that its files are saved under.

@@ -146,8 +146,7 @@ impl Wanted<'_> {
                     details.paths.iter().all(|path| names_a_descriptor(Path::new(OsStr::from_bytes(path))));
                 let is_stream = is_piped || private.as_ref().map_or(is_single, |private| private.is_stream);
                 let (private, is_complete) = (private.unwrap_or_default(), snapshot.public().is_complete());
-                let (id, surroundings) =
-                    (snapshot.id, Surroundings::decode(&private.uptime).unwrap_or_default());
+                let (id, surroundings) = (snapshot.id, private.surroundings.clone().unwrap_or_default());
                 Ok(Candidate { id, source, time, details, private, is_complete, is_stream, surroundings })
             };
             listed.map(open).filter(|opened| opened.as_ref().map_or(true, |candidate| self.admits(candidate)))
